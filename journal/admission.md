@@ -5,9 +5,9 @@ private room's ID could push rejected events into it. They were stored, resolved
 rejected power levels grew five servers from 36 to 480 MiB, 200 events with old parents cost each 30 seconds of processor time, and
 one event under a withdrawn key kept restarted servers from ever becoming ready.
 
-**The decision.** All events go through one function that knows their deliverer. It drops what fails against its own
+**The decision.** All events go through one function, the *door*, which knows who delivered them. It drops what fails against its own
 `auth_events` unless something cites it, takes only membership from strangers, and charges time and bytes by name and address.
-[docs/protocol/admission.md](../docs/protocol/admission.md) has the rules. They came in `fed82c1`, and the queue in `2f9eede`.
+[The guide](../docs/protocol/admission.md) has the rules. They came in `fed82c1`, and the queue in `2f9eede`.
 
 ## Dropping without splitting the room
 
@@ -25,14 +25,14 @@ a wait and a fetch by ID. Three places to keep dropped events were considered, a
 
 With that last step switched off, the test in which a second resident must get a cited rejected event fails.
 
-## The ways around the door
+## Ways around the rules
 
 Each of these was found by asking how the rule could be avoided, before any test showed it.
 
 - **Wait first.** An event whose `auth_events` are unknown cannot be judged, and a room used to resolve all waiting events at one
-  stroke when the missing one came. Now a remote server's event is judged and charged when it wakes.
+  stroke when the missing one came. Now a remote server's event is judged and charged when its ancestors arrive.
 - **Restart.** Who had left a waiting event was known only in memory. After a restart a stranger's events counted as the
-  operator's, and its allowance was whole again. That ledger is now in the room's file.
+  operator's, and its allowance was whole again. That record is now in the room's file.
 - **Sign with an unknown key.** Such an event was parked before any room saw it. It is now put to the same rules first.
 - **Send two.** The second cites the first as an auth event, which makes the first "cited". A delivery remembers which
   events were invalid, and drops those that rest on them. Across two requests the trick still stores the first event, at one
@@ -64,10 +64,10 @@ event to another, and the first can never take what is built on that. Both were 
 
 The rates are a judgement, not a measurement: a minute's worth, 30 MiB and 12 seconds, was chosen to cover a backlog of 25,000 events from one source.
 
-## Joins without strict priority, and without the worker's rest
+## Joins without strict priority, and without the worker's pause
 
 Joins used to go before all live jobs, so a flood of joins left a room's own users one turn in sixteen. Above 320 joins a
-second the worker also rested 3 ms when idle, to share fsyncs. Both were switched by an environment variable in one build of `2f9eede`'s code:
+second the room's worker also rested for 3 ms when idle, so that more joins would share an fsync. Both were switched by an environment variable in one build of `2f9eede`'s code:
 
     roomstate-lab bench joining --scale 0.01 --visitors kept
 
@@ -81,7 +81,7 @@ It was an optimised development build, on a machine whose 32 cores had a load of
 
 The noise is larger than any difference, so this shows only that neither change is a collapse. This benchmark also has hardly any
 live jobs for joins to compete with. The rest was removed in `4f12673`, as a mechanism that moves no figure here. It may be worth a tenth of the
-processor time on a quiet machine, where it should be measured again.
+processor time on a quiet machine, where it should be measured again. ([It was, and came back.](checkpoints.md#joins-a-second))
 
 A small storm does have live events and a heal. It ran once in each way, side by side, with `d49102e`'s code and a load of 50:
 

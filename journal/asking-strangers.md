@@ -1,6 +1,6 @@
 # A room asks only servers that it knows to belong
 
-**The problem.** The door refused what a stranger *pushed*. But a room synced with any server that anybody had named, and took from it
+**The problem.** [Admission](admission.md) refused the events that a stranger, a server outside the room, *pushed* to us. But a room synced with any server that anybody had named, and took from it
 whatever a member had signed, or whatever a waiting event cited. While the room was being joined it took everything, and remembered
 that server as a contact for good. Five of 10,080 hostile seeds at `5a423a3` ended with an event that only strangers had delivered.
 
@@ -21,7 +21,7 @@ A stranger is not asked, recommended or used as a helper. It may fill a gap only
 
 | | Why not |
 |---|---|
-| Say that an event which a member has signed is the member's, whoever relays it | It is what we had. It is nearly true, but a relay pays a quarter, names are free, and a stranger was also told our newest event ID on every visit |
+| Say that an event which a member has signed is the member's, whoever relays it | It is what we had. It is nearly true, but a relay pays only a quarter of an event's cost, names are free, and a stranger was also told our newest event ID at every sync |
 | Take from nobody outside the room | A newcomer has no state to tell by, and a mirror has no user in the room |
 | Judge sources by the whole state at the join | Stage 2 may never finish, since only liars have the chunks of a false state. And it shuts out mirrors too |
 | **Go by who has named the server** | Chosen. The operator's own choices count, and so do their referrals, for as long as the referrer does. It took the place of two tables of contacts |
@@ -37,19 +37,19 @@ already were. Keeping only the links of refused events in the pull was thought t
 ## The other seeds
 
 **An invited newcomer was refused** (202157 and 207237 in the next 10,080 seeds, and probably the three that had been left unexplained). Its contact held the
-invite, but floods of siblings had taken every parent slot, so the template's parents lacked it. In 201147 the same happened to a user's own join after a
+invite, but floods of sibling events had taken every parent slot, so the template's parents lacked it. In 201147 the same happened to a user's own join after a
 restart, and the user got a 403. An event now cites its sender's unmerged invite or join if it would otherwise be refused.
 
-**A join took 4.1 s** (103696). A needed witness had just restarted, and stayed in consultation for 3.5 s. With more than 64 forward extremities, a pull
+**A join took 4.1 s** (103696). A needed witness had just restarted, and took 3.5 s to catch up before it would witness. With more than 64 forward extremities, a pull
 asks for their list after it has read the log. The attacker had added to the room meanwhile, so the list named events beyond that log. The pull fetched their
 ancestors one at a time, and then blamed its honest leader. The list is now that of the moment when the log's length was given. That is our reading of the
-trace: a seed tells its story only at one commit, so the cure could not be tried on it.
+trace: a seed replays only at one commit, so the cure could not be tried on it.
 
 **A server's last heads were not those of all events** (100872). The scenario was wrong. It asked one more question after taking the exports, and an old batch
 of the attacker's was pulled in the 40 ms between. It now takes the exports again afterwards.
 
 **A test that failed one time in three.** The far side's survivor did not get in when a vanished member had already left its invite waiting, by gossip. The waiting event
-was that member's, so the survivor was not seen to be entering, and its join was refused because the check looked for the invite everywhere but among the waiting
+was that member's, so the survivor did not count as a server whose join waits, and its join was refused because the check looked for the invite everywhere but among the waiting
 events. The first guess was that the invite had been parked for a key. That was a real hole too, but not this one, which the stuck server's status showed at once.
 
 ## Found by reading

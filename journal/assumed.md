@@ -1,9 +1,11 @@
 # Assuming a state or a copy
 
-Synapse builds on gaps and on redacted copies. A room that we share with it can therefore become unresolvable for good,
-and one redaction of a power-levels event is enough. An operator needs a way on. But promises 1 and 2 say that an answer
-depends on the event's ancestors alone and never changes, and an assumption is the opposite of both.
-[docs/operators/assumed.md](../docs/operators/assumed.md) says what was built.
+**The problem.** Synapse builds on gaps and on redacted copies, so a room that we share with it can become unresolvable for good.
+One redaction of a power-levels event is enough. An operator needs a way forward. But we promise that an answer depends on the
+event's ancestors alone and never changes, and an assumption breaks both.
+
+**The decision.** Assumed states are worked out in a separate copy of the room's history, the *shadow*, which has no seals and no
+log. The real room never sees them. [The guide](../docs/operators/assumed.md) says how to use them.
 
 ## Where the assumed events live
 
@@ -18,11 +20,11 @@ depends on the event's ancestors alone and never changes, and an assumption is t
 
 The events themselves need no new place. Those after a gap, and those of an assumed state, are real signed events that
 wait in the room like any others. Only the list of IDs, or the redacted copy, is stored. A room without assumptions
-reads one empty shelf, the first time that somebody asks about an event that waits.
+reads one empty table, the first time that somebody asks about an event that waits.
 
 ## What it costs
 
-The full #open-harbor on a release server, with one message left out 5,000 events from the end, so that 4,983 wait. The
+The full room on a release server, with one message left out 5,000 events from the end, so that 4,983 wait. The
 true state after the gap, of about 620,000 entries, was assumed by `PUT`. One run, at a load average of about 60 on 32 cores.
 
 | | Time | Resident memory |
@@ -33,8 +35,8 @@ true state after the gap, of about 620,000 entries, was assumed by `PUT`. One ru
 | The same again | 8 ms | |
 | After the message came | | 601 MiB |
 
-The assumed hash was the true one. **A stuck room of that size needs two thirds more memory**, and its joins wait a second
-twice over. We accept that for a last resort.
+The assumed hash was the true one. **A stuck room of that size needs two thirds more memory**, and its joins are held up for a second,
+twice. We accept that for a last resort.
 
 ## The leak that the types did not stop
 
@@ -46,7 +48,7 @@ That last check looked like a formality, since the shadow only reads the room. I
 `ROOMSTATE_SOAK=30` it **failed in at least 6 of 6,000: the real room had a wrong state**. Our first guess was a bug in the
 resolver that depends on order, but the same orders without assumptions were right.
 
-A copied history shares its events' gists through an `Arc`, and an invite's gist remembers which third-party-invite events
+A copied history shares its events' parsed auth fields through an `Arc`, and an invite's fields remember which third-party-invite events
 its signature holds under, *by event ID*. In the shadow that ID stood for a redacted copy, which has no keys. So the shadow
 wrote "no" into the real invite's memory, and a later real merge believed it. The memory is now keyed by the copy
 (`754a56e`), and those six rooms are a test. It is the only interior mutability in `rules`, `resolve`, `trie` and `room`.

@@ -1,8 +1,11 @@
 # Attacking the certificates
 
-The verifier, the prover and the dispute were first tested on honest input only. This is what an
-adversary's reading found, what lying provers and fuzzing did not, and what is still open. Tests are
-named as in `cargo test -p roomstate-certificate --test certificates`.
+**The problem.** The verifier, the prover and the dispute had been tested only on honest input, which says little about a liar.
+
+**The decision.** We read the code as an adversary would, wrote provers that lie flawlessly, switched each check off in turn, and
+fuzzed. Reading found eleven faults, which are fixed, and nothing got a wrong state accepted. Tests are named as in
+`cargo test -p roomstate-certificate --test certificates`, and [Certificates](../docs/protocol/certificates.md) explains the
+terms.
 
 ## What was found
 
@@ -17,7 +20,7 @@ came from reading the code. Each test fails with its fix taken out.
 | **A chunk could hold redacted power levels.** In version 10 those have lost `invite`, so the entry was genuine and its content wrong | Chunks take only copies that a resident would | `a_redacted_copy_where…` |
 | **A step could be taken to a version 12 create event with parents.** That belongs to another room, so there was an answer for events that no resident ever resolves | One `check_copy` for residents, steps and chunks | `a_create_event_with_parents` |
 | **One event could spoil every honest certificate over it, for good.** Its origin adds a junk signature under a key that it publishes after admission, and provers chose the first under a known key | Where a server has signed twice, the prover checks which holds | `a_junk_signature…` |
-| **A small certificate could take any memory or time**, since steps run before anchors are checked. A step of 200 bytes can make 250 trie nodes, or compare all that was opened | Limits on nodes, reads, named events and every list, which the prover meets too. A join takes one step only (that has no test) | `costly::*` |
+| **A small certificate could take any memory or time**, since steps ran before anchors were checked. A step of 200 bytes can make 250 trie nodes, or compare all that was opened | Limits on nodes, reads, named events and every list, which the prover meets too. A join takes one step only (that has no test) | `costly::*` |
 | A sender could staple 256 bad signatures to each of 16,384 anchors | One try for each witness. Refusing outright would let one lying witness spoil honest certificates | `a_bad_signature_costs…` |
 | A prover took a resolution's roots on trust, and filed true nodes under false hashes | It compares them with its own | `a_prover_takes_no_false_anchor` |
 | A record's type and state key had no limit, and are hashed at each read | 1,020 bytes, the most that version 10 allows | `…numbers_and_names_have_their_limits` |
@@ -28,7 +31,7 @@ bytes, so an attacker buys the whole allowance with a few hundred kilobytes, and
 many parents would be refused. The three attacks in `there_is_a_limit_to_nodes_reads_and_names` peak
 at 872 MiB (`/usr/bin/time`). With 2²⁷ reads they took 40 CPU-seconds, so the limit is now 2²⁵.
 
-The first limit on records, 2¹⁸, was a wrong guess: it let a lie about #open-harbor's heal go
+The first limit on records, 2¹⁸, was a wrong guess: it let a lie about the full room's heal go
 unconvicted, which the benchmark showed. With the limits lifted, that one merge opens 341,610
 records, names 660,936 events, holds 1.5 million nodes and makes 8.7 million reads. The limit is now
 2¹⁹. The fraud proof has 124 MiB, and took 23 s to make and 16 s to check on a very busy machine.
@@ -66,7 +69,7 @@ liar answers truthfully half of the time. All were convicted.
 | in sixteen | 6 | 3 | 97, 222 |
 
 A question costs the accused one signature. A round costs a round trip, and costs the accuser a few
-passes over the room: 1.0 s for the median dispute, and 2.5 s at most. So sixteen it is. The last
+passes over the room: 1.0 s for the median dispute, and 2.5 s at most. So we chose sixteen. The last
 part ends in the suspect itself, so a liar who gives up its story is convicted at once. The median
 fraud proof has 4.9 KiB and takes 0.3 ms to check; the largest of these had 71 KiB.
 

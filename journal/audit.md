@@ -1,9 +1,10 @@
 # Auditing a homeserver
 
-An admin whose room has lost a ban does not know which merge to ask `explain` about, and cannot tell a reset from a damaged database.
-`roomstate audit` must list every reset and every wrong stored state among millions of events.
+**The problem.** An admin whose room has lost a ban does not know which merge to ask `explain` about, and cannot tell a state
+reset from a damaged database. `roomstate audit` must list every reset and every wrong stored state among millions of events.
 
-**It sweeps cheaply and traces only the suspects**, and **it compares differences, never states**.
+**The decision.** A cheap sweep finds the suspicious merges, and only those are traced in full. Stored states are checked by
+comparing their changes, and are never listed whole.
 
 ## Resets
 
@@ -47,14 +48,14 @@ It needs a real Synapse with gaps, and must not depend on timing. Two Synapses a
 process would be exact, but would store what we chose, not what Synapse does. So the other server is a script: it answers a join, `/state_ids` and `/event`, offers one event to `get_missing_events` and
 withholds the rest. It sends nothing by itself. Each step waits for a row in Synapse's database.
 
-Our first story did not reset as planned. Alice banned Bob, unbanned him and was demoted, and we expected the ban back. But the ban is in the conflict too, and was refused along with the unban. Carol now bans him.
+Our first scenario did not reset as planned. Alice banned Bob, unbanned him and was demoted, and we expected the ban back. But the ban is in the conflict too, and was refused along with the unban. Carol now bans him.
 
 Synapse also scrolls back, which gives an outlier a state, and in room version 12 it makes a faster join. Neither may cause a finding.
 It passed ten runs of ten, two at a time at a load average near 100. Before those two steps were added, it had passed ten others, and once in each of the room versions 6 to 12.
 
 ## Hostile rooms in a real Synapse
 
-One scripted room says little about false alarms. So we once fed 20 hostile rooms, of 1,570 events, to a real Synapse in four of the ways that `tools/synapse/feeds.py` has, and audited its databases.
+One scripted room says little about false alarms. So we once fed 20 hostile rooms, of 1,570 events, to a real Synapse in four of the ways that `tools/synapse/feeds.py` has (live, with purges, with erased redactions, and with gaps), and audited its databases.
 
 | Fed | Resets | Wrong states | Wrong verdicts | |
 |---|---|---|---|---|

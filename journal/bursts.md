@@ -1,13 +1,20 @@
 # Bursts of 300 joins: packets, disputes and notaries
 
 **The problem.** With all 3,000 newcomers on 100 machines, the p99 had been 3.2 s, and [we blamed](heal-on-100-machines.md#with-bursts-of-the-real-size)
-the popular servers' queues. That run had kept no logs. So we ran it again with logs, a profile, and each machine's use of its core by the second:
+the popular servers' queues. That run had kept no logs.
+
+**The decision.** A profile showed that most of a burst's time went into gossip's packets and into disputes. Gossip links now send at most every 40 ms,
+and disputes look back only as far as they must. A careless fix for late notaries made the federation collapse, and is described below with its cure.
+
+## How we knew
+
+We ran the storm again with logs, a profile, and each machine's use of its core by the second:
 
     roomstate-lab storm --hosts ... --scale 1 --seed 3 --newcomers 3000 --duration 150 --until verified
 
-The same server then gave **1.1 s** ([report](../docs/results/100-before-corking/report.txt)). These machines took 13 s of processor
-time where the last had taken 30, in a run three quarters as long, and the heal was exactly on time. So the server was near a cliff,
-and what it needed was headroom. All figures below are single runs.
+The same code then had a p99 of **1.1 s** ([report](../docs/results/100-before-corking/report.txt)). These machines took 13 s of processor
+time where the last had taken 30, in a run three quarters as long, and the heal was exactly on time. So the server was close to overload,
+and needed spare capacity. All figures below are single runs.
 
 ## Where a burst's core went
 
@@ -15,14 +22,14 @@ and what it needed was headroom. All figures below are single runs.
   That machine had no newcomer to serve. It was gossip: each event went to six neighbours, each in a packet of its own, and a message of
   over 1,000 bytes was also announced to them all. A real network card is cheaper than that tunnel, but the wake-ups are ours either way.
 - **Disputes.** [Waiting for calm](heal-on-100-machines.md#disputes) had only moved them. Every popular witness disputed with every liar and every
-  fake, each round swept two million events, and a round that began just before a burst held the room for up to 1.9 s.
+  false witness, each round swept two million events, and a round that began just before a burst held the room for up to 1.9 s.
 - Our guess, the witnesses' own work, was the smallest of the three. The most popular resident took 25 to 40% of its core.
 
 | Change (`976fd3c`) | |
 |---|---|
 | A gossip link flushes at most every 40 ms | On a quiet link nothing waits. A busy one adds up to 40 ms a hop. Batching in the publisher would not have done: a relay must pass a message on as it is |
 | A join gets a message of its own | Three contacts publish it. In batches those were three messages, and now they are one |
-| A dispute looks back four times as far as the oldest lie that it knows | An older lie shows in the records, and moves the horizon. That costs up to three more rounds |
+| A dispute looks back four times as far as the oldest lie that it knows | An older lie shows in the records, and makes it look further back. That costs up to three more rounds |
 | Referrals are used after 550 ms, if a contact has given a template and one is still silent | The slowest joins had one good contact, which was overloaded or paused |
 
 | From 25 s on; p50 / p90 / p99 in ms | Before, `f823932` | After, `3b8260f` |
@@ -51,7 +58,7 @@ The two notaries are also the second most popular residents. One needed 98 s to 
 
 | Now (`3b8260f`) | |
 |---|---|
-| 1 | Each notary is asked at its own pace, without hedges. A server rests for as long as it has been trying, up to a minute. A join has them asked again at once, and waits up to 600 ms |
+| 1 | Each notary is asked at its own pace, without hedges. A server pauses for as long as it has been trying, up to a minute. A join has them asked again at once, and waits up to 600 ms |
 | 2 | A key's own server is asked first, and notaries only after a second |
 | 3 | After three refusals, the next peer is asked only after 400 ms, if another is still at work |
 | 4 | Origins are counted 8,192 events at a time |
@@ -67,7 +74,7 @@ no record: two servers write each event down, and they were minutes behind. So t
 
 None of these shows with 100 residents, and none was measured alone.
 
-- **Hearsay would have crowded out contacts that had answered.** Those are whom a resident names as sources for stage 2. Once we visited strangers
+- **Servers that we had only heard of would have displaced contacts that had answered.** A resident names the latter as sources for stage 2. Once we synced with unknown servers
   less often, a popular sender would have named the same nine servers to everybody. At most 16 of the 64 are now unasked.
 - **Every newcomer's stage 3 knows the popular witnesses**, so their eight places for readers would always be full. A witness in demand keeps one.
 - **A configured peer that was cut off before the start** was tried in one round out of thousands, once there were many names. It is now tried all the time.
@@ -78,10 +85,10 @@ None of these shows with 100 residents, and none was measured alone.
 They also have [a cheaper stage 2](stage-2.md) and [narrower columns](heal-memory.md#narrower-columns).
 
 We could not get 1,000 machines, so the third put ten residents on each core, with a tenth of the events. We expected each machine's load to be
-as at full size. It was more: an idle machine was a quarter busy, and a burst of 30 made it three quarters. Visits, links and wake-ups do not shrink
+as at full size. It was more: an idle machine was a quarter busy, and a burst of 30 made it three quarters. Syncs, links and wake-ups do not shrink
 with the events. Its p99 was 3.2 s. On its slowest machines, pulls took over from each other every 5 s and checked the same chunks again.
 
-A dispute's horizon costs a round in `bench disputes --scale 0.3`, 6 against 5. It gains little there, where lies are anywhere in the history:
+Limiting how far a dispute looks back costs a round in `bench disputes --scale 0.3`, 6 against 5. It gains little there, where lies are anywhere in the history:
 a median of 182 to 210 ms against 205 to 268. The proof of a lie still holds the room for about 250 ms.
 
 ## Left as it is

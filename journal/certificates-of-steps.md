@@ -1,10 +1,10 @@
 # Certificates of steps: the prover is the verifier
 
-## The problem
+**The problem.** A certificate must hold exactly what the step function reads. With too little an honest certificate fails, and
+with too much it has more than one encoding. A merge reads a great many things, in an order that is hard to predict.
 
-A certificate must hold exactly what the step function reads: too little and an honest one fails, too
-much and it has more than one encoding. A merge reads a great many things in an order that is hard to
-predict.
+**The decision.** The prover runs the verifier against the room, and records what it reads. The certificate is those events,
+records and trie nodes, as sorted sets.
 
 ## Options
 

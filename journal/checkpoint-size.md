@@ -1,7 +1,12 @@
 # Keeping `checkpoint` certificates from growing with the room's age
 
-**The problem.** A certificate of steps should take about 4 KiB an event, however old the room is. The
-first run on #open-harbor showed that it did not:
+**The problem.** A `checkpoint` certificate should take about 4 KiB an event, however old the room is. Ours grew with the room's age, and some took megabytes.
+
+**The decision.** The prover lists the events that cite a conflicted event, which saves the verifier a long walk down the auth chain. That cut the mean by about 40%, but the worst case still grows.
+
+## How we knew
+
+The first run in the full room showed it:
 
     roomstate-lab bench certificates --room harbor      # generate --scale 1 --seed 1, room version 12
 
@@ -31,7 +36,7 @@ One certificate for ten events took 4.7 MB, and the worst case rose in step with
 count usually shows that nothing else cites it. But if its user once invited or banned somebody, it has
 a citer that all parents share. Then the merge must know whether the power levels descend from it, and
 it found out by opening every power-levels record down to the membership's height. A server skips
-that walk with a mark on whatever underlies a setting. No seal covers the mark, so a verifier could not.
+that walk with a mark on every event in the auth chain of a *setting*, which is the create event, the join rules or the power levels. No seal covers the mark, so a verifier could not.
 
 **Options.**
 

@@ -3,10 +3,10 @@
 **The problem.** The Merkle tries lived only in memory. In the full room a restart took 7 s, and the state at an old event took up to 1.9 s
 on the room's thread, because each needed whole tries built again. The targets were 1 s, 50 ms at p99, and 350 MiB in a heal.
 
-**Decision.** The room's log also holds three kinds of derived record: *summaries* of its events, *saved states*, and the *tops* of both tries.
-A trie is planted from its top, and each subtree below that is hashed only when somebody looks inside.
+**The decision.** The room's log also holds three kinds of derived record: *summaries* of its events, *saved states*, and the *tops* of both tries, which are their upper levels.
+A trie is *planted* by loading its top. Each subtree below that stays *folded*, as a single hash, until somebody looks inside.
 
-**Result.** A restart takes 2.6 s and an old state 82 ms at p99, so both are much better and **both still miss**. Memory did not improve, and the
+**The result.** A restart takes 2.6 s and an old state 82 ms at p99, so both are much better and **both still miss**. Memory did not improve, and the
 room's file grew from 707 to 1,227 MiB, which now misses its own target of 1,024. [The figures](../docs/results/performance.md#restarts-old-states-and-memory).
 
 ## What to keep on disk
@@ -87,7 +87,7 @@ Reading the cited rows ahead, 128 events at a time, showed no gain that stood ou
 
 `bench joining` had fallen since `2906204`, and the second fsync of each commit got the blame. **The first fix was a wrong guess**: letting a group of jobs last four
 times as long as a commit left 750, 750 and 1,000 joins a second, against 1,000, 1,500 and 1,250. A join cost 0.9 to 1.1 ms of processor time at 750 a second,
-against 0.7 to 0.8, and its p99 was *lower* at low rates. That pointed to the worker's rest at a high join rate, which `64e66190` had dropped. With the rest back (`c00830fe`) a join costs
+against 0.7 to 0.8, and its p99 was *lower* at low rates. That pointed to the short pause in which the room's worker gathers jobs at a high join rate, which `64e66190` had dropped. With that pause back (`c00830fe`) a join costs
 0.70, 0.81 and 1.18 ms at 1,000 a second, against 0.68, 0.71 and 0.85. The longer groups stay, for slow disks, though we have not shown a gain from them.
 
 For new servers the profile is as flat as [before](one-core.md#a-second-pass-over-new-servers): the room 28%, QUIC's connections 18%, accepting them 8%.

@@ -1,6 +1,12 @@
 # Finding where two servers part
 
-## Tips of pages, not bisection
+**The problem.** When two servers disagree about a room of two million events, their operators need the first event at which they
+differ, and need to know which server is wrong, within seconds.
+
+**The decision.** `roomstate diff` compares the seals of the last few events of each page of the log, and lists only a page that
+differs. It then redoes the first differing step itself, from an ordinary certificate.
+
+## Comparing pages of the log, and not bisecting
 
 A wrong seal passes to all descendants, so bisection looks natural, and disputes use it. But two servers have different
 orders, each may lack events of the other's, and an operator wants those counted. Bisection on one server's order also

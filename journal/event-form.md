@@ -1,8 +1,11 @@
 # How an event is read, held and packed
 
-**Problem.** A check of a whole history opens 2 million events and may spend about 5 µs on each, of which the
+**The problem.** A check of a whole history opens 2 million events and may spend about 5 µs on each, of which the
 event ID is the part that cannot be skipped. The ID is a hash of JSON, yet JSON is too large to keep or send
 (681 bytes for a join). And every way in must admit exactly the events that Synapse does.
+
+**The decision.** An event is held as its few fields, with the content as canonical text, and JSON is written only when a hash
+needs it. Its packed form has exactly one encoding.
 
 ## What was built
 

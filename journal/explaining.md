@@ -1,7 +1,10 @@
 # Explaining a merge
 
-Communities have left rooms because nobody could say why the state had reset. An explanation is worth something only
-if it is what the resolver did, so a second, talkative resolver was out from the start: it would explain its own bugs.
+**The problem.** Communities have left rooms because nobody could say why the state had reset. An explanation is worth something
+only if it is what the resolver really did, and it must not hold up joins.
+
+**The decision.** The resolver itself runs again with a tracer attached, on a copy of just the conflict and on another thread. A
+second, talkative resolver was ruled out from the start, because it would explain its own bugs.
 
 Figures are from `roomstate-lab bench explaining --scale 1` (2,216,895 events, each server on one core), run three
 times on a machine whose load average was as high as 145.
@@ -43,7 +46,7 @@ the last was built:
 | A head with an ancient event | 1,998,414 | 9.1, 9.4, 11.8 s | 91, 83, 94 ms |
 
 The median wait was 0.3 to 0.5 ms throughout. The other request is a question about a state, not a real join. What is
-left is the one visit that recalls the parents' states and diffs them, which was not cut into pieces. The copy's memory
+left is the one job that recalls the parents' states and diffs them, which was not cut into pieces. The copy's memory
 follows the conflict, and was not measured.
 
 ## What is a state reset?

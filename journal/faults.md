@@ -1,8 +1,12 @@
 # Keeping the promises while servers fail
 
-`roomstate-lab faults` was written apart from the server, from the promises and the public interface.
-[`docs/promises.md`](../docs/promises.md) says what it checks and has the campaign's figures. This is why it is built
-as it is, and what it found. All runs were on one shared 32-core machine at a load of 30 to 160, so times are rough.
+**The problem.** We promise that crashes, lost disks and partitions cost time, but never a right answer or an acknowledged event.
+Tests of single features cannot show that.
+
+**The decision.** `roomstate-lab faults` injects faults into real processes from outside, records all that clients send and
+receive, and checks the record against [the promises](../docs/promises.md). It was written apart from the server, from the public
+interface. It found five bugs, one of which lost an acknowledged event. All runs were on one shared 32-core machine at a load of
+30 to 160, so times are rough.
 
 ## Real bugs
 
@@ -10,7 +14,7 @@ Each was fixed in the system, and no limit of the checker was moved for it.
 
 | Found by | What happened | The fix | Regression test |
 |---|---|---|---|
-| Seed 1, the very first run | **An acknowledged event was lost**, and 11,063 that descended from it could never resolve. It was waiting for an ancestor, so it was in nobody's log. One server went back to an old disk, and 21 s later the one that had acknowledged it was wiped. Waiting events were taken back only while catching up, and only from peers in reach just then | Configured peers compare a digest of waiting events on every visit. Parked copies are taken back whenever a peer has restarted. A server that is not configured counts as a copy only if it resolved the event, since a wiped server would never ask it | `a_lost_copy_of_a_waiting_event_is_made_again_…` |
+| Seed 1, the very first run | **An acknowledged event was lost**, and 11,063 that descended from it could never resolve. It was waiting for an ancestor, so it was in nobody's log. One server went back to an old disk, and 21 s later the one that had acknowledged it was wiped. Waiting events were taken back only while catching up, and only from peers in reach just then | Configured peers compare a digest of waiting events at every sync. Parked copies are taken back whenever a peer has restarted. A server that is not configured counts as a copy only if it resolved the event, since a wiped server would never ask it | `a_lost_copy_of_a_waiting_event_is_made_again_…` |
 | Seeds 11, 12 and 13 | **A wiped server said that it was ready, and answered 404 for a room.** Its peers listed the room, but the key of its create event could not be fetched at that moment, and the room was passed over. Only rooms under the server's own lost key were guarded | Any listed room under an unknown key keeps it unready | `a_wiped_server_does_not_deny_a_room_…` |
 | Seed 43 | **Certificates that did not verify.** After damage to its records a server still had events, but not their keys, and the prover kept only signatures under keys that it knew | It falls back to the signature under the unknown key | `a_prover_that_has_lost_a_key_…` |
 | Seed 2 | A 409 that named nothing as missing. The event was parked at the first look, and in its room at the second | It looks again | none but the checker: it is a race of microseconds |
@@ -39,7 +43,7 @@ tipped it over. The logs showed gap after gap of ten seconds: a connection begun
 timeout, and every request to that peer waited for that one attempt. Further attempts now start beside it, from 1 s on.
 The regression test is `a_connection_that_hangs_from_its_start_…`.
 
-The harness had rotted too. Once the local API refused foreign `Host` headers, the overload clients got no answer, and the
+The harness had gone out of date too. Once the local API refused foreign `Host` headers, the overload clients got no answer, and the
 slow readers were turned away without anything failing. Two runs side by side could also pick the same port, since
 a port is free whenever its server is down. Ports now come in blocks of 32, owned by whoever listens on the first (`497a2d0`).
 
@@ -87,7 +91,7 @@ fails an earlier check. Liars that pass every check but the witnesses' are in `c
 The liar now sends such a welcome under faults too (`misbehave --conduct forge`), and with `--liars 2` a second one vouches
 for it. Wanting a newcomer to be *fooled* by the planted bug, and not only a bad certificate to be seen, failed at first:
 a third place refuses a certificate that no witness at all has signed. With the colluding witness that one passes, and the
-bug gave 29 wrong states. It is now planted in all three. The patch had also rotted unnoticed: `patch` put three
+bug gave 29 wrong states. It is now planted in all three. The patch had also gone out of date unnoticed: `patch` put three
 hunks in wrong places without complaint, so it now runs with no fuzz.
 
 ## An independent check
@@ -100,8 +104,8 @@ Somebody who wrote none of the server then read the checker, and each test that 
 
 | Change | As strict as before? |
 |---|---|
-| Simulation: readers always ask for a certificate; withheld parents come when the faults end | Yes. More is verified, and every acknowledged orphan must still turn up |
-| Simulation: more acts for a seed that has shown too little | **No**, [it hid a planted bug](simulation.md#the-further-acts-did-hide-something). Two checks were added |
+| Simulation: readers always ask for a certificate; withheld parents come when the faults end | Yes. More is verified, and every acknowledged event without its parent must still turn up |
+| Simulation: more rounds of faults for a seed that has shown too little | **No**, [it hid a planted bug](simulation.md#the-further-acts-did-hide-something). Two checks were added |
 | The reversed assertion on `caught_up` | Yes. It forbids what caused a stale answer, and still wants the old outcome after three seconds |
 | Three tests that switch off the wait for peers, or the borrowing of keys | Yes, but one left the default untested: a wiped server that borrows the creator's key now has a test too |
 | `rebuilding.rs` waits for three requests, not four | Yes. That is set-up, and gives the server less |
@@ -131,7 +135,7 @@ as it was. Its planted bug left 124 calls unanswered in 100 seeds, where about 2
 
 ## What is weak
 
-- **Availability under this much fire.** With a fault every 0.6 s among nine servers, 30 to 60% of all calls are
+- **Availability under this many faults.** With a fault every 0.6 s among nine servers, 30 to 60% of all calls are
   refused, because each start is followed by catching up. Before the fix above, a wiped server often took 10 to 20 s to be ready, though its
   pulls took a second or two: every silent peer gets its timeout first. So a minute has only four to six disk faults.
 - **Overload passes by count, with little to spare for queries.** In one kept run (seed 3), 206 queries and 103 posts

@@ -1,11 +1,14 @@
 # The full size in one process
 
-Small runs had hidden three collapses, and rented machines are slow to learn from. So `roomstate-lab scale` runs the real state
-machines of 4,000 servers against a model of the room and the network. [The guide](../docs/contributors/simulation.md#the-full-size) says which
-part is which. It found two more collapses, and each changed the choice of parents: **further merges of lagging branches wait for each other**, and
-**a server moves on to its own merge of half a backlog**. With both, the full size keeps within every limit.
+**The problem.** Small runs had hidden three collapses that appear only in a large federation, and runs on rented machines are
+slow to learn from.
 
-The model lacks `FeedMerges` and the lanes in which a real room works out large merges, so it charges each merge to the one core.
+**The decision.** `roomstate-lab scale` runs the real state machines of 4,000 servers against
+[a model](../docs/contributors/simulation.md#the-full-size) of the room and the network. It found two more collapses, and each
+changed how parents are chosen: further merges of lagging branches wait for each other, and a server moves on to its own merge of
+half a backlog. With both changes, the model keeps within every limit.
+
+The model lacks a witness's limit on feeds' merges, and the threads on which a real room works out large merges, so it charges each merge to the one core.
 
 ## The first collapse: a burst of lagging branches
 
@@ -14,7 +17,7 @@ These figures are from an earlier schedule and an earlier protocol, so a seed no
     roomstate-lab scale --residents 40 --newcomers 1500 --duration 60 --without merge-series
 
 In this short storm a burst of 150 joins comes 12 s after the heal, while templates stay on the pre-heal parents. Each join is then
-a lagging branch of its own, and one merge can cite 19. When those had waited `longest_deferral`, they were due on every resident at
+a lagging branch of its own, and one merge can cite 19. When those had waited for 15 s (`longest_deferral`), they were due on every resident at
 once. Each new event, template and feed merged the same 19 before anybody saw another's merge. That filled the cores, so the merges
 spread more slowly, and there were more of them.
 
@@ -36,17 +39,17 @@ Seeds 2 to 5 make 7, 13, 21 and 6 large merges now. Before, in runs that ended 2
 ## The second collapse: one resident with a slow backlog
 
 At full size there were still 148 large merges, and 124 after other changes, at about three a second from 37 s after the heal. With 1,000 servers there were five.
-We had two guesses, and both blamed the crowd: that merges spread more slowly among 1,000 residents than a quiet period lasts, or that
+We had two guesses, and both blamed the number of servers: that merges spread more slowly among 1,000 residents than a quiet period lasts, or that
 residents which come back from their outages all merge. A storm of 150 s with the same 1,000 residents made only 5 and 7, which spoke against the first.
 
 Printing each merge's sender and parents settled it at once. **One server had made 69 of the first 75.** It is one with many users, and it came late to its backlog.
 
 1. Its backlog took longer than `longest_deferral`, so the bans in the half that had come were due. Its next event rightly merged them.
-2. The choice never moves to half a backlog, and that included our own merge of it. So those bans stayed unmerged, and due.
-3. Every further event merged the newest ban so far. Each was a new shape for all 1,000 residents, and also slowed the sender's own backlog.
+2. The chosen parents never move to half a backlog, and that included our own merge of it. So those bans stayed unmerged, and due.
+3. Every further event merged the newest ban so far. Each was a new large merge for all 1,000 residents, and also slowed the sender's own backlog.
 
-So the protocol was at fault, and not the model. Now a server that has had to merge amid a backlog moves to the first far event that has all of its binding
-ancestors. Later bans then wait their own 15 s. The test `a_slow_backlog_full_of_bans_is_not_merged_anew_by_every_event` counts 41 merges in a minute before, and at most 3 after.
+So the protocol was at fault, and not the model. Now a server that has had to merge amid a backlog moves to the first far event that has all the ancestors
+which it may no longer drop. Later bans then wait their own 15 s. The test `a_slow_backlog_full_of_bans_is_not_merged_anew_by_every_event` counts 41 merges in a minute before, and at most 3 after.
 We considered moving to any such event, merged by us or not. But a server that is only behind would then settle on whichever branch came first. We did not build that.
 
 | Large merges at full size | Seed 1 | Seed 2 | Seed 3 |
@@ -84,7 +87,7 @@ The median resident's connections do not grow, nor do the large merges, nor does
 The time until all have merged grows slowly. The joins that do not count had no honest contact or too few witnesses in reach, and more than half of them never finish, since the model does not repeat a join.
 
 As a check, `--residents 100` once gave 199 / 592 ms for joins, and both sides merged after 12 s in the median and 17 s at most. An earlier storm of that size on
-[real machines](../docs/results/performance.md) had 263 / 770 ms, and 11 and 14 s. The heal's pace was fitted to that run, and the joins' was not.
+[real machines](../docs/results/storm.md) had 263 / 770 ms, and 11 and 14 s. The heal's pace was fitted to that run, and the joins' was not.
 
 ## What the mechanisms are worth
 

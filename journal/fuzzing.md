@@ -1,7 +1,10 @@
 # Fuzzing the parsers
 
-The first three targets covered events and certificates. Seven more now cover the rest of what a server reads from
-other servers and from its disk. [`fuzz/README.md`](../fuzz/README.md) says what each demands beyond "no panic".
+**The problem.** A server reads bytes from hostile servers and from a disk that may be damaged, and must never panic or believe
+something false. The first three fuzz targets covered only events and certificates.
+
+**The decision.** Ten more targets cover the rest, and three of those run whole servers. They found nothing, but the slowest have
+shown little. [`fuzz/README.md`](../fuzz/README.md) says what each demands beyond "no panic".
 
 ## The campaign
 
@@ -22,7 +25,7 @@ guided by coverage. They were built with the stable compiler and libFuzzer's cov
 | `log` | 9,813,708 | 6,553 |
 | `settings` | 2,870,897 | 3,599 |
 
-The total flatters: cheap parsers make most of it, and most inputs are refused early. Only `contents`, `worlds` and `log`
+The total is misleading: cheap parsers make most of it, and most inputs are refused early. Only `contents`, `worlds` and `log`
 often get as far as a merge. The version 12 room of `proofs` was chosen so that its certificates have lists of citers.
 
 ## One false alarm
@@ -39,7 +42,7 @@ not what the handler then does with a huge number. So three more targets run rea
 | Target | Inputs | Edges covered |
 |---|---|---|
 | `requests` | 8,145,257 | 59,703 |
-| `shelves` | 259,357 | 25,433 |
+| `shelves`, the tables of `server.db` | 259,357 | 25,433 |
 | `answers` | 5,777 | 44,296 |
 | `log` again, since a waiting event may now lack nothing | 1,810,142 | 6,276 |
 

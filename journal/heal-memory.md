@@ -3,7 +3,7 @@
 **The problem.** On one-core machines a resident of the full room began at about 600 MiB and reached 1,000 to
 1,100 MiB during a heal, against a target of 700. Large merges took 100 to 400 ms each.
 
-**Result.** The peak in a simulation fell from 983 to 781 MiB, or 752 with one setting of glibc's. That still misses
+**The decision.** Large writes now share equal nodes, and a busy room stays on one thread. Other ideas gained little or cost too much time. The peak in a simulation fell from 983 to 781 MiB, or 752 with one setting of glibc's. That still misses
 the target. The time is unchanged. [Narrower columns](#narrower-columns) later brought it to 648.
 
 ## Reproducing it
@@ -19,7 +19,8 @@ A first version, in which servers got the other side all at once and lagged half
 
 ## What was tried
 
-Seed 2, one run each, on a machine at a load of 30 to 40. Times are only comparable within a few percent. The last
+The resolver keeps recent large merges, and *shifts* one to a similar set of parents instead of starting again ([how](states.md)). The *ends* are the conflicted events
+between which resolution v2.1 takes the conflicted subgraph. Each row is one run of seed 2, on a machine at a load of 30 to 40. Times are only comparable within a few percent. The last
 seal was the same in every row. "Threshold" is `MALLOC_MMAP_THRESHOLD_=262144`.
 
 | | Time | Median join | Peak, MiB | With the threshold |
@@ -30,7 +31,7 @@ seal was the same in every row. "Threshold" is `MALLOC_MMAP_THRESHOLD_=262144`.
 | That, and a changed end re-examines only events that could be above it | 55 s | 0.5 ms | 777 | 752 |
 | That, and 170,000 events in kept merges instead of 400,000 | 65 s | 1.2 ms | | 724 |
 | That, and no shifts of over a quarter of the conflict | 86 s | 2.2 ms | 761 | |
-| That, and parents paired by strands (`cb1a021`) | 88 s | 20 ms | 754 | 728 |
+| That, and parents paired by branches (`cb1a021`) | 88 s | 20 ms | 754 | 728 |
 
 - **Threads.** A room's jobs ran on any thread of a pool, and glibc keeps what is freed in an arena for each thread.
   The worker of a room of 100,000 events now waits a second for the next job before it leaves. The gain is that of
@@ -40,9 +41,9 @@ seal was the same in every row. "Threshold" is `MALLOC_MMAP_THRESHOLD_=262144`.
 - **Wrong guess: merges evict each other.** Five or six large ones fit. Keeping fewer saves 28 MiB and costs a seventh
   more time, which a heal has less of.
 - **Wrong guess: the ends of the subgraph.** The gain was within the noise, so that code went again.
-- **Wrong guess: twenty parents are two or three strands**, so compare one of each. Comparing arrays was 28% of the
+- **Wrong guess: twenty parents are two or three branches**, so compare one of each. Comparing arrays was 28% of the
   profile. But grouping compares every pair for every kept merge, and small shifts paid for that.
-- **Tries of dead strands** do fill their budget, with about 6.3 million branches. With a quarter less for each event
+- **The tries of abandoned branches** do fill their budget, with about 6.3 million inner nodes. With a quarter less for each event
   and key, as few as 4 states stayed committed, and the run had not ended after 120 s.
 
 ## What is left
@@ -69,7 +70,7 @@ apart by their sizes.
 | The main heap, mostly servers' keys | 20 | 5 | See below |
 | **In all**, with the program and the arrays | 584 | 465 | |
 
-- **Rows** (`ef1da0e`). But for its key and sender, a gist is like thousands of others, so a row names a shared model. The state before an
+- **Rows** (`ef1da0e`). But for its key and sender, what the rules read of an event is like thousands of others, so a row names a shared model. The state before an
   event is the base of the one after it. The power levels are one of the `auth_events`, so four bits say which. A timestamp of over 48 bits
   or a height of over 16 goes to a side table.
 - **Keys** (`257bf3a`) were the surprise. Each server had a `BTreeMap` for its one key, and its smallest node has room for eleven: 2.5 KB.
@@ -102,13 +103,13 @@ cheaper gossip and disputes in it (`976fd3c`), and varies: the old build took 9.
 Of a resident's 9 s in that storm, disputes took 21%, inserting the backlog 14%, its signatures 6%, inserting all other events 7%, and choosing
 parents 3%. The rest is spread over TLS, HTTP/2, gossip and waking threads.
 
-- **Wrong guess: a backlog waits for the tries' branches**, so walk the paths of the next 32 events abreast (`3b16807`, removed in `9026f74`).
+- **Wrong guess: a backlog waits for the tries' branches**, so walk the paths of the next 32 events side by side (`3b16807`, removed in `9026f74`).
   Switched on and off by turns within one run, it took 527 and 617 ms against 520 and 577. On the second side it seemed to save a quarter, but we
   think that was the one jump between the sides, which fell in the other half. An event costs about 40 µs, of which a fifth is SHA-256.
 - **Huge pages** (`GLIBC_TUNABLES=glibc.malloc.hugetlb=1`), in one run: a tenth less time in the heal, for 9 MiB more and a restart of 8.8 s
   against 7.4. That is within the noise, and we left it.
 - **Disputes that remember what is vouched for** (`ef1da0e`) still swept the room in their first round, and took 12%. Asking first whether the accused
-  answers at all (`3f55f39`) mended that. Both gave way to the horizon of `976fd3c`, which needs no extra round.
+  answers at all (`3f55f39`) mended that. Both gave way to `976fd3c`'s limit on how far back a dispute looks, which needs no extra round.
 
-Still to be had: the index by ID is half empty, every event's edges name the create event, and telling strands apart walks both sides of
+Still to be had: the index by ID is half empty, every event's edges name the create event, and telling branches apart walks both sides of
 an open heal again after each new event.

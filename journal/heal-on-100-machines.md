@@ -1,13 +1,17 @@
 # The heal on 100 machines
 
-With 100 machines and bursts of 150 joins, the heal collapsed again. From 25 s after it most joins never finished, every
-room's worker was busy all the time, and no two residents agreed when the run ended.
+**The problem.** With 100 machines and bursts of 150 joins, the federation collapsed again when the partition healed. From 25 s
+after that most joins never finished, every room's worker was busy all the time, and no two residents agreed when the run ended.
 Bursts of 15, on 48 machines, had hidden it, except that a backlog of 28,000 events took 12 s and more to pull.
+
+**The decision.** A state's Merkle tries are now made from those of a state that really is near it. They had been made from the
+most recent one, which during a heal is on the partition's other side. We found that only after three wrong guesses, by logging
+every slow job.
 
 ## Three wrong guesses
 
-1. **Too many large merges**, as [last time](storm-on-machines.md). I changed when stragglers are merged: after a lull, and each
-   server after a lull of its own length, so that one goes first and the rest see it. The next run made 14 large merges in all,
+1. **Too many large merges**, as [last time](storm-on-machines.md). I changed when lagging branches are merged: after a quiet period, and each
+   server after a period of its own length, so that one goes first and the rest see it. The next run made 14 large merges in all,
    and collapsed as well. The change stays, because a timer for each server does not scale to a thousand of them.
 2. **The caches were too small.** They had just been cut to save memory. That run had them back at their old size.
 3. **Copies that wait for their ancestors** made retries, and retries made events. That did make a collapse deeper, and both
@@ -42,8 +46,8 @@ The [first run's report](../docs/results/100-collapse/report.txt) counts 73 join
 reason is that the event, or an ancestor, was in no record: the servers that write events down were far behind, and one's export timed out.
 So those could not be checked, and we did not look for them on the disks. No state hash that could be checked differed.
 
-The second run also had a smaller fix. A visit to a contact whose log we had last read 512 events ago counted as a backlog, and
-took the room's one lease, even when nothing was lacking. With 64 contacts that was most visits.
+The second run also had a smaller fix. A sync with a contact whose log we had last read 512 events ago counted as a backlog, and
+took the room's one place for a large transfer, even when nothing was lacking. With 64 contacts that was most syncs.
 In both runs the network itself healed late for a few machines, by up to 40 s, which is in the p99.
 
 The median memory fell by 117 MiB too. We think that was these copies, which we had been [hunting in the allocator](heal-memory.md), but took no profile.
@@ -54,7 +58,7 @@ What was left in the log was disputes. Each round sweeps the whole history, whic
 on one that is busy. Fake witnesses never answer, so every newcomer that met one started the same dispute again. The most popular
 live witness spent 2.8 of the heal's first 3 seconds on them.
 
-We could have made the sweep incremental. But nobody waits for a dispute, so it now waits for calm, for at most 15 s a round, and
+We could have made the sweep incremental. But nobody waits for a dispute, so it now waits until the room is quiet, for at most 15 s a round, and
 a server that was silent is left alone for two minutes. A liar is convicted some seconds later than before.
 
 ## What we learnt about measuring
@@ -75,8 +79,8 @@ Nothing collapsed, and it showed three more things. [bursts.md](bursts.md) tells
   notary took 3 s to answer. Asking all notaries at once, and again when a join begins, is the thing to try.
 - **A side that is one witness short must wait for the heal.** The most popular server is in nearly every list, and it is killed in
   that burst. The network healed 6 to 9.5 s late, so those joins had nobody to turn to. A longer partition seems to heal later there.
-- **At 90 to 100 joins a second, the popular servers queue**, and the p90 is 1.2 s. Slow answers then look like doubt, and further
-  templates add to the load. A witness that said "busy" or "not here" at once, instead of being silent, would tell the two apart.
+- **At 90 to 100 joins a second, the popular servers queue**, and the p90 is 1.2 s. Joining servers then take slow answers for a bad template, and ask for further
+  ones, which adds to the load. A witness that said "busy" or "not here" at once, instead of being silent, would tell the two apart.
 
 A second run had its notaries and its heal on time. Its p99 was 3.2 s, and its bursts from the second on were slow, so the mishaps
 are not the whole story. It kept no logs.

@@ -1,12 +1,15 @@
 # The check that trusts nobody
 
-**The problem.** With one untrusted source, every ancestor must be opened, since any could be a ban. The
-targets for #open-harbor (2,216,895 events) are 1/10 of recomputing with origin notes, 1/3 without, 150 bytes
-an event and 400 MiB. **Size and memory are met. Time is not: it is 1/4.9 and 1/2.5.** [A later entry](history-in-segments.md) goes on from here.
+**The problem.** A verifier without witnesses must open every ancestor, since any could be a ban. The
+targets for the full room (2,216,895 events) are 1/10 of recomputing with origin notes, 1/3 without, 150 bytes
+an event and 400 MiB.
+
+**The decision.** The `history` certificate replaces most signatures by one note from each origin, packs its events, and lets the verifier read ahead.
+**Size and memory are met. Time is not: it is 1/4.9 and 1/2.5.** [A later entry](history-in-segments.md) goes on from here.
 
     roomstate-lab bench certificates --room harbor      # generate --scale 1 --seed 1, room version 12
 
-All runs shared 32 virtual cores with a load of 30 to 180. The bench lets its three contestants take turns
+All runs shared 32 virtual cores with a load of 30 to 180. The bench lets recomputing and the two kinds of certificate take turns
 every 4,096 events, so its ratios mean more than its seconds. Taking turns also costs each its cache.
 
 ## What "recomputing" is

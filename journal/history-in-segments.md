@@ -1,6 +1,6 @@
 # Checking a history in segments
 
-**The problem.** A newcomer without witnesses checks the `history` certificate. For #open-harbor (2,216,895 events) that was 192 MB,
+**The problem.** A newcomer without witnesses checks the `history` certificate. For the full room (2,216,895 events) that was 192 MB,
 and took 21 s on one core and no less on eight. The targets were 120 MB, 12 s on one core and 5 s on eight.
 
 **The decision.** The certificate leaves out what earlier frames have said, and carries untrusted hints that cut it into segments.
@@ -73,7 +73,7 @@ parents' states lie more than 512 steps apart in the tree of states. Planning ta
 | **32** | 3.3 MB | 2 |
 | 48 | 5.6 MB, which misses the size | 0 |
 
-A cut within the heal takes about 440 kB, because its handovers alternate between the two sides. A hint that named its own base state would
+A cut within the heal takes about 440 kB, because the states that it hands on alternate between the two sides. A hint that named its own base state would
 avoid that. It is not built: the verifier could no longer follow the hints with one array.
 
 ### The tail that took 3 s

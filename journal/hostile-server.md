@@ -25,7 +25,7 @@ All runs are `roomstate-lab simulate --hostile`, in a dev build. "Before" is the
 | | Seeds | Failed | Why |
 |---|---|---|---|
 | Before | 1 to 200 | 130 | 58 did not converge, 57 broke a ban, 56 a join, 54 refused users' events, 46 kept a stranger's junk, 33 were not ready after a restart |
-| With the door and the restrictions, but before room notaries and the new join | 1 to 112 | 40 | splits by keys; joins that waited up to 26 s for a silent attacker's key; three faults of the join, below |
+| With [admission](admission.md) and [restrictions](present-state.md), but before room notaries and the new join | 1 to 112 | 40 | splits by keys; joins that waited up to 26 s for a silent attacker's key; three faults of the join, below |
 | At `7a432d2` | 1 to 600 | 3 | one mistake of the checker, and one leak twice |
 | Just before `d3acba6`, with the stronger floods | 1 to 448 | 0 | The leak was still there, and these seeds missed it |
 
@@ -55,7 +55,7 @@ These were new:
 ## What went wrong
 
 - The first attacker missed the heaviest fork in 40 seeds. A fork must be over a thousand valid events long, and be delivered by a server that is
-  still in the room. Its floods were mostly junk, which the door drops, and it had used up its events before the ban. Now most floods are
+  still in the room. Its floods were mostly junk, which admission drops, and it had used up its events before the ban. Now most floods are
   valid messages, it may flood again after the ban, and a name that is shut out asks another to deliver.
 - Even so, only 1 seed in 100 found that fork. Now the attacker often retaliates when it is thrown out. The first version of that found it in none
   of 100 seeds, the second in 3 of 60, and the third in 9 of 100.

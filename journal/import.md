@@ -1,13 +1,16 @@
 # Reading a file of events
 
-**Problem.** An event's ID depends on the room version, and only the create event tells that. It may be on the last
-line, or absent, among events of other rooms or beside a rival with the same room ID. The answer must not depend on
+**The problem.** An event's ID depends on the room version, and only the create event tells that. It may be on the last
+line, or absent, among events of other rooms or beside another create event with the same room ID. The answer must not depend on
 the order of the lines, and the largest room is 1.6 GB of JSON that must be resolved in 700 MiB.
+
+**The decision.** The file is read twice. A quick first pass finds the room and its create event, and the second resolves it while
+other threads check signatures.
 
 ## Two passes
 
 Taking the first create event that comes would depend on order, and holding lines until it comes would take the
-whole file. So the file is skimmed once (standard input is copied to a scratch file first) and then read in earnest.
+whole file. So the file is skimmed once (standard input is copied to a scratch file first) and then read in full.
 
 - The room is the room ID that most events have. Repeats count once, by their `hashes`. Signatures are not checked
   for this vote, so enough junk can outvote a room; `--create` settles it.

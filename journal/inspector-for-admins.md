@@ -1,9 +1,11 @@
 # The inspector for admins
 
-The inspector needed a server that held the whole room. Its headline read "#35 gives way to #1", a partition ran off the screen, and a phone cut off each row's verb.
+**The problem.** The inspector needed a server that held the whole room, which a Synapse's admin does not have. It was also hard
+to read: its headline said "#35 gives way to #1", a partition ran off the screen, and a phone cut off each row's verb.
 
-**The same page and the same handlers now serve a dump or a database.** Explaining and browsing read a trait, `RoomView`, which a server's room and a
-reconstruction both have. Importing into a temporary server would have needed less code, but a server wants a name and keys, and draws everything after a gap as waiting.
+**The decision.** The same page and the same handlers now serve a dump or a database, and long straight runs of events are folded.
+Explaining and browsing read a trait, `RoomView`, which a server's room and an offline reconstruction both have. Importing into a
+temporary server would have needed less code, but a server wants a name and keys, and draws everything after a gap as waiting.
 
 ## Folding
 
@@ -13,7 +15,7 @@ forwards too, so one sweep now builds lists of children, 12 bytes an event, whic
 TARDIS folds runs of events with one parent and one child. In a busy room such a run ends every few events, at a fork that is merged at once. So a run may contain forks that close within 16 events.
 Without that bound, a whole partition would itself be one run, and its merge would vanish.
 
-An auth chain with all its edges is a thicket, since every event cites the create event and the power levels. Edges that others imply are left out.
+An auth chain with all its edges is unreadable, since every event cites the create event and the power levels. Edges that others imply are left out.
 
 ## What the screenshots showed
 

@@ -1,5 +1,12 @@
 # The inspector, and what writing the operator's guide turned up
 
+**The problem.** An operator wants to browse a room of two million events without holding up its joins, and without opening the
+local API to other web sites. Writing the operator's guide also showed that a new key, a backup, a downgrade and a restore did not
+work.
+
+**The decision.** The inspector reads unproven states and the graph in short slices, at the lowest priority. The local API checks
+`Host` and `Origin`. A backup streams SQLite's main files while commits go to the write-ahead log.
+
 ## Looking at a room without getting in its way
 
 A room does one thing at a time, and joins queue behind whatever that is. So the question was less how fast a page
@@ -12,7 +19,7 @@ change met for a key is the entry. That needs one bit a key, can stop anywhere, 
 which is also the most useful order. The price is a page number in place of a cursor, and no alphabetical order.
 
 **The DAG.** Parents are stored and children are not. Taking the events next to one in the log would have been free,
-but the log is in order of arrival, and in #open-harbor the second side of the partition begins 27,769 events after
+but the log is in order of arrival, and in the full room the second side of the partition begins 27,769 events after
 the first: the one fork that matters would not be drawn. An index of children would cost at least 4 bytes an edge in
 every room, looked at or not. I did not build that, because sweeping over all later events turned out quick enough.
 There are two sweeps, since one misses the other branch of a later merge.
@@ -47,7 +54,7 @@ from the old states that certificates and `entries` had it hash; the rows were n
 For the graph and the search, the probe's wait cannot be told from the machine's noise. My guess for the rest was that
 explanations and certificates would both be harmless within 100,000 events, and I had the page ask first beyond that.
 Wrong both ways: a certificate 20,000 back held the room for 262 ms, and explanations, which resolve on a copy, need no
-question. So now only a certificate asks, from 2,000 back. **It still holds up joins when it is asked for**, and an
+question. So now the page asks first only for a certificate, from 2,000 back. **It still holds up joins when it is asked for**, and an
 explanation far back does so for up to 160 ms. Hashing an old state in slices would mend the first.
 
 ## A page on a port that trusts loopback
@@ -85,7 +92,7 @@ open, and a test starts a second server after a backup. The files are frozen one
 parked events move from `server.db` to rooms, so that must come first, but keys must be no older than events, so it must
 come last. It comes first, and the keys come again at the end.
 
-#open-harbor's 742 MB took 1.6 s (`curl …/backup`, from the page cache, with no writes going on). The probe waited 16 ms at
+The full room's 742 MB took 1.6 s (`curl …/backup`, from the page cache, with no writes going on). The probe waited 16 ms at
 most, and the restored server had the same state hash.
 
 **A downgrade** would have done harm. A file of an unknown format counted as damaged, so an older binary would have set

@@ -1,8 +1,11 @@
 # Sharing rooms with a real Synapse
 
-Until now Synapse could join through us and follow. We could not join through it, and had no invites, knocks, leaves or
-restricted joins between servers. All figures are from debug builds on a shared machine with a load of 50 to 85 on
-32 cores, against Synapse 1.167.1 on SQLite.
+**The problem.** Synapse could join through us and follow a room. But we could not join through it, and had no invites, knocks,
+leaves or restricted joins between servers.
+
+**The decision.** A join through Synapse is labelled `unverified` until we have fetched and resolved the whole history. Residents
+tell each other which servers speak only Matrix, and send those ordinary transactions. All figures are from debug builds on a
+shared machine with a load of 50 to 85 on 32 cores, against Synapse 1.167.1 on SQLite.
 
 ## A join that is not verified
 
@@ -21,7 +24,7 @@ would be faster with dead contacts, but any liar could then claim to be Synapse,
 
 Matrix gives history backwards, so nothing resolves until the last page. The pages go into the room as waiting events.
 That made the restart free: what the room misses is where to go on. One trap: a server without peers takes its disk to be
-current after a restart, and would have served a room of one event. Rooms of unverified joins now start as `joining`.
+current after a restart, and would have served a room of one event. Rooms of unverified joins now start with the standing `joining`.
 
 `roomstate-lab interop --only join-synapse --room-version 12 --changes 2500`: 5,008 events, a resident after 3.2 s, about
 1,600 events a second. With the default 128 events it is 0.3 to 0.4 s. Pages are fetched one at a time. Synapse is one
@@ -47,9 +50,9 @@ gossip. Before, only the server that Synapse joined through knew, and with it do
 These were argued, not measured. The chosen one failed twice before it held, both times in the scenario that kills the
 first server right after Synapse's join:
 
-1. The host told "contacts that have answered". It had not yet visited the other resident, which had joined a moment
+1. The server that Synapse had joined through, its host, told "contacts that have answered". It had not yet synced with the other resident, which had joined a moment
    before. That failed in both versions that I ran. I also made the told server wait for the join, which the list can overtake.
-2. Then it failed once in 30 runs (10 seeds, 3 versions). By the logs nobody was told. The likely cause: the host had visited
+2. Then it failed once in 30 runs (10 seeds, 3 versions). By the logs nobody was told. The likely cause: the host had synced with
    the other resident *before* that held the room, and had it down as absent. It now tells those who last spoke to it about
    the room. Since then it has held in 60 runs of 60 (seeds 12 to 31), which makes luck unlikely but does not rule it out.
 
@@ -89,7 +92,7 @@ before it was published. We now never countersign our own users' events. Without
 
 ## ruma's types
 
-The server keeps its own small structs. Events must pass through as the bytes that were signed, which ruma's types also
+([This was reversed later.](ruma-on-the-wire.md)) The server keeps its own small structs. Events must pass through as the bytes that were signed, which ruma's types also
 leave raw; the large answers are streamed, which its responses cannot be; and its IDs are stricter than Synapse's. Where they
 fit is as a second reader: the `endpoints` scenario parses twelve endpoints' answers from both servers with them, and
 compares. It found no difference.

@@ -1,8 +1,10 @@
 # The join under attack
 
-The first tests of the join had only honest, dead and paused servers in them. Reading the code
-against what `docs/protocol/joining.md` promises suggested three holes. Each got a test first, and each test
-failed before its fix (`cargo test -p roomstate-cli --test serve -- deceiving settling`).
+**The problem.** The first tests of the verified join had only honest, dead and paused servers in them.
+
+**The decision.** We read the code three times as a hostile contact, witness or stranger would, and held it against what
+[the guide](../docs/protocol/joining.md) promises. That found three, six and three holes. We fixed each, nearly always after a
+test had failed on it. The first three are in `cargo test -p roomstate-cli --test serve -- deceiving settling`.
 
 ## Three holes
 
@@ -46,7 +48,7 @@ test's fault.
 The newcomer could sign a certificate of its own from its witnesses' statements, which would save a
 round trip. But a server signs only what it has computed. It could also hand the statements over
 beside the certificate, as a join's status does, but then its answer would be the only one that
-`roomstate verify` cannot take as it is. So the resident staples them, at three round trips in all.
+`roomstate verify` cannot take as it is. So the resident attaches them to its certificate, at three round trips in all.
 
 ## The demo's forger
 
@@ -87,12 +89,12 @@ refuse what the residents held, even with honest notaries.
 | one good signature is enough | Learning a key could then never hurt. But Synapse refuses such a copy, and we would pass it on |
 | **keep only the signatures that were checked** | Chosen. The copy that is passed on satisfies both. Those of servers that need not sign stay, as on an invite. Copies that were stored earlier are not cleaned |
 
-**One witness could keep a newcomer in the past.** Witnesses now give templates, and a stale place
-gave way only to one that claimed 512 events more. A witness offered a place 1,100 events back and
+**One witness could keep a newcomer in the past.** Witnesses now give templates, and a stale template
+gave way only to one whose sender claimed to have 512 events more. A witness offered parents 1,100 events back and
 claimed four billion. The join was true and labelled `behind`, but no honest offer was tried. Now a
 witness that finds *none* of its newest 1,024 events there need not outbid the claim. Doing so from
 512 on was not tried: honest templates lag by a second on purpose, and a busy room would then make
-second joins just when it can least afford them. So a boast still buys up to 1,023 events.
+second joins just when it can least afford them. So a false claim still buys up to 1,023 events.
 
 **A contact could block a room for good by posing as Synapse.** If the honest contacts were away for
 a moment, it answered `M_UNRECOGNIZED`, took the plain join on parents that do not exist, and that
@@ -102,7 +104,7 @@ event that the rules reject fails the attempt; those two have no test.
 
 **Eight members could keep every newcomer from stage 3.** A resident has eight places for readers of
 its history, and a request every ten seconds kept one for ever. Now whoever has been turned away for a
-minute takes the oldest place. The limit stays eight, and very many squatters still make it slow.
+minute takes the oldest place. The limit stays eight, and very many idle readers still make it slow.
 
 **What held.** Strict batches: a reduced R, a canonical s, no small order, and 64 secret subsets for
 torsion leave exactly the single rule, and a batch that fails is checked one by one. A join's signature
@@ -145,7 +147,7 @@ take the one place back from a reader as soon as it has waited its minute. A lea
 were thought through and not built: with enough names, either keeps a reader out for longer than now.
 
 **One liar could take both places for checking histories.** With the witnesses away, a later template's referrals are
-followed unvouched. A contact could name two fellows, each of which may spin a history out for 20 minutes. Now a contact has
+followed unvouched. A contact could name two accomplices, each of which may spin a history out for 20 minutes. Now a contact has
 one place at most, and all referrals share a third. Charging a referral to whoever named it was built first, and was
 wrong: an honest contact that names a liar would wait behind it. Two lying contacts can still take both places.
 
@@ -158,6 +160,6 @@ try opens the same file two seconds later. Reads are checked, so it could only h
 |---|---|
 | Both versions of `roomstate-event` on odd events, as JSON and packed, and with bytes changed | 8.2 million inputs, half of them accepted. The same errors, IDs, signed bytes, redactions and packings |
 | `roomstate resolve --all --json` on 300 `hostile` rooms, and on `busy-user` and `invite-chain` at scale 2.5 | The same output |
-| The dispute tests, with the least reach of the horizon cut from 65,536 events to 1 | Every liar is convicted where it lied. The limits on rounds were raised to 16 for this |
+| The dispute tests, with the least distance that a dispute looks back cut from 65,536 events to 1 | Every liar is convicted where it lied. The limits on rounds were raised to 16 for this |
 
-Torn and overlapping records in stage 2's file, stapling and the corked gossip link were read, and not run.
+Torn and overlapping records in stage 2's file, stapled keys and the delayed flushes of gossip were read, and not run.

@@ -1,7 +1,11 @@
 # Verified joins a second from one resident
 
-**The target** is 1,000 a second on one core without network delay, with p99 under 50 ms. **It is met on kept
-connections in three runs of ten on a shared machine, and missed by far when every join opens a new connection.**
+**The problem.** One resident should serve 1,000 verified joins a second on one core, without network delay and with a p99 under
+50 ms.
+
+**The decision.** Joins that arrive together share one choice of parents, and self-signed certificates use P-256. **The target is
+met on kept connections in three runs of ten on a shared machine, and missed by far when every join opens a new connection.**
+[A later entry](one-core.md) goes on from here.
 
     target/release/roomstate-lab bench joining --scale 1
 
@@ -39,6 +43,6 @@ The highest rate with p99 under 50 ms was 500 to 750 before. In ten runs after, 
 
 - Ed25519 is about a fifth: two requests and the event are checked, a statement and a certificate signed.
 - **Past its limit the resident slows down instead of refusing.** Templates wait, more than twenty joins get the same
-  parents, and heads pile up. Heads that fall 1,024 events behind count as stragglers, which are merged only every
+  parents, and heads pile up. Heads that fall 1,024 events behind count as lagging branches, which are merged only every
   10 s. After one overrun, 500 joins one at a time did not bring the cost back down, so the suite starts a fresh server
   for each kind of connection. Handing different heads to templates that are out at the same time should cure it.

@@ -1,8 +1,11 @@
 # Synapse as the judge
 
-**Problem.** "The same answer as Synapse" is the definition of right, and our plain reference resolver cannot
+**The problem.** "The same answer as Synapse" is the definition of right, and our plain reference resolver cannot
 establish it: it shares the rules with the real one, and both come from our own reading of Synapse. It takes
 Synapse itself, rooms in which a misreading changes an answer, and evidence that it would.
+
+**The decision.** `roomstate-lab judge` runs a whole Synapse in its own process, gives it and roomstate over a thousand hostile
+rooms, and compares every answer. A dozen deliberately wrong resolvers must fail the same comparison.
 
 All figures are from `roomstate-lab judge` (Synapse 1.167.1, Python 3.11, a busy 32-core machine).
 
@@ -56,7 +59,7 @@ it. But one merge that Synapse cannot finish then leaves far more events unjudge
 | `--seed 1000000 --rooms 4000` | 4,000 | 309,365 | 302,917 | 6,120 | 279 | 49 | **0** |
 | `--seed 2000000 --rooms 150 --stretch 8` | 150 | 85,337 | 81,399 | 1,979 | 1,947 | 12 | **0** |
 
-The odd PDUs were another matter: their first run differed in 87 of 1,350 rooms. One was a mistake of ours. The
+The tiny rooms with odd or malformed PDUs were another matter: their first run differed in 87 of 1,350 rooms. One was a mistake of ours. The
 rest were of a few kinds that we chose to keep, and that are now stated, each recognised narrowly. Of today's 3,819
 events, 3,664 are as in Synapse and 155 differ in a stated way.
 
@@ -81,7 +84,7 @@ The findings were all at the edges, and none could be read off the specification
 - **A mistake of ours in the generator:** a second create event in version 12 has a room ID of its own, and
   Synapse rightly refused to resolve a merge with it.
 
-[docs/developers/synapse.md](../docs/developers/synapse.md) has the full lists.
+[The guide](../docs/developers/synapse.md) has the full lists.
 
 ## Recorded answers
 

@@ -1,10 +1,10 @@
 # Known losses
 
-**Problem.** One flipped bit in a room's write-ahead log cost 300 of 600 acknowledged events, and the server was ready and said nothing. SQLite takes
+**The problem.** One flipped bit in a room's write-ahead log cost 300 of 600 acknowledged events, and the server was ready and said nothing. SQLite takes
 such a log for one that a crash has torn. An emptied file is a new database to it.
 
-**Decision.** Each database counts its commits, and writes that count to a small file beside it: after its own fsync, and with a second fsync
-before anything is acknowledged. A database that has fewer commits than its count, or no count, is a known loss.
+**The decision.** Each database counts its commits, and writes that count to a small file beside it: after its own fsync, and with a second fsync
+before anything is acknowledged. A database that has fewer commits than its count, or no count, is a *known loss*, which the server reports.
 
 ## The cost
 
@@ -40,9 +40,9 @@ None of these was built.
 
 ## What else was silent
 
-- **Rows.** Log records were counted, but a table's rows were not, and one bit of a page's cell count drops a row. The tally now has the sum of their checksums.
+- **Rows.** Log records were counted, but a table's rows were not, and one bit of a page's cell count drops a row. The database's totals now include the sum of their checksums.
 - **The signing key.** A flipped bit in the seed is a valid key under the old ID. It is now compared with the key of the last run.
-- **Going back.** The counts were first added to the tally's row. Started on such a folder, version 0.1.0 called the longer row damage and
+- **Going back.** The counts were first added to the row with those totals. Started on such a folder, version 0.1.0 called the longer row damage and
   set `server.db` aside, before it had read the stamp that should have made it refuse. Only running the old program showed that. The counts have a row of their own.
 - **Inner nodes.** The test on real servers flipped a key in a B-tree's inner page. The scan at the start passed, the server was ready, and an export then broke off at
   "record 21 is gone". The test in the store had forgiven that case. Files of up to 64 MiB now get `PRAGMA quick_check`. In a

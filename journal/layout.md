@@ -38,11 +38,11 @@ stage 2, the spreading of a join and the budget of disputes into `protocol` adde
 
 We looked for lines to remove in three ways, and found almost none.
 
-- **Twins.** A search for runs of six equal lines in those crates finds API annotations, lists of constants and imports, and two pairs of six lines that only look alike.
+- **Duplicates.** A search for runs of six equal lines in those crates finds API annotations, lists of constants and imports, and two pairs of six lines that only look alike.
 - **Dead code.** One public function in those crates, `room` and `store` had no caller outside tests. It is gone. Every timer is in use.
 - **Mechanisms that may move no figure.** The cached choice that lived longer when it had taken longer is gone [at no cost that we could measure](present-state.md). So are
-  the pause that let jobs gather, the wait for calm before a dispute, the second client for `make_join`, and [the lists of met peers, of a copy's audience and of events held elsewhere](replicas-and-readiness.md).
-  Those went with the code around them, so we have no figure for each alone. Dealing out forward extremities stays, since joins after an overrun cost half as much again without it.
+  the pause that let jobs gather ([which came back](checkpoints.md#joins-a-second)), the wait for calm before a dispute, the second client for `make_join`, and [the lists of met peers, of a copy's audience and of events held elsewhere](replicas-and-readiness.md).
+  Those went with the code around them, so we have no figure for each alone. Sharing out forward extremities among templates stays, since joins after an overrun cost half as much again without it.
   The second clock for lagging branches stays too, as the deadline by which a ban is merged within 30 seconds.
 
 Getting near the aim would take removing features, or the state machines.
@@ -73,7 +73,7 @@ We did not make a `Node` with all the parts in it for `join` and `matrix` to sha
 
 The test at first looked only at top-level modules, and 13 cycles hid below them. It now compares siblings at every depth. A module counts together with its children, so a `mod.rs` and
 the files below it may use each other. Most cycles came from a type that lay beside its first user, and moving it to a file of its own ended them.
-Seven were a type with a part that adds methods to it or drives it, and that part became its child. The door is one: it changes a `LiveRoom`, which holds the door's memory. We preferred that to
+Seven were a type with a part that adds methods to it or drives it, and that part became its child. The code for admission, called the door, is one: it changes a `LiveRoom`, which holds the door's memory. We preferred that to
 splitting the door into data below and functions above, which would have made all its fields public to `rooms`.
 
 ## Types

@@ -1,16 +1,16 @@
 # Live or stapled statements
 
-A newcomer needs three of its nine witnesses to sign what its join's parents resolve to. It can ask them
+**The problem.** A joining server needs three of its nine witnesses to sign what its join's parents resolve to. It can ask them
 itself (*live*), or its contact can ask them and *staple* the answers to the welcome. A signature is
 as good from one hand as from another, so both are sound. We had only ever built the first.
 
-The case for stapling: the newcomer has no connection open, and pays nine handshakes and nine key
+**The decision.** We built both, and kept live statements, which won on time and on work. The stapled variant is `320aebf`, and the commit after it removes it.
+
+The case for stapling was this. The newcomer has no connection open, and pays nine handshakes and nine key
 fetches. A contact keeps its connections, and joins that come together share their parents, so one answer
 could serve many. We expected slightly slower joins, and less work for the popular witnesses.
 
-**Live won, on time and on work.** The contender is `320aebf`, and the commit after it removes it.
-
-## The contender
+## The stapled variant
 
 With `witnesses.stapled = true`:
 
@@ -73,7 +73,7 @@ These are readings of the design. We did not measure them apart.
 
 - **Freshness.** A witness says how many of its newest events the parents lack. That number is not signed, and needs
   no signature on a direct connection. Stapled, the contact can set it to 0, or replay old statements, and so hold a
-  newcomer at a true but stale place. It would take a signed time, and a signature for each answer. The storm's liars do not
+  newcomer at a true but stale point of the history. It would take a signed time, and a signature for each answer. The storm's liars do not
   try this, and both sides were 100% fresh from 30 s after the heal.
 - **Liars go unheard.** A contact passes on only what agrees with it. Both liars were convicted in every run, but half
   as many servers came to hold a proof.
@@ -81,7 +81,7 @@ These are readings of the design. We did not measure them apart.
 
 ## What this does not show
 
-The contender's timers were not tuned, and it had no fault tests beyond the storm. A contact could begin asking when it
+The stapled variant's timers were not tuned, and it had no fault tests beyond the storm. A contact could begin asking when it
 gives the template, which would hide a round trip, and a newcomer could still take templates from its witnesses, at the
 price of the handshakes. No resident was short of CPU here. Stapling may pay where one witness is saturated by
 handshakes and most newcomers share one list. With QUIC a cold connection is a round trip cheaper, which should favour live.

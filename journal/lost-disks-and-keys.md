@@ -1,11 +1,16 @@
 # Lost disks, and keys that nobody can give
 
-Three ways to lose an event or to stall for good were known, and left open by the [fault tests](faults.md).
-`cli/tests/serve/rebuilding.rs` has each on real processes.
+**The problem.** The [fault tests](faults.md) had left three holes open. A server that had lost its disk could become ready
+without the only copy of an acknowledged event. One that had lost its signing key could not check its own past. And one that
+joined and vanished left an event whose key nobody could supply.
+
+**The decision.** A server leaves a counter with its replicas, by which it notices that its disk has gone back, and then waits for
+all of them. A server without notaries may borrow a vanished server's key from a replica or from its witnesses.
+`cli/tests/serve/rebuilding.rs` has each case on real processes.
 
 ## A rebuilt server did not wait for the only copy
 
-A acknowledges an event whose copy is on B, and loses its disk while B is cut off. It catches up with C and says that
+Server A acknowledges an event whose copy is on B, and loses its disk while B is cut off. It catches up with C and says that
 it is ready. Now it denies the event, and an operator who trusts `/ready` may take B's disk next.
 
 | Option | Why not |
@@ -13,26 +18,26 @@ it is ready. Now it denies the event, and an operator who trusts `/ready` may ta
 | Wait for every peer after every start | One dead peer keeps all others unready |
 | Wait for every peer if the folder is empty | A first start is empty too, and an old backup is not |
 | Count starts, and let peers keep the highest count | A server that crashes a few times on its old disk counts past it |
-| **Marks**: a random number for each run and a counter in it, on the disk and with the peers | Chosen |
+| **Disk generations**: a random number for each run and a counter in it, on the disk and with the peers | Chosen |
 
-A disk that has never reached the mark which a peer holds has gone back. Only then, or after damage, does the server
-wait for all its peers. The finding is a file, so it outlasts a crash. A first start meets no mark, and an intact disk
+A disk that has never reached the generation which a peer holds has gone back. Only then, or after damage, does the server
+wait for all its peers. The finding is a file, so it outlasts a crash. A first start meets no generation, and an intact disk
 has reached them all, so both are as quick as before.
 
-It has a price. Under the fault tests' fire, where some peer is nearly always down, a server stays unready for longer
-after each lost disk: see the share of refusals in [promises.md](../docs/promises.md).
+It has a price. In the fault tests, where some peer is nearly always down, a server stays unready for longer
+after each lost disk: see the share of refusals in [the campaigns](faults.md#campaigns).
 
 What remained then ([since changed](replicas-and-readiness.md), but for the first point):
 
-- A backup is known to be old only if a peer in reach has heard from the server since. Marks go to the first eight
+- A backup is known to be old only if a peer in reach has heard from the server since. Generations go to the first eight
   peers twice a second while events come. At first they went to one peer every 5 s, and seed 57 of the simulation
   restored a backup of 1.8 s before that nobody in reach could tell from new. The window is smaller now, and not gone.
 - An ordinary restart still ends on the word of one server that is caught up, and that one may lag. Seed 48 then found a
   server that took a newcomer's word 0.2 s after its own peers had each failed once. For the first 10 s, only a
   configured peer can now excuse another, and [most of them must answer](simulation.md#the-three-that-were-left-open).
 - A peer that never returns is given up after `limits.rebuild_wait_s`. The metric `awaited_peers` goes on showing it.
-- Only configured peers keep marks. A server without any cannot know on whom it left its copies.
-- If a peer is itself behind and has only *rejected* events that we lack, we count as level with it. They come a round
+- Only configured peers keep generations. A server without any cannot know on whom it left its copies.
+- If a peer is itself behind and has only *rejected* events that we lack, we count as up to date with it. They come a round
   or two after it has caught up. Reading its whole log would close that, and was not done.
 
 ## Keys

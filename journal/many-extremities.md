@@ -1,6 +1,6 @@
 # A certificate for every answer, whatever it costs
 
-**The problem.** Any member can make thousands of forward extremities. With 2,000 the `history` link of the current state
+**The problem.** Any server in a room can make thousands of forward extremities. With 2,000 the `history` link of the current state
 was too long for HTTP, and with 16,400 the current state was an error for good. A request with an old `?since=` worked for
 up to a minute on the room's thread, and then answered 200 without a certificate. Four slow readers took all `history` streams.
 

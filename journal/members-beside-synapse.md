@@ -1,10 +1,10 @@
 # Members beside Synapse
 
-**Problem.** Matrix assumes that every server in a room holds the room. Synapse answers an invite through the inviter's server, expects
-each event from somebody who can also supply its ancestors, and stops sending to a server that fails. A member has no history, cannot
+**The problem.** Matrix assumes that every server in a room holds the room. Synapse answers an invite through the inviter's server, expects
+each event from somebody who can also supply its ancestors, and stops sending to a server that fails. A [member server](../docs/protocol/members.md) has no history, cannot
 make a join template, and does not know which of 4,000 servers run Synapse.
 
-**Decision.** Residents do all of it. The one that takes a member's event sends it on. A member hands Synapse's joins, knocks and leaves to a
+**The decision.** Residents do all of it. The one that takes a member's event sends it on. A member hands Synapse's joins, knocks and leaves to a
 resident with Synapse's own signature, and answers everything else with 200 or 404. Only the chosen designs were built.
 
 ## Passing a request on
@@ -14,7 +14,7 @@ resident with Synapse's own signature, and answers everything else with 200 or 4
 | The member asks in its own name, for another server's user | The resident would need a second set of checks. In a restricted room the template tells whether a user is in some other room, which only that user's server may learn |
 | An HTTP redirect | The request's signature names the member as its destination |
 | The member builds the answer to `send_join` | It needs the auth chain of the room's settings, and the names of all servers in the room |
-| **The same request, with both signatures** | Chosen. The handlers are unchanged, and see Synapse as the sender, so the resident also becomes its gateway |
+| **The same request, with both signatures** | Chosen. The handlers are unchanged, and see Synapse as the sender, so that resident also sends it the room's events from then on |
 
 A request's signature has no time in it, so a relay can repeat a request for ever, and it reads the answer. That is why only a server that
 may read the room can be a relay, and why `backfill` and `state` are not passed on: the member would see history that is

@@ -1,12 +1,11 @@
 # Members: taking part without the history
 
-## The problem
-
-The join was verified in 263 ms, and then the user could do nothing. Sending, reading and leaving all got a 404 until the server had
+**The problem.** The join was verified in 263 ms, and then the user could do nothing. Sending, reading and leaving all got a 404 until the server had
 downloaded and recomputed 2.2 million events, which took 7 to 13 minutes. We found that by using the server as a new user would. No
 test had tried to talk after stage 1.
 
-[docs/protocol/members.md](../docs/protocol/members.md) says what was built. This entry says why. Most of these choices were made by argument and not by
+**The decision.** A server is a *member* of the room as soon as its join is verified. It follows the room through a feed from one resident, and checks each batch of events, called a frame,
+against its witnesses' signatures. [The guide](../docs/protocol/members.md) says what was built, and this entry says why. Most of these choices were made by argument and not by
 measurement, and each says so. The one trade-off that was built both ways is in [sealed-and-step-frames.md](sealed-and-step-frames.md).
 
 ## A frame depends on nothing but the two sets of heads
@@ -38,12 +37,12 @@ updates to a member that has just restarted, which is when it knows least about 
 ## A resident's word counts for nothing
 
 A hostile feeder can acknowledge a member's event and drop it. We considered asking two residents for every event, which doubles the
-requests and still fails with two liars. In its place the event stays in the outbox until it lies under the witnesses' signatures, and is
+requests and still fails with two liars. In its place the event stays in the outbox until the witnesses have signed heads that descend from it, and is
 offered to another resident if that takes seconds. The honest case costs nothing. In the same way, one resident's refusal may be a lie,
-so an event is given up only after three.
+so an event was given up only after three refusals ([later](members-under-attack.md), only after its witnesses').
 
 That was not enough. A black-box check with cuts and lost disks lost 17 of 11,794 acknowledged events, all from members whose own disks were whole.
-Cut off from its witnesses, a member followed by steps. Its events then cited events that only the feeder had, and left the outbox as soon as a
+Cut off from its witnesses, a member followed by [step frames](sealed-and-step-frames.md), which need no witness. Its events then cited events that only the feeder had, and left the outbox as soon as a
 step brought them back. Keeping them in the outbox alone would not have helped, since their parents went with the feeder's disk. Refusing to send
 without witnesses would have, but then steps would be good for reading only. So an event now cites the last heads that the witnesses signed.
 The cost is a branch that grows older during an outage, and at most 64 events until it ends. Steps have since been

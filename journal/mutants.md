@@ -1,9 +1,9 @@
 # What mutants showed of each crate's own tests
 
 **The problem.** `certificate` once passed its own tests with the witness threshold switched off, because the tests that would have noticed lay in
-other crates. We moved the tests home, but did not know what else they miss.
+other crates. We moved each test to the crate that it tests, but did not know what else they miss.
 
-**The decision.** We ran cargo-mutants 27.1.0 on `rules`, `resolve`, `certificate` and `protocol`, each against its own tests alone, with the files
+**The decision.** We ran cargo-mutants 27.1.0, which makes small changes to the code and reports those that no test notices, on `rules`, `resolve`, `certificate` and `protocol`, each against its own tests alone, with the files
 that decide whom to believe first. We wrote a test for each survivor that changes a verdict, a hash or what is signed, and left those that change only speed.
 
     cargo mutants -p roomstate-CRATE --test-tool nextest --shuffle -f FILE …
@@ -31,7 +31,7 @@ Not run: `resolve`'s `History`, `certificate`'s chunks and `history`, and most o
 | The join rule `invite` could be read as unknown | The cases had every other rule, and a missing one | `rules/tests/cases/member.txt` |
 | Packed auth fields could come back with another sender | Only `resolve` packs them | every case is packed and unpacked |
 | A retired or expired key could sign requests | Only `federation` asked | `protocol/src/keys/document.rs` |
-| A contact could have a newcomer sign another event than its join | The join's stories have honest event types | `protocol/src/join/template.rs` |
+| A contact could have a newcomer sign another event than its join | The join's scripted tests have honest event types | `protocol/src/join/template.rs` |
 | A frame could repeat an event, or show any unmerged message | Only running members showed those | `certificate/tests/certificates/frames.rs` |
 
 We then ran those files again, and the new state machines of the join for the first time:

@@ -1,7 +1,12 @@
 # Making one core serve more
 
-This follows [joins-a-second.md](joins-a-second.md). [The performance page](../docs/results/performance.md#one-resident) has the figures
-from a quiet machine. Those here are from a shared one, at loads of 10 to 65, and only pairs that ran side by side mean much.
+**The problem.** [The first measurement](joins-a-second.md) missed 1,000 joins a second by far when each join opens a new
+connection, as real ones do. One core also took in too few single events once each had to be copied to a replica.
+
+**The decision.** We made handshakes cheaper, removed many small costs, batched writes in front of each room, and let two servers
+share a name behind a load balancer. **1,000 new servers a second is still missed.**
+[The results](../docs/results/performance.md#one-resident) have the figures from a quiet machine. Those here are from a shared
+one, at loads of 10 to 65, and only pairs that ran side by side mean much.
 
     roomstate-lab bench joining --scale 0.05 --visitors tls,strangers
 
@@ -16,7 +21,7 @@ At 250 a second, a join fell from 2.13 to 1.75 ms over TLS, and from 3.68 to 1.7
 
 ## The benchmark was too kind
 
-Its newcomers' keys were pinned, and they hung up at once. Real ones are strangers that stay. With those, and by reading the listener:
+Its newcomers' keys were pinned, and they hung up at once. Real ones have unknown keys, and stay connected. With those, and by reading the listener:
 
 - Each new key was an fsync of `server.db`, and saving the next one **waited for it on the network's thread**. Keys now queue in memory.
 - An idle QUIC connection was pinged every second for ten. Now it is pinged only while an answer is awaited.
@@ -29,9 +34,9 @@ It was also too harsh: its own threads could run on the server's core, until `3e
 ## The rest is flat (`a53b30c`)
 
 After the handshake, nothing was above a ninth: the certificate 11%, three signature checks 10%, the commit 5%, reading the same
-few events 3.5%. So there are many small cuts. The join's signature stands for its request's. Saving and welcoming are one job.
+few events 3.5%. So we made many small savings. The join's signature stands for its request's. Saving and welcoming are one job.
 A room keeps the last 48 events that it was asked for, and a server its last 16 signed statements. Above 320 joins a second the
-room's worker rests 3 ms when idle, so that jobs share a wake-up and an fsync.
+room's worker pauses for 3 ms when idle, so that jobs share a wake-up and an fsync.
 
 | Over TLS: time a join at 750 and 1,000 a second | | |
 |---|---|---|
@@ -47,8 +52,8 @@ Not done: templates without a signature, which would let anybody probe for bans,
 
 ## Heads that pile up
 
-Joins under way together each leave a head, and a template cites twenty. Heads that a choice leaves over are now dealt out among
-templates (`rooms/crowd.rs`), and past 128 waiting templates comes 429. Before, a resident did not recover from one overrun.
+Joins under way together each leave a head, and a template cites twenty. The heads that do not fit are now shared out, or *dealt*, among
+the templates, and past 128 waiting templates comes 429. Before, a resident did not recover from one overrun.
 Now a join after it mostly costs what it did before, though the first seconds are still slow.
 
 **The price is useful work during the overrun.** Each dealt template is a merge of its own, of states that are the further apart
@@ -67,7 +72,7 @@ Alone, one core met 1,111 a second long ago. Nobody had measured it with the def
 machine. Checking and resolving were 16% of that profile. The rest was threads waking, an fsync for each event, and the copy's request.
 
 Grouping in the room's worker cannot help, since on one core it is done before the next event is checked. So requests now gather
-in front, while the room's last group is on its way (`intake/convoy.rs`), and a lone small event is checked where it arrives.
+into a write batch, while the room's last batch is on its way, and a lone small event is checked where it arrives.
 Groups across rooms would be larger, but one busy room would then hold up all. With a peer the next run gave 1,539, and the quiet
 machine 1,200 to 1,700. Without a peer, the quiet machine shows no gain: 2,047 to 2,099 before, and 1,908 to 2,296 after.
 
@@ -119,8 +124,7 @@ since anybody could then strip it from the copy that we pass on.
 from one script. Sharing one core, an event cost 2 to 7% more than it had, in six pairs, with the same number of fsyncs. The profiles show
 no single cause. So **we could not reproduce most of the fifth**. Each commit had run its own harness, which may explain it.
 
-The profile did show 3.4 events an fsync. A batch touches dozens of rooms, and had committed in all of them before the next was
-screened. Now a batch that has been screened queues once more, behind those that wait, so all reach their rooms together. With nobody waiting it costs nothing.
+The profile did show 3.4 events an fsync. A batch touches dozens of rooms, and had committed in all of them before the next was checked. Now a batch that has been checked queues once more, behind those that wait, so all reach their rooms together. With nobody waiting it costs nothing.
 
 | Four runs each, in turn, without LTO | Events a second on one core | fsyncs | On four cores |
 |---|---|---|---|

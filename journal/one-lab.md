@@ -1,4 +1,4 @@
-# One fault scenario, and planted bugs that do not rot
+# One fault scenario, and planted bugs that survive refactoring
 
 **The problem.** `faults` and `simulate` had each their own clients, load, faults and ending: one on threads, one on tasks. They
 had drifted apart, and each new fault had to be written twice. The lab also had four ways to start a process and two proxies.
@@ -21,15 +21,15 @@ The planted bugs below are the better evidence.
 ## The server on default settings
 
 Every server in the old scenario had replicas or notaries, so nothing noticed that a lone server stopped working when a stranger
-left its room. We did not add a lone server to the cast: its calls always succeed, so they would have diluted the limits on how many
+left its room. We did not add a lone server to the others: its calls always succeed, so they would have diluted the limits on how many
 of the others' calls must. It has its own user and its own faults, and a model that is just a list of acknowledged events.
 
 Two of the old checks had to give way to the design. Rejected events are now compared only among replicas, since others are no longer
-sent them. A newcomer may answer 403 in the posted room, whose story can undo its join.
+sent them. A newcomer may answer 403 in the posted room, whose history can undo its join.
 
 ## Planted bugs
 
-`bugs.patch` named files and lines, and a rebuild that moves most files breaks all of it at once. Hooks in the server would not rot,
+`bugs.patch` named files and lines, and a rebuild that moves most files breaks all of it at once. Hooks in the server would not go out of date,
 but would put code that loses events into the product. So each edit in `bugs.toml` now names a piece of text that occurs once in the
 sources, mostly a function's signature. Moving code breaks nothing, a rename breaks one line, and `run --check` finds that in a second, in CI.
 
@@ -44,7 +44,7 @@ sources, mostly a function's signature. Moving code breaks nothing, a rename bre
 | no witnesses needed | 0 at first, and then 13 of 100 | 9 |
 | no catching up | 11 | 29 |
 | a copy on every replica, where one would do | 14 | 34 |
-| five needless seconds before it is caught up | 10 need more acts | 38 |
+| five needless seconds before it is caught up | 10 need more rounds of faults | 38 |
 | one question in 50 refused | 34 refusals in the campaign | the campaign |
 | damage that is not recorded as a loss | 11 | |
 | transaction IDs that are forgotten | 32 | |

@@ -7,7 +7,7 @@
 3. `roomstate verify` exited 0 on a saved `/entry` answer whose `event`, `entry` and `proof` had all been changed.
 4. `resolve`, `explain`, `diff` and the API spoke of "the current state" when they had resolved 24 of 2,219 events.
 
-**The decision.** A verifier refuses what its question does not pin, and accounts for every field of an answer. An answer
+**The decision.** A verifier refuses an answer whose room its question does not determine, and accounts for every field of an answer. An answer
 about the present carries the number of events that it leaves out.
 
 ## Which room is an event in?
@@ -19,7 +19,7 @@ cites nothing could be proven. Before room version 12 such an event fits every c
 | Option | Why not |
 |---|---|
 | Always require `--create` | It breaks every documented command, to guard a case that no accepted message or membership can be |
-| Refuse events without ancestors at the door | Synapse accepts some, and a verdict would then differ |
+| Refuse events without ancestors when they arrive | Synapse accepts some, and a verdict would then differ |
 | Require `--create` only if no event of the question descends from the create event | **Chosen.** The verifier already tracked which events are cited, so it is three lines |
 
 The other two bases need nothing. A checkpoint names its create event, and so does each statement that a witness signs.
@@ -79,7 +79,7 @@ Keeping the key in memory would not do. A restored room does not repeat its chec
 after a restart would cost the million again. The key is therefore in the event's record, 32 bytes for each such
 invite. `roomstate-lab judge --rooms 300` found no difference from Synapse, and all 51 rules rejected something.
 
-## Tests at home
+## Each crate's own tests
 
 The tests of `certificate` and `resolve` lived in `lab`, because the hostile rooms and the reference resolver did. So
 `cargo test -p roomstate-certificate` passed with the witness threshold off. Those tools are now the `testkit` crate, which
@@ -94,4 +94,4 @@ knows no server, and each crate's tests are its own. Each of these changes was t
 | No check that the room is pinned | one in `rooms` |
 | No budget for invites' keys; the signer not restored | three in `invites` |
 
-`cargo-mutants` has not been run.
+`cargo-mutants` [was run later](mutants.md).

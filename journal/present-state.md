@@ -4,8 +4,8 @@
 Those were the heaviest branch, cut down to 20. So a banned server that had 1,100 backdated messages delivered was on
 the heaviest branch again, and 200 sibling messages pushed a ban out of the 20.
 
-**The decision.** The parents are stored, and move only forward. What they lack of bans, kicks, ACLs, join rules and
-power levels is replayed over their state, and everything needs permission from both states.
+**The decision.** The parents are stored, and move only forward. The bans, kicks, ACLs, join rules and
+power levels that they lack, called *restrictions*, are replayed over their state, and everything needs permission from both states.
 [The guide](../docs/protocol/present-state.md) has the rules.
 
 Three ways of choosing parents became one pure module, which also runs on a model of a room.
@@ -66,7 +66,7 @@ The merge itself took 135 ms. We had planned to make the replay incremental, and
 | A choice serves for 40 ms, not 8 | 778, 558, 528 | 1,148, 1,695, 1,500 | 885, 745, 815 |
 | For 100 ms | 665 | 1,358 | 860 |
 
-- Dealing out forward extremities stays: without it, joins are still dear after an overrun.
+- Dealing out, which gives each template other forward extremities to merge, stays: without it, joins are still dear after an overrun.
 - A choice used to serve for longer when it had taken longer. That is gone, since longer fixed times gained nothing that we could see.
 - **Up to 1,250 joins a second the cost is the same, but the ceiling is lower**: about 1,500, where the old code twice passed 1,800.
   A profile is flat, with about 4% in the choice. Our guess is that the 16 chosen parents stay until a join on them comes back, so more

@@ -1,13 +1,16 @@
 # The race against Synapse
 
-Our figures for Synapse's joins came from another day and another room. `roomstate-lab race` measures both in one run.
-[docs/results/performance.md](../docs/results/performance.md#the-race-against-synapse) has the results. Every run here was on a shared
-machine of 32 cores, at a load average of 12 to 210.
+**The problem.** We wanted to say how much faster our join is than Synapse's, but our figures for Synapse came from another day
+and another room.
+
+**The decision.** `roomstate-lab race` has both join the same room in one run, with Synapse's background work switched off.
+[The results](../docs/results/performance.md#the-race-against-synapse) meet two targets, and **miss the one for the resident's
+processor time**. Every run here was on a shared machine of 32 cores, at a load average of 12 to 210.
 
 ## Getting a room of 100,000 into Synapse
 
 Synapse cannot import a room, and making 100,000 users join through its client API would give another room than ours. So a
-Synapse joins through roomstate, which is one of the heats anyway, and is then the resident for the others. The generated
+Synapse joins through roomstate, which is one of the measurements anyway, and is then the resident for the others. The generated
 servers do not exist, so a notary inside the race is handed their key documents, and both kinds of server ask it.
 
 ## A win that was not one

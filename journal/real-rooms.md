@@ -1,15 +1,15 @@
 # Real rooms: one way in, and gaps at the cost of a whole room
 
-Of eight real dumps, roomstate could answer for one. Keys blocked five, the format five, and gaps nearly all. A production
-Synapse has rooms with 1,651 gaps, and `resolve --all` over a few hundred took minutes.
+**The problem.** Of eight real dumps of Matrix rooms, roomstate could answer for one. Missing keys blocked five, the format five,
+and gaps nearly all. A production Synapse has rooms with 1,651 gaps, and `resolve --all` over a few hundred took minutes.
 
-**Every source is now turned into the same two things**: a file with one event a line, which the existing import reads, and
-somebody's word about the room's states. **What then waits behind a gap is worked out once, in one pass**, in a `Reconstruction`
-that has no seals. [docs/operators/real-rooms.md](../docs/operators/real-rooms.md) says how to use it.
+**The decision.** Every source is turned into the same two things: a file with one event a line, and somebody's word about the
+room's states. What then waits behind a gap is worked out once, in one pass, in a `Reconstruction` that has no seals.
+[The guide](../docs/operators/real-rooms.md) says how to use it.
 
-## Why the server's shadow was slow
+## Why the server's way of assuming states was slow
 
-[The shadow](assumed.md) was made for one or two assumptions on a running server. Reading it showed four costs that grow with their number:
+The [*shadow*](assumed.md), a copy of a room's history in which assumptions hold, was made for one or two assumptions on a running server. Reading it showed four costs that grow with their number:
 
 - Each assumed state is a whole list, whose auth chain is walked through the log again.
 - Each is built from a whole state, although it differs from the previous one in a few entries.

@@ -1,9 +1,9 @@
 # Redactions that erase
 
-**Problem.** Redactions were a filter on three of Matrix's endpoints. Every other path gave the whole event, so a server that
+**The problem.** Redactions were a filter on three of Matrix's endpoints. Every other path gave the whole event, so a server that
 joined after a redaction received the message, and nothing ever left the disk.
 
-**Decision.** The room overwrites the target's record with its redacted copy. No reader knows of redactions, so a new endpoint cannot
+**The decision.** The room overwrites the target's record with its redacted copy. No reader knows of redactions, so a new endpoint cannot
 forget them. A second later the write-ahead log is emptied.
 
 ## Where to erase

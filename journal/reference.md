@@ -1,10 +1,10 @@
 # Testing an incremental resolver against a plain one
 
-**Problem.** The real resolver walks no auth chain, and moves a finished merge to new parents by replaying
+**The problem.** The real resolver walks no auth chain, and moves a finished merge to new parents by replaying
 only what changed. Its mistakes would be stale caches, which show only when similar large merges follow each
 other. Synapse is the judge, but needs Python and a database.
 
-**Chosen.** `lab::reference` keeps a whole state map at each event and walks every chain, in the order of the
+**The decision.** Tests compare it with a plain reference resolver, now in `testkit`. That keeps a whole state map at each event and walks every chain, in the order of the
 specification's text. It shares only the authorisation rules with the real resolver. It gives all 13 of
 ruma's expected states, with their events rebuilt so that the real IDs sort as the made-up ones do.
 

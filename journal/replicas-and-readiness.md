@@ -7,7 +7,7 @@ server never asked for it back. "Caught up" was decided in eight places, and in 
 
 **The decision.** Only the replicas in the settings hold copies, and only they are waited for. One pure function,
 `readiness::is_caught_up`, decides. A remote server's answer can make it true and never false, which a test checks for
-every kind of answer. The list of met peers, the audience of a copy and the set of events known to be elsewhere are gone.
+every kind of answer. The list of met peers is gone, and so are two lists that tracked who might get a copy and which events were safe elsewhere.
 
 ## What an acknowledgement's number demands
 
@@ -16,7 +16,7 @@ every kind of answer. The list of met peers, the audience of a copy and the set 
 | After a loss | Before | Now |
 |---|---|---|
 | A silent replica | was given up after ten minutes | is waited for until the operator accepts the loss |
-| A replica that is behind, with a rejected event that we lack | counted as level, since its log was shorter and its heads were here | has its whole log listed, unless length and digest equal ours. That is 32 bytes an event |
+| A replica that is behind, with a rejected event that we lack | counted as up to date, since its log was shorter and its heads were here | has its whole log listed, unless length and digest equal ours. That is 32 bytes an event |
 | An event whose parents were "elsewhere" | needed no ancestors on the replica. Elsewhere could be a stranger | always needs them there |
 | A room that a replica pushes to a wiped server before the list of rooms comes | counted as newly joined, and did not delay `/ready` | is behind, like the others |
 
@@ -46,7 +46,7 @@ the room, as in most of our tests. So the room also stores the residents that it
 
 ## The one transfer
 
-A room runs one large transfer, so that no event is checked twice. Whoever asked first got it, and a holder came back after
+A room runs one large transfer, so that no event is checked twice. Whoever asked first got the right to lead it, the *lease*, and a holder came back after
 250 ms while the others paused for a second. A member that trickled valid events could keep it.
 
 | Option | Why not |

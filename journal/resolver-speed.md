@@ -1,9 +1,14 @@
 # Making the resolver fast: it waits for memory, not for SHA-256
 
-The first full-size run (`b30e372`) missed four kinds of target: intake, the cold merge, memory and the restart.
-[docs/results/performance.md](../docs/results/performance.md) has the figures from a quiet machine, before and after. Those for
-single steps below come from `perf` and a throwaway driver, which restored the first 2 million events of
-#open-harbor and then inserted the rest. That machine was overloaded (load 30 to 50 on 32 cores), and the same
+**The problem.** The first run in the full room (`b30e372`) missed four kinds of target: taking in events, the first merge of a
+partition, memory and the restart.
+
+**The decision.** The profile showed cache misses, and not hashing. So the tries now read in passes that overlap, a merged trie
+reuses its parents' subtrees, and two bits for each event prune the walk for the conflicted subgraph.
+[The results](../docs/results/performance.md#the-resolver) have the figures from a quiet machine, before and after.
+
+The figures for single steps below come from `perf` and a throwaway driver, which restored the first 2 million events of
+the full room and then inserted the rest. That machine was overloaded (load 30 to 50 on 32 cores), and the same
 binary took 33 to 67 µs an event. So trust the shares of a profile and the memory more than the times.
 
 ## The tries
@@ -14,7 +19,7 @@ profile, and making, adding, releasing and walking branches had 28%. Those were 
 | Tried | Result |
 |---|---|
 | Huge pages (`GLIBC_TUNABLES=glibc.malloc.hugetlb=1`) | 60 µs an event against 64: within the noise. I did not confirm that the kernel granted them. Dropped |
-| Passes of independent reads: walk all paths abreast, make the branches, fetch every sibling, hash last. Hashes apart from children (`190f1a1`) | 64 → 56 µs |
+| Passes of independent reads: walk all paths side by side, make the branches, fetch every sibling, hash last. Hashes apart from children (`190f1a1`) | 64 → 56 µs |
 | The same commit: SHA-256 padded by hand, and hints for the subgraph (below) | 56 → 32 µs |
 | Fetching the free slots before writing to them (`288679b`) | Making branches: 16% → 8% of the profile |
 

@@ -1,9 +1,9 @@
 # Retries
 
-**Problem.** A message is saved before its copies are placed. If placing them failed, the client got 429, and three tries sent the
+**The problem.** A message is saved before its copies are placed. If placing them failed, the client got 429, and three tries sent the
 message three times. A refused `POST /rooms` left a room.
 
-**Decision.** Requests take a `txn_id`. The room's file lists each one in the same commit as its event, and the event carries the ID's hash.
+**The decision.** Requests take a `txn_id`. The room's file lists each one in the same commit as its event, and the event carries the ID's hash.
 
 | Where to keep the ID | Why not that alone |
 |---|---|

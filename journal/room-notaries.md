@@ -5,7 +5,7 @@ resident then built on a join that the others could not check, and the room was 
 
 **The decision.** A room's create event names notaries, and an event there needs a key that one of them has signed. A key
 ID may have several keys, so a notary that has been shown two signs both, and everybody admits both.
-[docs/operators/keys.md](../docs/operators/keys.md) has the rules and their price.
+[The guide](../docs/operators/keys.md) has the rules and their price.
 
 ## What a join pays
 
@@ -22,7 +22,7 @@ The figure is the time of `POST …/join` until `verified`, for three fresh newc
 |---|---|---|
 | none | | 1,425, 1,450, 1,459 |
 | the contact | | 1,444, 1,461, 1,459 |
-| another resident, also the newcomer's own notary | never: the staple does | 1,441, 1,429, 1,426 |
+| another resident, also the newcomer's own notary | never, since the newcomer sends its notarised key along | 1,441, 1,429, 1,426 |
 | another resident, unknown to the newcomer | when the join arrives | 2,136, 2,138, 2,139 |
 | the same | when it has made the template (370b261) | 1,934, 1,931, 1,933 |
 | the same | **before it checks the request for the template** | 1,433, 1,430, 1,429 |
@@ -42,7 +42,7 @@ profile and on a machine that was overloaded:
 | `--room-notaries` | 358 ms | 1,217 ms | 0 |
 | `--room-notaries --unknown-notaries` | 513 ms | 2,055 ms | 0 |
 
-The last row also loses the staple that spares the contact its own fetch, which is so with or without room notaries.
+The last row also loses the stapled key that spares the contact its own fetch, which is so with or without room notaries.
 The two were not measured apart. Before the contact asked early, that row was 674 and 3,851 ms with 20 newcomers.
 
 ## An event names its key

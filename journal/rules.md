@@ -1,19 +1,23 @@
 # The rules: read each event once, then never touch a string
 
-**Problem.** Resolution checks the same event many times, and a room holds 2 million of them. The first
-merge after #open-harbor's partition alone checks 50,000. Rules that parse JSON or compare user IDs at each
+**The problem.** Resolution checks the same event many times, and a room holds 2 million of them. The first
+merge after the full room's partition alone checks 50,000. Rules that parse JSON or compare user IDs at each
 check would set the pace of every merge, and would need each event's content in memory.
 
-**Chosen.** `Gist::of` reads an event once into 24 bytes, with names interned. What is rare (power levels,
+**The decision.** Each event is read once into 24 bytes, its *auth fields*, with names interned. What is rare (power levels,
 the create event, third-party invites) sits behind an `Arc`. No other layout was built, so these figures
 stand alone. Three runs on a busy machine, with warm caches:
+
+**Since then.** A seal holds [only the verdict](certificates-of-steps.md#smaller-decisions), and no longer the rule. Third-party
+invites [remember their key](pinning-and-gaps.md#work-that-a-sender-can-cause), and [budgets](admission.md) bound what an origin
+may send.
 
     cargo run --release -p roomstate-rules --example cost
 
 | | Measured |
 |---|---|
 | Check a public join | 23, 25, 25 ns |
-| Read a join into a gist | 211, 147, 147 ns |
+| Read a join into auth fields | 211, 147, 147 ns |
 | Read power levels of 200 users | 21, 21, 28 µs |
 | Hold 10,000 of those | 26 MiB |
 | Hold 700,000 names | 36, 35, 35 MiB |
@@ -28,7 +32,7 @@ Three things follow from the verdict being sealed and proven:
   depend on it. So rules 10.6 to 10.10 each run over all entries, where one loop over the entries would name
   whichever fault had the smallest number.
 - **What no state could mend is decided while reading.** Rules 9 and 10.1 to 10.3 are therefore named before
-  rule 6. That changes no verdict, and it is why a malformed event needs nothing kept beside its gist.
+  rule 6. That changes no verdict, and it is why a malformed event needs nothing kept beside its auth fields.
 
 ## Third-party invites
 
@@ -59,6 +63,6 @@ and odd values at any depth of the content. Of 933,418 events in 48,000 rooms, S
 refused 436,524 by a rule, and raised some other error on 131,383. Our verdict differed on none. The lasting
 form of this comparison is `roomstate-lab judge`.
 
-**Not solved.** A gist is made before the verdict is known, and names are never forgotten. Rejected power
+**Not solved.** The auth fields are read before the verdict is known, and names are never forgotten. Rejected power
 levels can so leave thousands of names in memory, and a rejected third-party invite up to 64 KiB. Only a limit
 on what each origin may send bounds that.

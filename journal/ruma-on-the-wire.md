@@ -1,9 +1,9 @@
 # Ruma's types on the wire
 
-**Problem.** The code for Matrix servers spelt out each path, query and body by hand, in a dozen small structs. Only the tests against
+**The problem.** The code for Matrix servers spelt out each path, query and body by hand, in a dozen small structs. Only the tests against
 Synapse showed whether they matched the specification.
 
-**Decision.** Requests and responses are ruma's types. One extractor and one function, in `matrix/src/wire.rs`, put them on our own
+**The decision.** Requests and responses are ruma's types. One extractor and one function, in `matrix/src/wire.rs`, put them on our own
 client and request signatures. Events stay raw JSON, because ruma reads and verifies them less strictly than Synapse does.
 
 | Not ruma's | Why |

@@ -1,10 +1,12 @@
 # Sealed frames alone, or step frames too
 
-A member gets new events in sealed frames, which its witnesses must sign. While they do not, its feeder could send step frames, which
-the member checks by running the rules itself. That costs traffic, and buys independence from the witnesses.
+**The problem.** A [member server](../docs/protocol/members.md) gets new events in *sealed frames*, which its witnesses must sign.
+While they do not, its feeder could send *step frames*, which the member checks by running the rules itself. That costs traffic,
+and buys independence from the witnesses.
 
-**We built both, and removed step frames.** With a small budget, the work of 128 steps and 256 KiB for each update, they made no
-difference on this benchmark's traffic. With one that fits Harborline's rate they were worse than none. `af81690` is the last commit that has them.
+**The decision.** We built both, and removed step frames. With a small budget, the work of 128 steps and 256 KiB for each update,
+they made no difference on this benchmark's traffic. With a budget that fits a busy room they were worse than none. `af81690` is
+the last commit that has them.
 
 ## What was compared
 
@@ -36,7 +38,7 @@ Each figure is one run.
 | | | | down | 750 | 1.6 ms | 13.3 / 22.6 s |
 
 The times in the full room have a flaw that has nothing to do with frames: see below. Large steps also made an update of 1,060 KiB, and
-took the member to 53 MiB. We did not find out why they were so late. A member rests in proportion to the bytes and the work that a feed
+took the member to 53 MiB. We did not find out why they were so late. A member pauses in proportion to the bytes and the work that a feed
 costs it, which is the likely cause. `1b9b3a6` went back to the small budget, and `083cf0f` removed the switch.
 
 We had expected small steps to work at 2 events a second. They delivered nothing there either, **and we do not know why**. One update that

@@ -1,8 +1,10 @@
 # What a second look at the safety promises found
 
 **The problem.** After the first fixes for lost events and misleading answers, twelve of 10,080 simulated seeds still failed for two
-reasons, two checks had been loosened to pass, and a notary could lose its own rooms by changing its key. **The decisions** follow, one
-for each cause. Each has a scripted test, since a seed tells another story after any change.
+reasons, two checks had been loosened to pass, and a notary could lose its own rooms by changing its key.
+
+**The decision.** A key document's expiry is read by its own server's clock, every signed join is kept, a member checks a history before it hands it on, and a notary's appointment
+is stored with its key. Each has a scripted test, since a seed plays out differently after any change.
 
 That campaign, at `5a423a3`, had 29 failing seeds in all: 19 plain, 7 with `--hostile` and 3 with `--members`. No state was wrong of 2,105,246,
 and no acknowledged event was lost of 2,457,718.
@@ -47,7 +49,7 @@ its referrals, because the user's contacts take turns.
 | Pass a resident's stream through | A hostile resident's junk would come from our own API, with a 200 |
 | **Fetch it, check it, and then hand it on** | Chosen. The next resident is asked if one fails. It costs as much as a join without witnesses, and the certificate is held in memory meanwhile |
 
-The checker had also let any 403 for a newcomer's state pass in the hostile room, whose story can undo a join. It now asks the offline
+The checker had also let any 403 for a newcomer's state pass in the hostile room, whose history can undo a join. It now asks the offline
 resolution for a merge in which that join really loses.
 
 ## A notary's appointment belongs with its key

@@ -1,11 +1,17 @@
 # The server's core: rooms, acknowledgements and overload
 
-**Problem.** A `Room` is single-threaded and can be busy for seconds. A server holds thousands of them, four servers
+**The problem.** A `Room` is single-threaded and can be busy for seconds. A server holds thousands of them, four servers
 share a core, and nothing may be reported that a crash could take back.
+
+**The decision.** Everything that touches a room is a job in that room's queue, and no job's result leaves before the room's
+database has committed. A room borrows a thread only while it has work.
+
+**Since then.** Only [replicas](replicas-and-readiness.md) hold copies, [admission](admission.md) has replaced the allowances, and
+soft failure [no longer chooses parents](present-state.md).
 
 ## One rule for durability
 
-Everything that touches a room is a job in that room's queue. The worker holds a job's *result* until the room's
+The room's worker holds a job's *result* until the room's
 database has committed. Reads wait too if a write came before them in the same group, so no handler has to think
 about fsync, and a duplicate cannot be acknowledged ahead of the original. The worker is a thread from Tokio's blocking
 pool, borrowed while the queue has work. An idle server has 5 threads and 3.8 MiB of its own memory (19 MiB with the
@@ -14,7 +20,7 @@ program's pages), and was ready 80 ms after its start.
 A thread for each room, and a fixed pool, were not built. The first costs a stack for every idle room. With the second,
 as many long resolutions as there are threads stop all other rooms, which is what we must not do.
 
-Seen with #open-harbor: while one request rebuilt the tries at the millionth event (1.8 s), `/health` took 13 ms and
+Seen with the full room: while one request rebuilt the tries at the millionth event (1.8 s), `/health` took 13 ms and
 another room's state 36 ms. While a history certificate streamed (347 MB), the same room answered at its head in 22 ms.
 
 ## What one core takes in
@@ -40,12 +46,12 @@ a 0.13 ms fsync, a room's worker is done before the next signature is checked. G
 busy room. With every fsync delayed by 5 ms (`strace -e inject=fsync:delay_exit=5000`), joins to one room ran at 132 a
 second from one client, and at 2,088 from 64 clients, 17.6 to an fsync.
 
-**Wrong guess: that small rooms are small.** The first run took 2.2 KiB an event, eight times #open-harbor's rate. Each
+**Wrong guess: that small rooms are small.** The first run took 2.2 KiB an event, eight times the full room's rate. Each
 room kept its 1,024 to 2,048 latest states and 2 MiB of SQLite pages, whatever its size. Now a room keeps one state for
 every 64 events (128 at least), and all files share 16 MiB of cache. The same import went from 395 to 203 MiB, at the
 same CPU time (17.2 and 16.9 s). After a restart those rooms take 68 MiB, so there is more to gain.
 
-## #open-harbor
+## The full room
 
 707 MiB of disk. 572 MiB of memory when ready and 613 at the peak of loading; 657 after an old state and a whole
 history had been served. **The 5 s restart was not met on the busy machine**: 7.3 and 8.4 s to ready (7.1 s of CPU) at
@@ -72,7 +78,7 @@ Versions 10 and 11 mostly give the same ID, and otherwise only one fits the sign
 none, so it would have been acknowledged under its version 10 ID in a version 11 room. Now the sender's signature
 decides, and an event that nothing decides is refused.
 
-Nothing saved is evicted, so strangers get an allowance and then 429. Two weaknesses remain. Enough fake servers can use
+Nothing saved is evicted, so remote servers get an allowance and then 429. Two weaknesses remain. Enough fake servers can use
 up the shared allowance for good; strangers' events then get in only ancestors first, as pulls bring them. And the
 account of events that wait inside a room is in memory, so each restart grants it anew.
 

@@ -1,9 +1,12 @@
 # Checking signatures, singly and in batches
 
-**Problem.** A signature takes about 45 µs and parsing its event 4. Residents must check each one exactly as
+**The problem.** A signature takes about 45 µs and parsing its event 4. Residents must check each one exactly as
 libsodium does. A verifier of a whole history needs only authorship, and must get it for a fraction of that.
 
-**Measured.** Commit `5a0318a` holds all contenders:
+**The decision.** Single checks use ed25519-dalek's `verify` with two extra checks on bytes, which gives libsodium's verdicts. A
+history's signatures are checked in batches of our own, at a quarter of the cost.
+
+Commit `5a0318a` holds all the variants that we measured:
 
     cargo run --release -p roomstate-event --example costs
 

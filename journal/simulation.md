@@ -1,11 +1,11 @@
 # A simulation that a seed replays
 
-**Problem.** `roomstate-lab faults` makes about one run a minute, and a seed does not fix its timing. A bug that needs
+**The problem.** `roomstate-lab faults` makes about one run a minute, and a seed does not fix its timing. A bug that needs
 three things to happen within 100 ms is seldom met, and never twice. The server was not written for simulation: it read
 `Instant` in twenty files, drew from `rand::rng()`, kept `HashMap`s, and used threads, SQLite and sockets.
 
-**Result.** Three seams in the server, and a preloaded library for the rest. The first 600 seeds, which took a minute,
-found five bugs, and two of them lost acknowledged events. [docs/contributors/simulation.md](../docs/contributors/simulation.md) has the campaign.
+**The decision.** `roomstate-lab simulate` runs the real servers on one thread. It replaces three small parts of the server, and a preloaded library replaces the clock and randomness. The first 600 seeds, which took a minute,
+found five bugs, and two of them lost acknowledged events. [The guide](../docs/contributors/simulation.md) says how to run it. An *act* below is one round of faults.
 
 ## Where to cut
 
@@ -39,7 +39,7 @@ switch in the real server, so it stays.
 
 ## The bugs
 
-The seeds are those of working copies, the first five near `1309473`. Other builds tell other stories with them.
+The seeds are those of working copies, the first five near `1309473`. In other builds they play out differently.
 
 1. **An acknowledged event whose ancestor was on one disk** (seeds 101, 341). A server makes X, and X's copy fails, so X
    is refused but stays. It builds E on X, and a peer takes E's copy as a waiting event. E is acknowledged, the disk is
@@ -49,13 +49,13 @@ The seeds are those of working copies, the first five near `1309473`. Other buil
 
    That first fix was too wide. In a heal it made each acknowledgement wait until a second server had done the same
    large merge, and in a storm on 100 machines that had saturated its rooms, these copies failed and were retried. But a
-   parent that came by gossip, is a peer's head or was acknowledged is safe already. `sync/elsewhere.rs` remembers the
+   parent that came by gossip, is a peer's head or was acknowledged is safe already. The server remembered the
    last few thousand of those, and only other parents are asked for (`c7542e7`).
 2. **A copy on a server that would never give it back** (186). A mirror has no member in the room. Its peers were slow,
    so the copy went to a newcomer, which resolved it. After the mirror's disk was lost, the newcomer answered every
    resident with "your server is not in this room". Such a copy now counts only if its holder lets the sender read.
 3. **A newcomer's heads moved back** (160, 172, 230, 594). Before stage 3 it gives a resident's current state, and the
-   next resident may be behind the last. `join/trail.rs` keeps what was given. Staying with one resident would have
+   next resident may be behind the last. It now stores the heads that it has given. Staying with one resident would have
    needed no disk, but fails exactly when that resident does.
 4. **A disk that was full for a moment ended a join** (17 seeds), until somebody restarted the server. An error with a
    retry hint is now retried.
@@ -78,7 +78,7 @@ Seeds 20,001 to 23,000 passed at `a8f6ae9`. Later runs found three more, each ab
 7. **One stale peer excused a silent majority** (57, at `96a48a0`). A server came back with a disk two seconds old. One
    connection to each of two residents broke, a third peer was caught up but stale, and it gave a current state without
    four events. Now a silent majority gets three seconds (`a32bcf6`; the unit test of `caught_up` had asserted the
-   opposite), and marks spread faster (`f025b24`). That narrows the window, and does not close it.
+   opposite), and disk generations spread faster (`f025b24`). That narrows the window, and does not close it.
 8. **A job ran on a half-updated room** (10094, at `52c2347`). A failed write leaves the history one event ahead of the
    seals. The worker throws such a room away, but only after the group's other jobs, and one of those panicked. Ending
    the group at the failure makes that seed pass, and is the fix.
@@ -96,7 +96,7 @@ of the checker was changed.
 |---|---|
 | Wait for every peer | One dead peer stops every restart |
 | A longer grace | The same bug in longer partitions |
-| Go on only while a majority holds our newest mark | The small side of a partition would stop taking events |
+| Go on only while a majority holds our newest disk generation | The small side of a partition would stop taking events |
 | **All but one configured peer, or a majority, however long it takes** | Chosen. The wait ends after `rebuild_wait_s`, as a rebuild's does |
 | **A backup says that it is one** | Also chosen: the archive holds the file `rebuilding`. It does nothing for snapshots |
 
@@ -113,13 +113,13 @@ cover those that it pulled, but needs a durable note of where each came from: wi
 any server that once served it. That was not built, so the gap for pulled events is stated in the promises.
 
 **Too few current states** (1867). We had put this down to its faults, and that was wrong. In the trace, the last partition ends
-at 52.8 s, all three mirrors are soon level with each other, and they stay unready until 61.7 s. The newcomer, restarted with
+at 52.8 s, all three mirrors are soon up to date with each other, and they stay unready until 61.7 s. The newcomer, restarted with
 them, would not let them read and was "undecided" until it had caught up, which it could do only from a mirror that had. Only
-the ten seconds of bug 6 ended that, and each blackout began them again. Once all configured peers are level, undecided now
+the ten seconds of bug 6 ended that, and each blackout began them again. Once all configured peers are up to date, undecided now
 counts as a no. So a seed that fails for too few answers deserves to be read.
 
 With these two fixes alone put on `c7542e7`, both seeds pass. The faults of 1867 are the same, and its servers agree 5.2 s after
-the last, where it was 12.3 s. It still needs all four acts. The story of 2364 changes, so its pass shows less than its test does.
+the last, where it was 12.3 s. It still needs all four acts. Seed 2364 plays out differently, so its pass shows less than its test does.
 
 No seed has failed since: 30,001 to 33,000 with the server of `1ca0415`, 33,001 to 35,500 at `ae9995c`, and 40,001 to 50,000 at
 `03d8cf7` (`simulate --seed 40001 --seeds 5000`, and the same from 45001). No seed has shown the two gaps that remain.
@@ -230,4 +230,3 @@ lost acknowledged events.
 | one question in 50 refused | none alone | too many refusals in the campaign |
 
 Another, a skipped check in the resolver, was not tried: it would be in the offline resolution too.
-

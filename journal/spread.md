@@ -1,8 +1,11 @@
 # Spreading and catching up
 
-**Problem.** Every resident must get every event: within 3 s in calm, within 30 s of a heal with 50,000 conflicting
+**The problem.** Every resident must get every event: within 3 s normally, within 30 s of a heal with 50,000 conflicting
 events, and 2 million of them after a wipe. Connections and traffic may not grow with the federation, and a tenth of
 the peers lie or stall.
+
+**The decision.** Gossip spreads new events, each room compares forward extremities with a bounded number of contacts, and a
+server that is behind reads another's log as IDs and fetches the events from anybody.
 
 All figures are from real processes, with round trips of 25 to 229 ms added by the lab's proxy:
 
@@ -22,7 +25,7 @@ cores were shared with other work, at a load of 40 to 100, so times are pessimis
 | 96 | 0.05 | 36 / 57 | 4,367 | 466 / 684 ms | 5.9 s (2,787) |
 | 192 | 0.01 | 35 / 48 | 4,381 | 723 / 1,116 ms | 6.8 s (556, after 90 s apart) |
 
-Connections are flat from 16 servers on. Idle traffic grows until a visit to a random contact nearly always needs a new
+Connections are flat from 16 servers on. Idle traffic grows until a sync with a random contact nearly always needs a new
 TLS handshake, and then stops. Spreading grows with the number of hops. Nothing above 192 was run with this command, and
 only that run had notaries.
 
@@ -65,5 +68,5 @@ so they went again. The two runs were not under the same load; it is worth anoth
 
 A full contact list made room by dropping a contact that was failing. In a partition those are exactly the far side, and
 the near side keeps naming more of its own. A 20 s partition between 96 servers healed well, and so did the unit test of a
-30-minute one, because it had no hearsay in it. With hearsay added, that test had found no way back after another 30
-minutes. Now up to 16 contacts that once answered are kept and retried. A real 30-minute partition has not been run.
+30-minute one, because its contacts named no further servers. Once they did, that test had found no way back after another 30
+minutes. Now up to 16 contacts that once answered are kept and retried. A real 30-minute partition [was run later](../docs/results/faults.md).

@@ -1,10 +1,13 @@
 # The whole state in half the time
 
-**Problem.** On 100 machines of one core, [stage 2](../docs/protocol/joining.md) took 14.5 s in the median and 34 s at p99, against a target of 30.
+**The problem.** On 100 machines of one core, fetching the whole state after a join ([stage 2](../docs/protocol/joining.md#stages-2-and-3)) took 14.5 s in the median and 34 s at p99, against a target of 30.
 In [that run's rows](../docs/results/100-to-residents/joins.jsonl), a newcomer that was alone on its machine mostly took 8 to 15 s. The slowest
 shared their machine with another, or fell into the heal. So the newcomer's processor time came first.
 
-**Result.** The full #open-harbor, 608,126 entries, eight residents on loopback, and three newcomers on one core. Two runs of three waves,
+**The decision.** The newcomer writes chunks to a plain file and checks them on one thread, and a resident repacks only the
+entries that have changed. That halves the time.
+
+The table is of the full room, with 608,126 entries, eight residents on loopback, and three newcomers on one core. It has two runs of three waves,
 both commits side by side and then with their cores swapped, on a shared machine at a load of 30 to 65.
 
 | `tools/stage2.sh` | `f823932` | `077e470` |

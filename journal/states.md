@@ -1,10 +1,10 @@
 # How states are held, and how merges reuse work
 
-## The problem
-
-A state must be cheap to fork, to compare and to commit to, at any of 2 million events, in 700 MiB.
+**The problem.** A state must be cheap to fork, to compare and to commit to, at any of 2 million events, in 700 MiB.
 The same step function must also check a whole history at a tenth of the cost of recomputing, which
 leaves about 5 µs an event.
+
+**The decision.** The resolver computes on persistent arrays, and the Merkle tries only commit to the results. There is one algorithm for merges, and it is incremental.
 
 The options below were weighed by counting hashes and cache misses before any code existed. Only the
 chosen ones were built, so **these figures are estimates**. What was measured afterwards is in
@@ -15,7 +15,7 @@ chosen ones were built, so **these figures are estimates**. What was measured af
 | Option | Estimate for each event | Verdict |
 |---|---|---|
 | Compute on the two Merkle tries, as first planned | 66 nodes, 8 µs; 3 to 4 µs even without hashing | too slow for the `history` basis |
-| One mutable state, moved from fork to fork by deltas | least of all on a chain; 50,000 changes for each switch between the sides of a partition | a cliff |
+| One mutable state, moved from fork to fork by deltas | least of all on a chain; 50,000 changes for each switch between the sides of a partition | far too slow in a heal |
 | Persistent arrays on `Arc` | 16 counts touched for each node that is copied, 2 to 3 µs | too slow |
 | **Persistent arrays in an arena, with mark and sweep; tries only to commit** | 20 copies of 64 bytes, 0.3 µs | chosen |
 
@@ -26,7 +26,7 @@ implementations of `World`, which a verifier needed anyway.
 
 Checkpoints every 16,000 events would have held about 200 MB. Spacing them geometrically came to about
 50 MB, and still cost time in proportion to the age. Walking the tree of changes from the nearest state
-that is ready to read costs the same order of time and no memory, so there are no checkpoints. It also
+that is ready to read costs the same order of time and no memory, so there were no checkpoints ([until later](checkpoints.md)). It also
 made a restart simple: the log holds each event's changes, and only the newest state is built.
 
 ## Paths

@@ -1,10 +1,13 @@
 # The store: SQLite or redb, and how many files
 
-**Problem.** A room keeps about 290 bytes an event on disk, and reads them back at random while it proves
-things. #open-harbor has 2.2 million of them, has to fit in 1 GiB, and has to be served 5 s after a restart.
+**The problem.** A room keeps about 290 bytes an event on disk, and reads them back at random while it proves
+things. The full room has 2.2 million of them, has to fit in 1 GiB, and has to be served 5 s after a restart.
 Four servers share one core, so the store may not take much memory either.
 
-**Measured.** Commit `18b5a6a` holds both contenders, each with a 2 MiB cache and a CRC-32 on every record:
+**The decision.** Each room is one SQLite file, with checksums of our own. We built the same log on redb too, and it was slower to
+commit and to open.
+
+Commit `18b5a6a` holds both engines, each with a 2 MiB cache and a CRC-32 on every record:
 
     cargo run --release -p roomstate-store --example compare -- sqlite|redb FILE write|read
 
@@ -22,7 +25,7 @@ would. ext4 on a virtual disk, the file in the page cache; two read runs, both g
 | Random read | 4.0, 4.1 µs | **3.4, 3.7 µs** |
 | Peak memory | 6.6 MiB | **5.8 MiB** |
 
-**Chosen: SQLite.** It commits twice as fast, does not read the whole file after a crash, and its file is 7%
+**Why SQLite.** It commits twice as fast, does not read the whole file after a crash, and its file is 7%
 longer than the data. redb's file is sparse and passes 1 GiB, which counts as soon as someone copies it.
 redb's quick-repair mode would shorten the open at some cost to each commit; that was not measured.
 The price is a C compiler and about a minute of the first build.

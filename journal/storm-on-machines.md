@@ -1,11 +1,17 @@
 # The storm on real machines: the heal that collapsed
 
+**The problem.** The first time that [the storm](storm.md) ran on separate machines with the full room, it collapsed when the
+partition healed. Joins stopped finishing, and the residents never agreed.
+
+**The decision.** Every new event had become a large merge of its own. Servers now leave half-fetched branches unmerged, and let
+late events wait so that one merge takes in many. We also compared QUIC with TCP, and kept both.
+
 ## The baseline
 
 `2778e93`, tagged `baseline`, is the first commit at which the storm runs the verified join from start to
 finish. On one machine and a small room it looked slow but sound: [storm.md](storm.md) has those figures.
 
-We then ran it on one-core machines with the whole of #open-harbor, in eight sites 25 to 230 ms apart.
+We then ran it on one-core machines with the full room, in eight sites 25 to 230 ms apart.
 Machines differ in speed, and their traffic goes through tunnels that use the same core. These storms last
 120 s, so each resident meets 5 times (48 machines) or 10 times (16) as many newcomers a second as at full size.
 
@@ -24,7 +30,7 @@ No run had a wrong answer. The second, and the baseline on 48 machines, count 23
 as `lost`: they, or an ancestor, had not reached the residents that write events down when time ran out. We did
 not look for them on the disks.
 
-## First guess: the join needs better hedges
+## First guess: the join needs better second attempts (hedges)
 
 Two causes were known from the small runs, and we fixed those first.
 
@@ -41,9 +47,9 @@ They fixed the small runs, and did nothing for the collapse.
 
 A resident's metrics 14 s after the heal showed 6,726 of 28,000 events pulled, and jobs of up to 400 ms.
 
-1. **The backlog queued behind uploads.** Inserting pulled events shared the last lane with chunks of state for
-   newcomers, and got one slice of 5 ms for each round of them. It has a lane of its own now.
-2. **Every new event was a large merge of a new shape.** A draft took all heads, among them the head of a backlog
+1. **The backlog queued behind uploads.** Inserting pulled events shared the lowest priority with chunks of state for
+   newcomers, and got one slice of 5 ms for each round of them. It has a priority of its own now.
+2. **Every new event was a large merge of a new shape.** A new event cited all heads, among them the head of a backlog
    that was half pulled. Each such event costs 100 to 400 ms, *on every resident*, and 11 a second arrive. Slow
    residents stay mid-backlog for longer and so make more of them. Reuse does not help, since the shapes differ by
    thousands of events. (We first blamed the size of the cache of merges. [heal-memory.md](heal-memory.md) shows
@@ -51,11 +57,11 @@ A resident's metrics 14 s after the heal showed 6,726 of 28,000 events pulled, a
 3. **Pulls displaced each other.** The right to run a large transfer lapsed after 2 s, and the first chunk from a
    far peer takes longer. Logs showed three or four pulls of exactly one chunk before one got going.
 
-For the second, making the merge faster could never be enough, so we stopped making them. `rooms/strands.rs`
+For the second, making the merge faster could never be enough, so we stopped making them. A server now
 counts the ancestors by which heads differ. Half a backlog is not merged. Two sides of similar weight are merged
 at once. After that everybody builds on the merge, and what slower servers add to the old sides waits up to 10 s,
 so that one merge takes in many. We count ancestors and not state, since a merge drops the events that lose, and
-its own parent would then look like a rival. Changes 1 and 2 went in together, so we cannot say what each gave.
+its own parent would then look like a partition's other side. Changes 1 and 2 went in together, so we cannot say what each gave.
 
 The costs: an event on an old side can take 10 s longer to bind new events, and more if there are over 20 such
 heads. And this restrains only our own servers. Others can still send large merges as fast as they like.

@@ -1,9 +1,11 @@
 # The storm with members
 
-The storm used to end for a newcomer when its join was verified. It now goes on: each newcomer's user sends a message at once, and
-must be shown everybody else's. This entry says how that is checked, and what the first runs found. Three faults were in the
-server: a member that became a resident lost events from its timeline, a paused witness still held up some joins, and a slow disk
-made a heal take a minute. [docs/contributors/storm.md](../docs/contributors/storm.md) is the manual.
+**The problem.** The storm ended for a newcomer when its join was verified, so it did not show whether the user could talk.
+
+**The decision.** Each newcomer's user now sends a message at once, and must be shown everybody else's. Each reader keeps a count
+and a sum of hashes, so that every delivery is checked. The first runs found three faults in the server: a member that became a
+resident lost events from its timeline, a paused witness still held up some joins, and a slow disk made a heal take a minute.
+[The guide](../docs/contributors/storm.md) says how to run it.
 
 ## Checking nine million deliveries
 
@@ -55,7 +57,7 @@ merges, but that run kept no logs. **Not fixed:** a first message waits 600 ms a
 the join, and a member whose feeder withholds takes 5 s to notice. With a tenth of the residents lying, the latter alone keeps
 delivery from its target: in four runs of 100 newcomers on one machine, its p99 was 5.1 to 8.1 s.
 
-## Two changes that rest on a spoilt run
+## Two changes that rest on an overloaded run
 
 A run of the full room on one overloaded machine collapsed: each resident got about an eighth of a core. Its times mean nothing, but
 its log of slow jobs shows where work piles up once a heal is late. Of 552 slow jobs with a large merge, 321 were witnesses'

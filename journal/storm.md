@@ -1,19 +1,22 @@
 # The storm as an instrument
 
-The main figure is a p99 across up to 1,000 machines, so the harness has to be trusted before any gain
-is. These are its decisions. None of them was a contest between two built versions: where an option was
-dropped, it was on the arithmetic given here.
+**The problem.** Our main figure is the p99 of a verified join across up to 1,000 machines, during a partition. No gain can be
+trusted unless the benchmark that measures it can.
+
+**The decision.** [The storm](../docs/contributors/storm.md) has no coordinator. Each machine works out the whole schedule, drives
+only its own servers and writes down what it saw, and everything is judged afterwards. None of the choices below was a contest
+between two built versions: where an option was dropped, it was on the arithmetic given here.
 
 **No machine tells another anything.** A coordinator would be cut off by the very partition that is being
 tested, and would add its own round trips to each time. So the schedule is a pure function of the
 arguments, each host drives only its own servers, and all judging happens afterwards. The price: hosts
-start by the clock, and all wait out the whole patience.
+start by the clock, and all run until the last deadline.
 
-**Residents have to be members.** A server may read a room only if it has a user in it, and the generated
+**Residents have to be in the room.** A server may read a room only if it has a user in it, and the generated
 room knows nothing of the storm's host names. Listing everybody in `peers` would have exempted them from
 the limits on strangers. Instead, one join for each resident is signed offline, in a chain that starts
 before the partition, and one event on each side merges it. That also gives each side a single head,
-which makes "descends from both sides" exact. Liars begin their story at the first of those joins.
+which makes "descends from both sides" exact. Liars begin to lie at the first of those joins.
 
 **Prepared once, finished on each machine.** Importing checks 2 million signatures, which is minutes on one
 core. So the common history is imported once, and each host posts its side's backlog to a server that

@@ -3,7 +3,7 @@
 **The problem.** Every template that a newcomer tried became a join event, and it tried as many as it took. With witnesses that
 were not in the room a join wrote 12, and a failed join wrote 17 while telling the user that it had failed.
 
-**The decision.** The first template is still signed blindly, since that is what makes a join [two round trips](two-round-trips.md).
+**The decision.** The first template is still signed before any witness has vouched for it, since that is what makes a join [two round trips](two-round-trips.md).
 The second is the last, so it is signed only when it is known to work. The newcomer is now a state machine
 (`crates/protocol/src/join`), whose tests play such cases against scripted servers.
 
@@ -56,7 +56,7 @@ At that load `bench joining` could not tell the two apart. A join on kept connec
 
 ## Removed, and left open
 
-- Disputes no longer wait for a calm moment. [Waiting had only moved them](bursts.md#where-a-bursts-core-went). Its removal was not measured
+- Disputes no longer wait until the room is quiet. [Waiting had only moved them](bursts.md#where-a-bursts-core-went). Its removal was not measured
   in a room that is large enough for it to matter.
 - The demo's newcomer used the join that the forger had saved, on the forger's old parents, as a retry now must. The demo forgets that join first.
 - Without witnesses nothing tells how recent a template is.

@@ -4,7 +4,9 @@
 contact take 690 ms on the longest line, so any second attempt was too late. The slow joins were nearly all second attempts.
 Attempts went one after the other, because each contact's template made an event of its own.
 
-No setting of the hedge's delay could fix that. Hedging earlier had already given half the newcomers two join events.
+No delay before the second attempt, the *hedge*, could fix that. Hedging earlier had already given half the newcomers two join events.
+
+**The decision.** One join goes to all contacts at once, the nearest server gives the template, and templates cite events that are a second old.
 
 ## What changed (`5f334f1`)
 
@@ -12,7 +14,7 @@ No setting of the hedge's delay could fix that. Hedging earlier had already give
    save the join and prove it. So there is nothing to hedge. A staller or a liar costs no time and no second event.
 2. **Witnesses are asked for templates too.** The nearest of twelve servers has usually answered before the handshake with a far
    contact is done. The join then leaves with the end of that handshake.
-3. **Templates are a second old** (`rooms/ripe.rs`). The first two make four or more servers need the same parents at once, and
+3. **Templates are a second old.** The first two make four or more servers need the same parents at once, and
    the newest events are still on their way to some. All residents cut at the same moments, so joins in a burst share merges.
    We did not measure this one alone.
 
@@ -22,8 +24,8 @@ change what `via` means, and we left it.
 
 ## What the machines said
 
-100 machines of one core, the whole of #open-harbor, 1,500 newcomers that stop after stage 1, in bursts of 150. One run each.
-Times are p50 / p90 of one burst, in ms. The command is the [storm's](../docs/results/performance.md), with
+100 machines of one core, the full room, 1,500 newcomers that stop after stage 1, in bursts of 150. One run each.
+Times are p50 / p90 of one burst, in ms. The command is the [storm's](../docs/results/storm.md), with
 `--seed 1 --newcomers 1500 --duration 120 --until verified`. In the first column's run, some hosts were ready late.
 The second column's build is that change before a rebase, with extra logging.
 
@@ -38,7 +40,7 @@ The first column's later windows are of 5 s, and its run was 150 s long, not 120
 - **Asking all nine witnesses for a template hurt.** The most popular are in three lists out of four, and had queues of 1.5 s.
   Now the question is withdrawn once there is a template, and put later only to a witness that seems to know something else.
   [Cheaper handshakes](one-core.md) landed at the same time.
-- **I had removed the parents from before a backlog**, thinking that a doubting witness's template would do. It did not: while
+- **I had removed the parents from before a backlog**, thinking that a template from a witness that lacks the parents would do. It did not: while
   servers pull, gossip within a side breaks, and a second is not old enough. Joins went through seven templates. They are back,
   as the only template and not as a second one.
 - **Referrals were random**, so after the heal half were on the wrong side. They are now the nearest that a resident knows.

@@ -1,7 +1,10 @@
 # The wire: round trips, keys, and where gossip runs
 
-**Problem.** A verified join starts from no connections, at round trips of up to 230 ms, with a second to spend.
+**The problem.** A verified join starts from no connections, at round trips of up to 230 ms, with a second to spend.
 That is four round trips. Everything in `crates/federation` was chosen by counting them.
+
+**The decision.** A server sends its notarised key along with its requests, a join's requests use QUIC, and gossip runs over the
+federation port.
 
 ## What one request costs
 
@@ -58,7 +61,7 @@ The price is connections for each room and not for each peer, hence `limits.goss
 192 servers that each joined a user at the same moment, with no notaries, made the lab's proxy run out of its 20,000
 file descriptors. By count, each server has to fetch 191 keys over 191 connections. With two notaries, and the signed
 document inside the gossip message of a server's first event, the same run went through, and settled at 35
-connections a server (`journal/spread.md`).
+connections a server ([spread.md](spread.md)).
 
 ## Synapse
 
