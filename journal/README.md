@@ -1,90 +1,136 @@
 # Journal
 
-Why roomstate is as it is: each entry has a problem, what was tried, the figures, and the wrong guesses.
-Entries are not kept up to date. [docs/](../docs) says how things are now.
+The journal says why roomstate is as it is. Each entry opens with a problem and a decision. It then gives the options that were tried, their
+figures, and what failed, wrong guesses included. Entries describe the code as it was when they were written, and are not kept up to date.
+[The guides](../docs/README.md) say how things are now.
+
+## Where to begin
+
+Read [Concepts](../docs/concepts.md) first, and keep the [glossary](../docs/glossary.md) at hand. Then these entries tell the main story in order:
+
+1. [How states are held](states.md), so that a merge costs its conflict and not the room.
+2. [Synapse as the judge](judge.md) of whether our answers are right.
+3. [Certificates of steps](certificates-of-steps.md), and [the attacks on them](attacking-the-certificates.md).
+4. [The verified join in two round trips](two-round-trips.md).
+5. [Taking part without the history](members.md).
+6. [Room notaries](room-notaries.md), without which one server can split a room.
+7. [The first collapse on real machines](storm-on-machines.md), and [the one with attackers](collapse-with-attackers.md).
+
+Both sides of a trade-off were built and measured for [the store](store.md), [statements](live-or-stapled.md), [frames](sealed-and-step-frames.md),
+[signatures](stage-3.md#signatures-tables-or-batches), [gossip](spread.md#is-gossip-worth-having) and [QUIC](storm-on-machines.md#quic-or-http2).
+
+## How to read an entry
+
+- A hash such as `5a423a3` is a commit of this repository. Check it out to repeat a run, or to see an option that lost. Paths and names are those of that time.
+- *The full room* is the generated room with 600,000 members and 2.2 million events. *The heal* is the end of its partition, when 50,000 conflicting events meet.
+- A *newcomer* is a joining server, and a *member* is a server that takes part without the history. *Heads* are forward extremities.
+- *Stages 1, 2 and 3* of a join are verifying it, fetching the whole state, and fetching the history.
+- In older entries a *peer* is what is now a replica, and sometimes any other roomstate server.
+- *Promise 1* to *promise 10* are [listed here](../docs/promises.md#under-faults). A *target* is a figure that the project set itself.
+- A *load* is the machine's load average. Most runs shared 32 cores with other work, so compare only figures that ran side by side.
 
 ## Events and rules
 
 - [event-form.md](event-form.md): how an event is read, held and packed, with exactly one encoding.
 - [signatures.md](signatures.md): checking signatures as libsodium does, singly and in batches.
-- [rules.md](rules.md): reading each event once into 24 bytes, so that the rules never touch a string.
+- [rules.md](rules.md): reading each event once into 24 bytes, so that the authorisation rules never touch a string.
+- [old-room-versions.md](old-room-versions.md): room versions 6 to 9, where a power level can have 4,300 digits or be no number at all.
 - [import.md](import.md): reading 1.6 GB of events, in any order, in little memory.
 
-## Resolving
+## State resolution
 
 - [states.md](states.md): how states are held, and how merges reuse work.
-- [resolver-speed.md](resolver-speed.md): making it fast. It waits for memory, not for SHA-256.
-- [heal-memory.md](heal-memory.md): what a live heal costs one resident, guesses that were wrong, and 145 MiB from narrower columns.
-- [checkpoints.md](checkpoints.md): summaries and the tops of tries in the log, for restarts and old states, and why memory stayed as it was.
 - [reference.md](reference.md): testing the incremental resolver against a plain one.
 - [judge.md](judge.md): a real Synapse as the judge of what is right, and what it found.
-- [generator.md](generator.md): making two million events that are accepted, without a resolver.
+- [resolver-speed.md](resolver-speed.md): why the resolver waits for memory, and not for SHA-256.
+- [heal-memory.md](heal-memory.md): what a heal costs one resident in memory, and how narrower columns saved 145 MiB.
+- [checkpoints.md](checkpoints.md): faster restarts and old states, at the price of a larger file.
 
 ## Certificates
 
 - [certificates-of-steps.md](certificates-of-steps.md): why the prover is the verifier with a recorder attached.
-- [history-basis.md](history-basis.md): the check that trusts nobody, and why it misses its target for time.
-- [history-in-segments.md](history-in-segments.md): untrusted hints that let that check use all cores, and a format of three fifths the size.
-- [checkpoint-size.md](checkpoint-size.md): keeping `checkpoint` certificates from growing with the room's age.
 - [attacking-the-certificates.md](attacking-the-certificates.md): what an adversary's reading, lying provers and fuzzing found.
-- [pinning-and-gaps.md](pinning-and-gaps.md): events that pin no room, fields that nobody checked, gaps, and a million signature checks.
-- [many-extremities.md](many-extremities.md): the current state of 16,400 forward extremities, and refusing a certificate before making it.
+- [pinning-and-gaps.md](pinning-and-gaps.md): four ways in which a true answer misled its reader.
+- [history-basis.md](history-basis.md): the check that trusts nobody, and why it misses its target for time.
+- [history-in-segments.md](history-in-segments.md): untrusted hints that let that check use all cores.
+- [checkpoint-size.md](checkpoint-size.md): keeping `checkpoint` certificates from growing with the room's age.
+- [many-extremities.md](many-extremities.md): proving the current state of 16,400 forward extremities.
 
-## Servers
+## The verified join
 
-- [layout.md](layout.md): cutting the server into crates, the cycles that were found, and the size that was not reached.
+- [wire.md](wire.md): counting round trips, QUIC, and how keys travel.
+- [two-round-trips.md](two-round-trips.md): one join for all contacts, on `prev_events` that are a second old.
+- [live-or-stapled.md](live-or-stapled.md): who should ask the witnesses. Having the contact do it doubled the p99.
+- [two-join-events.md](two-join-events.md): why a join leaves two events at most.
+- [join-under-attack.md](join-under-attack.md): the holes that three hostile readings found.
+- [stage-2.md](stage-2.md): fetching the whole state in half the time.
+- [stage-3.md](stage-3.md): fetching the history in idle time, and strict batches of signatures.
+- [joins-a-second.md](joins-a-second.md): how many joins one core serves.
+- [one-core.md](one-core.md): making one core serve more, and what did not help.
+
+## Member servers
+
+- [members.md](members.md): taking part in a room by checking proofs.
+- [sealed-and-step-frames.md](sealed-and-step-frames.md): following a room while the witnesses are down, and why that was removed.
+- [unmerged-events.md](unmerged-events.md): why timelines lost and delayed the messages of a burst.
+- [members-beside-synapse.md](members-beside-synapse.md): answering Synapse without holding the room.
+- [members-under-attack.md](members-under-attack.md): why only witnesses can refuse a member's event.
+
+## Storage and replicas
+
 - [store.md](store.md): SQLite or redb, and how many files.
-- [server.md](server.md): rooms, acknowledgements, copies and overload.
-- [joins-a-second.md](joins-a-second.md): how many verified joins one core serves, and what they cost.
-- [one-core.md](one-core.md): cheaper cold connections, a throng of joins, convoys of events, a load balancer, and what did not help.
-- [wire.md](wire.md): counting round trips, QUIC, how keys travel and where gossip runs.
+- [server.md](server.md): rooms, acknowledgements and overload.
 - [spread.md](spread.md): gossip, healing a partition and refilling a disk.
-- [stage-2.md](stage-2.md): the whole state in half the time: a plain file, one thread, and repacking only what changed.
-- [stage-3.md](stage-3.md): becoming a resident in idle time; strict batches of signatures; hashing only on demand.
-- [join-under-attack.md](join-under-attack.md): the holes that two hostile readings found in the verified join, and their fixes.
-- [live-or-stapled.md](live-or-stapled.md): who asks the witnesses. Having the contact do it doubled the p99, and saved no work.
-- [faults.md](faults.md): checking the promises while servers fail, and the five bugs that it found.
-- [interop.md](interop.md): joining through Synapse, who sends to it, and what it did that was a surprise.
-- [simulation.md](simulation.md): real servers on one thread, so that a seed replays a failure, and the bugs that it found.
-- [hostile-server.md](hostile-server.md): an attacker that draws its moves from a seed, and what it found before and after the fixes.
-- [one-lab.md](one-lab.md): one fault scenario for processes and the simulation, and planted bugs that do not rot.
-- [explaining.md](explaining.md): the resolver's own trace, at no cost to joins; what counts as a state reset.
-- [diff.md](diff.md): finding where two servers part, and which is wrong.
-- [lost-disks-and-keys.md](lost-disks-and-keys.md): how a server finds out that its disk went back, and whom it believes about a vanished server's key.
-- [replicas-and-readiness.md](replicas-and-readiness.md): why only replicas count, one rule for being caught up, and a transfer that a hostile member cannot hold.
-- [room-notaries.md](room-notaries.md): how the servers of a room come to believe the same keys, and what that costs a join.
-- [abuse.md](abuse.md): a budget for merges with ancient parents, and what else fake servers could use up.
-- [admission.md](admission.md): one door into a room, dropping rejected events without splitting it, and a budget that is one number.
-- [fuzzing.md](fuzzing.md): thirteen targets for what a server reads, and what they do not cover.
-- [inspector.md](inspector.md): browsing two million events without holding up a join; backups, new keys and upgrades.
-- [inspector-for-admins.md](inspector-for-admins.md): folding a partition onto one screen, the same page without a server, and the verifier in WebAssembly.
-- [assumed.md](assumed.md): answers over a gap, kept apart from the real ones, and the one place where they leaked.
-- [real-rooms.md](real-rooms.md): one way in for dumps and Synapse's database, and thousands of gaps at the cost of a whole room.
-- [audit.md](audit.md): finding every reset and every wrong stored state without listing a state, and a test that waits for nothing but rows.
-- [race.md](race.md): timing joins against Synapse fairly, and why the resident's processor time misses its target.
-- [storm.md](storm.md): the join storm as an instrument, and why its figures can be trusted.
+- [lost-disks-and-keys.md](lost-disks-and-keys.md): how a server notices that its disk went back, and whom it believes about a vanished server's key.
+- [replicas-and-readiness.md](replicas-and-readiness.md): why only replicas hold copies and delay readiness.
+- [known-losses.md](known-losses.md): counting commits outside each database, so that damage is never silent.
+- [retries.md](retries.md): transaction IDs that outlive a disk.
+- [redactions.md](redactions.md): erasing redacted content from the disk.
+
+## Hostile servers
+
+- [room-notaries.md](room-notaries.md): how the servers of a room come to believe the same keys.
+- [abuse.md](abuse.md): the first limits on what remote servers can use up.
+- [admission.md](admission.md): one way into a room, and a budget for each sender.
+- [asking-strangers.md](asking-strangers.md): why a room asks only servers that it knows to belong.
+- [charging-every-request.md](charging-every-request.md): a budget that no handler can forget, and how it was turned against honest servers.
+- [present-state.md](present-state.md): why no fork or flood undoes a ban.
+- [hostile-server.md](hostile-server.md): an attacker that draws its moves from a seed, and what it found.
+
+## Thousands of joins during a heal
+
+These are in the order in which they happened.
+
+- [storm.md](storm.md): how the benchmark works, and why its figures can be trusted.
+- [storm-on-machines.md](storm-on-machines.md): the first collapse, caused by too many large merges.
+- [heal-on-100-machines.md](heal-on-100-machines.md): the second collapse, three wrong guesses, and the one line behind it.
+- [bursts.md](bursts.md): fewer packets, and a fix for late notaries that caused a third collapse.
 - [storm-with-members.md](storm-with-members.md): checking every delivery, and what a paused witness and a slow disk did to the tail.
-- [two-round-trips.md](two-round-trips.md): one join for all contacts, the nearest template, and parents that are a second old.
-- [heal-on-100-machines.md](heal-on-100-machines.md): a second collapse, three wrong guesses, and the one line behind it.
-- [present-state.md](present-state.md): why no fork or flood undoes a ban: stored parents, replayed restrictions, and what they cost.
-- [full-size.md](full-size.md): 4,000 state machines in one process: what grows, and two collapses of merges that it found.
+- [collapse-with-attackers.md](collapse-with-attackers.md): how the full storm collapsed once it had attackers.
+- [full-size.md](full-size.md): 4,000 simulated servers in one process, and two more collapses that they showed.
+- [merges-beside-the-room.md](merges-beside-the-room.md): moving large merges to another thread, and why that was not enough.
+
+## Synapse and real rooms
+
+- [interop.md](interop.md): sharing rooms with a real Synapse, and what it did that surprised us.
+- [ruma-on-the-wire.md](ruma-on-the-wire.md): ruma's types for Matrix's requests, and the three places where they do not fit.
+- [synapse-module.md](synapse-module.md): making forks cheap and joins verified inside an unmodified Synapse.
+- [race.md](race.md): timing joins against Synapse fairly.
+- [assumed.md](assumed.md): answers across a gap, and the one place where they leaked into real ones.
+- [real-rooms.md](real-rooms.md): reading dumps and Synapse's database, with thousands of gaps.
+- [audit.md](audit.md): finding every state reset and every wrong stored state.
+- [explaining.md](explaining.md): explaining a merge, and what counts as a state reset.
+- [diff.md](diff.md): finding where two servers part, and which is wrong.
+- [inspector.md](inspector.md): browsing two million events without holding up a join, and procedures that did not work.
+- [inspector-for-admins.md](inspector-for-admins.md): fitting a partition on one screen, and the same page without a server.
+
+## Testing, and the code's layout
+
+- [generator.md](generator.md): generating two million accepted events without a resolver.
+- [faults.md](faults.md): checking the promises while real servers fail, and the bugs that this found.
+- [simulation.md](simulation.md): real servers on one thread, so that a seed replays a failure.
+- [one-lab.md](one-lab.md): one fault scenario for processes and for the simulation.
+- [second-look-at-safety.md](second-look-at-safety.md): the causes of the seeds that still failed.
+- [fuzzing.md](fuzzing.md): thirteen fuzz targets, and what they do not cover.
 - [mutants.md](mutants.md): what each crate's own tests missed, among them seals that could all be zero.
-- [bursts.md](bursts.md): fewer packets and nearer disputes, and a fix for late notaries that made the federation collapse.
-- [storm-on-machines.md](storm-on-machines.md): the baseline, the heal that collapsed on real machines, and QUIC against TCP.
-- [known-losses.md](known-losses.md): counting commits outside each database, so that damage is never silent, and what that costs.
-- [redactions.md](redactions.md): erasing in the room's log, judging by the order of arrival, and a scrubber that SQLite had made needless.
-- [retries.md](retries.md): transaction IDs that outlive a disk, and retries that have none.
-- [members.md](members.md): taking part by checking proofs: frames that need no shared state, one stream for each member, and a copy of the state that checks itself.
-- [sealed-and-step-frames.md](sealed-and-step-frames.md): what steps without witnesses cost a member, why they were removed, and three bugs that measuring found.
-- [unmerged-events.md](unmerged-events.md): why timelines lost and delayed the messages of a burst, and seals that cost a witness no merge.
-- [members-beside-synapse.md](members-beside-synapse.md): passing Synapse's requests on with its own signature, and invites that hold up no other event.
-- [asking-strangers.md](asking-strangers.md): why a room asks only servers that it knows to belong, and the other failures that 20,000 hostile seeds found.
-- [charging-every-request.md](charging-every-request.md): a budget that no handler can forget, and why a greedy address is paused and not refused.
-- [members-under-attack.md](members-under-attack.md): why only witnesses can refuse a member's event, and the work that strangers got for free.
-- [ruma-on-the-wire.md](ruma-on-the-wire.md): ruma's types for Matrix's requests and responses, and the three places where they do not fit.
-- [two-join-events.md](two-join-events.md): a second template that is known to work, the times that witnesses sign, and a slower join at the heal.
-- [second-look-at-safety.md](second-look-at-safety.md): 401s that were a clock, a third join event, a member's `history` link, and where a notary's appointment belongs.
-- [old-room-versions.md](old-room-versions.md): versions 6 to 9: levels of 4,300 digits, levels that are no numbers, and joins that must stay whole.
-- [synapse-module.md](synapse-module.md): inside Synapse: placeholders in place of whole states, and one hash that proves a partial join.
-- [collapse-with-attackers.md](collapse-with-attackers.md): the full storm with members, and how one ancient merge during the heal makes it collapse. Not fixed.
-- [merges-beside-the-room.md](merges-beside-the-room.md): large merges on another thread, and seven full storms that still collapsed.
+- [layout.md](layout.md): cutting the server into crates, and the size that was not reached.
