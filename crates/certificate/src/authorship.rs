@@ -19,7 +19,7 @@ pub fn check_bare(pdu: &Pdu) -> Result<(), DecodeError> {
     require(bare(pdu).is_whole() == pdu.is_whole(), "an event is whole, and need not be")
 }
 
-/// The same, with one signature from each required signer but `noted`.
+/// Like [`bare`], with one signature from each required signer but `noted`.
 pub fn attested(pdu: &Pdu, keys: &Keys, noted: Option<&str>) -> Pdu {
     let signers = pdu.required_signers().filter(|server| Some(&**server) != noted);
     let chosen: SmallVec<[_; 2]> =

@@ -49,8 +49,8 @@ pub enum Age {
     /// A message must pass against the current state, and a state event's sender must not be
     /// banned. An ancestor of the entry that forbids it is shown anyway, as a goodbye is.
     New,
-    /// The same for events that the heads do not lead to. A sender of whom the current state knows
-    /// nothing may rest on a join that would pass against it.
+    /// Like `New`, for events that the heads do not lead to. A sender of whom the current state
+    /// knows nothing may rest on a join that would pass against it.
     Unmerged,
     /// Only the messages of users who are banned now are hidden.
     Old,
@@ -179,7 +179,7 @@ fn judge(
     Ok(Frame { events, power_levels })
 }
 
-/// As much of the current state as a frame opens.
+/// The part of the current state that a frame proves.
 struct CurrentState<'a> {
     context: Context<'a>,
     names: Names,

@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 use crate::Signature;
 use crate::statement::Purpose;
 
-/// A server's word that it made these events. It counts only for events whose sender is its own.
+/// A server's signed claim that it made these events. It counts only for events whose sender is its
+/// own.
 ///
 /// As a line of a notes file: `{"origin": "…", "key_id": "…", "events": ["$…"], "signature": "…"}`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -59,7 +59,8 @@ pub struct Testimony {
 pub struct Freshness {
     /// When it received the oldest ancestor of its own parents that those events lack.
     pub complete_until_ms: u64,
-    /// The same for bans, kicks, ACLs, join rules and power levels, whether merged or not.
+    /// Like `complete_until_ms`, for bans, kicks, ACLs, join rules and power levels, whether merged
+    /// or not.
     pub restrictions_until_ms: u64,
 }
 
@@ -297,8 +298,9 @@ impl Signature {
     }
 }
 
-/// It cannot be taken for the JSON that Matrix signs with the same key. It names the signer, so
-/// that a server which publishes another's key as its own cannot pass off that one's signatures.
+/// The bytes that are signed. They cannot be taken for the JSON that Matrix signs with the same
+/// key. They name the signer, so that a server which publishes another's key as its own cannot pass
+/// off that one's signatures.
 fn message(purpose: Purpose, server: &str, key_id: &str, digest: Hash) -> Vec<u8> {
     let mut message = b"roomstate\0".to_vec();
     // An origin note says who sent what, which holds under any rules.

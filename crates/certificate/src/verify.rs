@@ -28,7 +28,7 @@ impl<'a> Verifier<'a> {
         Self::on(trust, Threads::default())
     }
 
-    /// The same, with a say in which threads check a `history`.
+    /// Like [`new`](Self::new), with a choice of which threads check a `history`.
     pub fn on(trust: Trust<'a>, threads: Threads) -> Self {
         Self { trust, threads, held: Vec::new(), history: None, refused: None }
     }
@@ -46,8 +46,9 @@ impl<'a> Verifier<'a> {
         self.finish_unless(|| false)
     }
 
-    /// The same, for a caller who may stop waiting. A `history` is resolved only now, and a room's
-    /// members can make that long. It is refused as too costly once `is_abandoned` says so.
+    /// Like [`finish`](Self::finish), for a caller who may stop waiting. A `history` is resolved
+    /// only now, and a room's members can make that long. It is refused as too costly once
+    /// `is_abandoned` says so.
     pub fn finish_unless(
         self,
         is_abandoned: impl Fn() -> bool + Sync,

@@ -71,7 +71,7 @@ struct AssumeArgs {
     file: Option<PathBuf>,
 }
 
-/// As the local API describes it.
+/// An assumption, as the local API describes it.
 #[derive(Serialize)]
 struct Listed(Value);
 

@@ -20,7 +20,7 @@ pub const EVENTS_HELP: &str = "A room's events: one or more files (a PDU a line,
 
 /// Far more than the one resolving thread can keep up with.
 pub const MAX_THREADS: NonZeroUsize = NonZeroUsize::new(256).unwrap();
-/// Of the bad entries of a keys file, and of a scenario's event IDs.
+/// How many bad entries of a keys file are named, and how many of a scenario's event IDs.
 const MOST_BAD_KEYS: usize = 3;
 const MOST_NAMES: usize = 50;
 
@@ -86,7 +86,7 @@ impl RoomFiles {
         self.import_into(FileLog::scratch().context("cannot make a scratch file in TMPDIR")?)
     }
 
-    /// The same, with the room kept in this empty log.
+    /// Imports the room into this empty log.
     pub fn import_into<L: Log>(&self, log: L) -> Result<Imported<L>> {
         let options = self.choice.options(read_keys(&self.keys)?, false);
         let data = Input::open(&self.events)?.read(self.choice.room.as_deref())?;
@@ -113,7 +113,7 @@ impl Reading {
         self.open_in(&mut input, room, &options).with_context(|| cannot_use(names))
     }
 
-    /// The same in an input that is open already.
+    /// Opens a room of an input that is open already.
     pub fn open_in(
         &self,
         input: &mut Input,

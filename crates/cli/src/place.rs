@@ -21,7 +21,7 @@ pub struct PointArgs {
     /// Instead, the state after these events: for a room's forward extremities, its current state.
     #[arg(long, value_name = "EVENT_ID", num_args = 1..)]
     after: Vec<EventId>,
-    /// The same, for more events than fit on a command line: a file with a JSON list of them.
+    /// Like --after, for more events than fit on a command line: a file with a JSON list of them.
     #[arg(long, value_name = "FILE", value_parser = read_heads)]
     after_file: Option<At>,
 }
@@ -51,7 +51,7 @@ pub fn room_with(
     Ok(import_with(files, events, json)?.room)
 }
 
-/// The same, with what the import has left out.
+/// Imports the room, and also returns what the import has left out.
 pub fn import_with(files: &RoomFiles, events: &[EventId], json: bool) -> Result<Imported<FileLog>> {
     let (mut imported, mut printer, mut all_resolved) = (files.import()?, Printer::new(json), true);
     for &event_id in events {

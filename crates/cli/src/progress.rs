@@ -22,7 +22,7 @@ pub struct Reporter {
 }
 
 impl Reporter {
-    /// For so much work, in any unit.
+    /// A progress bar for `total` units of work.
     pub fn new(total: u64) -> Self {
         let style = ProgressStyle::with_template("{msg:20} {wide_bar} {percent:>3}% {elapsed}");
         let bar = ProgressBar::new(total).with_style(style.expect("the template is valid"));

@@ -250,7 +250,7 @@ impl Source {
         }
     }
 
-    /// Its heads. Of a server that has very many, some.
+    /// The source's forward extremities. A server that has very many gives only some.
     pub fn heads(&mut self) -> Result<Vec<EventId>> {
         match self {
             Self::File(opened) => heads_of(room_of(opened)?),

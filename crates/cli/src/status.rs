@@ -22,7 +22,8 @@ use crate::{NOT_YET_RESOLVABLE, REFUSED};
 
 /// In how many rooms other servers are asked whether they agree.
 const ROOMS_COMPARED: usize = 8;
-/// Of a room's heads, and of what it lacks of each kind. `--json` has more.
+/// How many of a room's forward extremities are shown, and how many missing things of each kind.
+/// `--json` has more.
 const FEW: usize = 5;
 
 const EXAMPLES: &str = "\

@@ -74,7 +74,8 @@ impl Selection {
 }
 
 impl Fate {
-    /// Of the event that was replayed at `place`, whose key all parents may have `agreed` on.
+    /// The outcome of the event that was replayed at `place`, whose key all parents may have
+    /// `agreed` on.
     pub fn of(
         replay: &Replay,
         place: usize,

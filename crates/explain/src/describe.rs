@@ -19,7 +19,7 @@ use crate::{
     Merge, Phase, Read, Rollback, Source, Step,
 };
 
-/// For each key, unless only one was asked about.
+/// How many candidates are listed for each key, unless only one key was asked about.
 const FEW_CANDIDATES: usize = 6;
 
 /// Writes one explanation, and keeps track of the events that it names.

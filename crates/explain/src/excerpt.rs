@@ -9,8 +9,9 @@ use roomstate_event::{EventId, RoomVersion};
 use roomstate_resolve::{Change, Event, Events, Facts, History, SETTINGS, StateId, World};
 use roomstate_rules::{AuthFields, Key};
 
-/// How many events or keys one visit to the room deals with. That takes about a millisecond.
-const PER_VISIT: usize = 4096;
+/// How many events or keys one slice of work on the room deals with. That takes about a
+/// millisecond.
+const PER_SLICE: usize = 4096;
 
 /// A [`World`] whose only states are the parents of one merge, numbered from 0.
 pub struct Excerpt {
@@ -138,7 +139,7 @@ impl Excerpt {
 
     fn copy_pending(&mut self, history: &mut History) {
         let first = history.snapshot(self.parents[0]);
-        for _ in 0..PER_VISIT {
+        for _ in 0..PER_SLICE {
             let Some(event) = self.pending.pop() else { break };
             if self.places[event.index()] != 0 {
                 continue;
@@ -164,7 +165,7 @@ impl Excerpt {
 
     fn look_up_entries(&mut self, history: &mut History) {
         let first = history.snapshot(self.parents[0]);
-        let end = self.replayable.unwrap_or(0).min(self.looked_up + PER_VISIT);
+        let end = self.replayable.unwrap_or(0).min(self.looked_up + PER_SLICE);
         for row in &self.rows[std::mem::replace(&mut self.looked_up, end)..end] {
             for key in row.auth_fields.auth_keys().into_iter().chain(row.auth_fields.key()) {
                 if self.entries[key.index()].is_none() {

@@ -58,7 +58,8 @@ impl Inquiry {
         Ok(Self { subject: Subject { question, event, parents, key }, excerpt })
     }
 
-    /// Pays the room a short visit. Returns whether it was the last that is needed.
+    /// Copies the next slice of what the merge reads from the room. Returns whether all of it is
+    /// copied.
     pub fn gather(&mut self, room: &mut impl RoomView) -> bool {
         room.states().tidy();
         self.excerpt.as_mut().is_none_or(|excerpt| excerpt.copy(room.states()))
@@ -87,7 +88,7 @@ impl Inquiry {
 }
 
 impl Findings {
-    /// Pays the room a short visit, to look for a lost change. Returns whether it was the last.
+    /// Searches the next slice of the room for a lost change. Returns whether the search is over.
     pub fn search(&mut self, room: &mut impl RoomView) -> bool {
         let (Some(key), history) = (self.subject.key, room.states()) else { return true };
         if let Some((_, search)) = &mut self.entry {
@@ -117,7 +118,7 @@ impl Findings {
         self.subject.event
     }
 
-    /// Puts it all into words, in one last visit.
+    /// Puts the findings into words. This is the last step that reads the room.
     pub fn describe(&self, room: &mut impl RoomView) -> Result<Explanation, ExplainError> {
         let entry = self.entry.as_ref().map(|(entry, search)| (*entry, search.loss(room.states())));
         ExplanationWriter::new(room, &self.subject)

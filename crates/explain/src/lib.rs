@@ -4,7 +4,7 @@
 //! this crate puts its trace into words. `docs/operators/explaining.md` is the operator's side.
 //!
 //! A room does one thing at a time, and a merge can take seconds. So an [`Inquiry`] copies what the
-//! merge will read in short visits, and resolves it away from the room. [`explain`] does it all.
+//! merge will read in short slices, and resolves it away from the room. [`explain`] does it all.
 
 mod contest;
 mod describe;

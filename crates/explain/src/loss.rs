@@ -9,10 +9,10 @@ use roomstate_rules::Key;
 
 use crate::Loss;
 
-/// How many events one visit to the room sweeps over.
-const PER_VISIT: usize = 32_768;
+/// How many events one slice of the search looks at.
+const PER_SLICE: usize = 32_768;
 
-/// A search that goes on over several visits to the room.
+/// A search that goes on in several slices.
 pub struct Search {
     key: Key,
     /// By event, whether the place descends from it, and whether the present entry does.
@@ -93,7 +93,7 @@ impl Search {
 
     /// Children come after their parents, so an event's mark is final when its turn comes.
     fn sweep(&mut self, history: &History) {
-        let from = self.unswept.saturating_sub(PER_VISIT);
+        let from = self.unswept.saturating_sub(PER_SLICE);
         for index in (from..std::mem::replace(&mut self.unswept, from)).rev() {
             let (event, mark) = (Event::from_index(index), self.marks[index]);
             if mark == Mark::Unseen {

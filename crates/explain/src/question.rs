@@ -45,7 +45,7 @@ pub(crate) struct Subject {
 }
 
 impl Question {
-    /// Enough for a screen or two.
+    /// The default `limit`, which fills a screen or two.
     pub const USUAL_LIMIT: usize = 10;
     /// Every event that is listed has to be read from the room's log.
     pub const MAX_LIMIT: usize = 200;

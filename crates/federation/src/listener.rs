@@ -48,8 +48,8 @@ const FREE_BODY_BYTES: usize = 8 << 10;
 const MIN_BODY_BYTES_PER_SECOND: f64 = 16_384.0;
 /// When most places are taken, connections that were idle this long make room.
 const CROWDED_IDLE: Duration = Duration::from_secs(1);
-/// QUIC serves the first seconds of a join. The caller hears of the end before silence would tell
-/// it.
+/// An idle QUIC connection is closed after this long, since QUIC serves only the first seconds of a
+/// join. That is sooner than the caller's own timeout.
 const QUIC_IDLE: Duration = Duration::from_millis(3500);
 /// About what a QUIC handshake costs. That is done before its address is proven, and charged after.
 const QUIC_HANDSHAKE: Duration = Duration::from_millis(1);
@@ -160,7 +160,7 @@ impl Listener {
                         tokio::spawn(async move {
                             let owner = shared.limits.proxies.owner(remote.ip());
                             if let Some(_share) = shared.tcp_connections.take(owner, 1) {
-                                shared.pacer.run(owner, shared.greet(stream, remote)).await;
+                                shared.pacer.run(owner, shared.serve_tcp(stream, remote)).await;
                             }
                             drop(place);
                         });
@@ -245,7 +245,8 @@ impl Shared {
         }
     }
 
-    /// Past the limit a caller is refused, and its attempt over TCP goes on.
+    /// Accepts QUIC connections. Past the limit a caller is refused, and its attempt over TCP goes
+    /// on.
     async fn accept_quic(self: Arc<Self>, endpoint: quinn::Endpoint) {
         let places = Arc::new(Semaphore::new(self.limits.connections));
         // Forged addresses never finish a handshake, and can take a quarter of the places. While
@@ -275,7 +276,7 @@ impl Shared {
                             && share.grow(uncounted)
                         {
                             shared.pacer.charge(owner, QUIC_HANDSHAKE);
-                            shared.pacer.run(owner, shared.greet_quic(connection)).await;
+                            shared.pacer.run(owner, shared.serve_quic(connection)).await;
                         }
                         drop(place);
                     });
@@ -284,7 +285,7 @@ impl Shared {
         }
     }
 
-    async fn greet_quic(&self, connection: quinn::Connection) {
+    async fn serve_quic(&self, connection: quinn::Connection) {
         let (mut exchanges, mut active_at) = (FuturesUnordered::new(), Instant::now());
         loop {
             let idle = exchanges.is_empty();
@@ -292,7 +293,7 @@ impl Shared {
                 stream = connection.accept_bi() => {
                     let Ok((output, input)) = stream else { return };
                     let stream = tokio::io::join(input, output);
-                    exchanges.push(self.converse(stream, connection.remote_address()));
+                    exchanges.push(self.serve_http(stream, connection.remote_address()));
                 }
                 Some(()) = exchanges.next() => active_at = Instant::now(),
                 () = self.stopping.cancelled(), if idle => return,
@@ -306,15 +307,15 @@ impl Shared {
         }
     }
 
-    async fn greet(&self, stream: TcpStream, remote: SocketAddr) {
+    async fn serve_tcp(&self, stream: TcpStream, remote: SocketAddr) {
         let _ = stream.set_nodelay(true);
-        let Some(tls) = &self.tls else { return self.converse(stream, remote).await };
+        let Some(tls) = &self.tls else { return self.serve_http(stream, remote).await };
         if let Ok(Ok(stream)) = timeout(self.limits.header_timeout, tls.accept(stream)).await {
-            self.converse(stream, remote).await;
+            self.serve_http(stream, remote).await;
         }
     }
 
-    async fn converse<S>(&self, stream: S, remote: SocketAddr)
+    async fn serve_http<S>(&self, stream: S, remote: SocketAddr)
     where
         S: AsyncRead + AsyncWrite + Unpin + Send + 'static,
     {
@@ -354,7 +355,7 @@ impl Shared {
             pin!(builder.serve_connection_with_upgrades(TokioIo::new(stream), service));
         tokio::select! {
             _ = connection.as_mut() => return,
-            () = self.outstayed(&activity) => {}
+            () = self.until_idle(&activity) => {}
             () = self.stopping.cancelled() => {}
         }
         connection.as_mut().graceful_shutdown();
@@ -363,7 +364,7 @@ impl Shared {
 
     /// Completes when the connection has done nothing useful for too long. Pings and headers
     /// that arrive byte by byte do not count as useful.
-    async fn outstayed(&self, activity: &Activity) {
+    async fn until_idle(&self, activity: &Activity) {
         let mut crowded = false;
         loop {
             let LastUse { handlers, requests, at } = *activity.0.lock();

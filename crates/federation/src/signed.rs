@@ -15,7 +15,7 @@ use crate::addresses::sender_address;
 use crate::signing::{Addressee, BINARY, Covered, STAPLED_KEY};
 use crate::{ClientAddress, Keyring, MatrixError, read_body};
 
-/// A transaction of 50 events of the largest size fits.
+/// The size of the largest body. A transaction of 50 events of the largest size fits.
 const MAX_BODY_BYTES: usize = 4 << 20;
 
 /// A request from another server, whose signature was checked. It is the last argument of a

@@ -225,7 +225,7 @@ async fn notaries_are_spared_while_a_key_s_own_server_answers() {
 async fn a_staple_is_kept_even_if_its_key_is_known_so_that_it_can_travel_on() {
     let notary = node(1, &[], trial());
     let (newcomer, resident) = (node(2, &[&notary], trial()), node(3, &[&notary], trial()));
-    resident.keyring.get_acquainted(&notary.name).await;
+    resident.keyring.prepare_for_answer(&notary.name).await;
     echo(&newcomer.client, &resident.name).await.unwrap();
     assert!(resident.keyring.notarised(&newcomer.name).is_empty());
     tokio::spawn(newcomer.keyring.clone().keep_stapled());

@@ -94,12 +94,12 @@ pub fn run(args: Args) -> Result<ExitCode> {
 }
 
 impl Args {
-    /// For a server that is started in some other way, and is no fake witness.
+    /// A liar for a server that is started in some other way, and is no fake witness.
     pub fn new(conduct: Conduct, lie_at: EventId) -> Self {
         Self { lie_at: Some(lie_at), ..Self::anywhere(conduct) }
     }
 
-    /// The same, with lies that begin in each room at the newest event, when it is first asked.
+    /// A liar whose lies begin in each room at the newest event, when it is first asked.
     pub fn anywhere(conduct: Conduct) -> Self {
         Self { conduct, lie_at: None, vouch_for: None, cheat_members: false, set: Vec::new() }
     }

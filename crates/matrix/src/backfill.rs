@@ -123,7 +123,7 @@ impl<'a> Backfill<'a> {
     /// Saves those of the events that the seeds lead to, and says whether any was new.
     async fn absorb(&mut self, seeds: &[EventId], events: Vec<Pdu>) -> Result<bool, ClientError> {
         let events = ancestry(seeds, events);
-        self.was_given_redacted |= events.iter().any(|it| it.needs_whole() && !it.is_whole());
+        self.was_given_redacted |= events.iter().any(|it| it.is_too_redacted());
         self.matrix.intake.redacted.note_among(&events);
         self.pass(&events);
         let RemoteHistory { room, holder, .. } = self.history;
@@ -137,7 +137,7 @@ impl<'a> Backfill<'a> {
         let outcomes = intake::deliver(room, delivery, Priority::Bulk, events).await?;
         let mut frontier = std::mem::take(&mut self.frontier);
         let keep_missing = move |room: &mut LiveRoom| {
-            frontier.retain(|(_, id)| room.position(id).is_none() && !room.is_waiting(id));
+            frontier.retain(|(_, id)| !room.holds(id));
             Ok(frontier)
         };
         self.frontier = room.run(Priority::Bulk, keep_missing).await?;

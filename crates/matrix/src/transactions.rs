@@ -129,7 +129,7 @@ async fn fetch_unknown_join(
     let Some(own) = events.iter().find(|event| event.origin() == origin) else { return Ok(()) };
     let (name, mut wanted) = (origin.clone(), own.auth_events().to_vec());
     let keep_unknown = move |room: &mut LiveRoom| {
-        wanted.retain(|id| room.position(id).is_none() && !room.is_waiting(id));
+        wanted.retain(|id| !room.holds(id));
         let is_stranger = !wanted.is_empty()
             && room.require_serving().is_ok()
             && !room.present().is_in_room(&name)?;

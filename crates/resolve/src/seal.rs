@@ -25,11 +25,11 @@ pub struct Link {
 pub struct Record {
     /// The event.
     pub id: EventId,
-    /// Its verdict.
+    /// Whether an event is accepted.
     pub accepted: bool,
     /// The state before it.
     pub before: Roots,
-    /// Its type and state key, if it is a state event.
+    /// An event's type and state key, if it is a state event.
     pub key: Option<(String, String)>,
     /// [`Facts::height`](crate::Facts::height).
     pub height: u32,

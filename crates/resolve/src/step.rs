@@ -55,7 +55,7 @@ impl Edges {
         Ok(Self { prev, auth: Self::auth_of(pdu, create, number)? })
     }
 
-    /// The same for its `auth_events` alone.
+    /// The numbers of an event's `auth_events` alone.
     pub fn auth_of<E>(
         pdu: &Pdu,
         create: EventId,

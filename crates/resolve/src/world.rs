@@ -50,19 +50,19 @@ pub trait World {
     /// What the rules need of an event.
     fn auth_fields(&mut self, event: Event) -> Result<AuthFields, Self::Error>;
 
-    /// Its `origin_server_ts`.
+    /// An event's `origin_server_ts`.
     fn timestamp(&mut self, event: Event) -> Result<i64, Self::Error>;
 
-    /// Its type and state key, if it is a state event.
+    /// An event's type and state key, if it is a state event.
     fn key(&mut self, event: Event) -> Result<Option<Key>, Self::Error>;
 
-    /// Its `auth_events`. In room version 12 they end with the create event.
+    /// An event's `auth_events`. In room version 12 they end with the create event.
     fn auth_events(&mut self, event: Event) -> Result<Events, Self::Error>;
 
-    /// Its verdict.
+    /// Whether an event is accepted.
     fn is_accepted(&mut self, event: Event) -> Result<bool, Self::Error>;
 
-    /// Its derived facts.
+    /// The facts that are derived from an event.
     fn facts(&mut self, event: Event) -> Result<Facts, Self::Error>;
 
     /// The [resolution](crate::resolve) of the states after `events`.

@@ -199,8 +199,9 @@ impl Entry {
         self.unpack_citing(self.edges.written_auth(history.version()), body, history)
     }
 
-    /// The same for the rules, which take `auth_events` from the edges. Their IDs lie all over
-    /// memory, so they are left out, unless the event might then pass for the room's beginning.
+    /// Unpacks an event for the rules, which take `auth_events` from the edges. Their IDs lie all
+    /// over memory, so they are left out, unless the event might then pass for the room's
+    /// beginning.
     pub fn unpack_for_rules(&self, body: Reader, history: &History) -> Result<Pdu, RoomError> {
         match self.edges.prev.is_empty() {
             true => self.unpack(body, history),

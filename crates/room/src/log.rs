@@ -27,7 +27,7 @@ pub trait Log {
     /// Visits the records that remain, in the order in which they were appended.
     fn scan(&mut self, visit: &mut Visit) -> io::Result<()>;
 
-    /// The same for some of the places.
+    /// Like [`scan`](Self::scan), for a range of places.
     fn scan_range(&mut self, places: Range<u64>, visit: &mut Visit) -> io::Result<()> {
         self.scan(&mut |at, record| if places.contains(&at) { visit(at, record) } else { Ok(()) })
     }

@@ -24,7 +24,7 @@ impl RecordOffsets {
         }
     }
 
-    /// For an event that has a place already, or for the next one.
+    /// Records the place of an event that has one already, or of the next event.
     pub fn set(&mut self, event: Event, place: u64) {
         let at = event.index();
         self.starts.resize(self.starts.len().max(at / BLOCK + 1), place);

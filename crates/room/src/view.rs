@@ -24,7 +24,7 @@ pub trait RoomView {
     /// The events that have a verdict, ancestors first.
     fn events(&self) -> &History;
 
-    /// The same, for reading old states.
+    /// The room's history, mutably, for reading old states.
     fn states(&mut self) -> &mut History;
 
     /// The best copy of any event that is here, with or without a verdict.
@@ -94,7 +94,7 @@ impl<L: Log> RoomView for Room<L> {
     }
 
     fn has(&self, id: &EventId) -> bool {
-        self.events().find(id).is_some() || self.is_waiting(id)
+        self.holds(id)
     }
 
     fn hash_before(&mut self, event: Event) -> Result<(Hash, u64), RoomError> {

@@ -12,7 +12,7 @@ use crate::checksum::{self, damage, place_of_record, place_of_row};
 use crate::commit_count::CommitCount;
 use crate::files::{close_to_others, private_file, sync_folder_of};
 use crate::frozen::{Freezer, Frozen};
-use crate::tally::{self, RecordCounts};
+use crate::record_counts::{self, RecordCounts};
 
 /// The exclusive lock keeps a second process out, and spares the shared-memory file. The heap limit
 /// is on all open files together, whose caches would otherwise add up to 2 MiB a room.
@@ -42,12 +42,12 @@ const PUT: &str = "INSERT OR REPLACE INTO blobs VALUES (?, ?, ?)";
 const CHECKPOINT: &str = "PRAGMA wal_checkpoint(TRUNCATE)";
 const RESUME_CHECKPOINTS: &str = "PRAGMA wal_autocheckpoint = 1000";
 
-const TALLY_TABLE: &str = "tally";
+const COUNTS_TABLE: &str = "tally";
 /// Checking a larger file's B-trees would delay the start. There, a wrong inner node comes to light
 /// when a look-up goes through it.
 const MAX_STRUCTURE_CHECK_BYTES: u64 = 64 << 20;
 
-/// They take about a millisecond.
+/// How many records one slice of the log's check reads, in about a millisecond.
 const RECORDS_CHECKED_AT_ONCE: u64 = 2048;
 
 /// A durable [`Log`], with tables of keys and values beside it.
@@ -57,9 +57,9 @@ const RECORDS_CHECKED_AT_ONCE: u64 = 2048;
 #[derive(Debug)]
 pub struct Database {
     connection: Connection,
-    /// After the connection, so that it is closed later.
+    /// This comes after the connection, so that it is closed later.
     freezer: Freezer,
-    tally: RecordCounts,
+    counts: RecordCounts,
     /// Where each commit is also counted, for a database of the data folder.
     count: Option<CommitCount>,
     unchecked: Option<Unchecked>,
@@ -106,25 +106,27 @@ impl Database {
         }
         // A killed process can leave a commit written but never synced. It is about to be served.
         connection.execute_batch(CHECKPOINT).map_err(to_io)?;
-        let (freezer, tally) = (Freezer::new(path), RecordCounts::default());
+        let (freezer, counts) = (Freezer::new(path), RecordCounts::default());
         let mut database = Self {
             connection,
             freezer,
-            tally,
+            counts,
             count: None,
             unchecked: None,
             needs_scrub: false,
             dirty: false,
             failure: None,
         };
-        let rows = tally::ROWS.iter().filter_map(|key| database.get(TALLY_TABLE, key).transpose());
+        let rows = record_counts::ROWS
+            .iter()
+            .filter_map(|key| database.get(COUNTS_TABLE, key).transpose());
         let bytes = rows.collect::<io::Result<Vec<_>>>()?.concat();
         if !bytes.is_empty() {
-            database.tally = RecordCounts::from_bytes(&bytes)?;
+            database.counts = RecordCounts::from_bytes(&bytes)?;
         }
         // Store format 1 kept no sum.
-        if database.tally.commits == 0 {
-            database.tally.row_sum = database.sum_rows().unwrap_or_default();
+        if database.counts.commits == 0 {
+            database.counts.row_sum = database.sum_rows().unwrap_or_default();
         }
         Ok(database)
     }
@@ -133,7 +135,7 @@ impl Database {
     /// log of a large file is [left for later](Self::check_some_records).
     pub fn open_checked(path: &Path) -> io::Result<Self> {
         let mut database = Self::open(path)?;
-        if database.sum_rows()? != database.tally.row_sum {
+        if database.sum_rows()? != database.counts.row_sum {
             return Err(damage("rows are missing"));
         }
         if std::fs::metadata(path)?.len() <= MAX_STRUCTURE_CHECK_BYTES {
@@ -162,7 +164,7 @@ impl Database {
             before += 1;
             Ok(())
         })?;
-        if end >= self.tally.appended {
+        if end >= self.counts.appended {
             return self.require_records(before);
         }
         self.unchecked = Some(Unchecked { start: end, before });
@@ -178,14 +180,14 @@ impl Database {
     /// a crash may have left a commit uncounted, and it is about to be served.
     pub(crate) fn count_commits_in(&mut self, mut count: CommitCount) -> io::Result<()> {
         self.commit()?;
-        count.write(self.tally.commits)?;
+        count.write(self.counts.commits)?;
         self.count = Some(count);
         Ok(())
     }
 
     /// How many commits have changed something.
     pub(crate) fn commits(&self) -> u64 {
-        self.tally.commits
+        self.counts.commits
     }
 
     /// Opens a file that is worthless unless it is [closed](Self::close) and then synced. With no
@@ -205,17 +207,19 @@ impl Database {
         if !self.dirty {
             return Ok(());
         }
-        self.tally.commits += 1;
-        for (key, value) in tally::ROWS.iter().zip(self.tally.to_bytes().chunks(tally::ROW_BYTES)) {
-            let stored = checksum::wrap(place_of_row(TALLY_TABLE, key), value);
-            self.write(PUT, (TALLY_TABLE, key, stored))?;
+        self.counts.commits += 1;
+        for (key, value) in
+            record_counts::ROWS.iter().zip(self.counts.to_bytes().chunks(record_counts::ROW_BYTES))
+        {
+            let stored = checksum::wrap(place_of_row(COUNTS_TABLE, key), value);
+            self.write(PUT, (COUNTS_TABLE, key, stored))?;
         }
         if self.freezer.thaw() {
             self.connection.execute_batch(RESUME_CHECKPOINTS).map_err(to_io)?;
         }
         self.execute("COMMIT", [])?;
         self.dirty = false;
-        let counted = self.count.as_mut().map_or(Ok(()), |count| count.write(self.tally.commits));
+        let counted = self.count.as_mut().map_or(Ok(()), |count| count.write(self.counts.commits));
         counted.map_err(|error| self.fail(error))
     }
 
@@ -283,14 +287,14 @@ impl Database {
 
     /// The number of records in the log.
     pub fn records(&self) -> u64 {
-        self.tally.remaining
+        self.counts.remaining
     }
 
     /// Stores a row, in place of any that had its key.
     pub fn put(&mut self, table: &str, key: &[u8], value: &[u8]) -> io::Result<()> {
         let old = self.stored(table, key)?.unwrap_or_default();
         let new = checksum::wrap(place_of_row(table, key), value);
-        self.tally.replace_row(&old, &new);
+        self.counts.replace_row(&old, &new);
         self.write(PUT, (table, key, new)).map(drop)
     }
 
@@ -304,7 +308,7 @@ impl Database {
     /// Removes a row, if it is there.
     pub fn delete(&mut self, table: &str, key: &[u8]) -> io::Result<()> {
         let Some(old) = self.stored(table, key)? else { return Ok(()) };
-        self.tally.replace_row(&old, &[]);
+        self.counts.replace_row(&old, &[]);
         self.write("DELETE FROM blobs WHERE shelf = ? AND name = ?", (table, key)).map(drop)
     }
 
@@ -341,15 +345,15 @@ impl Database {
 
     /// Checks every row, and adds up the checksums.
     fn sum_rows(&mut self) -> io::Result<u64> {
-        let mut tally = RecordCounts::default();
+        let mut counts = RecordCounts::default();
         self.each_stored_row(|table, key, stored| {
-            tally.replace_row(&[], stored);
+            counts.replace_row(&[], stored);
             checksum::unwrap(place_of_row(table, key), stored).map(drop)
         })?;
-        Ok(tally.row_sum)
+        Ok(counts.row_sum)
     }
 
-    /// Visits every row but the tally, unchecked.
+    /// Visits every row but the record counts, unchecked.
     fn each_stored_row(
         &mut self,
         mut visit: impl FnMut(&str, &[u8], &[u8]) -> io::Result<()>,
@@ -358,15 +362,15 @@ impl Database {
             // A flipped bit can change a column's type alone, which hides the row from look-ups.
             let table = row.get_ref(0).map_err(damage)?.as_str().map_err(damage)?;
             let (key, stored) = (blob(row, 1)?, blob(row, 2)?);
-            if table == TALLY_TABLE { Ok(()) } else { visit(table, key, stored) }
+            if table == COUNTS_TABLE { Ok(()) } else { visit(table, key, stored) }
         })
     }
 
     fn insert(&mut self, at: u64, record: &[u8]) -> io::Result<()> {
         let stored = checksum::wrap(place_of_record(at), record);
         self.write("INSERT INTO log VALUES (?, ?)", (at as i64, stored))?;
-        self.tally.appended = at + 1;
-        self.tally.remaining += 1;
+        self.counts.appended = at + 1;
+        self.counts.remaining += 1;
         Ok(())
     }
 
@@ -424,7 +428,7 @@ impl Database {
     }
 
     fn require_records(&mut self, count: u64) -> io::Result<()> {
-        match self.tally.remaining {
+        match self.counts.remaining {
             remaining if remaining == count => Ok(()),
             remaining => Err(self.fail(damage(format!("{count} of {remaining} records")))),
         }
@@ -442,7 +446,7 @@ impl Database {
 
 impl Log for Database {
     fn append(&mut self, record: &[u8]) -> io::Result<u64> {
-        let at = self.tally.appended;
+        let at = self.counts.appended;
         self.insert(at, record)?;
         Ok(at)
     }
@@ -466,7 +470,7 @@ impl Log for Database {
 
     fn remove(&mut self, at: u64) -> io::Result<()> {
         let removed = self.write("DELETE FROM log WHERE at = ?", [at as i64])?;
-        self.tally.remaining = self.tally.remaining.saturating_sub(removed as u64);
+        self.counts.remaining = self.counts.remaining.saturating_sub(removed as u64);
         if let Some(unchecked) = self.unchecked.as_mut().filter(|it| at < it.start) {
             unchecked.before = unchecked.before.saturating_sub(removed as u64);
         }
@@ -479,7 +483,7 @@ impl Log for Database {
     }
 
     fn scan_range(&mut self, places: Range<u64>, visit: &mut Visit) -> io::Result<()> {
-        let bounds = [places.start, places.end].map(|at| at.min(self.tally.appended) as i64);
+        let bounds = [places.start, places.end].map(|at| at.min(self.counts.appended) as i64);
         let sql = "SELECT at, record FROM log WHERE at >= ? AND at < ? ORDER BY at";
         self.scan_rows(sql, bounds, places.start, visit).map(drop)
     }
@@ -499,7 +503,8 @@ fn blob<'row>(row: &'row Row, column: usize) -> io::Result<&'row [u8]> {
     row.get_ref(column).map_err(damage)?.as_blob().map_err(damage)
 }
 
-/// Our statements are fixed and valid, so an error that is not the machine's is the file's.
+/// Classifies an error of SQLite's. Our statements are fixed and valid, so an error that the
+/// machine has not caused means that the file is damaged.
 fn to_io(error: rusqlite::Error) -> io::Error {
     match error.sqlite_error_code() {
         Some(ErrorCode::DiskFull) => io::Error::new(io::ErrorKind::StorageFull, error),

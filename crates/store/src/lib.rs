@@ -18,11 +18,11 @@ mod format;
 mod frozen;
 pub mod import;
 mod losses;
+mod record_counts;
 mod records;
 mod repair;
 mod room_files;
 mod store;
-mod tally;
 
 pub use checksum::is_damage;
 pub use database::Database;

@@ -71,7 +71,7 @@ impl Fixture {
         verify(&draft.sign(&self.sender), self.trust(&draft.finding.at))
     }
 
-    /// The same, as if the witnesses stood behind its anchors.
+    /// Checks a certificate of steps as if the witnesses stood behind its anchors.
     pub fn check_steps(&self, draft: &Draft) -> Result<(), Invalid> {
         Conditional::read(&draft.sign(&self.sender), self.trust(&draft.finding.at))?
             .check_steps_alone(&self.keys)
@@ -104,7 +104,7 @@ impl Fixture {
         self.on_history_in(1, at, notes, signed)
     }
 
-    /// The same, cut into at most so many segments.
+    /// A certificate on the `history` basis, cut into at most so many segments.
     pub fn on_history_in(
         &mut self,
         segments: usize,

@@ -30,7 +30,7 @@ impl Forgery {
         Self::with_states(room, |_| true)
     }
 
-    /// The same for a larger room, with the states before only some of its events.
+    /// A forgery for a larger room, with the states before only some of its events.
     pub fn with_states(
         room: &mut Room<impl Log>,
         wanted: impl Fn(&EventId) -> bool,

@@ -42,7 +42,7 @@ impl Liar {
         Self::with(room, event, |record| record.accepted ^= true)
     }
 
-    /// The same, with any lie in the record of `event`.
+    /// A liar with any lie in the record of `event`.
     pub fn with(
         room: &mut Room<impl Log>,
         event: &EventId,

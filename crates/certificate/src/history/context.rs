@@ -120,7 +120,7 @@ impl Context {
         self.servers.get(number).map(String::as_str)
     }
 
-    /// For the next event's body.
+    /// The context in which the next event's body is packed.
     pub fn packing<'a>(&self, sender: Option<&'a str>) -> PackingContext<'a> {
         PackingContext { sender, origin_server_ts: self.origin_server_ts, depth: self.depth }
     }

@@ -12,10 +12,10 @@ use super::unpack::{Frames, Ids, Unpacked, Unpacker};
 use crate::invalid::require;
 use crate::{At, Finding, Invalid, RoomRef, Trust};
 
-/// For how many events at a time what they will read is fetched.
+/// How many events ahead the memory that they will read is prefetched.
 const LOOK_AHEAD: usize = 64;
-/// So many events are worth handing to another thread. One thread alone takes few enough at a time
-/// for them to stay in its cache.
+/// The size of a batch of events that is handed to another thread. A thread that works alone takes
+/// smaller batches, which stay in its cache.
 const SHARED_BATCH: usize = 16_384;
 
 #[derive(Default)]

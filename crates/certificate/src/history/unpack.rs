@@ -12,7 +12,7 @@ use super::context::{Context, Hints, Sender, Shape, distance_of, member};
 use crate::RoomRef;
 use crate::invalid::require;
 
-/// For how many events at a time what they will read is fetched.
+/// How many events ahead the memory that they will read is prefetched.
 const LOOK_AHEAD: usize = 64;
 const WRONG_SENDER: DecodeError = DecodeError("a sender is not named in its one proper way");
 

@@ -21,8 +21,8 @@ pub trait Source {
     fn record(&mut self, id: &EventId) -> Option<Record>;
     /// A trie node. Its parent has been asked for, or it is a root from a record or an anchor.
     fn node(&mut self, hash: &Hash) -> Option<TrieNode>;
-    /// In order, all that has an event in its auth chain within one closure, if that includes no
-    /// setting. It only saves a walk, so it may always be left out.
+    /// All events in one closure that have the cited event in their auth chain, in order, if none
+    /// of them is a room setting. The list only saves a walk, so it may always be left out.
     fn citers(&mut self, cited: Cited) -> Option<Vec<EventId>>;
 }
 

@@ -18,7 +18,8 @@ use crate::invalid::require;
 const MAGIC: [u8; 4] = *b"RSC\x01";
 /// Room versions before 11 allow 255 characters of any width.
 const MAX_NAME_BYTES: usize = 4 * 255;
-/// About how many new ones an event brings that is far from the others: its own, and those it cites.
+/// About how many new hashes an event brings if it is far from the others: its own, and those that
+/// it cites.
 const HASHES_PER_EVENT: usize = 4;
 
 /// What some bytes are. It is their sixth, after the magic and the rule set.

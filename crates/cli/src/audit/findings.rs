@@ -67,7 +67,7 @@ pub struct Entry {
     pub state_key: Option<String>,
     pub stored: Option<EventId>,
     pub right: Option<EventId>,
-    /// The same in words.
+    /// The difference in words.
     pub why: String,
 }
 
@@ -88,7 +88,7 @@ pub struct Totals {
 }
 
 impl RoomAudit {
-    /// In a homeserver's database it is normal for events to have no state.
+    /// Audits one room. In a homeserver's database it is normal for events to have no state.
     pub fn of(mut opened: OpenedRoom, is_database: bool) -> Result<Self> {
         let unresolved = opened.unresolved().len();
         let room = opened.room.as_mut().ok_or(InputError::NoCreate)?;

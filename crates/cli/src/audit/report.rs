@@ -12,7 +12,7 @@ use serde::Serialize;
 use super::findings::{Finding, RoomAudit, Totals, WrongState};
 use crate::output::{Count, KeyName, Printable, date};
 
-/// Of one wrong state's entries. `--json` has them all.
+/// How many entries of one wrong state are shown. `--json` has them all.
 const MOST_ENTRIES: usize = 10;
 
 /// One finding as JSON.

@@ -48,7 +48,8 @@ async fn intercept(
     forged.map_err(|_| StatusCode::INTERNAL_SERVER_ERROR).into_response()
 }
 
-/// It is signed again, so that only checking the computation shows it up.
+/// Changes the state hash in a welcome, and signs it again, so that only checking the computation
+/// exposes it.
 fn tamper(welcome: &[u8], claimed: Hash, key: &SigningKey) -> Result<Vec<u8>> {
     let mut welcome = Welcome::from_bytes(welcome)?;
     let (mut certificate, _) = Draft::from_bytes(&welcome.certificate)?;

@@ -31,7 +31,7 @@ const THRESHOLD: usize = 2;
 const CHECKS: usize = 21;
 const GREETING: &str = "Hello, harbor";
 const REPLY: &str = "Welcome aboard";
-/// Only so that a broken join fails and does not hang.
+/// How long a join may take before the demo fails instead of hanging.
 const PATIENCE: Duration = Duration::from_secs(60);
 const PATIENCE_PER_EVENT: Duration = Duration::from_millis(1);
 
@@ -230,7 +230,8 @@ impl Demo {
         Ok(())
     }
 
-    /// Both are done again here, in one process, and must give what the servers have said.
+    /// Times the check and the recomputation. Both are done again here, in one process, and must
+    /// give what the servers have said.
     fn compare_costs(
         &mut self,
         newcomer: &Resident,

@@ -79,7 +79,7 @@ pub fn hint(text: &str) {
     print(format_args!("\n{}", style(text).dim()));
 }
 
-/// With commas between the thousands.
+/// A number with commas between the thousands.
 pub fn count(number: impl ToString) -> String {
     let mut digits = number.to_string();
     for place in (1..digits.len()).rev().skip(2).step_by(3) {

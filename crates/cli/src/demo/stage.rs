@@ -14,7 +14,7 @@ use tempfile::TempDir;
 use super::THRESHOLD;
 
 const RESIDENTS: usize = 4;
-/// As a shell reports a process that SIGINT has ended.
+/// The exit code with which a shell reports a process that SIGINT has ended.
 const INTERRUPTED: i32 = 130;
 
 pub struct Stage {

@@ -196,7 +196,8 @@ impl Search {
         Ok(probe)
     }
 
-    /// It sends only IDs, so an event that we lack has no key.
+    /// The entries in which the Matrix server's state at an event differs from ours. It sends only
+    /// IDs, so an event that we lack has no key.
     fn differing(&mut self, id: &EventId) -> Result<Vec<DifferingEntry>> {
         let theirs = self.their_state(id)?.context("it no longer has the state")?;
         let states = [self.ours.state(Some(&At::Event(*id)))?, theirs];

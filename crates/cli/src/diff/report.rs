@@ -138,7 +138,7 @@ impl Report {
         }
     }
 
-    /// The same with A and B exchanged.
+    /// This report with A and B exchanged.
     pub fn swapped(mut self) -> Self {
         self.sides.reverse();
         self.entries.iter_mut().for_each(|entry| entry.event_ids.reverse());

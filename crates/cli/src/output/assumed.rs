@@ -23,7 +23,7 @@ pub struct Assumed {
 }
 
 impl Assumed {
-    /// With what keeps the real answer from being known.
+    /// An assumed answer, with what keeps the real answer from being known.
     pub fn new(assumed: assumed::Assumed, missing: Missing) -> Self {
         let assumed::Assumed { place, state_hash, entries, state, rests_on } = assumed;
         let state = State { state_hash: state_hash.to_string(), entries, state };

@@ -29,7 +29,7 @@ pub struct Printer {
 }
 
 impl Printer {
-    /// For people, or one JSON object a line.
+    /// A printer of text for people, or of one JSON object a line.
     pub fn new(json: bool) -> Self {
         let out = BufWriter::with_capacity(1 << 16, io::stdout().lock());
         Self { out, json, is_verified: true }

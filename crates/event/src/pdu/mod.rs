@@ -189,6 +189,11 @@ impl Pdu {
         self.whole
     }
 
+    /// Whether this copy does not count, because it is redacted and the event [needs to be whole](Self::needs_whole).
+    pub fn is_too_redacted(&self) -> bool {
+        self.needs_whole() && !self.is_whole()
+    }
+
     /// Whether redaction could change a verdict, so that only a whole copy of this event counts.
     pub fn needs_whole(&self) -> bool {
         match self.event_type() {

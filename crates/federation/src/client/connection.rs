@@ -23,7 +23,8 @@ const PING_TIMEOUT: Duration = Duration::from_secs(7);
 /// the remote server is spared a second handshake, at any distance. A busy remote server is late
 /// too, and would be sunk by two handshakes for each caller.
 const QUIC_HEAD_START: Duration = Duration::from_millis(250);
-/// Enough to fill 200 Mbit/s at a round trip of 230 ms, with several streams.
+/// HTTP/2's windows, which are enough to fill 200 Mbit/s at a round trip of 230 ms, with several
+/// streams.
 const STREAM_WINDOW_BYTES: u32 = 2 << 20;
 const CONNECTION_WINDOW_BYTES: u32 = 8 << 20;
 
@@ -75,7 +76,7 @@ impl Connector {
         })
     }
 
-    /// A connection in no lane is meant to be upgraded, which takes HTTP/1.1.
+    /// Opens a connection. One in no lane is meant to be upgraded, which takes HTTP/1.1.
     pub async fn connect(
         &self,
         endpoint: &Endpoint,
@@ -103,7 +104,8 @@ impl Connector {
         Some(Connection { sender, authority: endpoint.authority.clone() })
     }
 
-    /// Costs two round trips: the first request leaves with the end of the TLS handshake.
+    /// Connects over TCP, in two round trips: the first request leaves with the end of the TLS
+    /// handshake.
     async fn connect_tcp(
         &self,
         endpoint: &Endpoint,

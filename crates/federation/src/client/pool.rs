@@ -22,8 +22,8 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 /// When further attempts begin beside one that hangs. It may have begun while the remote server was
 /// cut off, and everybody who needs that remote server waits for it.
 const HEDGES_MS: [u64; 4] = [1000, 2500, 4500, 7000];
-/// Shorter than the listener's, so that we seldom send on a connection as the remote server closes
-/// it.
+/// How long an unused connection is kept. It is shorter than the listener's timeout, so that we
+/// seldom send on a connection as the remote server closes it.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(20);
 const ENDPOINT_LIFETIME: Duration = Duration::from_secs(3600);
 
@@ -114,7 +114,8 @@ impl Pool {
         timeout(CONNECT_TIMEOUT, opening).await?
     }
 
-    /// A join has other servers to turn to, and must not add handshakes to a busy one's.
+    /// Opens a connection, and begins further attempts while the first hangs. A join makes no
+    /// further ones: it has other servers to turn to, and must not add to a busy one's handshakes.
     async fn open_hedged(&self, server: &str, lane: Lane) -> Result<Connection, ClientError> {
         let hedge = async |after_ms| {
             sleep(Duration::from_millis(after_ms)).await;

@@ -35,7 +35,8 @@ use crate::{Client, MatrixError};
 
 /// The largest message: room for a batch of events, or for one of the largest size.
 pub const MAX_MESSAGE_BYTES: usize = 128 << 10;
-/// Telling the neighbours that we have a smaller one costs as much as getting it twice.
+/// From this size on, we tell the neighbours that we have a message. For a smaller one that costs
+/// as much as getting it twice.
 const LARGE_MESSAGE_BYTES: usize = 8 << 10;
 const FRAMING_BYTES: usize = 1024;
 const MAX_INBOUND_LINKS: usize = 12;

@@ -138,7 +138,8 @@ impl Archive {
         listed.any(|it| it.retired && it.id == key_id)
     }
 
-    /// What `was_saved` is never refused for lack of room: an event may need it.
+    /// Stores a document. One that `was_saved` before is never refused for lack of room: an event
+    /// may need it.
     pub fn put(&mut self, name: &str, document: &KeyDocument, was_saved: bool) -> Put {
         let server = document.server();
         let older = self.of(server).iter().find(|it| it.name == name).map(|it| &it.document);

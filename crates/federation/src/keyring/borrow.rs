@@ -18,11 +18,11 @@ use super::{KeyDocument, KeyName, Keyring, Source};
 /// Whom to ask for a key that cannot be had from its own server.
 #[derive(Clone, Debug, Default)]
 pub struct KeySources {
-    /// The word of any one of these is enough.
+    /// Any one of these may vouch for a key alone.
     pub replicas: Vec<ServerName>,
     /// Of these, `threshold` must give the same keys.
     pub witnesses: Vec<ServerName>,
-    /// See `witnesses`.
+    /// How many of the `witnesses` must agree.
     pub threshold: usize,
     /// Whether our own key is so new that an earlier one may have been lost.
     pub own_key_is_new: bool,

@@ -86,7 +86,7 @@ impl Keyring {
 
     /// Gets ready for a signed answer from `server`: fetches its keys if none are known, and
     /// opens a connection either way.
-    pub async fn get_acquainted(&self, server: &str) {
+    pub async fn prepare_for_answer(&self, server: &str) {
         if self.keys().knows(server) {
             self.0.client.preconnect(server, Lane::Join);
         } else {

@@ -53,7 +53,7 @@ struct Inner {
     /// The appointments that we have made as a notary.
     appointments: Mutex<Vec<Appointment>>,
     /// By ID, when our own earlier keys went out of use.
-    retirements: Mutex<HashMap<ServerName, i64>>,
+    retirements: Mutex<HashMap<String, i64>>,
     archive: Mutex<Archive>,
     /// The document that we publish. Every newcomer asks its witnesses for theirs.
     own: Mutex<Option<KeyDocument>>,
@@ -144,7 +144,8 @@ impl Keyring {
 
     /// Learns from a document that anybody may have delivered, if one of our notaries signed it.
     pub async fn offer(&self, document: &KeyDocument) -> bool {
-        // A newcomer's comes with its requests, and again from each contact that spreads its join.
+        // A newcomer's document comes with its requests, and again from each contact that spreads
+        // its join.
         if self.notarised(document.server()).iter().any(|held| held.json() == document.json()) {
             return true;
         }
@@ -192,7 +193,8 @@ impl Keyring {
         self.request_keys(server, key_id)
     }
 
-    /// A pinned key never expires, but its own server can retire it.
+    /// The keys that may sign a server's requests now. A pinned key never expires, but its own
+    /// server can retire it.
     fn request_keys(&self, server: &str, key_id: &str) -> Vec<VerifyingKey> {
         let mut keys = Vec::from_iter(self.0.pinned.read().with_id(server, key_id).copied());
         let archive = self.0.archive.lock();
@@ -205,7 +207,7 @@ impl Keyring {
         if archive.has_retired(server, key_id) { Vec::new() } else { keys }
     }
 
-    /// A key may have been retired because it was stolen.
+    /// A server's keys without the retired ones, which may have been stolen.
     fn unretired_keys(&self, server: &str) -> Keys {
         let (known, mut unretired) = (self.keys().only_of([server]), Keys::default());
         let archive = self.0.archive.lock();

@@ -41,7 +41,7 @@ pub(super) struct Query {
     #[serde(default, rename = "org.roomstate.with_pinned")]
     pub with_pinned: bool,
     /// We are asked as a room's notary. An expired key will do then, and our own notaries are asked
-    /// too. They are not asked as a room's notaries, so no question goes round in a circle.
+    /// too. They are not asked as a room's notaries, so no question goes round for ever.
     #[serde(default, rename = "org.roomstate.for_room")]
     pub for_room: bool,
 }
@@ -140,7 +140,7 @@ impl Keyring {
             .with_state(self.clone())
     }
 
-    /// Valid for a week, and the same all day.
+    /// Our own key document. It is valid for a week, and the same all day.
     fn own_document(&self) -> Option<KeyDocument> {
         let (key, now) = (self.0.client.signing_key(), now_ms());
         let retire = |(id, &key): (&str, _)| {

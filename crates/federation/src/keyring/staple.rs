@@ -59,7 +59,7 @@ impl Keyring {
         // Others' stapled keys are of use only with the keys of whichever notary signed them.
         for notary in self.notaries().filter(|notary| !self.keys().knows(notary)) {
             let (keyring, notary) = (self.clone(), notary.to_owned());
-            tokio::spawn(async move { keyring.get_acquainted(&notary).await });
+            tokio::spawn(async move { keyring.prepare_for_answer(&notary).await });
         }
         while self.notaries().next().is_some() {
             // Each at its own pace, so that one which is out of reach holds up no other.

@@ -9,8 +9,8 @@ use roomstate_event::EventId;
 use serde_json::Value;
 
 use super::harbor::Harbor;
-use super::joining::crowd::{Crowd, Visitors};
 use super::joining::newcomer::catch_up;
+use super::joining::newcomers::{Newcomers, Visitors};
 use super::joining::{Stock, runtime};
 use super::report::{Report, quantile};
 use super::rooms::resolved;
@@ -32,12 +32,12 @@ pub fn run(harbor: &Harbor, seed: u64, report: &mut Report) -> Result<()> {
     report.figure("a resident's memory", server.metric("resident_bytes")? / 1048576.0, "MiB");
     let (mut times, busy) = (Vec::new(), server.busy());
     let claims = runtime()?.block_on(async {
-        let mut crowd =
-            Crowd::gather(scene, oracle.room_ref(), Visitors::Strangers, Vec::new()).await?;
+        let mut newcomers =
+            Newcomers::gather(scene, oracle.room_ref(), Visitors::Strangers, Vec::new()).await?;
         for _ in 0..ROUNDS {
-            times.extend(crowd.arrive(RATE, &mut random).await?);
+            times.extend(newcomers.arrive(RATE, &mut random).await?);
         }
-        anyhow::Ok(crowd.claims)
+        anyhow::Ok(newcomers.claims)
     })?;
     if let Some((before, after)) = busy.zip(server.busy()) {
         report

@@ -31,7 +31,7 @@ use roomstate_event::RoomVersion;
 use roomstate_testkit::generate::{Recipe, Shape, parse_scale, write_room};
 
 use self::harbor::Harbor;
-use self::joining::crowd::Visitors;
+use self::joining::newcomers::Visitors;
 use self::report::Report;
 
 /// Arguments of `roomstate-lab bench`.

@@ -14,8 +14,8 @@ use roomstate_store::FileLog;
 use serde::Deserialize;
 
 use super::harbor::Harbor;
-use super::joining::crowd::{Crowd, Visitors};
 use super::joining::newcomer::{catch_up, join};
+use super::joining::newcomers::{Newcomers, Visitors};
 use super::joining::scene::client;
 use super::joining::{Stock, runtime};
 use super::report::{Report, Target, quantile};
@@ -55,14 +55,14 @@ pub fn run(harbor: &Harbor, seed: u64, report: &mut Report) -> Result<()> {
     let p99 = quantile(&times, 0.99).as_secs_f64() * 1000.0;
     report.aim("an old state with its certificate: p99", p99, "ms", Target::AtMost(50.0));
 
-    let gather = Crowd::gather(&scene, room.clone(), Visitors::Tls, Vec::new());
-    let (mut crowd, have_joined) = (runtime.block_on(gather)?, AtomicBool::new(false));
-    let alone = runtime.block_on(crowd.arrive(JOINS_A_SECOND, &mut random))?;
+    let gather = Newcomers::gather(&scene, room.clone(), Visitors::Tls, Vec::new());
+    let (mut newcomers, have_joined) = (runtime.block_on(gather)?, AtomicBool::new(false));
+    let alone = runtime.block_on(newcomers.arrive(JOINS_A_SECOND, &mut random))?;
     let (beside, more) = std::thread::scope(|scope| {
         let questions = asked[QUESTIONS..].iter();
         let questions = questions.take_while(|_| !have_joined.load(Ordering::Relaxed));
         let asking = scope.spawn(|| questions.map(ask).collect::<Result<Vec<_>>>());
-        let times = runtime.block_on(crowd.arrive(JOINS_A_SECOND, &mut random));
+        let times = runtime.block_on(newcomers.arrive(JOINS_A_SECOND, &mut random));
         have_joined.store(true, Ordering::Relaxed);
         anyhow::Ok((times?, asking.join().expect("no panic")?))
     })?;
@@ -76,7 +76,7 @@ pub fn run(harbor: &Harbor, seed: u64, report: &mut Report) -> Result<()> {
     let is_true = |answer| is_true(answer, &mut oracle, &scene.keys).is_ok_and(|it| it);
     report.check("every old state is proven, and true", answers.iter().all(is_true));
     catch_up(&mut oracle, &server.url, events)?;
-    claims.append(&mut crowd.claims);
+    claims.append(&mut newcomers.claims);
     report.check("every join is true", claims.iter().all(|it| it.is_true(&mut oracle)));
     Ok(())
 }

@@ -138,7 +138,7 @@ fn step_aside() {
     }
 }
 
-/// Those that this process was started with.
+/// The cores that this process was started with.
 #[cfg(target_os = "linux")]
 fn allowed_cores() -> Vec<usize> {
     static ALLOWED: std::sync::LazyLock<rustix::thread::CpuSet> =

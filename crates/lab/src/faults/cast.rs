@@ -56,7 +56,7 @@ impl Cast {
         (0..self.residents).chain(self.liar_numbers())
     }
 
-    /// It takes one more witness than there are liars.
+    /// The threshold is one more than the number of liars.
     pub fn threshold(self) -> usize {
         THRESHOLD.max(self.liars + 1).min(self.residents)
     }

@@ -27,7 +27,8 @@ pub enum Fault {
     FlippedBits,
     /// A machine and its disk are gone just after an acknowledgement.
     DestroyAfterAck,
-    /// The same, after it has sent events while it could reach every server but its replicas.
+    /// A machine and its disk are gone after it has sent events while it could reach every server
+    /// but its replicas.
     WipeAfterCutOff,
     Partition,
     OneWayPartition,
@@ -41,7 +42,8 @@ pub enum Fault {
     Visit,
     /// The server on default settings loses power in the middle of a request.
     KillMidSend,
-    /// The same, and then one of its files has one bit flipped, is cut short or is emptied.
+    /// The server on default settings loses power, and then one of its files has one bit flipped,
+    /// is cut short or is emptied.
     QuietDamage,
 }
 

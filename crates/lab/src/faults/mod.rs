@@ -131,7 +131,7 @@ struct Elsewhere {
     /// Only write the keys that the servers need as their --keys for this --seed.
     #[arg(long, value_name = "FILE", requires = "seed")]
     write_keys: Option<PathBuf>,
-    /// A running server that has the other residents as its peers. Then none are started here.
+    /// A running server that has the other residents as its replicas. Then none are started here.
     #[arg(long, value_name = "NAME=URL", requires = "seed", value_parser = name_and_url)]
     resident: Vec<(String, String)>,
     /// A running server that holds no room.

@@ -32,7 +32,8 @@ const PHASE: Duration = Duration::from_secs(5);
 const EVENTS_PER_POST: usize = 20;
 /// Every third request is a post, and the others ask for a state with its certificate.
 const POST_EVERY: usize = 3;
-/// About as many as one address has ports for. Past this, fewer requests are offered.
+/// The most open connections, which is about as many as one address has ports for. Past this, fewer
+/// requests are offered.
 const MOST_OPEN: usize = 20_000;
 
 struct Overload<'a> {

@@ -137,7 +137,7 @@ pub fn schedule(rooms: &[TestRoom], length: Duration, random: &mut impl Rng) -> 
     all.into()
 }
 
-/// The same for a small main room alone, which can be jumbled much more.
+/// A schedule for a small main room alone, which can be jumbled much more.
 pub fn jumbled_schedule(events: &[Pdu], length: Duration, random: &mut impl Rng) -> VecDeque<Due> {
     let disorder = *[0.02, 0.1, 0.5].choose(random).unwrap_or(&0.0);
     let due = |event| 0.7 * event as f64 / events.len() as f64 + disorder * random.random::<f64>();

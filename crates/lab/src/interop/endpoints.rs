@@ -109,7 +109,7 @@ impl Examiner<'_> {
         })
     }
 
-    /// Both must choose the same parents and auth events.
+    /// Checks that Synapse and roomstate choose the same parents and auth events.
     fn templates(&self, member: &str, outsider: &str) -> Result<()> {
         let path = |verb: &str, user: &str| {
             format!(

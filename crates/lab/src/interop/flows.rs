@@ -125,7 +125,7 @@ impl Story<'_> {
         has_membership(self.host, self.room, self.guest.id(), membership)
     }
 
-    /// Neither server hands the message's content to the other any more.
+    /// Checks that neither server hands the message's content to the other any more.
     fn is_redacted(&self, id: &str) -> Result<()> {
         let (ours, theirs) = (&self.resident.key, &self.lab.synapse.key);
         for (asker, holder) in [(ours, theirs), (theirs, ours)] {

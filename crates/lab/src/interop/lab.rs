@@ -75,7 +75,7 @@ impl<'a> Lab<'a> {
         self.key_at(LOCALHOST)
     }
 
-    /// The same, at another loopback address.
+    /// A signing key for a server at another loopback address.
     pub fn key_at(&self, host: &str) -> Result<SigningKey> {
         new_key(host, &mut self.random.lock())
     }
@@ -118,7 +118,7 @@ impl<'a> Lab<'a> {
         self.ask_with(asker, server, path, None)
     }
 
-    /// The same, but a `POST` if there is a body.
+    /// Sends a signed `GET`, or a `POST` if there is a body.
     pub fn ask_with(
         &self,
         asker: &SigningKey,

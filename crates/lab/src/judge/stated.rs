@@ -87,7 +87,7 @@ fn is_foreign(event: &Value, case: &Case) -> bool {
         || second.is_some_and(|second| second["room_id"] != event["room_id"])
 }
 
-/// It cites what can be no event's ID, or has the same parent twice.
+/// Whether an event cites what can be no event's ID, or has the same parent twice.
 fn has_impossible_edges(event: &Value) -> bool {
     let ids = |field| serde_json::from_value::<Vec<EventId>>(event[field].clone());
     match (ids("prev_events"), ids("auth_events")) {

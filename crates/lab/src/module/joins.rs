@@ -188,7 +188,8 @@ impl Room {
 }
 
 impl<'a> Newcomer<'a> {
-    /// With the module if there is a setting for `unverifiable`. The same database is a restart.
+    /// Starts a Synapse, with the module if there is a setting for `unverifiable`. Starting one on
+    /// the same database again is a restart.
     fn start(
         scene: &'a Scene,
         database: &'static str,

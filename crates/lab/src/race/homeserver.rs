@@ -25,8 +25,8 @@ pub struct Homeserver<'a> {
 }
 
 impl<'a> Homeserver<'a> {
-    /// It talks to the `known` servers and the notary alone. So it never looks the generated
-    /// servers up, and a resident is spared passing a join on to all of them.
+    /// Starts a Synapse that talks to the `known` servers and the notary alone. So it never looks
+    /// the generated servers up, and a resident is spared passing a join on to all of them.
     pub fn start(course: &'a Course, port: u16, known: &[String]) -> Result<Self> {
         let python = course.args.python.as_ref().context("--python is needed")?;
         let folder = course.folder.join(format!("synapse-{port}"));

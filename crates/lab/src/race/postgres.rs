@@ -14,7 +14,7 @@ use crate::loopback::{Process, eventually, free_port};
 const NOBODY: u32 = 65_534;
 const USER: &str = "synapse";
 
-/// It ends when it is dropped, and its data goes with it.
+/// A running PostgreSQL. It ends when it is dropped, and its data goes with it.
 pub struct Postgres {
     process: Option<Process>,
     programs: PathBuf,
@@ -72,7 +72,7 @@ impl Postgres {
         self.rows_in("postgres", query)
     }
 
-    /// The same in another database.
+    /// The rows of a query in another database.
     pub fn rows_in(&self, database: &str, query: &str) -> Result<Vec<String>> {
         let mut psql = self.command("psql");
         psql.args(["-XAt", "-U", USER, "-d", database, "-p", &self.port.to_string()]);

@@ -15,7 +15,7 @@ use crate::loopback::{Resident, eventually};
 
 const PATIENCE: Duration = Duration::from_secs(3600);
 
-/// Three peers that have just started, so that no newcomer has warmed their caches.
+/// Three replicas that have just started, so that no newcomer has warmed their caches.
 pub struct Residents<'a> {
     course: &'a Course<'a>,
     servers: Vec<Resident>,

@@ -29,9 +29,9 @@ const SPREADING_MS: i64 = 10_000;
 pub struct Report {
     /// The wait for a verified join, in milliseconds. One that failed counts as [`u64::MAX`].
     pub join_ms: Spread,
-    /// The same for the joins that began in the 30 seconds after the heal.
+    /// The wait of the joins that began in the 30 seconds after the heal.
     pub join_ms_after_heal: Spread,
-    /// The same for the joins that do not count.
+    /// The wait of the joins that do not count.
     pub other_join_ms: Spread,
     /// The joins whose parents were too new for a witness on their own side of the partition.
     pub too_new_joins: usize,
@@ -62,7 +62,7 @@ pub struct Report {
     pub messages: Spread,
     /// The most connections that each resident had at once.
     pub connections: Spread,
-    /// The same for each newcomer.
+    /// The most connections that each newcomer had at once.
     pub newcomer_connections: Spread,
     /// Each resident's processor time, in milliseconds.
     pub work_ms: Spread,

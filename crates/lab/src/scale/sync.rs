@@ -120,7 +120,7 @@ impl Syncing {
         }
     }
 
-    /// It is `None` if the leader has stopped answering.
+    /// Carries out a pull. Returns `None` if the leader has stopped answering.
     async fn take_steps(&self, pull: &mut Pull, leader: Server, theirs: &Heads) -> Option<Ending> {
         let world = &self.world;
         loop {

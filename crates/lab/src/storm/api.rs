@@ -9,7 +9,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::api::{self, Reply, room_path};
 
-/// For everything but a join, whose answer lasts as long as its stages do.
+/// The timeout of every request but a join, whose answer lasts as long as its stages do.
 const TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(Clone)]

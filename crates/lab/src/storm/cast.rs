@@ -12,7 +12,8 @@ use super::schedule::Schedule;
 /// Each server has three ports in a row: federation, the local API, and its outbound proxy.
 const PORTS_PER_SERVER: usize = 3;
 
-/// The same on every machine of a storm, so that none has to tell another anything.
+/// The servers' names and keys. They are the same on every machine of a storm, so that none has to
+/// tell another anything.
 #[derive(Clone, Debug)]
 pub struct Cast {
     pub schedule: Schedule,

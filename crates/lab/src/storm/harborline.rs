@@ -335,7 +335,8 @@ impl Draw {
         }
     }
 
-    /// It begins just before the fourth burst, and cuts some site off from the most popular resident's.
+    /// Schedules the one-way cut. It begins just before the fourth burst, and cuts some site off
+    /// from the most popular resident's.
     fn cut(&mut self) {
         let duration_ms = self.schedule.duration_ms;
         let to_site = self.schedule.site(self.ranking[0]);

@@ -18,7 +18,7 @@ use super::probe::Prober;
 use super::process::{Process, sent_by_machine_mib};
 use super::records::{Ending, Goals, Record, Recorder, Usage};
 
-/// For gossip links to form, which residents have had for long when a real storm comes.
+/// The time for gossip links to form, which residents have had for long when a real storm comes.
 const WARM_UP: Duration = Duration::from_secs(3);
 /// How long the last events get to spread before the servers must agree.
 const SETTLING: Duration = Duration::from_secs(30);

@@ -65,7 +65,7 @@ pub enum Goals {
 }
 
 impl Goals {
-    /// For the newcomer at this place in the schedule's `arrivals`.
+    /// The last stage of the newcomer at this place in the schedule's `arrivals`.
     pub fn of(self, arrival: usize) -> Stage {
         match self {
             Self::All(stage) => stage,
@@ -189,7 +189,8 @@ pub struct Membership {
 pub struct Usage {
     pub server: usize,
     pub memory_mib: f64,
-    /// The same without the program's pages, which an empty server has too and all servers share.
+    /// The peak memory without the program's pages, which an empty server has too and all servers
+    /// share.
     #[serde(default)]
     pub own_memory_mib: f64,
     pub disk_mib: f64,

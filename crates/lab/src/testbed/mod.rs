@@ -62,7 +62,7 @@ pub struct Defects {
     pub skew_seconds: i64,
     /// One write in so many fails. For a real process, every write does unless this is 0.
     pub writes_fail: i64,
-    /// The same for fsyncs. What was written stays.
+    /// Like `writes_fail`, for fsyncs. What was written stays.
     pub fsyncs_fail: i64,
     /// How long an fsync takes. No simulated one takes any time.
     pub fsync_ms: i64,

@@ -15,7 +15,7 @@ pub struct Redacted(Mutex<VecDeque<EventId>>);
 impl Redacted {
     /// Notes those of the events that do not count for being redacted.
     pub fn note_among(&self, events: &[Pdu]) {
-        for event in events.iter().filter(|it| it.needs_whole() && !it.is_whole()) {
+        for event in events.iter().filter(|it| it.is_too_redacted()) {
             let mut ids = self.0.lock();
             if !ids.contains(&event.id()) {
                 ids.truncate(MOST_KEPT - 1);

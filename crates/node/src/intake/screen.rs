@@ -107,7 +107,7 @@ impl Intake {
         if let Some(room) = room.as_ref().filter(|_| priority != Priority::Bulk) {
             room.check_queue(priority, source.sender())?;
         }
-        if event.needs_whole() && !event.is_whole() {
+        if event.is_too_redacted() {
             self.redacted.note_among(std::slice::from_ref(&event));
             return Ok(Screened::Refused(JobError::invalid(HistoryError::NeedsWhole)));
         }

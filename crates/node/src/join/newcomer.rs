@@ -143,7 +143,7 @@ impl Driver {
                 return context
                     .parts
                     .stop
-                    .spawn(async move { keyring.get_acquainted(&name).await });
+                    .spawn(async move { keyring.prepare_for_answer(&name).await });
             }
             Action::WithdrawTemplateRequest(name) => {
                 return self.template_requests.remove(&name).iter().for_each(|it| it.cancel());

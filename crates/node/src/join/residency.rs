@@ -147,7 +147,7 @@ async fn signed_create(parts: &Parts, join: &Join, verified: &VerifiedJoin) -> P
     loop {
         let resident = residents.next().map(|name| name.as_str());
         let is_signed = parts.keys.room(&copy).verify_seeking(&copy, resident).await.is_ok();
-        if is_signed && (copy.is_whole() || !copy.needs_whole()) {
+        if is_signed && !copy.is_too_redacted() {
             return copy;
         }
         tracing::warn!(room = copy.room_id(), "the create event's signature cannot be checked yet");

@@ -59,7 +59,7 @@ impl<'a> Vouched<'a> {
             let key = (event.event_type(), event.state_key().unwrap_or("-"));
             key.1.is_empty()
                 && first_entries(join.sender()).contains(&key)
-                && (event.is_whole() || !event.needs_whole())
+                && !event.is_too_redacted()
         };
         let witnesses =
             Vec::from_iter(statements.iter().map(|it| ServerName::from(&it.signature.server)));

@@ -219,7 +219,7 @@ async fn check(
     update: Update,
 ) -> Result<(Checked, Duration), Miss> {
     let keyring = member.services.context.keys.keyring();
-    keyring.get_acquainted(feeder).await;
+    keyring.prepare_for_answer(feeder).await;
     for signature in
         signatures.iter().filter(|it| member.policy.witnesses().contains(it.server.as_str()))
     {

@@ -189,7 +189,7 @@ impl Syncing {
         carrier: &str,
         pace: Pace,
     ) -> Vec<Verified> {
-        events.retain(|it| it.is_whole() || !it.needs_whole());
+        events.retain(|it| !it.is_too_redacted());
         if events.is_empty() {
             return Vec::new();
         }

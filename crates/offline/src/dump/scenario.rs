@@ -109,7 +109,7 @@ impl Scenario {
         Ok(Some(Mint { version, room_id, made: HashMap::new() }))
     }
 
-    /// Each event once, the create event first. A circle is cut where it closes.
+    /// Each event once, the create event first. A cycle is cut where it closes.
     fn ancestors_first(&self) -> Vec<&Sketch> {
         let by_name: HashMap<_, _> = self.events.iter().map(|it| (&it.event_id, it)).collect();
         let creates = self.events.iter().filter(|it| it.event_type == CREATE);

@@ -25,8 +25,9 @@ pub struct ListedEntry {
 
 /// Reads a file that lists one state, or returns `None` if it is not such a file.
 ///
-/// It may list IDs, as JSON or one a line; or types, state keys and IDs; or events in the clients'
-/// format. It may also be an answer to `/state_ids`, to `/state` or to `/send_join`.
+/// Reads a file that lists a state. It may list IDs, as JSON or one a line; or types, state keys
+/// and IDs; or events in the clients' format. It may also be an answer to `/state_ids`, to `/state`
+/// or to `/send_join`.
 pub fn read_state_list(path: &Path) -> Result<Option<Vec<ListedEntry>>, InputError> {
     let mut file = fs::File::open(path).map_err(InputError::in_file(path))?;
     let Some(text) = documents_in(&mut file).map_err(InputError::in_file(path))? else {

@@ -20,7 +20,8 @@ use crate::{InputError, RoomData, RoomListing};
 const ROOMS: &str = "\
     SELECT r.room_id, r.room_version, s.name, s.canonical_alias
     FROM rooms r LEFT JOIN room_stats_state s ON s.room_id = r.room_id";
-/// In the order of depth, nearly every event comes after its ancestors.
+/// The query for a room's events. In the order of depth, nearly every event comes after its
+/// ancestors.
 const EVENTS: &str = "\
     SELECT e.event_id, j.json, g.state_group, r.event_id
     FROM events e

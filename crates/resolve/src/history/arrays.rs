@@ -99,7 +99,8 @@ impl Arrays {
         Array(self.assign_below(like.0, TOP_SHIFT, &mut leaves, Self::share).unwrap_or(0))
     }
 
-    /// The same for values that come a leaf at a time. It shares with `like` alone, which is quicker.
+    /// Makes an array of values that come a leaf at a time. It shares with `like` alone, which is
+    /// quicker.
     pub fn assign_leaves(&mut self, like: Array, mut leaves: impl Iterator<Item = Leaf>) -> Array {
         let add = |arrays: &mut Self, node, _| arrays.add(node);
         Array(self.assign_below(like.0, TOP_SHIFT, &mut leaves, add).unwrap_or(0))

@@ -171,7 +171,7 @@ impl EventTable {
         }
     }
 
-    /// Its `prev_events`, and then its `auth_events`.
+    /// An event's `prev_events`, and then its `auth_events`.
     #[inline]
     pub fn parents(&self, event: Event) -> &[Event] {
         let row = self.row(event);

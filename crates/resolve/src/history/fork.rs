@@ -12,7 +12,8 @@ use super::{History, HistoryError, Snapshot, StateId};
 use crate::step::{derive_facts, verdict};
 use crate::{Edges, Event, Events, Outcome, World, apply};
 
-/// It can be read as a [`History`], but no room is ever made of it, so it has no seals or proofs.
+/// A copy of a history that can take further events. It can be read as a [`History`], but no room
+/// is ever made of it, so it has no seals or proofs.
 #[derive(Debug)]
 pub struct Fork(History);
 
@@ -49,8 +50,8 @@ impl Fork {
         self.add_with(pdu, auth, past, false)
     }
 
-    /// The same for a redacted copy of an event that a homeserver accepted while it was whole.
-    /// It is rejected only if it cites a rejected event.
+    /// Adds a redacted copy of an event that a homeserver accepted while it was whole. It is
+    /// rejected only if it cites a rejected event.
     pub fn add_accepted(
         &mut self,
         pdu: &Pdu,

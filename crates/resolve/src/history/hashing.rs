@@ -18,7 +18,7 @@ impl History {
         self.state_hash_with(&self.names, state)
     }
 
-    /// The same, for a history that has given its names away.
+    /// The hash of a state, in a history whose `names` are held elsewhere.
     pub(super) fn state_hash_with(&self, names: &Names, state: Snapshot) -> Hash {
         let mut entries = Vec::with_capacity(state.len as usize);
         self.visit_differing_entries([Snapshot::default(), state], |key, [_, event]| {

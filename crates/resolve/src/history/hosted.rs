@@ -11,7 +11,8 @@ use super::{Change, History, HistoryError, Snapshot, StateId};
 use crate::step::derive_facts;
 use crate::{Edges, Event, Events, apply};
 
-/// It can be read as a [`History`], but no event has a state of its own, and none has a seal.
+/// The events that another homeserver has supplied. They can be read as a [`History`], but no event
+/// has a state of its own, and none has a seal.
 #[derive(Debug)]
 pub struct Hosted(History);
 

@@ -98,7 +98,7 @@ pub fn check_copy(
         Err(HistoryError::OtherRoom(pdu.room_id().into()))
     } else if begins_room(pdu) && pdu.id() != create {
         Err(HistoryError::OtherCreate(create))
-    } else if pdu.needs_whole() && !pdu.is_whole() {
+    } else if pdu.is_too_redacted() {
         Err(HistoryError::NeedsWhole)
     } else {
         Ok(())
@@ -123,7 +123,8 @@ impl History {
         }
     }
 
-    /// The same, for one pass that asks nothing until its end. It keeps few states ready to read.
+    /// Like [`new`](Self::new), for one pass that asks nothing until its end. It keeps few states
+    /// ready to read.
     pub fn streamed(create: &Pdu) -> Self {
         Self { is_streamed: true, ..Self::new(create) }
     }

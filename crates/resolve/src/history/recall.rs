@@ -97,7 +97,8 @@ impl History {
         self.states.forget_old(&self.pinned_states());
     }
 
-    /// For a state that may share little with any other. Other old states make way for it.
+    /// Keeps ready a state that may share little with any other. Other old states are dropped for
+    /// it.
     pub(super) fn remember_afresh(&mut self, snapshot: Snapshot) -> Snapshot {
         self.forget_old_states();
         self.states.remember(snapshot);

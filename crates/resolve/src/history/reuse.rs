@@ -17,7 +17,7 @@ use crate::merge::Merge;
 const SMALLEST_KEPT: usize = 32;
 const SMALLEST_LENT: usize = 4096;
 const MOST_KEPT: usize = 8;
-/// In all the kept merges together.
+/// How many events all the kept merges may hold together.
 const MOST_EVENTS_KEPT: usize = 400_000;
 /// About what one event costs in a kept merge.
 const BYTES_PER_EVENT: usize = 150;

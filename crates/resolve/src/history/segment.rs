@@ -13,7 +13,7 @@ use super::{Change, History, PINNED_HEADS, Snapshot, StateId};
 use crate::Event;
 use crate::step::{verdict, verdict_in_state};
 
-/// For how many events at a time what they will read is fetched.
+/// How many events ahead the memory that they will read is prefetched.
 const LOOK_AHEAD: usize = 64;
 /// How many states stay ready to read although no event to come is known to need them.
 const RECENT_STATES: usize = 16;
@@ -137,7 +137,7 @@ impl SegmentResolver {
         self.history.resolution_of(&states)
     }
 
-    /// For an event that is resolved here, or is a handover.
+    /// The state after an event that is resolved in this segment, or is handed over to it.
     fn after(&self, event: Event) -> StateId {
         let handovers = &self.outline.handovers;
         match event.index().checked_sub(self.start) {

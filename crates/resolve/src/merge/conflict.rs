@@ -28,7 +28,7 @@ pub struct Conflict {
     subgraph: Subgraph,
     /// For each key, the other keys that its writers may read. The two only ever grow.
     reads: HashMap<Key, HashSet<Key>>,
-    /// The same, the other way round.
+    /// The reverse of `reads`: for each key, the other keys whose writers may read it.
     read_by: HashMap<Key, HashSet<Key>>,
 }
 

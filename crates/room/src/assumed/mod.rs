@@ -270,7 +270,7 @@ impl Subject {
     pub fn is_superseded<L: Log>(self, room: &Room<L>) -> bool {
         match self {
             Self::State(at) => room.position(&at).is_some(),
-            Self::Copy(id) => holds(room, &id),
+            Self::Copy(id) => room.holds(&id),
         }
     }
 }
@@ -282,10 +282,6 @@ impl fmt::Display for Subject {
             Self::Copy(id) => write!(f, "the redacted copy of {id}"),
         }
     }
-}
-
-fn holds<L: Log>(room: &Room<L>, id: &EventId) -> bool {
-    room.position(id).is_some() || room.is_waiting(id)
 }
 
 /// The room's copy of an event, or else the one that is assumed to do.

@@ -12,7 +12,7 @@ use roomstate_event::{EventId, Pdu};
 use roomstate_resolve::{Edges, Event, Fork, Past, Snapshot, StateId, World};
 
 use super::hashing::Hasher;
-use super::{Assumed, Assumption, Flaw, Made, Place, Standing, Subject, copy_of, holds};
+use super::{Assumed, Assumption, Flaw, Made, Place, Standing, Subject, copy_of};
 use crate::room::waiting::MOST_NAMED;
 use crate::{Log, Position, Room, RoomError};
 
@@ -37,7 +37,7 @@ pub struct Shadow {
     awaited: HashSet<EventId>,
 }
 
-/// An absent ancestor, unless the way to it leads through an outlier or round in a circle.
+/// An absent ancestor, unless the way to it leads through an outlier or round in a cycle.
 type Blocker = Option<EventId>;
 
 impl Shadow {
@@ -78,7 +78,7 @@ impl Shadow {
         if self.seen == [room.len(), room.waiting_len()] {
             return Ok(true);
         }
-        if self.is_overtaken(room) || self.awaited.iter().any(|id| holds(room, id)) {
+        if self.is_overtaken(room) || self.awaited.iter().any(|id| room.holds(id)) {
             return Ok(false);
         }
         for position in resolved..room.len() {
@@ -221,7 +221,7 @@ impl Shadow {
         pdu: &Pdu,
         state: Option<&[EventId]>,
     ) -> Result<(), RoomError> {
-        let mut own = Vec::from_iter((!holds(room, &pdu.id())).then(|| Subject::Copy(pdu.id())));
+        let mut own = Vec::from_iter((!room.holds(&pdu.id())).then(|| Subject::Copy(pdu.id())));
         let auth = Edges::auth_of(pdu, self.fork.create_id(), |id| self.find(id));
         let found = auth.and_then(|auth| Ok((auth, self.past(pdu, state, &mut own)?)));
         let (auth, past) = match found {

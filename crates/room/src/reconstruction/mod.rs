@@ -104,7 +104,7 @@ impl<L: Log> Reconstruction<L> {
         &self.room
     }
 
-    /// The same, to ask it. It must not be given further events.
+    /// The room, for questions that need it mutable. It must not be given further events.
     pub fn room_mut(&mut self) -> &mut Room<L> {
         &mut self.room
     }

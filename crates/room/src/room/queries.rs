@@ -85,6 +85,11 @@ impl<L: Log> Room<L> {
         self.dag.waiting.ids()
     }
 
+    /// Whether this event is here, whether it has resolved or waits.
+    pub fn holds(&self, id: &EventId) -> bool {
+        self.position(id).is_some() || self.is_waiting(id)
+    }
+
     /// Whether this event is here, and waits for an ancestor.
     pub fn is_waiting(&self, id: &EventId) -> bool {
         self.dag.waiting.place(id).is_some()

@@ -25,7 +25,7 @@ struct Restoring {
 impl<L: Log> Room<L> {
     /// The room that wrote `log`. Most records are not read, but taken from their summaries.
     pub fn restore(mut log: L) -> Result<Self, RoomError> {
-        // Summaries only save time. If they are of no use, the records themselves have the last word.
+        // Summaries only save time. If they are of no use, the records themselves are read.
         let Restoring { dag, waiting, .. } =
             Restoring::from_summaries(&mut log).or_else(|_| Restoring::from_records(&mut log))?;
         if dag.history.is_empty() {

@@ -13,7 +13,7 @@ use roomstate_api::Api;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
-/// Only so that a broken step fails and does not hang.
+/// How long a step may take before it fails instead of hanging.
 pub(super) const PATIENCE: Duration = Duration::from_secs(120);
 
 /// A program that can be started again and again. It is killed when this is dropped.

@@ -110,7 +110,7 @@ impl Resident {
         self.text_within(PATIENCE, method, path, body)
     }
 
-    /// The same, for a request that may take very long.
+    /// Like [`text`](Self::text), for a request that may take very long.
     pub fn text_within(
         &self,
         patience: Duration,

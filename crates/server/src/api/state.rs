@@ -159,7 +159,7 @@ async fn explain_wait(
     let mut missing = lacks.events;
     if let Some(room) = server.rooms.get(&room_id) {
         let job = move |room: &mut LiveRoom| {
-            let has_come = |id: &EventId| room.position(id).is_some() || room.is_waiting(id);
+            let has_come = |id: &EventId| room.holds(id);
             if waits_for.iter().any(has_come) {
                 return Ok(None);
             }

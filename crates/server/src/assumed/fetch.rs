@@ -51,9 +51,7 @@ impl<'a> Holder<'a> {
     }
 
     async fn lacks_any(&self, ids: Vec<EventId>) -> Result<bool, MatrixError> {
-        let job = move |room: &mut LiveRoom| {
-            Ok(ids.iter().any(|id| room.position(id).is_none() && !room.is_waiting(id)))
-        };
+        let job = move |room: &mut LiveRoom| Ok(ids.iter().any(|id| !room.holds(id)));
         Ok(self.history.room.run(Priority::Bulk, job).await?)
     }
 

@@ -104,7 +104,7 @@ async fn admit_copy(room: &RoomHandle, id: EventId, event: Pdu) -> Result<Assump
     if event.id() != id || event.room_id() != room.room_id() {
         return Err(MatrixError::invalid_param(format!("that is not {id} of this room")));
     }
-    if event.is_whole() || !event.needs_whole() {
+    if !event.is_too_redacted() {
         return Err(MatrixError::invalid_param("that copy will do as it is: save it as an event"));
     }
     room.keys().verify_seeking(&event, None).await?.keep_keys();

@@ -20,7 +20,7 @@ const USUAL: [&str; 13] = [
 ];
 /// Fields that some servers do put into their events.
 const TRADITIONAL: [&str; 4] = ["membership", "origin", "prev_state", "redacts"];
-/// Of so many doubtful fields, every combination is tried.
+/// Every combination of the doubtful fields is tried if there are no more than this many.
 const MOST_COMBINED: usize = 5;
 
 /// Reads an event, without the top-level fields that its content hash does not cover.

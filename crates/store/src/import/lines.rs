@@ -10,7 +10,7 @@ use std::thread;
 
 use roomstate_event::MAX_INPUT_BYTES;
 
-/// About 200 events, or 10 ms of signatures.
+/// The size of the work that a thread takes at a time: about 200 events, or 10 ms of signatures.
 const CHUNK_BYTES: usize = 128 << 10;
 
 /// A file with one event on each line, which can be read more than once.
@@ -35,7 +35,8 @@ impl EventsFile {
         Self::of(Self::open_seekable(path)?)
     }
 
-    /// The same as a plain file, for a caller that wants to look at it first.
+    /// Like [`open`](Self::open), but returns a plain file, for a caller that wants to look at it
+    /// first.
     pub fn open_seekable(path: &Path) -> io::Result<File> {
         if path == Path::new("-") {
             return copy_to_scratch(io::stdin().lock());

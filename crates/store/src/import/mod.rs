@@ -144,7 +144,7 @@ pub enum ImportError {
         /// Which version it has.
         error: EventError,
     },
-    /// The same, as a database says.
+    /// The room's version, as a database gives it, is not supported.
     #[error(transparent)]
     Version(EventError),
     /// No event has the room ID that was asked for.
@@ -193,7 +193,7 @@ impl<'a> Import<'a> {
                 pdu
             });
             match (checked, &mut room) {
-                (Ok(pdu), _) if is_too_redacted(&pdu) => {
+                (Ok(pdu), _) if pdu.is_too_redacted() => {
                     left_out.note(pdu.id(), &Lack::WholeCopy);
                     redacted_copies.insert(pdu.id(), pdu);
                 }
@@ -214,9 +214,7 @@ impl<'a> Import<'a> {
 
         let mut left_out = left_out.events;
         match &room {
-            Some(room) => {
-                left_out.retain(|id, _| room.position(id).is_none() && !room.is_waiting(id))
-            }
+            Some(room) => left_out.retain(|id, _| !room.holds(id)),
             None => missing_create
                 .retain(|id| left_out.get(id).is_none_or(|lack| **lack != Lack::Create)),
         }
@@ -226,7 +224,7 @@ impl<'a> Import<'a> {
 
     /// Whether this copy can be part of a room.
     fn admits(&self, pdu: &Pdu) -> bool {
-        self.check_signatures(pdu).is_ok() && !is_too_redacted(pdu)
+        self.check_signatures(pdu).is_ok() && !pdu.is_too_redacted()
     }
 
     /// If the event is taken unverified, gives what kept it from being checked.
@@ -275,10 +273,6 @@ impl<L: Log> Imported<L> {
         ids.sort_unstable();
         ids
     }
-}
-
-fn is_too_redacted(pdu: &Pdu) -> bool {
-    pdu.needs_whole() && !pdu.is_whole()
 }
 
 /// A usable copy of an event, with what kept its signatures from being checked, if anything did.
@@ -346,7 +340,7 @@ impl Subject {
         let lacking = |lack| LineError::Lacking(pdu.id(), lack);
         let unchecked = import.check_signatures(&pdu).map_err(|it| lacking(Lack::Signature(it)))?;
         match &import.keep_redacted {
-            KeepRedacted::Only(kept) if is_too_redacted(&pdu) && !kept.contains(&pdu.id()) => {
+            KeepRedacted::Only(kept) if pdu.is_too_redacted() && !kept.contains(&pdu.id()) => {
                 Err(lacking(Lack::WholeCopy))
             }
             _ => Ok((pdu, unchecked)),

@@ -60,68 +60,68 @@ impl Import<'_> {
         file: &mut EventsFile,
         observer: &mut dyn Observer,
     ) -> Result<Subject, ImportError> {
-        let mut claims = self.claims(file, observer)?;
-        if let Some(wanted) = self.room_id.filter(|_| !claims.is_empty()) {
-            let claim =
-                claims.remove_entry(wanted).ok_or(ImportError::NoSuchRoom(wanted.into()))?;
-            claims = HashMap::from([claim]);
+        let mut surveys = self.survey_rooms(file, observer)?;
+        if let Some(wanted) = self.room_id.filter(|_| !surveys.is_empty()) {
+            let survey =
+                surveys.remove_entry(wanted).ok_or(ImportError::NoSuchRoom(wanted.into()))?;
+            surveys = HashMap::from([survey]);
         }
-        let rank = |(room_id, claim): &(String, RoomSurvey)| {
+        let rank = |(room_id, survey): &(String, RoomSurvey)| {
             let asked_for = self.create.is_some_and(|create| {
-                claim.creates.contains_key(&create) || *room_id == create.to_room_id()
+                survey.creates.contains_key(&create) || *room_id == create.to_room_id()
             });
-            let can_begin = claim.creates.values().any(|candidate| candidate.admissible);
-            (asked_for, claim.events, can_begin, Reverse(room_id.clone()))
+            let can_begin = survey.creates.values().any(|candidate| candidate.admissible);
+            (asked_for, survey.events, can_begin, Reverse(room_id.clone()))
         };
-        let (room_id, mut claim) =
-            claims.into_iter().max_by_key(rank).ok_or(ImportError::NoEvents)?;
+        let (room_id, mut survey) =
+            surveys.into_iter().max_by_key(rank).ok_or(ImportError::NoEvents)?;
 
         let named = self.create.or(EventId::from_room_id(&room_id));
-        let create = match (named, claim.unsupported) {
-            (_, Some((line, error))) if claim.creates.is_empty() => {
+        let create = match (named, survey.unsupported) {
+            (_, Some((line, error))) if survey.creates.is_empty() => {
                 return Err(ImportError::Unsupported { line, error });
             }
-            (Some(id), _) => match claim.creates.remove(&id) {
+            (Some(id), _) => match survey.creates.remove(&id) {
                 Some(candidate) => Create::Found(candidate.pdu.into()),
                 None => Create::Among(vec![id]),
             },
             (None, _) => {
                 // The usual file has one good create event, and needs no further pass.
-                let admissible = claim.creates.values().map(|candidate| candidate.admissible);
+                let admissible = survey.creates.values().map(|candidate| candidate.admissible);
                 let citations = match admissible.eq([true]) {
                     true => HashMap::new(),
                     false => self.citations(file, &room_id, observer)?,
                 };
-                most_cited(claim.creates, citations)
+                most_cited(survey.creates, citations)
             }
         };
         Ok(Subject { room_id, create })
     }
 
-    fn claims(
+    fn survey_rooms(
         &self,
         file: &mut EventsFile,
         observer: &mut dyn Observer,
     ) -> Result<HashMap<String, RoomSurvey>, ImportError> {
-        let (mut claims, mut seen) = (HashMap::<String, RoomSurvey>::new(), Seen::new());
+        let (mut surveys, mut seen) = (HashMap::<String, RoomSurvey>::new(), Seen::new());
         let hasher = RandomState::new();
-        let glance = |line: &[u8]| LineSummary::at(line, self, &hasher);
-        file.for_each_line(self.threads, glance, |place, glance| {
+        let summary = |line: &[u8]| LineSummary::at(line, self, &hasher);
+        file.for_each_line(self.threads, summary, |place, summary| {
             observer.progress(Stage::FindingRoom, place.bytes_read);
-            let Some(glance) = glance else { return Ok(()) };
-            let claim = claims.entry(glance.room_id).or_default();
-            claim.events += u64::from(seen.insert(glance.fingerprint));
-            if let Some(error) = glance.unsupported {
-                claim.unsupported.get_or_insert((place.number, error));
+            let Some(summary) = summary else { return Ok(()) };
+            let survey = surveys.entry(summary.room_id).or_default();
+            survey.events += u64::from(seen.insert(summary.fingerprint));
+            if let Some(error) = summary.unsupported {
+                survey.unsupported.get_or_insert((place.number, error));
             }
-            for candidate in glance.creates {
-                if !claim.creates.get(&candidate.pdu.id()).is_some_and(|best| best.admissible) {
-                    claim.creates.insert(candidate.pdu.id(), candidate);
+            for candidate in summary.creates {
+                if !survey.creates.get(&candidate.pdu.id()).is_some_and(|best| best.admissible) {
+                    survey.creates.insert(candidate.pdu.id(), candidate);
                 }
             }
             Ok::<_, ImportError>(())
         })?;
-        Ok(claims)
+        Ok(surveys)
     }
 
     /// How many of the room's events have each event among their `auth_events`.
@@ -195,8 +195,7 @@ fn candidates(line: &[u8], import: &Import) -> Vec<Candidate> {
     let readings =
         RoomVersion::ALL.into_iter().filter_map(|version| parse_exported(line, version).ok());
     // Before version 11, a redacted copy of a create event no longer declares its version.
-    let fits =
-        |pdu: &Pdu| declared == Some(pdu.version()) || (pdu.needs_whole() && !pdu.is_whole());
+    let fits = |pdu: &Pdu| declared == Some(pdu.version()) || pdu.is_too_redacted();
     let candidates = readings.filter(|pdu| begins_room(pdu) && fits(pdu));
     candidates.map(|pdu| Candidate { admissible: import.admits(&pdu), pdu }).collect()
 }

@@ -135,7 +135,7 @@ impl Reference {
         self.spelled_out(&self.resolve_after(ids))
     }
 
-    /// The same, once `tamper` has changed the full conflicted set.
+    /// The state after some events, once `tamper` has changed the full conflicted set.
     pub fn tampered_state_after(
         &self,
         ids: &[EventId],

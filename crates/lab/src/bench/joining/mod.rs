@@ -2,8 +2,8 @@
 //!
 //! Joins are timed from when they were due.
 
-pub mod crowd;
 pub mod newcomer;
+pub mod newcomers;
 pub mod scene;
 
 use std::sync::Arc;
@@ -19,7 +19,7 @@ use roomstate_store::FileLog;
 use tempfile::TempDir;
 use tokio::runtime::{Builder, Runtime};
 
-use self::crowd::{Crowd, NEVER, SECONDS, Visitors};
+use self::newcomers::{NEVER, Newcomers, SECONDS, Visitors};
 use self::scene::{Scene, load};
 use super::harbor::Harbor;
 use super::report::{Report, Target, quantile};
@@ -57,10 +57,11 @@ pub fn run(harbor: &Harbor, seed: u64, only: &[Visitors], report: &mut Report) -
         };
         let server = &servers[0];
         let claims = runtime()?.block_on(async {
-            let crowd = Crowd::gather(&scene, oracle.room_ref(), visitors, questions.clone());
-            let mut crowd = crowd.await?;
-            grow(&mut crowd, visitors.name(), server, &mut random, report).await?;
-            anyhow::Ok(crowd.claims)
+            let newcomers =
+                Newcomers::gather(&scene, oracle.room_ref(), visitors, questions.clone());
+            let mut newcomers = newcomers.await?;
+            grow(&mut newcomers, visitors.name(), server, &mut random, report).await?;
+            anyhow::Ok(newcomers.claims)
         })?;
         newcomer::catch_up(&mut oracle, &server.url, events)?;
         let name = format!("{}: all {} answers are true", visitors.name(), claims.len());
@@ -69,7 +70,8 @@ pub fn run(harbor: &Harbor, seed: u64, only: &[Visitors], report: &mut Report) -
     Ok(())
 }
 
-/// For the newcomers, who take more processor time than the resident, and a socket each.
+/// The runtime for the newcomers, who take more processor time than the resident, and a socket
+/// each.
 pub fn runtime() -> Result<Runtime> {
     use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
     let files = getrlimit(Resource::Nofile);
@@ -94,7 +96,7 @@ impl Stock {
 
 /// Raises the rate until the resident is overrun, and then sees whether it has recovered.
 async fn grow(
-    crowd: &mut Crowd,
+    newcomers: &mut Newcomers,
     kind: &str,
     server: &Server,
     random: &mut impl Rng,
@@ -103,7 +105,7 @@ async fn grow(
     let mut measure = async |rate: usize, when: &str| {
         let name = |what: &str| format!("{kind}, {rate} a second{when}: {what}");
         let busy = server.busy();
-        let times = crowd.arrive(rate, random).await?;
+        let times = newcomers.arrive(rate, random).await?;
         let served: Vec<_> = times.iter().copied().filter(|took| *took != NEVER).collect();
         report.time(&name("p50"), quantile(&times, 0.5));
         report.time(&name("p99"), quantile(&times, 0.99));

@@ -17,7 +17,7 @@ use crate::loopback::{copy_folder, free_port};
 pub const ACQUAINTANCES: usize = 500;
 const WEEK_MS: i64 = 7 * 86_400_000;
 
-/// Who takes part. Only the resident and its peer listen.
+/// Who takes part. Only the resident and its replica listen.
 pub struct Scene {
     /// The key of the server that is measured.
     pub resident: SigningKey,
@@ -53,13 +53,13 @@ impl Scene {
         Ok((key, document.context("no key document")?))
     }
 
-    /// A server with the resident's name and key and no peer, on the core with that number. It
+    /// A server with the resident's name and key and no replica, on the core with that number. It
     /// starts from a copy of the data folder `stock`.
     pub fn start(&self, stock: &Path, listen: &str, core: usize) -> Result<Server> {
         self.launch(&self.resident, stock, core, ["--listen", listen, "--set", "copies=0"])?.ready()
     }
 
-    /// The resident and its peer, each on a core, which acknowledge nothing that only one has.
+    /// The resident and its replica, each on a core, which acknowledge nothing that only one has.
     pub fn start_pair(&self, stock: &Path) -> Result<[Server; 2]> {
         let launch = |own: &SigningKey, other: &SigningKey, core| {
             self.launch(own, stock, core, ["--listen", own.server(), "--peer", other.server()])

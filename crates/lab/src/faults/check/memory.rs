@@ -14,7 +14,7 @@ use crate::faults::record::{Asked, Call, Got, Micros, Place, Record};
 struct Shown<'a>(HashMap<(usize, EventId), Vec<&'a Call>>);
 
 /// While its disk lasts, a server knows what it acknowledged, resolves what it has resolved, and
-/// its current state only moves forward. Its peers' copies are no excuse.
+/// its current state only moves forward. Its replicas' copies are no excuse.
 pub fn nothing_is_forgotten(
     record: &Record,
     calls: &[&Call],

@@ -129,7 +129,7 @@ impl Machine for SimulatedMachine {
         change(&self.settings.data)
     }
 
-    /// They are in the trace, which all servers share.
+    /// The panics are in the trace, which all servers share.
     fn panics(&self) -> Result<Vec<String>> {
         Ok(trace::take_panics())
     }

@@ -27,7 +27,7 @@ use crate::{Log, Room, RoomError, entry};
 
 /// Every so many events a state is saved: an eighth of the room, within these bounds.
 const STATE_INTERVAL: RangeInclusive<usize> = 32..=16_384;
-/// The same for tops.
+/// The bounds on the number of events between two saved tops of the tries.
 const TOP_INTERVAL: RangeInclusive<usize> = 16..=128;
 /// A top is of no use for a state that is more changes away than this.
 const MOST_CHANGES: usize = 2048;
@@ -50,7 +50,7 @@ const TOPS_BETWEEN_CHAINS: usize = 4;
 pub(crate) struct Checkpoints {
     /// The event and the place of each saved state, in order.
     states: Vec<(Event, u64)>,
-    /// The same for tops.
+    /// The event and the place of each saved top, in order.
     tops: Vec<(Event, u64)>,
     /// One for each branch of the room that has grown lately.
     chains: Vec<Chain>,
@@ -180,7 +180,7 @@ impl<L: Log> Room<L> {
             && self.read_saved_state(event, place).is_ok()
     }
 
-    /// The same for the states after some events.
+    /// Gets the states after some events ready to read.
     pub(crate) fn recall_states_after(&mut self, events: &[Event]) {
         // The parents of an event are nearly always close to each other.
         for &event in events.iter().take(TOPS_CONSIDERED) {
@@ -316,7 +316,7 @@ impl<L: Log> Room<L> {
         Ok(history.read_state(history.before(event), &mut input)?)
     }
 
-    /// Follows a chain back from `place`. The newest word on each subtree counts.
+    /// Follows a chain back from `place`. The newest record of each subtree counts.
     fn read_tops(&mut self, event: Event, mut place: u64) -> Result<(), RoomError> {
         const MALFORMED: DecodeError = DecodeError("a top is malformed");
         let deepest = [self.dag.history.names().len(), self.dag.history.len()].map(top_depth);

@@ -13,7 +13,8 @@ use crate::{Log, Position, Room, RoomError};
 const PIECE_BYTES: usize = 64 << 10;
 /// A history is cut into a segment for each so many events. Fewer are not worth a thread.
 const EVENTS_PER_SEGMENT: usize = 1 << 15;
-/// Enough to keep eight threads busy although the work of a segment is only guessed.
+/// How many segments a history is cut into at most. That keeps eight threads busy although the work
+/// of a segment is only guessed.
 const MOST_SEGMENTS: usize = MAX_SEGMENTS / 2;
 const NO_ANCESTOR: u32 = u32::MAX;
 
@@ -55,7 +56,8 @@ impl<L: Log> Room<L> {
         self.prove_history_in(segments, at, notes, keys, sender)
     }
 
-    /// The same, cut into at most so many segments, which a verifier can resolve side by side.
+    /// A certificate on the `history` basis that is cut into at most so many segments, which a
+    /// verifier can resolve side by side.
     pub fn prove_history_in(
         &mut self,
         segments: usize,

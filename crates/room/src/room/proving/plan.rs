@@ -19,12 +19,12 @@ const MAX_EVENTS: usize = 50_000;
 pub struct Budget(usize);
 
 impl Budget {
-    /// Only the limits of the format.
+    /// A budget that has only the limits of the format.
     const UNLIMITED: Self = Self(usize::MAX);
 
     const STEP: usize = 100;
     const RECORD: usize = 20;
-    /// For each entry or closure count in which the parents of a merge differ.
+    /// The cost of each entry or closure count in which the parents of a merge differ.
     const DIFFERENCE: usize = 6;
     const VISIT: usize = 1;
 

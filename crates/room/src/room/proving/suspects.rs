@@ -21,7 +21,8 @@ pub struct Vouched {
 }
 
 impl Vouched {
-    /// It is exact for `oldest_lie` and all that is newer.
+    /// The events that the `right` ones vouch for. The result is exact for `oldest_lie` and all
+    /// that is newer.
     pub fn by(history: &History, right: impl Iterator<Item = Event>, oldest_lie: Event) -> Self {
         let reach = (REACH * (history.len() - oldest_lie.index())).max(LEAST_REACH);
         let (horizon, mut ways) = (history.len().saturating_sub(reach), Vec::new());

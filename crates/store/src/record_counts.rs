@@ -4,7 +4,7 @@ use std::io;
 
 use crate::checksum::damage;
 
-/// The keys of the tally's two rows, each with two of its numbers. Store format 1 has only the
+/// The keys of the record counts' two rows, each with two of its numbers. Store format 1 has only the
 /// first row, which must keep its length: to version 0.1.0, any other is damage, and it would set
 /// `server.db` aside before it had read the folder's format.
 pub(crate) const ROWS: [&[u8]; 2] = [b"", b"commits"];
@@ -19,7 +19,7 @@ pub(crate) struct RecordCounts {
     pub remaining: u64,
     /// The commits that changed something.
     pub commits: u64,
-    /// The sum of the checksums of all rows but the tally's own.
+    /// The sum of the checksums of all rows but the record counts' own.
     pub row_sum: u64,
 }
 
@@ -30,7 +30,7 @@ impl RecordCounts {
 
     pub fn from_bytes(bytes: &[u8]) -> io::Result<Self> {
         let (fields @ ([_, _] | [_, _, _, _]), []) = bytes.as_chunks() else {
-            return Err(damage("the tally has the wrong length"));
+            return Err(damage("the record counts have the wrong length"));
         };
         let [appended, remaining, commits, row_sum] =
             std::array::from_fn(|index| fields.get(index).map_or(0, |it| u64::from_le_bytes(*it)));

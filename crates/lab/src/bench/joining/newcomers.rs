@@ -26,20 +26,21 @@ pub const NEVER: Duration = Duration::from_secs(60);
 pub enum Visitors {
     /// Servers whose keys the resident has, and that keep their connections.
     Kept,
-    /// The same, with a new TLS connection for each join.
+    /// Known servers, with a new TLS connection for each join.
     Tls,
-    /// The same, at a resident that has each join copied by a peer.
+    /// Like `Tls`, at a resident that has each join copied by a replica.
     Copied,
     /// Known servers, with a new QUIC connection for each join.
     Quic,
     /// A new server for each join, over QUIC, that staples its key.
     Strangers,
-    /// The same, but it asks the resident as a witness: for a template, its key and a statement.
+    /// Like `Strangers`, but each asks the resident as a witness: for a template, its key and a
+    /// statement.
     Askers,
 }
 
 /// The newcomers of one room.
-pub struct Crowd {
+pub struct Newcomers {
     scene: Arc<Scene>,
     room: RoomRef,
     visitors: Visitors,
@@ -50,7 +51,7 @@ pub struct Crowd {
 }
 
 impl Visitors {
-    /// For the report.
+    /// The name in the report.
     pub fn name(self) -> &'static str {
         match self {
             Self::Kept => "kept connections",
@@ -63,7 +64,7 @@ impl Visitors {
     }
 }
 
-impl Crowd {
+impl Newcomers {
     /// A server that keeps its connection opens it with a first join, which is not timed.
     pub async fn gather(
         scene: &Arc<Scene>,
