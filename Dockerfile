@@ -2,7 +2,7 @@
 #
 #   docker build -t roomstate .
 #   docker run -e ROOMSTATE_NAME=example.org -e ROOMSTATE_API_TOKEN=… -v roomstate-data:/data -v roomstate-key:/key \
-#       -p 8448:8448 -p 8448:8448/udp -p 127.0.0.1:8008:8008 roomstate
+#       -p 8448:8448 -p 8448:8448/udp -p 127.0.0.1:8228:8228 roomstate
 
 FROM rust:1.95-bookworm AS build
 WORKDIR /source
@@ -17,8 +17,8 @@ USER 991
 # A container's loopback is out of reach, so the local API is not on it, and needs a token.
 ENV ROOMSTATE_DATA=/data \
     ROOMSTATE_SIGNING_KEY=/key/signing.key \
-    ROOMSTATE_API_LISTEN=0.0.0.0:8008
+    ROOMSTATE_API_LISTEN=0.0.0.0:8228
 VOLUME ["/data", "/key"]
-EXPOSE 8448/tcp 8448/udp 8008/tcp
+EXPOSE 8448/tcp 8448/udp 8228/tcp
 ENTRYPOINT ["roomstate"]
 CMD ["serve"]

@@ -31,6 +31,12 @@ groups:
         expr: roomstate_rooms_without_notary_in_reach > 0
         for: 15m
         labels: { severity: ticket }
+      - alert: RoomstateWitnessesFail
+        expr: >-
+          sum without (outcome) (rate(roomstate_witness_questions_total{outcome!="answered"}[15m]))
+          > sum without (outcome) (rate(roomstate_witness_questions_total[15m])) / 2
+        for: 15m
+        labels: { severity: ticket }
       - alert: RoomstateRoomsAreBusy
         expr: histogram_quantile(0.99, rate(roomstate_queue_seconds_bucket[5m])) > 1
         for: 15m

@@ -24,7 +24,7 @@ Examples:
   roomstate assume gaps '!room' '$…'
   roomstate assume state '!room' '$…' --from synapse.example
   roomstate assume copy '!room' '$…' --file redacted.json
-  roomstate assume list '!room' --api http://127.0.0.1:8008
+  roomstate assume list '!room' --api http://127.0.0.1:8228
   roomstate assume withdraw '!room' state '$…'";
 
 #[derive(clap::Args)]

@@ -30,7 +30,7 @@ pub struct Args {
     /// The address for federation, over TLS [default: 0.0.0.0:8448].
     #[arg(long, value_name = "ADDR")]
     listen: Option<String>,
-    /// The address of the local API; off loopback it needs a token [default: 127.0.0.1:8008].
+    /// The address of the local API; off loopback it needs a token [default: 127.0.0.1:8228].
     #[arg(long, value_name = "ADDR")]
     api_listen: Option<String>,
     /// The folder for everything that is stored. It is made if need be [default: data].

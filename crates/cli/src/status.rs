@@ -32,7 +32,7 @@ failed after stage 1. Otherwise it is 3 if saved events are not yet resolvable.
 
 Examples:
   roomstate status
-  roomstate status --api http://10.0.0.2:8008 --token secret --room '!room' --json";
+  roomstate status --api http://10.0.0.2:8228 --token secret --room '!room' --json";
 
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]

@@ -6,6 +6,9 @@ use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 
+/// A counter with the label `outcome`.
+pub type ByOutcome = Family<[(&'static str, &'static str); 1], Counter>;
+
 /// Declares each metric once. Its comment is its help text, and its field's name is its own unless
 /// `as` gives another.
 macro_rules! metrics {
@@ -35,7 +38,7 @@ macro_rules! metrics {
 
 metrics! {
     /// Events received, by outcome.
-    pub events: Family<[(&'static str, &'static str); 1], Counter>,
+    pub events: ByOutcome,
     /// Requests, by route and status.
     pub requests: Family<[(&'static str, String); 2], Counter>,
     /// Time to answer, by route.
@@ -56,6 +59,12 @@ metrics! {
     pub(crate) dropped_events: Counter,
     /// Refusals because a remote server or its address had used up its budget.
     pub(crate) over_budget: Counter,
+    /// This server's joins, by outcome: the basis of the verified state, none, or failed.
+    pub(crate) joins: Family<[(&'static str, String); 1], Counter>,
+    /// Time until a join that succeeded had let its user in.
+    pub(crate) join_seconds: Histogram = seconds(),
+    /// Questions put to witnesses, by outcome: answered, refused or unreachable.
+    pub witness_questions: ByOutcome,
     /// Questions put to witnesses for members.
     pub(crate) feed_questions: Counter,
     /// Bytes of feeds and pages read as a member.
@@ -88,6 +97,8 @@ metrics! {
     pub rooms_without_notary_in_reach: Gauge,
     /// 1 if every room is loaded and caught up.
     pub ready: Gauge,
+    /// Always 1. The label has roomstate's version.
+    build_info: Family<[(&'static str, &'static str); 1], Gauge>,
     /// Memory in use, on Linux.
     resident_bytes: Gauge,
     /// The most memory that has been in use, on Linux.
@@ -97,6 +108,7 @@ metrics! {
 impl Metrics {
     /// The OpenMetrics text.
     pub fn encode(&self) -> String {
+        self.build_info.get_or_create(&[("version", env!("CARGO_PKG_VERSION"))]).set(1);
         let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
         for (gauge, field) in
             [(&self.resident_bytes, "VmRSS:"), (&self.peak_resident_bytes, "VmHWM:")]

@@ -168,7 +168,7 @@ impl Settings {
             None => Self::default(),
             Some(path) => fs::read_to_string(path)
                 .map_err(anyhow::Error::from)
-                .and_then(|text| Ok(toml::from_str(&text)?))
+                .and_then(|text| Self::from_toml(&text))
                 .with_context(|| format!("cannot use {}", path.display()))?,
         };
         let mut tree = serde_json::to_value(from_file)?;
@@ -183,6 +183,19 @@ impl Settings {
             apply(&mut tree, &key, &text).with_context(|| format!("cannot use {key}={text}"))?;
         }
         Ok(serde_json::from_value(tree)?)
+    }
+
+    /// The error is one line. TOML's own draws the place, and its line breaks would be escaped.
+    fn from_toml(text: &str) -> Result<Self> {
+        toml::from_str(text).map_err(|error| {
+            let before = error.span().and_then(|span| text.get(..span.start));
+            let place = before.map(|it| format!("line {}: ", it.matches('\n').count() + 1));
+            anyhow::anyhow!(
+                "{}{}",
+                place.unwrap_or_default(),
+                error.message().trim_end().replace('\n', ", ")
+            )
+        })
     }
 
     /// Refuses settings that a server must not start with.
@@ -292,7 +305,7 @@ impl Default for Settings {
         Self {
             name: "".into(),
             listen: ([0, 0, 0, 0], 8448).into(),
-            api_listen: ([127, 0, 0, 1], 8008).into(),
+            api_listen: ([127, 0, 0, 1], 8228).into(),
             api_token: None,
             inspector_verifier: None,
             data: "data".into(),
@@ -391,6 +404,16 @@ mod tests {
                     _ => assert!(EXAMPLE.contains(&format!("{key} = ")), "{key} is not explained"),
                 }
             }
+        }
+    }
+
+    #[test]
+    fn a_mistake_in_the_file_is_told_in_one_line_with_its_place() {
+        for text in ["copies = 1\n[log", "copies = 1\ntypo = 2", "copies = 1\nthreads = 'many'"] {
+            let file = tempfile::NamedTempFile::new().unwrap();
+            fs::write(&file, text).unwrap();
+            let error = format!("{:#}", Settings::load(Some(file.path()), [], []).unwrap_err());
+            assert!(error.contains(": line 2: ") && !error.contains('\n'), "{error}");
         }
     }
 

@@ -92,8 +92,9 @@ impl Server {
         let convictions =
             witness::Convictions::load(context.records.clone(), &settings.witnesses.servers)?;
         let witness = witness::Witness::new(client.signing_key().clone(), convictions.clone());
+        let questions = context.metrics.witness_questions.clone();
         let witness_client =
-            witness::WitnessClient::new(client.clone(), keyring.clone(), convictions);
+            witness::WitnessClient::new(client.clone(), keyring.clone(), convictions, questions);
         let unfinished = join::unfinished_rooms(&context.records)?;
         let rooms = Rooms::find(context.clone(), Arc::new(AssumedGaps), |room_id| {
             unfinished.contains(room_id)

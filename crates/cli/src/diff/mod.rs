@@ -30,10 +30,10 @@ Exit codes: 0 the same; 1 one has computed another result, or the lists differ; 
 events, events are waiting and could not be compared, or the states are only assumed.
 
 Examples:
-  roomstate diff http://127.0.0.1:8008 http://10.0.0.2:8008 --room '!room'
+  roomstate diff http://127.0.0.1:8228 http://10.0.0.2:8228 --room '!room'
   roomstate diff ours.jsonl theirs.jsonl --keys keys.json
   roomstate diff our-state.json their-state.json
-  roomstate diff http://127.0.0.1:8008 matrix://synapse.example --signing-key data/signing.key";
+  roomstate diff http://127.0.0.1:8228 matrix://synapse.example --signing-key data/signing.key";
 
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]

@@ -24,7 +24,7 @@ an earlier merge that dropped a change of that entry is found and explained too.
 Examples:
   roomstate explain events.jsonl --keys keys.json --at '$…'
   roomstate explain events.jsonl --keys keys.json --type m.room.join_rules
-  roomstate explain http://127.0.0.1:8008 --room '!room' --type m.room.member --state-key @bob:b.example";
+  roomstate explain http://127.0.0.1:8228 --room '!room' --type m.room.member --state-key @bob:b.example";
 
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]

@@ -245,3 +245,29 @@ fn a_contact_that_is_a_needed_witness_refers_the_newcomer_to_another_resident() 
     assert_eq!((&status["basis"], &status["sender"]), (&json!("witnesses"), &json!(other)));
     assert!(status["witnesses"].as_array().unwrap().contains(&json!(contact)));
 }
+
+#[test]
+fn metrics_tell_of_joins_and_witnesses_and_the_version() {
+    let federation = Federation::new(2, "12");
+    let (newcomer, contact) = (federation.newcomer(1), federation.residents[0].name.as_str());
+    let alice = &federation.residents[0].user("alice");
+    let ban = json!({"sender": alice, "user_id": newcomer.user("banned"), "membership": "ban"});
+    assert_eq!(federation.residents[0].in_room(&federation.room, "membership", ban).status, 200);
+    federation.settle();
+    let banned = json!({"user": newcomer.user("banned"), "via": [contact]});
+    assert_eq!(newcomer.in_room(&federation.room, "join", banned).status, 403);
+    let request = json!({"user": newcomer.user("new"), "via": [contact], "until": "verified"});
+    let status = newcomer.in_room(&federation.room, "join?stream=false", request).json;
+    federation.assert_right(&status);
+
+    let metrics = String::from_utf8(newcomer.get("/metrics").bytes).unwrap();
+    for line in [
+        r#"joins_total{outcome="failed"} 1"#,
+        &format!("joins_total{{outcome={}}} 1", status["basis"]),
+        "join_seconds_count 1",
+        r#"witness_questions_total{outcome="answered"} "#,
+        concat!(r#"build_info{version=""#, env!("CARGO_PKG_VERSION"), r#""} 1"#),
+    ] {
+        assert!(metrics.contains(&format!("\nroomstate_{line}")), "{line} is not in {metrics}");
+    }
+}

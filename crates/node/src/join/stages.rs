@@ -63,6 +63,7 @@ impl Begun {
         let outcome = outcome.unwrap_or_else(|| Err(JobError::not_found("the join is forgotten")));
         let Self { join, earlier, .. } = self;
         let room = join.room_id.as_str();
+        count_join(&joins, &outcome);
         match &outcome {
             Ok(SavedJoin { status, .. }) => tracing::info!(
                 room,
@@ -147,6 +148,15 @@ impl Begun {
         saved.status.advice = saved.status.witnesses.is_empty().then(|| HISTORY_ADVICE.into());
         saved.until = last_stage(&saved.status, self.request.until);
         Ok(saved)
+    }
+}
+
+fn count_join(joins: &Joins, outcome: &Result<SavedJoin, JobError>) {
+    let (metrics, status) = (&joins.rooms.context().metrics, outcome.as_ref().map(|it| &it.status));
+    let label = status.map_or("failed", |status| &status.basis);
+    metrics.joins.get_or_create(&[("outcome", label.into())]).inc();
+    if let Ok(status) = status {
+        metrics.join_seconds.observe(status.elapsed_ms as f64 / 1000.0);
     }
 }
 

@@ -15,6 +15,7 @@ use roomstate_protocol::witness::{
 };
 
 use super::Convictions;
+use crate::metrics::ByOutcome;
 use crate::room_path;
 
 /// Asks other servers what they sign about a room. It is cheap to clone.
@@ -24,6 +25,7 @@ pub struct WitnessClient {
     keyring: Keyring,
     convictions: Convictions,
     clocks: Arc<RwLock<Clocks>>,
+    questions: ByOutcome,
 }
 
 /// A question to put to witnesses.
@@ -40,9 +42,14 @@ pub struct Inquiry<'a> {
 }
 
 impl WitnessClient {
-    /// A client that checks replies with `keyring`, and asks no convicted witness.
-    pub fn new(client: Client, keyring: Keyring, convictions: Convictions) -> Self {
-        Self { client, keyring, convictions, clocks: Arc::default() }
+    /// A client that checks replies with `keyring`, and asks no convicted witness. It counts its `questions`.
+    pub fn new(
+        client: Client,
+        keyring: Keyring,
+        convictions: Convictions,
+        questions: ByOutcome,
+    ) -> Self {
+        Self { client, keyring, convictions, clocks: Arc::default(), questions }
     }
 
     /// Asks one witness, once. The reply is about the right events and bears that witness's good
@@ -182,7 +189,14 @@ impl WitnessClient {
         let path = room_path(room_id, &format!("{endpoint}?via={}", escape(via)));
         let request = self.client.post(witness, path).json(&question);
         let request = request.lane(Lane::Join).timeout(timeout).max_response_bytes(MAX_REPLY_BYTES);
-        request.send().await?.bytes().await
+        let response = async { request.send().await?.bytes().await }.await;
+        let outcome = match &response {
+            Ok(_) => "answered",
+            Err(ClientError::Refused(_)) => "refused",
+            Err(_) => "unreachable",
+        };
+        self.questions.get_or_create(&[("outcome", outcome)]).inc();
+        response
     }
 
     fn counted<'a>(&'a self, policy: &'a Policy, via: &'a str) -> impl Iterator<Item = &'a str> {
