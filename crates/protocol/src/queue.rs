@@ -11,6 +11,7 @@ use roomstate_event::ServerName;
 /// Every so often the oldest job goes first whatever its priority, so that none starves.
 const TURNS_BETWEEN_OLDEST: u64 = 16;
 const BACKLOG_LANE: usize = 1;
+const BULK_LANE: usize = 2;
 /// One remote server or address may fill this fraction of the queue.
 const SHARE_DIVISOR: usize = 4;
 
@@ -56,6 +57,7 @@ pub struct Queue<T> {
     popped: u64,
     /// Since when no job of a backlog has run.
     live_since: Option<Time>,
+    last_bulk: Option<Time>,
 }
 
 /// Whom a job's weight counts against.
@@ -71,7 +73,16 @@ impl<T> Queue<T> {
     /// An empty queue.
     pub fn new(timers: &'static Timers) -> Self {
         let (lanes, weights, join_arrivals) = Default::default();
-        Self { timers, lanes, weights, join_arrivals, pushed: 0, popped: 0, live_since: None }
+        Self {
+            timers,
+            lanes,
+            weights,
+            join_arrivals,
+            pushed: 0,
+            popped: 0,
+            live_since: None,
+            last_bulk: None,
+        }
     }
 
     /// Whether nothing waits, but joins come so fast that some soon will.
@@ -136,11 +147,15 @@ impl<T> Queue<T> {
         let lanes = self.lanes.iter().enumerate();
         let mut fronts = lanes.filter_map(|(index, lane)| Some((lane.keys().next()?, index)));
         let oldest_first = (self.popped + 1).is_multiple_of(TURNS_BETWEEN_OLDEST);
-        if oldest_first { fronts.min() } else { fronts.next() }.map(|(_, index)| index)
+        let first = fronts.next()?;
+        let bulk_rests = self.last_bulk.is_some_and(|at| now.since(at) < self.timers.bulk_turn);
+        let others = fronts.filter(|&(_, lane)| oldest_first && !(lane == BULK_LANE && bulk_rests));
+        Some(others.fold(first, Ord::min).1)
     }
 
     fn take(&mut self, now: Time, lane: usize) -> Option<T> {
         self.live_since = (lane != BACKLOG_LANE).then(|| self.live_since.unwrap_or(now));
+        self.last_bulk = if lane == BULK_LANE { Some(now) } else { self.last_bulk };
         let (_, (ticket, job)) = self.lanes[lane].pop_first()?;
         for key in holders(&ticket).map(|holder| (ticket.priority, holder)) {
             let left = self.weights.remove(&key).unwrap_or(0).saturating_sub(ticket.weight);
@@ -204,6 +219,18 @@ mod tests {
         let place = |name| order.iter().position(|job| *job == name);
         assert_eq!((place("join"), place("bulk"), place("backlog")), (Some(0), Some(15), Some(31)));
         assert_eq!((order.len(), queue.weights.len()), (102, 0));
+    }
+
+    #[test]
+    fn many_short_jobs_do_not_give_bulk_more_turns() {
+        let (mut queue, budget, mut now) = (Queue::new(&Timers::DEFAULT), budget(), Time::ZERO);
+        (0..100).for_each(|_| queue.push(ticket(Priority::Bulk, None), "bulk"));
+        (0..1000).for_each(|_| queue.push(ticket(Priority::Live, None), "live"));
+        let order = [(); 1000].map(|()| {
+            now = now + Timers::DEFAULT.bulk_turn / 400;
+            queue.pop(now, &budget).unwrap()
+        });
+        assert_eq!(order.iter().filter(|job| **job == "bulk").count(), 3);
     }
 
     #[test]

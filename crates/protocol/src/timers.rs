@@ -105,6 +105,9 @@ timers! {
     merge_overdue: Duration = secs(3),
     /// Templates must descend from a ban within 30 seconds, even if no dummy event has merged it.
     longest_unmerged_restriction: Duration = secs(29),
+    /// After that, events and templates wait for the rest of a large backlog, until its
+    /// restrictions have been coming for this long.
+    longest_heal: Duration = secs(120),
     /// Feeds leave lagging branches to events for this long. A feed's merge is no event, so no other
     /// feeder would see it and stand back, and members get those branches' events anyway.
     feed_merge_overdue: Duration = secs(30),
@@ -161,6 +164,8 @@ timers! {
     /// A backlog waits this long for joins and live events between two of its jobs. It must be in
     /// before its first ban is due, or every resident merges a half of its own.
     live_turn: Duration = millis(12),
+    /// A busy room runs one bulk job in this time, so servers that are becoming residents cost it little.
+    bulk_turn: Duration = millis(500),
     /// In the background a pull holds its room for this long at a time, because longer slices mean
     /// fewer commits.
     background_transfer_slice: Duration = secs(1),

@@ -179,7 +179,8 @@ impl<'a> Driver<'a> {
             Err(StepError::Leader(error)) => self.unhelpful(&error.to_string()),
         };
         // All that the leader had may be only the half of a backlog that it has got so far.
-        if self.pull.has_transfer() && outcome != Outcome::Ahead && !self.theirs.amid_backlog {
+        let has_all = matches!(outcome, Outcome::UpToDate { .. }) && !self.theirs.amid_backlog;
+        if self.pull.has_transfer() && has_all {
             let end = |room: &mut LiveRoom| {
                 room.present().note_backlog(false);
                 Ok(())

@@ -2,12 +2,14 @@
 
 use std::collections::BTreeMap;
 
-use super::graph::{Effect, Graph, Position};
+use super::graph::{Ancestors, Effect, Graph, Position};
 
 /// Events that differ in fewer ancestors than this are cheap to merge.
 pub const NEAR: usize = 1024;
 /// The walk goes no further than this beyond the oldest of the parents.
 const WINDOW: usize = 1 << 18;
+/// A walk looks for far tips after this many events, and again whenever their number has doubled.
+const FIRST_LOOK: usize = 2 * NEAR;
 
 /// A set of the compared events, with one bit for each.
 pub(super) type Tips = u64;
@@ -21,6 +23,28 @@ pub(super) enum Branch {
     OtherSide,
     /// It lacks much, and adds little.
     Lagging,
+}
+
+impl Branch {
+    fn of(adds: usize, lacks: usize) -> Self {
+        match () {
+            () if adds + lacks < NEAR => Self::Near,
+            () if 4 * adds < lacks => Self::Lagging,
+            () => Self::OtherSide,
+        }
+    }
+}
+
+/// How far a comparison follows a tip that has turned out to be far from the parents.
+///
+/// Following one to its fork takes as long as the partition was, and every event of a heal brings one.
+#[derive(Clone, Copy)]
+pub(super) enum Reach<'a> {
+    /// Until it is known to lag, which needs all that it adds to these ancestors of the parents.
+    OtherSide(&'a Ancestors),
+    /// The same, but the other side of a partition is left too. Its weight and its oldest event
+    /// are then unknown, and it does not count as having what is binding.
+    Near(&'a Ancestors),
 }
 
 /// Which ancestors each of some events, the tips, has that others lack.
@@ -50,6 +74,7 @@ impl Comparison {
         parents: &[Position],
         candidates: &[Position],
         settled: Position,
+        reach: Reach,
     ) -> Self {
         let mut tips = Vec::new();
         for &event in parents.iter().chain(candidates) {
@@ -61,11 +86,12 @@ impl Comparison {
         let floor = parents.iter().copied().min().unwrap_or(newest).back(WINDOW);
         let mut this = Self { tips, descendants: Vec::new(), groups: Vec::new(), parents: 0 };
         this.parents = this.set_of(parents);
-        let mut walk = Walk { newest, all: this.set_of(&this.tips), below: Vec::new(), open: 0 };
+        let all = this.set_of(&this.tips);
+        let mut walk = Walk { newest, floor, all, below: Vec::new(), beyond: Vec::new(), open: 0 };
         for (index, &tip) in this.tips.iter().enumerate().filter(|(_, tip)| **tip >= floor) {
             walk.mark(tip, 1 << index);
         }
-        this.count_groups(room, &mut walk, floor, settled);
+        this.count_groups(room, &mut walk, settled, reach);
         let descendants = |(index, &tip): (usize, _)| walk.tips_above(tip) | 1 << index;
         this.descendants = this.tips.iter().enumerate().map(descendants).collect();
         this
@@ -102,11 +128,7 @@ impl Comparison {
 
     /// How `tip` stands to the branch of `ours`.
     pub fn branch(&self, tip: Tips, ours: Tips) -> Branch {
-        match (self.adds(tip, ours), self.adds(ours, tip)) {
-            (adds, lacks) if adds + lacks < NEAR => Branch::Near,
-            (adds, lacks) if 4 * adds < lacks => Branch::Lagging,
-            _ => Branch::OtherSide,
-        }
+        Branch::of(self.adds(tip, ours), self.adds(ours, tip))
     }
 
     /// Whether the event was compared, and is on the branch of `ours`.
@@ -178,13 +200,24 @@ impl Comparison {
         &mut self,
         room: &impl Graph,
         walk: &mut Walk,
-        floor: Position,
         settled: Position,
+        reach: Reach,
     ) {
         const EMPTY: Group = Group { events: 0, oldest: Position::FIRST, is_binding: false };
         // Neighbours are mostly below the same tips, so a group is looked up once for all of them.
         let (mut groups, mut last) = (BTreeMap::new(), (0, EMPTY));
-        for event in floor.until(walk.newest + 1).rev() {
+        let (mut counted, mut next_look) = (0, FIRST_LOOK);
+        for event in walk.floor.until(walk.newest + 1).rev() {
+            if counted == next_look {
+                next_look *= 2;
+                groups.insert(last.0, last.1);
+                self.groups = groups.into_iter().collect();
+                self.leave_far_tips(walk, event, reach);
+                (groups, last) = (BTreeMap::new(), (0, EMPTY));
+                for (tips, group) in self.groups.drain(..) {
+                    groups.entry(tips).and_modify(|it: &mut Group| it.add(group)).or_insert(group);
+                }
+            }
             if walk.open == 0 {
                 break;
             }
@@ -193,7 +226,7 @@ impl Comparison {
                 continue;
             }
             for parent in room.prev_events(event) {
-                match parent < floor {
+                match parent < walk.floor {
                     true => leaves_window = true,
                     false => walk.mark(parent, tips),
                 }
@@ -202,7 +235,11 @@ impl Comparison {
                 continue;
             }
             // What lies beyond the window is unknown, so the walk has to go all the way there.
-            walk.open -= usize::from(!leaves_window);
+            match leaves_window {
+                true => walk.beyond.push(tips),
+                false => walk.open -= 1,
+            }
+            counted += 1;
             if tips != last.0 {
                 groups.insert(last.0, last.1);
                 last = (tips, groups.get(&tips).copied().unwrap_or(EMPTY));
@@ -217,14 +254,49 @@ impl Comparison {
         groups.insert(last.0, last.1);
         self.groups = groups.into_iter().collect();
     }
+
+    /// Takes the far tips out of a walk that has got down to `next`. A group that is too large to
+    /// be near stands for the ancestors that are then never counted.
+    fn leave_far_tips(&mut self, walk: &mut Walk, next: Position, reach: Reach) {
+        let (Reach::OtherSide(merged) | Reach::Near(merged)) = reach;
+        let adding = walk.unvisited(next).filter(|(event, _)| !merged.contains(*event));
+        let adding = adding.fold(0, |all, (_, tips)| all | tips);
+        let (mut lagging, mut other_side) = (0, 0);
+        for tip in self.indices(walk.all & !self.parents).map(|index| 1 << index) {
+            match (self.branch(tip, self.parents), reach) {
+                (Branch::Lagging, _) if adding & tip == 0 => lagging |= tip,
+                (Branch::OtherSide, Reach::Near(_)) => other_side |= tip,
+                _ => {}
+            }
+        }
+        if lagging | other_side == 0 || self.parents == 0 {
+            return;
+        }
+        walk.leave(lagging | other_side, next);
+        let ours = Group { events: WINDOW, oldest: next, is_binding: true };
+        let theirs = Group { events: WINDOW, oldest: walk.newest, is_binding: false };
+        self.groups.extend([(walk.all, ours), (other_side, theirs)]);
+    }
+}
+
+impl Group {
+    fn add(&mut self, other: Self) {
+        self.events += other.events;
+        self.oldest = self.oldest.min(other.oldest);
+        self.is_binding |= other.is_binding;
+    }
 }
 
 /// Which tips descend from each event that the walk has reached.
 struct Walk {
     newest: Position,
+    floor: Position,
+    /// The tips that are still followed.
     all: Tips,
     /// By distance from the newest tip.
     below: Vec<Tips>,
+    /// The tips above each event that has a parent below the floor.
+    beyond: Vec<Tips>,
     /// How many events are yet to be visited that are below some tips, but not below all.
     open: usize,
 }
@@ -232,6 +304,22 @@ struct Walk {
 impl Walk {
     fn tips_above(&self, event: Position) -> Tips {
         self.below.get(self.newest - event).copied().unwrap_or(0)
+    }
+
+    /// The events from `next` down that have been reached, with the tips above them.
+    fn unvisited(&self, next: Position) -> impl Iterator<Item = (Position, Tips)> {
+        let below = self.below.iter().enumerate().skip(self.newest - next);
+        below.filter(|(_, tips)| **tips != 0).map(|(back, tips)| (self.newest.back(back), *tips))
+    }
+
+    /// Stops following some tips, from `next` down.
+    fn leave(&mut self, tips: Tips, next: Position) {
+        self.all &= !tips;
+        self.open = 0;
+        for above in self.below.iter_mut().skip(self.newest - next).chain(&mut self.beyond) {
+            *above &= self.all;
+            self.open += usize::from(*above != 0 && *above != self.all);
+        }
     }
 
     fn mark(&mut self, event: Position, tips: Tips) {
@@ -249,13 +337,60 @@ mod tests {
     use super::*;
     use crate::parents::model::Model;
 
+    fn ancestors(room: &Model, events: &[Position]) -> Ancestors {
+        let mut ancestors = Ancestors::default();
+        ancestors.add(events, |event| room.prev_events(event));
+        ancestors
+    }
+
+    fn compare(room: &Model, parents: &[Position], candidates: &[Position]) -> Comparison {
+        let merged = ancestors(room, parents);
+        Comparison::new(room, parents, candidates, Position::FIRST, Reach::OtherSide(&merged))
+    }
+
+    #[test]
+    fn leaving_far_tips_early_agrees_with_counting_all_ancestors() {
+        use rand::{Rng, SeedableRng};
+        let mut seen = Vec::new();
+        for seed in 0..150 {
+            let (mut random, mut room) = (crate::Random::seed_from_u64(seed), Model::default());
+            let mut tips = vec![Position::FIRST; 5];
+            for _ in 0..random.random_range(5..30) {
+                let [at, other] = [(); 2].map(|()| random.random_range(0..tips.len()));
+                let parents = if random.random_bool(0.3) { &[at, other][..] } else { &[at] };
+                let parents = Vec::from_iter(parents.iter().map(|&it| tips[it]));
+                tips[at] = room.chain(&parents, 1 << random.random_range(0..13));
+            }
+            let (ours, settled) = (ancestors(&room, &tips[..1]), room.end());
+            let only_in = |these: &Ancestors, others: &Ancestors| {
+                Vec::from_iter(others.others(room.end()).filter(|it| these.contains(*it)))
+            };
+            let [deep, near] = [Reach::OtherSide(&ours), Reach::Near(&ours)]
+                .map(|reach| Comparison::new(&room, &tips[..1], &tips, settled, reach));
+            for &event in &tips[1..] {
+                let (theirs, tip) = (ancestors(&room, &[event]), deep.set_of(&[event]));
+                let (adds, lacks) = (only_in(&theirs, &ours), only_in(&ours, &theirs).len());
+                let branch = Branch::of(adds.len(), lacks);
+                assert_eq!(deep.branch(tip, deep.parents), branch, "{seed}");
+                assert_eq!(deep.oldest_added(tip, deep.parents), adds.first().copied(), "{seed}");
+                assert_eq!(deep.is_allowed(tip), lacks == 0, "{seed}");
+                assert_eq!(near.is_near(event, near.parents), branch == Branch::Near, "{seed}");
+                assert!(!near.is_allowed(tip) || lacks == 0, "{seed}");
+                seen.push(branch);
+            }
+        }
+        assert!(
+            [Branch::Near, Branch::Lagging, Branch::OtherSide].iter().all(|it| seen.contains(it))
+        );
+    }
+
     #[test]
     fn an_event_beyond_the_window_is_lagging() {
         let mut room = Model::default();
         let newest = room.chain(&[Position::FIRST], WINDOW + 5000);
         let early = Position::new(7);
         let [old, new] = [room.chain(&[early], 1), room.chain(&[newest], 1)];
-        let comparison = Comparison::new(&room, &[newest], &[early, old, new], Position::FIRST);
+        let comparison = compare(&room, &[newest], &[early, old, new]);
         let branch = |event| comparison.branch(comparison.set_of(&[event]), comparison.parents);
         assert_eq!([early, old, new].map(branch), [Branch::Lagging, Branch::Lagging, Branch::Near]);
     }
@@ -265,7 +400,7 @@ mod tests {
         let mut room = Model::default();
         let [a, b, c, d] = [(); 4].map(|()| room.chain(&[Position::FIRST], 1));
         let merge = room.chain(&[a, b], 1);
-        let comparison = Comparison::new(&room, &[a, b], &[c, d, merge], Position::FIRST);
+        let comparison = compare(&room, &[a, b], &[c, d, merge]);
         let fill = |order: &[_]| comparison.events(comparison.fill(comparison.parents, order, 2));
         assert_eq!(fill(&[c, d]), [a, b]);
         assert_eq!(fill(&[c, merge, d]), [c, merge]);

@@ -35,6 +35,8 @@ pub(super) struct Deferred {
     timers: &'static Timers,
     /// Each with the oldest of its ancestors that we have not merged.
     tips: BTreeMap<Position, (Reason, Position)>,
+    /// The oldest unmerged event of the other side, when that was last compared.
+    other_side_from: Option<Position>,
     /// Since when there have been costly ones, without any of them being merged.
     costly_since: Option<Time>,
     /// Since when there have been lagging ones, without the oldest of them being merged.
@@ -55,6 +57,7 @@ impl Deferred {
         Self {
             timers,
             tips: BTreeMap::new(),
+            other_side_from: None,
             costly_since: None,
             lagging_since: None,
             backlog_until: Time::ZERO,
@@ -65,11 +68,12 @@ impl Deferred {
         }
     }
 
-    pub fn insert(&mut self, now: Time, tip: Position, reason: Reason, oldest: Position) {
+    pub fn insert(&mut self, now: Time, tip: Position, reason: Reason, mut oldest: Position) {
         match reason {
             Reason::Costly => _ = self.costly_since.get_or_insert(now),
             Reason::Lagging => _ = self.lagging_since.get_or_insert(now),
-            Reason::OtherSide | Reason::Ancient => {}
+            Reason::OtherSide => oldest = oldest.min(self.other_side_from.unwrap_or(oldest)),
+            Reason::Ancient => {}
         }
         self.tips.insert(tip, (reason, oldest));
     }
@@ -109,6 +113,13 @@ impl Deferred {
         self.tips.retain(|_, (reason, _)| *reason != unwanted);
     }
 
+    /// Forgets the other side's tips, but not where it begins. Amid a backlog, a comparison does
+    /// not go back that far.
+    pub fn forget_other_side(&mut self) {
+        let other_side = self.tips.extract_if(.., |_, (reason, _)| *reason == Reason::OtherSide);
+        self.other_side_from = other_side.map(|(_, (_, oldest))| oldest).min();
+    }
+
     /// Forgets the tips that are no longer forward extremities, or that have been merged.
     pub fn update(&mut self, now: Time, extremities: &[Position], merged: &Ancestors) {
         if self.tips.keys().any(|&tip| merged.contains(tip)) {
@@ -117,6 +128,7 @@ impl Deferred {
         if self.because(Reason::Lagging).next().is_some_and(|oldest| merged.contains(oldest)) {
             self.lagging_since = Some(now);
         }
+        self.other_side_from.take_if(|oldest| merged.contains(*oldest));
         let has_merged_costly = self.because(Reason::Costly).any(|tip| merged.contains(tip));
         self.tips.retain(|tip, _| !merged.contains(*tip) && extremities.binary_search(tip).is_ok());
         let since = self.costly_since.filter(|_| !has_merged_costly).unwrap_or(now);
@@ -140,6 +152,14 @@ impl Deferred {
     /// Whether another server's large merge is being worked out, or was a moment ago.
     pub fn expects_merge(&self, now: Time) -> bool {
         self.foreign_merge_until > Time::ZERO && now < self.foreign_merge_until + self.quiet_period
+    }
+
+    /// Whether a backlog is arriving, or has just done so and another server's large merge is being
+    /// worked out. Anybody can send one such merge after another, so they do not count for long.
+    pub fn is_healing(&self, now: Time) -> bool {
+        let merging_until =
+            self.foreign_merge_until.min(self.backlog_until + self.timers.longest_deferral);
+        now < self.backlog_until.max(merging_until)
     }
 
     pub fn note_backlog(&mut self, now: Time, more: bool) {

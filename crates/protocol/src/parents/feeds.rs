@@ -5,7 +5,6 @@
 //! feeder in the room. But it has already worked out the state after each single event, and in a busy
 //! room some recent event has merged nearly everything. Members get the rest as unmerged events.
 
-use super::comparison::Comparison;
 use super::{Graph, Parents, Position};
 use crate::Time;
 
@@ -32,7 +31,7 @@ impl Parents {
         }
         let is_recent = |at: Time| now.since(at) < self.timers.feed_lag;
         let last = if is_recent(*given_at) { &last[..] } else { &[] };
-        let comparison = Comparison::new(room, &heads, last, self.arrivals.settled);
+        let comparison = self.compare_near(room, &heads, last);
         let heaviest = comparison.heaviest();
         let lacking = comparison.oldest_added(comparison.parents, heaviest);
         if comparison.is_allowed(heaviest)

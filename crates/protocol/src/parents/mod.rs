@@ -28,7 +28,7 @@ use roomstate_event::{MAX_PREV_EVENTS, server_of};
 
 use self::arrivals::Arrivals;
 pub use self::comparison::NEAR;
-use self::comparison::{Branch, Comparison, Tips};
+use self::comparison::{Branch, Comparison, Reach, Tips};
 use self::deferred::{Deferred, Reason};
 use self::feeds::CostlyHeads;
 pub use self::graph::{Ancestors, Effect, Graph, Position};
@@ -58,6 +58,8 @@ pub struct Parents {
     changes: u64,
     /// The events that could be restrictions, and are not merged.
     restricting: Vec<Position>,
+    /// Since when those have been more than an event has slots.
+    restricting_since: Option<Time>,
     last_restricting: Option<Position>,
     last_own: Option<Position>,
     /// Whether an event or a template has had to merge part of the present backlog.
@@ -119,6 +121,7 @@ impl Parents {
             observed: room.end(),
             changes: 0,
             restricting,
+            restricting_since: None,
             last_restricting: None,
             last_own: room.forward_extremities().into_iter().rfind(is_own),
             has_merged_amid_backlog: false,
@@ -229,17 +232,22 @@ impl Parents {
 
     fn choose_anew(&mut self, now: Time, room: &mut impl Graph) {
         let (extremities, amid_backlog) = (room.forward_extremities(), self.is_amid_backlog(now));
-        self.deferred.forget(Reason::OtherSide);
+        self.deferred.forget_other_side();
         let waiting = self.waiting(room, &extremities);
         // With a slot for everything the order does not matter, and the replay can be saved.
         let slots_are_short = self.chosen.len() + waiting.len() > MAX_CHOSEN && !amid_backlog;
         let restrictions = if slots_are_short { self.restrictions(room) } else { Vec::new() };
         let candidates = self.in_order(room, restrictions, &waiting);
-        let comparison = self.compare(room, &candidates);
+        let comparison = match amid_backlog && !self.has_merged_amid_backlog {
+            true => self.compare_near(room, &self.chosen, &candidates),
+            false => self.compare(room, &candidates),
+        };
         let (branch, choice) = self.pick(&comparison, &candidates, amid_backlog);
 
         let has_moved_far = self.move_to(room, &comparison, choice);
         self.deferred.update(now, &extremities, &self.merged);
+        self.restricting_since = (self.restricting.len() > MAX_PREV_EVENTS)
+            .then_some(self.restricting_since.unwrap_or(now));
         self.has_merged_amid_backlog &= amid_backlog && !has_moved_far;
         if has_moved_far {
             self.deferred.note_merge(now);
@@ -287,7 +295,18 @@ impl Parents {
     }
 
     fn compare(&self, room: &impl Graph, candidates: &[Position]) -> Comparison {
-        Comparison::new(room, &self.chosen, candidates, self.arrivals.settled)
+        let reach = Reach::OtherSide(&self.merged);
+        Comparison::new(room, &self.chosen, candidates, self.arrivals.settled, reach)
+    }
+
+    /// A comparison that is exact only about the candidates which are near `parents`.
+    fn compare_near(
+        &self,
+        room: &impl Graph,
+        parents: &[Position],
+        candidates: &[Position],
+    ) -> Comparison {
+        Comparison::new(room, parents, candidates, self.arrivals.settled, Reach::Near(&self.merged))
     }
 
     /// The branch to be on, and the new choice. That is the heaviest branch if the move drops
@@ -495,8 +514,36 @@ impl Parents {
     }
 
     fn is_merge_due(&self, now: Time, room: &mut impl Graph, since: Duration) -> bool {
-        let due_at = self.deferred.due_at(now, &self.arrivals, &self.restrictions(room));
-        due_at.is_some_and(|due_at| now >= due_at + since)
+        let restrictions = self.restrictions(room);
+        let due_at = self.deferred.due_at(now, &self.arrivals, &restrictions);
+        due_at.is_some_and(|due_at| now >= due_at + since) && !self.is_healing(now, &restrictions)
+    }
+
+    /// Whether no event and no template may be made until a heal has got further.
+    ///
+    /// They would have to descend from a restriction by now, and so merge the part of a backlog
+    /// that has come so far. Every slow resident would merge a different part, and all would have
+    /// to work out all of those. Waiting leaves the room to the backlog instead.
+    pub fn awaits_heal(&mut self, now: Time, room: &mut impl Graph) -> bool {
+        if !self.deferred.is_healing(now) {
+            return false;
+        }
+        self.choose_shared(now, room);
+        self.is_healing(now, &self.restrictions(room)) && self.has_overdue_restriction(now, room)
+    }
+
+    /// Whether a large room is still taking in a backlog with these restrictions, or another
+    /// server's merge of it. Only moderators can make so many, so no attacker brings this about.
+    fn is_healing(&self, now: Time, restrictions: &[Position]) -> bool {
+        self.has_dummy_events
+            && restrictions.len() > MAX_PREV_EVENTS
+            && self.deferred.is_healing(now)
+            && self.restricting_since.is_some_and(|it| now.since(it) < self.timers.longest_heal)
+    }
+
+    fn has_overdue_restriction(&self, now: Time, room: &mut impl Graph) -> bool {
+        let oldest = self.restrictions(room).into_iter().min().map(|it| self.arrivals.of(it));
+        oldest.is_some_and(|arrived| now.since(arrived) >= self.timers.longest_unmerged_restriction)
     }
 
     /// The last choice, with further events in the slots that it leaves free.
@@ -535,7 +582,10 @@ impl Parents {
             );
         }
         let mut near = self.in_order(room, restrictions, &waiting);
-        let comparison = self.compare(room, &[&far[..], &near].concat());
+        let comparison = match merges {
+            true => self.compare(room, &[&far[..], &near].concat()),
+            false => self.compare_near(room, &self.chosen, &near),
+        };
         near.retain(|&event| comparison.is_near(event, comparison.parents));
         let kept = if merges { comparison.fewest_parents() } else { comparison.parents };
         let parents = comparison.events(comparison.fill(kept, &[far, near].concat(), slots));

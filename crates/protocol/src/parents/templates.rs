@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use roomstate_event::MAX_PREV_EVENTS;
 
-use super::comparison::{Comparison, NEAR};
+use super::comparison::NEAR;
 use super::{Effect, Far, Graph, Parents, Position};
 use crate::{Now, Time};
 
@@ -122,8 +122,7 @@ impl Parents {
             return self.is_merge_due(now, room, overdue);
         }
         self.wants_dummy_event |= self.is_merge_due(now, room, self.timers.merge_overdue);
-        let oldest = self.restrictions(room).into_iter().map(|it| self.arrivals.of(it)).min();
-        oldest.is_some_and(|arrived| now.since(arrived) >= self.timers.longest_unmerged_restriction)
+        self.has_overdue_restriction(now, room)
     }
 
     /// Says that a remote server's join has just been let in here.
@@ -193,7 +192,7 @@ impl Parents {
         if events.len() > MAX_PREV_EVENTS {
             events.drain(MAX_PREV_EVENTS / 2..events.len() - MAX_PREV_EVENTS / 2);
         }
-        let comparison = Comparison::new(room, &newest, &events, self.arrivals.settled);
+        let comparison = self.compare_near(room, &newest, &events);
         events.retain(|&event| comparison.is_near(event, comparison.parents));
         events.sort_unstable();
         let is_usable = !events.is_empty() && comparison.is_allowed(comparison.set_of(&events));
@@ -219,12 +218,12 @@ impl Parents {
         left_over.truncate(MAX_PREV_EVENTS);
         left_over.first()?;
 
-        let comparison = Comparison::new(room, shared, &left_over, self.arrivals.settled);
+        let comparison = self.compare_near(room, shared, &left_over);
         let (near, far): (Vec<_>, Vec<_>) =
             left_over.into_iter().partition(|&event| comparison.is_near(event, comparison.parents));
         let parents = comparison.fill(comparison.fewest_parents(), &near, MAX_PREV_EVENTS);
         let given = near.into_iter().filter(|&event| comparison.covers(parents, event));
-        dealt.extend(given.chain(far).map(|event| (event, now)));
+        self.templates.dealt.extend(given.chain(far).map(|event| (event, now)));
         (parents & !comparison.parents != 0).then(|| comparison.events(parents))
     }
 }

@@ -298,6 +298,50 @@ fn a_slow_backlog_full_of_bans_is_not_merged_anew_by_every_event() {
     }
 }
 
+/// In which seconds of a backlog that takes `seconds` a large room's events wait, and in which they merge.
+fn waits_and_merges_amid_a_backlog(seconds: u64, bans_a_second: usize) -> [Vec<u64>; 2] {
+    let mut server = Server::new(1);
+    server.parents.use_dummy_events(true);
+    server.room.chain(&[TIP], 5000);
+    server.choose();
+    server.wait(TIMERS.settling);
+    let (mut backlog, mut waits, mut merges) = (TIP, Vec::new(), Vec::new());
+    for second in 0..seconds + 5 {
+        if second < seconds {
+            server.parents.expect_backlog(server.now, &mut server.room);
+            backlog = server.room.chain(&[backlog], 2000);
+            for _ in 0..bans_a_second {
+                backlog = server.push(&[backlog], HONEST, Effect::Restricts);
+            }
+        } else if second == seconds {
+            server.parents.note_backlog(server.now.time, false);
+        }
+        if server.parents.awaits_heal(server.now.time, &mut server.room) {
+            waits.push(second);
+        } else {
+            let parents = server.for_event();
+            merges.extend(parents.contains(&backlog).then_some(second));
+            server.push(&parents, OWN, Effect::Joins);
+        }
+        server.wait(Duration::from_secs(1));
+    }
+    [waits, merges]
+}
+
+#[test]
+fn in_a_large_room_events_wait_for_a_slow_backlog_rather_than_merge_half_of_it() {
+    assert_eq!(waits_and_merges_amid_a_backlog(27, 5), [vec![], vec![27]]);
+    assert_eq!(waits_and_merges_amid_a_backlog(50, 5), [Vec::from_iter(29..50), vec![50]]);
+}
+
+#[test]
+fn events_do_not_wait_for_ever_nor_for_a_backlog_without_bans() {
+    let [waits, merges] = waits_and_merges_amid_a_backlog(130, 21);
+    assert_eq!((waits, merges[0]), (Vec::from_iter(29..120), 120));
+    let [waits, merges] = waits_and_merges_amid_a_backlog(50, 0);
+    assert!(waits.is_empty() && merges[0] < PROMISE.as_secs(), "{waits:?} {merges:?}");
+}
+
 #[test]
 fn one_template_merges_a_lagging_branch_but_all_do_if_it_has_a_ban() {
     for (effect, merging) in [(Effect::Message, 1), (Effect::Restricts, 5)] {
