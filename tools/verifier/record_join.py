@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
 """Records the test vectors in docs/vectors/join: what real servers send in a join, and in the feed after it.
 
-    tools/verifier/record_join.py target/debug/roomstate
+    tools/verifier/record_join.py target/debug/roomstate [FOLDER]...
 
-It needs PyNaCl, and the loopback ports 8001 to 8005 and 8441 to 8445. It decodes nothing that it records.
+It needs PyNaCl, and the loopback ports 8001 to 8005 and 8441 to 8445.
 Keys and times are new in each run, so run it only when the format or the rule set has changed.
 """
 
@@ -19,6 +19,7 @@ import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, chdir, suppress
+from functools import partial
 from pathlib import Path
 from urllib.parse import quote
 from urllib.request import Request, urlopen
@@ -68,16 +69,21 @@ def local(role, path, body=None):
     return urlopen(f"http://{api_address(role)}/_roomstate/v1{path}", body and canonical(body)).read()
 
 
+def sign(value):
+    """The newcomer's key ID, and its signature on some JSON."""
+    _, key_name, seed = Path("newcomer.key").read_text().split()[:3]
+    return f"ed25519:{key_name}", unpadded(SigningKey(decode(seed)).sign(canonical(value)).signature)
+
+
 def federation(method, role, room, endpoint, body):
     """Asks a server as the newcomer does. A body of bytes is signed by its hash."""
     uri, is_binary = f"/_roomstate/v1/rooms/{quote(room, safe='')}/{endpoint}", isinstance(body, bytes)
     covered = {"method": method, "uri": uri, "origin": NAMES["newcomer"], "destination": NAMES[role]}
     covered |= {"content_sha256": unpadded(hashlib.sha256(body).digest())} if is_binary else {"content": body}
-    _, key_name, seed = Path("newcomer.key").read_text().split()[:3]
-    signature = unpadded(SigningKey(decode(seed)).sign(canonical(covered)).signature)
+    key_id, signature = sign(covered)
     headers = {
         "Authorization": f'X-Matrix origin="{NAMES["newcomer"]}",destination="{NAMES[role]}",'
-        f'key="ed25519:{key_name}",sig="{signature}"',
+        f'key="{key_id}",sig="{signature}"',
         "Content-Type": "application/octet-stream" if is_binary else "application/json",
     }
     request = Request(f"https://{NAMES[role]}{uri}", body if is_binary else canonical(body), headers, method=method)
@@ -85,7 +91,8 @@ def federation(method, role, room, endpoint, body):
 
 
 def send(role, room, event_type, content, **more):
-    local(role, f"/rooms/{room}/send", {"sender": user(role), "type": event_type, "content": content, **more})
+    event = {"sender": user(role), "type": event_type, "content": content, **more}
+    return json.loads(local(role, f"/rooms/{room}/send", event))["event_id"]
 
 
 def start_residents(stack):
@@ -93,7 +100,8 @@ def start_residents(stack):
         roomstate("key", f"{role}.key", "--name", name, "--add-to", "keys.json")
     for role in RESIDENTS:
         replicas = [f"--replica={NAMES[other]}" for other in RESIDENTS if other != role]
-        server = stack.enter_context(subprocess.Popen([ROOMSTATE, "serve", *server_flags(role), *replicas]))
+        command = [ROOMSTATE, "serve", *server_flags(role), *replicas, "--keys", "keys.json"]
+        server = stack.enter_context(subprocess.Popen(command))
         stack.callback(server.terminate)
     for role in RESIDENTS:
         for _ in range(60):
@@ -121,15 +129,53 @@ def make_room(version):
     return room
 
 
-def record(room):
-    """Has a real newcomer join, and repeats its requests. Returns the files, and the join's ID."""
+def join_for_real(room):
+    """Has a real newcomer join, and returns its status."""
     witnesses = [f"--witness={name}" for name in POLICY["witnesses"]]
     arguments = ["--via", NAMES["sender"], "--user", user("newcomer"), "--until", "verified", "--json"]
     status = json.loads(roomstate("join", room, *arguments, *server_flags("newcomer"), *witnesses))
-    join, parents = status["event_id"], status["prev_events"]
-    assert status["basis"] == "witnesses" and status["sender"] == NAMES["sender"] and len(parents) > 1, status
-    event = next(it for it in map(json.loads, local("sender", f"/rooms/{room}/export").splitlines())
-                 if it["sender"] == user("newcomer"))  # fmt: skip
+    assert status["basis"] == "witnesses" and status["sender"] == NAMES["sender"], status
+    return status
+
+
+def public_join(version):
+    status = join_for_real(make_room(version))
+    assert len(status["prev_events"]) > 1, "the room has not forked this time"
+    return status
+
+
+def restricted_join():
+    lobby, room = make_room("12"), make_room("12")
+    rules = {"join_rule": "restricted", "allow": [{"type": "m.room_membership", "room_id": lobby}]}
+    send("sender", room, "m.room.join_rules", rules, state_key="")
+    join_for_real(lobby)
+    return join_for_real(room)
+
+
+def join_on_old_rules():
+    """No honest template cites join rules that have left the closure, so this join is made by hand."""
+    room = make_room("12")
+    old, new = [send("sender", room, "m.room.join_rules", {"join_rule": "public", "n": n}, state_key="") for n in (1, 2)]
+    power_levels = json.loads(local("sender", f"/rooms/{room}/entry?type=m.room.power_levels"))["entry"]
+    event = {"room_id": room, "type": "m.room.member", "sender": user("newcomer"), "state_key": user("newcomer"),
+             "content": {"membership": "join"}, "prev_events": [new], "auth_events": [power_levels, old],
+             "depth": 20, "origin_server_ts": int(time.time() * 1000)}  # fmt: skip
+    event["hashes"] = {"sha256": unpadded(hashlib.sha256(canonical(event)).digest())}
+    join = "$" + base64.urlsafe_b64encode(hashlib.sha256(canonical(event)).digest()).decode().rstrip("=")
+    event["signatures"] = {NAMES["newcomer"]: dict([sign(event)])}
+    welcome = federation("PUT", "sender", room, "join", canonical(event)).read()
+    # The certificate comes first, after a length of two bytes.
+    certificate = welcome[2 : 2 + (welcome[0] & 0x7F | welcome[1] << 7)]
+    replies = [federation("POST", role, room, "statement", {"heads": [new]}).read() for role in WITNESSES]
+    statements = [unpadded(reply[reply.index(b"RSC") :]) for reply in replies]
+    return {"room_id": room, "event_id": join, "prev_events": [new], "statements": statements,
+            "certificate": unpadded(certificate)}  # fmt: skip
+
+
+def record(status):
+    """Repeats the requests of a join. Returns the files."""
+    room, join, parents = status["room_id"], status["event_id"], status["prev_events"]
+    event = json.loads(local("sender", f"/rooms/{room}/events/{join}"))
     files = {name: Path(name).read_bytes() for name in ["keys.json", "sender.key"]}
     files["policy.json"] = canonical(POLICY)
     files["join.json"] = canonical(event)
@@ -145,7 +191,7 @@ def record(room):
         while time.monotonic() < until:
             length = feed.read(4)
             files["feed.bin"] += length + feed.read(int.from_bytes(length, "little"))
-    return files, join, parents[0]
+    return files
 
 
 def cases(join, parent):
@@ -162,14 +208,19 @@ def cases(join, parent):
         yield {"verify": refused, "answer": None}
 
 
-for version in ["8", "10", "12"]:
+JOINS = {f"v{version}": partial(public_join, version) for version in ["8", "10", "12"]}
+JOINS |= {"v12-restricted": restricted_join, "v12-old-auth": join_on_old_rules}
+
+for name in sys.argv[2:] or JOINS:
     with tempfile.TemporaryDirectory() as scratch, chdir(scratch), ExitStack() as servers:
         start_residents(servers)
-        files, join, parent = record(make_room(version))
-    folder = VECTORS / f"v{version}"
+        status = JOINS[name]()
+        files = record(status)
+    folder = VECTORS / name
     shutil.rmtree(folder, ignore_errors=True)
     folder.mkdir(parents=True)
     with chdir(folder):
-        for name, data in files.items():
-            Path(name).write_bytes(data)
-        Path("cases.jsonl").write_bytes(b"".join(canonical(case) + b"\n" for case in cases(join, parent)))
+        for file, data in files.items():
+            Path(file).write_bytes(data)
+        lines = map(canonical, cases(status["event_id"], status["prev_events"][0]))
+        Path("cases.jsonl").write_bytes(b"\n".join(lines) + b"\n")

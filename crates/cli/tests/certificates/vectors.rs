@@ -30,8 +30,8 @@ fn the_vectors_give_the_answers_that_they_list() {
 /// `tools/verifier/record_join.py` records these anew.
 #[test]
 fn the_recorded_joins_give_the_answers_that_they_list() {
-    for version in VERSIONS {
-        assert!(check_cases(&committed(version).join(format!("../join/v{version}"))) > 3);
+    for name in ["v8", "v10", "v12", "v12-restricted", "v12-old-auth"] {
+        assert!(check_cases(&committed(RoomVersion::V12).join("../join").join(name)) > 3);
     }
 }
 
