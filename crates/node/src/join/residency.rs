@@ -158,8 +158,8 @@ async fn signed_create(parts: &Parts, join: &Join, verified: &VerifiedJoin) -> P
         if let Ok(welcome) =
             client::send_join(&parts.client, resident.unwrap_or_default(), &verified.join).await
         {
-            let other = Pdu::parse(welcome.create.as_bytes(), copy.version());
-            copy = other.ok().filter(|other| other.id() == copy.id()).unwrap_or(copy);
+            copy =
+                super::verified::create_event_in(&welcome, &verified.finding.room).unwrap_or(copy);
         }
     }
 }

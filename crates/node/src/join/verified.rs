@@ -3,7 +3,7 @@
 use roomstate_certificate::chunk::check_entry;
 use roomstate_certificate::steps::Draft;
 use roomstate_certificate::{
-    At, Basis, Conditional, Finding, Invalid, Link, Signed, Trust, Verified,
+    At, Basis, Conditional, Finding, Invalid, Link, RoomRef, Signed, Trust, Verified,
 };
 use roomstate_event::{Pdu, ServerName};
 use roomstate_protocol::join::{Failure, Joined, Welcome, first_entries};
@@ -89,8 +89,7 @@ impl VerifiedJoin {
         for (proof, (kind, key)) in welcome.entries.iter().zip(first_entries(join.sender())) {
             entries.extend(check_entry(proof, &finding.room, finding.state_hash, kind, key)?);
         }
-        let create = Pdu::parse(welcome.create.as_bytes(), join.version()).ok();
-        let create = create.filter(|create| create.id() == finding.room.create);
+        let create = create_event_in(welcome, &finding.room);
         Ok(Self {
             create: create.ok_or_else(|| invalid("the create event is not the room's"))?,
             join,
@@ -104,6 +103,41 @@ impl VerifiedJoin {
     }
 }
 
+/// The welcome's copy of the room's create event. Before version 11 a redacted copy has the same ID
+/// but names no notaries, so only a whole one will do.
+pub(super) fn create_event_in(welcome: &Welcome, room: &RoomRef) -> Option<Pdu> {
+    let create = Pdu::parse(welcome.create.as_bytes(), room.version).ok()?;
+    (create.id() == room.create && (create.is_whole() || !create.needs_whole())).then_some(create)
+}
+
 pub(super) fn invalid(reason: &str) -> Failure {
     Failure::Invalid(reason.into())
+}
+
+#[cfg(test)]
+mod tests {
+    use roomstate_certificate::Policy;
+    use roomstate_event::{Keys, RoomVersion};
+
+    use super::*;
+
+    /// Before version 11 redaction takes the notaries out of a create event, and leaves its ID.
+    #[test]
+    fn a_welcome_with_a_redacted_create_event_is_refused() {
+        let read = |name| std::fs::read(format!("../../docs/vectors/join/v10/{name}")).unwrap();
+        let parse = |json: &[u8]| Pdu::parse(json, RoomVersion::V10).unwrap();
+        let (join, keys) =
+            (parse(&read("join.json")), Keys::from_json(&read("keys.json")).unwrap());
+        let policy: Policy = serde_json::from_slice(&read("policy.json")).unwrap();
+        let statements =
+            ["1.statement", "2.statement"].map(|name| Signed::from_bytes(&read(name)).unwrap());
+        let at = At::Event(join.id());
+        let trust =
+            Trust { policy: Some(&policy), statements: &statements, ..Trust::new(&at, &keys) };
+
+        let mut welcome = Welcome::from_bytes(&read("welcome.bin")).unwrap();
+        assert!(VerifiedJoin::on_witnesses(join.clone(), &welcome, trust).is_ok());
+        welcome.create = parse(welcome.create.as_bytes()).redacted().to_json();
+        assert!(VerifiedJoin::on_witnesses(join, &welcome, trust).is_err());
+    }
 }

@@ -102,6 +102,10 @@ impl KeyStore {
     /// The keys of the room that a create event begins. The room need not be held. Everybody who
     /// asks for the same room shares what is learnt, for as long as one of them keeps the result.
     pub fn room(&self, create: &Pdu) -> RoomKeys {
+        // A redacted copy may have lost the notaries, and must not stand for the room.
+        if create.needs_whole() && !create.is_whole() {
+            return self.own_sources();
+        }
         let mut rooms = self.0.rooms.lock();
         if let Some(shared) = rooms.get(&create.id()).and_then(Weak::upgrade) {
             return RoomKeys { store: self.clone(), shared: Some(shared) };
