@@ -115,6 +115,18 @@ impl Arrays {
         self.diff_below([a.0, b.0], TOP_SHIFT, 0, visit)
     }
 
+    /// A home of their own for some arrays, which get their new names. The nodes of all other arrays
+    /// stay behind, and in a heal those are most.
+    pub fn copy_of<'a>(&self, arrays: impl Iterator<Item = &'a mut Array>) -> Self {
+        let (mut copy, mut places) = (Self::default(), vec![0; self.nodes.len()]);
+        for array in arrays {
+            array.0 = self.copy_below(array.0, TOP_SHIFT, &mut copy.nodes, &mut places);
+        }
+        copy.is_old = vec![true; copy.nodes.len()];
+        copy.survivors = copy.nodes.len();
+        copy
+    }
+
     /// Roughly how much memory the nodes take, the free ones included.
     pub fn bytes(&self) -> usize {
         size_of_val(&self.nodes[..]) + self.shared.allocation_size()
@@ -196,6 +208,22 @@ impl Arrays {
             };
         }
         add(self, copy, shift)
+    }
+
+    /// `places` has the place in `copy` of each node that is there already.
+    fn copy_below(&self, node: u32, shift: u32, copy: &mut Vec<Node>, places: &mut [u32]) -> u32 {
+        if node != 0 && places[node as usize] == 0 {
+            let mut children = self.nodes[node as usize].0;
+            if shift > 0 {
+                // Asked for together, the children arrive together.
+                let new = children.iter().filter(|&&child| places[child as usize] == 0);
+                black_box(new.fold(0, |any, &child| any | self.nodes[child as usize].0[0]));
+                children = children.map(|child| self.copy_below(child, shift - BITS, copy, places));
+            }
+            places[node as usize] = copy.len() as u32;
+            copy.push(Node(children));
+        }
+        places[node as usize]
     }
 
     /// `None` if no leaves are left.

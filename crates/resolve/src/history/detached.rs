@@ -13,6 +13,8 @@ use crate::{Event, World, apply};
 const WORK_PER_PARENT: usize = 32;
 /// Moving a kept merge costs this many times more for each difference than a new merge does.
 const DEARER_SHIFT: usize = 2;
+/// How far back among the states that a state was made from to look for one that is ready to read.
+const LINEAGE: usize = 4096;
 
 /// A resolution that has yet to be worked out.
 #[derive(Debug)]
@@ -75,22 +77,32 @@ impl History {
     }
 
     /// Prepares to resolve the states after `events` on another thread. That shares the events and
-    /// the tree of states with this history, and copies only the states that are ready to read.
+    /// the tree of states with this history, and copies only the states that the merge starts from.
     ///
     /// With `lends_kept`, the large merges that are kept go along, until the result is adopted.
     pub fn detach(&mut self, events: &[Event], lends_kept: bool) -> Detached {
         let parents = self.states_after(events);
         let lender = self.reuse.as_mut().filter(|_| lends_kept);
-        let reuse = Some(lender.map(Reuse::lend_large).unwrap_or_default());
-        Detached {
-            history: History { reuse, arrays: self.arrays.clone(), ..self.share() },
-            parents,
-        }
+        let reuse = lender.map(Reuse::lend_large).unwrap_or_default();
+        let history = self.share_with(parents.iter().copied().chain(reuse.states()));
+        Detached { history: History { reuse: Some(reuse), ..history }, parents }
     }
 
     /// Lets another thread read a state.
     pub fn detach_state(&mut self, state: Snapshot) -> DetachedState {
-        DetachedState { history: History { arrays: self.arrays.clone(), ..self.share() }, state }
+        let mut history = self.share_with([state.id()].into_iter());
+        DetachedState { state: history.snapshot(state.id()), history }
+    }
+
+    /// Like [`Self::share`], with the arrays from which these states are quickest to get ready.
+    fn share_with(&mut self, states: impl Iterator<Item = StateId>) -> Self {
+        let start = |state| {
+            let base = self.lineage(state).take(LINEAGE).find(|&base| self.is_live(base));
+            base.unwrap_or_else(|| self.nearest_live(state))
+        };
+        let (wanted, mut history) = (states.map(start).collect(), self.share());
+        history.arrays = history.states.take_along(&wanted, &self.arrays);
+        history
     }
 
     /// A history with the same events and states, but without names, and without the arrays that

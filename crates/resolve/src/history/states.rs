@@ -2,7 +2,7 @@
 
 use hashbrown::{HashMap, HashSet};
 
-use super::arrays::Array;
+use super::arrays::{Array, Arrays};
 use super::column::Column;
 use crate::Event;
 
@@ -132,6 +132,13 @@ impl States {
             live: self.live.clone(),
             clock: self.clock,
         }
+    }
+
+    /// Forgets the snapshots of all but the `wanted` states, and copies their arrays.
+    pub fn take_along(&mut self, wanted: &HashSet<StateId>, arrays: &Arrays) -> Arrays {
+        self.live.retain(|state, _| wanted.contains(state));
+        let snapshots = self.live.values_mut().map(|live| &mut live.snapshot);
+        arrays.copy_of(snapshots.flat_map(|state| [&mut state.entries, &mut state.counts]))
     }
 
     /// The state that was made last.
