@@ -1,7 +1,7 @@
 //! One SQLite file: a log of numbered records, and tables of keys and values.
 
 use std::io;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::path::Path;
 use std::sync::Arc;
 
@@ -40,7 +40,10 @@ const SCHEMA: &str = "
 
 const PUT: &str = "INSERT OR REPLACE INTO blobs VALUES (?, ?, ?)";
 const CHECKPOINT: &str = "PRAGMA wal_checkpoint(TRUNCATE)";
-const RESUME_CHECKPOINTS: &str = "PRAGMA wal_autocheckpoint = 1000";
+/// The write-ahead log starts over after so many pages: one for every 64 records, within these bounds.
+/// Syncing a file that has grown takes twice as long as syncing one that was overwritten, so a small
+/// room keeps its log short. A large room takes in backlogs, which would fill a short one at once.
+const JOURNAL_PAGES: RangeInclusive<u64> = 64..=1024;
 
 const COUNTS_TABLE: &str = "tally";
 /// Checking a larger file's B-trees would delay the start. There, a wrong inner node comes to light
@@ -63,6 +66,8 @@ pub struct Database {
     /// Where each commit is also counted, for a database of the data folder.
     count: Option<CommitCount>,
     unchecked: Option<Unchecked>,
+    /// SQLite's `wal_autocheckpoint`, if it has been set.
+    journal_pages: Option<u64>,
     needs_scrub: bool,
     dirty: bool,
     /// The first error. SQLite may have rolled back by then, so nothing is committed after it.
@@ -113,6 +118,7 @@ impl Database {
             counts,
             count: None,
             unchecked: None,
+            journal_pages: None,
             needs_scrub: false,
             dirty: false,
             failure: None,
@@ -214,13 +220,23 @@ impl Database {
             let stored = checksum::wrap(place_of_row(COUNTS_TABLE, key), value);
             self.write(PUT, (COUNTS_TABLE, key, stored))?;
         }
-        if self.freezer.thaw() {
-            self.connection.execute_batch(RESUME_CHECKPOINTS).map_err(to_io)?;
-        }
+        self.limit_journal()?;
         self.execute("COMMIT", [])?;
         self.dirty = false;
         let counted = self.count.as_mut().map_or(Ok(()), |count| count.write(self.counts.commits));
         counted.map_err(|error| self.fail(error))
+    }
+
+    /// Sets when the write-ahead log is copied into the file, which is never while that is frozen.
+    fn limit_journal(&mut self) -> io::Result<()> {
+        let (least, most) = JOURNAL_PAGES.into_inner();
+        let pages = (self.counts.remaining / 64).next_power_of_two().clamp(least, most);
+        let pages = if self.freezer.current().is_some() { 0 } else { pages };
+        if self.journal_pages.replace(pages) != Some(pages) {
+            let pragma = format!("PRAGMA wal_autocheckpoint = {pages}");
+            self.connection.execute_batch(&pragma).map_err(to_io)?;
+        }
+        Ok(())
     }
 
     /// Commits, and leaves everything in the one file, which can then be copied or renamed.
@@ -237,8 +253,7 @@ impl Database {
         if let Some(frozen) = self.freezer.current() {
             return Ok(frozen);
         }
-        let pragmas = format!("{CHECKPOINT}; PRAGMA wal_autocheckpoint = 0");
-        self.connection.execute_batch(&pragmas).map_err(|error| self.fail(to_io(error)))?;
+        self.connection.execute_batch(CHECKPOINT).map_err(|error| self.fail(to_io(error)))?;
         self.freezer.freeze()
     }
 

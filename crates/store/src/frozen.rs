@@ -18,7 +18,7 @@ pub(crate) struct Freezer {
     /// Closing any descriptor of a file gives up all the process's locks on it, SQLite's too. So
     /// once open, this stays open.
     file: Option<File>,
-    frozen: Option<Weak<Frozen>>,
+    frozen: Weak<Frozen>,
 }
 
 impl Frozen {
@@ -30,23 +30,17 @@ impl Frozen {
 
 impl Freezer {
     pub fn new(path: &Path) -> Self {
-        Self { path: path.into(), file: None, frozen: None }
+        Self { path: path.into(), file: None, frozen: Weak::new() }
     }
 
     pub fn current(&self) -> Option<Arc<Frozen>> {
-        self.frozen.as_ref()?.upgrade()
+        self.frozen.upgrade()
     }
 
     pub fn freeze(&mut self) -> io::Result<Arc<Frozen>> {
-        self.frozen = Some(Weak::new());
         let frozen = Arc::new(Frozen { length: self.file()?.metadata()?.len() });
-        self.frozen = Some(Arc::downgrade(&frozen));
+        self.frozen = Arc::downgrade(&frozen);
         Ok(frozen)
-    }
-
-    /// Whether the last reader has gone since this was last asked.
-    pub fn thaw(&mut self) -> bool {
-        self.frozen.take_if(|frozen| frozen.strong_count() == 0).is_some()
     }
 
     pub fn read(&mut self, frozen: &Frozen, bytes: Range<u64>) -> io::Result<Option<Vec<u8>>> {
