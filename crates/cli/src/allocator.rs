@@ -1,10 +1,12 @@
-//! One setting of glibc's allocator, which is worth 150 MiB in a large room.
+//! Two settings of glibc's allocator, which are worth 150 MiB in a large room.
 //!
 //! By default, once a large block has been freed, blocks of up to 32 MiB come from the heap. A room's
 //! growing columns and the tables of its merges then leave holes there that are never given back.
+//! So a block of 1 MiB or more is a mapping of its own. Smaller ones are made and freed for every
+//! request, and the heap keeps a little slack so that those touch no fresh pages.
 
-/// Starts this program afresh, in the same process, with the setting in its environment. Without
-/// unsafe code there is no other way to make it. Returns if it is there already, or if that fails.
+/// Starts this program afresh, in the same process, with the settings in its environment. Without
+/// unsafe code there is no other way to make them. Returns if they are there already, or if that fails.
 pub fn restart_with_large_blocks_mapped() {
     #[cfg(all(target_os = "linux", target_env = "gnu"))]
     {
@@ -20,7 +22,8 @@ pub fn restart_with_large_blocks_mapped() {
             && env::var_os(MARK).is_none()
         {
             let mut command = Command::new(program);
-            let _ = command.arg0(name).args(arguments).env(SETTING, "262144").env(MARK, "").exec();
+            command.env(SETTING, "1048576").env("MALLOC_TRIM_THRESHOLD_", "2097152");
+            let _ = command.arg0(name).args(arguments).env(MARK, "").exec();
         }
     }
 }
