@@ -13,7 +13,7 @@ pub struct Servers {
 }
 
 impl Servers {
-    /// For each server, every user of it that the room has heard of.
+    /// For each server, every user of it that the room has heard of, in order.
     pub fn users(&mut self, names: &Names) -> &HashMap<String, Vec<Key>> {
         self.update(names);
         &self.users

@@ -416,6 +416,20 @@ impl<L: Log> Room<L> {
         users.filter_map(|&user| dag.history.get(state, user)).map(Position::of).collect()
     }
 
+    /// The positions, `among` some, of the membership events of `server`'s users.
+    pub fn memberships_among(
+        &mut self,
+        server: &str,
+        among: impl Iterator<Item = Position>,
+    ) -> Vec<Position> {
+        let history = &self.dag.history;
+        let Some(users) = self.dag.servers.users(history.names()).get(server) else {
+            return Vec::new();
+        };
+        let is_theirs = |key| users.binary_search(&key).is_ok();
+        among.filter(|at| history.key_at(at.event()).is_some_and(is_theirs)).collect()
+    }
+
     /// Whether any event names a user of `server`.
     pub fn has_heard_of(&mut self, server: &str) -> bool {
         self.dag.servers.users(self.dag.history.names()).contains_key(server)

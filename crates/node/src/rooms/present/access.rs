@@ -5,7 +5,7 @@
 
 use std::collections::HashSet;
 
-use roomstate_event::{EventId, Pdu, ServerName, json, server_of};
+use roomstate_event::{EventId, Pdu, ServerName, json};
 use roomstate_protocol::parents::{Effect, Position};
 use roomstate_room::{Room, SERVER_ACL, StateId};
 use roomstate_store::Database;
@@ -274,19 +274,13 @@ impl EntrySearch<'_> {
 
 /// The unmerged joins of a server's users that no later unmerged event has undone.
 fn unmerged_joins(view: &View, room: &mut Room<Database>, server: &str) -> Vec<Position> {
-    if !room.has_heard_of(server) {
-        return Vec::new();
-    }
+    let memberships = room.memberships_among(server, view.merged.others(room.end()).rev());
     let mut replaced = HashSet::new();
     let is_join_in_force = |&event: &Position| {
-        let Some((MEMBER, user)) = room.key_at(event) else { return false };
-        if server_of(user) != Some(server) {
-            return false;
-        }
         replaced.extend(room.replaced_at(event));
         room.effect_at(event) == Effect::Joins && !replaced.contains(&event)
     };
-    view.merged.others(room.end()).rev().filter(is_join_in_force).take(MAX_JOINS_TRIED).collect()
+    memberships.into_iter().filter(is_join_in_force).take(MAX_JOINS_TRIED).collect()
 }
 
 fn visibility(room: &mut Room<Database>, state: StateId) -> Result<String, JobError> {
