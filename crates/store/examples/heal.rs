@@ -87,14 +87,25 @@ impl Heal {
         let mut room = Room::restore(Database::open(database.as_ref())?)?;
         room.state_hash(room.state_before(&room.id_at(room.end().back(1)))?);
         println!("restored in {:.2?}: {}", start.elapsed(), memory()?);
-        let start = Instant::now();
+        while room.is_folded() {
+            room.unfold_some();
+        }
+        println!("unfolded after {:.2?}: {}", start.elapsed(), memory()?);
         let (mut sent, mut backlogs) = (Vec::<Sent>::new(), [Vec::new(), Vec::new()]);
         for (side, file) in files.into_iter().enumerate() {
+            let mut inserting = Duration::ZERO;
             for line in BufReader::new(File::open(file)?).lines() {
-                let event = Pdu::parse(line?.as_bytes(), room.version())?;
+                let (event, start) =
+                    (Pdu::parse(line?.as_bytes(), room.version())?, Instant::now());
                 room.insert(&event)?;
+                inserting += start.elapsed();
                 backlogs[side].push(event.id());
             }
+            println!(
+                "side {side}, {} events in {inserting:.2?}: {}",
+                backlogs[side].len(),
+                memory()?
+            );
             let mut heads = room.heads();
             heads.retain(|head| sent.iter().all(|it| it.id != *head));
             sent.extend(heads.into_iter().map(|id| Sent {
@@ -104,7 +115,6 @@ impl Heal {
                 parents: Vec::new(),
             }));
         }
-        println!("with both sides, after {:.2?}: {}", start.elapsed(), memory()?);
         let mut random = StdRng::seed_from_u64(seed);
         let pulls = (0..SERVERS).map(|_| random.random_range(0..HEALED - PULL)).collect();
         Ok(Self { room, random, backlogs, pulls, sent, times: Vec::new() })
