@@ -64,4 +64,12 @@ mod tests {
         backoff.reset();
         expect(&mut backoff, 4.0);
     }
+
+    #[test]
+    fn gentle_pauses_stay_far_shorter_than_the_failures_have_lasted() {
+        let mut backoff = Backoff::gentle(&(Duration::from_secs(1)..=Duration::from_secs(3600)));
+        let mut random = Random::seed_from_u64(1);
+        let lasted: Duration = (0..20).map(|_| backoff.fail(&mut random)).sum();
+        assert!((lasted / 8..lasted / 2).contains(&backoff.fail(&mut random)));
+    }
 }

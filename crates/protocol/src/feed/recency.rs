@@ -201,4 +201,25 @@ mod tests {
         assert!(!moves(108, aged(2), Move::Jump));
         assert!(moves(120, UNKNOWN, Move::Descend), "the other branch is no longer offered");
     }
+
+    #[test]
+    fn heads_become_stale_with_time_and_restored_ones_keep_their_age() {
+        let (timers, young) = (
+            &Timers::DEFAULT,
+            Age { complete: Duration::from_secs(1), restrictions: Duration::ZERO },
+        );
+        let stale_at = at(100) + (timers.member_stale - young.complete);
+        for recency in [Recency::proven(at(100), young), Recency::restored(at(100), young)] {
+            assert!(!recency.is_stale(stale_at - Duration::from_millis(1), timers));
+            assert!(recency.is_stale(stale_at, timers));
+        }
+        assert!(Recency::default().is_stale(at(0), timers));
+    }
+
+    #[test]
+    fn a_jump_that_no_witness_has_dated_does_not_hold_a_member_back() {
+        let (timers, mut recency) = (&Timers::DEFAULT, Recency::proven(at(100), UNKNOWN));
+        assert!(!recency.try_move(at(101), UNKNOWN, Move::Jump, timers));
+        assert!(recency.try_move(at(101), UNKNOWN, Move::Descend, timers));
+    }
 }

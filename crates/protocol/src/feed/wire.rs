@@ -291,4 +291,26 @@ mod tests {
         messages.push(&Message::header([].iter(), MAX_MESSAGE_BYTES));
         assert!(messages.pop().is_err());
     }
+
+    #[test]
+    fn every_kind_of_message_is_read_as_it_was_written() {
+        let link = roomstate_certificate::Link {
+            id: EventId::from_bytes([1; 32]),
+            seal: roomstate_certificate::Hash([2; 32]),
+        };
+        let unmerged = Unmerged {
+            seals: Seals { create: EventId::from_bytes([3; 32]), links: vec![link] },
+            frame: vec![4; 9],
+        };
+        let update = Update { certificate: vec![5; 300], frame: vec![6; 9] };
+        for message in [
+            Message::Heartbeat,
+            Message::Update(Vec::new(), update),
+            Message::Unmerged(Vec::new(), unmerged),
+        ] {
+            let mut messages = Messages::default();
+            messages.push(&message.to_bytes());
+            assert_eq!(messages.pop(), Ok(Some(message)));
+        }
+    }
 }

@@ -238,4 +238,22 @@ mod tests {
         assert!(catches_up(&mut inventory(Need::Restart, &[]), |_| ANSWER));
         assert!(!catches_up(&mut inventory(Need::Loss, &[]), |_| ANSWER));
     }
+
+    #[test]
+    fn a_request_that_hangs_does_not_keep_a_restart_waiting_beyond_its_deadline() {
+        let mut inventory = inventory(Need::Restart, &["a", "b"]);
+        inventory.handle(
+            inventory.now,
+            InventoryInput::Asked("a".into(), Outcome::UpToDate { caught_up: false }),
+        );
+        inventory.handle(inventory.now, InventoryInput::Asked("b".into(), Outcome::Unreachable));
+        // From here on no request ends, so only the inventory's own deadline can wake it.
+        while !std::iter::from_fn(|| inventory.poll_action())
+            .any(|it| it == InventoryAction::CaughtUp)
+        {
+            let time = inventory.poll_timeout().expect("a deadline is left");
+            inventory.handle(Now { time, unix_ms: 0 }, InventoryInput::Timeout);
+        }
+        assert_eq!(inventory.now.since(Time::ZERO), Timers::DEFAULT.replica_grace);
+    }
 }

@@ -177,4 +177,36 @@ mod tests {
         assert_eq!(actions(&mut placement), [Ask("B".into())]);
         assert_eq!(after(&mut placement, Failed("B".into())), [Refuse]);
     }
+
+    #[test]
+    fn the_last_copy_is_not_asked_of_this_machine_while_no_other_has_one() {
+        let mut placement = placement("abcD", 2);
+        assert_eq!(actions(&mut placement), [Ask("D".into()), Ask("a".into())]);
+        assert!(placement.poll_timeout().is_some());
+        assert_eq!(after(&mut placement, Saved("a".into())), []);
+        assert_eq!(placement.poll_timeout(), None);
+        assert_eq!(after(&mut placement, Failed("D".into())), [Refuse]);
+    }
+
+    #[test]
+    fn the_quickest_replica_is_asked_first_unless_it_has_just_failed() {
+        let (timers, ms) = (&Timers::DEFAULT, std::time::Duration::from_millis);
+        let [mut far, mut near] =
+            ["far", "near"].map(|name| Replica::new(name.into(), true, timers));
+        for _ in 0..40 {
+            far.answered(ms(200));
+            near.answered(ms(10));
+        }
+        let first_asked = |near: &Replica, now: Now| {
+            let mut placement = Placement::new(now, vec![far.clone(), near.clone()], 1, timers);
+            (actions(&mut placement), placement.poll_timeout().unwrap().since(now.time))
+        };
+        let (asked, patience) = first_asked(&near, Now::default());
+        assert_eq!(asked, [Ask("near".into())]);
+        assert!(patience.abs_diff(2 * ms(10) + timers.copy_hedge) < ms(1), "{patience:?}");
+        near.failed(Now::default());
+        assert_eq!(first_asked(&near, Now::default() + ms(1)).0, [Ask("far".into())]);
+        let later = Now::default() + timers.replica_failure_memory;
+        assert_eq!(first_asked(&near, later).0, [Ask("near".into())]);
+    }
 }

@@ -132,7 +132,10 @@ mod tests {
         }
         let mut packer = Packer::default();
         events.iter().for_each(|event| packer.push(event));
-        let chunk = packer.finish();
+        let (size, chunk) = (packer.size(), packer.finish());
+        assert_eq!(size, chunk.len());
+        let copies_of = |id: &[u8]| chunk.windows(id.len()).filter(|bytes| *bytes == id).count();
+        assert_eq!([copies_of(&[7; 32]), copies_of(events[0].id().as_bytes())], [1, 0]);
         let as_json = |events: &[Pdu]| events.iter().map(Pdu::to_json).collect::<Vec<_>>();
         let read =
             |chunk: &[u8]| unpack(chunk, RoomVersion::V11, &ROOM.into()).map(|it| as_json(&it));

@@ -283,3 +283,146 @@ impl Contact {
         !self.is_syncing && self.not_before <= now.time
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+
+    use super::*;
+
+    const TIMERS: &Timers = &Timers::DEFAULT;
+    const RESIDENT: Outcome = Outcome::UpToDate { caught_up: true };
+
+    struct Sample(Contacts, Random);
+
+    impl Sample {
+        fn new() -> Self {
+            Self(Contacts::default(), Random::seed_from_u64(1))
+        }
+
+        /// Adds a contact, and records a sync with it that took so many milliseconds.
+        fn sync(&mut self, name: &str, outcome: Outcome, millis: u64) {
+            let Self(contacts, random) = self;
+            let (name, round_trip) = (ServerName::from(name), Some(Duration::from_millis(millis)));
+            contacts.add(&name, TIMERS, random);
+            let report = Report {
+                name,
+                outcome,
+                cursor: None,
+                round_trip,
+                was_far_ahead: false,
+                is_linked: true,
+            };
+            contacts.record(Now::default(), &report, TIMERS, random);
+        }
+
+        fn of_residents(round_trips_ms: &[u64]) -> Self {
+            let mut sample = Self::new();
+            for (number, millis) in round_trips_ms.iter().enumerate() {
+                sample.sync(&format!("resident{number}"), RESIDENT, *millis);
+            }
+            sample
+        }
+    }
+
+    fn sorted(mut names: Vec<ServerName>) -> String {
+        names.sort();
+        Vec::from_iter(names.iter().map(ServerName::as_str)).join(" ")
+    }
+
+    #[test]
+    fn a_room_is_widespread_if_it_has_many_residents_or_several_far_ones() {
+        let is_widespread =
+            |round_trips_ms: &[u64]| Sample::of_residents(round_trips_ms).0.are_widespread(TIMERS);
+        assert!(!is_widespread(&[1; 4 * PARTNERS]) && is_widespread(&[1; 4 * PARTNERS + 1]));
+        assert!(is_widespread(&[1, 1, 200, 200]) && is_widespread(&[1, 200, 200, 200]));
+        assert!(!is_widespread(&[1, 1, 1, 200]) && !is_widespread(&[200, 200, 200]));
+    }
+
+    #[test]
+    fn newcomers_are_sent_to_the_nearest_residents() {
+        let Sample(contacts, mut random) = Sample::of_residents(&[90, 10, 80, 20, 70]);
+        let named = (0..50).flat_map(|_| contacts.near(1, &mut random));
+        let named = Vec::from_iter(std::collections::BTreeSet::from_iter(named));
+        assert_eq!(sorted(named), "resident1 resident3");
+    }
+
+    #[test]
+    fn a_pull_is_shared_with_residents_and_unasked_contacts_but_not_its_leader() {
+        let mut sample = Sample::of_residents(&[1, 1]);
+        sample.sync("absent", Outcome::Absent, 1);
+        sample.sync("refusing", Outcome::Refused, 1);
+        let Sample(mut contacts, mut random) = sample;
+        contacts.add(&"unasked".into(), TIMERS, &mut random);
+        contacts.add(&"guess".into(), TIMERS, &mut random).is_guess = true;
+        let mut helpers = |count| sorted(contacts.helpers(count, &"resident0".into(), &mut random));
+        assert_eq!(helpers(9), "resident1 unasked");
+        assert!((0..20).all(|_| helpers(1) == "resident1"));
+        assert_eq!(sorted(contacts.refusing()), "refusing");
+        assert_eq!(sorted(contacts.last_heard(9)), "resident0 resident1");
+    }
+
+    #[test]
+    fn new_names_do_not_push_out_the_far_side_of_a_partition_unless_it_fills_the_list() {
+        for lost in [MAX_LOST, MAX_CONTACTS] {
+            let mut sample = Sample::of_residents(&vec![1; lost]);
+            for number in 0..lost {
+                sample.sync(&format!("resident{number}"), Outcome::Unreachable, 1);
+            }
+            for number in 0..1000 {
+                sample.sync(&format!("near{number}"), RESIDENT, 1);
+            }
+            assert_eq!(sample.0.named(|it| it.lost_at.is_some()).count(), MAX_LOST);
+            assert_eq!(sample.0.0.len(), MAX_CONTACTS);
+        }
+    }
+
+    #[test]
+    fn a_room_keeps_its_partners_full_and_replaces_those_that_stop_sharing() {
+        let mut sample = Sample::of_residents(&[1; PARTNERS]);
+        let partners = |sample: &Sample| sorted(sample.0.named(Contact::is_partner).collect());
+        assert_eq!(partners(&sample), "resident0 resident1 resident2 resident3");
+        sample.sync("resident0", Outcome::Unhelpful, 1);
+        sample.sync("resident1", Outcome::Refused, 1);
+        sample.sync("absent", Outcome::Absent, 1);
+        assert_eq!(partners(&sample), "resident0 resident2 resident3");
+        sample.sync("new", RESIDENT, 1);
+        assert_eq!(partners(&sample), "new resident0 resident2 resident3");
+        let mut rotations = 0;
+        for number in 0..20 * ROTATION {
+            let name = format!("other{number}");
+            sample.sync(&name, RESIDENT, 1);
+            rotations += u32::from(sample.0.0[name.as_str()].is_partner());
+            assert_eq!(sample.0.named(Contact::is_partner).count(), PARTNERS);
+        }
+        assert!((10..40).contains(&rotations), "{rotations}");
+    }
+
+    #[test]
+    fn a_partner_that_never_takes_a_gossip_link_is_given_up() {
+        let mut sample = Sample::of_residents(&[1]);
+        let dials = |sample: &mut Sample, is_linked| {
+            sample.0.0.get_mut("resident0").unwrap().should_dial(is_linked)
+        };
+        assert!(dials(&mut sample, false) && !dials(&mut sample, true));
+        for _ in 0..=MAX_DIALS {
+            assert!(dials(&mut sample, false));
+            sample.sync("resident0", RESIDENT, 1);
+        }
+        assert!(!dials(&mut sample, false));
+    }
+
+    #[test]
+    fn hearing_from_a_server_ends_the_pause_after_its_silence_but_not_that_after_its_lies() {
+        for (outcome, is_due) in [(Outcome::Unreachable, true), (Outcome::Unhelpful, false)] {
+            let mut sample = Sample::new();
+            (0..10).for_each(|_| sample.sync("other", outcome, 1));
+            let (contact, soon) =
+                (sample.0.0.get_mut("other").unwrap(), Now::default() + TIMERS.sync_pause);
+            contact.heard(Now::default(), false, TIMERS);
+            assert!(!contact.is_urgent && !contact.is_due(Now::default()));
+            contact.heard(Now::default(), true, TIMERS);
+            assert_eq!((contact.is_urgent, contact.is_due(soon)), (true, is_due));
+        }
+    }
+}
