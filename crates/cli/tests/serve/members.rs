@@ -170,7 +170,7 @@ impl Reader {
 }
 
 #[track_caller]
-fn event_id(reply: &Reply) -> String {
+pub fn event_id(reply: &Reply) -> String {
     reply.json["event_id"]
         .as_str()
         .filter(|_| reply.status == 200)
@@ -438,6 +438,26 @@ fn after_a_heal_a_member_gets_the_far_side_but_not_what_evades_a_ban() {
     );
     assert_eq!(harbor.get(&member, &format!("state/{evasion}"))["status"], "accepted");
     assert!(!harbor.get(host, "timeline?limit=500").to_string().contains("evasion"));
+}
+
+#[test]
+fn after_a_heal_a_member_also_gets_what_the_far_side_has_sent_before_its_join() {
+    let harbor = Harbor::new(5, "12");
+    let (host, far) = (&harbor.residents[0], &harbor.residents[4]);
+    harbor.network.split([far.name.as_str()]);
+    // More than one frame holds, so the rest is a gap.
+    let early = numbered(&"x".repeat(2000), 200);
+    let ids = Vec::from_iter(early.iter().map(|body| harbor.say(far, "bot", body)));
+    let (member, mut reader) = (harbor.member(), harbor.reader());
+    reader.until(&member, &harbor.alice_says("near"));
+    let late = harbor.say(far, "bot", "late");
+    harbor.network.split([]);
+    eventually(|| harbor.get(host, &format!("state/{late}"))["status"] == "accepted");
+    let merge = harbor.alice_says("merge");
+
+    [&merge, &late].into_iter().chain(&ids).for_each(|id| reader.until(&member, id));
+    eventually(|| harbor.standing(&member)["has_gap"] == false);
+    assert_eq!(reader.bodies().len(), early.len() + 3);
 }
 
 #[test]

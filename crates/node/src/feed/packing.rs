@@ -7,7 +7,6 @@ use roomstate_certificate::{At, Kind, MAX_SEALS, Seals, Statement};
 use roomstate_event::{EventId, Keys, Pdu, ServerName, SigningKey};
 use roomstate_protocol::feed::publisher::Heads;
 use roomstate_protocol::feed::wire::{PageRequest, Unmerged, Update};
-use roomstate_protocol::witness::COSTLY_FEED_MERGE;
 use roomstate_room::Position;
 
 use crate::{JobError, LiveRoom};
@@ -42,12 +41,8 @@ pub(super) struct Body {
 
 impl Round {
     pub fn choose(room: &mut LiveRoom) -> Result<Self, JobError> {
-        let newest = room.present().parents_for_feed()?;
-        let heads = match room.is_new_merge_above(&newest, COSTLY_FEED_MERGE)? {
-            true => room.present().spare_witnesses(&newest)?,
-            false => newest.clone(),
-        };
-        let (lags, at) = (heads != newest, At::heads(heads));
+        let (heads, lags) = room.present().parents_for_feed()?;
+        let at = At::heads(heads);
         let others = room.present().unmerged_for_feed(at.events())?;
         let newest = &others[others.len().saturating_sub(MAX_SEALS)..];
         let links = newest.iter().filter_map(|id| room.link(id)).collect();

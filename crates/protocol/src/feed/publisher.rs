@@ -106,7 +106,7 @@ struct Witness {
 struct Round<S, H> {
     id: RoundId,
     heads: H,
-    /// When other witnesses are asked in place of the slow ones, unless that has been done.
+    /// When other witnesses are next asked in place of the slow ones.
     hedge_at: Option<Time>,
     questions: BTreeMap<ServerName, Question<S>>,
 }
@@ -141,7 +141,7 @@ impl<S: Clone, H: Clone> Publisher<S, H> {
     /// Tells the publisher what has happened.
     pub fn handle(&mut self, now: Time, input: Input<S, H>) {
         match input {
-            Input::Subscribed(id, subscriber) => self.subscribe(id, subscriber),
+            Input::Subscribed(id, subscriber) => self.subscribe(now, id, subscriber),
             Input::Unsubscribed(id) => self.unsubscribe(id),
             Input::NewEvents => self.has_news = true,
             Input::Heads(heads) => {
@@ -169,7 +169,7 @@ impl<S: Clone, H: Clone> Publisher<S, H> {
         times.min().filter(|_| !self.members.is_empty())
     }
 
-    fn subscribe(&mut self, id: FeedId, subscriber: Subscriber) {
+    fn subscribe(&mut self, now: Time, id: FeedId, subscriber: Subscriber) {
         if self.members.len() >= self.places {
             let Some(displaced) = self.place_to_take(subscriber.address) else {
                 return self.actions.push_back(Action::Dismiss(id));
@@ -186,9 +186,16 @@ impl<S: Clone, H: Clone> Publisher<S, H> {
             };
             self.witnesses.entry(name.clone()).or_insert_with(unknown).named_by += 1;
         }
-        // The heads of an earlier round may be older than those that the member has already.
-        self.members.insert(id, Member { subscriber, sealed_from: self.next_round });
         self.has_news = true;
+        // The heads of a round that is over may be older than those that the member has already.
+        let is_running = self.next_round_at().is_some_and(|at| now < at);
+        let running = self.rounds.back().filter(|_| is_running).map(|round| round.id);
+        let sealed_from = running.unwrap_or(self.next_round);
+        self.members.insert(id, Member { subscriber, sealed_from });
+        if running.is_some() {
+            self.ask_enough(now, self.rounds.len() - 1);
+            self.send_sealed(self.rounds.len() - 1);
+        }
     }
 
     /// The newest member from the address that has the most, if that leaves the shares more even.
@@ -237,8 +244,7 @@ impl<S: Clone, H: Clone> Publisher<S, H> {
         if self.rounds.len() == OPEN_ROUNDS {
             self.rounds.pop_front();
         }
-        let hedge_at = Some(now + self.timers.feed_hedge);
-        self.rounds.push_back(Round { id, heads, hedge_at, questions });
+        self.rounds.push_back(Round { id, heads, hedge_at: None, questions });
         self.ask_enough(now, self.rounds.len() - 1);
     }
 
@@ -254,6 +260,7 @@ impl<S: Clone, H: Clone> Publisher<S, H> {
     /// Asks more witnesses, until each member that waits for this round can expect enough
     /// signatures, or has no more witnesses to ask.
     fn ask_enough(&mut self, now: Time, index: usize) {
+        let is_newest = index + 1 == self.rounds.len();
         let round = &mut self.rounds[index];
         for member in self.members.values().filter(|it| it.sealed_from <= round.id) {
             let Subscriber { witnesses, threshold, .. } = &member.subscriber;
@@ -271,6 +278,9 @@ impl<S: Clone, H: Clone> Publisher<S, H> {
                 .sort_by_key(|(_, it)| (it.backoff.failures(), it.is_slow, Reverse(it.named_by)));
             for (name, _) in unasked.into_iter().take(lacking) {
                 round.questions.insert(name.clone(), Question::Open);
+                if is_newest {
+                    round.hedge_at.get_or_insert(now + self.timers.feed_hedge);
+                }
                 self.actions.push_back(Action::Ask(round.id, name.clone(), round.heads.clone()));
             }
         }
@@ -346,8 +356,12 @@ mod tests {
         }
 
         fn run(&mut self, seconds: u64) {
+            self.run_for(Duration::from_secs(seconds));
+        }
+
+        fn run_for(&mut self, span: Duration) {
             self.actions.clear();
-            let end = self.now + Duration::from_secs(seconds);
+            let end = self.now + span;
             while self.now < end {
                 while let Some(action) = self.publisher.poll_action() {
                     self.answer(&action);
@@ -414,6 +428,15 @@ mod tests {
     }
 
     #[test]
+    fn a_member_whose_witnesses_are_mostly_cut_off_is_served_in_its_first_round() {
+        let mut bench = Bench::new(10);
+        bench.down = vec!["a", "b", "c", "d", "e", "f"];
+        bench.subscribe(1, 1, &["a", "b", "c", "d", "e", "f", "g", "h", "i"], 3);
+        bench.run(1);
+        assert_eq!(bench.sealed_for(1), [["g", "h", "i"]]);
+    }
+
+    #[test]
     fn a_member_that_is_short_of_witnesses_gets_nothing_until_they_are_back_and_holds_up_no_other()
     {
         let mut bench = Bench::new(10);
@@ -428,6 +451,18 @@ mod tests {
         bench.run(15);
         bench.run(5);
         assert_eq!(bench.sealed_for(1).len(), 5);
+    }
+
+    #[test]
+    fn a_member_that_comes_in_the_middle_of_a_round_does_not_wait_for_the_next() {
+        let mut bench = Bench::new(10);
+        bench.subscribe(1, 1, &["a", "b"], 2);
+        bench.run_for(Timers::DEFAULT.feed_round / 4);
+        bench.subscribe(2, 2, &["a", "b"], 2);
+        bench.subscribe(3, 3, &["a", "c"], 2);
+        bench.run_for(Timers::DEFAULT.feed_round / 4);
+        assert_eq!([1, 2, 3].map(|id| bench.sealed_for(id).len()), [0, 1, 1]);
+        assert_eq!(["a", "b", "c"].map(|it| bench.questions_to(it)), [0, 0, 1]);
     }
 
     #[test]

@@ -5,44 +5,49 @@
 //! feeder in the room. But it has already worked out the state after each single event, and in a busy
 //! room some recent event has merged nearly everything. Members get the rest as unmerged events.
 
+use super::comparison::Branch;
 use super::{Graph, Parents, Position};
 use crate::Time;
 
-/// The last costly heads that a feed was given, and when.
-#[derive(Debug, Default)]
-pub(super) struct CostlyHeads {
+/// The heads that a feed was last given.
+#[derive(Clone, Debug, Default)]
+pub(super) struct LastHeads {
     heads: Vec<Position>,
-    given_at: Time,
+    /// When they last lacked nothing.
+    complete_at: Time,
 }
 
 impl Parents {
-    /// What a feed takes in place of [`heads`](Self::for_feed) that are costly to merge: the heaviest
-    /// of them alone, or else the last costly ones again. Either must have every restriction that
+    /// What a feed takes for these [`heads`](Self::for_feed). If they are costly to merge, that is the
+    /// heaviest of them alone, or else the last heads again. Either must have every restriction that
     /// `heads` have, and may lag for [`feed_lag`](crate::Timers::feed_lag) at most.
     pub fn spare_witnesses(
         &mut self,
         now: Time,
         room: &impl Graph,
         heads: Vec<Position>,
+        are_costly: bool,
     ) -> Vec<Position> {
-        let CostlyHeads { heads: last, given_at } = &self.costly_heads;
-        if heads == *last {
-            return heads;
-        }
+        let is_new_merge = are_costly && heads != self.last_heads.heads;
+        let cheaper = is_new_merge.then(|| self.cheaper_heads(now, room, &heads)).flatten();
+        self.last_heads = cheaper.unwrap_or(LastHeads { heads, complete_at: now });
+        self.last_heads.heads.clone()
+    }
+
+    fn cheaper_heads(&self, now: Time, room: &impl Graph, heads: &[Position]) -> Option<LastHeads> {
         let is_recent = |at: Time| now.since(at) < self.timers.feed_lag;
-        let last = if is_recent(*given_at) { &last[..] } else { &[] };
-        let comparison = self.compare_near(room, &heads, last);
-        let heaviest = comparison.heaviest();
+        let last = &self.last_heads;
+        let comparison = self.compare_near(room, heads, &last.heads);
+        let (heaviest, held) = (comparison.heaviest(), comparison.set_of(&last.heads));
         let lacking = comparison.oldest_added(comparison.parents, heaviest);
-        if comparison.is_allowed(heaviest)
-            && lacking.is_none_or(|it| is_recent(self.arrivals.of(it)))
-        {
-            return comparison.events(heaviest);
+        let complete_at = lacking.map_or(now, |event| self.arrivals.of(event));
+        // A member may refuse heads that do not descend from its own.
+        let descends = comparison.oldest_added(held, heaviest).is_none();
+        if descends && comparison.is_allowed(heaviest) && is_recent(complete_at) {
+            return Some(LastHeads { heads: comparison.events(heaviest), complete_at });
         }
-        if !last.is_empty() && comparison.is_allowed(comparison.set_of(last)) {
-            return last.to_vec();
-        }
-        self.costly_heads = CostlyHeads { heads: heads.clone(), given_at: now };
-        heads
+        let is_near = held != 0 && comparison.branch(held, comparison.parents) == Branch::Near;
+        (is_near && comparison.is_allowed(held) && is_recent(last.complete_at))
+            .then(|| last.clone())
     }
 }

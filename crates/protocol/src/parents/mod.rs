@@ -30,7 +30,7 @@ use self::arrivals::Arrivals;
 pub use self::comparison::NEAR;
 use self::comparison::{Branch, Comparison, Reach, Tips};
 use self::deferred::{Deferred, Reason};
-use self::feeds::CostlyHeads;
+use self::feeds::LastHeads;
 pub use self::graph::{Ancestors, Effect, Graph, Position};
 use self::order::{origins_in_turn, senders_in_turn};
 pub use self::templates::Joiner;
@@ -70,7 +70,7 @@ pub struct Parents {
     arrivals: Arrivals,
     deferred: Deferred,
     templates: Templates,
-    costly_heads: CostlyHeads,
+    last_heads: LastHeads,
 }
 
 /// Which far branches new parents take in.
@@ -131,7 +131,7 @@ impl Parents {
             arrivals: Arrivals::new(now, room.end()),
             deferred: Deferred::new(timers, random),
             templates: Templates::default(),
-            costly_heads: CostlyHeads::default(),
+            last_heads: LastHeads::default(),
         }
     }
 

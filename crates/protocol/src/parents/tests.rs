@@ -536,18 +536,19 @@ fn whatever_arrives_no_choice_drops_a_restriction_or_a_settled_event() {
 impl Server {
     fn for_costly_feed(&mut self) -> Vec<Position> {
         let heads = self.for_feed();
-        self.parents.spare_witnesses(self.now.time, &self.room, heads)
+        self.parents.spare_witnesses(self.now.time, &self.room, heads, true)
     }
 }
 
 #[test]
 fn a_busy_feed_rests_on_one_event_for_as_long_as_events_do_the_merging() {
-    let (mut server, mut tips) = (Server::new(1), vec![TIP]);
+    let (mut server, mut tips, mut held) = (Server::new(1), vec![TIP], TIP);
     for _ in 0..20 {
         let merge = server.room.chain(&tips, 1);
         tips = [server.siblings(tips[0], 10), vec![merge]].concat();
         let heads = server.for_costly_feed();
         assert!(heads.len() == 1 && tips.contains(&heads[0]), "{heads:?}");
+        assert!(server.ancestors(&heads).contains(std::mem::replace(&mut held, heads[0])));
         server.wait(TIMERS.feed_round);
     }
     server.wait(TIMERS.feed_lag);

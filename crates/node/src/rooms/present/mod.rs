@@ -17,6 +17,7 @@ use roomstate_event::{EventId, Pdu, ServerName};
 use roomstate_federation::now;
 pub use roomstate_protocol::parents::Joiner;
 use roomstate_protocol::parents::{Ancestors, Parents, Position};
+use roomstate_protocol::witness::COSTLY_FEED_MERGE;
 use roomstate_protocol::{Random, Time, Timers};
 use roomstate_room::{Restrictions, Room, StateId};
 use roomstate_store::Database;
@@ -178,15 +179,16 @@ impl Present<'_> {
         self.derive(|parents, graph| parents.for_ancient_merge(now().time, graph))
     }
 
-    /// The heads of a member's feed. They leave a slot for the member's own last event.
-    pub fn parents_for_feed(&mut self) -> Result<Vec<EventId>, JobError> {
-        self.derive(|parents, graph| parents.for_feed(now().time, graph))
-    }
-
-    /// What a feed takes in place of those `heads`, if they are costly for its witnesses to merge.
-    pub fn spare_witnesses(&mut self, heads: &[EventId]) -> Result<Vec<EventId>, JobError> {
-        let heads = Vec::from_iter(heads.iter().filter_map(|id| self.room.position(id)));
-        self.derive(|parents, graph| parents.spare_witnesses(now().time, graph, heads))
+    /// The heads of a member's feed, which leave a slot for the member's own last event, and whether
+    /// they leave events out only to spare the witnesses a costly merge.
+    pub fn parents_for_feed(&mut self) -> Result<(Vec<EventId>, bool), JobError> {
+        let newest = self.derive(|parents, graph| parents.for_feed(now().time, graph))?;
+        let are_costly = self.room.is_new_merge_above(&newest, COSTLY_FEED_MERGE)?;
+        let heads = Vec::from_iter(newest.iter().filter_map(|id| self.room.position(id)));
+        let heads =
+            self.derive(|it, graph| it.spare_witnesses(now().time, graph, heads, are_costly))?;
+        let lags = heads != newest;
+        Ok((heads, lags))
     }
 
     /// The forward extremities that members get beside the `heads` of a feed, oldest first.
