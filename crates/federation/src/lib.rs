@@ -34,7 +34,7 @@ pub use gossip::{Gossip, GossipMessage, MAX_MESSAGE_BYTES, Permit, Validation};
 pub use keyring::{KeyName, KeySources, Keyring, NotaryAnswer, SaveDocument};
 pub use listener::{Limits, Listener, read_body};
 pub use name::HostPort;
-pub use relay::Relay;
+pub use relay::{Relay, Vouching};
 pub use roomstate_protocol::keys::{KeyDocument, RetiredKey};
 pub use signed::{Authorization, Signed, Unchecked};
 pub use tls::{Identity, TlsError};

@@ -7,13 +7,15 @@
 use axum::body::Body;
 use axum::extract::{FromRequest, OriginalUri, Request};
 use axum::http::{HeaderValue, Method, StatusCode, header};
-use roomstate_event::{MAX_EVENT_BYTES, ServerName};
+use roomstate_event::{MAX_EVENT_BYTES, ServerName, base64};
 use roomstate_protocol::admission::Sender;
 use serde_json::value::RawValue;
 
 use crate::signing::{Addressee, RELAYED};
 use crate::{Client, Keyring, MatrixError, Signed};
 
+/// The header in which a relay vouches for a join.
+const VOUCHING: &str = "x-roomstate-vouching";
 /// A body is one event, perhaps with white space and `unsigned`.
 const MAX_BODY_BYTES: usize = 2 * MAX_EVENT_BYTES;
 
@@ -26,6 +28,17 @@ pub struct Relay {
     path: String,
     body: Option<Box<RawValue>>,
     authorization: HeaderValue,
+    vouching: Option<HeaderValue>,
+}
+
+/// A relay's word that it vouches for a join of a restricted room. It is an extension of the request
+/// that [`Relay::open`] returns.
+#[derive(Clone, Debug)]
+pub struct Vouching {
+    /// The relay.
+    pub server: ServerName,
+    /// Its key ID and its signature on the join, once there is an event to sign. It is not checked.
+    pub signature: Option<(String, [u8; 64])>,
 }
 
 impl Relay {
@@ -46,6 +59,7 @@ impl Relay {
             path,
             body: is_put.then(|| signed.json()).transpose()?,
             authorization: authorization.unwrap_or(HeaderValue::from_static("")),
+            vouching: None,
         })
     }
 
@@ -59,13 +73,25 @@ impl Relay {
         self.body.as_ref().map_or(0, |body| body.get().len())
     }
 
+    /// Its body.
+    pub fn body(&self) -> Option<&str> {
+        self.body.as_deref().map(RawValue::get)
+    }
+
+    /// Says that this server vouches for the join, with its signature if there is an event already.
+    pub fn vouch(&mut self, signature: Option<(&str, [u8; 64])>) {
+        let text = signature.map(|(key_id, bytes)| format!("{key_id} {}", base64::encode(bytes)));
+        self.vouching = text.unwrap_or_else(|| "yes".into()).try_into().ok();
+    }
+
     /// The same request to another server.
     pub fn to(&self, client: &Client, server: &str) -> crate::Request {
         let request = match &self.body {
             Some(body) => client.put(server, &self.path).json(body),
             None => client.get(server, &self.path),
         };
-        request.relaying(self.authorization.clone())
+        let vouching = self.vouching.clone().map(|value| (VOUCHING, value));
+        request.relaying(vouching.into_iter().chain([(RELAYED, self.authorization.clone())]))
     }
 
     /// Whether a request has come through a relay.
@@ -84,11 +110,21 @@ impl Relay {
         let outer = Request::from_parts(parts.clone(), body);
         let Signed { origin, body, .. } = Signed::from_request(outer, keyring).await?;
         let first = parts.headers.remove(RELAYED);
+        if let Some(value) = parts.headers.remove(VOUCHING) {
+            parts
+                .extensions
+                .insert(Vouching { server: origin.clone(), signature: signature_in(&value) });
+        }
         parts.headers.clear();
         parts.headers.extend(first.map(|first| (header::AUTHORIZATION, first)));
         parts.extensions.insert(Addressee(origin.clone()));
         Ok((origin, Request::from_parts(parts, Body::from(body))))
     }
+}
+
+fn signature_in(header: &HeaderValue) -> Option<(String, [u8; 64])> {
+    let (key_id, bytes) = header.to_str().ok()?.split_once(' ')?;
+    Some((key_id.into(), base64::decode(bytes)?.try_into().ok()?))
 }
 
 #[cfg(test)]

@@ -321,7 +321,7 @@ impl Memberships for Matrix {
         draft: Draft,
         refused: JobError,
     ) -> Result<Draft, JobError> {
-        roomstate_node::rooms::restricted::authorise(&self.rooms, room, draft, refused).await
+        roomstate_node::restricted::authorise(&self.directory, room, draft, refused).await
     }
 
     async fn settle_invites(&self, room: &RoomHandle, event: &Pdu) -> Result<(), JobError> {

@@ -3,14 +3,14 @@
 use std::collections::HashSet;
 use std::sync::Arc;
 
-use axum::Json;
 use axum::extract::{Path, Query, State};
 use axum::response::Response;
+use axum::{Extension, Json};
 use bytes::Bytes;
 use roomstate_event::{EventId, Pdu, RoomId};
-use roomstate_federation::{MatrixError, Signed};
+use roomstate_federation::{MatrixError, Signed, Vouching};
 use roomstate_node::join::resident::{Asker, Change, MatrixRelay, offer_template, take_membership};
-use roomstate_node::rooms::restricted;
+use roomstate_node::restricted;
 use roomstate_node::{JobError, Joiner, LiveRoom, Priority, RoomHandle};
 use roomstate_protocol::join::{MAX_REFERRALS, TemplateQuery, TemplateResponse};
 use ruma::api::federation::membership::create_join_event::v2 as send_join;
@@ -37,6 +37,7 @@ pub(super) async fn make_join(
     State(matrix): State<Matrix>,
     Path((room_id, user)): Path<(RoomId, String)>,
     Query(query): Query<Vec<(String, String)>>,
+    vouching: Option<Extension<Vouching>>,
     request: Signed,
 ) -> Result<Json<TemplateResponse>, MatrixError> {
     let room = matrix.room(&room_id)?;
@@ -50,17 +51,27 @@ pub(super) async fn make_join(
         ),
         false => (Joiner::Trusting, TemplateQuery::default(), Vec::new()),
     };
-    let (parts, asker) = ((&matrix.rooms, &matrix.witness_client), Asker { sender, joiner, query });
+    let asker = Asker { sender, joiner, query, voucher: vouching.map(|it| it.0.server) };
+    let parts = (&matrix.rooms, &matrix.directory, &matrix.witness_client);
     Ok(Json(TemplateResponse { residents, ..offer_template(parts, &room, asker, &user).await? }))
 }
 
 pub(super) async fn send_join(
     State(matrix): State<Matrix>,
+    vouching: Option<Extension<Vouching>>,
     Incoming(sent, request): Incoming<send_join::Request>,
 ) -> Result<Response, MatrixError> {
     let (room, omit_members) = (matrix.room(&sent.room_id.as_str().into())?, sent.omit_members);
-    let (join, key) = (read_event(&request.body, &room, &sent.event_id)?, matrix.signing_key());
-    let join = restricted::countersign((&matrix.rooms, key), &room, join).await?;
+    let mut join = read_event(&request.body, &room, &sent.event_id)?;
+    if let Some(Extension(Vouching { server, signature: Some((key_id, bytes)) })) = vouching
+        && restricted::asks_to_vouch(&join, &server)
+    {
+        // Parsing it as others will catches an event that the signature makes too large.
+        let signed = join.with_signature(&server, &key_id, bytes).to_json();
+        join = read_event(signed.as_bytes(), &room, &sent.event_id)?;
+    }
+    let key = matrix.signing_key();
+    let join = restricted::countersign((&matrix.directory, key), &room, join).await?;
     let turn = (!omit_members).then(|| large_reply_permit(&matrix)).transpose()?;
     take_membership(
         (&room, Arc::new(matrix.clone())),

@@ -9,17 +9,18 @@ use axum::http::header::CONTENT_TYPE;
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use futures::stream;
-use roomstate_event::RoomId;
+use roomstate_event::{Pdu, RoomId};
 use roomstate_federation::{Keyring, MatrixError, Relay};
-use roomstate_node::Priority;
+use roomstate_node::join::resident::require_user_of;
 use roomstate_node::member::Member;
+use roomstate_node::{Priority, restricted};
 
 use super::Matrix;
 
 /// The layer in front of every `make_…` and `send_…` endpoint.
 pub(super) async fn through_members(
     State(matrix): State<Matrix>,
-    Path((room_id, _)): Path<(RoomId, String)>,
+    Path((room_id, user_or_event)): Path<(RoomId, String)>,
     request: Request,
     next: Next,
 ) -> Result<Response, MatrixError> {
@@ -41,8 +42,51 @@ pub(super) async fn through_members(
             }
             Err(member.referral().into())
         }
-        relay => pass_on(&member, &relay).await,
+        mut relay if wants_template => {
+            if !member.is_public() && vouch(&matrix, &member, &relay, &user_or_event).await.is_ok()
+            {
+                relay.vouch(None);
+            }
+            pass_on(&member, &relay).await
+        }
+        mut relay => {
+            countersign(&matrix, &member, &mut relay).await?;
+            pass_on(&member, &relay).await
+        }
     }
+}
+
+/// Signs a join of a restricted room that names one of our users as its authoriser, or refuses it.
+async fn countersign(
+    matrix: &Matrix,
+    member: &Member,
+    relay: &mut Relay,
+) -> Result<(), MatrixError> {
+    let event =
+        relay.body().and_then(|it| Pdu::parse(it.as_bytes(), member.create().version()).ok());
+    let Some(join) = event.filter(|it| restricted::asks_to_vouch(it, matrix.name())) else {
+        return Ok(());
+    };
+    // The signature would count in any room, and the conditions are those of this one.
+    if join.room_id() != member.create().room_id() || join.state_key() != Some(join.sender()) {
+        return Err(MatrixError::bad_json("that is not a join of this room"));
+    }
+    vouch(matrix, member, relay, join.sender()).await?;
+    let key = matrix.signing_key();
+    relay.vouch(Some((key.key_id(), key.sign(&join.signed_bytes()))));
+    Ok(())
+}
+
+async fn vouch(
+    matrix: &Matrix,
+    member: &Member,
+    relay: &Relay,
+    user: &str,
+) -> Result<(), MatrixError> {
+    // Only the user's own server may learn which rooms the user is in.
+    require_user_of(&relay.sender.name, user)?;
+    member.charge_for(relay)?;
+    Ok(restricted::vouch_as_member(&matrix.directory, member, user).await?)
 }
 
 /// Passes a request on to a resident. The answer is streamed, because the answer to a join can be

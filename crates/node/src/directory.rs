@@ -7,8 +7,8 @@ use roomstate_protocol::join::Referral;
 
 use crate::member::Members;
 use crate::replicas::Replicas;
-use crate::rooms::Rooms;
-use crate::{Intake, JobError, Priority, RoomHandle, Standing, blocking};
+use crate::rooms::{Rooms, membership_in, membership_of};
+use crate::{Intake, JobError, LiveRoom, Priority, RoomHandle, Standing, blocking};
 
 /// Looks rooms up for requests, and says why one is not here. Cheap to clone.
 #[derive(Clone)]
@@ -37,6 +37,29 @@ impl Directory {
             true => JobError::not_found("this server does not hold that room"),
             false => JobError::unavailable("this server is catching up with its replicas, or has a known loss: see `roomstate status`"),
         })
+    }
+
+    /// Whether a user is joined to a room, if this server is in that room and up to date with it.
+    pub async fn is_joined(&self, room_id: &RoomId, user: &str) -> Option<bool> {
+        if let Some(member) = self.members.taking_part(room_id) {
+            let entry = member.fresh_entry("m.room.member", user).await.ok()?;
+            return Some(entry.as_ref().and_then(membership_of).as_deref() == Some("join"));
+        }
+        let user = user.to_owned();
+        let look = move |room: &mut LiveRoom| {
+            room.require_serving()?;
+            let (present, own_name) = (room.present().state()?, room.context.settings.name.clone());
+            // A server that has left is not told who else does.
+            let is_informed = room.has_joined_member(present, &own_name);
+            is_informed.then(|| membership_in(room, present, &user)).transpose()
+        };
+        let membership = self.rooms.get(room_id)?.run(Priority::Join, look).await.ok()??;
+        Some(membership.as_deref() == Some("join"))
+    }
+
+    /// Whether this server is a resident or a member of a room.
+    pub fn knows(&self, room_id: &RoomId) -> bool {
+        self.rooms.get(room_id).is_some() || self.members.taking_part(room_id).is_some()
     }
 
     /// The residents that a newcomer should turn to, if this server is only a member of the

@@ -26,6 +26,7 @@ mod paths;
 pub mod proving;
 mod records;
 pub mod replicas;
+pub mod restricted;
 pub mod rooms;
 mod settings;
 mod stop;

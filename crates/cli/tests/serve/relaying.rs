@@ -5,12 +5,14 @@ use std::sync::{Arc, OnceLock};
 use axum::Router;
 use axum::extract::{Request, State};
 use axum::routing::get;
+use roomstate_event::{Pdu, RoomVersion};
 use roomstate_federation::{ClientError, Keyring, Relay, escape};
+use roomstate_protocol::join::AUTHORISER;
 use serde_json::json;
 
 use crate::harness::eventually;
 use crate::joining::last_status;
-use crate::members::Harbor;
+use crate::members::{Harbor, event_id};
 use crate::strangers::Stranger;
 
 fn make_join(room: &str, server: &str) -> String {
@@ -33,6 +35,43 @@ fn a_member_refers_a_newcomer_and_gets_a_matrix_server_a_resident_s_template() {
     };
     assert_eq!(ask(&sam.name).unwrap()["event"]["sender"], format!("@sam:{}", sam.name));
     assert_eq!(ask(&member.name), Err("403 M_FORBIDDEN".into()));
+}
+
+#[test]
+fn a_member_vouches_for_a_join_of_a_restricted_room_by_what_it_has_proven_itself() {
+    let mut harbor = Harbor::new(3, "12");
+    let (member, sam) = (harbor.member(), Stranger::serving(Router::new()));
+    let host = &harbor.residents[0];
+    let room = host.create_room(json!({"creator": host.user("alice"), "room_version": "12"}));
+    for node in &harbor.residents[1..] {
+        let join = json!({"user": node.user("bot"), "via": [host.name], "until": "resident"});
+        last_status(&node.in_room(&room, "join", join));
+    }
+    let lobby = std::mem::replace(&mut harbor.room, room);
+    harbor.join(&member, "verified");
+    let allow = json!([{"type": "m.room_membership", "room_id": lobby}]);
+    let content = json!({"join_rule": "restricted", "allow": allow});
+    let rules = json!({"sender": host.user("alice"), "type": "m.room.join_rules", "state_key": "", "content": content});
+    event_id(&host.in_room(&harbor.room, "send", rules));
+    harbor.until_all_agree(&[&member]);
+
+    let ask = || {
+        let request = sam.client.get(&member.name, make_join(&harbor.room, &sam.name));
+        sam.ask(request.user_agent("Synapse")).map(|mut answer| answer["event"].take())
+    };
+    assert_eq!(ask(), Err("403 M_FORBIDDEN".into()));
+    let user = format!("@sam:{}", sam.name);
+    sam.send_join(host, &sam.make_join(host, &lobby, &user).unwrap(), true).unwrap();
+    let authoriser = json!(member.user("new"));
+    eventually(|| ask().is_ok_and(|it| it["content"][AUTHORISER] == authoriser));
+
+    let (template, key) = (ask().unwrap().to_string(), sam.client.signing_key());
+    let [own, other] = [template.clone(), template.replace("@sam:", "@eve:")]
+        .map(|it| Pdu::from_unhashed_json(it.as_bytes(), RoomVersion::V12).unwrap().sign(key));
+    assert_eq!(sam.send_join(&member, &other, true), Err("403 M_FORBIDDEN".into()));
+    let answer = sam.send_join(&member, &own, true).unwrap();
+    assert!(answer["event"]["signatures"][&member.name].is_object(), "{}", answer["event"]);
+    harbor.reader().until(&member, &own.id().to_string());
 }
 
 #[test]

@@ -56,6 +56,13 @@ impl Pdu {
         copy
     }
 
+    /// This copy with one more signature, which is not checked.
+    #[must_use]
+    pub fn with_signature(mut self, server: &str, key_id: &str, bytes: [u8; 64]) -> Pdu {
+        self.set_signature(server, &[key_id], bytes);
+        self
+    }
+
     /// This copy without any signatures.
     #[must_use]
     pub fn unsigned_copy(&self) -> Pdu {

@@ -15,7 +15,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 
 use super::{Client, ClientError, Lane};
 use crate::MatrixError;
-use crate::signing::{self, BINARY, Covered, RELAYED, STAPLED_KEY};
+use crate::signing::{self, BINARY, Covered, STAPLED_KEY};
 
 const USER_AGENT: &str = concat!("roomstate/", env!("CARGO_PKG_VERSION"));
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -37,7 +37,7 @@ pub struct Request {
     timeout: Duration,
     max_response_bytes: usize,
     stapled: Option<header::HeaderValue>,
-    relayed: Option<header::HeaderValue>,
+    relayed: Vec<(&'static str, header::HeaderValue)>,
 }
 
 impl Request {
@@ -53,7 +53,7 @@ impl Request {
             timeout: DEFAULT_TIMEOUT,
             max_response_bytes: DEFAULT_MAX_RESPONSE_BYTES,
             stapled: None,
-            relayed: None,
+            relayed: Vec::new(),
         }
     }
 
@@ -101,9 +101,12 @@ impl Request {
         self
     }
 
-    /// Sends along the `Authorization` header with which another server has asked us the same.
-    pub(crate) fn relaying(mut self, authorization: header::HeaderValue) -> Self {
-        self.relayed = Some(authorization);
+    /// Sends along the headers that show that another server has asked us the same.
+    pub(crate) fn relaying(
+        mut self,
+        headers: impl Iterator<Item = (&'static str, header::HeaderValue)>,
+    ) -> Self {
+        self.relayed.extend(headers);
         self
     }
 
@@ -196,8 +199,8 @@ impl Request {
         {
             request = request.header(STAPLED_KEY, document);
         }
-        if let Some(authorization) = &self.relayed {
-            request = request.header(RELAYED, authorization);
+        for (name, value) in &self.relayed {
+            request = request.header(*name, value);
         }
         request.body(Full::new(body)).map_err(|error| ClientError::BadRequest(error.to_string()))
     }

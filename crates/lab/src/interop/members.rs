@@ -28,6 +28,9 @@ pub fn beside_synapse(lab: &Lab) -> Result<()> {
     lab.step("a member's further users answer Synapse's invites", || servers.being_invited())?;
     if lab.version.restricted_joins() {
         lab.step("joins of a restricted room, on a member and beside it", || servers.restricted())?;
+        lab.step("a member vouches for Synapse's join of a restricted room", || {
+            servers.vouching()
+        })?;
     }
     lab.step("a member becomes a resident while Synapse talks", || servers.settling())
 }
@@ -150,6 +153,24 @@ impl Servers<'_> {
             let join = sam.content(room, "m.room.member", user.id())?;
             ensure!(join["join_authorised_via_users_server"] == admin.id(), "{join}");
         }
+        self.agree(room, sam)
+    }
+
+    /// The member's user may invite, and Synapse knows no other server in the room.
+    fn vouching(&self) -> Result<String> {
+        let (sam, mia) = (&self.lab.synapse_user("sam")?, &User::of(&self.member, "mia"));
+        let (lobby, room) = (&self.our_room("public")?, &self.our_room("public")?);
+        let allow = json!([{"type": "m.room_membership", "room_id": lobby}]);
+        let rules = json!({"join_rule": "restricted", "allow": allow});
+        self.shown(room, &User::of(&self.host, "admin").set(room, "m.room.join_rules", rules)?)?;
+
+        refused(sam.join(room, self.member.name()))?;
+        sam.join(lobby, self.member.name())?;
+        has_membership(mia, lobby, sam.id(), "join")?;
+        sam.join(room, self.member.name())?;
+        let join = sam.content(room, "m.room.member", sam.id())?;
+        ensure!(join["join_authorised_via_users_server"] == mia.id(), "{join}");
+        self.shown(room, &sam.say(room, "Thank you")?)?;
         self.agree(room, sam)
     }
 

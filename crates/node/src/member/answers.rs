@@ -13,6 +13,7 @@ use roomstate_certificate::steps::{self, Anchor, Draft, Plan, Transcript};
 use roomstate_certificate::{At, Checkpoint, Claim, Finding, Hash, Kind, Record, Statement};
 use roomstate_event::{EventId, Pdu, base64};
 use roomstate_federation::{ClientError, now};
+use roomstate_protocol::feed::Hold;
 use roomstate_store::Database;
 use tokio::time::timeout;
 
@@ -100,6 +101,18 @@ impl Member {
         let progress = self.view.borrow().progress.clone();
         let keys = Vec::from_iter(keys.iter().map(|&(kind, key)| (kind.into(), key.into())));
         self.fetch_entries(&progress.at(), progress.parsed_state_hash()?, &keys).await
+    }
+
+    /// The event of one entry of the current state, for a decision that a stale view must not make.
+    pub async fn fresh_entry(
+        &self,
+        event_type: &str,
+        key: &str,
+    ) -> Result<Option<Pdu>, MemberError> {
+        if self.view.borrow().recency.is_stale(now().time, &TIMERS) {
+            return Err(Hold::Stale.into());
+        }
+        Ok(self.entries(&[(event_type, key)]).await?.pop())
     }
 
     /// The event of one entry, as this server's next event would find it.

@@ -39,6 +39,14 @@ impl Member {
         self.view.borrow().progress.discretion.is_public()
     }
 
+    /// Has a relayed request's sender pay for one question to a resident, unless it is in debt.
+    pub fn charge_for(&self, relay: &Relay) -> Result<(), MatrixError> {
+        let context = &self.services.context;
+        context.check_budget(&relay.sender)?;
+        context.charge(&relay.sender, Cost { time: LEAST_COST, bytes: relay.bytes() });
+        Ok(())
+    }
+
     /// Has a resident answer another server's request. They are asked one after another, since each
     /// that takes a Matrix server's join then sends it every event.
     pub async fn pass_on(&self, relay: &Relay) -> Result<Response, MatrixError> {
@@ -46,8 +54,7 @@ impl Member {
         let (mut refusal, mut refusals) = (None, 0);
         let context = &self.services.context;
         for resident in self.residents() {
-            context.check_budget(&relay.sender)?;
-            context.charge(&relay.sender, Cost { time: LEAST_COST, bytes: relay.bytes() });
+            self.charge_for(relay)?;
             let request = relay.to(&self.services.client, &resident).timeout(patience);
             let began = now().time;
             let answer = request.max_response_bytes(usize::MAX).send().await;

@@ -14,7 +14,6 @@ mod preload;
 mod present;
 
 mod redactions;
-pub mod restricted;
 mod resuming;
 mod scrubbing;
 mod slots;

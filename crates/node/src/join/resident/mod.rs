@@ -30,7 +30,8 @@ pub use self::template::unhashed;
 use super::history::SIGNERS_PAGE_BYTES;
 use crate::directory::Directory;
 use crate::proving::{Proving, Reader};
-use crate::rooms::{Rooms, restricted};
+use crate::restricted;
+use crate::rooms::Rooms;
 use crate::sync::Syncing;
 use crate::witness::Witness;
 use crate::{JobError, LiveRoom, Priority, Replicas, errors};
@@ -109,7 +110,7 @@ async fn serve_join(
         return Err(MatrixError::forbidden("the join is not signed with the request's key"));
     }
     let join =
-        restricted::countersign((&resident.rooms, resident.client.signing_key()), &room, join)
+        restricted::countersign((&resident.directory, resident.client.signing_key()), &room, join)
             .await?;
     let residents = resident.sync.room(&room).residents(MAX_RESIDENTS);
     let (prover, create) = (resident.clone(), room.create().to_json());

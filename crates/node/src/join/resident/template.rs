@@ -2,7 +2,7 @@
 
 use futures::StreamExt;
 use roomstate_certificate::{At, Signed};
-use roomstate_event::{Pdu, base64};
+use roomstate_event::{Pdu, ServerName, base64};
 use roomstate_federation::{MatrixError, now};
 use roomstate_protocol::Timers;
 use roomstate_protocol::admission::Sender;
@@ -12,7 +12,9 @@ use serde_json::Value;
 use tokio::time::{Instant, sleep_until};
 
 use super::membership::{Change, require_user_of};
-use crate::rooms::{Rooms, freshness_of, restricted};
+use crate::directory::Directory;
+use crate::restricted;
+use crate::rooms::{Rooms, freshness_of};
 use crate::witness::{Inquiry, WitnessClient};
 use crate::{Draft, JobError, Joiner, LiveRoom, Priority, RoomHandle};
 
@@ -24,13 +26,15 @@ pub struct Asker {
     pub joiner: Joiner,
     /// What a roomstate server adds to `make_join`.
     pub query: TemplateQuery,
+    /// The member that has passed the request on, if it would vouch for the join.
+    pub voucher: Option<ServerName>,
 }
 
 /// Builds the answer to `make_join`. The caller adds the names of other residents.
 pub async fn offer_template(
-    (rooms, witnesses): (&Rooms, &WitnessClient),
+    (rooms, directory, witnesses): (&Rooms, &Directory, &WitnessClient),
     room: &RoomHandle,
-    Asker { sender, joiner, query }: Asker,
+    Asker { sender, joiner, query, voucher }: Asker,
     user: &str,
 ) -> Result<TemplateResponse, MatrixError> {
     require_user_of(&sender.name, user)?;
@@ -50,8 +54,7 @@ pub async fn offer_template(
     let ((template, statements), events) = match room.run_as(sender, Priority::Join, make).await {
         Ok(made) => made,
         Err(refused) => {
-            let draft = restricted::authorise(rooms, room, Change::Join.draft(user), refused);
-            let (draft, origin) = (draft.await?, origin.clone());
+            let draft = authorised((directory, voucher), room, user, refused).await?;
             let make = move |room: &mut LiveRoom| {
                 room.present().check_acl(&origin)?;
                 Ok(((room.present().draft(draft)?, Vec::new()), room.present().events_in_use()))
@@ -71,6 +74,25 @@ pub async fn offer_template(
         statements: statements.iter().map(|signed| base64::encode(signed.to_bytes())).collect(),
         key_documents: documents.map(|document| document.json().into()).collect(),
     })
+}
+
+/// A join that was `refused`, with an authoriser. Synapse takes one only from the server that it has
+/// asked, so the users of a member that has passed its request on come first.
+async fn authorised(
+    (directory, voucher): (&Directory, Option<ServerName>),
+    room: &RoomHandle,
+    user: &str,
+    refused: JobError,
+) -> Result<Draft, JobError> {
+    if let Some(member) = voucher.filter(|_| refused.is_forbidden()) {
+        let (join, refused) = (Change::Join.draft(user), refused.clone());
+        let choose =
+            move |room: &mut LiveRoom| restricted::with_authoriser_of(room, &member, join, refused);
+        if let Ok(draft) = room.run(Priority::Join, choose).await {
+            return Ok(draft);
+        }
+    }
+    restricted::authorise(directory, room, Change::Join.draft(user), refused).await
 }
 
 /// An event as a template has it.
