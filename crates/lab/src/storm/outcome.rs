@@ -211,7 +211,10 @@ impl Sorted {
             let shown = (0..cast.schedule.arrivals.len()).filter(|&it| inbox.times_shown(it) > 0);
             let truth: Option<u64> = shown.map(|it| truths.get(&it).copied().flatten()).sum();
             if truth != Some(inbox.fingerprints) {
-                row.wrong.get_or_insert("its timeline shows a message wrongly or twice");
+                row.wrong.get_or_insert(match truth {
+                    Some(_) => "its timeline shows a message wrongly or twice",
+                    None => "its timeline shows a message that no resident has accepted",
+                });
             }
         }
         Ok(())
