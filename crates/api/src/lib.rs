@@ -7,3 +7,7 @@ mod client;
 pub mod overview;
 
 pub use client::{Api, Refusal, Response};
+
+#[cfg(doctest)]
+#[doc = include_str!("../README.md")]
+struct Readme;

@@ -7,11 +7,11 @@ use roomstate_event::Keys;
 
 // The verifier's own: the question, and the servers' keys.
 const EVENT: &str = "$6XJcQPIT8y4CoME31kFGhLsfcfRAcT95l6YCtP1csI4";
-const KEYS: &[u8] = include_bytes!("../../../docs/vectors/v12/keys.json");
+const KEYS: &[u8] = include_bytes!("keys.json");
 
 // From a sender that is not trusted.
-const CERTIFICATE: &[u8] = include_bytes!("../../../docs/vectors/v12/witnesses-seal.cert");
-const BOBS_ENTRY: &[u8] = include_bytes!("../../../docs/vectors/v12/banned.entry");
+const CERTIFICATE: &[u8] = include_bytes!("witnesses-seal.cert");
+const BOBS_ENTRY: &[u8] = include_bytes!("banned.entry");
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     let (at, keys) = (At::Event(EVENT.parse()?), Keys::from_json(KEYS)?);

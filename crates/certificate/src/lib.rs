@@ -38,3 +38,7 @@ pub use steps::{Conditional, check_fraud};
 pub use trust::{Checkpoint, Policy, Trust};
 pub use verify::{Verifier, verify};
 pub use wire::{Kind, RoomRef};
+
+#[cfg(doctest)]
+#[doc = include_str!("../README.md")]
+struct Readme;

@@ -50,3 +50,7 @@ pub use version::RoomVersion;
 pub fn server_of(user_id: &str) -> Option<&str> {
     user_id.bytes().position(|byte| byte == b':').map(|colon| &user_id[colon + 1..])
 }
+
+#[cfg(doctest)]
+#[doc = include_str!("../README.md")]
+struct Readme;

@@ -31,3 +31,7 @@ pub use repair::Repair;
 pub use resets::{Reset, ResetKind, ResetSearch, resets};
 pub use seals::{SealPage, keys_of, seals_of};
 pub use sentences::{describe, room_name};
+
+#[cfg(doctest)]
+#[doc = include_str!("../README.md")]
+struct Readme;

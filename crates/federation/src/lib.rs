@@ -38,3 +38,7 @@ pub use relay::{Relay, Vouching};
 pub use roomstate_protocol::keys::{KeyDocument, RetiredKey};
 pub use signed::{Authorization, Signed, Unchecked};
 pub use tls::{Identity, TlsError};
+
+#[cfg(doctest)]
+#[doc = include_str!("../README.md")]
+struct Readme;

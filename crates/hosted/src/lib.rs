@@ -76,3 +76,7 @@ pub enum Error {
     #[error("the room is full")]
     Full,
 }
+
+#[cfg(doctest)]
+#[doc = include_str!("../README.md")]
+struct Readme;

@@ -50,3 +50,7 @@ pub use rooms::{
 };
 pub use settings::{FederationSettings, Limits, LogSettings, Settings, WitnessSettings};
 pub use stop::{DiskFailure, Stop};
+
+#[cfg(doctest)]
+#[doc = include_str!("../README.md")]
+struct Readme;

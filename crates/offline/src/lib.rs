@@ -21,3 +21,7 @@ pub use error::InputError;
 pub use input::Input;
 pub use opened::OpenedRoom;
 pub use problems::Problems;
+
+#[cfg(doctest)]
+#[doc = include_str!("../README.md")]
+struct Readme;

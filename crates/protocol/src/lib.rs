@@ -43,3 +43,7 @@ pub use timers::Timers;
 
 /// The source of a state machine's random choices. The same seed gives the same choices.
 pub type Random = rand_chacha::ChaCha8Rng;
+
+#[cfg(doctest)]
+#[doc = include_str!("../README.md")]
+struct Readme;

@@ -28,3 +28,7 @@ pub use step::{Edges, Outcome, Verdict, step};
 pub use trace::{Check, MergeTrace, trace_merge, trace_verdict};
 pub use tracer::{Rank, Read};
 pub use world::{Event, Events, Facts, World};
+
+#[cfg(doctest)]
+#[doc = include_str!("../README.md")]
+struct Readme;

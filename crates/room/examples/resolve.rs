@@ -5,8 +5,8 @@
 use roomstate_event::{Keys, Pdu, RoomVersion};
 use roomstate_room::{Answer, MemoryLog, Room};
 
-const EVENTS: &str = include_str!("../../../docs/vectors/v12/events.jsonl");
-const KEYS: &[u8] = include_bytes!("../../../docs/vectors/v12/keys.json");
+const EVENTS: &str = include_str!("events.jsonl");
+const KEYS: &[u8] = include_bytes!("keys.json");
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     let keys = Keys::from_json(KEYS)?;

@@ -34,3 +34,7 @@ pub use roomstate_resolve::{
 pub use roomstate_rules::{Membership, Power};
 pub use roomstate_trie::Hash;
 pub use view::{Footing, RoomView};
+
+#[cfg(doctest)]
+#[doc = include_str!("../README.md")]
+struct Readme;

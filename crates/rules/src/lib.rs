@@ -36,3 +36,7 @@ pub use patterns::{PackedAuthFields, Patterns};
 pub use power::Power;
 pub use rule::Rule;
 pub use view::AuthState;
+
+#[cfg(doctest)]
+#[doc = include_str!("../README.md")]
+struct Readme;

@@ -18,3 +18,7 @@ pub use process::{run, run_with, termination};
 pub use roomstate_node::Settings;
 pub use server::{AppState, Server};
 pub use serving::{Routers, federation_routes, serve, start};
+
+#[cfg(doctest)]
+#[doc = include_str!("../README.md")]
+struct Readme;

@@ -35,3 +35,7 @@ pub use losses::{Cause, Loss, Losses};
 pub use records::Records;
 pub use room_files::RoomFiles;
 pub use store::Store;
+
+#[cfg(doctest)]
+#[doc = include_str!("../README.md")]
+struct Readme;

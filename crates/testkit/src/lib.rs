@@ -24,3 +24,7 @@ pub fn seeds(count: u64) -> impl ParallelIterator<Item = u64> {
     let soak = std::env::var("ROOMSTATE_SOAK").map_or(1, |factor| factor.parse().unwrap());
     (0..count * soak).into_par_iter()
 }
+
+#[cfg(doctest)]
+#[doc = include_str!("../README.md")]
+struct Readme;

@@ -17,3 +17,7 @@ pub use forest::{Change, Forest, Leaves, Prefix, Root, TopEntry, View};
 pub use hash::{Hash, Path};
 pub use nodes::{Node, Nodes, descend, diff, get, leaves, update};
 pub use proof::{Proof, ProofError, subtree, subtree_hash};
+
+#[cfg(doctest)]
+#[doc = include_str!("../README.md")]
+struct Readme;

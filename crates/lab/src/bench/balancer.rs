@@ -25,7 +25,7 @@ use super::server::{Server, get};
 use super::workload::Workload;
 use crate::loopback::{Process, eventually, free_port};
 
-const SETTINGS: &str = include_str!("../../../../dist/haproxy.cfg");
+const SETTINGS: &str = include_str!("haproxy.cfg");
 const ROOMS: usize = 200;
 /// How many of the busiest rooms an operator places by hand.
 const PLACED: usize = 20;

@@ -15,7 +15,7 @@ use super::joins::join_unverified;
 use super::user::{User, text};
 use crate::loopback::Resident;
 
-const EXPORT: &str = include_str!("../../../../tools/synapse/export.sql");
+const EXPORT: &str = include_str!("export.sql");
 const ROUNDS: usize = 3;
 /// On each side, in each round. Synapse drops events from its queue when that holds over 100.
 const CHANGES: usize = 25;

@@ -10,7 +10,7 @@ use serde_json::{Value, json};
 
 use crate::loopback::{Process, call, eventually, free_port};
 
-const REQUIREMENTS: &str = include_str!("../../../../tools/synapse/requirements.txt");
+const REQUIREMENTS: &str = include_str!("requirements.txt");
 
 /// A running Synapse. It ends when it is dropped.
 pub struct Synapse {

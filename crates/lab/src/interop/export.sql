@@ -1,0 +1,1 @@
+../../../../tools/synapse/export.sql
