@@ -139,7 +139,7 @@ impl Sender {
             self.wake.mark_unchanged();
             let (matrix, name) = (self.matrix.clone(), self.name.clone());
             let look = move |room: &mut LiveRoom| next(&matrix, room, &name, progress);
-            let Ok(next) = self.room.run(Priority::Live, look).await else {
+            let Ok(next) = self.room.run(Priority::Feed, look).await else {
                 sleep(*pauses.start()).await;
                 continue;
             };

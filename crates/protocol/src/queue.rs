@@ -10,8 +10,8 @@ use roomstate_event::ServerName;
 
 /// Every so often the oldest job goes first whatever its priority, so that none starves.
 const TURNS_BETWEEN_OLDEST: u64 = 16;
-const BACKLOG_LANE: usize = 1;
-const BULK_LANE: usize = 2;
+const BACKLOG_LANE: usize = 2;
+const BULK_LANE: usize = 3;
 /// One remote server or address may fill this fraction of the queue.
 const SHARE_DIVISOR: usize = 4;
 
@@ -26,6 +26,9 @@ pub enum Priority {
     Join,
     /// New events, and questions with short answers. They take turns with joins.
     Live,
+    /// What members and Matrix servers are sent of new events. It takes many times as long as taking
+    /// those events in, and each round covers all that came meanwhile, so it can wait for joins.
+    Feed,
     /// The events that a heal or a restart has left a resident to catch up on.
     Backlog,
     /// Transfers of a whole state or history.
@@ -49,7 +52,7 @@ pub struct Ticket {
 pub struct Queue<T> {
     timers: &'static Timers,
     /// By turn, and then by number. A turn may have become later since it was worked out.
-    lanes: [BTreeMap<(Time, u64), (Ticket, T)>; 3],
+    lanes: [BTreeMap<(Time, u64), (Ticket, T)>; 4],
     weights: HashMap<(Priority, Holder), usize>,
     /// When the last few jobs of joins arrived, the newest first.
     join_arrivals: VecDeque<Time>,
@@ -123,7 +126,7 @@ impl<T> Queue<T> {
         self.take(now, lane)
     }
 
-    /// Like [`pop`](Self::pop), but nothing if it is the turn of a backlog or a bulk transfer.
+    /// Like [`pop`](Self::pop), but nothing unless it is the turn of a join or a live job.
     pub fn pop_short(&mut self, now: Time, budget: &Budget) -> Option<T> {
         let lane = self.next_lane(now, budget).filter(|lane| *lane == 0)?;
         self.take(now, lane)

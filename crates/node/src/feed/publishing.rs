@@ -159,7 +159,7 @@ impl Publishing {
     fn choose_heads(&mut self) {
         let room = self.room.clone();
         self.work.push(Box::pin(async move {
-            let round = room.run(Priority::Live, Round::choose).await;
+            let round = room.run(Priority::Feed, Round::choose).await;
             Done::News(Input::Heads(round.ok().map(Arc::new)))
         }));
     }
@@ -247,7 +247,7 @@ impl Publishing {
         };
         let room = self.room.clone();
         Box::pin(async move {
-            let packed = room.run(Priority::Live, job).await.unwrap_or_default();
+            let packed = room.run(Priority::Feed, job).await.unwrap_or_default();
             let packed = packed.into_iter().chain(std::iter::repeat(Packed::Nothing));
             group.into_iter().zip(packed).collect()
         })

@@ -180,7 +180,9 @@ impl Intake {
     ) -> Result<Option<OwnedSemaphorePermit>, JobError> {
         Ok(match priority {
             Priority::Join => None,
-            Priority::Backlog | Priority::Bulk => self.bulk.clone().acquire_owned().await.ok(),
+            Priority::Feed | Priority::Backlog | Priority::Bulk => {
+                self.bulk.clone().acquire_owned().await.ok()
+            }
             Priority::Live => {
                 let permits = weight.min(self.settings().limits.intake_events as usize) as u32;
                 let permit = self.live.clone().try_acquire_many_owned(permits);

@@ -124,7 +124,7 @@ impl Witness {
             room.require_may_witness()?;
             Ok(Vec::from_iter(ids.iter().map(|id| room.link(id))))
         };
-        let links = room.run(Priority::Live, look_up).await?;
+        let links = room.run(Priority::Feed, look_up).await?;
         Ok(Some(SealsSignature::new(room.create().id(), &links, &self.0.key)))
     }
 
@@ -162,7 +162,7 @@ impl Witness {
         }
         let (mut changes, at, timers) = (room.watch(), Arc::new(at), Timers::DEFAULT);
         let waiting = async {
-            let mut priority = if is_for_feed { Priority::Live } else { Priority::Join };
+            let mut priority = if is_for_feed { Priority::Feed } else { Priority::Join };
             let mut pauses = Backoff::new(&timers.witness_looks);
             loop {
                 let (at, asker) = (at.clone(), payer.clone());
