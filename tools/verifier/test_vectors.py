@@ -1,13 +1,18 @@
 #!/usr/bin/env python3
-"""Runs verify.py on the test vectors that it can take, and on each with any one byte changed."""
+"""Runs verify.py on the test vectors that it can take, and on each with any one byte changed.
+
+It then runs the tests of joins, in test_joins.py and test_small_rooms.py.
+"""
 
 import base64
 import json
 import shlex
+import unittest
 from pathlib import Path
 
 from nacl.signing import SigningKey
-from verify import H, Refused, verify
+from notation import H, Refused
+from verify import verify
 
 VECTORS = Path(__file__).parents[2] / "docs" / "vectors"
 WITHOUT_STEPS = ["witnesses-seal.cert", "witnesses-heads.cert", "too-few-witnesses.cert", "sender-as-witness.cert"]
@@ -55,3 +60,5 @@ for folder in sorted(VECTORS.glob("v*")):
             passed += 1
 assert passed and refused
 print(f"{passed} vectors passed and {refused} were refused, as they should; so was every changed byte")
+
+unittest.main(module=None, argv=[__file__, "test_joins", "test_small_rooms"])

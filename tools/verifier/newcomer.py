@@ -1,0 +1,129 @@
+"""What a newcomer checks: "Checking a welcome" in docs/protocol/msc.md, and the updates of its feed."""
+
+import json
+from typing import NamedTuple
+
+from certificates import AFTER_HEADS, Certificate, Finding, Transcript
+from events import CREATE, JOIN_RULES, POWER_LEVELS, canonical, member, read_event, reference_hash
+from notation import FRAME, Reader, Refused, require
+from records import Record
+from statements import Statement, Vouch, verify_reply, vouches_on
+from step import step_to_join
+from tries import verify_entry
+
+STALE_AFTER = 30_000  # milliseconds
+
+
+class Joined(NamedTuple):
+    finding: Finding
+    record: Record  # the join's
+    witnesses: list
+    is_stale: bool
+    entries: dict  # the four proven entries, each an event or None
+    residents: list  # nothing proves these
+
+
+def fetched_statements(replies, heads, keys):
+    """`replies` has each witness's response to the newcomer's own question. A bad one is passed over."""
+    for witness, reply in replies.items():
+        try:
+            yield verify_reply(reply, witness, heads, keys)
+        except Refused:
+            continue
+
+
+def template_statements(messages):
+    for message in messages:
+        try:
+            yield Statement.parse(message)
+        except Refused:
+            continue
+
+
+def check_create_json(text, create):
+    """An ID covers only the redacted event, so the JSON is compared with the whole one that the certificate has."""
+    try:
+        event = json.loads(text)
+        whole = canonical({name: value for name, value in event.items() if name not in ("signatures", "unsigned")})
+    except (ValueError, AttributeError, RecursionError):
+        raise Refused("the welcome's create event is not a JSON object") from None
+    require(whole == canonical(create.json), "the welcome's create event is not the room's")
+
+
+def verify_welcome(data, join, room_version, contact, trust, now, replies, from_template=()):
+    """`join` is the newcomer's own event as JSON, and `now` its time in milliseconds."""
+    r = Reader(data, limit=2 << 20)
+    certificate, statement = Certificate.verify_sender(r.bytes(), trust.keys), Statement.parse(r.bytes())
+    proofs = {key: r.bytes() for key in [CREATE, POWER_LEVELS, JOIN_RULES, member(join["sender"])]}
+    create_json, residents = r.str(), r.list(r.str, 16)
+    r.end()
+    finding, claim, join_id = certificate.finding, certificate.claim, reference_hash(join, room_version)
+    room = finding.room
+
+    # 1. The subject.
+    require((room.id, room.version) == (join["room_id"], room_version), "the welcome is for another room")
+    require([step.id for step in certificate.steps] == [join_id], "the step is not the newcomer's join")
+
+    # 2. The sender.
+    require(certificate.sender.server == contact, "the certificate is not by the server that was asked")
+    statement.require_from(contact, trust.keys)
+
+    # 3. The anchor. Signatures inside it do not count.
+    require((statement.create, statement.claim) == (room.create, claim), "the contact's statement is not the anchor")
+    require(claim.resolves(join["prev_events"]), "the anchor is not about the join's parents")
+    fetched = vouches_on(fetched_statements(replies, join["prev_events"], trust.keys), room.create, claim)
+    supplied = vouches_on(template_statements(from_template), room.create, claim)
+    supplied = [vouch for vouch in supplied if vouch.age("restrictions_until", now) < STALE_AFTER]
+    counted = trust.uphold(room.create, claim, fetched + supplied, certificate.sender)
+
+    # 4. The step, and 5. the finding.
+    record = step_to_join(certificate, trust.keys)
+    finding.require_record(record)
+    certificate.transcript.require_all_read()
+
+    # 6. The entries.
+    entries = {key: verify_entry(proof, room, finding.state_hash, key) for key, proof in proofs.items()}
+    check_create_json(create_json, certificate.transcript.get("event", room.create))
+
+    is_stale = trust.age(counted, "restrictions_until", now) >= STALE_AFTER
+    return Joined(finding, record, sorted(it.signature.server for it in counted), is_stale, entries, residents)
+
+
+def feed_messages(stream):
+    """The messages of a feed, without its heartbeats."""
+    r = Reader(stream)
+    while r.at < len(stream):
+        length = int.from_bytes(r.take(4), "little")
+        require(length <= 320 << 10, "a message of the feed is too long")
+        if length:
+            yield r.take(length)
+
+
+def verify_frame(data, room, trusted):
+    """The frame's events with their records. This does not decide which of them are shown."""
+    r = Reader(data, FRAME, 256 << 10)
+    events = r.list(lambda: (read_event(r, room), Record.read(r)), 1024)
+    Transcript.read(r, room)
+    r.end()
+    require(len({event.id for event, _ in events}) == len(events), "a frame has an event twice")
+    trusted = set(trusted)
+    for event, record in reversed(events):
+        require(record.id == event.id and record.link in trusted, "an event is not proven by a later one")
+        trusted.update(record.prev_events)
+    return events
+
+
+def verify_update(message, room, feeder, trust):
+    """Returns the finding about the new heads, and the events that lead to them."""
+    r = Reader(message)
+    require(r.byte() == 0, "this message is not an update")
+    vouches, certificate = r.list(lambda: Vouch.read(r)), Certificate.verify_sender(r.bytes(), trust.keys)
+    frame, finding, claim = r.bytes(), certificate.finding, certificate.claim
+    r.end()
+    require(finding.room == room and certificate.sender.server == feeder, "the update has another room or sender")
+    require(finding.verdict == AFTER_HEADS and len(finding.events) <= 19, "the update is not about 19 heads at most")
+    require(not certificate.steps and not certificate.vouches, "the update has steps, or signatures in its anchor")
+    certificate.transcript.require_all_read()
+    finding.require_resolution(claim)
+    trust.uphold(room.create, claim, vouches, certificate.sender)
+    return finding, verify_frame(frame, room, claim.links)
