@@ -4,8 +4,8 @@ import json
 from typing import NamedTuple
 
 from certificates import AFTER_HEADS, Certificate, Finding, Transcript
-from events import CREATE, JOIN_RULES, POWER_LEVELS, canonical, member, read_event, reference_hash
-from notation import FRAME, Reader, Refused, require
+from events import CREATE, JOIN_RULES, POWER_LEVELS, canonical, claimed_hash, member, read_event, reference_hash
+from notation import FRAME, H, Reader, Refused, require
 from records import Record
 from statements import Statement, Vouch, verify_reply, vouches_on
 from step import step_to_join
@@ -40,14 +40,17 @@ def template_statements(messages):
             continue
 
 
-def check_create_json(text, create):
-    """An ID covers only the redacted event, so the JSON is compared with the whole one that the certificate has."""
+def check_create_json(text, create, version):
+    """An ID covers only the redacted event. So the JSON must be the certificate's copy, or else fit its content hash."""
     try:
-        event = json.loads(text)
-        whole = canonical({name: value for name, value in event.items() if name not in ("signatures", "unsigned")})
-    except (ValueError, AttributeError, RecursionError):
-        raise Refused("the welcome's create event is not a JSON object") from None
-    require(whole == canonical(create.json), "the welcome's create event is not the room's")
+        event = {name: value for name, value in json.loads(text).items() if name not in ("signatures", "unsigned")}
+        hashes = event.pop("hashes", None)
+        is_copy = canonical(event | {"hashes": hashes}) == canonical(create.json)
+        is_whole = hashes == create.json["hashes"] and H(canonical(event)) == claimed_hash(hashes)
+        has_id = reference_hash(event | {"hashes": hashes}, version) == create.id
+    except (ValueError, AttributeError, KeyError, TypeError, RecursionError):
+        raise Refused("the welcome's create event is not an event") from None
+    require(has_id and (is_copy or is_whole), "the welcome's create event is not the room's")
 
 
 def verify_welcome(data, join, room_version, contact, trust, now, replies, from_template=()):
@@ -83,7 +86,7 @@ def verify_welcome(data, join, room_version, contact, trust, now, replies, from_
 
     # 6. The entries.
     entries = {key: verify_entry(proof, room, finding.state_hash, key) for key, proof in proofs.items()}
-    check_create_json(create_json, certificate.transcript.get("event", room.create))
+    check_create_json(create_json, certificate.transcript.get("event", room.create), room.version)
 
     is_stale = trust.age(counted, "restrictions_until", now) >= STALE_AFTER
     return Joined(finding, record, sorted(it.signature.server for it in counted), is_stale, entries, residents)

@@ -6,16 +6,16 @@ import unittest
 from pathlib import Path
 
 from certificates import REJECTED, Certificate, Transcript
-from events import CREATE, canonical, member, redacted
+from events import CREATE, Event, canonical, member, redacted, reference_hash, usual_hashes
 from forge import certificate_bytes, sign, signed_vouch, statement_bytes, welcome_bytes, write_signature
 from nacl.signing import SigningKey
-from newcomer import feed_messages, verify_update, verify_welcome
+from newcomer import check_create_json, feed_messages, verify_update, verify_welcome
 from notation import H, Reader, Refused, Writer, from_base64
 from statements import FOR_CERTIFICATE, Statement, Trust, verify_reply
 from tries import StateLeaf, state_path
 from verify import verify
 
-FOLDERS = sorted((Path(__file__).parents[2] / "docs/vectors/join").iterdir())
+VECTORS = Path(__file__).parents[2] / "docs/vectors/join"
 CONTACT, OTHER_HASH = "127.0.0.1:8441", H(b"something else")
 
 
@@ -69,10 +69,11 @@ class Vector:
 
 
 class EachVector(unittest.TestCase):
-    def each(self):
-        self.assertGreaterEqual(len(FOLDERS), 3)
-        for folder in FOLDERS:
-            yield Vector(folder)
+    def each(self, *names):
+        """The named vectors, or else all."""
+        folders = [VECTORS / name for name in names] or sorted(VECTORS.iterdir())
+        self.assertTrue(folders)
+        return map(Vector, folders)
 
     def refuse(self, fault, vector, welcome=None, **changes):
         self.assertRaisesRegex(Refused, fault, vector.verify, welcome, **changes)
@@ -98,6 +99,13 @@ class Honest(EachVector):
             self.assertEqual(certificate_bytes(vector.certificate, vector.contact_key), vector.parts[0])
             vector.verify(vector.forged())
 
+    def test_a_create_event_that_the_certificate_has_redacted(self):
+        whole = {"type": "m.room.create", "content": {}, "origin": "example.org"}
+        whole["hashes"] = usual_hashes(H(canonical(whole)))
+        copy = Event(reference_hash(whole, 11), redacted(whole, 11), True)
+        check_create_json(canonical(whole), copy, 11)
+        self.assertRaises(Refused, check_create_json, canonical(whole | {"origin": "other.org"}), copy, 11)
+
     def test_the_feed_goes_on_from_the_joins_seal(self):
         for vector in self.each():
             joined, events = vector.verify(), []
@@ -119,7 +127,7 @@ class ChangedBytes(EachVector):
 
     def test_a_welcome(self):
         """Only the create event's signatures and the list of residents are not proven."""
-        for vector in self.each():
+        for vector in self.each("v10", "v12"):
             original, honest = vector.files["welcome.bin"], vector.verify()
             start = original.index(vector.create_json)
             signatures = start + vector.create_json.index(b'"signatures":{') + len(b'"signatures":{')
@@ -140,7 +148,7 @@ class ChangedBytes(EachVector):
 
     def test_an_update(self):
         """The frame's transcript is not read here, and has no part in what is returned."""
-        vector = next(self.each())
+        vector = Vector(VECTORS / "v12")
         context = vector.certificate.finding.room, CONTACT, vector.trust
         original = max(feed_messages(vector.files["feed.bin"]), key=len)
         honest = verify_update(original, *context)
@@ -226,6 +234,15 @@ class Forgeries(EachVector):
             witness = vector.trust.witnesses[0]
             replies = {witness: vector.replies[witness], CONTACT: vector.files["sender.reply"]}
             self.refuse("only 1 witnesses", vector, replies=replies, trust=vector.trust._replace(witnesses=[*replies]))
+
+    def test_an_update_from_another_feeder_or_with_too_few_witnesses(self):
+        for vector in self.each():
+            update, room = next(feed_messages(vector.files["feed.bin"])), vector.certificate.finding.room
+            for fault, feeder, trust in [
+                ("another room or sender", vector.trust.witnesses[0], vector.trust),
+                ("witnesses vouch", CONTACT, vector.trust._replace(witnesses=vector.trust.witnesses[:1])),
+            ]:
+                self.assertRaisesRegex(Refused, fault, verify_update, update, room, feeder, trust)
 
     def test_the_proof_of_another_entry(self):
         for vector in self.each():

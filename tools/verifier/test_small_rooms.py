@@ -10,14 +10,15 @@ import tempfile
 import unittest
 from pathlib import Path
 
-from events import CREATE, JOIN_RULES, POWER_LEVELS, canonical, member
+from events import CREATE, JOIN_RULES, POWER_LEVELS, canonical, member, redacted
 from forge import CREATOR, KEY_ID, KEYS, NOW, SIGNING_KEYS, TRUST, USER, SmallRoom
 from forge import certificate_bytes, reply_bytes, signed_vouch
 from newcomer import verify_welcome
-from notation import H, Refused
+from notation import CHUNK, H, Reader, Refused, Writer
 from rules import AUTHORISER
-from statements import Signature
-from tries import verify_entry
+from statements import Signature, verify_reply
+from step import step_to_join
+from tries import state_path, verify_entry
 
 VERSIONS = range(6, 13)
 MODERATOR = "@moderator:other"
@@ -146,6 +147,7 @@ class Rules(Case):
         room = room_with(10, "restricted")
         for signers in [[], ["new"], ["contact"], ["new", "other"], ["new", "contact", "other"]]:
             self.expect("other signatures", room, room.join(signers=signers, **{AUTHORISER: CREATOR}))
+        self.expect("has no server", room, room.join(signers=["new"], **{AUTHORISER: None}))
         room = room_with(7)
         self.expect(None, room, room.join(signers=["new"], **{AUTHORISER: CREATOR}))
         join = room.join(displayname="Redacted")
@@ -177,6 +179,44 @@ class Rules(Case):
         self.expect("not in the closure", room, join)
         self.expect(None, room, join, certificate=room.certificate(join, join_rules[:0:-1]))
         self.expect("known seal", room, join, certificate=room.certificate(join, join_rules[1:]))
+
+
+class Lies(Case):
+    def test_a_step_that_is_no_join(self):
+        room = room_with(10)
+        self.expect("not a join", room, room.event(member(USER), {"membership": "leave"}, USER, signers=["new"]))
+        self.expect("not a join", room, room.event(member(CREATOR), {"membership": "join"}, USER, signers=["new"]))
+
+    def test_another_room_than_the_create_event_began(self):
+        for version, fault, change in [(10, "another version", {"version": 9}), (12, "another ID", {"id": "!other"})]:
+            room = room_with(version)
+            room.room = room.room._replace(**change)
+            self.expect(fault, room, room.join())
+
+    def test_a_create_event_whose_redaction_hides_that_it_does_not_federate(self):
+        room = room_with(10, **{"m.federate": False})
+        certificate = room.certificate(room.join())
+        items, name = certificate.transcript.items, ("event", room.room.create)
+        items[name] = items[name]._replace(json=redacted(items[name].json, 10), mismatched=True)
+        self.expect("needs to be whole", room, room.join(), certificate=certificate)
+
+    def test_a_ban_passed_off_as_another_leaf(self):
+        room = room_with(10)
+        ban = room.add(member(USER), {"membership": "ban"})
+        r, w = Reader(room.entry_proof(member(USER)), CHUNK), Writer(CHUNK)
+        w.list(r.list(r.hash), w.hash), w.byte(1), w.hash(state_path(member(USER))), w.hash(ban)
+        with self.assertRaisesRegex(Refused, "the other leaf is in the range"):
+            verify_entry(w.data, room.room, room.roots().state, member(USER))
+
+    def test_an_anchor_from_before_the_ban(self):
+        room = room_with(10)
+        old, statement = room.certificate(room.join()), room.statement("w1")
+        room.add(member(USER), {"membership": "ban"})
+        join = room.join()
+        with self.assertRaisesRegex(Refused, "not about the join's parents"):
+            step_to_join(old._replace(steps=[join]), KEYS)
+        with self.assertRaisesRegex(Refused, "about other events"):
+            verify_reply(reply_bytes(statement), "w1", join.json["prev_events"], KEYS)
 
 
 class Limits(unittest.TestCase):
