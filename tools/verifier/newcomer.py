@@ -41,7 +41,7 @@ def template_statements(messages):
 
 
 def check_create_json(text, create, version):
-    """An ID covers only the redacted event. So the JSON must be the certificate's copy, or else fit its content hash."""
+    """An ID covers only the redacted event. The JSON must be the certificate's copy, or fit its content hash."""
     try:
         event = {name: value for name, value in json.loads(text).items() if name not in ("signatures", "unsigned")}
         hashes = event.pop("hashes", None)

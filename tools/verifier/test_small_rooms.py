@@ -46,7 +46,8 @@ def seal_by_roomstate(room, certificate):
     files = {name: room.statement(name) for name in ["w1", "w2"]}
     files |= {"keys": json.dumps(KEYS).encode(), "policy": json.dumps(policy).encode()}
     files["join"] = certificate_bytes(certificate, SIGNING_KEYS["contact"])
-    arguments = f"verify join --at {certificate.finding.events[0]} --keys keys --policy policy --statements w1 w2 --json"
+    (join,) = certificate.finding.events
+    arguments = f"verify join --at {join} --keys keys --policy policy --statements w1 w2 --json"
     with tempfile.TemporaryDirectory() as folder:
         for name, data in files.items():
             Path(folder, name).write_bytes(data)
@@ -189,9 +190,9 @@ class Lies(Case):
 
     def test_another_room_than_the_create_event_began(self):
         for version, fault, change in [(10, "another version", {"version": 9}), (12, "another ID", {"id": "!other"})]:
-            room = room_with(version)
+            room = SmallRoom(version)
             room.room = room.room._replace(**change)
-            self.expect(fault, room, room.join())
+            self.expect(fault, room, room.join(CREATOR))
 
     def test_a_create_event_whose_redaction_hides_that_it_does_not_federate(self):
         room = room_with(10, **{"m.federate": False})
@@ -297,3 +298,7 @@ class Witnesses(Case):
         from_template = [self.room.statement("w2")]
         self.assertFalse(self.is_stale(self.replies("w1"), from_template=from_template, now=NOW + 29_999))
         self.refuse(self.replies("w1"), from_template=from_template, now=NOW + 30_000)
+
+
+if __name__ == "__main__":
+    unittest.main()

@@ -40,7 +40,8 @@ def verify_certificate(data, at, after, trust, statements):
     if at:
         record = proven_record(certificate, trust.keys)
         finding.require_record(record)
-        answer = {"event_id": at, "seal": record.link.seal.hex(), "status": "accepted" if record.accepted else "rejected"}
+        status = "accepted" if record.accepted else "rejected"
+        answer = {"event_id": at, "seal": record.link.seal.hex(), "status": status}
     else:
         require(not certificate.steps, "a certificate for heads has a step")
         finding.require_resolution(claim)
