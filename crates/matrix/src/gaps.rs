@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use roomstate_event::{EventId, ServerName};
-use roomstate_node::rooms::{lead_nowhere, role_as_source};
+use roomstate_event::{EventId, Pdu, ServerName};
+use roomstate_node::rooms::role_as_source;
 use roomstate_node::{LiveRoom, Outcomes, Priority, RoomHandle, Source};
 use roomstate_protocol::Timers;
 use roomstate_protocol::admission::Role;
@@ -16,6 +16,17 @@ use super::backfill::{Backfill, ancestry};
 #[derive(Default)]
 struct GapLock(Arc<tokio::sync::Mutex<()>>);
 
+/// The first few of these events with some of their ancestors, unchecked and oldest first.
+pub async fn fetch_with_ancestors(
+    matrix: &Matrix,
+    room: &RoomHandle,
+    holder: &ServerName,
+    ids: &[EventId],
+) -> Vec<Pdu> {
+    let history = RemoteHistory { matrix, room, holder };
+    ancestry(ids, history.each_with_ancestors(ids).await.unwrap_or_default())
+}
+
 /// Fetches and saves events with some of their ancestors.
 pub async fn fetch_missing(
     matrix: Matrix,
@@ -23,26 +34,20 @@ pub async fn fetch_missing(
     holder: ServerName,
     ids: Vec<EventId>,
 ) -> Outcomes {
-    let history = RemoteHistory { matrix: &matrix, room: &room, holder: &holder };
-    let events = ancestry(&ids, history.each_with_ancestors(&ids).await.unwrap_or_default());
-    let server = holder.clone();
-    let sift = move |room: &mut LiveRoom| {
-        Ok(if lead_nowhere(room, &server, &events)? { Vec::new() } else { events })
-    };
-    let events = room.run(Priority::Live, sift).await.unwrap_or_default();
+    let events = fetch_with_ancestors(&matrix, &room, &holder, &ids).await;
     let source = Source::Fetched(holder.as_str().into());
     let outcomes = matrix.intake.submit(source, Priority::Live, events).await.unwrap_or_default();
     let is_full = outcomes.iter().any(|it| it.as_ref().is_err_and(|it| it.retry_after().is_some()));
-    if is_full && (matrix.is_follower(&room, &holder) || is_entering(&room, &holder).await) {
+    if is_full && (matrix.is_follower(&room, &holder) || took_our_join(&room, &holder).await) {
         room.spawn(bridge(matrix, room.clone(), holder));
     }
     outcomes
 }
 
-async fn is_entering(room: &RoomHandle, server: &ServerName) -> bool {
+async fn took_our_join(room: &RoomHandle, server: &ServerName) -> bool {
     let server = server.to_owned();
     let role = room.run(Priority::Live, move |room| role_as_source(room, &server)).await;
-    matches!(role, Ok(Role::Entering))
+    matches!(role, Ok(Role::TookOurJoin))
 }
 
 /// Fills a gap from its oldest end. It runs as a task of its own, so that a slow server does not

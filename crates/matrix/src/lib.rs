@@ -46,7 +46,7 @@ use serde_json::{Value, json};
 use tokio::sync::Semaphore;
 
 pub use self::followers::compare_followers;
-pub use self::gaps::fetch_missing;
+pub use self::gaps::{fetch_missing, fetch_with_ancestors};
 pub use self::handshake::{change_through, is_in};
 pub use self::invites::{Invite, Stripped};
 pub use self::members::change_as_member;

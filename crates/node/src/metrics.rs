@@ -57,6 +57,8 @@ metrics! {
     pub(crate) postponed_events: Counter,
     /// Events that the rules of admission did not let into their room.
     pub(crate) dropped_events: Counter,
+    /// Strangers whose joins were not taken after their ancestors had been asked for.
+    pub(crate) refused_entrants: Counter,
     /// Refusals because a remote server or its address had used up its budget.
     pub(crate) over_budget: Counter,
     /// This server's joins, by outcome: the basis of the verified state, none, or failed.

@@ -76,7 +76,11 @@ pub enum Role {
     InRoom,
     /// Any other server, while we lack too much of the room to tell who is in it.
     Undecided,
-    /// A stranger whose own join passes now, and waits for its ancestors. It may deliver those.
+    /// A contact that has taken our own join, which waits for its ancestors. It may deliver those,
+    /// although our old view of the room does not show it as a member.
+    TookOurJoin,
+    /// A stranger whose own join passes now, and waits for its ancestors. It may deliver those once
+    /// a trial has shown that the join is accepted.
     Entering,
     /// Any other server, a banned one included.
     Stranger,
@@ -91,7 +95,12 @@ impl Role {
 
     /// Whether the deliverer is not known to be in the room.
     pub fn is_outsider(self) -> bool {
-        matches!(self, Self::Undecided | Self::Entering | Self::Stranger)
+        matches!(self, Self::Undecided | Self::TookOurJoin) || self.is_stranger()
+    }
+
+    /// Whether the deliverer is known to be outside the room, and nobody has vouched for it.
+    pub fn is_stranger(self) -> bool {
+        matches!(self, Self::Entering | Self::Stranger)
     }
 }
 
@@ -180,7 +189,7 @@ pub fn decide<E>(
         (Role::HistorySource | Role::InRoom, _) => Ok(()),
         (Role::Undecided, _) if event.lacks_ancestors => Ok(()),
         (Role::Undecided, None) => Err(Refusal::CatchingUp),
-        (Role::Entering | Role::Stranger, None) => Err(Refusal::NotInRoom),
+        (Role::TookOurJoin | Role::Entering | Role::Stranger, None) => Err(Refusal::NotInRoom),
         (_, Some(_)) if !passes_now()? => {
             Err(if role == Role::Undecided { Refusal::CatchingUp } else { Refusal::NotAllowedNow })
         }
@@ -193,7 +202,7 @@ pub fn decide<E>(
 /// is not may expire.
 pub fn acknowledges_waiting(source: &Source, role: Role) -> bool {
     role == Role::Trusted
-        || matches!(source, Source::Pushed(_)) && !matches!(role, Role::Entering | Role::Stranger)
+        || matches!(source, Source::Pushed(_)) && role != Role::TookOurJoin && !role.is_stranger()
 }
 
 #[cfg(test)]

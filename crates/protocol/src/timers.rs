@@ -421,6 +421,9 @@ timers! {
     matrix_page: Duration = secs(20),
     /// A whole state can be hundreds of megabytes, which Synapse builds before it answers.
     matrix_state: Duration = secs(300),
+    /// A stranger's join counts as rejected if resolving its ancestors takes longer than this. The
+    /// far side of a partition with 25,000 events takes about a second.
+    entrant_trial: Duration = secs(30),
     /// A walk down a gap ends after this long, so that a server cannot lead us on for ever.
     gap_descent: Duration = secs(600),
     /// How long a list of followers that we have read is not asked for again, if ours still differs.

@@ -15,6 +15,7 @@ mod position;
 pub mod reconstruction;
 mod room;
 mod servers;
+mod trial;
 mod view;
 
 pub use alone::{auth_keys_of, check_with};
@@ -33,6 +34,7 @@ pub use roomstate_resolve::{
 };
 pub use roomstate_rules::{Membership, Power};
 pub use roomstate_trie::Hash;
+pub use trial::Trial;
 pub use view::{Footing, RoomView};
 
 #[cfg(doctest)]

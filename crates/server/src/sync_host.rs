@@ -70,6 +70,20 @@ impl Host for SyncHost {
         .boxed()
     }
 
+    fn ask_matrix(
+        &self,
+        room: &RoomHandle,
+        name: &ServerName,
+        ids: Vec<EventId>,
+    ) -> BoxFuture<'static, Vec<Pdu>> {
+        let (server, room, name) = (self.0.upgrade(), room.clone(), name.clone());
+        async move {
+            let Some(server) = server else { return Vec::new() };
+            roomstate_matrix::fetch_with_ancestors(&server.matrix, &room, &name, &ids).await
+        }
+        .boxed()
+    }
+
     fn fetch_from_matrix(
         &self,
         room: &RoomHandle,

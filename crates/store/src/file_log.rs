@@ -1,7 +1,8 @@
-//! A log in a scratch file, so that the command line can resolve rooms larger than its memory.
+//! A log in a scratch file, for work on more events than fit into memory.
 
 use std::fs::File;
 use std::io::{self, BufReader, Read, Seek, SeekFrom, Write};
+use std::path::Path;
 
 use roomstate_room::{Log, Visit};
 
@@ -24,7 +25,12 @@ pub struct FileLog {
 impl FileLog {
     /// An empty log in the system's folder for temporary files (`TMPDIR`).
     pub fn scratch() -> io::Result<Self> {
-        let file = tempfile::tempfile()?;
+        Self::scratch_in(&std::env::temp_dir())
+    }
+
+    /// An empty log on the disk that has this folder.
+    pub fn scratch_in(folder: &Path) -> io::Result<Self> {
+        let file = tempfile::tempfile_in(folder)?;
         Ok(Self { file, flushed_bytes: 0, tail: Vec::new(), removed: OffsetSet::default() })
     }
 

@@ -189,6 +189,58 @@ fn a_stranger_s_join_brings_no_ancestors_that_are_cut_off_from_the_room() {
     assert_unknown(&node, &junk);
 }
 
+/// Each join would pass now, but the room was not yet public in the state before it.
+#[test]
+fn a_stranger_s_join_that_is_rejected_leaves_none_of_its_ancestors() {
+    let (mut node, room_id) = node_with_room("invite");
+    let [closed] = head_of(&node, &room_id);
+    let rule = json!({"sender": node.user("ada"), "type": "m.room.join_rules", "state_key": "", "content": {"join_rule": "public"}});
+    assert_eq!(node.in_room(&room_id, "send", rule).status, 200);
+    let ([open], before) = (head_of(&node, &room_id), export(&node, &room_id));
+    let join_on = |stranger: &Attacker, parent: EventId| {
+        stranger.sign(Template {
+            event_type: "m.room.member".into(),
+            state_key: Some(stranger.user()),
+            content: json!({"membership": "join", "n": rand::random::<u32>()}).to_string(),
+            ..stranger.draft(&[parent], &[open], 0)
+        })
+    };
+    let mut junk = Vec::new();
+    // The ancestors come with the join, or are fetched: in one answer, or in several.
+    for (length, are_pushed) in [(3, true), (3, false), (250, false)] {
+        let stranger = Attacker::new(&room_id);
+        let next = |last: &Pdu| Some(stranger.sign(stranger.draft(&[last.id()], &[], 0)));
+        let first = stranger.sign(stranger.draft(&[closed], &[], 0));
+        let mut events = Vec::from_iter(std::iter::successors(Some(first), next).take(length));
+        events.push(join_on(&stranger, events[length - 1].id()));
+        stranger.offer_ancestors(&events);
+        let tried = metric(&node, "refused_entrants_total");
+        let _ = send(&stranger.server, &node, &events[if are_pushed { 0 } else { length }..]);
+        stranger.offer(&node, &events[length..]);
+        let is_taken = || holds(&node, &events[0]);
+        eventually(|| is_taken() || metric(&node, "refused_entrants_total") > tried);
+        junk.extend(events.into_iter().take(length));
+        assert_unknown(&node, &junk);
+    }
+
+    // Nor does one such join get in because another cites it.
+    let stranger = Attacker::new(&room_id);
+    let trigger = Attacker::new(&room_id);
+    let trigger = trigger.sign(trigger.draft(&[closed], &[], 0));
+    let cited = join_on(&stranger, trigger.id());
+    stranger.offer(&node, &[cited.clone(), join_on(&stranger, cited.id())]);
+    assert_ne!(node.state_at(&cited).status, 404);
+    node.save(std::slice::from_ref(&trigger));
+    eventually(|| [200, 404].contains(&node.state_at(&cited).status));
+    junk.push(cited);
+    for _ in 0..2 {
+        assert_unknown(&node, &junk);
+        let resolved = node.get("/_roomstate/v1/status").json["rooms"][0]["resolved"].take();
+        assert_eq!(resolved, before.len() + 1);
+        restart(&mut node);
+    }
+}
+
 #[test]
 fn a_far_side_s_survivor_gets_in_although_another_has_left_its_invite_or_join_waiting() {
     for left in [1, 2] {

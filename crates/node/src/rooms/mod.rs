@@ -36,8 +36,10 @@ pub use self::context::Context;
 pub(crate) use self::freshness::{freshness_of, has_lost_its_place};
 pub use self::handle::RoomHandle;
 pub use self::live::LiveRoom;
-pub use self::live::door::{Delivery, Gaps, add_join_contact, lead_nowhere, role_as_source};
-pub(crate) use self::live::door::{add_sponsor, is_in_room, join_contacts};
+pub use self::live::door::{Delivery, Gaps, add_join_contact, role_as_source};
+pub(crate) use self::live::door::{
+    add_sponsor, close_way_in, entrant, is_in_room, join_contacts, ways_in,
+};
 pub use self::membership::{membership_in, membership_of};
 pub use self::preload::preload;
 pub use self::present::{Access, Draft, Joiner, Present, StateReset, UndoneEntry};

@@ -14,6 +14,7 @@ use roomstate_room::Inserted;
 use tokio::time::{sleep, timeout};
 
 use super::client::Remote;
+use super::entrants::try_entrant;
 use super::room::{MAX_HOLDERS, RoomSync};
 use super::{Syncing, TIMERS};
 use crate::rooms::role_as_source;
@@ -99,11 +100,17 @@ pub fn some_of(ids: impl Iterator<Item = EventId>) -> Vec<EventId> {
 }
 
 async fn fetch(syncing: &Syncing, sync: &RoomSync, holder: &Holder, ids: Vec<EventId>) -> Outcomes {
-    let (Holder::Matrix(name) | Holder::Roomstate(name)) = holder.clone();
+    let (Holder::Matrix(name) | Holder::Roomstate(name)) = holder;
+    let server = name.clone();
     // The room would take nothing from a stranger, who is not to learn these IDs either.
-    let may_ask = move |room: &mut LiveRoom| Ok(role_as_source(room, &name)? != Role::Stranger);
-    if ids.is_empty() || !matches!(sync.room.run(Priority::Live, may_ask).await, Ok(true)) {
-        return Outcomes::new();
+    let role = sync.room.run(Priority::Live, move |room| role_as_source(room, &server)).await;
+    match role {
+        Ok(Role::Entering) => {
+            sync.room.spawn(try_entrant(syncing.clone(), sync.room.clone(), name.clone()));
+            return Outcomes::new();
+        }
+        Ok(role) if !role.is_stranger() && !ids.is_empty() => {}
+        _ => return Outcomes::new(),
     }
     match holder {
         Holder::Matrix(name) => syncing.host().fetch_from_matrix(&sync.room, name, ids).await,

@@ -6,6 +6,7 @@
 mod agreement;
 mod client;
 mod driver;
+mod entrants;
 mod gossip;
 mod log;
 mod missing;
@@ -71,6 +72,8 @@ pub struct Shared {
     readers: Mutex<Readers>,
     /// Threads that may unpack pulled events and check their signatures.
     checking: Arc<Semaphore>,
+    /// The one copy of a history in which a stranger's join may be tried.
+    trials: Semaphore,
     recovery: Notify,
 }
 
@@ -104,6 +107,15 @@ pub trait Host: Send + Sync + 'static {
         theirs: u32,
     ) -> BoxFuture<'static, ()>;
 
+    /// The first few of these events with some of their ancestors, by Matrix's own endpoints. Their
+    /// signatures are yet to be checked.
+    fn ask_matrix(
+        &self,
+        room: &RoomHandle,
+        name: &ServerName,
+        ids: Vec<EventId>,
+    ) -> BoxFuture<'static, Vec<Pdu>>;
+
     /// Fetches and saves events from a server that speaks only Matrix.
     fn fetch_from_matrix(
         &self,
@@ -135,6 +147,7 @@ impl Syncing {
             backlogs: Semaphore::new(MAX_UPLOADS),
             readers: Mutex::default(),
             checking: Arc::new(Semaphore::new(settings.thread_count())),
+            trials: Semaphore::new(1),
             recovery: Notify::new(),
             rooms,
         }))

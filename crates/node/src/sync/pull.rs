@@ -23,7 +23,7 @@ use crate::intake::SCREENING_TIME;
 use crate::keys::Verified;
 use crate::rooms::{add_join_contact, add_sponsor, is_in_room, role_as_source};
 use crate::{Delivery, JobError, LiveRoom, Priority, Source};
-use roomstate_protocol::admission::{Role, Sender};
+use roomstate_protocol::admission::Sender;
 use roomstate_protocol::budget::Cost;
 
 /// This many chunks keep a connection busy at a round trip of 230 ms.
@@ -52,7 +52,7 @@ pub(super) async fn sync_with(syncing: &Syncing, sync: &RoomSync, request: &Requ
     };
     let (newest, is_metered) = match room.run_admitted(Priority::Live, prepare).await {
         // A stranger is told nothing, and is never recommended. If it has a join, it will offer that.
-        Ok((Role::Stranger, _)) => return Report::new(request, Outcome::Absent),
+        Ok((role, _)) if role.is_stranger() => return Report::new(request, Outcome::Absent),
         Ok((role, newest)) => (newest.filter(|_| !room.is_in_background()), role.is_metered()),
         Err(_) => return Report::new(request, Outcome::Undecided),
     };

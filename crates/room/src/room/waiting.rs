@@ -227,6 +227,22 @@ impl<L: Log> Room<L> {
         Ok(true)
     }
 
+    /// Forgets a postponed event. Those that wait for it then miss it, as if it had never come.
+    pub fn discard_postponed(&mut self, id: &EventId) -> Result<(), RoomError> {
+        let waiting = &self.dag.waiting;
+        let is_postponed = waiting.blocker_of(id) == Some(*id);
+        let Some(slot) = waiting.find(id).filter(|_| is_postponed) else { return Ok(()) };
+        if !self.discard(id)? {
+            let waiting = &mut self.dag.waiting;
+            self.log.remove(waiting.slots[slot as usize].place)?;
+            waiting.set_held_up(slot, None, false);
+            waiting.move_to(id, ABSENT);
+            waiting.absent.insert(slot);
+            self.dag.ancient.postponed.retain(|postponed| postponed != id);
+        }
+        Ok(())
+    }
+
     /// The absent ancestors of the waiting event at `start`: all of them, or else the least IDs.
     pub(crate) fn missing_below(&mut self, start: u64) -> Result<Vec<EventId>, RoomError> {
         let mut stack = vec![start];

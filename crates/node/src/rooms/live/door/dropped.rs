@@ -60,6 +60,13 @@ impl Dropped {
         chain
     }
 
+    /// Takes out the membership events among those, the oldest first.
+    pub fn take_memberships_behind(&mut self, event: &Pdu) -> Vec<Verified> {
+        let mut chain = self.auth_chain_of(event);
+        chain.retain(|it| it.event_type() == "m.room.member");
+        chain.iter().rev().filter_map(|it| self.copies.remove(&it.id())).collect()
+    }
+
     /// Takes out the dropped events that an event descends from, each after its own ancestors.
     pub fn take_ancestors_of(&mut self, event: &Pdu) -> Vec<Verified> {
         let (mut ancestors, mut path) = (Vec::new(), Vec::<Verified>::new());

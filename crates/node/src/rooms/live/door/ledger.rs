@@ -43,7 +43,7 @@ pub(super) struct Entry {
     pub must_be_accepted: bool,
     /// The stranger whose own join or invite this is, if it has offered the event after the sender did.
     #[serde(skip)]
-    pub entrant: Option<ServerName>,
+    pub entrant: Option<Sender>,
 }
 
 pub(super) struct Ledger {
@@ -87,9 +87,14 @@ impl Ledger {
         self.entries.get(id).map(|(entry, _)| entry)
     }
 
-    fn set_entrant(&mut self, id: EventId, entrant: ServerName) {
+    /// Takes an event off the list of those [that a server has left](Self::left_by_outsider).
+    pub fn unlist(&mut self, server: &ServerName, id: EventId) {
+        self.from_outsiders.remove(&(server.clone(), id));
+    }
+
+    fn set_entrant(&mut self, id: EventId, entrant: Sender) {
         if let Some((entry, _)) = self.entries.get_mut(&id) {
-            self.from_outsiders.insert((entrant.clone(), id));
+            self.from_outsiders.insert((entrant.name.clone(), id));
             entry.entrant = Some(entrant);
         }
     }
@@ -125,9 +130,7 @@ impl Ledger {
     pub fn remove(&mut self, room: &mut Room<Database>, id: &EventId) -> io::Result<()> {
         let Some((entry, _)) = self.entries.remove(id) else { return Ok(()) };
         self.context.allowance.lock().refund(&entry.sender.name, entry.bytes);
-        for name in entry.entrant.into_iter().chain([entry.sender.name]) {
-            self.from_outsiders.remove(&(name, *id));
-        }
+        entry.entrant.iter().chain([&entry.sender]).for_each(|it| self.unlist(&it.name, *id));
         room.postpone_woken(!self.entries.is_empty());
         room.log_mut().delete(TABLE, id.as_bytes())
     }
@@ -173,7 +176,7 @@ pub(super) fn insert_waiting(
     let (id, context) = (event.id(), room.context.clone());
     if room.is_waiting(&id) {
         if entry.must_be_accepted && OwnMembership::of(event, &entry.sender.name).is_some() {
-            room.door.ledger.set_entrant(id, entry.sender.name.clone());
+            room.door.ledger.set_entrant(id, entry.sender.clone());
         }
         let unacknowledged =
             room.door.ledger.get(&id).filter(|held| !held.is_acknowledged).cloned();

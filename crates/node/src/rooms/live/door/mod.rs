@@ -36,8 +36,8 @@ use self::ledger::{Entry, Ledger};
 pub(crate) use self::postponed::resume_all;
 use self::postponed::resume_new;
 use self::roles::Roles;
-pub use self::roles::{add_join_contact, lead_nowhere, role_as_source};
-pub(crate) use self::roles::{is_in_room, join_contacts};
+pub use self::roles::{add_join_contact, role_as_source};
+pub(crate) use self::roles::{close_way_in, entrant, is_in_room, join_contacts, ways_in};
 use self::sponsors::Sponsors;
 pub(crate) use self::sponsors::add_sponsor;
 use self::turn::Turn;
@@ -230,8 +230,13 @@ impl Delivery {
             return Err(refusal.into());
         }
         let must_be_accepted = role.is_outsider() && !self.is_cited(room, role, &event.id());
-        for ancestor in self.dropped.take_ancestors_of(&event) {
-            self.enter(room, role, &ancestor, false)?;
+        // A stranger's event may yet be rejected, so it brings only the memberships that it rests on.
+        let ancestors = match role.is_stranger() {
+            true => self.dropped.take_memberships_behind(&event),
+            false => self.dropped.take_ancestors_of(&event),
+        };
+        for ancestor in ancestors {
+            self.enter(room, role, &ancestor, role.is_stranger())?;
         }
         let inserted = self.enter(room, role, &event, must_be_accepted)?;
         let is_expiring = room.door.ledger.get(&event.id()).is_some_and(|it| !it.is_acknowledged);
@@ -257,6 +262,7 @@ impl Delivery {
     fn is_cited(&self, room: &LiveRoom, role: Role, id: &EventId) -> bool {
         let may_fill_gaps = match role {
             Role::Stranger => false,
+            Role::Entering => self.kind == Kind::Ancestors,
             Role::Undecided => room.standing() != Standing::Joining,
             _ => true,
         };

@@ -158,13 +158,14 @@ fn judge(
     occasion: Occasion,
 ) -> Result<Option<Turn>, JobError> {
     let id = &event.id();
-    let is_cited = room.is_awaited(id);
+    // What cites an outsider's event may be no better. If it is, the event is fetched again.
+    let is_cited = room.is_awaited(id) && (entry.is_acknowledged || !entry.must_be_accepted);
     // The room took it while it could not tell who is in it, and its deliverer has turned out not to be.
     let is_from_stranger = entry.must_be_accepted
         && OwnMembership::of(event, &entry.sender.name).is_none()
         && !room.has_heard_of(&entry.sender.name);
-    let is_invalid = is_from_stranger
-        || !is_cited && matches!(room.check_against_auth_events(event), Some(Err(_)));
+    let is_invalid = !is_cited
+        && (is_from_stranger || matches!(room.check_against_auth_events(event), Some(Err(_))));
     if !is_invalid && beside::is_needed(room, event.prev_events())? {
         return ask_for_merge(room, event, payer, need).map(Some);
     }
@@ -177,7 +178,7 @@ fn judge(
         let must_be_accepted = entry.must_be_accepted && !is_cited;
         if is_invalid || must_be_accepted && check_against_own_past(room, event).is_err() {
             room.context.metrics.dropped_events.inc();
-            room.room.discard(id).map(drop)
+            room.room.discard_postponed(id)
         } else {
             room.room.resume(id)
         }

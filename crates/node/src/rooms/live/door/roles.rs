@@ -1,12 +1,12 @@
 //! What each remote server is to a room: who is in it, and who was named to us when we joined.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, HashSet};
 use std::io;
 
-use roomstate_event::{Pdu, ServerName};
+use roomstate_event::{EventId, Pdu, ServerName};
 use roomstate_federation::now;
 use roomstate_protocol::Time;
-use roomstate_protocol::admission::{OwnMembership, Role};
+use roomstate_protocol::admission::{OwnMembership, Role, Sender};
 use roomstate_room::Room;
 use roomstate_store::Database;
 
@@ -108,50 +108,38 @@ pub(super) fn role_by_state(room: &mut LiveRoom, server: &ServerName) -> Result<
         Role::InRoom
     } else if room.standing() == Standing::Joining || room.gaps.clone().are_assumed(room)? {
         Role::Undecided
-    } else if has_waiting_entry(room, server)? || has_taken_our_waiting_join(room, server) {
+    } else if has_taken_our_waiting_join(room, server) {
+        Role::TookOurJoin
+    } else if !ways_in(room, server)?.is_empty() {
         Role::Entering
     } else {
         Role::Stranger
     })
 }
 
-/// Whether a stranger's own join or invite waits for its ancestors, and would still pass.
-fn has_waiting_entry(room: &mut LiveRoom, server: &str) -> Result<bool, JobError> {
+/// A stranger's own joins and invites that wait for their ancestors, and would still pass.
+pub(crate) fn ways_in(room: &mut LiveRoom, server: &str) -> Result<Vec<Pdu>, JobError> {
+    let mut found = Vec::new();
     for id in Vec::from_iter(room.door.ledger.left_by_outsider(server).take(MAX_ENTRIES_TRIED)) {
         let (event, mut present) = (room.held(&id)?, room.present());
         if OwnMembership::of(&event, server).is_some()
             && is_allowed(present.check_acl(server).and_then(|()| present.check(&event)))?
         {
-            return Ok(true);
+            found.push(event);
         }
     }
-    Ok(false)
+    Ok(found)
 }
 
-/// Whether these events are all the ancestors of a stranger's waiting memberships, and none is ours.
-/// Then the create event is not among them, so those memberships would be rejected.
-pub fn lead_nowhere(
-    room: &mut LiveRoom,
-    server: &ServerName,
-    ancestors: &[Pdu],
-) -> Result<bool, JobError> {
-    if role_as_source(room, server)? != Role::Entering || has_taken_our_waiting_join(room, server) {
-        return Ok(false);
-    }
-    let mut parents = Vec::new();
-    for id in Vec::from_iter(room.door.ledger.left_by_outsider(server).take(MAX_ENTRIES_TRIED)) {
-        parents.extend_from_slice(room.held(&id)?.prev_events());
-    }
-    let by_id: HashMap<_, _> = ancestors.iter().map(|event| (event.id(), event)).collect();
-    let mut seen = HashSet::new();
-    while let Some(id) = parents.pop() {
-        match by_id.get(&id).filter(|_| room.position(&id).is_none()) {
-            Some(event) if seen.insert(id) => parents.extend_from_slice(event.prev_events()),
-            Some(_) => {}
-            None => return Ok(false),
-        }
-    }
-    Ok(true)
+/// The stranger, with the address from which it has offered one of those.
+pub(crate) fn entrant(room: &LiveRoom, server: &ServerName, way_in: &EventId) -> Option<Sender> {
+    let entry = room.door.ledger.get(way_in)?;
+    entry.entrant.iter().chain([&entry.sender]).find(|it| it.name == *server).cloned()
+}
+
+/// Says that one of those would be rejected. It goes on waiting until it expires, as nobody's way in.
+pub(crate) fn close_way_in(room: &mut LiveRoom, server: &ServerName, way_in: EventId) {
+    room.door.ledger.unlist(server, way_in);
 }
 
 /// When our user comes back to a room, our view of it is old, and may show our contact as gone.

@@ -1,0 +1,264 @@
+//! Letting in a stranger whose join we never saw, without letting in anything else of a stranger's.
+//!
+//! Such a server may be all that is left of a partition's far side, so it may bring its join's
+//! ancestors. But only resolving those shows whether the join is accepted, and what a room has
+//! resolved stays in it. So the ancestors are fetched into a scratch file, and resolved in a copy of the
+//! history. The room gets them only if that [`Trial`] accepts the join.
+
+use std::collections::{BTreeSet, HashMap};
+use std::sync::{Arc, Weak};
+
+use roomstate_event::{EventId, Pdu, RoomId, RoomVersion, ServerName};
+use roomstate_federation::now;
+use roomstate_protocol::Time;
+use roomstate_protocol::admission::{Sender, Source};
+use roomstate_protocol::budget::Cost;
+use roomstate_protocol::sync::chunk::{self, Packer};
+use roomstate_room::{Log, Trial};
+use roomstate_store::FileLog;
+use tokio::time::sleep;
+
+use super::{Syncing, TIMERS};
+use crate::intake::{self, SCREENING_TIME, weight_of};
+use crate::keys::Verified;
+use crate::pace::Pace;
+use crate::rooms::{close_way_in, entrant, ways_in};
+use crate::{Delivery, JobError, LiveRoom, Priority, RoomHandle, errors};
+
+/// How many strangers one room fetches from at once. Each name and each address has one of these places.
+const MAX_ENTRANTS: usize = 64;
+/// How many ancestors one request names.
+const ASKED: usize = 10;
+/// How many events go to the room at a time.
+const PAGE_EVENTS: usize = 100;
+
+/// The strangers that a room is fetching from.
+#[derive(Default)]
+struct Entrants(Vec<Weak<Sender>>);
+
+/// One stranger's attempt to get in. All of its work is at that stranger's expense.
+struct Attempt {
+    syncing: Syncing,
+    room: RoomHandle,
+    entrant: Arc<Sender>,
+    deadline: Time,
+}
+
+/// Events that no room has taken, in a file that disappears with this value.
+struct Scratch {
+    log: FileLog,
+    places: HashMap<EventId, u64>,
+    room: (RoomVersion, RoomId),
+}
+
+/// Fetches the ancestors of a stranger's waiting joins and invites, unless that is under way.
+pub(super) async fn try_entrant(syncing: Syncing, room: RoomHandle, server: ServerName) {
+    let name = server.clone();
+    let Ok(Some((entrant, ways_in))) = room.run(Priority::Live, move |it| begin(it, &name)).await
+    else {
+        return;
+    };
+    let attempt = Attempt { syncing, room, entrant, deadline: now().time + TIMERS.gap_descent };
+    match attempt.run(ways_in).await {
+        Ok(()) => {
+            let sync = attempt.syncing.room(&attempt.room);
+            sync.heard_from(&server, true);
+            sync.tell_partners();
+        }
+        Err(error) => {
+            attempt.syncing.context().metrics.refused_entrants.inc();
+            let room = attempt.room.room_id().as_str();
+            tracing::info!(room, %server, %error, "cannot take the ancestors of a stranger's join");
+        }
+    }
+}
+
+type Begun = (Arc<Sender>, Vec<Pdu>);
+
+fn begin(room: &mut LiveRoom, server: &ServerName) -> Result<Option<Begun>, JobError> {
+    let ways_in = ways_in(room, server)?;
+    let Some(entrant) = ways_in.iter().find_map(|it| entrant(room, server, &it.id())) else {
+        return Ok(None);
+    };
+    let (Entrants(others), _) = room.slot();
+    others.retain(|it| it.strong_count() > 0);
+    let is_same = |other: Arc<Sender>| {
+        other.name == entrant.name || other.address.is_some() && other.address == entrant.address
+    };
+    if others.len() >= MAX_ENTRANTS || others.iter().filter_map(Weak::upgrade).any(is_same) {
+        return Ok(None);
+    }
+    let entrant = Arc::new(entrant);
+    others.push(Arc::downgrade(&entrant));
+    Ok(Some((entrant, ways_in)))
+}
+
+impl Attempt {
+    async fn run(&self, ways_in: Vec<Pdu>) -> Result<(), JobError> {
+        let ids = Vec::from_iter(ways_in.iter().map(Pdu::id));
+        let scratch = self.fetch_ancestors(ways_in).await?;
+        let (mut scratch, wanted) = self.judge(scratch, ids).await?;
+        if wanted.is_empty() {
+            return Err(JobError::forbidden("the state before the join rejects it"));
+        }
+        for ids in wanted.chunks(PAGE_EVENTS) {
+            let ids = ids.to_vec();
+            let read = move || {
+                let events = ids.iter().map(|id| scratch.read(id)).collect::<Result<_, _>>()?;
+                Ok((scratch, events))
+            };
+            let events;
+            (scratch, events) = errors::blocking_job(read).await?;
+            self.deliver(self.verified(events).await).await?;
+        }
+        Ok(())
+    }
+
+    /// Goes down from these events until it meets the room's on every way.
+    async fn fetch_ancestors(&self, mut events: Vec<Pdu>) -> Result<Scratch, JobError> {
+        let mut scratch = Scratch {
+            log: FileLog::scratch_in(&self.syncing.context().settings.data).map_err(unusable)?,
+            places: HashMap::new(),
+            room: (self.room.version(), self.room.room_id().clone()),
+        };
+        // Each with the depth of a child, so that the newest sort last.
+        let mut missing = BTreeSet::from_iter(events.iter().map(|it| (u64::MAX, it.id())));
+        loop {
+            let (entrant, before) = (self.entrant.clone(), scratch.places.len());
+            let keep = move |room: &mut LiveRoom| {
+                let bytes = scratch.keep(room, events, &mut missing)?;
+                room.context.charge(&entrant, Cost { bytes, ..Cost::default() });
+                Ok((scratch, missing))
+            };
+            (scratch, missing) = self.in_room(keep).await?;
+            if missing.is_empty() {
+                return Ok(scratch);
+            } else if scratch.places.len() == before {
+                return Err(JobError::not_found("the stranger lacks an ancestor"));
+            }
+            self.wait_for_budget().await?;
+            let asked = missing.iter().rev().take(ASKED).map(|(_, id)| *id).collect();
+            let fetched = self.syncing.host().ask_matrix(&self.room, &self.entrant.name, asked);
+            let verified = self.verified(fetched.await).await;
+            events = verified.into_iter().map(Verified::into_pdu).collect();
+        }
+    }
+
+    /// Those of the ways in that are accepted, after their ancestors. The others are closed.
+    async fn judge(
+        &self,
+        mut scratch: Scratch,
+        ways_in: Vec<EventId>,
+    ) -> Result<(Scratch, Vec<EventId>), JobError> {
+        self.wait_for_budget().await?;
+        // A server holds one copy of a history at a time, and never while it waits for a stranger.
+        let alone = self.syncing.trials.acquire().await;
+        let (mut trial, began) = (self.in_room(|room| Ok(Trial::of(room))).await?, now().time);
+        let resolve = move || {
+            let mut unresolved = ways_in.clone();
+            while let Some(id) = unresolved.last() {
+                if now().since(began) > TIMERS.entrant_trial {
+                    return Ok((scratch, Vec::new(), ways_in));
+                }
+                match trial.add(&scratch.read(id)?)? {
+                    Some(ancestor) => unresolved.push(ancestor),
+                    None => _ = unresolved.pop(),
+                }
+            }
+            let (accepted, rejected): (Vec<_>, _) =
+                ways_in.into_iter().partition(|id| trial.is_accepted(id));
+            Ok((scratch, trial.added_for(&accepted), rejected))
+        };
+        let outcome = errors::blocking_job(move || Pace::Polite.run(resolve)).await;
+        self.syncing.context().charge(&self.entrant, Cost { time: now().since(began), bytes: 0 });
+        drop(alone);
+        let ((scratch, wanted, rejected), name) = (outcome?, self.entrant.name.clone());
+        let close = move |room: &mut LiveRoom| {
+            rejected.into_iter().for_each(|id| close_way_in(room, &name, id));
+            Ok(())
+        };
+        self.room.run_admitted(Priority::Live, close).await?;
+        Ok((scratch, wanted))
+    }
+
+    async fn deliver(&self, events: Vec<Verified>) -> Result<(), JobError> {
+        loop {
+            self.wait_for_budget().await?;
+            let delivery = Delivery::ancestors(Source::Fetched(Sender::clone(&self.entrant)));
+            let outcomes = intake::deliver(&self.room, delivery, Priority::Bulk, events.clone());
+            let Some(error) = outcomes.await?.into_iter().find_map(Result::err) else {
+                return Ok(());
+            };
+            sleep(error.retry_after().ok_or(error)?).await;
+        }
+    }
+
+    async fn verified(&self, events: Vec<Pdu>) -> Vec<Verified> {
+        let weight: usize = events.iter().map(|event| weight_of(event.content().len())).sum();
+        let cost = Cost { time: SCREENING_TIME * weight as u32, bytes: 0 };
+        self.syncing.context().charge(&self.entrant, cost);
+        self.syncing.keep_verified(self.room.keys(), events, &self.entrant.name, Pace::Full).await
+    }
+
+    async fn in_room<T: Send + 'static>(
+        &self,
+        job: impl FnOnce(&mut LiveRoom) -> Result<T, JobError> + Send + 'static,
+    ) -> Result<T, JobError> {
+        let entrant = Sender::clone(&self.entrant);
+        self.room.run_admitted_as(Some(entrant), Priority::Backlog, 1, job).await
+    }
+
+    async fn wait_for_budget(&self) -> Result<(), JobError> {
+        while now().time < self.deadline {
+            match self.syncing.context().check_budget(&self.entrant) {
+                Ok(()) => return Ok(()),
+                Err(error) => sleep(error.retry_after().ok_or(error)?).await,
+            }
+        }
+        Err(JobError::unavailable("the ancestors take too long"))
+    }
+}
+
+impl Scratch {
+    /// Keeps those of the events that are `missing` or lead on from there, and that the room lacks.
+    /// Returns their size.
+    fn keep(
+        &mut self,
+        room: &LiveRoom,
+        events: Vec<Pdu>,
+        missing: &mut BTreeSet<(u64, EventId)>,
+    ) -> Result<usize, JobError> {
+        let mut by_id: HashMap<_, _> = events.into_iter().map(|it| (it.id(), it)).collect();
+        let came = missing.extract_if(.., |(_, id)| by_id.contains_key(id));
+        let (mut unvisited, mut bytes) = (Vec::from_iter(came), 0);
+        while let Some((depth, id)) = unvisited.pop() {
+            if room.position(&id).is_some() || self.places.contains_key(&id) {
+                continue;
+            }
+            let Some(event) = by_id.remove(&id) else {
+                missing.insert((depth, id));
+                continue;
+            };
+            let cited = event.prev_events().iter().chain(event.auth_events());
+            unvisited.extend(cited.map(|id| (event.depth(), *id)));
+            let mut packer = Packer::default();
+            packer.push(&event);
+            bytes += packer.size();
+            self.places.insert(id, self.log.append(&packer.finish()).map_err(unusable)?);
+        }
+        Ok(bytes)
+    }
+
+    fn read(&mut self, id: &EventId) -> Result<Pdu, JobError> {
+        let mut record = Vec::new();
+        let place = self.places.get(id).ok_or_else(|| unusable("an event is missing"))?;
+        self.log.read(*place, &mut record).map_err(unusable)?;
+        let events = chunk::unpack(&record, self.room.0, &self.room.1).map_err(unusable)?;
+        events.into_iter().next().ok_or_else(|| unusable("a record is empty"))
+    }
+}
+
+/// A failure of the scratch file is none of the room's own storage.
+fn unusable(error: impl std::fmt::Display) -> JobError {
+    JobError::unavailable(format!("the scratch file: {error}"))
+}
