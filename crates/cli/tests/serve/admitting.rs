@@ -153,13 +153,17 @@ fn a_server_whose_join_we_never_saw_gets_in_with_that_join_s_ancestors() {
     let (vanished, survivor) = (Attacker::new(&room_id), Attacker::new(&room_id));
     let first_join = vanished.make_join(&node);
     let message = vanished.message(&[first_join.id()], &first_join, 0);
-    let join = survivor.sign(Template {
-        event_type: "m.room.member".into(),
-        state_key: Some(survivor.user()),
-        content: json!({"membership": "join"}).to_string(),
-        depth: 9,
-        ..survivor.draft(&[message.id()], first_join.auth_events(), 0)
-    });
+    let join_at = |depth| {
+        survivor.sign(Template {
+            event_type: "m.room.member".into(),
+            state_key: Some(survivor.user()),
+            content: json!({"membership": "join"}).to_string(),
+            depth,
+            ..survivor.draft(&[message.id()], first_join.auth_events(), 0)
+        })
+    };
+    // IDs sort by their text, so this one comes before that of 32 zeros.
+    let join = (9..).map(join_at).find(|join| join.id() < EventId::from_bytes([0; 32])).unwrap();
     let (junk, hello) =
         (survivor.junk(&node).split_off(1), survivor.message(&[join.id()], &join, 0));
     *survivor.stock.lock() = [&junk[..], &[first_join, message, join]].concat();

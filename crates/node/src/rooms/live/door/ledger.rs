@@ -50,8 +50,8 @@ pub(super) struct Ledger {
     context: Arc<Context>,
     /// Each entry, with the time at which it expires unless it is acknowledged.
     entries: BTreeMap<EventId, (Entry, Time)>,
-    /// The entries that must be accepted, by their senders.
-    from_outsiders: BTreeSet<(ServerName, EventId)>,
+    /// The entries that must be accepted, by their senders. No ID is `None`, which sorts before all.
+    from_outsiders: BTreeSet<(ServerName, Option<EventId>)>,
 }
 
 impl Ledger {
@@ -78,9 +78,8 @@ impl Ledger {
 
     /// The waiting events that a server has left as an outsider, such as its own join.
     pub fn left_by_outsider(&self, server: &str) -> impl Iterator<Item = EventId> {
-        let first = (ServerName::from(server), EventId::from_bytes([0; 32]));
-        let entries = self.from_outsiders.range(first..);
-        entries.take_while(move |(name, _)| *name == *server).map(|(_, id)| *id)
+        let entries = self.from_outsiders.range((ServerName::from(server), None)..);
+        entries.take_while(move |(name, _)| *name == *server).filter_map(|(_, id)| *id)
     }
 
     pub fn get(&self, id: &EventId) -> Option<&Entry> {
@@ -89,12 +88,12 @@ impl Ledger {
 
     /// Takes an event off the list of those [that a server has left](Self::left_by_outsider).
     pub fn unlist(&mut self, server: &ServerName, id: EventId) {
-        self.from_outsiders.remove(&(server.clone(), id));
+        self.from_outsiders.remove(&(server.clone(), Some(id)));
     }
 
     fn set_entrant(&mut self, id: EventId, entrant: Sender) {
         if let Some((entry, _)) = self.entries.get_mut(&id) {
-            self.from_outsiders.insert((entrant.name.clone(), id));
+            self.from_outsiders.insert((entrant.name.clone(), Some(id)));
             entry.entrant = Some(entrant);
         }
     }
@@ -145,7 +144,7 @@ impl Ledger {
     fn remember(&mut self, id: EventId, entry: Entry) -> Time {
         let expiry = now().time + TIMERS.unacknowledged_waiting;
         if entry.must_be_accepted {
-            self.from_outsiders.insert((entry.sender.name.clone(), id));
+            self.from_outsiders.insert((entry.sender.name.clone(), Some(id)));
         }
         self.entries.insert(id, (entry, expiry));
         expiry
@@ -181,7 +180,8 @@ pub(super) fn insert_waiting(
         let unacknowledged =
             room.door.ledger.get(&id).filter(|held| !held.is_acknowledged).cloned();
         if let Some(held) = unacknowledged.filter(|_| entry.is_acknowledged) {
-            let held = Entry { is_acknowledged: true, must_be_accepted: false, ..held };
+            let must_be_accepted = held.must_be_accepted && entry.must_be_accepted;
+            let held = Entry { is_acknowledged: true, must_be_accepted, ..held };
             room.door.ledger.put(&mut room.room, id, held)?;
         }
         return Ok(room.room.insert(event)?);

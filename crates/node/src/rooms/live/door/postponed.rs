@@ -159,7 +159,7 @@ fn judge(
 ) -> Result<Option<Turn>, JobError> {
     let id = &event.id();
     // What cites an outsider's event may be no better. If it is, the event is fetched again.
-    let is_cited = room.is_awaited(id) && (entry.is_acknowledged || !entry.must_be_accepted);
+    let is_cited = room.is_awaited(id) && !entry.must_be_accepted;
     // The room took it while it could not tell who is in it, and its deliverer has turned out not to be.
     let is_from_stranger = entry.must_be_accepted
         && OwnMembership::of(event, &entry.sender.name).is_none()
@@ -175,8 +175,7 @@ fn judge(
         return Ok(Some(Turn::after(rest)));
     }
     in_merge_budget(room, event, is_costly, |room| {
-        let must_be_accepted = entry.must_be_accepted && !is_cited;
-        if is_invalid || must_be_accepted && check_against_own_past(room, event).is_err() {
+        if is_invalid || entry.must_be_accepted && check_against_own_past(room, event).is_err() {
             room.context.metrics.dropped_events.inc();
             room.room.discard_postponed(id)
         } else {
