@@ -3,16 +3,17 @@
 #![no_main]
 
 use roomstate_event::codec::Reader;
-use roomstate_room::{Log, MemoryLog, Room};
+use roomstate_room::{FalseTop, Log, MemoryLog, Room};
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let (mut input, mut log) = (Reader::new(input), MemoryLog::default());
     while let Ok(record) = input.bytes() {
-        // Saved states and tops are cut short. A room stops on purpose if it finds that events
-        // do not fit a top which does fit their roots.
-        let is_checkpoint = matches!(record, [6 | 7, _, _, _, ..]);
-        log.append(if is_checkpoint { &record[..4] } else { record }).unwrap();
+        log.append(record).unwrap();
     }
+    let _ = FalseTop::catch(|| query(log));
+});
+
+fn query(log: MemoryLog) {
     let Ok(mut room) = Room::restore(log) else { return };
     for position in room.all_positions() {
         let _ = (room.event_at(position), room.answer(&room.id_at(position)));
@@ -21,4 +22,4 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         room.state_hash(state);
         room.state(state);
     }
-});
+}

@@ -40,6 +40,11 @@ pub const SUMMARY_LINK: u8 = 5;
 pub const SAVED_STATE: u8 = 6;
 pub const TOP: u8 = 7;
 
+/// Whether a record only saves time, so that a log without it gives the same room.
+pub fn is_derived(record: &[u8]) -> bool {
+    matches!(record.first(), Some(&(SUMMARY | SUMMARY_LINK | SAVED_STATE | TOP)))
+}
+
 // The flags of a resolved record.
 const AFTER_BASE: u8 = 1;
 const HAS_INVITE_SIGNER: u8 = 2;

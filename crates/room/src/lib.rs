@@ -19,7 +19,7 @@ mod trial;
 mod view;
 
 pub use alone::{auth_keys_of, check_with};
-pub use entry::Reach;
+pub use entry::{Reach, is_derived};
 pub use error::RoomError;
 pub use log::{Log, MemoryLog, Visit};
 pub use position::Position;
@@ -33,7 +33,7 @@ pub use roomstate_resolve::{
     Detached, DetachedState, HistoryError, RULE_SET, StateId, Verdict, begins_room,
 };
 pub use roomstate_rules::{Membership, Power};
-pub use roomstate_trie::Hash;
+pub use roomstate_trie::{FalseTop, Hash};
 pub use trial::Trial;
 pub use view::{Footing, RoomView};
 

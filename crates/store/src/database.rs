@@ -337,10 +337,11 @@ impl Database {
     }
 
     /// Copies what can still be trusted into an empty database, and commits it: the log as far as
-    /// its first damaged record, and the intact rows.
-    pub fn salvage(&mut self, into: &mut Database) -> io::Result<()> {
+    /// its first damaged record, and the intact rows. Only the records that pass `keeps` are copied.
+    pub fn salvage(&mut self, into: &mut Database, keeps: fn(&[u8]) -> bool) -> io::Result<()> {
         // The scans are expected to end in damage. A failure to write surfaces in the commit.
-        let _ = self.scan(&mut |at, record| into.insert(at, record));
+        let _ = self
+            .scan(&mut |at, record| if keeps(record) { into.insert(at, record) } else { Ok(()) });
         let _ = self.each_stored_row(|table, key, stored| {
             let value = checksum::unwrap(place_of_row(table, key), stored);
             value.map_or(Ok(()), |value| into.put(table, key, value))

@@ -14,13 +14,14 @@ use crate::{Database, Folder, is_damage};
 pub(crate) fn repair(
     folder: &Folder,
     file: &Path,
+    keeps: fn(&[u8]) -> bool,
     record_loss: impl FnOnce(&mut Database) -> io::Result<()>,
 ) -> io::Result<()> {
     let rescued_file = file.with_extension("rescued");
     remove_database(&rescued_file)?;
     let mut rescued = Database::open(&rescued_file)?;
     match Database::open(file) {
-        Ok(mut damaged) => damaged.salvage(&mut rescued)?,
+        Ok(mut damaged) => damaged.salvage(&mut rescued, keeps)?,
         Err(error) if is_damage(&error) => {}
         Err(error) => return Err(error),
     }

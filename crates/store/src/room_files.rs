@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use parking_lot::RwLock;
 use roomstate_event::{Pdu, RoomId, RoomVersion};
-use roomstate_room::{Log, Room, RoomError};
+use roomstate_room::{FalseTop, Log, Room, RoomError, is_derived};
 
 use crate::commit_count::CommitCount;
 use crate::files::{remove_database, remove_if_there, sync_folder_of};
@@ -163,7 +163,11 @@ impl RoomFiles {
     pub fn set_aside(&self, room_id: &RoomId, damage: &io::Error) -> io::Result<()> {
         let file = self.folder.room_file(room_id);
         self.losses.record(Some(room_id), Cause::Damaged, self.describe(&file, damage))?;
-        repair(&self.folder, &file, |_| Ok(()))
+        // A false top has good checksums, and it is not known which record is the false one.
+        let is_false_top = damage.get_ref().is_some_and(|it| it.is::<FalseTop>());
+        let keeps =
+            if is_false_top { |record: &[u8]| !is_derived(record) } else { |_: &[u8]| true };
+        repair(&self.folder, &file, keeps, |_| Ok(()))
     }
 
     fn restore(&self, create: &Pdu) -> io::Result<Room<Database>> {

@@ -97,7 +97,12 @@ fn open_or_repair(folder: &Folder) -> io::Result<Database> {
     match Database::open_checked(&file) {
         Err(damage) if is_damage(&damage) => {
             let detail = format!("server.db was set aside, because {damage}");
-            repair(folder, &file, |rescued| record_in(rescued, None, Cause::Damaged, detail))?;
+            repair(
+                folder,
+                &file,
+                |_| true,
+                |rescued| record_in(rescued, None, Cause::Damaged, detail),
+            )?;
             Database::open_checked(&file)
         }
         other => other,

@@ -118,7 +118,7 @@ fn salvage_keeps_the_log_up_to_the_damage() {
     assert!(is_damage(&damaged.read(40, &mut Vec::new()).unwrap_err()));
     assert!(damaged.commit().is_err(), "nothing is committed on top of damage");
     let mut rescued = Database::open(&folder.path().join("rescued")).unwrap();
-    damaged.salvage(&mut rescued).unwrap();
+    damaged.salvage(&mut rescued, |_| true).unwrap();
     assert!(contents(&mut rescued).unwrap() == records[..40]);
 }
 

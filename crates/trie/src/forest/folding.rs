@@ -4,6 +4,8 @@
 //! and a trie can be made from it without reading a leaf. Each of its subtrees is then *folded*: a
 //! hash and no more. It is unfolded from [`Leaves::within`] when somebody first looks inside.
 
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+
 use super::prefix::Prefix;
 use super::view::{Placed, split};
 use crate::{Change, Hash, Leaves, Root, View};
@@ -11,6 +13,22 @@ use crate::{Change, Hash, Leaves, Root, View};
 /// One subtree of a top: the bits of its prefix, and its hash. It has none if it has so few leaves
 /// that they are simply read again.
 pub type TopEntry = (u32, Option<Hash>);
+
+/// A folded subtree has turned out to have other leaves than its hash covers.
+///
+/// No answer may be built on those, and any read of a trie can find it out. So the read does not
+/// return: it unwinds with this value, which [`catch`](Self::catch) turns into an error.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("a saved trie does not fit the leaves that it stands for")]
+pub struct FalseTop;
+
+impl FalseTop {
+    /// Runs work that reads tries. After an error, their forest must not be used again.
+    pub fn catch<T>(work: impl FnOnce() -> T) -> Result<T, Self> {
+        catch_unwind(AssertUnwindSafe(work))
+            .map_err(|payload| *payload.downcast().unwrap_or_else(|other| resume_unwind(other)))
+    }
+}
 
 impl<L: Leaves> View<'_, L> {
     /// What turns the top of `old` into that of `new`, in order. The view must be that of `new`.
@@ -50,12 +68,13 @@ impl<L: Leaves> View<'_, L> {
         }
     }
 
-    /// # Panics
-    /// If the leaves are not the ones that the hash covers. No answer may be built on those.
+    /// Unwinds with [`FalseTop`] if the leaves are not the ones that the hash covers.
     pub(super) fn unfold(&mut self, node: Root) {
         let Some(prefix) = self.forest.folded(node) else { return };
         let (planted, hash) = self.plant_within(prefix);
-        assert_eq!(hash, *self.forest.kept_hash(node), "a folded subtree has other leaves");
+        if hash != *self.forest.kept_hash(node) {
+            resume_unwind(Box::new(FalseTop));
+        }
         self.forest.unfold(node, planted);
     }
 

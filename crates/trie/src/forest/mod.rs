@@ -6,7 +6,7 @@ mod view;
 
 use std::hint::black_box;
 
-pub use self::folding::TopEntry;
+pub use self::folding::{FalseTop, TopEntry};
 pub use self::prefix::Prefix;
 pub use self::view::{Change, Leaves, View};
 use crate::Hash;

@@ -7,6 +7,7 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use roomstate_federation::now;
+use roomstate_room::FalseTop;
 use roomstate_store::is_damage;
 
 use super::{Job, Reply, Shared};
@@ -45,13 +46,15 @@ fn work_at(shared: &Shared, pace: Pace) -> ControlFlow<()> {
         if shared.context.stop.failure().is_some() || shared.is_removed.load(Ordering::Acquire) {
             continue;
         }
-        let outcome = catch_unwind(AssertUnwindSafe(|| {
+        let run = || {
             let room = match &mut *slot {
                 Some(room) => room,
                 empty => empty.insert(load(shared)?),
             };
             run_group(shared, room, first)
-        }));
+        };
+        let as_damage = |error| io::Error::new(io::ErrorKind::InvalidData, error);
+        let outcome = catch_unwind(AssertUnwindSafe(|| FalseTop::catch(run).map_err(as_damage)?));
         if !matches!(outcome, Ok(Ok(()))) {
             // The room in memory may now be ahead of the disk, or half updated, so it is read
             // again.

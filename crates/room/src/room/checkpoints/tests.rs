@@ -12,7 +12,7 @@ use roomstate_testkit::generate::{Recipe, Shape, generate};
 use roomstate_testkit::{hostile, partition};
 
 use super::*;
-use crate::{MemoryLog, Visit};
+use crate::{FalseTop, MemoryLog, Visit};
 
 /// Counts the resolved events that are scanned, and the tops that are read.
 #[derive(Clone, Default)]
@@ -208,4 +208,40 @@ fn summaries_and_tops_that_make_no_sense_only_cost_time() {
             assert!(proofs(&mut room, event) == proofs(&mut plain, event), "kind {kind}");
         }
     }
+}
+
+/// The log has no checksums, so this is what a forger of those could do.
+#[test]
+fn a_forged_checkpoint_is_reported_without_a_panic_and_a_log_without_it_is_whole() {
+    let events = partition::room(2, 40, 300);
+    let (room, mut plain): (Saving, Plain) = (room_of(&events), room_of(&events));
+    let (random, mut reported) = (&mut ChaCha8Rng::seed_from_u64(1), 0);
+    for _ in 0..600 {
+        let (mut log, mut rescued) = (room.log.clone(), room.log.clone());
+        let mut forge = |at, record: &[u8]| {
+            let mut record = record.to_vec();
+            if matches!(record[0], entry::SAVED_STATE | entry::TOP) && random.random_ratio(1, 3) {
+                let index = random.random_range(3..record.len());
+                record[index] ^= 1 << random.random_range(0..8);
+                log.replace(at, &record)?;
+            }
+            if entry::is_derived(&record) { rescued.remove(at) } else { Ok(()) }
+        };
+        room.log.clone().scan(&mut forge).unwrap();
+        let (mut room, event) =
+            (Room::restore(log).unwrap(), &events[random.random_range(1..events.len())]);
+        let ask = || {
+            for heads in [&[event.id()][..], &[event.id(), events[events.len() - 1].id()]] {
+                let state = room.state_after(heads).unwrap();
+                let _ = room.prove_entry(state, "m.room.member", event.sender());
+            }
+        };
+        if FalseTop::catch(ask).is_err() {
+            reported += 1;
+            assert!(
+                proofs(&mut Room::restore(rescued).unwrap(), event) == proofs(&mut plain, event)
+            );
+        }
+    }
+    assert!(reported > 0);
 }
