@@ -8,7 +8,7 @@ late events wait so that one merge takes in many. We also compared QUIC with TCP
 
 ## The baseline
 
-`2778e93`, tagged `baseline`, is the first commit at which the storm runs the verified join from start to
+The *baseline*, `2778e93`, is the first commit at which the storm runs the verified join from start to
 finish. On one machine and a small room it looked slow but sound: [storm.md](storm.md) has those figures.
 
 We then ran it on one-core machines with the full room, in eight sites 25 to 230 ms apart.
