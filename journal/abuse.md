@@ -15,14 +15,15 @@ entry leaves open for restarts and private addresses. Costly merges now run on o
 An event of 1 KB whose parents are the newest event and a very old one makes most of the room a conflict, and a room works
 on one thread.
 
-Refusing such events when they arrive is not enough: thousands can wait behind one withheld parent, and all resolve at its
-arrival. So the room itself postpones them, and the server hands out turns. After each such merge, no remote server gets another for nine times
-as long as it took, and its origin for 39 times as long. A join on ancient parents gets 429 out of turn, and a pull pauses.
+Refusing such events when they arrive is not enough: thousands can wait behind one withheld parent, and all resolve at
+its arrival. So the room itself postpones them, and the server hands out turns. After each such merge, no remote server
+gets another for nine times as long as it took, and its origin for 39 times as long. A join on ancient parents gets 429
+out of turn, and a pull pauses.
 
-What counts as ancient? Our first idea was the parent's position in the log, but a fresh event on an old parent has a new position. Charging
-every slow merge to its sender afterwards would use up honest servers' budgets after each heal. The measure is the number of entries that
-a parent's state lacks, which is known before any work. The limit of 32,768 is above the 27,769 events of one side of
-the full room's partition, so the budget never delays that heal.
+What counts as ancient? Our first idea was the parent's position in the log, but a fresh event on an old parent has a
+new position. Charging every slow merge to its sender afterwards would use up honest servers' budgets after each heal.
+The measure is the number of entries that a parent's state lacks, which is known before any work. The limit of 32,768 is
+above the 27,769 events of one side of the full room's partition, so the budget never delays that heal.
 
 Honest servers could be made to do the damage too, since they merged every lagging branch within 10 s. They now leave one on
 an ancient parent for ten minutes, and do not build on a stranger's ancient merge.

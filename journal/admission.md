@@ -40,9 +40,10 @@ Each of these was found by asking how the rule could be avoided, before any test
 
 ## What the first rule got wrong
 
-"Take events only from servers in the room" shuts out mirrors, which hold a room without a user in it. A
-newcomer would refuse the gossip of the very server that gave it the history. So a join's contacts are remembered, and over a link that
-we chose, the event's origin counts in place of the deliverer. That gives nothing away, since the origin could have sent the event itself.
+"Take events only from servers in the room" shuts out mirrors, which hold a room without a user in it. A newcomer would
+refuse the gossip of the very server that gave it the history. So a join's contacts are remembered, and over a link that
+we chose, the event's origin counts in place of the deliverer. That gives nothing away, since the origin could have sent
+the event itself.
 
 It also shuts out the last server of a partition's far side, if that is a Synapse: it never sends its old join again,
 only new events that cite it. So an unknown join is fetched from the sender.
@@ -57,17 +58,20 @@ Each name and each address has one time, by which its costs will have been paid 
 limit (refuse while it is over a minute ahead), the retry hint, and the place in the queue. There are no windows and nothing
 decays. Accounts that are paid off are forgotten, so fake names cost no memory for long.
 
-**A wrong guess: one rate for all.** A relay first paid in full. But an address has the budget of two names, so an attacker could feed one
-honest server faster than the next would take from it, and bans would queue behind the flood. A relay now pays a quarter. Holding the
-*origin* to its budget in the relay's place looks fairer and is worse: the attacker spends its budget at one server, gives a valid
-event to another, and the first can never take what is built on that. Both were found by reasoning, and not in a run.
+**A wrong guess: one rate for all.** A relay first paid in full. But an address has the budget of two names, so an
+attacker could feed one honest server faster than the next would take from it, and bans would queue behind the flood. A
+relay now pays a quarter. Holding the *origin* to its budget in the relay's place looks fairer and is worse: the
+attacker spends its budget at one server, gives a valid event to another, and the first can never take what is built on
+that. Both were found by reasoning, and not in a run.
 
-The rates are a judgement, not a measurement: a minute's worth, 30 MiB and 12 seconds, was chosen to cover a backlog of 25,000 events from one source.
+The rates are a judgement, not a measurement: a minute's worth, 30 MiB and 12 seconds, was chosen to cover a backlog of
+25,000 events from one source.
 
 ## Joins without strict priority, and without the worker's pause
 
-Joins used to go before all live jobs, so a flood of joins left a room's own users one turn in sixteen. Above 320 joins a
-second the room's worker also rested for 3 ms when idle, so that more joins would share an fsync. Both were switched by an environment variable in one build of `2f9eede`'s code:
+Joins used to go before all live jobs, so a flood of joins left a room's own users one turn in sixteen. Above 320 joins
+a second the room's worker also rested for 3 ms when idle, so that more joins would share an fsync. Both were switched
+by an environment variable in one build of `2f9eede`'s code:
 
     roomstate-lab bench joining --scale 0.01 --visitors kept
 
@@ -79,9 +83,10 @@ It was an optimised development build, on a machine whose 32 cores had a load of
 | Turns, with the rest | 166, 17 ms, not reached | 0.94, 0.73 ms | 250, 1,250, none |
 | Turns, without the rest | 14, 14, 45 ms | 0.90, 0.85, 0.69 ms | 1,000, 1,000, 750 |
 
-The noise is larger than any difference, so this shows only that neither change is a collapse. This benchmark also has hardly any
-live jobs for joins to compete with. The rest was removed in `4f12673`, as a mechanism that moves no figure here. It may be worth a tenth of the
-processor time on a quiet machine, where it should be measured again. ([It was, and came back.](checkpoints.md#joins-a-second))
+The noise is larger than any difference, so this shows only that neither change is a collapse. This benchmark also has
+hardly any live jobs for joins to compete with. The rest was removed in `4f12673`, as a mechanism that moves no figure
+here. It may be worth a tenth of the processor time on a quiet machine, where it should be measured again.
+([It was, and came back.](checkpoints.md#joins-a-second))
 
 A small storm does have live events and a heal. It ran once in each way, side by side, with `d49102e`'s code and a load of 50:
 
@@ -101,6 +106,7 @@ used about 4 seconds of processor time each, so their queues were short, and a f
 
 ## Addresses
 
-Private addresses had no limit, since they might be a proxy's. In a container every caller can be private, so the operator now
-lists proxies. A limit for each address only moves the problem to sixteen addresses. So the last quarter of
-each pool goes only to addresses that hold a 32nd of their limit or less. By arithmetic, taking all 2,048 connections then needs 140 addresses.
+Private addresses had no limit, since they might be a proxy's. In a container every caller can be private, so the
+operator now lists proxies. A limit for each address only moves the problem to sixteen addresses. So the last quarter of
+each pool goes only to addresses that hold a 32nd of their limit or less. By arithmetic, taking all 2,048 connections
+then needs 140 addresses.

@@ -48,11 +48,12 @@ That last check looked like a formality, since the shadow only reads the room. I
 `ROOMSTATE_SOAK=30` it **failed in at least 6 of 6,000: the real room had a wrong state**. Our first guess was a bug in the
 resolver that depends on order, but the same orders without assumptions were right.
 
-A copied history shares its events' parsed auth fields through an `Arc`, and an invite's fields remember which third-party-invite events
-its signature holds under, *by event ID*. In the shadow that ID stood for a redacted copy, which has no keys. So the shadow
-wrote "no" into the real invite's memory, and a later real merge believed it. The memory is now keyed by the copy
-(`754a56e`), and those six rooms are a test. It is the only interior mutability in `rules`, `resolve`, `trie` and `room`.
-After the fix, 20,000 hostile rooms and 1,200 partitions passed (`ROOMSTATE_SOAK=100`).
+A copied history shares its events' parsed auth fields through an `Arc`, and an invite's fields remember which
+third-party-invite events its signature holds under, *by event ID*. In the shadow that ID stood for a redacted copy,
+which has no keys. So the shadow wrote "no" into the real invite's memory, and a later real merge believed it. The
+memory is now keyed by the copy (`754a56e`), and those six rooms are a test. It is the only interior mutability in
+`rules`, `resolve`, `trie` and `room`. After the fix, 20,000 hostile rooms and 1,200 partitions passed
+(`ROOMSTATE_SOAK=100`).
 
 Of six bugs planted in the shadow, the test caught five. The sixth kept a redacted copy in use after the whole one had come
 but still waited. It is caught now that the missing events come in any order too.

@@ -1,8 +1,10 @@
 # Keeping `checkpoint` certificates from growing with the room's age
 
-**The problem.** A `checkpoint` certificate should take about 4 KiB an event, however old the room is. Ours grew with the room's age, and some took megabytes.
+**The problem.** A `checkpoint` certificate should take about 4 KiB an event, however old the room is. Ours grew with
+the room's age, and some took megabytes.
 
-**The decision.** The prover lists the events that cite a conflicted event, which saves the verifier a long walk down the auth chain. That cut the mean by about 40%, but the worst case still grows.
+**The decision.** The prover lists the events that cite a conflicted event, which saves the verifier a long walk down
+the auth chain. That cut the mean by about 40%, but the worst case still grows.
 
 ## How we knew
 
@@ -32,11 +34,12 @@ the rest of the suite.
 
 One certificate for ten events took 4.7 MB, and the worst case rose in step with the age.
 
-**The cause** is the conflicted subgraph of resolution v2.1. When a membership is in conflict, the closure's
-count usually shows that nothing else cites it. But if its user once invited or banned somebody, it has
-a citer that all parents share. Then the merge must know whether the power levels descend from it, and
-it found out by opening every power-levels record down to the membership's height. A server skips
-that walk with a mark on every event in the auth chain of a *setting*, which is the create event, the join rules or the power levels. No seal covers the mark, so a verifier could not.
+**The cause** is the conflicted subgraph of resolution v2.1. When a membership is in conflict, the closure's count
+usually shows that nothing else cites it. But if its user once invited or banned somebody, it has a citer that all
+parents share. Then the merge must know whether the power levels descend from it, and it found out by opening every
+power-levels record down to the membership's height. A server skips that walk with a mark on every event in the auth
+chain of a *setting*, which is the create event, the join rules or the power levels. No seal covers the mark, so a
+verifier could not.
 
 **Options.**
 
@@ -59,11 +62,11 @@ not only for settings, and now it is used so. Up to 16 citers are always listed.
 counts are used up, at most 2^27 events for one certificate. An index would take memory on every server
 for something that few certificates need.
 
-**What is left: the worst case still grows with age.** If a conflicted event gets no list, because it is a
-setting or has too many citers, the walk is as before. Of about 12,000 certificates for ten events, 14 took over
-400 KB, and those that I opened were nearly all that renamer's chain. I have not found out which events those are. The prover compares a list
-with the walk down the power levels only, so it may refuse lists that would pay. Skip pointers along a
-member's own chain would end it, and would change the seals.
+**What is left: the worst case still grows with age.** If a conflicted event gets no list, because it is a setting or
+has too many citers, the walk is as before. Of about 12,000 certificates for ten events, 14 took over 400 KB, and those
+that I opened were nearly all that renamer's chain. I have not found out which events those are. The prover compares a
+list with the walk down the power levels only, so it may refuse lists that would pay. Skip pointers along a member's own
+chain would end it, and would change the seals.
 
 The tries get deeper too, so the mean grows with the logarithm of the room. And if
 the power levels *do* descend from the conflicted membership, v2.1 replays all of them since: an

@@ -136,8 +136,9 @@ as it was. Its planted bug left 124 calls unanswered in 100 seeds, where about 2
 ## What is weak
 
 - **Availability under this many faults.** With a fault every 0.6 s among nine servers, 30 to 60% of all calls are
-  refused, because each start is followed by catching up. Before the fix above, a wiped server often took 10 to 20 s to be ready, though its
-  pulls took a second or two: every silent peer gets its timeout first. So a minute has only four to six disk faults.
+  refused, because each start is followed by catching up. Before the fix above, a wiped server often took 10 to 20 s to
+  be ready, though its pulls took a second or two: every silent peer gets its timeout first. So a minute has only four
+  to six disk faults.
 - **Overload passes by count, with little to spare for queries.** In one kept run (seed 3), 206 queries and 103 posts
   a second at the peak became about 140 and 160. The median query then took 1.97 s of its client's 2 s: the queue is
   bounded by its length, not by its delay.

@@ -52,10 +52,11 @@ one, and spun. The only timeout was from that version, and does not recur.
 
 ## Members
 
-The fuzzer's transport collected each response whole, so a feed, which never ends, had never reached its member. It now streams feeds, and the
-member sends, follows and scrolls back. Five minutes each, with light optimisation on a busy machine, found nothing: `proofs` ran 2,666,620 inputs,
-`messages` 1,225,901, `requests` 49,032 and `answers` 155. The last waits for real rounds of the feed, so it has shown little. The
-simulation's hostile feeder does the same job far faster.
+The fuzzer's transport collected each response whole, so a feed, which never ends, had never reached its member. It now
+streams feeds, and the member sends, follows and scrolls back. Five minutes each, with light optimisation on a busy
+machine, found nothing: `proofs` ran 2,666,620 inputs, `messages` 1,225,901, `requests` 49,032 and `answers` 155. The
+last waits for real rounds of the feed, so it has shown little. The simulation's hostile feeder does the same job far
+faster.
 
 ## Not covered
 

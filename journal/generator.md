@@ -1,14 +1,14 @@
 # The generator: two million events that are accepted, without a resolver
 
-**The problem.** The benchmarks need a room of two million accepted events. Each event must cite the right `auth_events`, or it is rejected and so is all that cites it. That
-takes the state at its parents. Asking our own resolver would make the test data agree with the resolver's
-bugs, and would cost the 90 s that resolving the room takes.
+**The problem.** The benchmarks need a room of two million accepted events. Each event must cite the right
+`auth_events`, or it is rejected and so is all that cites it. That takes the state at its parents. Asking our own
+resolver would make the test data agree with the resolver's bugs, and would cost the 90 s that resolving the room takes.
 
-**The decision.** The generator follows a model in which it never has to resolve. A server sees every event up to some recent one: the newest for
-70% of events, and up to 48 back for the rest. That prefix is extended until it holds what the new event
-depends on (the sender's and target's memberships, the server's own last event). So concurrent events touch
-different entries, and "the latest wins" predicts the resolution. Now and then one server builds a few events
-on an old prefix. A quarter of all events are merges: 576,860 of 2,216,895.
+**The decision.** The generator follows a model in which it never has to resolve. A server sees every event up to some
+recent one: the newest for 70% of events, and up to 48 back for the rest. That prefix is extended until it holds what
+the new event depends on (the sender's and target's memberships, the server's own last event). So concurrent events
+touch different entries, and "the latest wins" predicts the resolution. Now and then one server builds a few events on
+an old prefix. A quarter of all events are merges: 576,860 of 2,216,895.
 
 The partition is where the model cannot know. Bans cross the sides, and the moderator may have been demoted on
 the other. So the generator

@@ -3,8 +3,9 @@
 **The problem.** On one-core machines a resident of the full room began at about 600 MiB and reached 1,000 to
 1,100 MiB during a heal, against a target of 700. Large merges took 100 to 400 ms each.
 
-**The decision.** Large writes now share equal nodes, and a busy room stays on one thread. Other ideas gained little or cost too much time. The peak in a simulation fell from 983 to 781 MiB, or 752 with one setting of glibc's. That still misses
-the target. The time is unchanged. [Narrower columns](#narrower-columns) later brought it to 648.
+**The decision.** Large writes now share equal nodes, and a busy room stays on one thread. Other ideas gained little or
+cost too much time. The peak in a simulation fell from 983 to 781 MiB, or 752 with one setting of glibc's. That still
+misses the target. The time is unchanged. [Narrower columns](#narrower-columns) later brought it to 648.
 
 ## Reproducing it
 
@@ -19,9 +20,10 @@ A first version, in which servers got the other side all at once and lagged half
 
 ## What was tried
 
-The resolver keeps recent large merges, and *shifts* one to a similar set of parents instead of starting again ([how](states.md)). The *ends* are the conflicted events
-between which resolution v2.1 takes the conflicted subgraph. Each row is one run of seed 2, on a machine at a load of 30 to 40. Times are only comparable within a few percent. The last
-seal was the same in every row. "Threshold" is `MALLOC_MMAP_THRESHOLD_=262144`.
+The resolver keeps recent large merges, and *shifts* one to a similar set of parents instead of starting again
+([how](states.md)). The *ends* are the conflicted events between which resolution v2.1 takes the conflicted subgraph.
+Each row is one run of seed 2, on a machine at a load of 30 to 40. Times are only comparable within a few percent. The
+last seal was the same in every row. "Threshold" is `MALLOC_MMAP_THRESHOLD_=262144`.
 
 | | Time | Median join | Peak, MiB | With the threshold |
 |---|---|---|---|---|
@@ -70,15 +72,17 @@ apart by their sizes.
 | The main heap, mostly servers' keys | 20 | 5 | See below |
 | **In all**, with the program and the arrays | 584 | 465 | |
 
-- **Rows** (`ef1da0e`). But for its key and sender, what the rules read of an event is like thousands of others, so a row names a shared model. The state before an
-  event is the base of the one after it. The power levels are one of the `auth_events`, so four bits say which. A timestamp of over 48 bits
-  or a height of over 16 goes to a side table.
-- **Keys** (`257bf3a`) were the surprise. Each server had a `BTreeMap` for its one key, and its smallest node has room for eleven: 2.5 KB.
-  Whatever needed a snapshot of the keys, such as a dispute, copied all of that. Now each server has a list, and copies share it.
+- **Rows** (`ef1da0e`). But for its key and sender, what the rules read of an event is like thousands of others, so a
+  row names a shared model. The state before an event is the base of the one after it. The power levels are one of the
+  `auth_events`, so four bits say which. A timestamp of over 48 bits or a height of over 16 goes to a side table.
+- **Keys** (`257bf3a`) were the surprise. Each server had a `BTreeMap` for its one key, and its smallest node has room
+  for eleven: 2.5 KB. Whatever needed a snapshot of the keys, such as a dispute, copied all of that. Now each server has
+  a list, and copies share it.
 
-**At first this made merges 15% slower**: 55 s against 48 in `heal`. The power levels and the paths had become a second read that waits for
-a first. But a merge knows which events come next, so it now tells its `World` to `expect` 128 at a time, and those reads overlap. Leaves are
-read before any path is hashed. That gave 45 s against 44, and reading ahead in the comparison of arrays (`c6f3c38`) 40 against 45.
+**At first this made merges 15% slower**: 55 s against 48 in `heal`. The power levels and the paths had become a second
+read that waits for a first. But a merge knows which events come next, so it now tells its `World` to `expect` 128 at a
+time, and those reads overlap. Leaves are read before any path is hashed. That gave 45 s against 44, and reading ahead
+in the comparison of arrays (`c6f3c38`) 40 against 45.
 
 | Side by side, on a machine at a load of 20 to 45 | `f823932` | `cc9a43b` |
 |---|---|---|
@@ -94,22 +98,25 @@ read before any path is hashed. That gave 45 s against 44, and reading ahead in 
     roomstate-lab storm --prepared room --residents 10 --newcomers 600 --duration 90 --until verified --patience 10 --set threads=1
     roomstate-lab bench intake memory --scale 1
 
-So the time of merges and of the heal is **the same, within a noise of 15%**. The last seal was the same too. The storm's processor time also has
-cheaper gossip and disputes in it (`976fd3c`), and varies: the old build took 9.0 s on a quieter machine. With 1,500 newcomers, one run at
-`3f55f39` peaked at 602 MiB in the median and 663 at worst, on a resident with 1,600 sockets that was also sending histories.
+So the time of merges and of the heal is **the same, within a noise of 15%**. The last seal was the same too. The
+storm's processor time also has cheaper gossip and disputes in it (`976fd3c`), and varies: the old build took 9.0 s on a
+quieter machine. With 1,500 newcomers, one run at `3f55f39` peaked at 602 MiB in the median and 663 at worst, on a
+resident with 1,600 sockets that was also sending histories.
 
 ### What did not make the heal faster
 
-Of a resident's 9 s in that storm, disputes took 21%, inserting the backlog 14%, its signatures 6%, inserting all other events 7%, and choosing
-parents 3%. The rest is spread over TLS, HTTP/2, gossip and waking threads.
+Of a resident's 9 s in that storm, disputes took 21%, inserting the backlog 14%, its signatures 6%, inserting all other
+events 7%, and choosing parents 3%. The rest is spread over TLS, HTTP/2, gossip and waking threads.
 
-- **Wrong guess: a backlog waits for the tries' branches**, so walk the paths of the next 32 events side by side (`3b16807`, removed in `9026f74`).
-  Switched on and off by turns within one run, it took 527 and 617 ms against 520 and 577. On the second side it seemed to save a quarter, but we
-  think that was the one jump between the sides, which fell in the other half. An event costs about 40 µs, of which a fifth is SHA-256.
-- **Huge pages** (`GLIBC_TUNABLES=glibc.malloc.hugetlb=1`), in one run: a tenth less time in the heal, for 9 MiB more and a restart of 8.8 s
-  against 7.4. That is within the noise, and we left it.
-- **Disputes that remember what is vouched for** (`ef1da0e`) still swept the room in their first round, and took 12%. Asking first whether the accused
-  answers at all (`3f55f39`) mended that. Both gave way to `976fd3c`'s limit on how far back a dispute looks, which needs no extra round.
+- **Wrong guess: a backlog waits for the tries' branches**, so walk the paths of the next 32 events side by side
+  (`3b16807`, removed in `9026f74`). Switched on and off by turns within one run, it took 527 and 617 ms against 520
+  and 577. On the second side it seemed to save a quarter, but we think that was the one jump between the sides, which
+  fell in the other half. An event costs about 40 µs, of which a fifth is SHA-256.
+- **Huge pages** (`GLIBC_TUNABLES=glibc.malloc.hugetlb=1`), in one run: a tenth less time in the heal, for 9 MiB more
+  and a restart of 8.8 s against 7.4. That is within the noise, and we left it.
+- **Disputes that remember what is vouched for** (`ef1da0e`) still swept the room in their first round, and took 12%.
+  Asking first whether the accused answers at all (`3f55f39`) mended that. Both gave way to `976fd3c`'s limit on how far
+  back a dispute looks, which needs no extra round.
 
-Still to be had: the index by ID is half empty, every event's edges name the create event, and telling branches apart walks both sides of
-an open heal again after each new event.
+Still to be had: the index by ID is half empty, every event's edges name the create event, and telling branches apart
+walks both sides of an open heal again after each new event.

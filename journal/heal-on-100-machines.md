@@ -10,9 +10,10 @@ every slow job.
 
 ## Three wrong guesses
 
-1. **Too many large merges**, as [last time](storm-on-machines.md). I changed when lagging branches are merged: after a quiet period, and each
-   server after a period of its own length, so that one goes first and the rest see it. The next run made 14 large merges in all,
-   and collapsed as well. The change stays, because a timer for each server does not scale to a thousand of them.
+1. **Too many large merges**, as [last time](storm-on-machines.md). I changed when lagging branches are merged: after a
+   quiet period, and each server after a period of its own length, so that one goes first and the rest see it. The next
+   run made 14 large merges in all, and collapsed as well. The change stays, because a timer for each server does not
+   scale to a thousand of them.
 2. **The caches were too small.** They had just been cut to save memory. That run had them back at their old size.
 3. **Copies that wait for their ancestors** made retries, and retries made events. That did make a collapse deeper, and both
    were changed. It did not start one.
@@ -42,15 +43,17 @@ Now a few candidates are compared with the wanted state, up to a bound, and one 
 | A resident's processor time, p50 | 52 s | 12 s |
 | Its memory, p50 and worst | 810, 947 MiB | 693, 773 MiB |
 
-The [first run's report](../docs/results/100-collapse/report.txt) counts 73 joins as `wrong` and 137 events as `lost`. For all 73 the
-reason is that the event, or an ancestor, was in no record: the servers that write events down were far behind, and one's export timed out.
-So those could not be checked, and we did not look for them on the disks. No state hash that could be checked differed.
+The [first run's report](../docs/results/100-collapse/report.txt) counts 73 joins as `wrong` and 137 events as `lost`.
+For all 73 the reason is that the event, or an ancestor, was in no record: the servers that write events down were far
+behind, and one's export timed out. So those could not be checked, and we did not look for them on the disks. No state
+hash that could be checked differed.
 
 The second run also had a smaller fix. A sync with a contact whose log we had last read 512 events ago counted as a backlog, and
 took the room's one place for a large transfer, even when nothing was lacking. With 64 contacts that was most syncs.
 In both runs the network itself healed late for a few machines, by up to 40 s, which is in the p99.
 
-The median memory fell by 117 MiB too. We think that was these copies, which we had been [hunting in the allocator](heal-memory.md), but took no profile.
+The median memory fell by 117 MiB too. We think that was these copies, which we had been
+[hunting in the allocator](heal-memory.md), but took no profile.
 
 ## Disputes
 
@@ -58,8 +61,9 @@ What was left in the log was disputes. Each round sweeps the whole history, whic
 on one that is busy. Fake witnesses never answer, so every newcomer that met one started the same dispute again. The most popular
 live witness spent 2.8 of the heal's first 3 seconds on them.
 
-We could have made the sweep incremental. But nobody waits for a dispute, so it now waits until the room is quiet, for at most 15 s a round, and
-a server that was silent is left alone for two minutes. A liar is convicted some seconds later than before.
+We could have made the sweep incremental. But nobody waits for a dispute, so it now waits until the room is quiet, for
+at most 15 s a round, and a server that was silent is left alone for two minutes. A liar is convicted some seconds later
+than before.
 
 ## What we learnt about measuring
 
@@ -70,17 +74,20 @@ a server that was silent is left alone for two minutes. A liar is convicted some
 
 ## With bursts of the real size
 
-All 3,000 newcomers then joined the 100 residents, in ten minutes, with bursts of 300 ([figures](../docs/results/storm.md#earlier-and-worse-runs)).
-Nothing collapsed, and it showed three more things. [bursts.md](bursts.md) tells what became of them.
+All 3,000 newcomers then joined the 100 residents, in ten minutes, with bursts of 300
+([figures](../docs/results/storm.md#earlier-and-worse-runs)). Nothing collapsed, and it showed three more things.
+[bursts.md](bursts.md) tells what became of them.
 
-- **A notary that is late costs minutes.** One side's notary came up 18 s after the start. By the code, its newcomers would by then have backed off to a
-  minute between tries, and they spend every other try on the far side's notary. So we believe that many had no stapled key in the first
-  burst, and that each resident had to fetch each key before it could pass a join on. Gossip on that side fell 17 s behind, and the
-  notary took 3 s to answer. Asking all notaries at once, and again when a join begins, is the thing to try.
+- **A notary that is late costs minutes.** One side's notary came up 18 s after the start. By the code, its newcomers
+  would by then have backed off to a minute between tries, and they spend every other try on the far side's notary. So
+  we believe that many had no stapled key in the first burst, and that each resident had to fetch each key before it
+  could pass a join on. Gossip on that side fell 17 s behind, and the notary took 3 s to answer. Asking all notaries at
+  once, and again when a join begins, is the thing to try.
 - **A side that is one witness short must wait for the heal.** The most popular server is in nearly every list, and it is killed in
   that burst. The network healed 6 to 9.5 s late, so those joins had nobody to turn to. A longer partition seems to heal later there.
-- **At 90 to 100 joins a second, the popular servers queue**, and the p90 is 1.2 s. Joining servers then take slow answers for a bad template, and ask for further
-  ones, which adds to the load. A witness that said "busy" or "not here" at once, instead of being silent, would tell the two apart.
+- **At 90 to 100 joins a second, the popular servers queue**, and the p90 is 1.2 s. Joining servers then take slow
+  answers for a bad template, and ask for further ones, which adds to the load. A witness that said "busy" or "not here"
+  at once, instead of being silent, would tell the two apart.
 
 A second run had its notaries and its heal on time. Its p99 was 3.2 s, and its bursts from the second on were slow, so the mishaps
 are not the whole story. It kept no logs.

@@ -4,8 +4,9 @@
 targets for the full room (2,216,895 events) are 1/10 of recomputing with origin notes, 1/3 without, 150 bytes
 an event and 400 MiB.
 
-**The decision.** The `history` certificate replaces most signatures by one note from each origin, packs its events, and lets the verifier read ahead.
-**Size and memory are met. Time is not: it is 1/4.9 and 1/2.5.** [A later entry](history-in-segments.md) goes on from here.
+**The decision.** The `history` certificate replaces most signatures by one note from each origin, packs its events, and
+lets the verifier read ahead. **Size and memory are met. Time is not: it is 1/4.9 and 1/2.5.**
+[A later entry](history-in-segments.md) goes on from here.
 
     roomstate-lab bench certificates --room harbor      # generate --scale 1 --seed 1, room version 12
 

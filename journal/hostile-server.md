@@ -3,8 +3,9 @@
 **The problem.** Several careful readings of the code had missed that one server could split a room with keys, stop it with one
 rejected event, or undo its own ban with a fork. Scripts for those attacks show only that those attacks are closed.
 
-**The decision.** The lab has [an attacker](../docs/contributors/simulation.md#the-hostile-server) that knows no attacks. It draws its keys,
-parents, content, timestamps and path of delivery one by one, and the checker knows only the promises of [SECURITY.md](../SECURITY.md).
+**The decision.** The lab has [an attacker](../docs/contributors/simulation.md#the-hostile-server) that knows no
+attacks. It draws its keys, parents, content, timestamps and path of delivery one by one, and the checker knows only the
+promises of [SECURITY.md](../SECURITY.md).
 
 ## How it is built, and why
 
@@ -20,7 +21,8 @@ parents, content, timestamps and path of delivery one by one, and the checker kn
 
 ## What it found
 
-All runs are `roomstate-lab simulate --hostile`, in a dev build. "Before" is the lab's code put on top of `2906204`, which has none of the fixes.
+All runs are `roomstate-lab simulate --hostile`, in a dev build. "Before" is the lab's code put on top of `2906204`,
+which has none of the fixes.
 
 | | Seeds | Failed | Why |
 |---|---|---|---|
@@ -35,11 +37,13 @@ rejected events were kept in 46 seeds, but in none of the 200 did a room that ha
 
 These were new:
 
-- With one hostile and one honest contact, a newcomer took the hostile template from before a ban that was 35 s old. A 404 or a 403 that
-  the hostile template caused ended the whole join. None of the three came back after the join was rewritten.
-- **A private room leaked through a fix** (seed 432 at `7a432d2`). A newcomer offers its own events to a resident that has no user in the
-  room, since such a server cannot pull them. A hostile member named a stranger among its contacts, an honest resident passed that name on, and the
-  newcomer then pushed its user's messages to it. The endpoint was newer than the attacker, which saw only a marked word in a request.
+- With one hostile and one honest contact, a newcomer took the hostile template from before a ban that was 35 s old. A
+  404 or a 403 that the hostile template caused ended the whole join. None of the three came back after the join was
+  rewritten.
+- **A private room leaked through a fix** (seed 432 at `7a432d2`). A newcomer offers its own events to a resident that
+  has no user in the room, since such a server cannot pull them. A hostile member named a stranger among its contacts,
+  an honest resident passed that name on, and the newcomer then pushed its user's messages to it. The endpoint was newer
+  than the attacker, which saw only a marked word in a request.
 - The checker's mistake was to call it a leak when a newcomer shows its own join to a contact that its operator had named.
 
 ## With the fixes taken out
@@ -54,16 +58,18 @@ These were new:
 
 ## What went wrong
 
-- The first attacker missed the heaviest fork in 40 seeds. A fork must be over a thousand valid events long, and be delivered by a server that is
-  still in the room. Its floods were mostly junk, which admission drops, and it had used up its events before the ban. Now most floods are
-  valid messages, it may flood again after the ban, and a name that is shut out asks another to deliver.
-- Even so, only 1 seed in 100 found that fork. Now the attacker often retaliates when it is thrown out. The first version of that found it in none
-  of 100 seeds, the second in 3 of 60, and the third in 9 of 100.
+- The first attacker missed the heaviest fork in 40 seeds. A fork must be over a thousand valid events long, and be
+  delivered by a server that is still in the room. Its floods were mostly junk, which admission drops, and it had used
+  up its events before the ban. Now most floods are valid messages, it may flood again after the ban, and a name that is
+  shut out asks another to deliver.
+- Even so, only 1 seed in 100 found that fork. Now the attacker often retaliates when it is thrown out. The first
+  version of that found it in none of 100 seeds, the second in 3 of 60, and the third in 9 of 100.
 - Its first run hung. A lock was held for the rest of a `let` statement that took it again, and a process that waits uses none of the
   processor time by which a seed is limited.
 
 ## What it does not show
 
-No time passes in the simulation while a server computes, and requests have no address there. So it does not show that memory, disk and
-processor time are limited to a rate. It gossips only on real processes, where seeds 1 to 6 passed, and no check there demands that a gossip link was opened.
-It asks for feeds, but feeds no member, and it sends no third-party invites.
+No time passes in the simulation while a server computes, and requests have no address there. So it does not show that
+memory, disk and processor time are limited to a rate. It gossips only on real processes, where seeds 1 to 6 passed, and
+no check there demands that a gossip link was opened. It asks for feeds, but feeds no member, and it sends no
+third-party invites.

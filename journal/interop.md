@@ -50,8 +50,9 @@ gossip. Before, only the server that Synapse joined through knew, and with it do
 These were argued, not measured. The chosen one failed twice before it held, both times in the scenario that kills the
 first server right after Synapse's join:
 
-1. The server that Synapse had joined through, its host, told "contacts that have answered". It had not yet synced with the other resident, which had joined a moment
-   before. That failed in both versions that I ran. I also made the told server wait for the join, which the list can overtake.
+1. The server that Synapse had joined through, its host, told "contacts that have answered". It had not yet synced with
+   the other resident, which had joined a moment before. That failed in both versions that I ran. I also made the told
+   server wait for the join, which the list can overtake.
 2. Then it failed once in 30 runs (10 seeds, 3 versions). By the logs nobody was told. The likely cause: the host had synced with
    the other resident *before* that held the room, and had it down as absent. It now tells those who last spoke to it about
    the room. Since then it has held in 60 runs of 60 (seeds 12 to 31), which makes luck unlikely but does not rule it out.
@@ -92,7 +93,7 @@ before it was published. We now never countersign our own users' events. Without
 
 ## ruma's types
 
-([This was reversed later.](ruma-on-the-wire.md)) The server keeps its own small structs. Events must pass through as the bytes that were signed, which ruma's types also
-leave raw; the large answers are streamed, which its responses cannot be; and its IDs are stricter than Synapse's. Where they
-fit is as a second reader: the `endpoints` scenario parses twelve endpoints' answers from both servers with them, and
-compares. It found no difference.
+([This was reversed later.](ruma-on-the-wire.md)) The server keeps its own small structs. Events must pass through as
+the bytes that were signed, which ruma's types also leave raw; the large answers are streamed, which its responses
+cannot be; and its IDs are stricter than Synapse's. Where they fit is as a second reader: the `endpoints` scenario
+parses twelve endpoints' answers from both servers with them, and compares. It found no difference.

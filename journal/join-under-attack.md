@@ -111,8 +111,9 @@ torsion leave exactly the single rule, and a batch that fails is checked one by 
 stands for its request only under a key that is not retired. A fork shares nothing mutable with its
 room but the memo of third-party invites, which tells copies apart. These were read, and not run.
 
-**Still open.** The second of these was [closed later](asking-strangers.md). The others need a room without notaries, a stolen key, a lie by
-a server that the operator trusts, or a join that says that it is unverified, and so are outside [the threat model](../SECURITY.md#the-threat-model).
+**Still open.** The second of these was [closed later](asking-strangers.md). The others need a room without notaries, a
+stolen key, a lie by a server that the operator trusts, or a join that says that it is unverified, and so are outside
+[the threat model](../SECURITY.md#the-threat-model).
 
 - Without notaries, a member that stops publishing its old key stalls later newcomers in stage 3. Keys
   are not borrowed for a server that has told us any. The status names the key, for the operator to pin.

@@ -59,9 +59,9 @@ it. But one merge that Synapse cannot finish then leaves far more events unjudge
 | `--seed 1000000 --rooms 4000` | 4,000 | 309,365 | 302,917 | 6,120 | 279 | 49 | **0** |
 | `--seed 2000000 --rooms 150 --stretch 8` | 150 | 85,337 | 81,399 | 1,979 | 1,947 | 12 | **0** |
 
-The tiny rooms with odd or malformed PDUs were another matter: their first run differed in 87 of 1,350 rooms. One was a mistake of ours. The
-rest were of a few kinds that we chose to keep, and that are now stated, each recognised narrowly. Of today's 3,819
-events, 3,664 are as in Synapse and 155 differ in a stated way.
+The tiny rooms with odd or malformed PDUs were another matter: their first run differed in 87 of 1,350 rooms. One was a
+mistake of ours. The rest were of a few kinds that we chose to keep, and that are now stated, each recognised narrowly.
+Of today's 3,819 events, 3,664 are as in Synapse and 155 differ in a stated way.
 
 The resolver and the rules passed at the first attempt, which is why the wrong resolvers matter: without them,
 that would as likely have meant a comparison that compares nothing. A test also flips each recorded verdict and

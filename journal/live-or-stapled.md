@@ -4,7 +4,8 @@
 itself (*live*), or its contact can ask them and *staple* the answers to the welcome. A signature is
 as good from one hand as from another, so both are sound. We had only ever built the first.
 
-**The decision.** We built both, and kept live statements, which won on time and on work. The stapled variant is `320aebf`, and the commit after it removes it.
+**The decision.** We built both, and kept live statements, which won on time and on work. The stapled variant is
+`320aebf`, and the commit after it removes it.
 
 The case for stapling was this. The newcomer has no connection open, and pays nine handshakes and nine key
 fetches. A contact keeps its connections, and joins that come together share their parents, so one answer
@@ -71,10 +72,10 @@ These are readings of the design. We did not measure them apart.
 
 ## What stapling loses besides
 
-- **Freshness.** A witness says how many of its newest events the parents lack. That number is not signed, and needs
-  no signature on a direct connection. Stapled, the contact can set it to 0, or replay old statements, and so hold a
-  newcomer at a true but stale point of the history. It would take a signed time, and a signature for each answer. The storm's liars do not
-  try this, and both sides were 100% fresh from 30 s after the heal.
+- **Freshness.** A witness says how many of its newest events the parents lack. That number is not signed, and needs no
+  signature on a direct connection. Stapled, the contact can set it to 0, or replay old statements, and so hold a
+  newcomer at a true but stale point of the history. It would take a signed time, and a signature for each answer. The
+  storm's liars do not try this, and both sides were 100% fresh from 30 s after the heal.
 - **Liars go unheard.** A contact passes on only what agrees with it. Both liars were convicted in every run, but half
   as many servers came to hold a proof.
 - **Contacts dial whatever a stranger names**, up to 16 servers for one join, and learn whom each newcomer trusts.

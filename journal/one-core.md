@@ -21,9 +21,11 @@ At 250 a second, a join fell from 2.13 to 1.75 ms over TLS, and from 3.68 to 1.7
 
 ## The benchmark was too kind
 
-Its newcomers' keys were pinned, and they hung up at once. Real ones have unknown keys, and stay connected. With those, and by reading the listener:
+Its newcomers' keys were pinned, and they hung up at once. Real ones have unknown keys, and stay connected. With those,
+and by reading the listener:
 
-- Each new key was an fsync of `server.db`, and saving the next one **waited for it on the network's thread**. Keys now queue in memory.
+- Each new key was an fsync of `server.db`, and saving the next one **waited for it on the network's thread**. Keys now
+  queue in memory.
 - An idle QUIC connection was pinged every second for ten. Now it is pinged only while an answer is awaited.
 - Past 1,024 open connections, every caller had to prove its address, at a round trip. Only unfinished handshakes count now.
 - The UDP buffer held about a hundred packets, and the table of descriptors grew in the middle of a burst. Both begin large. We did
@@ -44,17 +46,18 @@ room's worker pauses for 3 ms when idle, so that jobs share a wake-up and an fsy
 | After | 0.93 ms | 0.85 ms |
 | After, with mimalloc preloaded | 0.94 ms | 0.83 ms |
 
-**Wrong guess: the allocator.** The C library was 13% of the profile, and mimalloc seemed to gain a sixth in a busier run, as did
-`chrt -b`. With the rest in place it gained 2% at most, so it is not used. On the quiet machine, which has another processor, the whole set gained only
-about a seventh on kept connections, and the rate that they reach hardly moved.
+**Wrong guess: the allocator.** The C library was 13% of the profile, and mimalloc seemed to gain a sixth in a busier
+run, as did `chrt -b`. With the rest in place it gained 2% at most, so it is not used. On the quiet machine, which has
+another processor, the whole set gained only about a seventh on kept connections, and the rate that they reach hardly
+moved.
 
 Not done: templates without a signature, which would let anybody probe for bans, and skipping a notarised key's own signature, 3%.
 
 ## Heads that pile up
 
-Joins under way together each leave a head, and a template cites twenty. The heads that do not fit are now shared out, or *dealt*, among
-the templates, and past 128 waiting templates comes 429. Before, a resident did not recover from one overrun.
-Now a join after it mostly costs what it did before, though the first seconds are still slow.
+Joins under way together each leave a head, and a template cites twenty. The heads that do not fit are now shared out,
+or *dealt*, among the templates, and past 128 waiting templates comes 429. Before, a resident did not recover from one
+overrun. Now a join after it mostly costs what it did before, though the first seconds are still slow.
 
 **The price is useful work during the overrun.** Each dealt template is a merge of its own, of states that are the further apart
 the more joins are under way. At `3ef4b9b` a resident that could serve 1,000 a second served 706 when offered 1,250, at 1.5 ms each.
@@ -81,11 +84,13 @@ machine 1,200 to 1,700. Without a peer, the quiet machine shows no gain: 2,047 t
 Peers hold the same rooms, so a balancer in front of peers gains nothing for intake. Two servers with names of their own need
 no balancer, but cannot share users. That leaves one name and key, and disjoint rooms.
 
-HAProxy's own `balance hash` moves requests when a server is down, to one that lacks the room, so the settings compute the server
-themselves. The hash gave one server 60% of the events in all three seeds, and joins gained 1.54 to 1.67 times. A map for the 20 busiest rooms
-made that 1.67 to 2.00. The map is needed anyway, for rooms made here, whose IDs nobody can choose.
+HAProxy's own `balance hash` moves requests when a server is down, to one that lacks the room, so the settings compute
+the server themselves. The hash gave one server 60% of the events in all three seeds, and joins gained 1.54 to 1.67
+times. A map for the 20 busiest rooms made that 1.67 to 2.00. The map is needed anyway, for rooms made here, whose IDs
+nobody can choose.
 
-Behind HAProxy one server took 1,130 to 1,270 cold joins a second, since TLS was on other cores. That is a closed loop, with a p99 of 80 to 90 ms.
+Behind HAProxy one server took 1,130 to 1,270 cold joins a second, since TLS was on other cores. That is a closed loop,
+with a p99 of 80 to 90 ms.
 
 ## What limits it next
 
@@ -120,11 +125,14 @@ since anybody could then strip it from the copy that we pass on.
 
 ## Batches that had got slower
 
-`bench serving` had shown a fifth less than at `27e23bc`. We posted 38,173 events of such rooms, 16 clients and 100 a request, to both servers
-from one script. Sharing one core, an event cost 2 to 7% more than it had, in six pairs, with the same number of fsyncs. The profiles show
-no single cause. So **we could not reproduce most of the fifth**. Each commit had run its own harness, which may explain it.
+`bench serving` had shown a fifth less than at `27e23bc`. We posted 38,173 events of such rooms, 16 clients and 100 a
+request, to both servers from one script. Sharing one core, an event cost 2 to 7% more than it had, in six pairs, with
+the same number of fsyncs. The profiles show no single cause. So **we could not reproduce most of the fifth**. Each
+commit had run its own harness, which may explain it.
 
-The profile did show 3.4 events an fsync. A batch touches dozens of rooms, and had committed in all of them before the next was checked. Now a batch that has been checked queues once more, behind those that wait, so all reach their rooms together. With nobody waiting it costs nothing.
+The profile did show 3.4 events an fsync. A batch touches dozens of rooms, and had committed in all of them before the
+next was checked. Now a batch that has been checked queues once more, behind those that wait, so all reach their rooms
+together. With nobody waiting it costs nothing.
 
 | Four runs each, in turn, without LTO | Events a second on one core | fsyncs | On four cores |
 |---|---|---|---|
@@ -132,4 +140,5 @@ The profile did show 3.4 events an fsync. A batch touches dozens of rooms, and h
 | Before | 6,567–7,081 | 11,100 | 18,400–21,700 |
 | After | **7,702–7,919** | 6,800 | 18,400–21,100 |
 
-In a single room it changes nothing. Two earlier runs on four cores, at a load of about 36, had `27e23bc` ahead: 29,000 against 25,000 to 26,700.
+In a single room it changes nothing. Two earlier runs on four cores, at a load of about 36, had `27e23bc` ahead: 29,000
+against 25,000 to 26,700.

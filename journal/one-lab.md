@@ -29,9 +29,10 @@ sent them. A newcomer may answer 403 in the posted room, whose history can undo 
 
 ## Planted bugs
 
-`bugs.patch` named files and lines, and a rebuild that moves most files breaks all of it at once. Hooks in the server would not go out of date,
-but would put code that loses events into the product. So each edit in `bugs.toml` now names a piece of text that occurs once in the
-sources, mostly a function's signature. Moving code breaks nothing, a rename breaks one line, and `run --check` finds that in a second, in CI.
+`bugs.patch` named files and lines, and a rebuild that moves most files breaks all of it at once. Hooks in the server
+would not go out of date, but would put code that loses events into the product. So each edit in `bugs.toml` now names a
+piece of text that occurs once in the sources, mostly a function's signature. Moving code breaks nothing, a rename
+breaks one line, and `run --check` finds that in a second, in CI.
 
 `tools/planted-bugs/run --only-simulated --seeds 40`. The runs on real processes were not repeated.
 

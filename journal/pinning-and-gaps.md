@@ -7,8 +7,8 @@
 3. `roomstate verify` exited 0 on a saved `/entry` answer whose `event`, `entry` and `proof` had all been changed.
 4. `resolve`, `explain`, `diff` and the API spoke of "the current state" when they had resolved 24 of 2,219 events.
 
-**The decision.** A verifier refuses an answer whose room its question does not determine, and accounts for every field of an answer. An answer
-about the present carries the number of events that it leaves out.
+**The decision.** A verifier refuses an answer whose room its question does not determine, and accounts for every field
+of an answer. An answer about the present carries the number of events that it leaves out.
 
 ## Which room is an event in?
 

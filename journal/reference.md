@@ -4,9 +4,10 @@
 only what changed. Its mistakes would be stale caches, which show only when similar large merges follow each
 other. Synapse is the judge, but needs Python and a database.
 
-**The decision.** Tests compare it with a plain reference resolver, now in `testkit`. That keeps a whole state map at each event and walks every chain, in the order of the
-specification's text. It shares only the authorisation rules with the real resolver. It gives all 13 of
-ruma's expected states, with their events rebuilt so that the real IDs sort as the made-up ones do.
+**The decision.** Tests compare it with a plain reference resolver, now in `testkit`. That keeps a whole state map at
+each event and walks every chain, in the order of the specification's text. It shares only the authorisation rules with
+the real resolver. It gives all 13 of ruma's expected states, with their events rebuilt so that the real IDs sort as the
+made-up ones do.
 
     cargo test -p roomstate-resolve --test resolver
 

@@ -7,7 +7,8 @@ server never asked for it back. "Caught up" was decided in eight places, and in 
 
 **The decision.** Only the replicas in the settings hold copies, and only they are waited for. One pure function,
 `readiness::is_caught_up`, decides. A remote server's answer can make it true and never false, which a test checks for
-every kind of answer. The list of met peers is gone, and so are two lists that tracked who might get a copy and which events were safe elsewhere.
+every kind of answer. The list of met peers is gone, and so are two lists that tracked who might get a copy and which
+events were safe elsewhere.
 
 ## What an acknowledgement's number demands
 
@@ -41,13 +42,15 @@ its rejected events from us, and its log looked longer for ever. So its answer n
 | Go on at once | A server on an old disk would witness an old state as the present |
 | **Serve at once, and witness after one answer or 30 s** | Chosen. Users notice nothing, and silence costs only witnessing |
 
-The room finds whom to ask in its own state. That was not enough: a newcomer's resident may be a mirror without any user in
-the room, as in most of our tests. So the room also stores the residents that it joined through. They are hints, and nobody waits for them.
+The room finds whom to ask in its own state. That was not enough: a newcomer's resident may be a mirror without any user
+in the room, as in most of our tests. So the room also stores the residents that it joined through. They are hints, and
+nobody waits for them.
 
 ## The one transfer
 
-A room runs one large transfer, so that no event is checked twice. Whoever asked first got the right to lead it, the *lease*, and a holder came back after
-250 ms while the others paused for a second. A member that trickled valid events could keep it.
+A room runs one large transfer, so that no event is checked twice. Whoever asked first got the right to lead it, the
+*lease*, and a holder came back after 250 ms while the others paused for a second. A member that trickled valid events
+could keep it.
 
 | Option | Why not |
 |---|---|
@@ -56,19 +59,19 @@ A room runs one large transfer, so that no event is checked twice. Whoever asked
 | No lease | Every honest contact's backlog is fetched and checked once for each |
 | **The fastest and an untried one in turn** | Chosen. A replica also takes the lease from a holder that has brought nothing |
 
-In `transfer.rs`'s model of 100 turns, the tests hold the honest server to at least 85 against one trickling name, and at least 49
-against a new name in each turn. Until an honest source has had its first turn, each staller before it costs 5 s, or a minute for a large room in
-the background. Our first version named every contact that claimed to be ahead in a welcome, and the test with three stallers
-took 20 s. Now only contacts that have delivered, or that we have been up to date with, are named, and it took 7.6 s (one run each of
-`cargo nextest run members_that_claim`, on a busy machine).
+In `transfer.rs`'s model of 100 turns, the tests hold the honest server to at least 85 against one trickling name, and
+at least 49 against a new name in each turn. Until an honest source has had its first turn, each staller before it costs
+5 s, or a minute for a large room in the background. Our first version named every contact that claimed to be ahead in a
+welcome, and the test with three stallers took 20 s. Now only contacts that have delivered, or that we have been up to
+date with, are named, and it took 7.6 s (one run each of `cargo nextest run members_that_claim`, on a busy machine).
 
 ## Rejected events
 
 We are up to date with a remote server when we hold its forward extremities. Its log leaves out rejected events until an
-accepted one descends from them. That event may come long after a reader's cursor has passed the rejected one. Going back
-through the log for it would let one message make every resident list the whole room, so a pull first asks for up to eight missing ancestors by
-ID. The `newest` event that a server announces must be one that it would share, or two servers that each end in a rejected
-event would tell each other of news for ever.
+accepted one descends from them. That event may come long after a reader's cursor has passed the rejected one. Going
+back through the log for it would let one message make every resident list the whole room, so a pull first asks for up
+to eight missing ancestors by ID. The `newest` event that a server announces must be one that it would share, or two
+servers that each end in a rejected event would tell each other of news for ever.
 
 ## What went wrong on the way
 

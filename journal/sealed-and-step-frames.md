@@ -12,10 +12,10 @@ the last commit that has them.
 
     roomstate-lab bench members --room ROOM [--set limits.step_frames=false]
 
-Real servers run on one core each, of a machine of 32 cores under a load of 90 to 150. So bytes are exact, and times are rough.
-Traffic is 21 events a second in bursts of 63. Half are joins and half messages, from senders whose view is up to 2 s old. *Slow*
-witnesses answer 1.5 s late. Witnesses are *down* for the 20 s that the traffic lasts, so a delay of 13 s means that nothing came until they were back.
-Each figure is one run.
+Real servers run on one core each, of a machine of 32 cores under a load of 90 to 150. So bytes are exact, and times are
+rough. Traffic is 21 events a second in bursts of 63. Half are joins and half messages, from senders whose view is up to
+2 s old. *Slow* witnesses answer 1.5 s late. Witnesses are *down* for the 20 s that the traffic lasts, so a delay of 13
+s means that nothing came until they were back. Each figure is one run.
 
 | Variant | Commit | Room | Witnesses | Bytes an event | A member's time an event | Delay, p50 / p99 |
 |---|---|---|---|---|---|---|
@@ -37,17 +37,19 @@ Each figure is one run.
 | Small steps, 2 events a second | `083cf0f`, a debug build | 2% | slow | 1,652 | 1.9 ms | 1.9 / 2.5 s |
 | | | | down | 750 | 1.6 ms | 13.3 / 22.6 s |
 
-The times in the full room have a flaw that has nothing to do with frames: see below. Large steps also made an update of 1,060 KiB, and
-took the member to 53 MiB. We did not find out why they were so late. A member pauses in proportion to the bytes and the work that a feed
-costs it, which is the likely cause. `1b9b3a6` went back to the small budget, and `083cf0f` removed the switch.
+The times in the full room have a flaw that has nothing to do with frames: see below. Large steps also made an update of
+1,060 KiB, and took the member to 53 MiB. We did not find out why they were so late. A member pauses in proportion to
+the bytes and the work that a feed costs it, which is the likely cause. `1b9b3a6` went back to the small budget, and
+`083cf0f` removed the switch.
 
-We had expected small steps to work at 2 events a second. They delivered nothing there either, **and we do not know why**. One update that
-is over the budget is enough, since each later one starts from the same heads and is larger still.
+We had expected small steps to work at 2 events a second. They delivered nothing there either, **and we do not know
+why**. One update that is over the budget is enough, since each later one starts from the same heads and is larger
+still.
 
 ## Why steps went, and what that costs
 
-We first kept small steps, since they cost no measurable bytes or time, and did arrive in the small rooms of the tests. But they let a member
-hold heads that only its feeder had, and that had more than its share of the bugs:
+We first kept small steps, since they cost no measurable bytes or time, and did arrive in the small rooms of the tests.
+But they let a member hold heads that only its feeder had, and that had more than its share of the bugs:
 
 - A black-box check lost 17 of 11,794 acknowledged events, which cited such heads and went with the feeder's disk.
 - In five of 10,080 simulated seeds a newcomer named heads that were on no resident in the end.
@@ -56,24 +58,26 @@ hold heads that only its feeder had, and that had more than its share of the bug
 Each was patched with a further state: two sets of heads, two stages in the outbox, and a check for events whose parents had vanished.
 All of those went with the steps. A member's heads are now always on `threshold` witnesses' disks.
 
-**The cost falls on quiet rooms without forks.** There a member that was short of witnesses went on receiving, and could send for as long
-as the outage lasted. Now it receives nothing until they are back, and is read-only after 30 seconds, as it always was in a busy room.
-Rooms of under 20,000 entries make residents by default, and those need no witnesses.
+**The cost falls on quiet rooms without forks.** There a member that was short of witnesses went on receiving, and could
+send for as long as the outage lasted. Now it receives nothing until they are back, and is read-only after 30 seconds,
+as it always was in a busy room. Rooms of under 20,000 entries make residents by default, and those need no witnesses.
 
-We had expected about 4,600 bytes an event from stateless steps, as in a room without forks. Here most events merge several branches,
-and each merge opens both tries. Epochs, in which a member keeps what it has opened, came to about 2,000 bytes in a prototype. They were
-not built, and are what it would take for a busy room to go on without witnesses.
+We had expected about 4,600 bytes an event from stateless steps, as in a room without forks. Here most events merge
+several branches, and each merge opens both tries. Epochs, in which a member keeps what it has opened, came to about
+2,000 bytes in a prototype. They were not built, and are what it would take for a busy room to go on without witnesses.
 
 ## What measuring and simulating found
 
-- **Older signatures took steps back.** A member that had got a ban by steps still took the sealed heads from before it, since those
-  were as fresh as any that it had. Seed 11 of `simulate --members` lost a ban in that way, at `0d7b886`. Now heads that do not descend must have been
-  confirmed after the member last moved. That rule alone would let a feeder hold a member on its branch by moving it all the time, so a refusal
-  stops such moves for 5 seconds.
-- **After a full-size heal, no gap was ever filled.** Until some event merges the sides, the feed's heads are 50,000 conflicts apart. Residents
-  refused every page under such heads as too costly, although they had resolved them already. Only the full room shows it, and only this
-  benchmark guards it.
-- **One large row slowed every write.** A member took 0.57 ms an event in the full room, and 0.12 ms in a small one. We suspected the
-  fsync for each frame, and then a copy of the keys for each update. It was neither. The 4,000 pinned keys were one row of `server.db`, next to the end
-  of the timeline, and SQLite copies a whole row whenever a search passes it. The small room with the full room's keys took 0.57 ms too. They are now stored in pieces, and the full room takes 0.18 ms. A heal took the member 14 s of
-  processor time before that, in a debug build, and 0.90 s after, which still misses the target of 0.5 s.
+- **Older signatures took steps back.** A member that had got a ban by steps still took the sealed heads from before it,
+  since those were as fresh as any that it had. Seed 11 of `simulate --members` lost a ban in that way, at `0d7b886`.
+  Now heads that do not descend must have been confirmed after the member last moved. That rule alone would let a feeder
+  hold a member on its branch by moving it all the time, so a refusal stops such moves for 5 seconds.
+- **After a full-size heal, no gap was ever filled.** Until some event merges the sides, the feed's heads are 50,000
+  conflicts apart. Residents refused every page under such heads as too costly, although they had resolved them already.
+  Only the full room shows it, and only this benchmark guards it.
+- **One large row slowed every write.** A member took 0.57 ms an event in the full room, and 0.12 ms in a small one. We
+  suspected the fsync for each frame, and then a copy of the keys for each update. It was neither. The 4,000 pinned keys
+  were one row of `server.db`, next to the end of the timeline, and SQLite copies a whole row whenever a search passes
+  it. The small room with the full room's keys took 0.57 ms too. They are now stored in pieces, and the full room takes
+  0.18 ms. A heal took the member 14 s of processor time before that, in a debug build, and 0.90 s after, which still
+  misses the target of 0.5 s.

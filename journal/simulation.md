@@ -4,8 +4,10 @@
 three things to happen within 100 ms is seldom met, and never twice. The server was not written for simulation: it read
 `Instant` in twenty files, drew from `rand::rng()`, kept `HashMap`s, and used threads, SQLite and sockets.
 
-**The decision.** `roomstate-lab simulate` runs the real servers on one thread. It replaces three small parts of the server, and a preloaded library replaces the clock and randomness. The first 600 seeds, which took a minute,
-found five bugs, and two of them lost acknowledged events. [The guide](../docs/contributors/simulation.md) says how to run it. An *act* below is one round of faults.
+**The decision.** `roomstate-lab simulate` runs the real servers on one thread. It replaces three small parts of the
+server, and a preloaded library replaces the clock and randomness. The first 600 seeds, which took a minute, found five
+bugs, and two of them lost acknowledged events. [The guide](../docs/contributors/simulation.md) says how to run it. An
+*act* below is one round of faults.
 
 ## Where to cut
 
@@ -43,9 +45,9 @@ The seeds are those of working copies, the first five near `1309473`. In other b
 
 1. **An acknowledged event whose ancestor was on one disk** (seeds 101, 341). A server makes X, and X's copy fails, so X
    is refused but stays. It builds E on X, and a peer takes E's copy as a waiting event. E is acknowledged, the disk is
-   lost, and E waits for ever. In 341 a verified join went, most likely in the same way, and its newcomer was shut out for good. The checker knew
-   this case for *posted* events, whose client must post X again. Nobody will for a parent that the server chose.
-   Now the copy's holder must have the parents, and pulls them if need be (`08f7d4f`).
+   lost, and E waits for ever. In 341 a verified join went, most likely in the same way, and its newcomer was shut out
+   for good. The checker knew this case for *posted* events, whose client must post X again. Nobody will for a parent
+   that the server chose. Now the copy's holder must have the parents, and pulls them if need be (`08f7d4f`).
 
    That first fix was too wide. In a heal it made each acknowledgement wait until a second server had done the same
    large merge, and in a storm on 100 machines that had saturated its rooms, these copies failed and were retried. But a
@@ -118,8 +120,9 @@ them, would not let them read and was "undecided" until it had caught up, which 
 the ten seconds of bug 6 ended that, and each blackout began them again. Once all configured peers are up to date, undecided now
 counts as a no. So a seed that fails for too few answers deserves to be read.
 
-With these two fixes alone put on `c7542e7`, both seeds pass. The faults of 1867 are the same, and its servers agree 5.2 s after
-the last, where it was 12.3 s. It still needs all four acts. Seed 2364 plays out differently, so its pass shows less than its test does.
+With these two fixes alone put on `c7542e7`, both seeds pass. The faults of 1867 are the same, and its servers agree 5.2
+s after the last, where it was 12.3 s. It still needs all four acts. Seed 2364 plays out differently, so its pass shows
+less than its test does.
 
 No seed has failed since: 30,001 to 33,000 with the server of `1ca0415`, 33,001 to 35,500 at `ae9995c`, and 40,001 to 50,000 at
 `03d8cf7` (`simulate --seed 40001 --seeds 5000`, and the same from 45001). No seed has shown the two gaps that remain.
@@ -151,9 +154,10 @@ bugs, which only refuse, say that it was. Each ran seeds 1 to 100, by `tools/pla
 | A copy on every peer, where one would do | **0** | **0** | calls that no fault excuses: 34 seeds |
 
 So the acts had turned 38 failures into none, and the tenth had never seen the second bug at all. Going back to one act
-would fail 19 of 1,500 seeds without a planted bug (from 70,001, at `0cafa64`), so the acts stay, and are counted. The second check, `check/refusals.rs`,
-asks of each call whether a fault excuses it. In those 1,500 seeds, 9 of the 124,415 that none excuses went unanswered.
-Neither check tells a server that is a little slow to come back, by a second or so, from bad luck.
+would fail 19 of 1,500 seeds without a planted bug (from 70,001, at `0cafa64`), so the acts stay, and are counted. The
+second check, `check/refusals.rs`, asks of each call whether a fault excuses it. In those 1,500 seeds, 9 of the 124,415
+that none excuses went unanswered. Neither check tells a server that is a little slow to come back, by a second or so,
+from bad luck.
 
 ## A second reader
 
@@ -168,11 +172,11 @@ the planted bugs again, and planted one more.
 | One question in 20 is refused | **4** | 1 | 217 of 8,331 |
 | One question in 50 is refused | 0 | 1 | 105 of 7,997 |
 
-The last passed, at nearly 200 times the honest rate, since a seed has only about 80 such calls and may lose a tenth. The
-campaign already added them up, and now it judges the sum: ten, plus one in 500. That catches it, and seeds 1 to 400 without a bug pass, with 0 of 32,150.
-`faults` has no campaign, and keeps the tenth.
-`ef01721` had loosened the limit on acts, from three to six in 100 seeds. That is fair: at one seed in 80, three would fail one
-honest campaign in 27. Neither check sees a server that has not given a current state since its last fault. Only the acts do.
+The last passed, at nearly 200 times the honest rate, since a seed has only about 80 such calls and may lose a tenth.
+The campaign already added them up, and now it judges the sum: ten, plus one in 500. That catches it, and seeds 1 to 400
+without a bug pass, with 0 of 32,150. `faults` has no campaign, and keeps the tenth. `ef01721` had loosened the limit on
+acts, from three to six in 100 seeds. That is fair: at one seed in 80, three would fail one honest campaign in 27.
+Neither check sees a server that has not given a current state since its last fault. Only the acts do.
 
 **The gap in promise 7** now has a test, and stays. Every cure gives something away or is not small.
 

@@ -1,14 +1,16 @@
 # Becoming a resident without being noticed
 
-**The problem.** On machines of one core, each with a resident and three newcomers, fetching and resolving the history after a join ([stage 3](../docs/protocol/joining.md#stages-2-and-3)) cost about
-140 µs an event, and 28 of 130 newcomers had finished after 17 minutes. Meanwhile the heal took 58 s instead of 27,
-events took 29 s to spread, and residents grew to 1,039 MiB. Nobody had profiled it.
+**The problem.** On machines of one core, each with a resident and three newcomers, fetching and resolving the history
+after a join ([stage 3](../docs/protocol/joining.md#stages-2-and-3)) cost about 140 µs an event, and 28 of 130 newcomers
+had finished after 17 minutes. Meanwhile the heal took 58 s instead of 27, events took 29 s to spread, and residents
+grew to 1,039 MiB. Nobody had profiled it.
 
 **The decision.** A large room catches up in the background, on idle processor time and outside gossip. Its signatures are checked
 in batches that give libsodium's verdicts.
 
-Unless said otherwise, figures are single runs with the full room on a shared machine at a load of 10 to 50, where
-one binary's time varies by a fifth. Rows of one table ran side by side or in turn. Servers were set up as in `tools/stage3.sh`, but unpinned.
+Unless said otherwise, figures are single runs with the full room on a shared machine at a load of 10 to 50, where one
+binary's time varies by a fifth. Rows of one table ran side by side or in turn. Servers were set up as in
+`tools/stage3.sh`, but unpinned.
 
 The first table is of two residents and three newcomers on one core of a quiet machine, with a tenth of the room (seed 5). Three runs
 each, in turn. Other work went in between the two commits as well.
@@ -35,9 +37,10 @@ They were fixed together (`398d1d4`), and only the last was measured alone.
   every old state. One newcomer cost its two sources 25 s and took each from 598 to 715 MiB. They now look once whether any
   event ever hid history: 15 s and no growth. A room that has hidden it still pays.
 
-Such a room now catches up *in the background*. It does not gossip, is nobody's contact, reads from one source at a time, and runs on threads under `SCHED_IDLE`. A thread
-that wakes takes the core from those at once, which it does not from one that is merely nice. Only states of 20,000 entries
-or more count, by the number that stage 1 has proven: on a machine that is never idle, such work hardly moves.
+Such a room now catches up *in the background*. It does not gossip, is nobody's contact, reads from one source at a
+time, and runs on threads under `SCHED_IDLE`. A thread that wakes takes the core from those at once, which it does not
+from one that is merely nice. Only states of 20,000 entries or more count, by the number that stage 1 has proven: on a
+machine that is never idle, such work hardly moves.
 
 The serving side keeps its ordinary priority. It needs the room's worker, and an idle thread that held the room would hold
 up joins. What is left there is about 7 µs an event, a few milliseconds a chunk, so we did not build a second way to read the
@@ -135,10 +138,11 @@ A server needs about half a second more, so **5 s is still missed**. The rest is
 
 ## A second look
 
-About a third of stage 3 was still signatures, and the rest is the flat profile above. A room in the background now takes four chunks as one
-batch, which the table above puts at 13.6 µs against 17.7. They are still asked for in four requests, so a source is held no longer.
-A heal keeps its single chunks, whose first must not wait. Copying a chunk's keys cost a map node of 2.5 KB for each server, which is gone too, and
-[stage 2's](stage-2.md) faster hashing of member events helps here as well.
+About a third of stage 3 was still signatures, and the rest is the flat profile above. A room in the background now
+takes four chunks as one batch, which the table above puts at 13.6 µs against 17.7. They are still asked for in four
+requests, so a source is held no longer. A heal keeps its single chunks, whose first must not wait. Copying a chunk's
+keys cost a map node of 2.5 KB for each server, which is gone too, and [stage 2's](stage-2.md) faster hashing of member
+events helps here as well.
 
 | Processor time of a newcomer, stage 2 included | `f823932` | `077e470` |
 |---|---|---|

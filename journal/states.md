@@ -4,7 +4,8 @@
 The same step function must also check a whole history at a tenth of the cost of recomputing, which
 leaves about 5 µs an event.
 
-**The decision.** The resolver computes on persistent arrays, and the Merkle tries only commit to the results. There is one algorithm for merges, and it is incremental.
+**The decision.** The resolver computes on persistent arrays, and the Merkle tries only commit to the results. There is
+one algorithm for merges, and it is incremental.
 
 The options below were weighed by counting hashes and cache misses before any code existed. Only the
 chosen ones were built, so **these figures are estimates**. What was measured afterwards is in

@@ -84,10 +84,10 @@ since TCP is needed wherever UDP is blocked.
 
 ## What was left
 
-[Two round trips](two-round-trips.md), [the heal on 100 machines](heal-on-100-machines.md) and [stage 3](stage-3.md) go on from here. The joins over a second
-either arrive while their witnesses are still catching up on the heal, or have a first attempt that cannot succeed
-and then cross a line of 200 ms again. Hedging early has a price: on 16 machines, about half of the newcomers made
-more than one join event.
+[Two round trips](two-round-trips.md), [the heal on 100 machines](heal-on-100-machines.md) and [stage 3](stage-3.md) go
+on from here. The joins over a second either arrive while their witnesses are still catching up on the heal, or have a
+first attempt that cannot succeed and then cross a line of 200 ms again. Hedging early has a price: on 16 machines,
+about half of the newcomers made more than one join event.
 
 We tuned with newcomers that stop after stage 2, because such a run takes four minutes. The one run that went on to
 stage 3 came last, and was worse in every figure: the heal took 58 s, and 28 of 130 newcomers were residents in time.

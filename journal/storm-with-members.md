@@ -63,8 +63,9 @@ A run of the full room on one overloaded machine collapsed: each resident got ab
 its log of slow jobs shows where work piles up once a heal is late. Of 552 slow jobs with a large merge, 321 were witnesses'
 answers and 92 were feeders' choices of heads. A further 423 slow jobs were pages for members.
 
-- **A witness gives large merges for feeds a quarter of its time.** Every feeder may ask about a merge of its own each second, and
-  two witnesses are in nearly every list. We first meant to let feeds merge later, but the members of a quiet room depend on that merge.
+- **A witness gives large merges for feeds a quarter of its time.** Every feeder may ask about a merge of its own each
+  second, and two witnesses are in nearly every list. We first meant to let feeds merge later, but the members of a
+  quiet room depend on that merge.
 - **A member fills a gap at 1 MiB a second, and not from its contact.** It used to ask the resident that had answered last, which
   was the contact of its join. One resident is the first contact of a third of all newcomers.
 

@@ -6,7 +6,8 @@ Attempts went one after the other, because each contact's template made an event
 
 No delay before the second attempt, the *hedge*, could fix that. Hedging earlier had already given half the newcomers two join events.
 
-**The decision.** One join goes to all contacts at once, the nearest server gives the template, and templates cite events that are a second old.
+**The decision.** One join goes to all contacts at once, the nearest server gives the template, and templates cite
+events that are a second old.
 
 ## What changed (`5f334f1`)
 
@@ -40,9 +41,9 @@ The first column's later windows are of 5 s, and its run was 150 s long, not 120
 - **Asking all nine witnesses for a template hurt.** The most popular are in three lists out of four, and had queues of 1.5 s.
   Now the question is withdrawn once there is a template, and put later only to a witness that seems to know something else.
   [Cheaper handshakes](one-core.md) landed at the same time.
-- **I had removed the parents from before a backlog**, thinking that a template from a witness that lacks the parents would do. It did not: while
-  servers pull, gossip within a side breaks, and a second is not old enough. Joins went through seven templates. They are back,
-  as the only template and not as a second one.
+- **I had removed the parents from before a backlog**, thinking that a template from a witness that lacks the parents
+  would do. It did not: while servers pull, gossip within a side breaks, and a second is not old enough. Joins went
+  through seven templates. They are back, as the only template and not as a second one.
 - **Referrals were random**, so after the heal half were on the wrong side. They are now the nearest that a resident knows.
 
 The burst at the heal did not improve, for a reason that is [told next](heal-on-100-machines.md#disputes).
