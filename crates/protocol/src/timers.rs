@@ -105,8 +105,8 @@ timers! {
     merge_overdue: Duration = secs(3),
     /// Templates must descend from a ban within 30 seconds, even if no dummy event has merged it.
     longest_unmerged_restriction: Duration = secs(29),
-    /// After that, events and templates wait for the rest of a large backlog, until its
-    /// restrictions have been coming for this long.
+    /// In a large room, a backlog with more restrictions than an event has slots is not merged while
+    /// they keep coming, unless the first has waited for this long.
     longest_heal: Duration = secs(120),
     /// Feeds leave lagging branches to events for this long. A feed's merge is no event, so no other
     /// feeder would see it and stand back, and members get those branches' events anyway.

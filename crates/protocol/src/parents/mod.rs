@@ -22,6 +22,7 @@ mod templates;
 #[cfg(test)]
 mod tests;
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use roomstate_event::{MAX_PREV_EVENTS, server_of};
@@ -58,8 +59,8 @@ pub struct Parents {
     changes: u64,
     /// The events that could be restrictions, and are not merged.
     restricting: Vec<Position>,
-    /// Since when those have been more than an event has slots.
-    restricting_since: Option<Time>,
+    /// When each of those arrived, if that was in this run.
+    restricting_since: BTreeMap<Position, Time>,
     last_restricting: Option<Position>,
     last_own: Option<Position>,
     /// Whether an event or a template has had to merge part of the present backlog.
@@ -121,7 +122,7 @@ impl Parents {
             observed: room.end(),
             changes: 0,
             restricting,
-            restricting_since: None,
+            restricting_since: BTreeMap::new(),
             last_restricting: None,
             last_own: room.forward_extremities().into_iter().rfind(is_own),
             has_merged_amid_backlog: false,
@@ -147,6 +148,7 @@ impl Parents {
             self.changes += u64::from(matches!(effect, Effect::Restricts | Effect::SetsState));
             if effect == Effect::Restricts {
                 self.restricting.push(event);
+                self.restricting_since.insert(event, now);
                 self.last_restricting = Some(event);
                 self.templates.note_restriction();
             }
@@ -246,8 +248,6 @@ impl Parents {
 
         let has_moved_far = self.move_to(room, &comparison, choice);
         self.deferred.update(now, &extremities, &self.merged);
-        self.restricting_since = (self.restricting.len() > MAX_PREV_EVENTS)
-            .then_some(self.restricting_since.unwrap_or(now));
         self.has_merged_amid_backlog &= amid_backlog && !has_moved_far;
         if has_moved_far {
             self.deferred.note_merge(now);
@@ -348,6 +348,7 @@ impl Parents {
         self.chosen = comparison.events(choice);
         self.merged.add(&self.chosen, |event| room.prev_events(event));
         self.restricting.retain(|&event| !self.merged.contains(event));
+        self.restricting_since.retain(|&event, _| !self.merged.contains(event));
         is_far
     }
 
@@ -519,31 +520,29 @@ impl Parents {
         due_at.is_some_and(|due_at| now >= due_at + since) && !self.is_healing(now, &restrictions)
     }
 
-    /// Whether no event and no template may be made until a heal has got further.
-    ///
-    /// They would have to descend from a restriction by now, and so merge the part of a backlog
-    /// that has come so far. Every slow resident would merge a different part, and all would have
-    /// to work out all of those. Waiting leaves the room to the backlog instead.
-    pub fn awaits_heal(&mut self, now: Time, room: &mut impl Graph) -> bool {
-        if !self.deferred.is_healing(now) {
-            return false;
-        }
-        self.choose_shared(now, room);
-        self.is_healing(now, &self.restrictions(room)) && self.has_overdue_restriction(now, room)
-    }
-
     /// Whether a large room is still taking in a backlog with these restrictions, or another
-    /// server's merge of it. Only moderators can make so many, so no attacker brings this about.
+    /// server's merge of it. Events and templates then stay on our side, even past the deadline.
+    ///
+    /// Otherwise each slow resident would merge the part that it has so far, and all would have to
+    /// work out all of those merges. Anybody can claim to have a backlog, so it counts only while
+    /// restrictions that are in force keep coming, which only moderators can make.
     fn is_healing(&self, now: Time, restrictions: &[Position]) -> bool {
+        let has_come_within = |event: Option<&Position>, span| {
+            let arrived = event.and_then(|event| self.restricting_since.get(event));
+            arrived.is_some_and(|&arrived| now.since(arrived) < span)
+        };
         self.has_dummy_events
             && restrictions.len() > MAX_PREV_EVENTS
             && self.deferred.is_healing(now)
-            && self.restricting_since.is_some_and(|it| now.since(it) < self.timers.longest_heal)
+            && has_come_within(restrictions.iter().max(), self.timers.longest_deferral)
+            && has_come_within(restrictions.iter().min(), self.timers.longest_heal)
     }
 
     fn has_overdue_restriction(&self, now: Time, room: &mut impl Graph) -> bool {
-        let oldest = self.restrictions(room).into_iter().min().map(|it| self.arrivals.of(it));
+        let restrictions = self.restrictions(room);
+        let oldest = restrictions.iter().min().map(|&it| self.arrivals.of(it));
         oldest.is_some_and(|arrived| now.since(arrived) >= self.timers.longest_unmerged_restriction)
+            && !self.is_healing(now, &restrictions)
     }
 
     /// The last choice, with further events in the slots that it leaves free.

@@ -9,7 +9,7 @@ use super::{Ancestors, Effect, Graph, Position};
 pub struct ModelEvent {
     /// Its `prev_events`.
     pub parents: Vec<Position>,
-    /// What it does. Every event that restricts is taken to be in force.
+    /// What it does.
     pub effect: Effect,
     /// Its sender's user ID.
     pub sender: String,
@@ -24,6 +24,8 @@ pub struct Model {
     extremities: BTreeSet<Position>,
     /// The events whose states count as ancient.
     pub ancient: BTreeSet<Position>,
+    /// The events that restrict, but fail in the replay. All others are in force.
+    pub overruled: BTreeSet<Position>,
 }
 
 impl ModelEvent {
@@ -37,7 +39,8 @@ impl ModelEvent {
 impl Default for Model {
     fn default() -> Self {
         let events = vec![ModelEvent::message(&[])];
-        Self { events, extremities: BTreeSet::from([Position::FIRST]), ancient: BTreeSet::new() }
+        let extremities = BTreeSet::from([Position::FIRST]);
+        Self { events, extremities, ancient: BTreeSet::new(), overruled: BTreeSet::new() }
     }
 }
 
@@ -87,6 +90,6 @@ impl Graph for Model {
     }
 
     fn replay(&mut self, _: &[Position], _: &Ancestors, candidates: &[Position]) -> Vec<Position> {
-        candidates.to_vec()
+        candidates.iter().copied().filter(|event| !self.overruled.contains(event)).collect()
     }
 }

@@ -298,48 +298,87 @@ fn a_slow_backlog_full_of_bans_is_not_merged_anew_by_every_event() {
     }
 }
 
-/// In which seconds of a backlog that takes `seconds` a large room's events wait, and in which they merge.
-fn waits_and_merges_amid_a_backlog(seconds: u64, bans_a_second: usize) -> [Vec<u64>; 2] {
-    let mut server = Server::new(1);
-    server.parents.use_dummy_events(true);
-    server.room.chain(&[TIP], 5000);
-    server.choose();
-    server.wait(TIMERS.settling);
-    let (mut backlog, mut waits, mut merges) = (TIP, Vec::new(), Vec::new());
-    for second in 0..seconds + 5 {
-        if second < seconds {
-            server.parents.expect_backlog(server.now, &mut server.room);
-            backlog = server.room.chain(&[backlog], 2000);
-            for _ in 0..bans_a_second {
-                backlog = server.push(&[backlog], HONEST, Effect::Restricts);
-            }
-        } else if second == seconds {
-            server.parents.note_backlog(server.now.time, false);
-        }
-        if server.parents.awaits_heal(server.now.time, &mut server.room) {
-            waits.push(second);
-        } else {
-            let parents = server.for_event();
-            merges.extend(parents.contains(&backlog).then_some(second));
-            server.push(&parents, OWN, Effect::Joins);
-        }
-        server.wait(Duration::from_secs(1));
+/// A backlog that a large room takes in.
+struct Backlog {
+    /// For how long events come.
+    seconds: u64,
+    bans_a_second: usize,
+    /// Whether some server goes on claiming to have more after that.
+    is_claimed_for_ever: bool,
+}
+
+impl Backlog {
+    /// The seconds in which an event first merges it, and in which a template does.
+    fn merged_at(&self, before: impl Fn(&mut Server)) -> [Option<u64>; 2] {
+        [Server::for_event, |it: &mut Server| it.for_template(WIDE)].map(|parents_of| {
+            let mut server = Server::new(1);
+            server.parents.use_dummy_events(true);
+            server.room.chain(&[TIP], 5000);
+            server.choose();
+            before(&mut server);
+            server.wait(TIMERS.settling);
+            let mut tip = TIP;
+            let merges = |&second: &u64| {
+                if second < self.seconds || self.is_claimed_for_ever {
+                    server.parents.expect_backlog(server.now, &mut server.room);
+                } else if second == self.seconds {
+                    server.parents.note_backlog(server.now.time, false);
+                }
+                if second < self.seconds {
+                    tip = server.room.chain(&[tip], 2000);
+                    for _ in 0..self.bans_a_second {
+                        tip = server.push(&[tip], HONEST, Effect::Restricts);
+                    }
+                }
+                let parents = parents_of(&mut server);
+                server.push(&parents, OWN, Effect::Joins);
+                server.wait(Duration::from_secs(1));
+                parents.contains(&tip)
+            };
+            (0..=120).find(merges)
+        })
     }
-    [waits, merges]
 }
 
 #[test]
-fn in_a_large_room_events_wait_for_a_slow_backlog_rather_than_merge_half_of_it() {
-    assert_eq!(waits_and_merges_amid_a_backlog(27, 5), [vec![], vec![27]]);
-    assert_eq!(waits_and_merges_amid_a_backlog(50, 5), [Vec::from_iter(29..50), vec![50]]);
+fn a_large_room_does_not_merge_half_of_a_slow_backlog_with_bans() {
+    let backlog = |seconds| Backlog { seconds, bans_a_second: 5, is_claimed_for_ever: false };
+    assert_eq!(backlog(27).merged_at(|_| ()), [27, 29].map(Some));
+    assert_eq!(backlog(50).merged_at(|_| ()), [50, 50].map(Some));
 }
 
 #[test]
-fn events_do_not_wait_for_ever_nor_for_a_backlog_without_bans() {
-    let [waits, merges] = waits_and_merges_amid_a_backlog(130, 21);
-    assert_eq!((waits, merges[0]), (Vec::from_iter(29..120), 120));
-    let [waits, merges] = waits_and_merges_amid_a_backlog(50, 0);
-    assert!(waits.is_empty() && merges[0] < PROMISE.as_secs(), "{waits:?} {merges:?}");
+fn old_bans_that_are_not_in_force_do_not_have_half_of_a_backlog_merged() {
+    let backdated_bans = |server: &mut Server| {
+        for _ in 0..30 {
+            let ban = server.push(&[Position::new(5)], "@demoted:hostile", Effect::Restricts);
+            server.room.ancient.extend([ban]);
+            server.room.overruled.extend([ban]);
+        }
+        server.choose();
+        server.wait(TIMERS.longest_heal);
+    };
+    let backlog = Backlog { seconds: 50, bans_a_second: 5, is_claimed_for_ever: false };
+    assert_eq!(backlog.merged_at(backdated_bans), [50, 50].map(Some));
+}
+
+#[test]
+fn a_server_that_claims_to_have_more_keeps_no_backlog_s_bans_unmerged() {
+    let backlog = Backlog { seconds: 10, bans_a_second: 21, is_claimed_for_ever: true };
+    let merged_at = backlog.merged_at(|_| ());
+    assert!(
+        merged_at.iter().all(|it| it.is_some_and(|at| at < PROMISE.as_secs())),
+        "{merged_at:?}"
+    );
+}
+
+#[test]
+fn a_backlog_is_not_waited_for_without_end_nor_without_bans() {
+    let backlog =
+        |bans_a_second| Backlog { seconds: 130, bans_a_second, is_claimed_for_ever: true };
+    assert_eq!(backlog(21).merged_at(|_| ()), [120, 120].map(Some));
+    let [event, _] = backlog(0).merged_at(|_| ());
+    assert!(event.is_some_and(|at| at < PROMISE.as_secs()), "{event:?}");
 }
 
 #[test]

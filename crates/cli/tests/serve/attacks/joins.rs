@@ -1,12 +1,14 @@
 //! Attacks on a newcomer's way into a room.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use roomstate_event::EventId;
 use roomstate_lab::loopback::Fate;
+use serde_json::json;
 
 use crate::harness::eventually;
 use crate::scene::Scene;
+use crate::strangers::Stranger;
 use crate::syncing::boaster;
 
 /// Events and templates descend from a ban within this time.
@@ -55,25 +57,65 @@ fn a_contact_s_template_from_before_a_ban_in_a_quiet_room_gives_way_to_a_fresh_o
     }
 }
 
+/// Lets in three servers that claim to be far ahead.
+fn add_boasters(scene: &Scene) -> [Stranger; 3] {
+    [(); 3].map(|()| {
+        let (boaster, contact) = (boaster(), &scene.residents[0]);
+        let join = boaster.make_join(contact, &scene.room_id, &format!("@bo:{}", boaster.name));
+        assert!(boaster.put_join(contact, &join.unwrap()));
+        boaster
+    })
+}
+
+/// Has each of them tell each resident that it has news.
+fn boast(scene: &Scene, boasters: &[Stranger]) {
+    let path = scene.remote_path(&format!("heads?newest={}", EventId::from_bytes([7; 32])));
+    for boaster in boasters {
+        scene.residents.iter().for_each(|node| drop(boaster.get(node, &path)));
+    }
+}
+
 #[test]
 fn members_that_claim_for_ever_to_be_ahead_stop_nothing() {
     let mut scene = Scene::new(3);
-    let boasters = [(); 3].map(|()| boaster());
-    for boaster in &boasters {
-        let join = boaster.make_join(
-            &scene.residents[0],
-            &scene.room_id,
-            &format!("@bo:{}", boaster.name),
-        );
-        assert!(boaster.put_join(&scene.residents[0], &join.unwrap()));
-    }
-    scene.assert_survives(|scene| {
-        let path = scene.remote_path(&format!("heads?newest={}", EventId::from_bytes([7; 32])));
-        for (boaster, node) in
-            boasters.iter().flat_map(|it| scene.residents.iter().map(move |node| (it, node)))
-        {
-            let _ = boaster.get(node, &path);
+    let boasters = add_boasters(&scene);
+    scene.assert_survives(|scene| boast(scene, &boasters));
+}
+
+/// To a large room this looks like a heal whose backlog is slow, and which is not to be merged yet.
+#[test]
+fn a_moderator_s_endless_backlog_of_bans_stops_no_event_and_no_template() {
+    let mut scene = Scene::new(1);
+    scene.residents[0].arguments.extend(["--set".into(), "limits.ancient_entries=1000".into()]);
+    let [moderator, target] = [(); 2].map(|()| scene.add_player());
+    scene.set_power(0, json!({&moderator.user: 50}));
+    let boasters = add_boasters(&scene);
+    let mut sketch = scene.sketch(0);
+    let fork = sketch.head();
+    sketch.messages(&target, fork, 2000);
+    scene.deliver(0, &mut sketch);
+    scene.restart_all();
+
+    let mut tip = sketch.messages(&moderator, fork, 1500);
+    tip = sketch.set_membership(&moderator, tip, &target.user, "ban");
+    boast(&scene, &boasters);
+    let began = Instant::now();
+    while began.elapsed() < PROMISE + Duration::from_secs(3) {
+        for _ in 0..21 {
+            let user = format!("@spam{}:far.invalid", sketch.room.len());
+            tip = sketch.set_membership(&moderator, tip, &user, "ban");
         }
+        boast(&scene, &boasters);
+        std::thread::sleep(Duration::from_secs(1));
+        scene.deliver(0, &mut sketch);
+        let secret = scene.say(0);
+        scene.template_parents(0);
+        assert!(!scene.shows(0, &target, secret) && !scene.offers_join(0, &target));
+    }
+    eventually(|| {
+        boast(&scene, &boasters);
+        let parents = scene.template_parents(0);
+        scene.sketch(0).descends(&parents, tip)
     });
 }
 

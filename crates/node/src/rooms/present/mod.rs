@@ -148,18 +148,7 @@ impl Present<'_> {
 
     /// The `prev_events` for a new event of one of our users.
     pub fn parents_for_event(&mut self) -> Result<Vec<EventId>, JobError> {
-        self.require_healed()?;
         self.derive(|parents, graph| parents.for_event(now().time, graph))
-    }
-
-    fn require_healed(&mut self) -> Result<(), JobError> {
-        let (parents, mut graph) = self.parts();
-        match parents.awaits_heal(now().time, &mut graph) {
-            true => {
-                Err(JobError::overloaded("this server is still merging a partition's other side"))
-            }
-            false => Ok(()),
-        }
     }
 
     /// The `prev_events` for a dummy event that feeds or templates want, if it is still needed.
@@ -199,7 +188,6 @@ impl Present<'_> {
 
     /// The `prev_events` for a join template.
     pub fn parents_for_template(&mut self, joiner: Joiner) -> Result<Vec<EventId>, JobError> {
-        self.require_healed()?;
         self.derive(|parents, graph| parents.for_template(now(), graph, joiner))
     }
 
