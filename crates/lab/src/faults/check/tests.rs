@@ -3,7 +3,7 @@
 use roomstate_event::{EventId, Pdu};
 use roomstate_testkit::hostile;
 
-use super::{Oracle, check};
+use super::{Oracle, check, check_answers};
 use crate::faults::fault::Fault;
 use crate::faults::promise::Promise;
 use crate::faults::record::*;
@@ -184,6 +184,34 @@ fn forgetting_is_noticed() {
     expect(&[Promise::NothingLost], |it| {
         it.record.holdings.iter_mut().for_each(|it| _ = it.events.pop())
     });
+}
+
+#[test]
+fn only_a_newcomer_s_own_answers_may_rest_on_an_event_that_no_resident_has() {
+    let answer_at_it = |server: usize, asked: Option<Asked>, loses_disk: bool| {
+        let mut story = Story::new();
+        story.record.calls.clear();
+        story.answer(server, Place::Before(story.last()));
+        if let Some(asked) = asked {
+            story.record.calls[0].asked = asked;
+        }
+        if loses_disk {
+            story.lose_disk();
+        }
+        let (last, others) = story.events.split_last().unwrap();
+        let mut oracle = Oracle::new(others.iter()).unwrap().set_aside(vec![last.clone()]);
+        story.record.holdings.iter_mut().for_each(|it| _ = it.events.pop());
+        let found = check_answers(&story.record, std::slice::from_mut(&mut oracle)).broken;
+        let is_loss = |(promise, what): &(Promise, String)| {
+            *promise == Promise::NothingLost && what.contains("no resident has")
+        };
+        assert!(found.iter().all(|(promise, _)| *promise != Promise::RightState), "{found:?}");
+        found.iter().any(is_loss)
+    };
+    assert!(answer_at_it(0, None, false), "a resident has answered for it");
+    assert!(answer_at_it(3, Some(Asked::Join), false), "it is a verified join");
+    assert!(!answer_at_it(3, None, false), "only the newcomer has answered for it");
+    assert!(!answer_at_it(0, None, true), "it was never acknowledged, and went with a disk");
 }
 
 #[test]
