@@ -2,11 +2,12 @@
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use roomstate_event::{Pdu, RoomVersion, SigningKey, Template};
-use roomstate_room::Room;
-use roomstate_store::{Cause, Database, Store, StoreError};
+use roomstate_room::{Log, Room};
+use roomstate_store::{Cause, Database, Store, StoreError, is_damage};
 
 const NAME: &str = "example.org";
 const COMMITS: usize = 12;
@@ -145,6 +146,70 @@ fn after_a_crash_damage_to_any_file_is_harmless_or_known() {
 fn after_a_clean_stop_damage_to_any_file_is_harmless_or_known() {
     let events = events();
     damage_every_file(&images(&events)[COMMITS], &events);
+}
+
+/// The records and the rows of a file that is too large to be checked when it is opened.
+const LARGE: (u64, u64) = (24_000, 200);
+
+fn large_value(number: u64) -> Vec<u8> {
+    // One in eight needs an overflow page.
+    number.to_le_bytes().repeat(if number.is_multiple_of(8) { 1500 } else { 200 })
+}
+
+/// Checks a large file as a server does in the background. If that finds nothing, every record and
+/// row is read by its key, and must be right.
+fn check_large_file(file: &Path) -> std::io::Result<()> {
+    let mut database = Database::open_checked(file)?;
+    while database.has_unchecked_records() {
+        database.check_some_records()?;
+    }
+    let mut record = Vec::new();
+    for at in 0..LARGE.0 {
+        database.read(at, &mut record)?;
+        assert!(record == large_value(at), "record {at}");
+    }
+    for row in 0..LARGE.1 {
+        assert!(database.get("table", &row.to_le_bytes())? == Some(large_value(row)), "row {row}");
+    }
+    Ok(())
+}
+
+#[test]
+fn damage_to_a_file_of_more_than_64_mib_is_harmless_or_known() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("large.db");
+    let mut database = Database::open_unsynced(&path).unwrap();
+    (0..LARGE.0).for_each(|at| assert_eq!(database.append(&large_value(at)).unwrap(), at));
+    (0..LARGE.1).for_each(|it| database.put("table", &it.to_le_bytes(), &large_value(it)).unwrap());
+    database.close().unwrap();
+    assert!(Database::open_checked(&path).unwrap().has_unchecked_records());
+    check_large_file(&path).unwrap();
+
+    // The B-trees' inner pages are what only a small file has checked at the start.
+    let bytes = fs::read(&path).unwrap();
+    let pages = || (0..bytes.len()).step_by(8192);
+    let inner = pages().filter(|&page| matches!(bytes[page], 2 | 5) && bytes[page + 1] == 0);
+    let in_inner = inner.step_by(3).flat_map(|page| [4, 11, 13, 8189, 8191].map(|at| page + at));
+    let in_others = pages().step_by(700).flat_map(|page| [3, 4, 9, 8000].map(|at| page + at));
+    let (file, mut harmed) = (fs::File::options().write(true).open(&path).unwrap(), 0);
+    let mut expect_known = |what: String, start: usize, end: usize| {
+        let outcome = std::panic::catch_unwind(|| check_large_file(&path));
+        if let Err(error) = outcome.unwrap_or_else(|_| panic!("{what}: the loss is silent")) {
+            assert!(is_damage(&error), "{what}: {error}");
+            harmed += 1;
+        }
+        file.write_all_at(&bytes[start..end], start as u64).unwrap();
+    };
+    for at in in_inner.chain(in_others) {
+        file.write_all_at(&[bytes[at] ^ 1 << (at / 8192 % 8)], at as u64).unwrap();
+        expect_known(format!("a bit flipped at {at}"), at, at + 1);
+    }
+    for cut in [1, 8192, 1 << 20].map(|lost| bytes.len() - lost) {
+        file.set_len(cut as u64).unwrap();
+        expect_known(format!("cut at {cut}"), cut, bytes.len());
+    }
+    assert!(harmed > 40, "only {harmed} mattered");
+    check_large_file(&path).unwrap();
 }
 
 #[test]

@@ -99,5 +99,7 @@ fn the_graph_has_events_that_wait_and_what_they_wait_for() {
     assert_eq!(shown["status"], "not_yet_resolvable");
     assert!(shown["missing"].as_array().unwrap().contains(&json!(withheld)));
     assert_eq!(ask("graph?seek=waiting".into()).status, 200);
+    let count = ask("graph?limit=1".into()).json["waiting"].take();
+    assert!(count.as_u64() > Some(0) && count == ask("state".into()).json["waiting"], "{count}");
     ask(format!("graph?at={withheld}")).assert_error(404, "M_NOT_FOUND");
 }
