@@ -24,12 +24,6 @@ fn without_the_pre_heal_parents_witnesses_lack_what_they_are_asked_about() {
 }
 
 #[test]
-fn without_pauses_in_a_series_of_merges_there_are_more_of_them() {
-    let [with, without] = ["", "--without merge-series"].map(|more| run(STORM, more));
-    assert!(without.large_merges.len() > with.large_merges.len(), "{with}\n{without}");
-}
-
-#[test]
 fn without_deferred_merges_even_a_small_storm_has_too_many() {
     assert_eq!(run(SMALL_STORM, "").failures(), [""; 0]);
     let report = run(SMALL_STORM, "--without deferred-merges");

@@ -110,6 +110,7 @@ impl Feeds {
         let (world, this, now) = (&self.world, self.clone(), self.world.clock.time());
         let (events, mut room) = (world.events.borrow(), world.room(server));
         let heads = room.choose(&events, |parents, room| parents.for_feed(now, room));
+        self.world.residents[server].dummy_inbox.send(());
         let done = world.network.charge(server, room.resolve(&events, &heads));
         let input =
             publisher::Input::Heads(world.network.is_up(server).then(|| events.ids(heads).into()));

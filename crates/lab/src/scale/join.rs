@@ -208,6 +208,7 @@ impl Joining {
         let query = TemplateQuery { witnesses, threshold: self.arrival.threshold, wants_signed };
         let (node, events) = (&world.residents[server], world.events.borrow());
         let (parents, statements) = self.signed_parents(server, &query).unwrap_or_else(|| {
+            node.dummy_inbox.send(());
             let is_wide = node.sync.borrow().contacts().are_widespread(world.timers);
             let parents = world.room(server).choose(&events, |parents, room| {
                 parents.for_template(now, room, Joiner::Verifying { is_wide })

@@ -33,6 +33,7 @@ use self::gossip::Gossip;
 use self::join::{JoinRecord, Joining};
 use self::network::{Server, time_of};
 pub use self::report::{Report, Spread};
+use self::room::EventIndex;
 use self::sync::Syncing;
 use self::world::World;
 use crate::storm::harborline::{Hardship, MIN_RESIDENTS, Weather};
@@ -109,6 +110,7 @@ pub fn simulate(args: &Args) -> Result<Report> {
     for server in 0..residents {
         clock.spawn(Syncing { world: world.clone(), gossip: gossip.clone(), server }.run());
         clock.spawn(feeds.clone().publish(server));
+        clock.spawn(keep_sending_dummy_events(world.clone(), gossip.clone(), server));
     }
     let again =
         schedule.users.iter().map(|&it| UserJoin { at_ms: it.at_ms + schedule.duration_ms, ..it });
@@ -144,7 +146,15 @@ fn timers_without(mechanism: Option<Mechanism>) -> &'static Timers {
         Some(Mechanism::PreHealParents) => &Timers { longest_pre_heal: ZERO, ..Timers::DEFAULT },
         Some(Mechanism::MergeSeries) => &Timers { longest_merge_series: ZERO, ..Timers::DEFAULT },
         Some(Mechanism::DeferredMerges) => {
-            &const { Timers { merge_quiet_period: ZERO..=ZERO, merge_overdue: ZERO, ..Timers::DEFAULT } }
+            &const {
+                Timers {
+                    merge_quiet_period: ZERO..=ZERO,
+                    merge_overdue: ZERO,
+                    feed_merge_overdue: ZERO,
+                    foreign_merge: ZERO,
+                    ..Timers::DEFAULT
+                }
+            }
         }
     }
 }
@@ -154,10 +164,41 @@ fn add_user(world: &World, gossip: &Rc<Gossip>, server: Server, number: usize) {
     if !world.network.is_up(server) {
         return;
     }
-    let (now, user) = (world.clock.now(), format!("@user{number}:{}", world.network.name(server)));
-    let mut events = world.events.borrow_mut();
-    let parents = world.room(server).choose(&events, |it, room| it.for_event(now.time, room));
-    let event = events.add(None, parents, Effect::Joins, user.into(), now.unix_ms);
+    let now = world.clock.time();
+    let parents =
+        world.room(server).choose(&world.events.borrow(), |it, room| it.for_event(now, room));
+    send_event(world, gossip, (server, number), parents, Effect::Joins);
+    world.residents[server].dummy_inbox.send(());
+}
+
+/// Makes the merges that a resident leaves to a dummy event, as a large room does.
+async fn keep_sending_dummy_events(world: Rc<World>, gossip: Rc<Gossip>, server: Server) {
+    let mut inbox = world.residents[server].dummy_inbox.open();
+    while world.clock.next(&mut inbox, None).await.is_some() {
+        if !world.network.is_up(server) || !world.room(server).wants_dummy_event() {
+            continue;
+        }
+        let parents = world.room(server).choose(&world.events.borrow(), |it, room| {
+            it.for_dummy_event(world.clock.time(), room).unwrap_or_default()
+        });
+        if !parents.is_empty() {
+            send_event(&world, &gossip, (server, 0), parents, Effect::Message);
+        }
+    }
+}
+
+/// Has a resident make an event for the user with this number, and spread it.
+fn send_event(
+    world: &World,
+    gossip: &Rc<Gossip>,
+    (server, user): (Server, usize),
+    parents: Vec<EventIndex>,
+    effect: Effect,
+) {
+    let (mut events, unix_ms) = (world.events.borrow_mut(), world.clock.now().unix_ms);
+    world.network.charge(server, world.room(server).resolve(&events, &parents));
+    let sender = format!("@user{user}:{}", world.network.name(server));
+    let event = events.add(None, parents, effect, sender.into(), unix_ms);
     drop(events);
     gossip.publish(server, event);
 }

@@ -33,8 +33,9 @@ impl Resident {
         random: Random,
     ) -> Self {
         let room = Room(events, &log);
-        let parents =
+        let mut parents =
             Parents::new(now.time, &room, room.forward_extremities(), name, timers, random);
+        parents.use_dummy_events(true);
         let mut resident = Self {
             timers,
             log,
@@ -68,13 +69,24 @@ impl Resident {
         chosen.into_iter().map(|position| self.log.at(position)).collect()
     }
 
+    /// Whether a choice of parents has left a merge to a dummy event.
+    pub fn wants_dummy_event(&self) -> bool {
+        self.parents.wants_dummy_event()
+    }
+
     /// Adds a new event whose parents are here. Returns what resolving those has cost.
     pub fn insert(&mut self, now: Now, events: &Events, event: EventIndex) -> Duration {
         self.log.push(events, event);
         if events.get(event).sides == super::room::BOTH_SIDES {
             self.merged_at.get_or_insert(now.time);
         }
-        self.resolve(events, &events.get(event).parents)
+        let known_merges = self.large_merges.len();
+        let cost = self.resolve(events, &events.get(event).parents);
+        // Its own merges were worked out when it chose their parents, so this one is another server's.
+        if self.large_merges.len() > known_merges {
+            self.parents.expect_merge(now.time);
+        }
+        cost
     }
 
     /// What it costs to resolve the states after these events.

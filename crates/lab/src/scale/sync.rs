@@ -96,7 +96,8 @@ impl Syncing {
             Some(Ending::Later) => Outcome::Ahead,
             Some(Ending::Failed(_)) | None => Outcome::Unhelpful,
         };
-        if pull.has_transfer() && outcome != Outcome::Ahead && !theirs.amid_backlog {
+        let has_all = matches!(outcome, Outcome::UpToDate { .. }) && !theirs.amid_backlog;
+        if pull.has_transfer() && has_all {
             self.note_backlog(false);
         }
         let (cursor, was_far_ahead) = (pull.cursor(), pull.inserted() > NEARBY);

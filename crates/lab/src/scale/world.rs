@@ -35,6 +35,8 @@ pub struct Node {
     room: RefCell<Resident>,
     pub sync: RefCell<RoomSync>,
     pub sync_inbox: Inbox<sync::Input>,
+    /// Is told whenever a choice of parents may have left a merge to a dummy event.
+    pub dummy_inbox: Inbox<()>,
     pub kept: RefCell<KeptStatements>,
     /// Is called once, at the room's next commit.
     pub on_commit: Cell<Option<Box<dyn FnOnce()>>>,
@@ -68,6 +70,7 @@ impl World {
                 room: room.into(),
                 sync: RoomSync::new(now, name, &[], timers.clone(), second).into(),
                 sync_inbox: Inbox::default(),
+                dummy_inbox: Inbox::default(),
                 kept: RefCell::default(),
                 on_commit: Cell::default(),
                 questions: Cell::default(),
