@@ -8,7 +8,7 @@ FROM rust:1.95-bookworm AS build
 WORKDIR /source
 COPY Cargo.toml Cargo.lock ./
 COPY crates crates
-RUN cargo build --release --locked -p roomstate-cli && strip target/release/roomstate
+RUN cargo build --release --locked -p roomstate-cli
 
 FROM debian:bookworm-slim
 RUN useradd --system --uid 991 roomstate && install -d -o roomstate -m 700 /data /key

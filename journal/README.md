@@ -135,3 +135,4 @@ These are in the order in which they happened.
 - [fuzzing.md](fuzzing.md): thirteen fuzz targets, and what they do not cover.
 - [mutants.md](mutants.md): what each crate's own tests missed, among them seals that could all be zero.
 - [layout.md](layout.md): cutting the server into crates, and the size that was not reached.
+- [build-cost.md](build-cost.md): a program under 50 MB, and why the first build is no quicker without link-time optimisation.
