@@ -55,6 +55,9 @@ The author of the proposal answered the first four, and the next section's first
 The Python verifier had guessed wrongly in these: it let `"m.federate": 1` federate, demanded an `@` of the authorising user, and took events that were too large, had too long a name,
 or cited version 12's create event.
 
+A later reading of those corrections against the Rust code found two of them too narrow. From room version 11 a name has at most 255 *bytes*, and an event's size also
+counts the signature of the server that authorises a restricted join. The text and the Python verifier now say both.
+
 ## What this has not tested
 
 - **State resolution.** A newcomer needs none. The vectors' forks conflict, and the witnesses' signatures stand for the result.

@@ -210,6 +210,7 @@ def read_signed_event(r, room):
         event |= extra
     names = [event.get(name, "") for name in ["room_id", "sender", "state_key", "type"]]
     require(all(len(name) <= 255 for name in names), "a name in an event has too many characters")
+    require(room.version < 11 or all(len(name.encode()) <= 255 for name in names), "a name in an event has too many bytes")
     require(nesting(event) <= 127, "an event is nested too deeply")
 
     mismatched, content_hash = bool(form & 0x40), H(canonical(event))
@@ -225,8 +226,13 @@ def read_signed_event(r, room):
     if mismatched:
         require(event == redacted(event, room.version), "a copy is neither whole nor redacted")
         require(not needs_to_be_whole(event, room.version), "an event is redacted that needs to be whole")
-    shortest_signature = {server_of(event["sender"]): {"ed25519:": unpadded(bytes(64))}}
-    require(len(canonical(event | {"signatures": shortest_signature})) <= 65536, "an event is too large")
+    signers = [event["sender"]]
+    if room.version >= 8 and event["type"] == "m.room.member" and event["content"].get("membership") == "join":
+        signers.append(event["content"].get("join_authorised_via_users_server"))
+    servers = [server_of(user) for user in signers if isinstance(user, str) and ":" in user]
+    require(all(len(server.encode()) <= 1020 for server in servers), "a signer's name is too long")
+    shortest_signatures = {server: {"ed25519:": unpadded(bytes(64))} for server in servers}
+    require(len(canonical(event | {"signatures": shortest_signatures})) <= 65536, "an event is too large")
     return Event(r.implied(reference_hash(event, room.version)), event, mismatched, signatures)
 
 
