@@ -1,6 +1,9 @@
 # The full storm with members collapses at the heal
 
-**This is not fixed.** The entry says what we saw, and what to try next.
+**The problem.** With attackers among its servers, the storm of 3,000 joins collapsed when the partition healed, and most later joins never finished.
+
+**The decision.** This entry fixed nothing. It traces the collapse to large merges that hold up a resident for seconds, and lists what to try.
+[The next entry](merges-beside-the-room.md) tries those things.
 
 ## How we knew
 

@@ -41,7 +41,7 @@ cache of busy keys shared between threads. Signatures already run on every core.
 Forcing curve25519-dalek's AVX-512 backend (`--cfg curve25519_dalek_backend="avx512"`) gave 45.2 µs for
 `verify_strict` and 9.9 for batches of 16,384. That is within the spread between runs, so builds stay plain.
 
-**Batches: our own, on curve25519-dalek.** I expected it to beat zebra, and it does not: they do the same sum, and
+**Batches: our own, on curve25519-dalek.** We expected it to beat zebra, and it does not: they do the same sum, and
 once the 1 µs is allowed for they are level. It stays because the weights must come from a hash of the batch (a
 verifier has no I/O, so no random numbers) and zebra does not show its per-signature hashes, so every message would
 be hashed twice. Zebra also accepts keys of small order, for which anyone can sign, so it would need a wrapper anyway.
