@@ -15,8 +15,6 @@ use crate::{JobError, LiveRoom};
 /// member notices as a gap, and asks for in a page.
 const FRAME_WINDOW: usize = 1 << 14;
 const PAGE_WINDOW: usize = 1 << 18;
-/// The backlog of a heal may lie between an unmerged event and the heads.
-const UNMERGED_WINDOW: usize = 1 << 16;
 /// About as many ordinary events as fit in a frame.
 const UNMERGED_EVENTS: usize = 200;
 
@@ -27,6 +25,8 @@ pub(super) struct Round {
     pub statement: Statement,
     /// The newest of the forward extremities that the heads leave out, oldest first.
     pub unmerged: Seals,
+    /// The `origin_server_ts` of each of those.
+    unmerged_ms: Vec<i64>,
     /// Whether the heads leave events out only to spare the witnesses, so that the next round is due.
     pub lags: bool,
 }
@@ -46,9 +46,17 @@ impl Round {
         let others = room.present().unmerged_for_feed(at.events())?;
         let newest = &others[others.len().saturating_sub(MAX_SEALS)..];
         let links = newest.iter().filter_map(|id| room.link(id)).collect();
+        let positions = newest.iter().filter_map(|id| room.position(id));
+        let unmerged_ms = positions.map(|position| room.timestamp_at(position)).collect();
         let statement = room.statement(&at)?;
         let unmerged = Seals { create: statement.create, links };
-        Ok(Self { heads: at.events().into(), statement, unmerged, lags })
+        Ok(Self { heads: at.events().into(), statement, unmerged, unmerged_ms, lags })
+    }
+
+    /// The unmerged extremities from before a moment. A member that joined then does not wait for them.
+    pub fn unmerged_before(&self, unix_ms: i64) -> Heads {
+        let links = self.unmerged.links.iter().zip(&self.unmerged_ms);
+        links.filter(|(_, sent_ms)| **sent_ms < unix_ms).map(|(link, _)| link.id).collect()
     }
 
     /// The update for members that have the heads `held`, and may see the same copies of events as
@@ -81,7 +89,7 @@ impl Round {
     ) -> Result<Body, JobError> {
         let held = [&self.heads[..], sent].concat();
         let positions = loop {
-            let positions = room.events_between(wanted, &held, frame::MAX_EVENTS, UNMERGED_WINDOW);
+            let positions = room.present().unmerged_events(wanted, &held, frame::MAX_EVENTS);
             if positions.len() <= UNMERGED_EVENTS || wanted.len() == 1 {
                 break positions;
             }

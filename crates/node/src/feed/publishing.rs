@@ -49,6 +49,8 @@ pub(super) struct Application {
     pub sender: Sender,
     pub subscriber: Subscriber,
     pub held: Heads,
+    /// The `origin_server_ts` of the member's join.
+    pub joined_ms: i64,
     /// It is dropped if there is no place for the member.
     pub granted: oneshot::Sender<mpsc::Receiver<Pieces>>,
 }
@@ -58,8 +60,9 @@ struct OpenFeed {
     sender: Sender,
     witnesses: Vec<ServerName>,
     held: Heads,
-    /// The unmerged extremities that the member has been sent.
-    unmerged: Heads,
+    joined_ms: i64,
+    /// The unmerged extremities that the member has been sent or does not need, from its first round on.
+    unmerged: Option<Heads>,
     out: mpsc::Sender<Pieces>,
     /// An update is being packed from `held`, so the next one must wait for a later round.
     is_packing: bool,
@@ -123,16 +126,19 @@ impl Publishing {
         self.publisher.handle(now().time, input);
     }
 
-    fn consider(&mut self, Application { sender, subscriber, held, granted }: Application) {
+    fn consider(&mut self, application: Application) {
+        let Application { sender, subscriber, held, joined_ms, granted } = application;
         // A server needs one feed. It asks again when it has given up on the old connection.
         let earlier = self.outlets.iter().find(|(_, outlet)| outlet.sender.name == sender.name);
         earlier.map(|(id, _)| *id).into_iter().for_each(|id| self.end(id));
 
         let (id, (out, messages)) = (FeedId(self.next_feed), mpsc::channel(UNREAD_MESSAGES));
         self.next_feed += 1;
-        let (unmerged, witnesses) = (Heads::default(), subscriber.witnesses.clone());
-        self.outlets
-            .insert(id, OpenFeed { sender, witnesses, held, unmerged, out, is_packing: false });
+        let (unmerged, witnesses) = (None, subscriber.witnesses.clone());
+        self.outlets.insert(
+            id,
+            OpenFeed { sender, witnesses, held, joined_ms, unmerged, out, is_packing: false },
+        );
         self.tell(Input::Subscribed(id, subscriber));
         self.act();
         if self.outlets.contains_key(&id) && granted.send(messages).is_ok() {
@@ -216,12 +222,14 @@ impl Publishing {
     fn pack_unmerged(&mut self, round: &Arc<Round>, members: Vec<Served>) {
         let mut groups = BTreeMap::<(Heads, Vec<EventId>), Vec<_>>::new();
         for member in members.into_iter().filter(|_| !round.unmerged.links.is_empty()) {
-            let Some(outlet) = self.outlets.get(&member.0) else { continue };
+            let Some(outlet) = self.outlets.get_mut(&member.0) else { continue };
+            let sent =
+                outlet.unmerged.get_or_insert_with(|| round.unmerged_before(outlet.joined_ms));
             let signatures =
                 Vec::from_iter(member.1.iter().filter_map(|it| it.unmerged.as_deref()));
             let signed = round.unmerged.covered_by(member.1.len(), &signatures);
-            let wanted = signed.iter().map(|it| it.id).filter(|id| !outlet.unmerged.contains(id));
-            groups.entry((outlet.unmerged.clone(), wanted.collect())).or_default().push(member);
+            let wanted = signed.iter().map(|it| it.id).filter(|id| !sent.contains(id));
+            groups.entry((sent.clone(), wanted.collect())).or_default().push(member);
         }
         for ((sent, wanted), group) in groups.into_iter().filter(|((_, it), _)| !it.is_empty()) {
             let round = round.clone();
@@ -294,7 +302,7 @@ impl Publishing {
         if let Some(outlet) = self.outlets.get_mut(&id).filter(|it| it.held == round.heads)
             && let Packed::Body(Body { bytes, tips }) = packed
         {
-            outlet.unmerged = tips;
+            outlet.unmerged = Some(tips);
             let signatures =
                 Vec::from_iter(signatures.iter().flat_map(|it| it.unmerged.as_deref()));
             self.send(

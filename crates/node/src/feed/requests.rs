@@ -67,14 +67,15 @@ pub(super) async fn feed(
                 || room.present().check_acl(name).is_ok()
                     && matches!(room.present().is_in_room(name), Ok(true))
         });
-        Ok(Vec::from_iter(witnesses))
+        let joined_ms = room.position(&join).map_or(0, |join| room.timestamp_at(join));
+        Ok((Vec::from_iter(witnesses), joined_ms))
     };
-    let witnesses = room.run_as(sender.clone(), Priority::Live, those_in_room).await?;
+    let (witnesses, joined_ms) = room.run_as(sender.clone(), Priority::Live, those_in_room).await?;
 
     let address = sender.address.unwrap_or(IpAddr::V6(Ipv6Addr::UNSPECIFIED));
     let subscriber = Subscriber { address, witnesses, threshold: threshold.max(1) };
     let (granted, grant) = oneshot::channel();
-    let application = Application { sender, subscriber, held: held.into(), granted };
+    let application = Application { sender, subscriber, held: held.into(), joined_ms, granted };
     let _ = feeds.publisher(&room).try_send(application);
     let Ok(mut messages) = grant.await else {
         let full = MatrixError::from(JobError::overloaded("this resident feeds all that it can"));

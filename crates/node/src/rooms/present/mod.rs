@@ -16,7 +16,7 @@ use rand::SeedableRng;
 use roomstate_event::{EventId, Pdu, ServerName};
 use roomstate_federation::now;
 pub use roomstate_protocol::parents::Joiner;
-use roomstate_protocol::parents::{Ancestors, Parents, Position};
+use roomstate_protocol::parents::{Ancestors, NEAR, Parents, Position};
 use roomstate_protocol::witness::COSTLY_FEED_MERGE;
 use roomstate_protocol::{Random, Time, Timers};
 use roomstate_room::{Restrictions, Room, StateId};
@@ -36,6 +36,8 @@ const TIMERS: &Timers = &Timers::DEFAULT;
 const TABLE: &str = "present";
 const PARENTS_KEY: &str = "parents";
 const HELD_BACK_KEY: &str = "held back";
+/// How far back a feed looks for unmerged events.
+const UNMERGED_WINDOW: usize = 1 << 16;
 
 /// A room as it stands now. [`LiveRoom::present`](super::LiveRoom::present) gives it.
 pub struct Present<'a> {
@@ -184,6 +186,20 @@ impl Present<'_> {
     pub fn unmerged_for_feed(&mut self, heads: &[EventId]) -> Result<Vec<EventId>, JobError> {
         let heads = Vec::from_iter(heads.iter().filter_map(|id| self.room.position(id)));
         self.derive(|parents, graph| parents.unmerged(graph, &heads))
+    }
+
+    /// Up to `limit` of those extremities and their ancestors, the newest first, for a member that
+    /// holds the events `held`. Old events that the chosen parents lead to are left to its heads. After a
+    /// heal a whole backlog may lie between those and a lagging extremity.
+    pub fn unmerged_events(
+        &self,
+        from: &[EventId],
+        held: &[EventId],
+        limit: usize,
+    ) -> Vec<Position> {
+        let (merged, end) = (self.memory.parents.merged(), self.room.end());
+        let is_held = |event| event + NEAR < end && merged.contains(event);
+        self.room.events_between_unless(from, held, (limit, UNMERGED_WINDOW), is_held)
     }
 
     /// The `prev_events` for a join template.

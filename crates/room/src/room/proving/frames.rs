@@ -25,8 +25,21 @@ impl<L: Log> Room<L> {
         limit: usize,
         window: usize,
     ) -> Vec<Position> {
-        let positions =
-            |ids: &[EventId]| Vec::from_iter(ids.iter().filter_map(|id| self.position(id)));
+        self.events_between_unless(from, held, (limit, window), |_| false)
+    }
+
+    /// The same for a caller that can tell at a glance that an event `is_held`, and so are its
+    /// ancestors. The walk does not have to go through those.
+    pub fn events_between_unless(
+        &self,
+        from: &[EventId],
+        held: &[EventId],
+        (limit, window): (usize, usize),
+        is_held: impl Fn(Position) -> bool,
+    ) -> Vec<Position> {
+        let positions = |ids: &[EventId]| {
+            Vec::from_iter(ids.iter().filter_map(|id| self.position(id)).filter(|&it| !is_held(it)))
+        };
         let (from, held) = (positions(from), positions(held));
         let newest = from.iter().chain(&held).copied().max().unwrap_or(Position::FIRST);
         let mut walk = Walk { newest, window, marks: Vec::new(), wanted: 0 };
@@ -41,7 +54,8 @@ impl<L: Log> Room<L> {
                 walk.wanted -= 1;
             }
             if mark != 0 {
-                self.prev_events_at(position).for_each(|parent| walk.mark(parent, mark));
+                let parents = self.prev_events_at(position).filter(|&parent| !is_held(parent));
+                parents.for_each(|parent| walk.mark(parent, mark));
             }
             distance += 1;
         }
