@@ -20,15 +20,77 @@ pub(super) struct Entry {
     pub is_unmerged: bool,
 }
 
+/// An event's row, whose header tells enough for most purposes. Decoding the event means hashing it.
+///
+/// ```text
+/// row = anchor[8] flags id[8] event          the first bytes of the ID
+/// ```
+pub(super) struct Row {
+    pub position: u64,
+    bytes: Vec<u8>,
+}
+
+const FLAGS_AT: usize = 8;
+const ID_BYTES: usize = 8;
+const HEADER_BYTES: usize = FLAGS_AT + 1 + ID_BYTES;
+const REDACTED: u8 = 1;
+const UNMERGED: u8 = 2;
+const BLANK: u8 = 4;
+
+impl Row {
+    /// The row of an event. After a loss, its position may have gone to another.
+    pub fn of(member: &Inner, database: &mut Database, id: &EventId) -> io::Result<Option<Self>> {
+        let Some(position) = position_of(member, database, id)? else { return Ok(None) };
+        let row = Self::at(member, database, position)?;
+        Ok(row.filter(|row| row.bytes[FLAGS_AT + 1..HEADER_BYTES] == id.as_bytes()[..ID_BYTES]))
+    }
+
+    fn at(member: &Inner, database: &mut Database, position: u64) -> io::Result<Option<Self>> {
+        let stored = database.get(TIMELINE, &member.tables.key(position.to_be_bytes()))?;
+        Ok(stored.filter(|bytes| bytes.len() > HEADER_BYTES).map(|bytes| Self { position, bytes }))
+    }
+
+    /// See [`Entry::is_unmerged`].
+    pub fn is_unmerged(&self) -> bool {
+        self.bytes[FLAGS_AT] & UNMERGED != 0
+    }
+
+    /// Whether the event came without its content, although no redaction that we know explains that.
+    pub fn is_blank(&self) -> bool {
+        self.bytes[FLAGS_AT] & BLANK != 0
+    }
+
+    /// Stores that the heads lead to the event now, under the certificate at `anchor`.
+    pub fn mark_merged(
+        mut self,
+        member: &Inner,
+        database: &mut Database,
+        anchor: u64,
+    ) -> io::Result<()> {
+        self.bytes[..FLAGS_AT].copy_from_slice(&anchor.to_be_bytes());
+        self.bytes[FLAGS_AT] &= !UNMERGED;
+        database.put(TIMELINE, &member.tables.key(self.position.to_be_bytes()), &self.bytes)
+    }
+
+    pub fn decode(&self, member: &Inner) -> Option<Entry> {
+        Some(Entry {
+            event: SealedEvent::from_bytes(&self.bytes[HEADER_BYTES..], &member.room).ok()?,
+            anchor: u64::from_be_bytes(*self.bytes.first_chunk()?),
+            is_redacted: self.bytes[FLAGS_AT] & REDACTED != 0,
+            is_unmerged: self.is_unmerged(),
+        })
+    }
+}
+
 /// The entry of an event, with its position.
 pub(super) fn entry_of(
     member: &Inner,
     database: &mut Database,
     id: &EventId,
 ) -> io::Result<Option<(u64, Entry)>> {
-    let Some(position) = position_of(member, database, id)? else { return Ok(None) };
-    let entry = entry_at(member, database, position)?;
-    Ok(entry.filter(|entry| entry.event.pdu.id() == *id).map(|entry| (position, entry)))
+    let entry =
+        Row::of(member, database, id)?.and_then(|row| Some((row.position, row.decode(member)?)));
+    Ok(entry.filter(|(_, entry)| entry.event.pdu.id() == *id))
 }
 
 pub(super) fn position_of(
@@ -45,14 +107,7 @@ pub(super) fn entry_at(
     database: &mut Database,
     position: u64,
 ) -> io::Result<Option<Entry>> {
-    let stored = database.get(TIMELINE, &member.tables.key(position.to_be_bytes()))?;
-    Ok(stored.and_then(|bytes| {
-        let (anchor, rest) = bytes.split_first_chunk()?;
-        let (flags, event) = rest.split_first()?;
-        let event = SealedEvent::from_bytes(event, &member.room).ok()?;
-        let (is_redacted, is_unmerged) = (flags & 1 != 0, flags & 2 != 0);
-        Some(Entry { event, anchor: u64::from_be_bytes(*anchor), is_redacted, is_unmerged })
-    }))
+    Ok(Row::at(member, database, position)?.and_then(|row| row.decode(member)))
 }
 
 pub(super) fn store(
@@ -61,15 +116,11 @@ pub(super) fn store(
     position: u64,
     entry: &Entry,
 ) -> io::Result<()> {
-    let flags = u8::from(entry.is_redacted) | u8::from(entry.is_unmerged) << 1;
-    let header = [&entry.anchor.to_be_bytes()[..], &[flags]].concat();
-    let key = member.tables.key(position.to_be_bytes());
-    database.put(TIMELINE, &key, &[header, entry.event.to_bytes()].concat())
-}
-
-impl Entry {
-    /// Whether it came without its content, although no redaction that we know explains that.
-    pub fn is_blank(&self) -> bool {
-        self.event.is_shown && !self.event.pdu.is_whole() && !self.is_redacted
-    }
+    let Entry { event, anchor, is_redacted, is_unmerged } = entry;
+    let is_blank = event.is_shown && !event.pdu.is_whole() && !is_redacted;
+    let flags = [(*is_redacted, REDACTED), (*is_unmerged, UNMERGED), (is_blank, BLANK)];
+    let flags = flags.into_iter().filter(|(is_set, _)| *is_set).map(|(_, flag)| flag).sum();
+    let id = event.pdu.id();
+    let row = [&anchor.to_be_bytes()[..], &[flags], &id.as_bytes()[..ID_BYTES], &event.to_bytes()];
+    database.put(TIMELINE, &member.tables.key(position.to_be_bytes()), &row.concat())
 }

@@ -28,9 +28,10 @@ use roomstate_store::Database;
 use tokio::sync::mpsc;
 use tokio::time::sleep;
 
+use super::entries::Row;
 use super::residents::Miss;
 use super::unmerged::LastUpdate;
-use super::{Inner, Member, TIMERS, View, entries, paging, timeline};
+use super::{Inner, Member, TIMERS, View, paging, timeline};
 use crate::witness::Inquiry;
 
 /// A feeder gets no more of a member's line than this, nor more than a fifth of its core.
@@ -349,8 +350,7 @@ fn take(
     lacking.extend(timeline::unknown_among(member, database, seals.iter().copied())?);
     lacking.retain(|link: &Link| !held.contains(&link.id));
     for link in blank {
-        let entry = entries::entry_of(member, database, &link.id)?;
-        lacking.extend(entry.filter(|(_, entry)| entry.is_blank()).map(|_| link));
+        lacking.extend(Row::of(member, database, &link.id)?.filter(Row::is_blank).map(|_| link));
     }
     view.confirm(member, database, |id| below.contains(id))?;
     view.progress.widen_gaps(lacking, &old, &held);

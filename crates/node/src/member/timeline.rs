@@ -9,7 +9,7 @@ use roomstate_event::{EventId, server_of};
 use roomstate_store::Database;
 
 use super::ending::{Ending, Handover};
-use super::entries::{Entry, entry_at, entry_of, position_of, store};
+use super::entries::{Entry, Row, entry_at, position_of, store};
 use super::extent::{Cursor, Extent, LARGEST_GAP};
 use super::progress::{ANCHORS, POSITIONS, Progress, TIMELINE, ids_of};
 use super::{Inner, Member, MemberError, View, redactions};
@@ -174,20 +174,21 @@ pub(super) fn append(
 ) -> io::Result<BTreeSet<Link>> {
     let (mut new, mut merged) = (Vec::new(), Vec::new());
     for event in events {
-        match entry_of(member, database, &event.pdu.id())? {
+        match Row::of(member, database, &event.pdu.id())? {
             None => new.push(event),
-            Some((position, old)) if old.is_unmerged => merged.push((position, old)),
+            Some(row) if row.is_unmerged() => merged.push((row, event)),
             // A resident had blanked it. Clients that have passed it get it again.
-            Some((position, old)) if old.is_blank() && event.pdu.is_whole() => {
+            Some(row) if row.is_blank() && event.pdu.is_whole() => {
+                let Some(old) = row.decode(member) else { continue };
                 new.push(SealedEvent { pdu: event.pdu, ..old.event.clone() });
                 let event = SealedEvent { is_shown: false, ..old.event };
-                store(member, database, position, &Entry { event, ..old })?;
+                store(member, database, row.position, &Entry { event, ..old })?;
             }
             Some(_) => {}
         }
     }
     let (mut ids, mut cited) = (HashSet::new(), BTreeSet::<Link>::new());
-    for event in new.iter().chain(merged.iter().map(|(_, entry)| &entry.event)) {
+    for event in new.iter().chain(merged.iter().map(|(_, event)| event)) {
         ids.insert(event.pdu.id());
         cited.extend(&event.record.prev);
         note_own_membership(member, event);
@@ -199,9 +200,7 @@ pub(super) fn append(
     if let Some(certificate) = certificate.filter(|_| !new.is_empty()) {
         database.put(ANCHORS, &member.tables.key(anchor.to_be_bytes()), certificate)?;
     }
-    for (position, entry) in merged {
-        store(member, database, position, &Entry { anchor, is_unmerged: false, ..entry })?;
-    }
+    merged.into_iter().try_for_each(|(row, _)| row.mark_merged(member, database, anchor))?;
     let entry = |event| Entry { event, anchor, is_redacted: false, is_unmerged: false };
     push(member, database, view, new.into_iter().map(entry))?;
     unknown_among(member, database, cited)
@@ -253,8 +252,8 @@ pub(super) fn unknown_among(
 ) -> io::Result<BTreeSet<Link>> {
     let mut unknown = BTreeSet::new();
     for link in links {
-        let entry = entry_of(member, database, &link.id)?;
-        unknown.extend(entry.is_none_or(|(_, entry)| entry.is_unmerged).then_some(link));
+        let row = Row::of(member, database, &link.id)?;
+        unknown.extend(row.is_none_or(|row| row.is_unmerged()).then_some(link));
     }
     Ok(unknown)
 }
