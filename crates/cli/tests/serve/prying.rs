@@ -10,6 +10,7 @@ use roomstate_certificate::frame;
 use roomstate_certificate::steps::Draft;
 use roomstate_event::{EventId, Pdu};
 use roomstate_federation::{ClientError, Request, escape};
+use roomstate_protocol::Timers;
 use roomstate_protocol::feed::wire::{Message, Messages, Update};
 use roomstate_protocol::sync::wire::pack_ids;
 use roomstate_room::Position;
@@ -45,6 +46,14 @@ fn first_update(scene: &Scene, server: &Stranger, subscription: &Value) -> Optio
     })
 }
 
+fn events_of(scene: &Scene, update: &Update) -> Vec<EventId> {
+    let Draft { finding, plan, .. } = Draft::from_bytes(&update.certificate).unwrap().0;
+    let create = &scene.sketch(0).room.event_at(Position::FIRST).unwrap();
+    let context = frame::Context { create, state_hash: finding.state_hash, age: frame::Age::New };
+    let frame = frame::verify(&update.frame, context, plan.anchors[0].claim.links()).unwrap();
+    frame.events.iter().map(|event| event.pdu.id()).collect()
+}
+
 fn subscription(held: EventId, witnesses: &[&String]) -> Value {
     json!({"join": held, "held": [held], "witnesses": witnesses, "threshold": 1})
 }
@@ -61,11 +70,7 @@ fn hidden_history_is_in_no_frame_or_page() {
     let player = scene.add_player();
     let subscription = subscription(hidden, &[&scene.residents[1].name]);
     let update = first_update(&scene, &player.server, &subscription).unwrap();
-    let Draft { finding, plan, .. } = Draft::from_bytes(&update.certificate).unwrap().0;
-    let create = &scene.sketch(0).room.event_at(Position::FIRST).unwrap();
-    let context = frame::Context { create, state_hash: finding.state_hash, age: frame::Age::New };
-    let frame = frame::verify(&update.frame, context, plan.anchors[0].claim.links()).unwrap();
-    assert!(frame.events.iter().any(|event| event.pdu.id() == secret));
+    assert!(events_of(&scene, &update).contains(&secret));
     assert!(!has_secret(&update.to_bytes()));
 
     let page = |id: EventId| {
@@ -73,6 +78,27 @@ fn hidden_history_is_in_no_frame_or_page() {
         player.server.bytes(request(&scene, &player.server, "page", &body)).unwrap()
     };
     assert!(!has_secret(&page(secret)) && has_secret(&page(scene.say(0))));
+}
+
+#[test]
+fn a_backlog_does_not_crowd_the_new_messages_out_of_a_frame() {
+    let scene = Scene::new(2);
+    let player = scene.add_player();
+    let mut sketch = scene.sketch(0);
+    let fork = sketch.head();
+    let far = sketch.messages(&player, fork, frame::MAX_EVENTS);
+    std::thread::sleep(Timers::DEFAULT.member_stale + Timers::DEFAULT.feed_round);
+    let held = scene.say(0);
+    let new = scene.say(0);
+    scene.deliver(0, &mut sketch);
+    let mut sketch = scene.sketch(0);
+    sketch.write(&player, &[new, far], ("m.room.message", None), json!({}));
+    scene.deliver(0, &mut sketch);
+    scene.converge();
+
+    let subscription = subscription(held, &[&scene.residents[1].name]);
+    let update = first_update(&scene, &player.server, &subscription).unwrap();
+    assert!(events_of(&scene, &update).contains(&new));
 }
 
 #[test]

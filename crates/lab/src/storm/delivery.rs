@@ -1,9 +1,12 @@
 //! How long the newcomers' first messages took to reach the residents and the other members.
 
+use std::ops::Range;
+
 use super::figure::{Figure, Target, percentile, sorted};
 use super::outcome::{JoinRow, Outcome};
 
 const TARGET_MS: f64 = 2_000.0;
+const NEVER: Range<f64> = 0.0..0.0;
 
 /// A server that should get a message, and when it did.
 struct Receipt {
@@ -24,8 +27,9 @@ enum Route {
 impl Outcome {
     pub(super) fn delivery_figures(&self) -> Vec<Figure> {
         let target = Some(Target::P99(TARGET_MS));
-        let residents_only = self.each_message(Route::InReach, self.schedule.residents);
-        let times = |route| self.each_message(route, usize::MAX);
+        let residents_only = self.each_message(Route::InReach, self.schedule.residents, NEVER);
+        let times = |route| self.each_message(route, usize::MAX, NEVER);
+        let merging = self.schedule.heal_ms.map_or(NEVER, |it| it as f64..self.all_merged_ms());
         vec![
             Figure::new(
                 ("a message reaches 99% of residents and members in reach", "ms"),
@@ -33,6 +37,11 @@ impl Outcome {
                 times(Route::InReach),
             ),
             Figure::new(("  of the residents alone", "ms"), None, residents_only),
+            Figure::new(
+                ("  if it was not sent while residents were merging", "ms"),
+                None,
+                self.each_message(Route::InReach, usize::MAX, merging),
+            ),
             Figure::new(
                 ("  across the heal, once all live residents have merged", "ms"),
                 target,
@@ -47,15 +56,24 @@ impl Outcome {
     }
 
     pub(super) fn delivery_p99_ms(&self) -> f64 {
-        percentile(&sorted(self.each_message(Route::InReach, usize::MAX)), 99)
+        percentile(&sorted(self.each_message(Route::InReach, usize::MAX, NEVER)), 99)
     }
 
     /// For each message that is timed, how long 99% of the servers numbered below `below` waited.
-    fn each_message(&self, route: Route, below: usize) -> Vec<Option<f64>> {
+    /// Messages that were sent in the span `unless_sent` are left out.
+    fn each_message(
+        &self,
+        route: Route,
+        below: usize,
+        unless_sent: Range<f64>,
+    ) -> Vec<Option<f64>> {
         let (stride, merged_ms) = (self.schedule.message_stride(), self.all_merged_ms());
         let probes = self.joins.iter().filter(|join| join.arrival.is_multiple_of(stride));
         let time = |join: &JoinRow| {
             let sent_ms = join.at_ms as f64 + join.first_message_ms.and(join.verified_ms)?;
+            if unless_sent.contains(&sent_ms) {
+                return None;
+            }
             let from_ms = if route == Route::AcrossTheHeal { merged_ms } else { sent_ms };
             let receipts = self.receipts(join.arrival / stride, sent_ms).filter(|it| {
                 it.server < below && self.route(join, it, sent_ms, merged_ms) == Some(route)

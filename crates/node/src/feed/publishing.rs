@@ -22,7 +22,7 @@ use roomstate_protocol::{Random, Timers};
 use tokio::sync::{mpsc, oneshot};
 
 use super::Feeds;
-use super::packing::{Body, Round};
+use super::packing::{Body, Lack, Round};
 use crate::witness::Inquiry;
 use crate::{JobError, LiveRoom, Priority, RoomHandle};
 
@@ -49,8 +49,8 @@ pub(super) struct Application {
     pub sender: Sender,
     pub subscriber: Subscriber,
     pub held: Heads,
-    /// The `origin_server_ts` of the member's join.
-    pub joined_ms: i64,
+    /// The member does not wait for unmerged events that were sent before this.
+    pub since_ms: i64,
     /// It is dropped if there is no place for the member.
     pub granted: oneshot::Sender<mpsc::Receiver<Pieces>>,
 }
@@ -60,8 +60,8 @@ struct OpenFeed {
     sender: Sender,
     witnesses: Vec<ServerName>,
     held: Heads,
-    joined_ms: i64,
-    /// The unmerged extremities that the member has been sent or does not need, from its first round on.
+    since_ms: i64,
+    /// The unmerged events that the member has been sent or does not need, from its first round on.
     unmerged: Option<Heads>,
     out: mpsc::Sender<Pieces>,
     /// An update is being packed from `held`, so the next one must wait for a later round.
@@ -127,7 +127,7 @@ impl Publishing {
     }
 
     fn consider(&mut self, application: Application) {
-        let Application { sender, subscriber, held, joined_ms, granted } = application;
+        let Application { sender, subscriber, held, since_ms, granted } = application;
         // A server needs one feed. It asks again when it has given up on the old connection.
         let earlier = self.outlets.iter().find(|(_, outlet)| outlet.sender.name == sender.name);
         earlier.map(|(id, _)| *id).into_iter().for_each(|id| self.end(id));
@@ -137,7 +137,7 @@ impl Publishing {
         let (unmerged, witnesses) = (None, subscriber.witnesses.clone());
         self.outlets.insert(
             id,
-            OpenFeed { sender, witnesses, held, joined_ms, unmerged, out, is_packing: false },
+            OpenFeed { sender, witnesses, held, since_ms, unmerged, out, is_packing: false },
         );
         self.tell(Input::Subscribed(id, subscriber));
         self.act();
@@ -177,8 +177,11 @@ impl Publishing {
             let (via, timeout) = (feeds.client.signing_key().server(), Timers::DEFAULT.feed_trial);
             let inquiry = Inquiry { room_id: room.room_id(), at: &at, via, timeout };
             feeds.rooms.context().metrics.feed_questions.inc();
-            let reply = feeds.witnesses.ask_for_feed(&witness, inquiry, &round.unmerged).await.ok();
-            let agreeing = reply.filter(|reply| reply.signed.statement == round.statement);
+            let began = now().time;
+            let reply = feeds.witnesses.ask_for_feed(&witness, inquiry, &round.unmerged).await;
+            let (took, error) = (now().since(began), reply.as_ref().err());
+            tracing::debug!(?id, %witness, ?took, ?error, "a question for the feed has ended");
+            let agreeing = reply.ok().filter(|reply| reply.signed.statement == round.statement);
             let signatures =
                 agreeing.map(|it| Signatures { heads: it.signed.signature, unmerged: it.unmerged });
             Done::News(Input::Answer(id, witness, signatures.map(Arc::new)))
@@ -210,10 +213,9 @@ impl Publishing {
             }
         }
         for (held, group) in groups {
-            let (round, key) = (round.clone(), self.feeds.client.signing_key().clone());
-            let packing = self.pack(group, round.clone(), move |round, room, reader| {
-                round.update(room, (reader, &held), &key)
-            });
+            let round = round.clone();
+            let lack = Lack::Update { held };
+            let packing = self.pack(group, round.clone(), lack);
             self.work.push(Box::pin(async move { Done::Updates(round, packing.await) }));
         }
     }
@@ -224,7 +226,7 @@ impl Publishing {
         for member in members.into_iter().filter(|_| !round.unmerged.links.is_empty()) {
             let Some(outlet) = self.outlets.get_mut(&member.0) else { continue };
             let sent =
-                outlet.unmerged.get_or_insert_with(|| round.unmerged_before(outlet.joined_ms));
+                outlet.unmerged.get_or_insert_with(|| round.unmerged_before(outlet.since_ms));
             let signatures =
                 Vec::from_iter(member.1.iter().filter_map(|it| it.unmerged.as_deref()));
             let signed = round.unmerged.covered_by(member.1.len(), &signatures);
@@ -233,25 +235,23 @@ impl Publishing {
         }
         for ((sent, wanted), group) in groups.into_iter().filter(|((_, it), _)| !it.is_empty()) {
             let round = round.clone();
-            let packing = self.pack(group, round.clone(), move |round, room, reader| {
-                round.unmerged_events(room, (reader, &sent), &wanted)
-            });
+            let packing = self.pack(group, round.clone(), Lack::Unmerged { sent, wanted });
             self.work.push(Box::pin(async move { Done::Unmerged(round, packing.await) }));
         }
     }
 
-    fn pack<F>(
+    fn pack(
         &self,
         group: Vec<Served>,
         round: Arc<Round>,
-        pack: F,
-    ) -> BoxFuture<'static, Vec<(Served, Packed)>>
-    where
-        F: Fn(&Round, &mut LiveRoom, &str) -> Result<Body, JobError> + Send + 'static,
-    {
+        lack: Lack,
+    ) -> BoxFuture<'static, Vec<(Served, Packed)>> {
+        let key = self.feeds.client.signing_key().clone();
         let readers = Vec::from_iter(group.iter().map(|(id, _)| self.outlets[id].sender.clone()));
         let job = move |room: &mut LiveRoom| {
-            pack_at_shared_cost(room, &readers, |room, reader| pack(&round, room, reader))
+            pack_at_shared_cost(room, &readers, |room, reader| {
+                round.pack(room, reader, &lack, &key)
+            })
         };
         let room = self.room.clone();
         Box::pin(async move {
@@ -264,6 +264,10 @@ impl Publishing {
     fn finish(&mut self, done: Done) {
         match done {
             Done::News(input) => {
+                if let Input::Heads(Some(round)) = &input {
+                    let (heads, unmerged) = (round.heads.len(), round.unmerged.links.len());
+                    tracing::debug!(heads, unmerged, round.lags, "a round of the feed begins");
+                }
                 if matches!(&input, Input::Heads(Some(round)) if round.lags) {
                     self.tell(Input::NewEvents);
                 }
@@ -359,17 +363,12 @@ fn pack_for_each(
     readers: &[Sender],
     pack: impl Fn(&mut LiveRoom, &str) -> Result<Body, JobError>,
 ) -> Result<Vec<Packed>, JobError> {
-    let (mut all, mut shared) = (Vec::new(), None);
-    let is_shared = !room.present().was_ever_hidden()?;
+    let mut all = Vec::new();
     for reader in readers {
         if let Err(error) = room.present().require_full_access(&reader.name) {
             all.push(if error.retry_after().is_some() { Packed::Nothing } else { Packed::Refused });
-        } else if let Some(packed) = &shared {
-            all.push(Packed::clone(packed));
         } else {
-            let packed = Packed::Body(pack(room, &reader.name)?);
-            shared = is_shared.then(|| packed.clone());
-            all.push(packed);
+            all.push(Packed::Body(pack(room, &reader.name)?));
         }
     }
     Ok(all)

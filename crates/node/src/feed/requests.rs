@@ -48,7 +48,7 @@ pub(super) async fn feed(
     Path(room_id): Path<RoomId>,
     request: Signed,
 ) -> Result<impl IntoResponse, MatrixError> {
-    let Subscription { join, held, witnesses, threshold } = request.json()?;
+    let Subscription { join, held, witnesses, threshold, since_ms } = request.json()?;
     require_at_most(witnesses.len(), MAX_WITNESSES, "witnesses")?;
     require_at_most(held.len(), MAX_QUESTION_HEADS, "heads")?;
     let (room, sender) = (feeds.room(&room_id)?, request.sender());
@@ -74,8 +74,9 @@ pub(super) async fn feed(
 
     let address = sender.address.unwrap_or(IpAddr::V6(Ipv6Addr::UNSPECIFIED));
     let subscriber = Subscriber { address, witnesses, threshold: threshold.max(1) };
+    let since_ms = since_ms.unwrap_or(joined_ms);
     let (granted, grant) = oneshot::channel();
-    let application = Application { sender, subscriber, held: held.into(), joined_ms, granted };
+    let application = Application { sender, subscriber, held: held.into(), since_ms, granted };
     let _ = feeds.publisher(&room).try_send(application);
     let Ok(mut messages) = grant.await else {
         let full = MatrixError::from(JobError::overloaded("this resident feeds all that it can"));

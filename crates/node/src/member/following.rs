@@ -5,7 +5,7 @@ use std::io;
 use std::time::Duration;
 
 use futures::StreamExt;
-use futures::future::{AbortHandle, BoxFuture, abortable};
+use futures::future::{AbortHandle, BoxFuture, abortable, join_all};
 use futures::stream::FuturesUnordered;
 use rand::SeedableRng;
 use roomstate_certificate::frame::{self, Age as FrameAge, Frame};
@@ -15,7 +15,7 @@ use roomstate_certificate::{
 };
 use roomstate_event::codec::DecodeError;
 use roomstate_event::{EventId, ServerName, base64};
-use roomstate_federation::{ClientError, Lane, now, sleep_until};
+use roomstate_federation::{ClientError, Lane, now, now_ms, sleep_until};
 use roomstate_protocol::Random;
 use roomstate_protocol::feed::Move;
 use roomstate_protocol::feed::follower::{Action, Follower, Input};
@@ -38,6 +38,8 @@ use crate::witness::Inquiry;
 const BYTES_A_SECOND: u32 = 1 << 20;
 const REST_AFTER_WORK: u32 = 4;
 const SHORTEST_REST: Duration = Duration::from_millis(2);
+/// So many residents have their keys fetched before their feeds have begun.
+const MOST_TRIED: usize = 256;
 
 /// An update whose proofs hold.
 struct Checked {
@@ -67,14 +69,17 @@ pub(super) async fn keep_following(member: &Member) {
     let (news, mut heard) = mpsc::unbounded_channel();
     let (mut feeds, mut last_readable) = (HashMap::<_, AbortHandle>::new(), Vec::new());
     let mut requests = FuturesUnordered::<BoxFuture<Outcome>>::new();
+    let mut tried = HashSet::new();
     let (began, mut clocks_learnt_at) = (now().time, HashMap::new());
     if member.view.borrow().recency.is_read_only(now().time, &TIMERS) {
         member.witnesses().for_each(|it| requests.push(Box::pin(learn_clock(member, it))));
     }
     loop {
         while let Some(action) = follower.poll_action() {
+            tracing::debug!(room = member.room_id().as_str(), ?action, "looking after the feed");
             match action {
                 Action::Open(resident) => {
+                    member.fetch_key_early(&resident, &mut tried);
                     let (feed, handle) = abortable(follow(member, resident.clone(), &news));
                     feeds.insert(resident, handle);
                     requests.push(Box::pin(async { feed.await.unwrap_or(Outcome::Nothing) }));
@@ -119,7 +124,31 @@ pub(super) async fn keep_following(member: &Member) {
     }
 }
 
+impl Member {
+    /// A feeder signs its updates, and its key takes as long to fetch as its feed does. Each resident is
+    /// `tried` once, since every failure lengthens the pause before it is asked for its key again.
+    fn fetch_key_early(&self, resident: &ServerName, tried: &mut HashSet<ServerName>) {
+        let (keyring, name) = (self.services.context.keys.keyring().clone(), resident.clone());
+        if !keyring.keys().knows(resident) && tried.len() < MOST_TRIED && tried.insert(name.clone())
+        {
+            self.spawn(async move { keyring.prepare_for_answer(&name).await });
+        }
+    }
+}
+
 impl Inner {
+    fn subscription(&self) -> Subscription {
+        let fed_until_ms = self.contacts.lock().fed_until_ms;
+        let progress = &self.view.borrow().progress;
+        Subscription {
+            join: progress.join,
+            held: progress.head_ids(),
+            witnesses: self.witnesses().take(MAX_WITNESSES).collect(),
+            threshold: self.policy.threshold(),
+            since_ms: fed_until_ms.filter(|until_ms| *until_ms > progress.joined_ms),
+        }
+    }
+
     fn note_residents(&self, follower: &Follower) {
         let mut contacts = self.contacts.lock();
         contacts.feeder = follower.feeder(now().time).cloned();
@@ -155,28 +184,25 @@ async fn follow(
     feeder: ServerName,
     news: &mpsc::UnboundedSender<Input>,
 ) -> Outcome {
-    let witnesses = member.policy.witnesses().iter().take(MAX_WITNESSES);
-    let subscription = Subscription {
-        join: member.join(),
-        held: member.view.borrow().progress.head_ids(),
-        witnesses: witnesses.cloned().collect(),
-        threshold: member.policy.threshold(),
-    };
-    let request = member.post(&feeder, "feed", &subscription).lane(Lane::Interactive);
-    let (reason, referrals) = match request.max_response_bytes(usize::MAX).send().await {
-        Ok(response) => {
-            let ended = read_feed(member, &feeder, response, news).await;
-            (ended.map_or_else(|Miss(reason)| reason, |()| "it has ended".into()), Vec::new())
+    let (reason, referrals) = loop {
+        let request = member.post(&feeder, "feed", &member.subscription()).lane(Lane::Interactive);
+        match request.max_response_bytes(usize::MAX).send().await {
+            Ok(response) => match read_feed(member, &feeder, response, news).await {
+                Ok(()) => tracing::debug!(%feeder, "asking for the feed anew"),
+                Err(Miss(reason)) => break (reason, Vec::new()),
+            },
+            Err(ClientError::Refused(error)) => {
+                let referrals = error.fields().map(|it: Referral| it.residents);
+                break (error.to_string(), referrals.unwrap_or_default());
+            }
+            Err(error) => break (error.to_string(), Vec::new()),
         }
-        Err(ClientError::Refused(error)) => {
-            (error.to_string(), error.fields().map(|it: Referral| it.residents).unwrap_or_default())
-        }
-        Err(error) => (error.to_string(), Vec::new()),
     };
     tracing::debug!(room = member.room_id().as_str(), %feeder, reason, "a feed has ended");
     Outcome::Input(Input::Ended(feeder, member.others(referrals)))
 }
 
+/// Returns when the same feeder should be asked for its feed anew.
 async fn read_feed(
     member: &Member,
     feeder: &ServerName,
@@ -184,6 +210,7 @@ async fn read_feed(
     news: &mpsc::UnboundedSender<Input>,
 ) -> Result<(), Miss> {
     let (mut messages, mut last) = (Messages::default(), None::<LastUpdate>);
+    let mut fed_at_ms = 0;
     while let Some(bytes) = response.chunk().await? {
         let _ = news.send(Input::Heard(feeder.clone()));
         member.services.context.metrics.feed_bytes.inc_by(bytes.len() as u64);
@@ -196,7 +223,13 @@ async fn read_feed(
                     rest += took * REST_AFTER_WORK;
                     let heads = checked.verified.finding.clone();
                     let is_taken = try_to_take(member, feeder, checked, news).await?;
-                    last = Some(LastUpdate::after(last, heads, is_taken));
+                    if last.as_ref().is_some_and(LastUpdate::is_in_step) {
+                        let margin_ms = TIMERS.member_stale.as_millis() as i64;
+                        let until_ms = fed_at_ms - margin_ms;
+                        let mut contacts = member.contacts.lock();
+                        contacts.fed_until_ms = contacts.fed_until_ms.max(Some(until_ms));
+                    }
+                    (last, fed_at_ms) = (Some(LastUpdate::after(last, heads, is_taken)), now_ms());
                 }
                 Message::Unmerged(signatures, unmerged) => {
                     last.as_mut().ok_or("it has sent no heads yet")?.add(signatures, unmerged);
@@ -208,8 +241,11 @@ async fn read_feed(
             }
         }
         sleep(rest.max(SHORTEST_REST)).await;
+        if last.as_ref().is_some_and(LastUpdate::needs_new_start) {
+            return Ok(());
+        }
     }
-    Ok(())
+    Err("it has ended".into())
 }
 
 /// Checks an update, and says how long that took once the keys were at hand.
@@ -220,12 +256,10 @@ async fn check(
     update: Update,
 ) -> Result<(Checked, Duration), Miss> {
     let keyring = member.services.context.keys.keyring();
-    keyring.prepare_for_answer(feeder).await;
-    for signature in
-        signatures.iter().filter(|it| member.policy.witnesses().contains(it.server.as_str()))
-    {
-        keyring.obtain_one(&signature.server, &signature.key_id).await;
-    }
+    let ours =
+        signatures.iter().filter(|it| member.policy.witnesses().contains(it.server.as_str()));
+    let fetches = ours.take(MAX_WITNESSES).map(|it| keyring.obtain_one(&it.server, &it.key_id));
+    tokio::join!(keyring.prepare_for_answer(feeder), join_all(Vec::from_iter(fetches)));
 
     let (member, feeder) = (member.clone(), feeder.clone());
     let checking = crate::blocking::spawn(move || {
@@ -306,11 +340,12 @@ async fn try_to_take(
 ) -> Result<bool, Miss> {
     let (finding, frame) = (&checked.verified.finding, &checked.frame);
     member.prepare_for_redactions(&finding.at, finding.state_hash, frame).await?;
-    let is_new = !frame.events.is_empty();
+    let events = frame.events.len();
     let age = member.write(|member, database, view| take(member, database, view, checked)).await?;
+    tracing::debug!(%feeder, events, ?age, "an update has been checked");
     if let Some(age) = age {
         let _ = news.send(Input::Proven(feeder.clone(), age.complete));
-        let _ = is_new.then(|| news.send(Input::Advanced(feeder.clone())));
+        let _ = (events > 0).then(|| news.send(Input::Advanced(feeder.clone())));
     }
     Ok(age.is_some())
 }

@@ -14,7 +14,7 @@ use roomstate_protocol::feed::wire::{MAX_PAGE_STARTS, PageRequest};
 use roomstate_protocol::witness::MAX_QUESTION_HEADS;
 use roomstate_room::Reach;
 use roomstate_store::Database;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::ending::Ending;
 use super::extent::LARGEST_GAP;
@@ -214,10 +214,28 @@ async fn fill_some(member: &Member, part: Part, source: &mut Option<ServerName>)
     let wanted = Wanted { from, held: &gap.held, limit: frame::MAX_EVENTS, at, state_hash };
     let mut residents = member.before_witnesses(member.contacts.lock().for_a_gap());
     residents.sort_by_key(|name| Some(name) != source.as_ref());
+    // The feeder has surely resolved these heads, and its connection is open. But it may have made the
+    // gap on purpose, so it is asked for the first page only, and is not believed if it leaves anything out.
+    let is_first = part == Part::Recent && gap.fetched == 0;
+    let feeder = member.contacts.lock().proven_feeder.clone().filter(|_| is_first);
+    let from_feeder = async {
+        let feeder = feeder?;
+        let asking = timeout(TIMERS.member_hedge, member.page_from(feeder.clone(), &wanted));
+        let (page, bytes) = asking.await.ok()?.ok()?;
+        let is_blank = |event: &SealedEvent| event.is_shown && !event.pdu.is_whole();
+        (!page.events.is_empty() && !page.events.iter().any(is_blank))
+            .then_some((feeder, (page, bytes)))
+    };
     let ask = |resident| member.page_from(resident, &wanted);
-    let (resident, (mut page, bytes)) =
-        member.ask_in_order(residents, TIMERS.member_gap_hedge, ask).await.ok()?;
-    *source = Some(resident);
+    let (resident, (mut page, bytes)) = match from_feeder.await {
+        Some(answer) => answer,
+        None => {
+            let answer = member.ask_in_order(residents, TIMERS.member_gap_hedge, ask).await.ok()?;
+            *source = Some(answer.0.clone());
+            answer
+        }
+    };
+    tracing::debug!(%resident, ?part, events = page.events.len(), "a page of a gap has come");
     member.prepare_for_redactions(at, state_hash, &page).await.ok()?;
     member.hide_redactions_of_former_moderators(at, state_hash, &mut page).await.ok()?;
     let asked = Vec::from_iter(from.iter().take(MAX_PAGE_STARTS).copied());

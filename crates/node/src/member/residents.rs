@@ -29,6 +29,8 @@ pub(super) struct Contacts {
     pub proven_feeder: Option<ServerName>,
     /// The resident that answered last. Its connection is open.
     pub helper: Option<ServerName>,
+    /// Up to when a feed has surely brought the unmerged events, in milliseconds since 1970.
+    pub fed_until_ms: Option<i64>,
 }
 
 /// Why a resident's answer is of no use.
@@ -50,7 +52,7 @@ impl<E: Display> From<E> for Miss {
 
 impl Contacts {
     pub fn new(residents: Vec<ServerName>) -> Self {
-        Self { residents, feeder: None, proven_feeder: None, helper: None }
+        Self { residents, feeder: None, proven_feeder: None, helper: None, fed_until_ms: None }
     }
 
     /// Whom to ask, in order. Those that are `doubted` come last.

@@ -26,15 +26,32 @@ pub(super) struct LastUpdate {
     /// A member may refuse heads until they come again with fresher signatures.
     is_taken: bool,
     waiting: Vec<(Vec<SealsSignature>, Unmerged)>,
+    /// Whether the member has had to drop unmerged events, which this feed will not send again.
+    has_dropped: bool,
 }
 
 impl LastUpdate {
     pub fn after(earlier: Option<Self>, heads: Finding, is_taken: bool) -> Self {
+        let has_dropped = earlier
+            .as_ref()
+            .is_some_and(|it| it.has_dropped || it.heads != heads && !it.waiting.is_empty());
         let waiting = earlier.filter(|it| it.heads == heads).map(|it| it.waiting);
-        Self { heads, is_taken, waiting: waiting.unwrap_or_default() }
+        Self { heads, is_taken, waiting: waiting.unwrap_or_default(), has_dropped }
+    }
+
+    /// Whether the member follows this feed again after dropping some of its unmerged events. They may
+    /// not be merged for a long time, so it should ask for the feed anew.
+    pub fn needs_new_start(&self) -> bool {
+        self.is_taken && self.has_dropped
+    }
+
+    /// Whether the member has all that this feed has sent.
+    pub fn is_in_step(&self) -> bool {
+        self.is_taken && !self.has_dropped
     }
 
     pub fn add(&mut self, signatures: Vec<SealsSignature>, unmerged: Unmerged) {
+        self.has_dropped |= self.waiting.len() >= MOST_WAITING;
         self.waiting.truncate(MOST_WAITING - 1);
         self.waiting.push((signatures, unmerged));
     }
@@ -48,7 +65,10 @@ impl LastUpdate {
         let mut took = Duration::ZERO;
         if self.is_taken {
             for (signatures, unmerged) in std::mem::take(&mut self.waiting) {
-                took += member.take_unmerged(feeder, &self.heads, signatures, unmerged).await?;
+                let taking = member.take_unmerged(feeder, &self.heads, signatures, unmerged);
+                let (is_shown, check_took) = taking.await?;
+                self.has_dropped |= !is_shown;
+                took += check_took;
             }
         }
         Ok(took)
@@ -56,13 +76,14 @@ impl LastUpdate {
 }
 
 impl Member {
+    /// Returns whether the member still had the heads, and how long the check took.
     async fn take_unmerged(
         &self,
         feeder: &ServerName,
         heads: &Finding,
         signatures: Vec<SealsSignature>,
         unmerged: Unmerged,
-    ) -> Result<Duration, Miss> {
+    ) -> Result<(bool, Duration), Miss> {
         let (member, feeder, heads) = (self.clone(), feeder.clone(), heads.clone());
         let (at, state_hash) = (heads.at.clone(), heads.state_hash);
         let checking = crate::blocking::spawn(move || {
@@ -71,17 +92,18 @@ impl Member {
             Ok::<_, Invalid>((frame, now().since(began)))
         });
         let (mut frame, took) = checking.await??;
+        tracing::debug!(events = frame.events.len(), "unmerged events have been checked");
         // The others are judged when they are merged, in a state that has their own ancestors.
         frame.events.retain(|event| event.is_shown && event.pdu.is_whole());
         self.prepare_for_redactions(&at, state_hash, &frame).await?;
         let append = move |member: &Inner, database: &mut Database, view: &mut View| {
             // Another feed may have brought a ban since.
             if view.progress.at() != at || view.progress.ending.is_some() {
-                return Ok(());
+                return Ok(false);
             }
-            timeline::append_unmerged(member, database, view, frame.events)
+            timeline::append_unmerged(member, database, view, frame.events).map(|()| true)
         };
-        Ok(self.write(append).await.map(|()| took)?)
+        Ok((self.write(append).await?, took))
     }
 
     fn check_unmerged(
@@ -100,5 +122,41 @@ impl Member {
         let vouched = seals.vouched(signatures, (&self.policy, &keys), is_excluded);
         let (create, state_hash) = (&self.create, heads.state_hash);
         frame::verify(frame, frame::Context { create, state_hash, age: Age::Unmerged }, &vouched)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use roomstate_certificate::{At, Hash, RoomRef, Seals};
+    use roomstate_event::{EventId, RoomVersion};
+
+    use super::*;
+
+    /// What a member makes of updates to numbered heads, which it takes or refuses. Unmerged events
+    /// follow each that it refuses.
+    fn after(updates: &[(u8, bool)]) -> LastUpdate {
+        let next = |last, &(number, is_taken): &(u8, bool)| {
+            let id = EventId::from_bytes([number; 32]);
+            let room = RoomRef { create: id, room_id: "!room".into(), version: RoomVersion::V12 };
+            let (at, state_hash) = (At::heads([id]), Hash([0; 32]));
+            let heads = Finding { room, at, accepted: true, state_hash, entries: 0 };
+            let mut last = LastUpdate::after(last, heads, is_taken);
+            if !is_taken {
+                last.add(
+                    Vec::new(),
+                    Unmerged { seals: Seals { create: id, links: Vec::new() }, frame: Vec::new() },
+                );
+            }
+            Some(last)
+        };
+        updates.iter().fold(None, next).unwrap()
+    }
+
+    #[test]
+    fn a_feed_is_started_anew_once_it_is_followed_again_after_unmerged_events_were_dropped() {
+        assert!(after(&[(1, false), (2, true)]).needs_new_start());
+        assert!(!after(&[(1, false), (2, false)]).needs_new_start());
+        assert!(after(&[(1, false), (1, true)]).is_in_step());
+        assert!(after(&[(1, true), (2, true)]).is_in_step());
     }
 }

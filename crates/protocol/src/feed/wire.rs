@@ -38,6 +38,10 @@ pub struct Subscription {
     pub witnesses: Vec<ServerName>,
     /// How many of them must sign.
     pub threshold: usize,
+    /// Up to when, in milliseconds since 1970, an earlier feed has brought the unmerged events. Without
+    /// it, that is the time of the join.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub since_ms: Option<i64>,
 }
 
 /// One piece of a feed. Its length is little-endian, and a heartbeat is empty.
@@ -69,7 +73,7 @@ pub struct Update {
 /// New events that nobody has merged yet. They come again when the heads lead to them.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Unmerged {
-    /// The forward extremities that the witnesses were asked about.
+    /// The unmerged events that the witnesses were asked about.
     pub seals: Seals,
     /// Those that they have signed and their ancestors, as far as the member lacks them.
     pub frame: Vec<u8>,
