@@ -244,6 +244,43 @@ fn branches_that_one_merge_has_no_slots_for_wait_again_but_not_for_ever() {
     server.assert_all_descend_from(ban);
 }
 
+/// How many merges 20 residents make of 300 lagging branches, which 16 could cite. Each resident
+/// sends an event every second, and it takes a second to arrive.
+fn merges_of_a_burst(timers: &'static Timers, seed: u64) -> usize {
+    let Server { mut room, mut now, .. } = Server::new(seed);
+    let (main, mut random) = (room.chain(&[TIP], 5000), Random::seed_from_u64(seed));
+    let mut residents = [(); 20].map(|()| {
+        let random = Random::from_rng(&mut random);
+        Parents::new(now.time, &room, vec![main], "own.example", timers, random)
+    });
+    let burst = Vec::from_iter((0..300).map(|_| room.chain(&[TIP], 1)));
+    let (mut under_way, mut merges) = ([const { None::<Vec<Position>> }; 20], 0);
+    for turn in (0..residents.len()).cycle() {
+        if let Some(parents) = under_way[turn].take() {
+            room.chain(&parents, 1);
+        }
+        if room.forward_extremities().iter().all(|tip| !burst.contains(tip)) {
+            break;
+        }
+        let parents = residents[turn].for_event(now.time, &mut room);
+        if parents.iter().any(|parent| burst.contains(parent)) {
+            (under_way[turn], merges) = (Some(parents), merges + 1);
+        }
+        now += Duration::from_millis(50);
+        assert!(now.since(Time::ZERO) < Duration::from_secs(600), "the branches are starved");
+    }
+    merges
+}
+
+#[test]
+fn pauses_in_a_series_of_merges_keep_residents_from_all_making_the_same_ones() {
+    const NO_PAUSES: &Timers = &Timers { longest_merge_series: Duration::ZERO, ..Timers::DEFAULT };
+    for seed in 0..20 {
+        let [with, without] = [TIMERS, NO_PAUSES].map(|timers| merges_of_a_burst(timers, seed));
+        assert!(2 * with < without, "seed {seed}: {with} merges with pauses, {without} without");
+    }
+}
+
 #[test]
 fn members_and_newcomers_alone_merge_a_heal_within_seconds_of_the_backlog() {
     let mut server = Server::new(1);
