@@ -51,6 +51,11 @@ pub fn server_of(user_id: &str) -> Option<&str> {
     user_id.bytes().position(|byte| byte == b':').map(|colon| &user_id[colon + 1..])
 }
 
+/// Whether a text is the ID of one of a server's users.
+pub fn is_user_of(server: &str, user_id: &str) -> bool {
+    user_id.starts_with('@') && server_of(user_id) == Some(server)
+}
+
 #[cfg(doctest)]
 #[doc = include_str!("../README.md")]
 struct Readme;

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use axum::extract::State;
 use axum::http::StatusCode;
 use parking_lot::Mutex;
-use roomstate_event::{EventId, Pdu, RoomId, RoomVersion, ServerName, json, server_of};
+use roomstate_event::{EventId, Pdu, RoomId, RoomVersion, ServerName, is_user_of, json, server_of};
 use roomstate_federation::{ClientError, MatrixError, now_ms};
 use roomstate_node::{
     Draft, JobError, LiveRoom, Memberships, Priority, Records, RoomHandle, Source, errors,
@@ -110,8 +110,7 @@ pub(super) async fn receive(
             .with("room_version", room_version.as_str())
     })?;
     let event = Pdu::parse(event.get().as_bytes(), version).map_err(MatrixError::bad_json)?;
-    let user =
-        event.state_key().filter(|it| it.starts_with('@') && server_of(it) == Some(matrix.name()));
+    let user = event.state_key().filter(|it| is_user_of(matrix.name(), it));
     let is_invite = membership_of(&event).as_deref() == Some("invite") && event.is_whole();
     let Some(user) = user.filter(|_| is_invite && (event.room_id(), event.id()) == (&room_id, id))
     else {

@@ -9,7 +9,9 @@ use axum::{Extension, Json};
 use bytes::Bytes;
 use roomstate_event::{EventId, Pdu, RoomId};
 use roomstate_federation::{MatrixError, Signed, Vouching};
-use roomstate_node::join::resident::{Asker, Change, MatrixRelay, offer_template, take_membership};
+use roomstate_node::join::resident::{
+    Change, MatrixRelay, TemplateRequest, offer_template, take_membership,
+};
 use roomstate_node::restricted;
 use roomstate_node::{JobError, Joiner, LiveRoom, Priority, RoomHandle};
 use roomstate_protocol::join::{MAX_REFERRALS, TemplateQuery, TemplateResponse};
@@ -51,9 +53,10 @@ pub(super) async fn make_join(
         ),
         false => (Joiner::Trusting, TemplateQuery::default(), Vec::new()),
     };
-    let asker = Asker { sender, joiner, query, voucher: vouching.map(|it| it.0.server) };
-    let parts = (&matrix.rooms, &matrix.directory, &matrix.witness_client);
-    Ok(Json(TemplateResponse { residents, ..offer_template(parts, &room, asker, &user).await? }))
+    let request =
+        TemplateRequest { sender, joiner, query, voucher: vouching.map(|it| it.0.server) };
+    let offering = offer_template(&matrix.directory, &matrix.witness_client, &room, request, &user);
+    Ok(Json(TemplateResponse { residents, ..offering.await? }))
 }
 
 pub(super) async fn send_join(

@@ -13,7 +13,7 @@ use roomstate_certificate::At;
 use roomstate_event::{Pdu, RoomId, ServerName};
 use roomstate_federation::{ClientError, HostPort, MatrixError};
 use roomstate_node::join::resident::Change;
-use roomstate_node::join::{Join, PlainJoins, SavedJoin, Stage, Vouched};
+use roomstate_node::join::{Join, PlainJoins, ProvenParents, SavedJoin, Stage};
 use roomstate_node::rooms::can_start_room;
 use roomstate_node::{LiveRoom, Priority, RoomHandle, Source, Standing};
 use roomstate_protocol::join::MAX_RESIDENTS;
@@ -87,14 +87,14 @@ async fn begin(
 async fn join_through(handshake: &Handshake<'_>, join: Pdu) -> Result<SavedJoin, ClientError> {
     let Handshake { matrix, resident, .. } = *handshake;
     let policy = matrix.rooms.context().settings.witnesses.policy().ok().flatten();
-    let vouched = match &policy {
-        Some(policy) => Vouched::ask((&matrix.witness_client, policy), resident, &join).await,
+    let proven = match &policy {
+        Some(policy) => ProvenParents::ask((&matrix.witness_client, policy), resident, &join).await,
         None => None,
     };
     let (join, Receipt { state, servers_in_room, .. }) = handshake.send(join).await?;
     let state = state.iter().filter_map(|it| Pdu::parse(it.get().as_bytes(), join.version()).ok());
     let state = Vec::from_iter(state);
-    if vouched.as_ref().is_some_and(|vouched| !vouched.is_state(&state)) {
+    if proven.as_ref().is_some_and(|proven| !proven.is_state(&state)) {
         return Err(ClientError::BadResponse("its state is not the one that is proven".into()));
     }
     let creates = state.iter().filter(|event| event.is_create() && begins(event, &join));
@@ -102,10 +102,10 @@ async fn join_through(handshake: &Handshake<'_>, join: Pdu) -> Result<SavedJoin,
     let create = matrix.sync.keep_signed(creates, resident).await.pop().ok_or_else(|| {
         ClientError::BadResponse("no create event whose signature can be checked".into())
     })?;
-    if let Some(vouched) = vouched
-        && let Some(verified) = vouched.verify(&join, &create, &state).await
+    if let Some(proven) = proven
+        && let Some(verified) = proven.verify(&join, &create, &state).await
     {
-        return Ok(SavedJoin::of(verified));
+        return Ok(SavedJoin::verified(verified));
     }
     let is_other = |name: &String| {
         HostPort::parse(name).is_some() && name != matrix.name() && name != resident
@@ -197,14 +197,11 @@ async fn conclude(
     let events = room.summary().resolved as u64;
     tracing::info!(room = room.room_id().as_str(), events, "computed the state at the join");
     let record = |SavedJoin { status, .. }: &mut SavedJoin| {
-        (status.state_hash, status.entries) = (finding.state_hash.to_string(), finding.entries);
-        (status.basis, status.events_fetched) = ("recomputed".into(), events);
-        status.assumes = "cryptography holds, and the servers' keys are theirs".into();
-        status.missing.clear();
+        status.note_recomputed(&finding);
+        status.events_fetched = events;
         if finding.accepted {
-            (status.stage, status.status) = (Stage::Resident, "accepted".into());
+            status.stage = Stage::Resident;
         } else {
-            status.status = "rejected".into();
             status.error = Some(format!("{contact} took the join, but the rules reject it"));
         }
     };

@@ -13,6 +13,8 @@ use roomstate_room::RoomError;
 
 /// The field that marks a refusal by a server which is catching up, and may lack the asker's join.
 pub(crate) const UNDECIDED: &str = "undecided";
+/// The field of a 503 that names an event which a join cites, and the resident lacks.
+pub(crate) const MISSING: &str = "missing";
 /// The field of a refusal that names the events up to which a removed server may still read.
 pub(crate) const UP_TO: &str = "up_to";
 const RETRY_AFTER: Duration = Timers::DEFAULT.retry_hint;
@@ -40,6 +42,9 @@ pub enum JobError {
     /// The room cannot tell yet whether the asking server is in it. It becomes a 503 that says so.
     #[error("this server is catching up with the room")]
     Undecided,
+    /// A join, a knock or a leave cites an event that has no state here. It becomes a 503 that names it.
+    #[error("{0} is not resolved here")]
+    Unresolved(EventId),
     /// The asking server has lost its place in the room. It becomes its `refusal`, with `up_to`.
     #[error("{refusal}")]
     Removed {
@@ -119,7 +124,9 @@ impl JobError {
     pub fn retry_after(&self) -> Option<Duration> {
         match self {
             Self::Overloaded { retry_after, .. } => Some(*retry_after),
-            Self::Unavailable(_) | Self::Storage(_) | Self::Undecided => Some(RETRY_AFTER),
+            Self::Unavailable(_) | Self::Storage(_) | Self::Undecided | Self::Unresolved(_) => {
+                Some(RETRY_AFTER)
+            }
             Self::Removed { refusal, .. } => refusal.retry_after(),
             Self::Refused(refusal) => refusal.is_temporary().then_some(RETRY_AFTER),
             Self::Response(response) => response.retry_after(),
@@ -142,6 +149,7 @@ impl From<JobError> for MatrixError {
             JobError::Refused(refusal) if refusal.is_temporary() => unavailable(refusal),
             JobError::Refused(refusal) => Self::forbidden(refusal),
             JobError::Undecided => unavailable(error).with(UNDECIDED, true),
+            JobError::Unresolved(id) => unavailable(error).with(MISSING, id.to_string()),
             JobError::Removed { refusal, up_to } => {
                 Self::from(*refusal).with(UP_TO, serde_json::json!(up_to))
             }

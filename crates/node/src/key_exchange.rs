@@ -51,7 +51,7 @@ impl KeyExchange {
     /// appointments are saved and passed on at once: the notary that made them may be about to go
     /// for good.
     pub async fn offer(&self, room: &RoomHandle, documents: &[String]) -> Result<usize, JobError> {
-        let appointments = || room.keys().documents_for(None::<&str>).len();
+        let appointments = || room.keys().appointments().len();
         let (before, new) = (appointments(), room.keys().offer(documents).await);
         if appointments() > before {
             // Every commit saves what the room's keys have gained.

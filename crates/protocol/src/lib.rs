@@ -11,30 +11,20 @@
 
 pub mod admission;
 pub mod allowance;
-pub mod queue;
-
 mod backoff;
-
 pub mod budget;
 pub mod feed;
 pub mod history_streams;
-pub mod merges;
-pub mod readiness;
-
-pub mod replicas;
-
-pub mod sync;
-
 pub mod join;
-
 pub mod keys;
-
+pub mod merges;
 pub mod parents;
-
+pub mod queue;
+pub mod readiness;
+pub mod replicas;
+pub mod sync;
 mod time;
-
 mod timers;
-
 pub mod witness;
 
 pub use backoff::Backoff;

@@ -6,7 +6,7 @@ pub(crate) mod retries;
 
 use std::sync::Arc;
 
-use roomstate_event::{EventId, Keys, Pdu, RoomId, SigningKey, json, server_of};
+use roomstate_event::{EventId, Keys, Pdu, RoomId, SigningKey, is_user_of, json};
 use roomstate_federation::{MatrixError, now};
 use roomstate_protocol::Timers;
 
@@ -150,7 +150,7 @@ impl Author {
     /// Refuses a user of another server.
     pub fn require_own_user(&self, user: &str) -> Result<(), JobError> {
         let name = self.key.server();
-        if user.starts_with('@') && server_of(user) == Some(name) {
+        if is_user_of(name, user) {
             return Ok(());
         }
         Err(JobError::forbidden(format!(

@@ -12,11 +12,9 @@ use roomstate_protocol::join::{
     TemplateResponse, Welcome,
 };
 
+use crate::errors::MISSING;
 use crate::keys::{RoomKeys, Unverified};
 use crate::room_path;
-
-/// The field of a resident's 503 that names an event which the join cites and the resident lacks.
-pub(crate) const MISSING: &str = "missing";
 
 /// Sends `make_join`, `make_knock` or `make_leave`, by the name of the `membership`.
 pub async fn ask_for_template(

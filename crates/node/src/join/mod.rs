@@ -9,11 +9,13 @@
 
 mod automatic;
 pub mod client;
+mod error;
 mod history;
 mod membership;
 mod newcomer;
 mod parts;
 mod progress;
+mod proven_parents;
 mod residency;
 pub mod resident;
 mod saved;
@@ -22,7 +24,6 @@ mod state_file;
 mod status;
 mod upkeep;
 mod verified;
-mod vouched;
 mod whole_state;
 
 use std::collections::BTreeMap;
@@ -32,18 +33,19 @@ use bytes::Bytes;
 use futures::Stream;
 use parking_lot::Mutex;
 use roomstate_certificate::At;
-use roomstate_event::{RoomId, ServerName, server_of};
-use roomstate_federation::{HostPort, MatrixError};
+use roomstate_event::{RoomId, ServerName, is_user_of};
+use roomstate_federation::HostPort;
 
+pub use self::error::JoinError;
 pub use self::parts::Parts;
 pub use self::progress::Join;
+pub use self::proven_parents::ProvenParents;
 pub use self::residency::Residency;
 pub use self::saved::{SavedJoin, unfinished_rooms};
 pub use self::stages::PlainJoins;
 pub(crate) use self::state_file::StateFile;
 pub use self::status::{JoinRequest, JoinStatus, Stage, Withdrawal};
 pub use self::verified::{SealedJoin, VerifiedJoin};
-pub use self::vouched::Vouched;
 use crate::member::{Member, Members};
 use crate::rooms::{Rooms, has_lost_its_place};
 use crate::{JobError, Priority, Standing, errors};
@@ -60,40 +62,6 @@ pub struct Joins {
     residency: Residency,
     by_room: Mutex<BTreeMap<RoomId, Arc<Join>>>,
     history_turn: tokio::sync::Mutex<()>,
-}
-
-/// Why a join is not begun, found or forgotten.
-#[derive(Debug, thiserror::Error)]
-pub enum JoinError {
-    /// There is no join of that room.
-    #[error("this server has not joined that room")]
-    NotFound,
-    /// The user belongs to another server than this one, which is named.
-    #[error("the user must be of the form @name:{0}")]
-    ForeignUser(String),
-    /// The room was joined by another user.
-    #[error("{first} has joined that room already, so {further} joins through the local API")]
-    OtherUser {
-        /// The user who has joined.
-        first: String,
-        /// The user who asks now.
-        further: String,
-    },
-    /// The room is held, and was not joined.
-    #[error("this server holds that room already: change the user's membership instead")]
-    Held,
-    /// The contacts are too few, too many or no servers.
-    #[error("`via` must name 1 to {MAX_CONTACTS} other servers")]
-    Contacts,
-    /// Too many joins are in stage 1.
-    #[error("too many joins are under way")]
-    TooMany,
-    /// The join no longer counts, for this reason.
-    #[error("{0}, so what this server holds of the room is no longer current. It can join again")]
-    Withdrawn(String),
-    /// Stage 1 or the disk has failed.
-    #[error(transparent)]
-    Failed(#[from] JobError),
 }
 
 impl Joins {
@@ -238,7 +206,7 @@ impl Joins {
         user: &str,
         request: JoinRequest,
     ) -> Result<Arc<Join>, JoinError> {
-        if !user.starts_with('@') || server_of(user) != Some(self.name()) {
+        if !is_user_of(self.name(), user) {
             return Err(JoinError::ForeignUser(self.name().into()));
         }
         self.rooms.require_not_deleted(room_id)?;
@@ -262,8 +230,8 @@ impl Joins {
         }
         let join = Join::new(room_id.into(), self.parts.records.clone());
         joins.insert(join.room_id.clone(), join.clone());
-        let begun = stages::Begun { join: join.clone(), user: user.into(), request, earlier };
-        self.parts.stop.spawn(begun.run(self.clone(), plain));
+        let new = stages::NewJoin { join: join.clone(), user: user.into(), request, earlier };
+        self.parts.stop.spawn(new.run(self.clone(), plain));
         Ok(join)
     }
 
@@ -280,17 +248,5 @@ impl Joins {
 
     fn name(&self) -> &str {
         self.parts.client.signing_key().server()
-    }
-}
-
-impl From<JoinError> for MatrixError {
-    fn from(error: JoinError) -> Self {
-        match error {
-            JoinError::Failed(error) => error.into(),
-            JoinError::NotFound => Self::not_found(error),
-            JoinError::TooMany => errors::overloaded(error),
-            JoinError::Withdrawn(_) => errors::unavailable(error),
-            _ => Self::invalid_param(error),
-        }
     }
 }

@@ -303,7 +303,7 @@ impl JoinContext {
             let (join, welcome) = self.welcome(&delivery)?;
             let (verified, bytes) =
                 history::check(&self.parts, &delivery.sender, &join, &welcome.create).await?;
-            Ok((VerifiedJoin::under(verified, join, &welcome)?, bytes))
+            Ok((VerifiedJoin::with_welcome(verified, join, &welcome)?, bytes))
         };
         let outcome = checked.await.map(|verified| self.keep(&delivery, verified));
         Input::HistoryChecked(delivery, outcome)

@@ -10,6 +10,7 @@ use tokio::sync::watch;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
+use super::JoinError;
 use super::newcomer::Holders;
 use super::saved::SavedJoin;
 use super::{JoinStatus, Stage, StateFile, Withdrawal};
@@ -23,11 +24,11 @@ pub struct Join {
     records: Records,
     began: Instant,
     /// Empty until stage 1 has passed or failed.
-    progress: watch::Sender<Option<Result<SavedJoin, JobError>>>,
+    progress: watch::Sender<Option<Result<SavedJoin, JoinError>>>,
     /// Held from reading the status until its change is stored and shown.
     saving: tokio::sync::Mutex<()>,
     /// The entries of stage 2, for as long as there is no room to ask instead.
-    pub(super) state: Mutex<Option<Arc<StateFile>>>,
+    pub(super) state_file: Mutex<Option<Arc<StateFile>>>,
     pub(super) holders: Holders,
     /// This is cancelled when the join is forgotten or made anew. Nothing of it is stored after
     /// that.
@@ -42,7 +43,7 @@ impl Join {
             began: Instant::now(),
             progress: watch::Sender::new(None),
             saving: Default::default(),
-            state: Mutex::default(),
+            state_file: Mutex::default(),
             holders: Holders::default(),
             ended: CancellationToken::new(),
         })
@@ -61,19 +62,19 @@ impl Join {
     /// The whole state at the join, once stage 2 has passed and until stage 3 has.
     pub fn whole_state(&self) -> Option<Arc<StateFile>> {
         let is_sound = self.status().is_some_and(|status| status.error.is_none());
-        self.state.lock().clone().filter(|_| is_sound)
+        self.state_file.lock().clone().filter(|_| is_sound)
     }
 
     /// Publishes the outcome of stage 1.
-    pub(super) fn conclude_stage_1(&self, outcome: Result<SavedJoin, JobError>) {
+    pub(super) fn conclude_stage_1(&self, outcome: Result<SavedJoin, JoinError>) {
         self.progress.send_replace(Some(outcome));
     }
 
     /// Waits for the outcome of stage 1.
-    pub(super) async fn stage_1(&self) -> Result<SavedJoin, JobError> {
+    pub(super) async fn stage_1(&self) -> Result<SavedJoin, JoinError> {
         let mut progress = self.progress.subscribe();
         let outcome = progress.wait_for(Option::is_some).await.ok().and_then(|it| it.clone());
-        outcome.unwrap_or_else(|| Err(JobError::internal("the join has no outcome")))
+        outcome.unwrap_or_else(|| Err(JobError::internal("the join has no outcome").into()))
     }
 
     /// Waits until stage 1 has passed and the join meets a condition.

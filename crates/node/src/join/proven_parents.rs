@@ -8,15 +8,15 @@ use roomstate_protocol::join::first_entries;
 use super::{SealedJoin, VerifiedJoin};
 use crate::witness::{Inquiry, WitnessClient};
 
-/// A join, and what enough witnesses have signed about its parents.
-pub struct Vouched<'a> {
+/// What enough witnesses have signed about a join's parents.
+pub struct ProvenParents<'a> {
     witnesses: &'a WitnessClient,
     policy: &'a Policy,
     contact: &'a ServerName,
     proofs: Vec<JoinProof>,
 }
 
-impl<'a> Vouched<'a> {
+impl<'a> ProvenParents<'a> {
     /// Asks the witnesses about the join's parents. Returns `None` if too few of them hold the
     /// room, answer or agree.
     pub async fn ask(

@@ -54,8 +54,8 @@ impl SavedJoin {
         }
     }
 
-    pub(super) fn verified(Passed { verified, joined, certificate_bytes }: Passed) -> Self {
-        let mut saved = Self::of(verified);
+    pub(super) fn after_stage_1(Passed { verified, joined, certificate_bytes }: Passed) -> Self {
+        let mut saved = Self::verified(verified);
         let passed_over = joined.passed_over.iter().map(|(name, why)| format!("{name}: {why}"));
         saved.status.passed_over = passed_over.collect();
         (saved.status.behind, saved.status.stale) = (joined.behind, joined.is_stale);
@@ -64,7 +64,7 @@ impl SavedJoin {
     }
 
     /// A join whose state hash is proven.
-    pub fn of(verified: VerifiedJoin) -> Self {
+    pub fn verified(verified: VerifiedJoin) -> Self {
         let VerifiedJoin { create, join, finding, basis, sealed, entries, sender, residents } =
             verified;
         let unverified = Self::unverified(&join, &create, &sender, residents);

@@ -2,20 +2,19 @@
 
 use std::sync::Arc;
 
-use axum::http::StatusCode;
 use futures::future::BoxFuture;
 use roomstate_event::{RoomId, ServerName};
 use roomstate_federation::{MatrixError, now};
 use roomstate_protocol::join::residency::{HeadStart, Residence};
-use roomstate_protocol::join::{Failure, NotJoined, Refusal};
 use roomstate_protocol::{Backoff, Timers};
 use roomstate_store::remove_if_there;
 use tokio::time::{sleep, timeout};
 
-use super::membership;
 use super::newcomer::holders_of;
-use super::{Join, JoinRequest, JoinStatus, Joins, SavedJoin, Stage, VerifiedJoin, Withdrawal};
-use super::{newcomer, residency, upkeep, whole_state};
+use super::{
+    Join, JoinError, JoinRequest, JoinStatus, Joins, SavedJoin, Stage, VerifiedJoin, Withdrawal,
+};
+use super::{membership, newcomer, residency, upkeep, whole_state};
 use crate::member::{Beginning, remove_whole_state};
 use crate::{JobError, errors};
 
@@ -49,7 +48,7 @@ pub trait PlainJoins: Send + Sync {
 }
 
 /// A join whose stage 1 is to come.
-pub(super) struct Begun {
+pub(super) struct NewJoin {
     pub join: Arc<Join>,
     pub user: String,
     pub request: JoinRequest,
@@ -57,10 +56,11 @@ pub(super) struct Begun {
     pub earlier: Option<Arc<Join>>,
 }
 
-impl Begun {
+impl NewJoin {
     pub async fn run(self, joins: Arc<Joins>, plain: Arc<dyn PlainJoins>) {
         let outcome = self.join.ended.run_until_cancelled(self.stage_1(&joins, &*plain)).await;
-        let outcome = outcome.unwrap_or_else(|| Err(JobError::not_found("the join is forgotten")));
+        let outcome =
+            outcome.unwrap_or_else(|| Err(JobError::not_found("the join is forgotten").into()));
         let Self { join, earlier, .. } = self;
         let room = join.room_id.as_str();
         count_join(&joins, &outcome);
@@ -83,7 +83,7 @@ impl Begun {
         carry_on(joins, plain, join).await;
     }
 
-    async fn stage_1(&self, joins: &Joins, plain: &dyn PlainJoins) -> Result<SavedJoin, JobError> {
+    async fn stage_1(&self, joins: &Joins, plain: &dyn PlainJoins) -> Result<SavedJoin, JoinError> {
         let Self { join, user, request, earlier } = self;
         let parts = &joins.parts;
         let contacts = request.via.clone();
@@ -92,23 +92,24 @@ impl Begun {
         let mut saved = match newcomer::run(parts, subject, contacts, join.holders.clone()).await? {
             Ok(passed) => {
                 beginning = membership::beginning(&passed.verified, Some(parts.witnesses.clocks()));
-                self.save_verified(joins, SavedJoin::verified(passed)).await?
+                self.save_verified(joins, SavedJoin::after_stage_1(passed)).await?
             }
             Err(failed)
                 if joins.rooms.context().settings.federation.plain_joins
-                    && has_plain_contact(&failed) =>
+                    && failed.has_plain_contact() =>
             {
-                let mut saved = plain.begin(&join.room_id, user, &request.via).await?;
+                let joining = plain.begin(&join.room_id, user, &request.via);
+                let mut saved = joining.await.map_err(JobError::from)?;
                 let verified = saved.verified_join().ok();
                 let clocks = Some(parts.witnesses.clocks());
                 beginning = verified.and_then(|it| membership::beginning(&it, clocks));
                 saved.until = last_stage(&saved.status, request.until);
                 saved
             }
-            Err(failed) => return Err(explain(&failed, user).into()),
+            Err(outcome) => return Err(JoinError::Unverifiable { user: user.clone(), outcome }),
         };
         saved.status.elapsed_ms = join.elapsed_ms();
-        plain.note_joined(&join.room_id, user).await?;
+        plain.note_joined(&join.room_id, user).await.map_err(JobError::from)?;
         if let Some(earlier) = earlier {
             earlier.update(|it| it.status.error = Some("the join has been made anew".into()));
             earlier.ended.cancel();
@@ -116,11 +117,13 @@ impl Begun {
         match beginning {
             Some(beginning) => {
                 let residents = saved.residents.clone();
-                joins.members.begin(Beginning { residents, ..beginning }).await?;
+                let beginning = Beginning { residents, ..beginning };
+                joins.members.begin(beginning).await.map_err(JobError::from)?;
             }
-            None => drop(joins.members.forget(&join.room_id).await?),
+            None => drop(joins.members.forget(&join.room_id).await.map_err(JobError::from)?),
         }
-        join.store(saved.clone()).await.map(|()| saved)
+        join.store(saved.clone()).await?;
+        Ok(saved)
     }
 
     async fn save_verified(
@@ -151,7 +154,7 @@ impl Begun {
     }
 }
 
-fn count_join(joins: &Joins, outcome: &Result<SavedJoin, JobError>) {
+fn count_join(joins: &Joins, outcome: &Result<SavedJoin, JoinError>) {
     let (metrics, status) = (&joins.rooms.context().metrics, outcome.as_ref().map(|it| &it.status));
     let label = status.map_or("failed", |status| &status.basis);
     metrics.joins.get_or_create(&[("outcome", label.into())]).inc();
@@ -214,7 +217,7 @@ async fn later_stages(joins: &Joins, plain: &dyn PlainJoins, join: &Join) {
         // The error may pass, as a full disk does. What has been fetched is not lost.
         if error.retry_after().is_some() {
             tracing::warn!(room = %join.room_id, %error, "the join is held up");
-            *join.state.lock() = None;
+            *join.state_file.lock() = None;
             let pause = pauses.fail(&mut rand::rng());
             sleep(pause).await;
             continue;
@@ -237,7 +240,7 @@ async fn stages_2_and_3(
     let copy = joins.rooms.context().folder.current_state_file(&join.room_id);
     let stage_2 = async {
         let state = whole_state::fetch(&joins.parts, path.clone(), join, verified).await?;
-        *join.state.lock() = Some(state.clone());
+        *join.state_file.lock() = Some(state.clone());
         reach(join, Stage::WholeState).await?;
         if let Some(member) = joins.members.get(&join.room_id) {
             let heads = verified.join.prev_events().into();
@@ -271,7 +274,7 @@ async fn stages_2_and_3(
         }
         reach(join, Stage::Resident).await?;
     }
-    *join.state.lock() = None;
+    *join.state_file.lock() = None;
     Ok(())
 }
 
@@ -291,48 +294,4 @@ async fn give_stage_2_its_head_start(join: &Join) {
 async fn reach(join: &Join, stage: Stage) -> Result<(), JobError> {
     tracing::info!(room = %join.room_id, ?stage, "the join has reached its next stage");
     join.save(|saved| saved.status.stage = saved.status.stage.max(stage)).await
-}
-
-fn has_plain_contact(failed: &NotJoined) -> bool {
-    failed.contacts.iter().any(|(_, failure)| speaks_only_matrix(failure))
-}
-
-fn speaks_only_matrix(failure: &Failure) -> bool {
-    match failure {
-        Failure::Refused(Refusal { status, errcode, .. }) => {
-            errcode == "M_UNRECOGNIZED" || matches!(status, 404 | 405) && errcode == "M_UNKNOWN"
-        }
-        other => *other == Failure::OnlyMatrix,
-    }
-}
-
-/// Matrix's own error if a contact gave one, with what became of each contact.
-fn explain(failed: &NotJoined, user: &str) -> MatrixError {
-    let each = failed.contacts.iter().map(|(name, failure)| format!("{name}: {failure}"));
-    let mut message = format!(
-        "no contact gave a join that could be verified ({})",
-        Vec::from_iter(each).join("; ")
-    );
-    let events = Vec::from_iter(failed.maybe_saved.iter().map(|join| join.id().to_string()));
-    if !events.is_empty() {
-        message += &format!(
-            ". {user} may be in the room all the same, because a resident may have saved the join. \
-             Asking again carries on with the same join event"
-        );
-    }
-    let refusals = failed.contacts.iter().filter_map(|(_, failure)| match failure {
-        // 401 would tell our own client that its token is wrong.
-        Failure::Refused(refusal) if refusal.status != 401 => Some(refusal),
-        _ => None,
-    });
-    let refusal = refusals.filter(|it| it.status < 500).min_by_key(|it| it.status != 403);
-    let mut error =
-        MatrixError::new(StatusCode::BAD_GATEWAY, "M_UNABLE_TO_AUTHORISE_JOIN", message);
-    if has_plain_contact(failed) {
-        (error.status, error.errcode) = (StatusCode::NOT_FOUND, "M_UNRECOGNIZED".into());
-    } else if let Some(refusal) = refusal {
-        error.status = StatusCode::from_u16(refusal.status).unwrap_or(error.status);
-        error.errcode = refusal.errcode.clone().into();
-    }
-    if events.is_empty() { error } else { error.with("maybe_saved", events) }
 }

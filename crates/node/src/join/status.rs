@@ -192,14 +192,18 @@ impl JoinStatus {
     /// The status of a join that this server has made in a room that it was in, and whose state it
     /// has computed.
     pub fn of_further_user(join: &Pdu, finding: &Finding) -> Self {
-        Self {
-            status: if finding.accepted { "accepted" } else { "rejected" }.into(),
-            state_hash: finding.state_hash.to_string(),
-            entries: finding.entries,
-            basis: "recomputed".into(),
-            assumes: "cryptography holds, and the servers' keys are theirs".into(),
-            ..Self::unverified(join, join.origin())
-        }
+        let mut status = Self::unverified(join, join.origin());
+        status.note_recomputed(finding);
+        status
+    }
+
+    /// Fills in the verdict and the state that this server has computed from the whole history.
+    pub fn note_recomputed(&mut self, finding: &Finding) {
+        self.status = if finding.accepted { "accepted" } else { "rejected" }.into();
+        (self.state_hash, self.entries) = (finding.state_hash.to_string(), finding.entries);
+        self.basis = "recomputed".into();
+        self.assumes = "cryptography holds, and the servers' keys are theirs".into();
+        self.missing.clear();
     }
 
     /// A further user's status, with how far the server's first join has come.

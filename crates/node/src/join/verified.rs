@@ -73,11 +73,15 @@ impl VerifiedJoin {
             statements: trust.statements.into(),
             certificate: welcome.certificate.clone(),
         });
-        Ok(Self { sealed, ..Self::under(verified, join, welcome)? })
+        Ok(Self { sealed, ..Self::with_welcome(verified, join, welcome)? })
     }
 
     /// Checks the rest of a welcome against the state hash that a certificate has proven.
-    pub(super) fn under(verified: Verified, join: Pdu, welcome: &Welcome) -> Result<Self, Failure> {
+    pub(super) fn with_welcome(
+        verified: Verified,
+        join: Pdu,
+        welcome: &Welcome,
+    ) -> Result<Self, Failure> {
         let Verified { finding, basis, .. } = verified;
         if (&*finding.room.room_id, finding.room.version) != (join.room_id(), join.version()) {
             return Err(Invalid::OtherRoom(finding.room.create).into());

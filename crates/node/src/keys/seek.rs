@@ -161,7 +161,7 @@ impl RoomKeys {
         &self,
         resident: &ServerName,
     ) -> Result<(), ClientError> {
-        let appointments = self.documents_for(None::<&str>);
+        let appointments = self.appointments();
         let query = DocumentQuery { servers: Some(Vec::new()), skip: 0, appointments };
         self.offer(&self.ask(resident, &query).await?.documents).await;
         Ok(())

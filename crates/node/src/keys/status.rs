@@ -56,7 +56,7 @@ impl RoomKeys {
             });
         let names_notaries = self.shared.as_ref().is_some_and(|shared| shared.names_notaries);
         KeyStatus {
-            notaries: self.notary_names().into_iter().collect(),
+            notaries: self.notary_names(),
             can_split: !self.has_notaries(),
             notaries_ignored: names_notaries && !self.has_notaries(),
             no_notary_in_reach: self.has_no_notary_in_reach(),

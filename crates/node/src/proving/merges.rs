@@ -15,7 +15,7 @@ use crate::{JobError, LiveRoom, Priority, RoomHandle, blocking};
 const WORK_IN_ROOM: usize = 50_000;
 
 /// Whether the state after `heads` should be worked out [beside](Proving::merge_beside) the room.
-pub fn is_costly(room: &mut LiveRoom, heads: &[EventId]) -> Result<bool, JobError> {
+pub fn is_slow_to_merge(room: &mut LiveRoom, heads: &[EventId]) -> Result<bool, JobError> {
     Ok(room.is_merge_above(heads, WORK_IN_ROOM)?)
 }
 
@@ -32,7 +32,7 @@ impl Proving {
         let work = async move {
             let _turn = turn;
             let detach = move |room: &mut LiveRoom| {
-                let detached = is_costly(room, &heads)?.then(|| room.detach_merge(&heads));
+                let detached = is_slow_to_merge(room, &heads)?.then(|| room.detach_merge(&heads));
                 Ok((detached.transpose()?, room.incarnation()))
             };
             let (Some(detached), incarnation) = room.run(Priority::Bulk, detach).await? else {

@@ -17,7 +17,7 @@ use tokio::sync::Semaphore;
 
 pub use self::inline::InlineError;
 pub use self::inline::Start;
-pub use self::merges::is_costly;
+pub use self::merges::is_slow_to_merge;
 use self::notes::Notes;
 pub use self::notes::keep_note;
 pub use self::streams::Reader;

@@ -1,4 +1,4 @@
-//! One room's sync: the handle that other parts use, and the task that carries out its decisions.
+//! One room's sync: the handle that other parts use. `driver` carries out its decisions.
 
 use std::collections::VecDeque;
 use std::sync::Arc;

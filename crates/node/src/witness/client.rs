@@ -59,7 +59,7 @@ impl WitnessClient {
         witness: &ServerName,
         inquiry: Inquiry<'_>,
     ) -> Result<WitnessReply, ClientError> {
-        self.put(inquiry.at.clone().into(), witness, inquiry).await
+        self.ask_question(inquiry.at.clone().into(), witness, inquiry).await
     }
 
     /// Like [`ask`](Self::ask), about a feed's heads. If the reply has a signature on the
@@ -72,14 +72,14 @@ impl WitnessClient {
     ) -> Result<WitnessReply, ClientError> {
         let ids = unmerged.links.iter().map(|link| link.id).collect();
         let question = Question::Feed { heads: inquiry.at.events().into(), unmerged: ids };
-        let mut reply = self.put(question, witness, inquiry).await?;
+        let mut reply = self.ask_question(question, witness, inquiry).await?;
         reply.unmerged.take_if(|it| {
             it.signature.server != *witness || unmerged.check(it, &self.keyring.keys()).is_err()
         });
         Ok(reply)
     }
 
-    async fn put(
+    async fn ask_question(
         &self,
         question: Question,
         witness: &ServerName,
@@ -122,7 +122,7 @@ impl WitnessClient {
         inquiry: Inquiry<'_>,
         is_wanted: impl Fn(&Statement) -> bool,
     ) -> (Option<Vec<WitnessReply>>, Vec<WitnessReply>) {
-        let witnesses = self.counted(policy, inquiry.via).map(ServerName::from);
+        let witnesses = self.eligible(policy, inquiry.via).map(ServerName::from);
         let (mut asking, mut replies) =
             (self.ask_all(Vec::from_iter(witnesses), inquiry), Vec::new());
         while let Some((_, reply)) = asking.next().await {
@@ -148,7 +148,7 @@ impl WitnessClient {
         policy: &Policy,
         inquiry: Inquiry<'_>,
     ) -> Option<Vec<JoinProof>> {
-        let witnesses = self.counted(policy, inquiry.via);
+        let witnesses = self.eligible(policy, inquiry.via);
         let mut asking =
             FuturesUnordered::from_iter(witnesses.map(|it| self.join_proof(it, inquiry)));
         let mut proofs = Vec::<JoinProof>::new();
@@ -199,11 +199,17 @@ impl WitnessClient {
         response
     }
 
-    fn counted<'a>(&'a self, policy: &'a Policy, via: &'a str) -> impl Iterator<Item = &'a str> {
+    /// The witnesses whose word counts: all but the sender `via`, this server and the convicted.
+    fn eligible<'a>(&'a self, policy: &'a Policy, via: &'a str) -> impl Iterator<Item = &'a str> {
         let witnesses = policy.witnesses().iter().map(ServerName::as_str);
         witnesses.filter(move |&it| {
             it != via && it != self.own_name() && !self.convictions.is_convicted(it)
         })
+    }
+
+    /// The keys with which statements are checked.
+    pub(crate) fn keyring(&self) -> &Keyring {
+        &self.keyring
     }
 
     pub(crate) fn own_name(&self) -> &str {

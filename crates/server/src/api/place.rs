@@ -43,7 +43,7 @@ pub(super) struct Located {
     /// If `at` are all the forward extremities of some moment, how many events the room had then.
     moment: Option<usize>,
     /// Whether the state there has yet to be worked out beside the room.
-    is_costly: bool,
+    awaits_merge: bool,
 }
 
 /// What an answer about the present leaves out. Other answers have none of these fields.
@@ -108,17 +108,17 @@ impl Place {
         })?;
         let job = move |room: &mut LiveRoom| {
             let (at, moment) = self.find(room)?;
-            let is_costly = match &at {
+            let awaits_merge = match &at {
                 At::Event(_) => false,
-                At::Heads(heads) => proving::is_costly(room, heads)?,
+                At::Heads(heads) => proving::is_slow_to_merge(room, heads)?,
             };
             let waiting = parked.map(|parked| parked + room.waiting_len());
-            Ok((at, moment, is_costly, waiting))
+            Ok((at, moment, awaits_merge, waiting))
         };
-        let (at, moment, is_costly, waiting) = handle.run(Priority::Live, job).await?;
+        let (at, moment, awaits_merge, waiting) = handle.run(Priority::Live, job).await?;
         let caught_up = handle.summary().standing.is_caught_up();
         let present = waiting.map(|waiting| Present { waiting, caught_up, ..Present::default() });
-        Ok(Located { room: handle, at, present, moment, is_costly })
+        Ok(Located { room: handle, at, present, moment, awaits_merge })
     }
 
     /// A place whose state is at hand. For the present, that may be the chosen parents.
@@ -160,7 +160,7 @@ impl Place {
 impl Located {
     /// A place that takes no work, and that its events name.
     pub fn of(room: RoomHandle, at: At) -> Self {
-        Self { room, at, present: None, moment: None, is_costly: false }
+        Self { room, at, present: None, moment: None, awaits_merge: false }
     }
 
     /// Returns once the room can give the state there without being held up.
@@ -168,7 +168,7 @@ impl Located {
         if self.present.is_none() {
             self.room.recall(&self.at).await?;
         }
-        if self.is_costly {
+        if self.awaits_merge {
             server.proving.merge_beside(&self.room, self.at.events().into()).await?;
         }
         Ok(())

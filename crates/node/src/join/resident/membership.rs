@@ -2,14 +2,12 @@
 
 use std::sync::Arc;
 
-use roomstate_event::{EventId, Pdu, ServerName, server_of};
-use roomstate_federation::MatrixError;
+use roomstate_event::{EventId, Pdu, ServerName, is_user_of};
 use roomstate_protocol::admission::Sender;
 use roomstate_room::Inserted;
 
-use crate::join::client::MISSING;
 use crate::rooms::membership_of;
-use crate::{Delivery, Draft, JobError, LiveRoom, Priority, RoomHandle, errors};
+use crate::{Delivery, Draft, JobError, LiveRoom, Priority, RoomHandle};
 
 /// The memberships that a server can ask another to make for its own users.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -67,14 +65,11 @@ pub async fn take_membership<T: Send + 'static>(
     sender: Sender,
     (change, event): (Change, &Pdu),
     then: impl FnOnce(&mut LiveRoom, &Pdu) -> Result<T, JobError> + Send + 'static,
-) -> Result<T, MatrixError> {
+) -> Result<T, JobError> {
     let is_change = membership_of(event).as_deref() == Some(change.as_str());
     if !is_change || event.state_key() != Some(event.sender()) || event.room_id() != room.room_id()
     {
-        return Err(MatrixError::bad_json(format!(
-            "that is not a {} of this room",
-            change.as_str()
-        )));
+        return Err(JobError::malformed(format!("that is not a {} of this room", change.as_str())));
     }
     require_user_of(&sender.name, event.sender())?;
     let event = room.keys().verify_seeking(event, None).await?;
@@ -99,14 +94,15 @@ pub async fn take_membership<T: Send + 'static>(
         };
         Ok((outcome, is_new))
     };
-    errors::detached(async move {
+    // A task of its own passes the event on, even if its sender hangs up.
+    let saving = tokio::spawn(async move {
         let (outcome, is_new) = handle.run_as(payer, Priority::Join, insert).await?;
         if is_new {
             relay.pass_on(&handle);
         }
-        Ok(outcome?)
-    })
-    .await
+        outcome
+    });
+    saving.await.map_err(JobError::internal)?
 }
 
 /// Refuses an event that would wait, or whose user has been banned since the template was made.
@@ -115,15 +111,14 @@ fn check_now(room: &mut LiveRoom, event: &Pdu) -> Result<(), JobError> {
     room.present().check_acl(event.origin())?;
     let mut cited = event.prev_events().iter().chain(event.auth_events());
     if let Some(unknown) = cited.find(|id| room.position(id).is_none()) {
-        let error = errors::unavailable(format!("{unknown} is not resolved here"));
-        return Err(error.with(MISSING, unknown.to_string()).into());
+        return Err(JobError::Unresolved(*unknown));
     }
     room.present().check(event)
 }
 
 /// Refuses a user who does not belong to the requesting server.
 pub fn require_user_of(origin: &ServerName, user: &str) -> Result<(), JobError> {
-    match user.starts_with('@') && server_of(user) == Some(origin) {
+    match is_user_of(origin, user) {
         true => Ok(()),
         false => Err(JobError::forbidden("that is not a user of your server")),
     }

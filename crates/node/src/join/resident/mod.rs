@@ -20,13 +20,8 @@ use roomstate_protocol::join::{MAX_RESIDENTS, Welcome, first_entries};
 use serde::Deserialize;
 use tokio::sync::Semaphore;
 
-pub use self::membership::Change;
-pub use self::membership::MatrixRelay;
-pub use self::membership::require_user_of;
-pub use self::membership::take_membership;
-pub use self::template::Asker;
-pub use self::template::offer_template;
-pub use self::template::unhashed;
+pub use self::membership::{Change, MatrixRelay, require_user_of, take_membership};
+pub use self::template::{TemplateRequest, offer_template, unhashed};
 use super::history::SIGNERS_PAGE_BYTES;
 use crate::directory::Directory;
 use crate::proving::{Proving, Reader};

@@ -17,7 +17,7 @@ use super::Resident;
 use crate::Priority;
 
 #[derive(Deserialize)]
-pub(super) struct Hint {
+pub(super) struct StatementQuery {
     /// A server that has the events.
     via: Option<ServerName>,
 }
@@ -25,22 +25,22 @@ pub(super) struct Hint {
 pub(super) async fn serve(
     State(resident): State<Arc<Resident>>,
     Path(room_id): Path<RoomId>,
-    Query(hint): Query<Hint>,
+    Query(query): Query<StatementQuery>,
     asker: Option<Extension<ClientAddress>>,
     body: Body,
 ) -> Result<Vec<u8>, MatrixError> {
-    Ok(answer(&resident, &room_id, hint, asker, body).await?.to_bytes())
+    Ok(answer(&resident, &room_id, query, asker, body).await?.to_bytes())
 }
 
 /// A statement, and what else it takes to check another server's answer to `send_join`.
 pub(super) async fn serve_join_proof(
     State(resident): State<Arc<Resident>>,
     Path(room_id): Path<RoomId>,
-    Query(hint): Query<Hint>,
+    Query(query): Query<StatementQuery>,
     asker: Option<Extension<ClientAddress>>,
     body: Body,
 ) -> Result<Json<JoinProofResponse>, MatrixError> {
-    let signed = answer(&resident, &room_id, hint, asker, body).await?.signed;
+    let signed = answer(&resident, &room_id, query, asker, body).await?.signed;
     let at @ At::Heads(_) = signed.statement.claim.at() else {
         return Err(MatrixError::invalid_param("a join proof is about `heads`"));
     };
@@ -55,7 +55,7 @@ pub(super) async fn serve_join_proof(
 async fn answer(
     resident: &Resident,
     room_id: &RoomId,
-    hint: Hint,
+    query: StatementQuery,
     asker: Option<Extension<ClientAddress>>,
     body: Body,
 ) -> Result<WitnessReply, MatrixError> {
@@ -68,7 +68,7 @@ async fn answer(
         return Ok(reply?);
     }
     // Whoever is in the room can have us compare forward extremities with it anyway.
-    if let Some(via) = hint.via
+    if let Some(via) = query.via
         && room.require_full_access(&via).await.is_ok()
     {
         resident.sync.room(&room).heard_from(&via, true);

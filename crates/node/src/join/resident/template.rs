@@ -3,7 +3,7 @@
 use futures::StreamExt;
 use roomstate_certificate::{At, Signed};
 use roomstate_event::{Pdu, ServerName, base64};
-use roomstate_federation::{MatrixError, now};
+use roomstate_federation::now;
 use roomstate_protocol::Timers;
 use roomstate_protocol::admission::Sender;
 use roomstate_protocol::join::{KeptStatements, SignedParents, TemplateQuery, TemplateResponse};
@@ -14,15 +14,15 @@ use tokio::time::{Instant, sleep_until};
 use super::membership::{Change, require_user_of};
 use crate::directory::Directory;
 use crate::restricted;
-use crate::rooms::{Rooms, freshness_of};
+use crate::rooms::freshness_of;
 use crate::witness::{Inquiry, WitnessClient};
 use crate::{Draft, JobError, Joiner, LiveRoom, Priority, RoomHandle};
 
 /// A request for a template.
-pub struct Asker {
+pub struct TemplateRequest {
     /// The server that asks, and its address.
     pub sender: Sender,
-    /// The user who is to join.
+    /// Whether that server verifies the state, which decides how new the parents may be.
     pub joiner: Joiner,
     /// What a roomstate server adds to `make_join`.
     pub query: TemplateQuery,
@@ -32,29 +32,30 @@ pub struct Asker {
 
 /// Builds the answer to `make_join`. The caller adds the names of other residents.
 pub async fn offer_template(
-    (rooms, directory, witnesses): (&Rooms, &Directory, &WitnessClient),
+    directory: &Directory,
+    witnesses: &WitnessClient,
     room: &RoomHandle,
-    Asker { sender, joiner, query, voucher }: Asker,
+    TemplateRequest { sender, joiner, query, voucher }: TemplateRequest,
     user: &str,
-) -> Result<TemplateResponse, MatrixError> {
+) -> Result<TemplateResponse, JobError> {
     require_user_of(&sender.name, user)?;
     let _turn = room.template_turn()?;
     let (origin, draft) = (sender.name.clone(), Change::Join.draft(user));
-    let (handle, witnesses) = (room.clone(), witnesses.clone());
+    let (handle, client) = (room.clone(), witnesses.clone());
     let make = move |room: &mut LiveRoom| {
         let made = match on_signed_parents(room, &query, &draft) {
             Some(made) => made,
             None => (room.present().template(joiner, draft)?, Vec::new()),
         };
         if room.slot::<KeptStatements>().0.note_named(&query.witnesses, now()) {
-            handle.spawn(keep_statements(handle.clone(), witnesses));
+            handle.spawn(keep_statements(handle.clone(), client));
         }
         Ok((made, room.present().events_in_use()))
     };
     let ((template, statements), events) = match room.run_as(sender, Priority::Join, make).await {
         Ok(made) => made,
         Err(refused) => {
-            let draft = authorised((directory, voucher), room, user, refused).await?;
+            let draft = authorised(directory, voucher, room, user, refused).await?;
             let make = move |room: &mut LiveRoom| {
                 room.present().check_acl(&origin)?;
                 Ok(((room.present().draft(draft)?, Vec::new()), room.present().events_in_use()))
@@ -62,7 +63,7 @@ pub async fn offer_template(
             room.run(Priority::Join, make).await?
         }
     };
-    let (is_roomstate, keyring) = (joiner != Joiner::Trusting, rooms.context().keys.keyring());
+    let (is_roomstate, keyring) = (joiner != Joiner::Trusting, witnesses.keyring());
     let documents =
         statements.iter().filter_map(|it| keyring.notarised(&it.signature.server).pop());
     Ok(TemplateResponse {
@@ -79,7 +80,8 @@ pub async fn offer_template(
 /// A join that was `refused`, with an authoriser. Synapse takes one only from the server that it has
 /// asked, so the users of a member that has passed its request on come first.
 async fn authorised(
-    (directory, voucher): (&Directory, Option<ServerName>),
+    directory: &Directory,
+    voucher: Option<ServerName>,
     room: &RoomHandle,
     user: &str,
     refused: JobError,
@@ -96,9 +98,9 @@ async fn authorised(
 }
 
 /// An event as a template has it.
-pub fn unhashed(template: &Pdu) -> Result<Value, MatrixError> {
+pub fn unhashed(template: &Pdu) -> Result<Value, JobError> {
     let mut event: serde_json::Map<_, _> =
-        serde_json::from_str(&template.to_json()).map_err(MatrixError::internal)?;
+        serde_json::from_str(&template.to_json()).map_err(JobError::internal)?;
     event.retain(|field, _| field != "hashes" && field != "signatures");
     Ok(event.into())
 }

@@ -132,6 +132,11 @@ impl RoomKeys {
         documents.map(|document| document.json().to_owned()).collect()
     }
 
+    /// The appointments of further notaries, as JSON.
+    pub(crate) fn appointments(&self) -> Vec<String> {
+        self.documents(Some(&[]), 0, usize::MAX)
+    }
+
     /// The document that most probably gives the key of a server's newest event.
     pub fn latest_document_of(&self, server: &str) -> Option<KeyDocument> {
         match self.notarised() {

@@ -46,7 +46,7 @@ impl Unverified {
 
 impl Verified {
     /// An event that this server has just made and signed, after [`RoomKeys::certify_own_key`].
-    pub fn own(event: Pdu) -> Self {
+    pub(crate) fn own(event: Pdu) -> Self {
         Self { event, documents: None }
     }
 
