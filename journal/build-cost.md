@@ -35,12 +35,15 @@ The ranges overlap, so these runs cannot show a difference of a few percent. Onl
 One unit for everything is best in processor time and size. But `node`, `matrix`, `server` and `cli` are compiled one after another, each then on one core,
 so that a person waits half as long again, and far longer after each change. We chose the shortest wait that gives a program under 50 MB.
 
-The price is that a backtrace has no names. A panic still says its file and line. For a profile, build with `CARGO_PROFILE_RELEASE_STRIP=false`.
+The price is that a backtrace has no names. A panic still says its file and line. [CONTRIBUTING.md](../CONTRIBUTING.md) says how to keep the symbols.
 
-## A wrong guess
+## Wrong guesses
 
 Half of the first build had been seen to go into LTO, so we expected to save that half by turning it off. That saved nothing. With LTO the
 optimiser's last passes and the generation of machine code happen at the end, and without it the same work happens in each crate.
+
+We also took `strip = true` in the profile to be enough. Cargo forgets it for a package that has settings of its own, and the program had 62 MB until
+`.ci/package` checked its size.
 
 ## What did help
 
