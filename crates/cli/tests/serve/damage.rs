@@ -7,6 +7,8 @@ use std::process::Command;
 
 use roomstate_event::{Pdu, RoomVersion};
 use roomstate_lab::loopback::copy_folder;
+use roomstate_room::{Log, RULE_SET, is_derived};
+use roomstate_store::Database;
 use roomstate_testkit::hostile;
 use serde_json::{Value, json};
 
@@ -70,6 +72,107 @@ fn a_flipped_bit_in_the_write_ahead_log_is_a_known_loss_until_it_is_accepted() {
     node.start();
     node.wait_until_ready();
     assert_eq!((node.get("/ready").bytes, losses(&node)), (b"OK".into(), vec![]));
+}
+
+/// The checksums are good, so it shows only when a saved state is read.
+#[test]
+fn forged_saved_states_are_a_known_loss_and_are_gone_after_the_repair() {
+    const SAVED_STATE: u8 = 6;
+    let room = crate::rogue::room_of(6000);
+    let mut node = Node::new().with_keys(&room.servers.keys()).started();
+    room.events.chunks(1000).for_each(|events| node.save(events));
+    let ask = |node: &Node, event: &Pdu| {
+        let query =
+            format!("entry?type=m.room.member&state_key={}&at={}", event.sender(), event.id());
+        node.get(&room_path(event.room_id(), &query))
+    };
+    node.kill();
+
+    // Each saved state gets the contents of the one before it.
+    let (mut database, mut states) = (Database::open(&node.room_file()).unwrap(), Vec::new());
+    let mut collect = |at, record: &[u8]| {
+        states.extend((record[0] == SAVED_STATE).then(|| (at, record.to_vec())));
+        Ok(())
+    };
+    database.scan(&mut collect).unwrap();
+    let state_begins = |record: &[u8]| 2 + record[1..].iter().position(|it| *it < 128).unwrap();
+    for [(_, older), (at, newer)] in states.array_windows() {
+        let forged = [&newer[..state_begins(newer)], &older[state_begins(older)..]].concat();
+        database.replace(*at, &forged).unwrap();
+    }
+    database.close().unwrap();
+
+    node.start();
+    let mut asked = room.events.iter().step_by(199).cycle();
+    eventually(|| {
+        ask(&node, asked.next().unwrap());
+        losses(&node).iter().any(|loss| loss["cause"] == "damaged")
+    });
+    command(&node, "accept-loss");
+    node.wait_until_ready();
+    room.events.iter().step_by(200).for_each(|event| assert_eq!(ask(&node, event).status, 200));
+    node.assert_resolves(&room.events);
+    assert!(!fs::read_to_string(node.path("log")).unwrap().contains("panicked"));
+}
+
+/// A file of more than 64 MiB is checked while the server runs, and its restart reads few events.
+#[test]
+fn damage_to_an_old_event_of_a_large_file_is_found_although_nobody_asks_for_it() {
+    let mut node = Node::new().started();
+    let (sender, padding) = (node.user("alice"), "x".repeat(60_000));
+    let room_id = node.create_room(json!({"creator": sender}));
+    for number in 0..1200 {
+        let content = json!({"body": format!("number {number}."), "padding": padding});
+        let message = json!({"sender": sender, "type": "m.room.message", "content": content});
+        assert_eq!(node.in_room(&room_id, "send", message).status, 200);
+    }
+    node.signal("TERM");
+    assert!(node.exit_status().success());
+    let bytes = fs::read(node.room_file()).unwrap();
+    assert!(bytes.len() > 64 << 20);
+    let at = bytes.windows(10).position(|it| it == b"number 50.").unwrap();
+    flip_a_bit(&node.room_file(), at);
+
+    node.start();
+    eventually(|| losses(&node).iter().any(|loss| loss["cause"] == "damaged"));
+    node.get("/ready").assert_error(503, "M_UNKNOWN");
+    command(&node, "accept-loss");
+    node.wait_until_ready();
+    let export = String::from_utf8(node.get(&room_path(&room_id, "export")).bytes).unwrap();
+    assert_eq!(export.matches("padding").count(), 50);
+}
+
+/// Store format 2 is format 3 without the records that only save time.
+#[test]
+fn a_folder_of_store_format_2_is_upgraded_in_place_without_a_loss() {
+    let room = crate::rogue::room_of(3000);
+    let (old, new) = room.events.split_at(2500);
+    let mut node = Node::new().with_keys(&room.servers.keys()).started();
+    old.chunks(1000).for_each(|events| node.save(events));
+    node.kill();
+    let stamp = |format| format!("store format {format} and rule set {RULE_SET}").into_bytes();
+    let mut records = Database::open(&node.path("data/server.db")).unwrap();
+    records.put("format", b"", &stamp(2)).and_then(|()| records.close()).unwrap();
+    let (mut database, mut derived) = (Database::open(&node.room_file()).unwrap(), Vec::new());
+    let mut collect = |at, record: &[u8]| {
+        derived.extend(is_derived(record).then_some(at));
+        Ok(())
+    };
+    database.scan(&mut collect).unwrap();
+    assert!(!derived.is_empty());
+    derived.into_iter().try_for_each(|at| database.remove(at)).unwrap();
+    database.close().unwrap();
+
+    for (added, held) in [(&[][..], old), (new, &room.events), (&[], &room.events)] {
+        node.start();
+        node.wait_until_ready();
+        added.chunks(1000).for_each(|events| node.save(events));
+        node.assert_resolves(held);
+        assert_eq!(losses(&node), [Value::Null; 0]);
+        node.kill();
+    }
+    let mut records = Database::open(&node.path("data/server.db")).unwrap();
+    assert_eq!(records.get("format", b"").unwrap(), Some(stamp(3)));
 }
 
 #[test]

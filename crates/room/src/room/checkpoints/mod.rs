@@ -20,7 +20,7 @@ use std::ops::RangeInclusive;
 use roomstate_certificate::At;
 use roomstate_event::codec::{DecodeError, Write};
 use roomstate_resolve::{Event, History, Roots, StateId};
-use roomstate_trie::{Hash, Path, Root, TopEntry, leaves, subtree};
+use roomstate_trie::{FalseTop, Hash, Path, Root, TopEntry, leaves, subtree};
 
 use crate::commitments::{Purpose, Top, Trie, Tries, top_depth};
 use crate::{Log, Room, RoomError, entry};
@@ -313,7 +313,13 @@ impl<L: Log> Room<L> {
         let (mut input, history) =
             (entry::open(&self.buffer, entry::SAVED_STATE)?, &mut self.dag.history);
         entry::read_event(&mut input, history)?;
-        Ok(history.read_state(history.before(event), &mut input)?)
+        let state = history.before(event);
+        history.read_state(state, &mut input)?;
+        // The state is in use from now on, so it is too late to work it out the slow way.
+        if self.entries(state) != self.read_entry(event)?.roots.entries {
+            std::panic::resume_unwind(Box::new(FalseTop));
+        }
+        Ok(())
     }
 
     /// Follows a chain back from `place`. The newest record of each subtree counts.

@@ -12,7 +12,7 @@ use roomstate_testkit::generate::{Recipe, Shape, generate};
 use roomstate_testkit::{hostile, partition};
 
 use super::*;
-use crate::{FalseTop, MemoryLog, Visit};
+use crate::{MemoryLog, Visit};
 
 /// Counts the resolved events that are scanned, and the tops that are read.
 #[derive(Clone, Default)]
