@@ -198,6 +198,18 @@ async fn a_key_is_borrowed_only_from_enough_lenders_and_only_for_a_stranger_that
     assert!(!borrows(&[first], &[gone], None).await, "it is a witness");
     assert!(!borrows(&[first], &[], Some("ed25519:other")).await, "another key of it is known");
     assert!(!borrows(&[], &[], None).await, "the carrier is no lender");
+
+    let borrows_beside = async |notaries: &[&String]| {
+        let client = Client::new(key_of("own.test", 5), &trial()).unwrap();
+        let notaries = notaries.iter().map(|it| it.as_str().into()).collect();
+        let keyring = Keyring::new(client, Keys::default(), notaries, Box::new(|_, _| ()));
+        let replicas = vec![first.as_str().into()];
+        keyring.borrow_from(KeySources { replicas, threshold: 1, ..KeySources::default() });
+        keyring.obtain(vec![(gone.clone(), KEY_ID.into())], None).await.is_empty()
+    };
+    assert!(borrows_beside(&[ignorant]).await, "the notary has answered without the key");
+    assert!(!borrows_beside(&[&"127.0.0.1:1".into()]).await, "no notary has answered");
+    assert!(!borrows_beside(&[ignorant, gone]).await, "it is a notary");
 }
 
 #[tokio::test]

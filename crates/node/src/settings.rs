@@ -81,7 +81,7 @@ pub struct FederationSettings {
     pub believe_room_notaries: bool,
     /// The IDs of rooms in which this server uses its own sources of keys all the same.
     pub ignore_notaries_in: Vec<RoomId>,
-    /// Whether, without notaries, replicas and witnesses may vouch for a vanished server's keys.
+    /// Whether replicas and witnesses may vouch for a vanished server's keys, if no notary has them.
     pub borrow_keys: bool,
     /// Whether a join may go through a server that speaks only Matrix, and so has no certificates.
     pub plain_joins: bool,

@@ -1,9 +1,9 @@
-//! Keys that their own server can no longer give, for a server that has no notaries of its own.
+//! Keys that their own server can no longer give, and that none of our notaries has.
 //!
 //! A room that names notaries needs this only for a create event before version 12. In any other
 //! room, one newcomer that joins and vanishes would otherwise stop every later one for good. Those
 //! who are asked come from our own settings, as notaries do, but they are believed far less: never
-//! about a server that has told us any key itself, and never about a witness.
+//! about a server that has told us any key itself, and never about a witness or a notary.
 
 use std::collections::{BTreeMap, HashSet};
 
@@ -49,14 +49,37 @@ impl Keyring {
         let Some(lenders) = self.0.lenders.get() else { return };
         let may_borrow = |(server, _): &&KeyName| match server == self.own_name() {
             true => lenders.own_key_is_new,
-            false => !self.keys().knows(server) && !lenders.witnesses.contains(&server.into()),
+            false => {
+                !self.keys().knows(server)
+                    && !lenders.witnesses.contains(&server.into())
+                    && !self.notaries().any(|notary| notary == server)
+            }
         };
         let wanted: Vec<_> = wanted.iter().filter(may_borrow).cloned().collect();
-        for batch in wanted.chunks(MAX_QUERIED_SERVERS) {
-            let _ =
-                tokio::time::timeout(Timers::DEFAULT.notary_answer, self.gather(lenders, batch))
-                    .await;
+        let has_lenders = !lenders.replicas.is_empty() || !lenders.witnesses.is_empty();
+        for batch in wanted.chunks(MAX_QUERIED_SERVERS).filter(|_| has_lenders) {
+            let batch = self.unknown_to_notaries(batch).await;
+            if !batch.is_empty() {
+                let _ = tokio::time::timeout(
+                    Timers::DEFAULT.notary_answer,
+                    self.gather(lenders, &batch),
+                )
+                .await;
+            }
         }
+    }
+
+    /// Those of the keys whose servers our notaries know nothing of. An operator who names notaries
+    /// has chosen whom to believe, so nothing is borrowed while none of them answers.
+    async fn unknown_to_notaries(&self, wanted: &[KeyName]) -> Vec<KeyName> {
+        let asking = self.notaries().map(|notary| self.ask(notary, QUERY_PATH, wanted));
+        let answers = futures::future::join_all(asking).await;
+        let mut unknown = wanted.to_vec();
+        unknown.retain(|(server, key_id)| match server == self.own_name() {
+            true => self.key(server, key_id).is_none(),
+            false => !self.keys().knows(server),
+        });
+        if answers.is_empty() || answers.contains(&true) { unknown } else { Vec::new() }
     }
 
     async fn gather(&self, lenders: &KeySources, wanted: &[KeyName]) {

@@ -78,8 +78,9 @@ impl Keyring {
         let _ = timeout(Timers::DEFAULT.key_head_start, direct.clone()).await;
         let wanted = [(server.to_owned(), key_id.to_owned())];
         let notaries = self.notaries().filter(|_| may_ask);
-        let mut attempts: FuturesUnordered<_> =
-            notaries.map(|notary| self.ask(notary, QUERY_PATH, &wanted).boxed()).collect();
+        let mut attempts: FuturesUnordered<_> = notaries
+            .map(|notary| self.ask(notary, QUERY_PATH, &wanted).map(drop).boxed())
+            .collect();
         attempts.push(direct.boxed());
         while !is_found() && attempts.next().await.is_some() {}
     }
@@ -173,16 +174,17 @@ impl Keyring {
     }
 
     /// Queries a server for others' documents. It is believed no more than anybody else:
-    /// only the signature of one of our notaries on a document counts.
-    pub(super) async fn ask(&self, server: &str, path: &str, wanted: &[KeyName]) {
+    /// only the signature of one of our notaries on a document counts. Returns whether it answered.
+    pub(super) async fn ask(&self, server: &str, path: &str, wanted: &[KeyName]) -> bool {
         for batch in wanted.chunks(MAX_QUERIED_SERVERS) {
             let query = Query { with_pinned: true, ..Query::for_keys(batch) };
-            let Some(answer) = self.query(server, path, &query).await else { return };
+            let Some(answer) = self.query(server, path, &query).await else { return false };
             for document in answer.documents {
                 self.offer(&document).await;
                 tokio::task::coop::consume_budget().await;
             }
         }
+        true
     }
 
     /// What a server gives as the documents of the servers in a query, if it answers.

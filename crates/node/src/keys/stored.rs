@@ -70,10 +70,9 @@ pub(super) fn open_keyring(
     Ok(keyring)
 }
 
-/// The servers that keys may be borrowed from. An operator who names notaries has chosen whom to
-/// believe about keys, and borrows from nobody else.
+/// The servers that keys may be borrowed from.
 fn lenders(settings: &Settings, own_key_is_new: bool) -> Result<KeySources> {
-    if !settings.federation.borrow_keys || !settings.federation.notaries.is_empty() {
+    if !settings.federation.borrow_keys {
         return Ok(KeySources::default());
     }
     let threshold = settings.witnesses.policy()?.map_or(1, |policy| policy.threshold());
