@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
 use roomstate_event::ServerName;
+use roomstate_protocol::keys::MAX_DOCUMENT_BYTES;
 use roomstate_protocol::{Now, Time};
 
 use super::{KeyDocument, Keyring};
@@ -64,7 +65,7 @@ impl Keyring {
     /// [forgotten](Self::forget): those that take most of it, and the newest among equals.
     pub fn evictable(&self) -> Vec<ServerName> {
         let archive = self.0.archive.lock();
-        if archive.spare_bytes <= archive.max_spare_bytes / 4 * 3 {
+        if !archive.is_crowded() {
             return Vec::new();
         }
         let mut spare: Vec<_> = archive.by_server.iter().filter(|(_, it)| !it.is_needed).collect();
@@ -114,6 +115,10 @@ impl Default for Archive {
 }
 
 impl Archive {
+    fn is_crowded(&self) -> bool {
+        self.spare_bytes > self.max_spare_bytes / 4 * 3
+    }
+
     pub fn of(&self, server: &str) -> &[Filed] {
         self.by_server.get(server).map_or(&[], |held| &held.documents)
     }
@@ -148,9 +153,12 @@ impl Archive {
         }
         let mut bytes = self.spare_bytes;
         if self.by_server.get(server).is_none_or(|held| !held.is_needed) {
-            bytes = bytes + document.json().len() - older.map_or(0, |old| old.json().len());
+            bytes = bytes + document.weight() - older.map_or(0, KeyDocument::weight);
         }
-        let is_full = bytes > self.max_spare_bytes.max(self.spare_bytes) && !was_saved;
+        // A few heavy documents would fill the store before any was evicted.
+        let is_kept_out = document.weight() > MAX_DOCUMENT_BYTES && self.is_crowded();
+        let limit = if is_kept_out { 0 } else { self.max_spare_bytes };
+        let is_full = bytes > limit.max(self.spare_bytes) && !was_saved;
         if is_full || older.is_none() && self.of(server).len() >= MAX_DOCUMENTS_PER_SERVER {
             tracing::warn!(server, "no room for another key document");
             return Put::Full;
@@ -191,6 +199,30 @@ impl Filed {
 
 impl Held {
     fn bytes(&self) -> usize {
-        self.documents.iter().map(|filed| filed.document.json().len()).sum()
+        self.documents.iter().map(|filed| filed.document.weight()).sum()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use roomstate_event::SigningKey;
+    use roomstate_protocol::keys::RetiredKey;
+
+    use super::*;
+
+    #[test]
+    fn documents_with_many_keys_take_little_memory_and_leave_room_for_others() {
+        let mut archive = Archive::default();
+        let mut is_stored = |server: usize, old_keys: usize| {
+            let own = SigningKey::from_seed(&format!("{server}.example"), "a", [1; 32]);
+            let key = own.verifying_key();
+            let retired = |id| RetiredKey { id: format!("ed25519:{id}"), key, expired_ms: 1 };
+            let retired = Vec::from_iter((0..old_keys).map(retired));
+            let document = KeyDocument::publishing(&own, &retired, 1).unwrap();
+            matches!(archive.put("name", &document, false), Put::Stored)
+        };
+        let keys = 150 * (0..400).filter(|&server| is_stored(server, 150)).count();
+        assert!((1..DEFAULT_MAX_SPARE_BYTES / 1024).contains(&keys), "{keys}");
+        assert!((400..1400).all(|server| is_stored(server, 1)));
     }
 }

@@ -102,6 +102,12 @@ impl KeyDocument {
         &self.0.json
     }
 
+    /// The bytes that it counts as against a limit. Each key takes about a kilobyte of memory, in
+    /// its decompressed copies and in indexes. The limits allow for one key in each document.
+    pub fn weight(&self) -> usize {
+        self.json().len() + 1024 * self.keys().len().saturating_sub(1)
+    }
+
     /// The same document with one more signature, as a notary hands it out.
     pub fn countersigned(&self, key: &SigningKey) -> Option<Self> {
         let mut value = serde_json::from_str(self.json()).ok()?;

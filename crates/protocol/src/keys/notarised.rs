@@ -98,8 +98,8 @@ impl NotarisedKeys {
         }
         add_keys(Arc::make_mut(&mut self.event_keys), document);
         self.spare.entry(server.into()).or_default().push_back(document.clone());
-        self.arrivals.push_back((server.into(), document.json().len()));
-        self.spare_bytes += document.json().len();
+        self.arrivals.push_back((server.into(), document.weight()));
+        self.spare_bytes += document.weight();
         while self.spare_bytes > MAX_SPARE_BYTES {
             self.drop_oldest_spare();
         }
