@@ -97,6 +97,7 @@ Both sides of a trade-off were built and measured for [the store](store.md), [st
 - [charging-every-request.md](charging-every-request.md): a budget that no handler can forget, and how it was turned against honest servers.
 - [present-state.md](present-state.md): why no fork or flood undoes a ban.
 - [hostile-server.md](hostile-server.md): an attacker that draws its moves from a seed, and what it found.
+- [second-attack.md](second-attack.md): what an attacker found by hand after that, and why a heal no longer refuses events.
 
 ## Thousands of joins during a heal
 

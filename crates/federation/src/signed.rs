@@ -56,19 +56,7 @@ where
         let (mut parts, body) = request.into_parts();
         let (claim, keys) = identify(&parts, &keyring).await?;
         let body = read_body(body, MAX_BODY_BYTES).await?;
-        let uri = parts.extensions.get::<OriginalUri>().map_or(&parts.uri, |original| &original.0);
-        let covered = Covered {
-            method: parts.method.as_str(),
-            uri: uri.path_and_query().map_or("/", |path| path.as_str()),
-            origin: &claim.origin,
-            destination: addressee(&parts.extensions, &keyring),
-            body: &body,
-            binary: text(&parts.headers, header::CONTENT_TYPE.as_str()) == BINARY,
-        };
-        let message = covered.message()?;
-        if !keys.iter().any(|key| key.verify(message.as_bytes(), &claim.signature)) {
-            return Err(MatrixError::unauthorized("the request's signature is wrong"));
-        }
+        claim.check((&parts, &body), &keyring, &keys)?;
         crate::caller::note_signer(&claim.origin);
         let agent = text(&parts.headers, header::USER_AGENT.as_str());
         Ok(Self {
@@ -92,6 +80,15 @@ pub struct Unchecked {
     pub body: Bytes,
     /// The address that answers for the request.
     pub address: ClientAddress,
+    signature: (Parts, Authorization, Keyring, Vec<VerifyingKey>),
+}
+
+impl Unchecked {
+    /// Checks the request's signature after all.
+    pub fn is_signed(&self) -> bool {
+        let (parts, claim, keyring, keys) = &self.signature;
+        claim.check((parts, &self.body), keyring, keys).is_ok()
+    }
 }
 
 impl<S: Sync> FromRequest<S> for Unchecked
@@ -102,10 +99,15 @@ where
 
     async fn from_request(request: Request, state: &S) -> Result<Self, MatrixError> {
         let (parts, body) = request.into_parts();
-        let (Authorization { origin, key_id, .. }, _) =
-            identify(&parts, &Keyring::from_ref(state)).await?;
-        let address = parts.extensions.get().copied().unwrap_or_default();
-        Ok(Self { origin, key_id, address, body: read_body(body, MAX_BODY_BYTES).await? })
+        let keyring = Keyring::from_ref(state);
+        let (claim, keys) = identify(&parts, &keyring).await?;
+        Ok(Self {
+            origin: claim.origin.clone(),
+            key_id: claim.key_id.clone(),
+            address: parts.extensions.get().copied().unwrap_or_default(),
+            body: read_body(body, MAX_BODY_BYTES).await?,
+            signature: (parts, claim, keyring, keys),
+        })
     }
 }
 
@@ -153,6 +155,29 @@ impl Authorization {
     pub fn key_of(headers: &HeaderMap) -> Option<(crate::KeyName, &str)> {
         let claim = Self::parse(text(headers, header::AUTHORIZATION.as_str()))?;
         Some(((claim.origin.to_string(), claim.key_id), text(headers, STAPLED_KEY)))
+    }
+
+    /// Refuses a request unless one of the keys has signed it.
+    fn check(
+        &self,
+        (parts, body): (&Parts, &[u8]),
+        keyring: &Keyring,
+        keys: &[VerifyingKey],
+    ) -> Result<(), MatrixError> {
+        let uri = parts.extensions.get::<OriginalUri>().map_or(&parts.uri, |original| &original.0);
+        let covered = Covered {
+            method: parts.method.as_str(),
+            uri: uri.path_and_query().map_or("/", |path| path.as_str()),
+            origin: &self.origin,
+            destination: addressee(&parts.extensions, keyring),
+            body,
+            binary: text(&parts.headers, header::CONTENT_TYPE.as_str()) == BINARY,
+        };
+        let message = covered.message()?;
+        if !keys.iter().any(|key| key.verify(message.as_bytes(), &self.signature)) {
+            return Err(MatrixError::unauthorized("the request's signature is wrong"));
+        }
+        Ok(())
     }
 
     /// Reads the header's value, in any style that servers send.

@@ -12,7 +12,7 @@ use roomstate_federation::{ClientError, MatrixError};
 use roomstate_node::keys::Verified;
 use roomstate_node::pace::Pace;
 use roomstate_node::rooms::add_join_contact;
-use roomstate_node::sync::{CONSIDERED, some_of};
+use roomstate_node::sync::{CONSIDERED, missing_to_ask};
 use roomstate_node::{Delivery, JobError, LiveRoom, Priority, RoomHandle, Source, intake};
 use roomstate_protocol::Timers;
 use roomstate_room::Inserted;
@@ -53,7 +53,7 @@ impl<'a> Backfill<'a> {
     /// Fills a gap that is longer than the holder's events are allowed to wait. It goes down
     /// noting only where each page begins, and then fetches the pages again, the oldest first.
     pub(crate) async fn bridge(&mut self) -> Result<(), ClientError> {
-        let missing = some_of(self.missing().await?.into_iter()).into_iter();
+        let missing = self.missing_to_ask().await?.into_iter();
         self.frontier = missing.take(RemoteHistory::MAX_ASKED).map(|id| (u64::MAX, id)).collect();
         let (mut pages, began) = (Vec::new(), Instant::now());
         while !self.frontier.is_empty() {
@@ -110,9 +110,15 @@ impl<'a> Backfill<'a> {
     /// those that are only auth events there.
     async fn some_missing(&mut self) -> Result<bool, ClientError> {
         self.frontier.clear();
-        let seeds = some_of(self.missing().await?.into_iter());
+        let seeds = self.missing_to_ask().await?;
         let events = self.history.each_with_ancestors(&seeds).await?;
         self.absorb(&seeds, events).await
+    }
+
+    async fn missing_to_ask(&self) -> Result<Vec<EventId>, ClientError> {
+        let holder = self.history.holder.clone();
+        let list = move |room: &mut LiveRoom| Ok(missing_to_ask(room, &holder));
+        Ok(self.history.room.run(Priority::Bulk, list).await?)
     }
 
     async fn missing(&self) -> Result<Vec<EventId>, ClientError> {

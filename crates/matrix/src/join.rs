@@ -21,7 +21,7 @@ use serde_json::Value;
 use super::MEMBER;
 use super::Matrix;
 use super::membership::{read_event, require_version};
-use super::reply::{self, Piece, events_json, large_reply_permit};
+use super::reply::{self, Piece, events_json};
 use super::state::{self, Ids, PartialState};
 use super::wire::Incoming;
 
@@ -75,7 +75,7 @@ pub(super) async fn send_join(
     }
     let key = matrix.signing_key();
     let join = restricted::countersign((&matrix.directory, key), &room, join).await?;
-    let turn = (!omit_members).then(|| large_reply_permit(&matrix)).transpose()?;
+    let turn = (!omit_members).then(|| matrix.large_replies.begin(request.sender())).transpose()?;
     take_membership(
         (&room, Arc::new(matrix.clone())),
         request.sender(),

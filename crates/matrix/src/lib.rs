@@ -43,7 +43,6 @@ use roomstate_node::witness::{Convictions, WitnessClient};
 use roomstate_node::{Author, Intake, JobError, Replicas, RoomHandle};
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
-use tokio::sync::Semaphore;
 
 pub use self::followers::compare_followers;
 pub use self::gaps::{fetch_missing, fetch_with_ancestors};
@@ -58,8 +57,6 @@ const V1: &str = "/_matrix/federation/v1";
 const V2: &str = "/_matrix/federation/v2";
 /// The type of membership events.
 pub const MEMBER: &str = "m.room.member";
-/// Responses that list a whole state or auth chain, which can be hundreds of megabytes.
-const MAX_LARGE_REPLIES: usize = 4;
 
 /// The parts of the server that the support for Matrix servers works through.
 pub struct Parts {
@@ -91,7 +88,7 @@ pub struct Parts {
 #[derive(Clone)]
 pub struct Matrix {
     parts: Arc<Parts>,
-    large_replies: Arc<Semaphore>,
+    large_replies: reply::LargeReplies,
     outbox: Arc<outbox::Outbox>,
     invites: Arc<invites::Invites>,
     event_finder: Arc<event_finder::EventFinder>,
@@ -115,7 +112,7 @@ impl Matrix {
     /// Reads the open invites from disk. Nothing is sent before [`start`](Self::start).
     pub fn load(parts: Parts) -> Result<Self, MatrixError> {
         Ok(Self {
-            large_replies: Arc::new(Semaphore::new(MAX_LARGE_REPLIES)),
+            large_replies: reply::LargeReplies::default(),
             outbox: Arc::default(),
             invites: Arc::new(invites::Invites::load(&parts.rooms.context().records)?),
             event_finder: Arc::default(),

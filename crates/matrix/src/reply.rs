@@ -7,13 +7,13 @@ use axum::http::header;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use futures::{StreamExt, stream};
+use parking_lot::Mutex;
 use roomstate_event::EventId;
 use roomstate_federation::MatrixError;
 use roomstate_node::{JobError, LiveRoom, Priority, RoomHandle, errors};
-use tokio::sync::OwnedSemaphorePermit;
+use roomstate_protocol::admission::Sender;
 
-use super::Matrix;
-
+const MAX_LARGE_REPLIES: usize = 4;
 /// Items that one job writes out.
 const ITEMS_PER_JOB: usize = 256;
 
@@ -33,18 +33,42 @@ impl Piece {
     }
 }
 
-/// Takes a place among the large responses that are under way, or refuses with 429.
-pub(super) fn large_reply_permit(matrix: &Matrix) -> Result<OwnedSemaphorePermit, MatrixError> {
-    let turn = matrix.large_replies.clone().try_acquire_owned();
-    turn.map_err(|_| errors::overloaded("too many large responses are under way"))
+/// The readers of the responses under way that list a whole state or auth chain. Those can be
+/// hundreds of megabytes.
+#[derive(Clone, Default)]
+pub(super) struct LargeReplies(Arc<Mutex<Vec<Sender>>>);
+
+/// One reader's place among them.
+pub(super) struct Turn(LargeReplies, Sender);
+
+impl LargeReplies {
+    /// Takes a place, or refuses with 429. A reader can be as slow as it likes, so no name and no
+    /// address gets all places.
+    pub fn begin(&self, reader: Sender) -> Result<Turn, MatrixError> {
+        let mut readers = self.0.lock();
+        let is_same = |other: &&Sender| {
+            other.name == reader.name || other.address.is_some() && other.address == reader.address
+        };
+        if readers.len() >= MAX_LARGE_REPLIES
+            || readers.iter().filter(is_same).count() >= MAX_LARGE_REPLIES / 2
+        {
+            return Err(errors::overloaded("too many large responses are under way"));
+        }
+        readers.push(reader.clone());
+        Ok(Turn(self.clone(), reader))
+    }
+}
+
+impl Drop for Turn {
+    fn drop(&mut self) {
+        let mut readers = self.0.0.lock();
+        let index = readers.iter().position(|reader| *reader == self.1);
+        index.into_iter().for_each(|index| drop(readers.swap_remove(index)));
+    }
 }
 
 /// Writes the pieces as the client reads them, behind every join in the room's queue.
-pub(super) fn stream(
-    room: RoomHandle,
-    pieces: Vec<Piece>,
-    turn: Option<OwnedSemaphorePermit>,
-) -> Response {
+pub(super) fn stream(room: RoomHandle, pieces: Vec<Piece>, turn: Option<Turn>) -> Response {
     let steps = pieces.into_iter().flat_map(|piece| {
         let items = match &piece {
             Piece::Text(_) => 1,
@@ -78,4 +102,25 @@ async fn write(room: RoomHandle, piece: Piece, start: usize) -> Result<Bytes, Ma
 pub(super) fn events_json(room: &mut LiveRoom, ids: &[EventId]) -> Result<String, JobError> {
     let events = ids.iter().map(|id| Ok(room.held(id)?.to_json()));
     Ok(events.collect::<Result<Vec<_>, JobError>>()?.join(","))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn neither_one_name_nor_one_address_takes_all_large_replies() {
+        let reader = |name: u8, address: u8| Sender {
+            name: name.to_string().into(),
+            address: Some([10, 0, 0, address].into()),
+        };
+        for hostile in [[(1, 1), (1, 2), (1, 3), (1, 4)], [(1, 1), (2, 1), (3, 1), (4, 1)]] {
+            let replies = LargeReplies::default();
+            let _idle = hostile.map(|(name, address)| replies.begin(reader(name, address)));
+            let honest = [7, 8, 9].map(|it| replies.begin(reader(it, it)));
+            assert_eq!(honest.each_ref().map(Result::is_ok), [true, true, false]);
+            drop(honest);
+            assert!(replies.begin(reader(9, 9)).is_ok());
+        }
+    }
 }

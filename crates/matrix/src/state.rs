@@ -6,7 +6,7 @@ use std::sync::Arc;
 use axum::extract::State;
 use axum::response::Response;
 use roomstate_event::EventId;
-use roomstate_federation::{MatrixError, Signed, now};
+use roomstate_federation::{MatrixError, now};
 use roomstate_node::pace::Pace;
 use roomstate_node::{JobError, LiveRoom, Priority, RoomHandle, blocking};
 use roomstate_protocol::admission::Sender;
@@ -16,7 +16,7 @@ use ruma::api::federation::authorization::get_event_authorization;
 use ruma::api::federation::event::{get_room_state, get_room_state_ids};
 
 use super::Matrix;
-use super::reply::{self, Piece, events_json, large_reply_permit};
+use super::reply::{self, Piece, events_json};
 use super::wire::{Incoming, event_id};
 
 /// A partial state with more text than this is written out anew for each join.
@@ -45,7 +45,7 @@ async fn list(
     [state_field, chain_field]: [&str; 2],
     form: fn(Ids) -> Piece,
 ) -> Result<Response, MatrixError> {
-    let (room, turn) = (matrix.room(&room_id.into())?, large_reply_permit(matrix)?);
+    let (room, turn) = (matrix.room(&room_id.into())?, matrix.large_replies.begin(reader.clone())?);
     let name = reader.name.clone();
     let admit = move |room: &mut LiveRoom| room.present().require_access_to(&name, &event_id);
     room.run_as(reader.clone(), Priority::Bulk, admit).await?;
@@ -62,15 +62,21 @@ async fn list(
 
 pub(super) async fn event_auth(
     State(matrix): State<Matrix>,
-    Incoming(request, Signed { origin, .. }): Incoming<get_event_authorization::v1::Request>,
+    Incoming(request, asker): Incoming<get_event_authorization::v1::Request>,
 ) -> Result<Response, MatrixError> {
     let event_id = event_id(&request.event_id)?;
-    let (room, turn) =
-        (matrix.room(&request.room_id.as_str().into())?, large_reply_permit(&matrix)?);
+    let (room, turn) = (
+        matrix.room(&request.room_id.as_str().into())?,
+        matrix.large_replies.begin(asker.sender())?,
+    );
+    let origin = asker.origin;
     let walk = move |room: &mut LiveRoom| {
         room.present().require_access_to(&origin, &event_id)?;
         state_before(room, &event_id)?;
-        Ok(room.auth_chain_of(&[event_id], |_| false))
+        // A rejected event may cite a message, which the history visibility may hide.
+        let is_message =
+            |id: &EventId| room.position(id).is_some_and(|at| room.key_at(at).is_none());
+        Ok(room.auth_chain_of(&[event_id], is_message))
     };
     let chain = room.run(Priority::Bulk, walk).await?;
     let pieces =

@@ -107,6 +107,10 @@ async fn take_in(
         let outcome = final_outcome(outcome).inspect_err(|_| sync.ask_for_ancestors(origin))?;
         match outcome.as_ref().map(|saved| saved.inserted) {
             Ok(Some(Inserted::Waiting) | None) => sync.ask_for_ancestors(origin),
+            // Another server may have been quicker to leave it waiting here.
+            Ok(Some(Inserted::Duplicate)) if room.summary().waiting > 0 => {
+                sync.ask_for_ancestors(origin);
+            }
             Ok(Some(Inserted::Resolved | Inserted::Duplicate)) | Err(_) => {}
         }
         to_copy.extend(outcome.is_ok().then(|| event.to_json().into()));

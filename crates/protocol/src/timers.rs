@@ -82,6 +82,8 @@ timers! {
     /// A transaction from a server whose join is unknown here waits this long for that join, and as
     /// long again for the join's ancestors. Then its sender is told to try again.
     unknown_join: Duration = secs(3),
+    /// While a join is this new, the signature of a request that brings it is not checked as well.
+    new_join: Duration = secs(3),
     /// A waiting event that was never acknowledged is forgotten after this long. Its ancestors have
     /// been asked for dozens of times by then.
     unacknowledged_waiting: Duration = secs(600),

@@ -275,6 +275,25 @@ fn messages_come_redacted_if_history_is_hidden_or_somebody_with_the_right_has_re
 }
 
 #[test]
+fn a_rejected_event_s_auth_chain_shows_no_hidden_message() {
+    let node = Node::new().started();
+    let room_id = node.create_room(json!({"creator": node.user("ada")}));
+    let send = |event_type: &str, state_key: Option<&str>, content: Value| {
+        let event = json!({"sender": node.user("ada"), "type": event_type, "state_key": state_key, "content": content});
+        node.in_room(&room_id, "send", event).json["event_id"].as_str().unwrap().parse().unwrap()
+    };
+    send("m.room.history_visibility", Some(""), json!({"history_visibility": "joined"}));
+    let hidden = send("m.room.message", None, json!({"body": "secret"}));
+    let member = crate::attacker::Attacker::new(&room_id);
+    let join = member.join(&node);
+    let citing = member.sign(member.draft(&[join.id()], &[join.id(), hidden], 0));
+    member.send_all(&node, &[citing.clone(), member.message(&[citing.id()], &join, 0)]);
+    let path = format!("{V1}/event_auth/{}/{}", escape(&room_id), citing.id());
+    let chain = member.server.get(&node, &path).unwrap().to_string();
+    assert!(chain.contains(&member.user()) && !chain.contains("secret"), "{chain}");
+}
+
+#[test]
 fn a_join_gets_a_closed_auth_chain_or_matrix_s_error() {
     let (node, stranger) = (Node::new().started(), Stranger::serving(Router::new()));
     let (admin, user) = (node.user("ada"), format!("@bo:{}", stranger.name));

@@ -207,6 +207,29 @@ fn a_mirror_without_a_user_in_the_room_gets_its_newcomer_s_messages() {
 }
 
 #[test]
+fn an_invite_of_one_of_its_users_does_not_cut_a_mirror_off() {
+    let (mut creator, mirror) = (Node::new().started(), Node::new().started());
+    let room_id = create(&creator, "public");
+    let export = String::from_utf8(creator.get(&room_path(&room_id, "export")).bytes).unwrap();
+    assert_eq!(mirror.post("/_roomstate/v1/import", &export).json["refused"], json!([]));
+    eventually(|| mirror.get(&room_path(&room_id, "state")).status == 200);
+    let [mut newcomer, member] = [(); 2].map(|()| Node::new().started());
+    join(&newcomer, &room_id, &mirror);
+    join(&member, &room_id, &mirror);
+    creator.kill();
+
+    let invite = json!({
+        "sender": member.user("ada"), "type": "m.room.member", "state_key": mirror.user("x"),
+        "content": {"membership": "invite"},
+    });
+    let invite = member.in_room(&room_id, "send", invite);
+    eventually(|| has(&newcomer, &room_id, &invite) && has(&mirror, &room_id, &invite));
+    restart(&mut newcomer);
+    let sent = say(&newcomer, &room_id);
+    eventually(|| has(&mirror, &room_id, &sent));
+}
+
+#[test]
 fn gossip_goes_to_the_busy_room_and_not_to_the_first() {
     let (node, member) =
         (Node::new().with("--set", "limits.gossip_rooms=1").started(), Node::new().started());

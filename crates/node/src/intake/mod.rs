@@ -18,6 +18,7 @@ use bytes::Bytes;
 use roomstate_event::{EventId, Pdu};
 use roomstate_federation::now;
 use roomstate_protocol::Timers;
+use roomstate_protocol::admission::Role;
 use roomstate_protocol::budget::Cost;
 use roomstate_room::Inserted;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -35,6 +36,8 @@ use crate::{Delivery, JobError, LiveRoom, Priority, RoomHandle, Settings, Source
 /// About what it takes to parse a small event and check its signature, good or bad.
 pub(crate) const SCREENING_TIME: Duration = Duration::from_micros(80);
 const BULK_BATCHES_AT_ONCE: usize = 2;
+/// Keys are sought for this many of the events that a stranger delivers together.
+const MAX_SOUGHT: usize = 8;
 
 /// An event on its way in. Its signatures have yet to be checked.
 #[derive(Clone)]
@@ -202,23 +205,32 @@ impl Intake {
         (screened, opened): (Vec<Screened>, bool),
     ) -> Result<Outcomes, JobError> {
         let delivery = || Delivery::new(source.clone());
-        let (mut outcomes, mut to_park) = insert(delivery, priority, screened).await?;
-        if self.remote_server(&source).is_some() {
-            let mut admissible = Vec::new();
-            for (index, it) in to_park {
-                match self.check_unverified(delivery(), priority, &it.event).await {
-                    Ok(()) => admissible.push((index, it)),
-                    Err(error) => outcomes[index] = Err(error),
+        let (mut outcomes, unverified) = insert(delivery, priority, screened).await?;
+        let (mut indices, mut to_park, mut of_strangers) = (Vec::new(), Vec::new(), Vec::new());
+        for (index, it) in unverified {
+            let claim = match self.check_unverified(&source, priority, &it.event).await {
+                Ok(Some(role)) if role.is_stranger() => {
+                    of_strangers.push((index, it.event));
+                    continue;
                 }
-            }
-            to_park = admissible;
+                Ok(Some(Role::InRoom)) => Entitlement::Member,
+                Ok(_) => Entitlement::Unknown,
+                Err(error) => {
+                    outcomes[index] = Err(error);
+                    continue;
+                }
+            };
+            indices.push(index);
+            to_park.push((it, events[index].json(), claim));
+        }
+        if !of_strangers.is_empty() {
+            let (indices, events): (Vec<_>, Vec<_>) = of_strangers.into_iter().unzip();
+            let screened = self.screen_seeking(&source, events).await;
+            let (taken, _) = insert(delivery, priority, screened).await?;
+            indices.into_iter().zip(taken).for_each(|(index, it)| outcomes[index] = it);
         }
         if !to_park.is_empty() {
-            let (intake, indices) =
-                (self.clone(), to_park.iter().map(|it| it.0).collect::<Vec<_>>());
-            let to_park =
-                to_park.into_iter().map(|(index, it)| (it, events[index].json())).collect();
-            let stranger = self.remote_server(&source);
+            let (intake, stranger) = (self.clone(), self.remote_server(&source));
             let parked =
                 errors::blocking_job(move || intake.parked.park(&source, stranger, to_park));
             indices.into_iter().zip(parked.await?).for_each(|(index, it)| outcomes[index] = it);
@@ -229,17 +241,36 @@ impl Intake {
         Ok(outcomes)
     }
 
-    /// Refuses to park an event that its room would not take once the key has come.
+    /// Refuses a remote server's event that its room would not take once the key has come, and
+    /// otherwise says what that server is to the room.
     async fn check_unverified(
         &self,
-        delivery: Delivery,
+        source: &Source,
         priority: Priority,
         event: &Pdu,
-    ) -> Result<(), JobError> {
-        let Some(room) = self.rooms.get(&event.room_id().into()) else { return Ok(()) };
-        let (event, sender) = (event.clone(), delivery.sender().cloned());
-        let check = move |room: &mut LiveRoom| delivery.check_unverified(room, &event);
-        room.run_admitted_as(sender, priority, 1, check).await
+    ) -> Result<Option<Role>, JobError> {
+        let room = self.remote_server(source).and_then(|_| self.rooms.get(&event.room_id().into()));
+        let Some(room) = room else { return Ok(None) };
+        let (event, delivery) = (event.clone(), Delivery::new(source.clone()));
+        let check = move |room: &mut LiveRoom| delivery.check_unverified(room, &event).map(Some);
+        room.run_admitted_as(source.sender().cloned(), priority, 1, check).await
+    }
+
+    /// Screens a stranger's events while their keys are sought. They are never parked: that would
+    /// acknowledge them, and let anybody fill the space for parked events for good.
+    async fn screen_seeking(&self, source: &Source, events: Vec<Pdu>) -> Vec<Screened> {
+        let deliverer = source.sender().map(|sender| sender.name.as_str());
+        let screen = async |(number, event): (usize, Pdu)| {
+            let room = self.rooms.get(&event.room_id().into()).filter(|_| number < MAX_SOUGHT);
+            let Some(room) = room else {
+                return Screened::Refused(JobError::overloaded("too many keys are unknown"));
+            };
+            match room.keys().verify_seeking(&event, deliverer).await {
+                Ok(event) => Screened::Ready(room, event),
+                Err(error) => Screened::Refused(error.into()),
+            }
+        };
+        futures::future::join_all(events.into_iter().enumerate().map(screen)).await
     }
 
     /// The deliverer, unless it is the operator or a replica. Only those can start a room.

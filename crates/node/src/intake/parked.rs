@@ -129,11 +129,11 @@ impl Parked {
         &self,
         source: &Source,
         stranger: Option<Arc<str>>,
-        events: Vec<(ParkedEvent, Bytes)>,
+        events: Vec<(ParkedEvent, Bytes, Entitlement)>,
     ) -> Result<Outcomes, JobError> {
         let outcomes = self.context.records.transact(|records| {
             let mut outcomes = Outcomes::new();
-            for (ParkedEvent { event, awaits }, json) in events {
+            for (ParkedEvent { event, awaits }, json, claim) in events {
                 let (name, id) = (Name::from(Sha256::digest(&json)), event.id());
                 let entry = Entry {
                     id,
@@ -149,7 +149,7 @@ impl Parked {
                 // The operator's word for an event outranks a stranger's: it may start a room.
                 let held = index.entries.get(&name);
                 if held.is_none_or(|held| held.stranger.is_some() && stranger.is_none()) {
-                    if !self.charge(&index, &entry) {
+                    if !self.charge(&index, &entry, claim) {
                         let message = "too many events are waiting for a key or a create event";
                         outcomes.push(Err(JobError::overloaded(message)));
                         continue;
@@ -168,11 +168,9 @@ impl Parked {
         outcomes
     }
 
-    fn charge(&self, index: &Index, entry: &Entry) -> bool {
+    fn charge(&self, index: &Index, entry: &Entry, claim: Entitlement) -> bool {
         match &entry.stranger {
-            Some(stranger) => {
-                self.context.allowance.lock().charge(stranger, entry.bytes, Entitlement::Unknown)
-            }
+            Some(stranger) => self.context.allowance.lock().charge(stranger, entry.bytes, claim),
             None => {
                 index.trusted_bytes + entry.bytes <= self.context.settings.limits.parked_mib << 20
             }

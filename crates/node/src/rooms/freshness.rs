@@ -74,5 +74,6 @@ pub(crate) fn has_lost_its_place(room: &mut LiveRoom) -> Result<bool, JobError> 
         present.check_acl(name).is_ok() && present.is_in_room(name).unwrap_or(false)
     };
     Ok(names().any(|name| room.has_heard_of(name))
-        && !names().any(|name| is_in(&mut room.present(), name)))
+        && !names().any(|name| is_in(&mut room.present(), name))
+        && names().any(|name| room.present().has_had_user(name)))
 }

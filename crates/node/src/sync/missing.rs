@@ -3,10 +3,11 @@
 //! Pulling brings all that a roomstate server has accepted. This is for the rest: ancestors that
 //! only a Matrix server has, that are themselves waiting elsewhere, or that we once dropped.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
-use rand::seq::{IndexedRandom, IteratorRandom};
-use roomstate_event::{EventId, ServerName};
+use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
+use roomstate_event::{EventId, ServerName, server_of};
 use roomstate_protocol::Backoff;
 use roomstate_protocol::admission::Role;
 use roomstate_protocol::sync::Input;
@@ -56,7 +57,8 @@ pub(super) async fn keep_fetching_ancestors(syncing: Syncing, sync: Arc<RoomSync
 
 /// Returns whether anything new came.
 async fn fetch_ancestors(syncing: &Syncing, sync: &RoomSync, holder: &Holder) -> bool {
-    let choose = |room: &mut LiveRoom| Ok(some_of(room.missing(CONSIDERED).into_iter()));
+    let (Holder::Matrix(name) | Holder::Roomstate(name)) = holder.clone();
+    let choose = move |room: &mut LiveRoom| Ok(missing_to_ask(room, &name));
     let ids = sync.room.run(Priority::Live, choose).await.unwrap_or_default();
     let outcomes = fetch(syncing, sync, holder, ids).await;
     let any = |wanted| outcomes.iter().flatten().any(|saved| saved.inserted == Some(wanted));
@@ -74,7 +76,7 @@ pub(super) async fn keep_fetching_whole_copies(syncing: Syncing, sync: Arc<RoomS
         let pause = backoff.fail(&mut rand::rng());
         sleep(pause).await;
         summary.mark_unchanged();
-        let choose = |room: &mut LiveRoom| Ok((room.redacted().len(), some_of(room.redacted())));
+        let choose = |room: &mut LiveRoom| Ok((room.redacted().len(), redacted_to_ask(room)));
         let Ok((count, ids)) = sync.room.run_admitted(Priority::Bulk, choose).await else {
             continue;
         };
@@ -87,6 +89,22 @@ pub(super) async fn keep_fetching_whole_copies(syncing: Syncing, sync: Arc<RoomS
     }
 }
 
+/// Some of the redacted copies, with their origins in turn. A server's own events that nobody has
+/// whole then do not stand in the way of the honest ones that it has redacted.
+fn redacted_to_ask(room: &LiveRoom) -> Vec<EventId> {
+    let mut events = Vec::from_iter(room.redacted().filter_map(|id| room.position(&id)));
+    events.shuffle(&mut rand::rng());
+    let mut counts = HashMap::<_, usize>::new();
+    let turns = events.into_iter().filter_map(|event| {
+        let count = counts.entry(server_of(room.sender_at(event))).or_default();
+        *count += 1;
+        (*count <= ASKED).then_some((*count, event))
+    });
+    let mut turns = Vec::from_iter(turns);
+    turns.sort_by_key(|(turn, _)| *turn);
+    turns.into_iter().take(ASKED).map(|(_, event)| room.id_at(event)).collect()
+}
+
 fn any_holder(sync: &RoomSync) -> Option<Holder> {
     let mut holders =
         Vec::from_iter(sync.residents(MAX_HOLDERS).into_iter().map(Holder::Roomstate));
@@ -94,8 +112,19 @@ fn any_holder(sync: &RoomSync) -> Option<Holder> {
     holders.choose(&mut rand::rng()).cloned()
 }
 
+/// The missing events to ask a server for. Those that its own events wait for come first, since
+/// any member can make thousands of others up.
+pub fn missing_to_ask(room: &LiveRoom, holder: &str) -> Vec<EventId> {
+    let mut ids = some_of(room.missing_behind(holder).take(CONSIDERED));
+    let mut others = some_of(room.missing(CONSIDERED).into_iter());
+    others.retain(|id| !ids.contains(id));
+    ids.extend(others);
+    ids.truncate(ASKED);
+    ids
+}
+
 /// As many of the IDs as are asked for at once, chosen at random.
-pub fn some_of(ids: impl Iterator<Item = EventId>) -> Vec<EventId> {
+pub(super) fn some_of(ids: impl Iterator<Item = EventId>) -> Vec<EventId> {
     ids.choose_multiple(&mut rand::rng(), ASKED)
 }
 
@@ -115,10 +144,14 @@ async fn fetch(syncing: &Syncing, sync: &RoomSync, holder: &Holder, ids: Vec<Eve
     match holder {
         Holder::Matrix(name) => syncing.host().fetch_from_matrix(&sync.room, name, ids).await,
         Holder::Roomstate(name) => {
-            let remote = Remote { syncing, room: &sync.room, name };
-            let events = remote.packed(&ids, TIMERS.sync_request).await.unwrap_or_default();
-            let source = Source::Fetched(name.as_str().into());
-            syncing.host().submit(source, Priority::Live, events).await.unwrap_or_default()
+            fetch_by_id(Remote { syncing, room: &sync.room, name }, &ids).await
         }
     }
+}
+
+/// Asks a roomstate server for some events, and offers them to the room.
+pub(super) async fn fetch_by_id(remote: Remote<'_>, ids: &[EventId]) -> Outcomes {
+    let events = remote.packed(ids, TIMERS.sync_request).await.unwrap_or_default();
+    let source = Source::Fetched(remote.name.into());
+    remote.syncing.host().submit(source, Priority::Live, events).await.unwrap_or_default()
 }

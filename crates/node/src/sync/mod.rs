@@ -36,7 +36,7 @@ pub use self::agreement::{Agreement, ServerAgreement};
 pub use self::gossip::read_message;
 pub use self::gossip::resolved;
 pub use self::missing::CONSIDERED;
-pub use self::missing::some_of;
+pub use self::missing::missing_to_ask;
 pub use self::room::RoomSync;
 use crate::rooms::{Context, Rooms};
 use crate::{JobError, LiveRoom, Outcomes, Priority, RoomHandle, Source};

@@ -11,7 +11,7 @@ use roomstate_protocol::sync::wire::Heads;
 
 use super::Syncing;
 use super::client::Remote;
-use crate::rooms::is_in_room;
+use crate::rooms::{is_in_room, join_contacts};
 use crate::{JobError, LiveRoom, Priority, Source};
 
 /// The most events in one offer. Even the largest then fit in one request.
@@ -54,8 +54,11 @@ pub(super) async fn offer_own_events(
 ) -> Result<(), ClientError> {
     let (name, heads) = (remote.name.to_owned(), theirs.heads.clone());
     let choose = move |room: &mut LiveRoom| {
-        let is_mirror =
-            !room.has_heard_of(&name) && is_in_room(room, &name)? && room.present().is_public()?;
+        let is_contact = join_contacts(room).any(|(contact, _)| **contact == *name);
+        let is_mirror = is_contact
+            && !room.present().has_had_user(&name)
+            && is_in_room(room, &name)?
+            && room.present().is_public()?;
         let mut theirs = HashSet::<_>::from_iter(heads.iter().filter_map(|id| room.position(id)));
         let mut lacking = Vec::new();
         for position in room.all_positions().rev().take(if is_mirror { WINDOW } else { 0 }) {

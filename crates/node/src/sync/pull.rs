@@ -18,7 +18,7 @@ use tokio_util::task::AbortOnDropHandle;
 use super::client::{Remote, priority};
 use super::room::RoomSync;
 use super::sources::{Chunk, Sources};
-use super::{Syncing, TIMERS, log, offer};
+use super::{Syncing, TIMERS, log, missing, offer};
 use crate::intake::SCREENING_TIME;
 use crate::keys::Verified;
 use crate::rooms::{add_join_contact, add_sponsor, is_in_room, role_as_source};
@@ -48,12 +48,15 @@ pub(super) async fn sync_with(syncing: &Syncing, sync: &RoomSync, request: &Requ
     let leader = Remote { syncing, room, name: &request.name };
     let name = request.name.clone();
     let prepare = move |room: &mut LiveRoom| {
-        Ok((role_as_source(room, &name)?, log::newest(room, is_replica)))
+        let blank_acls = room.present().acls_without_content().unwrap_or_default();
+        Ok((role_as_source(room, &name)?, log::newest(room, is_replica), blank_acls))
     };
-    let (newest, is_metered) = match room.run_admitted(Priority::Live, prepare).await {
+    let (newest, is_metered, blank_acls) = match room.run_admitted(Priority::Live, prepare).await {
         // A stranger is told nothing, and is never recommended. If it has a join, it will offer that.
-        Ok((role, _)) if role.is_stranger() => return Report::new(request, Outcome::Absent),
-        Ok((role, newest)) => (newest.filter(|_| !room.is_in_background()), role.is_metered()),
+        Ok((role, ..)) if role.is_stranger() => return Report::new(request, Outcome::Absent),
+        Ok((role, newest, blank_acls)) => {
+            (newest.filter(|_| !room.is_in_background()), role.is_metered(), blank_acls)
+        }
         Err(_) => return Report::new(request, Outcome::Undecided),
     };
     let began = now();
@@ -65,6 +68,10 @@ pub(super) async fn sync_with(syncing: &Syncing, sync: &RoomSync, request: &Requ
     };
     let round_trip = Some(now().since(began.time));
     take_referrals(sync, &request.name, &theirs).await;
+    // An ACL must be in force before the events that follow it are here to be read.
+    if !blank_acls.is_empty() {
+        missing::fetch_by_id(leader, &missing::some_of(blank_acls.into_iter())).await;
+    }
 
     let mut driver = Driver::new(leader, sync, request, theirs);
     driver.payer = is_metered.then(|| leader.name.into());

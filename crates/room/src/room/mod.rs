@@ -102,7 +102,7 @@ impl<L: Log> Room<L> {
             return Ok(Inserted::Duplicate);
         }
         if let Some(place) = self.dag.waiting.place(&pdu.id()) {
-            if pdu.is_whole() && !self.is_erased(pdu) && !self.read_waiting(place)?.is_whole() {
+            if self.is_better_copy(pdu)? {
                 let better = self.write_waiting(pdu)?;
                 self.dag.waiting.move_to(&pdu.id(), better);
                 self.log.remove(place)?;
@@ -194,8 +194,9 @@ impl<L: Log> Room<L> {
     }
 
     fn keep_better_copy(&mut self, event: Event, pdu: &Pdu) -> Result<(), RoomError> {
-        if pdu.is_whole() && self.dag.redacted.contains(&event) && !self.is_erased(pdu) {
+        if self.is_better_copy(pdu)? {
             self.dag.packed = PackedRanges::default();
+            self.dag.redactions.acls_made_whole += u64::from(pdu.event_type() == crate::SERVER_ACL);
             let entry = self.read_entry(event)?;
             entry::write_resolved(&mut self.buffer, &entry, pdu);
             self.dag.note_copy(event, self.log.append(&self.buffer)?, pdu);

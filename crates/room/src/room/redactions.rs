@@ -22,6 +22,7 @@ pub(crate) struct Redactions {
     /// The obeyed redactions by their target, which need not have arrived.
     obeyed: HashMap<EventId, SmallVec<[(Event, Reach); 1]>>,
     erasures: u64,
+    pub acls_made_whole: u64,
 }
 
 impl<L: Log> Room<L> {
@@ -80,6 +81,28 @@ impl<L: Log> Room<L> {
     /// that are kept outside the room are stale once this has changed.
     pub fn erasures(&self) -> u64 {
         self.dag.redactions.erasures
+    }
+
+    /// Whether only a redacted copy has come of the event at a position, and a whole one is wanted.
+    /// Anybody who relays an event can redact it, since its ID and its signatures still hold.
+    pub fn lacks_content_at(&self, position: Position) -> bool {
+        self.dag.redacted.contains(&position.event())
+    }
+
+    /// Whether inserting `pdu` would replace a redacted copy that the room holds.
+    pub fn is_better_copy(&mut self, pdu: &Pdu) -> Result<bool, RoomError> {
+        let id = pdu.id();
+        let lacks_content = match (self.dag.history.find(&id), self.dag.waiting.place(&id)) {
+            (Some(event), _) => self.dag.redacted.contains(&event),
+            (None, Some(place)) => pdu.is_whole() && !self.read_waiting(place)?.is_whole(),
+            (None, None) => false,
+        };
+        Ok(lacks_content && pdu.is_whole() && !self.is_erased(pdu))
+    }
+
+    /// How many ACLs have got their content only later, since the room was opened.
+    pub fn acls_made_whole(&self) -> u64 {
+        self.dag.redactions.acls_made_whole
     }
 
     /// The copy to keep in place of `event`, if that has content which is to be erased.

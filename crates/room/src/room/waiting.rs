@@ -62,6 +62,19 @@ impl Waiting {
         self.absent.iter().map(|&slot| self.slots[slot as usize].id)
     }
 
+    /// Whether one of the `chosen` events waits for the one in a slot, directly or through others.
+    fn holds_up_one_of(&self, slot: u32, chosen: &impl Fn(&EventId) -> bool) -> bool {
+        let mut unvisited = vec![self.slots[slot as usize].first_waiter];
+        while let Some(waiter) = unvisited.pop() {
+            let Some(waiter) = self.slots.get(waiter as usize) else { continue };
+            if chosen(&waiter.id) {
+                return true;
+            }
+            unvisited.extend([waiter.first_waiter, waiter.next_waiter]);
+        }
+        false
+    }
+
     /// Makes an event wait for `missing`. It must not be waiting for anything else.
     pub fn hold(&mut self, id: EventId, place: u64, missing: EventId) {
         let (waiter, awaited) = (self.move_to(&id, place), self.slot(&missing));
@@ -211,6 +224,13 @@ impl<L: Log> Room<L> {
     /// Whether a waiting event waits for this one. Each waits for one ancestor at a time.
     pub fn is_awaited(&self, id: &EventId) -> bool {
         self.dag.waiting.is_awaited(id)
+    }
+
+    /// The events that have not come, and that hold up one of the `chosen` events.
+    pub fn missing_for(&self, chosen: impl Fn(&EventId) -> bool) -> impl Iterator<Item = EventId> {
+        let waiting = &self.dag.waiting;
+        let slots = waiting.absent.iter().filter(move |&&it| waiting.holds_up_one_of(it, &chosen));
+        slots.map(|&slot| waiting.slots[slot as usize].id)
     }
 
     /// Forgets a waiting event, unless another waits for it. Returns whether it did.

@@ -298,3 +298,65 @@ fn a_deliverer_s_debt_holds_up_nothing_that_an_honest_server_has_built_on() {
     let late = debtor.message(&[debtor_s_join.id()], debtor_s_join, 0);
     assert!(send(&debtor.server, victim, &[late]).is_err());
 }
+
+#[test]
+fn thousands_of_invented_ancestors_do_not_keep_an_honest_server_s_gap_open() {
+    let mut scene = Scene::new(1);
+    let (hostile, honest) = (Courier::of(&scene), Courier::of(&scene));
+    let invented = |_| {
+        let parent = EventId::from_bytes(rand::random());
+        hostile.attacker.message(&[parent], &hostile.join, 0)
+    };
+    hostile.attacker.send_all(&scene.residents[0], &Vec::from_iter((0..5000).map(invented)));
+    for restarts in [false, true] {
+        if restarts {
+            scene.restart_all();
+        }
+        let Courier { attacker: server, join } = &honest;
+        for is_relayed_first in [false, true] {
+            let parent = server.message(&[join.id()], join, 0);
+            let child = server.message(&[parent.id()], join, 0);
+            if is_relayed_first {
+                hostile.attacker.send_all(&scene.residents[0], std::slice::from_ref(&child));
+            }
+            server.answer_backfill(&scene.residents[0], &child, &[parent]);
+        }
+    }
+}
+
+#[test]
+fn a_stranger_s_join_under_a_key_that_does_not_exist_is_not_kept() {
+    let scene = Scene::new(1);
+    let (node, stranger) = (&scene.residents[0], Attacker::new(&scene.room_id));
+    let join = stranger.make_join(node);
+    let unsigned = Template {
+        event_type: MEMBER.into(),
+        state_key: Some(stranger.user()),
+        content: json!({"membership": "join"}).to_string(),
+        ..stranger.draft(join.prev_events(), join.auth_events(), 0)
+    };
+    let key = SigningKey::from_seed(&stranger.server.name, "none", [1; 32]);
+    let junk = unsigned.build(RoomVersion::V12).unwrap().sign(&key);
+    let _ = send(&stranger.server, node, &[junk]);
+    assert_eq!(node.get(&scene.path("state")).json["waiting"], 0);
+    stranger.send_all(node, std::slice::from_ref(&join));
+    assert!(holds(node, &join));
+}
+
+#[test]
+fn members_that_park_all_they_can_leave_an_honest_server_room_for_a_new_key() {
+    let mut scene = Scene::new(1);
+    let couriers = [(); 3].map(|()| Courier::of(&scene));
+    let limits = ["limits.stranger_waiting_mib=1", "limits.all_strangers_waiting_mib=1"];
+    scene.residents[0].arguments.extend(limits.iter().flat_map(|it| ["--set", it]).map(Into::into));
+    scene.restart_all();
+    let is_parked = |Courier { attacker, join }: &Courier, bytes| {
+        let key = SigningKey::from_seed(&attacker.server.name, "none", [1; 32]);
+        let event = attacker.draft(&[join.id()], &[join.id()], bytes).build(RoomVersion::V12);
+        send(&attacker.server, &scene.residents[0], &[event.unwrap().sign(&key)]).is_ok()
+    };
+    for (hostile, bytes) in couriers[..2].iter().flat_map(|it| [(it, 60_000), (it, 0)]) {
+        assert!((0..1000).any(|_| !is_parked(hostile, bytes)));
+    }
+    assert!(is_parked(&couriers[2], 1000));
+}

@@ -1,9 +1,11 @@
 //! Whole attacks on a room of residents with default settings. After each, the promises of
 //! `SECURITY.md` must hold, and must hold again once every server has restarted.
 
+mod comebacks;
 mod deliveries;
 mod floods;
 mod joins;
+mod stripping;
 
 use serde_json::{Value, json};
 

@@ -5,6 +5,7 @@ mod statement;
 mod template;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::body::Body;
 use axum::extract::{FromRef, Path, Query, State};
@@ -15,7 +16,8 @@ use roomstate_certificate::chunk::Range;
 use roomstate_certificate::steps::Anchor;
 use roomstate_certificate::{At, Freshness, Kind};
 use roomstate_event::{EventId, Pdu, RoomId, ServerName};
-use roomstate_federation::{Client, KeyName, Keyring, MatrixError, Signed, Unchecked};
+use roomstate_federation::{Client, KeyName, Keyring, MatrixError, Signed, Unchecked, now_ms};
+use roomstate_protocol::Timers;
 use roomstate_protocol::join::{MAX_RESIDENTS, Welcome, first_entries};
 use serde::Deserialize;
 use tokio::sync::Semaphore;
@@ -90,30 +92,35 @@ impl Resident {
 
 /// Takes a signed join, and answers with a welcome. Sending the same join again is harmless, and
 /// gets the same answer. The event's signature stands for the request's: whoever else has the event
-/// has also seen all that the answer shows.
+/// has also seen all that the answer shows, but for the residents. Those may have come since, so for
+/// an old join they are named only if the request's own signature holds.
 async fn serve_join(
     State(resident): State<Arc<Resident>>,
     Path(room_id): Path<RoomId>,
-    Unchecked { origin, key_id, body, address }: Unchecked,
+    request: Unchecked,
 ) -> Result<Vec<u8>, MatrixError> {
+    let Unchecked { origin, key_id, body, address, .. } = &request;
     if let Some(referral) = resident.directory.referral(&room_id) {
         return Err(referral.into());
     }
     let room = resident.directory.room(&room_id)?;
-    let join = Pdu::parse(&body, room.version()).map_err(MatrixError::bad_json)?;
-    if !join.signatures().any(|it| (it.server, it.key_id) == (&origin, &key_id)) {
+    let join = Pdu::parse(body, room.version()).map_err(MatrixError::bad_json)?;
+    if !join.signatures().any(|it| (it.server, it.key_id) == (origin, key_id)) {
         return Err(MatrixError::forbidden("the join is not signed with the request's key"));
     }
     let join =
         restricted::countersign((&resident.directory, resident.client.signing_key()), &room, join)
             .await?;
-    let residents = resident.sync.room(&room).residents(MAX_RESIDENTS);
+    let age = Duration::from_millis(now_ms().abs_diff(join.origin_server_ts()));
+    let count =
+        if age < Timers::DEFAULT.new_join || request.is_signed() { MAX_RESIDENTS } else { 0 };
+    let residents = resident.sync.room(&room).residents(count);
     let (prover, create) = (resident.clone(), room.create().to_json());
     let welcome =
         move |room: &mut LiveRoom, join: &Pdu| welcome(room, &prover, join, create, residents);
     let welcome = take_membership(
         (&room, resident.relay.clone()),
-        address.sender(&origin),
+        address.sender(origin),
         (Change::Join, &join),
         welcome,
     )

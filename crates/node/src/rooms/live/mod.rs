@@ -82,6 +82,12 @@ impl LiveRoom {
         result
     }
 
+    /// The missing events that a server's own events and deliveries wait for.
+    pub(crate) fn missing_behind(&self, server: &str) -> impl Iterator<Item = EventId> {
+        let theirs = Some(self.door.waiting_from(server)).filter(|theirs| !theirs.is_empty());
+        theirs.into_iter().flat_map(|theirs| self.room.missing_for(move |it| theirs.contains(it)))
+    }
+
     /// Records who delivered the events that have resolved from position `first` on.
     pub(super) fn note_delivery(&mut self, first: Position, source: &Source) {
         let end = self.end();

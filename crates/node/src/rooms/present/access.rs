@@ -7,11 +7,11 @@ use std::collections::HashSet;
 
 use roomstate_event::{EventId, Pdu, ServerName, json};
 use roomstate_protocol::parents::{Effect, Position};
-use roomstate_room::{Room, SERVER_ACL, StateId};
+use roomstate_room::{Membership, Room, SERVER_ACL, StateId};
 use roomstate_store::Database;
 
 use super::{Present, View, acl, held};
-use crate::JobError;
+use crate::{JobError, Standing};
 
 const MEMBER: &str = "m.room.member";
 const VISIBILITY: &str = "m.room.history_visibility";
@@ -50,16 +50,44 @@ impl Present<'_> {
     /// those pass too. They are sought in the room, where they may still be waiting, and in `supplied`, whose signatures the caller
     /// has checked.
     pub fn check_given(&mut self, event: &Pdu, supplied: &[Pdu]) -> Result<(), JobError> {
+        self.entries_needed(event, supplied).map(drop)
+    }
+
+    /// Makes that check, and returns the unmerged invites and joins without which it would fail.
+    fn entries_needed(&mut self, event: &Pdu, supplied: &[Pdu]) -> Result<Vec<Pdu>, JobError> {
         let (view, room) = self.view()?;
-        let mut verdict = room.check_twice(view.state, &view.restrictions, &[], event);
-        if verdict.is_err() {
-            let mut search =
-                EntrySearch { view, room, supplied, seen: HashSet::new(), found: Vec::new() };
-            search.search(event)?;
-            let found = search.found;
-            verdict = room.check_twice(view.state, &view.restrictions, &found, event);
+        if room.check_twice(view.state, &view.restrictions, &[], event).is_ok() {
+            return Ok(Vec::new());
         }
-        verdict.map_err(JobError::forbidden)
+        let mut search =
+            EntrySearch { view, room, supplied, seen: HashSet::new(), found: Vec::new() };
+        search.search(event)?;
+        let found = search.found;
+        let verdict = room.check_twice(view.state, &view.restrictions, &found, event);
+        verdict.map(|()| found).map_err(JobError::forbidden)
+    }
+
+    /// Like [`check_given`](Self::check_given), for the own membership of a server that is not in
+    /// the room. The rules alone would let a server that has been thrown out invite itself back under
+    /// another name: they know no ACL, and do not ask whether a third-party invite's sender is joined.
+    pub fn check_stranger(
+        &mut self,
+        server: &str,
+        event: &Pdu,
+        supplied: &[Pdu],
+    ) -> Result<(), JobError> {
+        self.check_acl(server)?;
+        let rests_on = self.entries_needed(event, supplied)?;
+        let is_invite = |it: &&Pdu| json::get(it.content(), "membership") == Some(r#""invite""#);
+        for invite in rests_on.iter().chain([event]).filter(is_invite) {
+            let is_third_party = json::get(invite.content(), "third_party_invite").is_some();
+            if self.denying_acl(invite.origin())?.is_some()
+                || is_third_party && !self.is_in_room(invite.origin())?
+            {
+                return Err(JobError::forbidden("the inviting server is not in this room"));
+            }
+        }
+        Ok(())
     }
 
     /// Refuses a server that the room's ACL denies, or any ACL among the restrictions.
@@ -99,20 +127,64 @@ impl Present<'_> {
         Ok(true)
     }
 
-    /// The position of an ACL in force that denies the server.
+    /// Whether a user of the server has ever joined or been banned. Any member can invite one, or
+    /// name one in a rejected event, so neither of those counts.
+    pub fn has_had_user(&mut self, server: &str) -> bool {
+        if !self.room.has_heard_of(server) {
+            return false;
+        }
+        let (searched, has_had_user) = self.memory.past_users.entry(server.into()).or_default();
+        let (room, from) = (&mut *self.room, *searched);
+        *searched = room.end();
+        *has_had_user = *has_had_user
+            || room.memberships_among(server, from.until(*searched)).into_iter().any(|event| {
+                room.verdict_at(event).is_ok()
+                    && matches!(room.membership_at(event), Some(Membership::Join | Membership::Ban))
+            });
+        *has_had_user
+    }
+
+    /// The ACLs that would be in force, but of which only a redacted copy has come.
+    pub fn acls_without_content(&mut self) -> Result<Vec<EventId>, JobError> {
+        if self.room.redacted().len() == 0 || self.standing == Standing::Joining {
+            return Ok(Vec::new());
+        }
+        let (view, room) = self.view()?;
+        let lines = newest_acls(view, room).into_iter().map(|acl| replaced_in_turn(room, acl));
+        let blank = lines.flat_map(|line| line.take_while(|&it| room.lacks_content_at(it)));
+        Ok(blank.map(|acl| room.id_at(acl)).collect())
+    }
+
+    /// The position of an ACL in force that denies the server. A redacted ACL would deny every
+    /// server, so the ACL that it replaced stays in force until a whole copy comes.
     pub(super) fn denying_acl(&mut self, server: &str) -> Result<Option<Position>, JobError> {
         let (view, room) = self.view()?;
         if view.acls.is_none() {
-            let merged = room.get(view.state, SERVER_ACL, "").and_then(|id| room.position(&id));
-            let mut all: Vec<_> =
-                merged.into_iter().chain(view.restrictions.events().iter().copied()).collect();
-            all.retain(|&event| room.key_at(event) == Some((SERVER_ACL, "")));
+            let newest = newest_acls(view, room).into_iter();
+            let whole = Vec::from_iter(newest.filter_map(|acl| last_whole(room, acl)));
             let read = |event| Ok((event, held(room, &room.id_at(event))?.content().to_owned()));
-            view.acls = Some(all.into_iter().map(read).collect::<Result<_, JobError>>()?);
+            view.acls = Some(whole.into_iter().map(read).collect::<Result<_, JobError>>()?);
         }
         let denying = view.acls.iter().flatten().find(|(_, content)| !acl::allows(content, server));
         Ok(denying.map(|(event, _)| *event))
     }
+}
+
+/// The ACL of the chosen parents' state, and those among the restrictions.
+fn newest_acls(view: &View, room: &mut Room<Database>) -> Vec<Position> {
+    let merged = room.get(view.state, SERVER_ACL, "").and_then(|id| room.position(&id));
+    let all = merged.into_iter().chain(view.restrictions.events().iter().copied());
+    all.filter(|&event| room.key_at(event) == Some((SERVER_ACL, ""))).collect()
+}
+
+/// A state event, the one that it replaced, and so on.
+fn replaced_in_turn(room: &Room<Database>, newest: Position) -> impl Iterator<Item = Position> {
+    std::iter::successors(Some(newest), |&event| room.replaced_at(event))
+}
+
+/// The newest of those whose content is here.
+pub(super) fn last_whole(room: &Room<Database>, newest: Position) -> Option<Position> {
+    replaced_in_turn(room, newest).find(|&event| !room.lacks_content_at(event))
 }
 
 /// Who may read.

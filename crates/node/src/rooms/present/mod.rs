@@ -10,6 +10,7 @@ mod graph;
 mod losses;
 mod removal;
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use rand::SeedableRng;
@@ -57,6 +58,10 @@ pub(super) struct PresentMemory {
     stored: Option<(Time, Position)>,
     /// How often a new view has differed from the last in more than joins.
     revisions: u64,
+    /// [`Room::acls_made_whole`] when the view's ACLs were read.
+    acls_made_whole: u64,
+    /// For some servers, how far the log has been searched for a user of theirs, and with what result.
+    past_users: HashMap<String, (Position, bool)>,
     visibility: access::VisibilityHistory,
     readers: removal::Readers,
 }
@@ -108,6 +113,8 @@ impl PresentMemory {
             lacks_dummy_sender: false,
             stored: None,
             revisions: 0,
+            acls_made_whole: 0,
+            past_users: HashMap::new(),
             visibility: access::VisibilityHistory::default(),
             readers: removal::Readers::default(),
         }
@@ -339,7 +346,13 @@ impl Present<'_> {
         if !(is_busy && self.memory.view.as_ref().is_some_and(still_serves)) {
             self.renew_view()?;
         }
-        Ok((self.memory.view.as_mut().ok_or_else(catching_up)?, self.room))
+        let view = self.memory.view.as_mut().ok_or_else(catching_up)?;
+        let made_whole = self.room.acls_made_whole();
+        if std::mem::replace(&mut self.memory.acls_made_whole, made_whole) != made_whole {
+            (view.acls, view.last_access) = (None, None);
+            self.memory.revisions += 1;
+        }
+        Ok((view, self.room))
     }
 
     fn renew_view(&mut self) -> Result<(), JobError> {

@@ -8,6 +8,7 @@ use roomstate_protocol::parents::{Ancestors, Position};
 use roomstate_room::{Membership, Room};
 use roomstate_store::Database;
 
+use super::access::last_whole;
 use super::{Access, Present, acl, read};
 use crate::JobError;
 
@@ -89,7 +90,8 @@ impl Present<'_> {
 
     /// The first of an unbroken line of ACLs that deny the server, which ends in `acl`.
     fn first_denying_acl(&mut self, server: &str, mut acl: Position) -> Result<Position, JobError> {
-        while let Some(earlier) = self.room.replaced_at(acl)
+        while let Some(earlier) =
+            self.room.replaced_at(acl).and_then(|it| last_whole(self.room, it))
             && !acl::allows(self.room.event_at(earlier)?.content(), server)
         {
             acl = earlier;

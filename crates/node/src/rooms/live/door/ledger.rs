@@ -36,6 +36,9 @@ pub trait Gaps: Send + Sync {
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Entry {
     pub sender: Sender,
+    /// The server that signed the event, if that is another.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub origin: Option<ServerName>,
     pub bytes: usize,
     /// An event that nobody was told is saved expires.
     pub is_acknowledged: bool,
@@ -80,6 +83,12 @@ impl Ledger {
     pub fn left_by_outsider(&self, server: &str) -> impl Iterator<Item = EventId> {
         let entries = self.from_outsiders.range((ServerName::from(server), None)..);
         entries.take_while(move |(name, _)| *name == *server).filter_map(|(_, id)| *id)
+    }
+
+    pub fn delivered_or_signed_by(&self, server: &str) -> impl Iterator<Item = EventId> {
+        self.entries.iter().filter_map(move |(id, (entry, _))| {
+            entry.origin.iter().chain([&entry.sender.name]).any(|it| *it == *server).then_some(*id)
+        })
     }
 
     pub fn get(&self, id: &EventId) -> Option<&Entry> {

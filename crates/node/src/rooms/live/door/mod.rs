@@ -91,6 +91,11 @@ impl Door {
         self.ledger.get(waiting).is_some()
     }
 
+    /// The waiting events that a remote server has delivered or signed.
+    pub fn waiting_from(&self, server: &str) -> HashSet<EventId> {
+        self.ledger.delivered_or_signed_by(server).collect()
+    }
+
     fn wake_at(&mut self, time: Option<Time>) {
         self.due = self.due.into_iter().chain(time).min();
     }
@@ -182,14 +187,15 @@ impl Delivery {
     }
 
     /// Refuses an event that the room would not take even with good signatures, so that nobody
-    /// gets around the door by signing with a key that is unknown here.
+    /// gets around the door by signing with a key that is unknown here. Returns the deliverer's role.
     pub(crate) fn check_unverified(
         &self,
         room: &mut LiveRoom,
         event: &Pdu,
-    ) -> Result<(), JobError> {
+    ) -> Result<Role, JobError> {
         let role = self.role(room)?;
-        Ok(self.decide(room, role, event)??)
+        self.decide(room, role, event)??;
+        Ok(role)
     }
 
     fn admit_metered(
@@ -199,7 +205,8 @@ impl Delivery {
     ) -> Result<Inserted, JobError> {
         let (began, stored_before) = (now().time, self.bytes_stored);
         let role = self.role(room)?;
-        let is_metered = role.is_metered() && room.position(&event.id()).is_none();
+        let is_metered = role.is_metered()
+            && (room.position(&event.id()).is_none() || room.room.is_better_copy(&event)?);
         let Some(sender) = self.source.sender().filter(|_| is_metered).cloned() else {
             return self.admit_unmetered(room, role, event);
         };
@@ -290,10 +297,8 @@ impl Delivery {
             membership: is_outsider.then(|| OwnMembership::of(event, owner)).flatten(),
         };
         let passes_now = || {
-            let (supplied, mut present) = (self.dropped.auth_chain_of(event), room.present());
-            is_allowed(
-                present.check_acl(owner).and_then(|()| present.check_given(event, &supplied)),
-            )
+            let supplied = self.dropped.auth_chain_of(event);
+            is_allowed(room.present().check_stranger(owner, event, &supplied))
         };
         Ok(match admission::decide(role, candidate, passes_now)? {
             Err(Refusal::NotInRoom | Refusal::NotAllowedNow) if room.require_serving().is_err() => {
@@ -313,13 +318,23 @@ impl Delivery {
     ) -> Result<Inserted, JobError> {
         let id = event.id();
         let sender = self.source.sender().filter(|_| role.is_metered()).cloned();
+        if sender.is_some() && room.room.is_better_copy(event)? {
+            self.bytes_stored += event.to_json().len();
+        }
         let inserted = match sender {
             Some(sender) if room.position(&id).is_none() => {
                 let bytes = if room.is_waiting(&id) { 0 } else { event.to_json().len() };
                 let is_acknowledged = self.kind == Kind::Parked
                     || admission::acknowledges_waiting(&self.source, role);
-                let entry =
-                    Entry { sender, bytes, is_acknowledged, must_be_accepted, entrant: None };
+                let origin = (sender.name != *event.origin()).then(|| event.origin().into());
+                let entry = Entry {
+                    sender,
+                    origin,
+                    bytes,
+                    is_acknowledged,
+                    must_be_accepted,
+                    entrant: None,
+                };
                 let inserted = self.enter_metered(room, role, event, entry)?;
                 self.bytes_stored += bytes;
                 inserted

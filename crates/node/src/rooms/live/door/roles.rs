@@ -123,7 +123,7 @@ pub(crate) fn ways_in(room: &mut LiveRoom, server: &str) -> Result<Vec<Pdu>, Job
     for id in Vec::from_iter(room.door.ledger.left_by_outsider(server).take(MAX_ENTRIES_TRIED)) {
         let (event, mut present) = (room.held(&id)?, room.present());
         if OwnMembership::of(&event, server).is_some()
-            && is_allowed(present.check_acl(server).and_then(|()| present.check(&event)))?
+            && is_allowed(present.check_stranger(server, &event, &[]))?
         {
             found.push(event);
         }
@@ -160,12 +160,14 @@ pub(crate) fn is_in_room(room: &mut LiveRoom, server: &str) -> Result<bool, JobE
     }
     // A referrer has no referrer of its own, so this recurses once at most.
     let has_place = match room.door.roles.join_contacts.get(server).cloned() {
-        _ if room.has_heard_of(server) => room.present().is_in_room(server)?,
+        _ if room.has_heard_of(server) && room.present().is_in_room(server)? => true,
+        None => false,
+        Some(_) if room.present().has_had_user(server) => false,
         Some(Some(referrer)) if !room.context.is_replica(&referrer) => {
             room.door.roles.join_contacts.get(&referrer) == Some(&None)
                 && is_in_room(room, &referrer)?
         }
-        contact => contact.is_some(),
+        Some(_) => true,
     };
     let is_in_room = has_place && is_allowed(room.present().check_acl(server))?;
     room.door.roles.permits.0.extend(is_in_room.then(|| server.into()));
