@@ -269,7 +269,8 @@ timers! {
     /// A resident stops asking a witness that no newcomer has named for this long.
     witness_interest: Duration = secs(60),
     /// A `history` check is given up after this long. Events that an origin note is to cover are
-    /// held until it comes, so this also bounds the memory that a liar can take.
+    /// held until it comes, so this also bounds the memory that a liar can take. A join that is
+    /// this old begins no further check.
     history_check: Duration = secs(20 * 60),
     /// A contact whose history stream is silent for this long has stalled.
     history_silence: Duration = secs(30),

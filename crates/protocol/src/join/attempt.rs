@@ -105,6 +105,13 @@ impl Attempt {
 }
 
 impl Sender {
+    /// Forgets the welcome, and any check that is still running for it. Such a check is neither
+    /// waited for nor believed, so the outcome does not depend on which check ends first.
+    pub fn drop_welcome(&mut self) {
+        (self.statement, self.history) = (None, None);
+        (self.checked_under, self.is_being_checked) = (0, false);
+    }
+
     pub fn is_checking_history(&self) -> bool {
         self.history.as_ref().is_some_and(Request::is_in_flight)
     }

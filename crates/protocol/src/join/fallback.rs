@@ -53,8 +53,11 @@ impl Newcomer {
 
     /// Begins with one history, and checks each further contact's beside it once an honest check
     /// could have finished. So liars cannot take up the places, however many they are.
+    ///
+    /// No check begins after `history_check`. Liars could otherwise stall in turns for ever.
     pub(super) fn check_histories(&mut self) {
-        if !self.needs_history() {
+        let last_start = self.began + self.config.timers.history_check;
+        if !self.needs_history() || self.clock.has_reached(last_start) {
             return;
         }
         let welcomes = self

@@ -35,6 +35,8 @@ struct Script {
     /// The witnesses whose statements on [`NEW`] it has kept, and their age in seconds.
     keeps: (Vec<&'static str>, u64),
     events: usize,
+    /// How long the checks of its welcome and of its history take, and how they end.
+    checks: Option<[(u64, Result<(), Failure>); 2]>,
 }
 
 #[derive(Default)]
@@ -67,6 +69,7 @@ fn honest(round_trip_ms: u64) -> Script {
         names: Vec::new(),
         keeps: (Vec::new(), 0),
         events: 1000,
+        checks: None,
     }
 }
 
@@ -168,6 +171,7 @@ impl World {
                 Some(index) => coming.remove(index),
                 None => (timeout.expect("the join waits for nothing"), Input::Timeout),
             };
+            assert!(ms < 3_600_000, "the join has gone on for an hour");
             newcomer.handle(START + Duration::from_millis(ms), input);
         }
     }
@@ -206,17 +210,25 @@ impl World {
                     self.servers[&sender].answer(1, || self.servers[&sender].take(&join));
                 vec![(wait, Input::Welcome(Delivery { join: join.id(), sender }, welcome))]
             }
-            Action::CheckWelcome(delivery, _) => vec![(1, Input::WelcomeChecked(delivery, Ok(())))],
-            Action::CheckHistory(delivery) => match self.servers[&delivery.sender].lies {
-                true => vec![(1_200_000, Input::HistoryChecked(delivery, Err(Failure::TimedOut)))],
-                false => vec![(200, Input::HistoryChecked(delivery, Ok(())))],
-            },
+            Action::CheckWelcome(delivery, _) => {
+                let [(wait, outcome), _] = self.servers[&delivery.sender].checks();
+                vec![(wait, Input::WelcomeChecked(delivery, outcome))]
+            }
+            Action::CheckHistory(delivery) => {
+                let [_, (wait, outcome)] = self.servers[&delivery.sender].checks();
+                vec![(wait, Input::HistoryChecked(delivery, outcome))]
+            }
             _ => Vec::new(),
         }
     }
 }
 
 impl Script {
+    fn checks(&self) -> [(u64, Result<(), Failure>); 2] {
+        let history = if self.lies { (1_200_000, Err(Failure::TimedOut)) } else { (200, Ok(())) };
+        self.checks.clone().unwrap_or([(1, Ok(())), history])
+    }
+
     fn answer<T>(
         &self,
         endpoint: usize,
@@ -458,4 +470,37 @@ fn kept_statements_stand_in_for_a_witness_that_is_down_for_30_seconds() {
     assert!((at_once.joins.len(), at_once.histories) == (1, 0) && at_once.ms < 100);
     assert!((on_request.joins.len(), on_request.histories) == (2, 0) && on_request.ms < 800);
     assert!(expired.histories == 1 && expired.ms > 15_000);
+}
+
+/// The witnesses vouch only once the history is due, so both checks of the one contact overlap.
+fn with_both_checks(checks: [(u64, Result<(), Failure>); 2]) -> Run {
+    (World { threshold: 1, ..World::default() }.witness("w", honest(15_100)))
+        .contact("c", Script { checks: Some(checks), ..honest(10) })
+        .run()
+}
+
+#[test]
+fn a_contact_that_fails_one_check_is_refused_at_once_whatever_comes_of_the_other() {
+    let forged = || Failure::Invalid("forged".into());
+    for checks in [
+        [(1, Err(forged())), (500, Ok(()))],
+        [(1, Err(forged())), (1_200_000, Err(Failure::TimedOut))],
+        [(900, Ok(())), (500, Err(forged()))],
+    ] {
+        let run = with_both_checks(checks);
+        assert_eq!(run.outcome.unwrap_err().contacts, [("c".into(), forged())]);
+        assert!(run.histories == 1 && run.ms < 16_000, "{}", run.ms);
+    }
+}
+
+#[test]
+fn contacts_that_stall_their_histories_in_turns_cannot_keep_a_join_open_for_ever() {
+    let stalling = |ms| {
+        let checks = Some([(1, Ok(())), (ms, Err(Failure::TimedOut))]);
+        Script { checks, ..honest(5) }
+    };
+    let world = World::default().contact("a", stalling(100_000)).contact("b", stalling(170_000));
+    let run = world.contact("c", stalling(230_000)).run();
+    assert!(run.outcome.is_err());
+    assert!(Duration::from_millis(run.ms) <= 2 * Timers::DEFAULT.history_check, "{}", run.ms);
 }

@@ -181,7 +181,9 @@ impl Newcomer {
     }
 
     fn on_welcome_checked(&mut self, delivery: &Delivery, result: Result<(), Failure>) {
-        let Some(sender) = self.sender_mut(delivery) else { return };
+        let Some(sender) = self.sender_mut(delivery).filter(|it| it.is_being_checked) else {
+            return;
+        };
         sender.is_being_checked = false;
         match result {
             Ok(()) => sender.verified_on = Some(Basis::Witnesses),
@@ -196,7 +198,7 @@ impl Newcomer {
         let Some(sender) = attempt.and_then(|it| it.senders.get_mut(&delivery.sender)) else {
             return;
         };
-        let Some(history) = &mut sender.history else { return };
+        let Some(history) = sender.history.as_mut().filter(|it| it.is_in_flight()) else { return };
         match result {
             Ok(()) => {
                 history.end();
@@ -211,13 +213,15 @@ impl Newcomer {
         }
     }
 
+    /// Drops a sender's welcome, unless that has been verified already.
     fn fail_sender(&mut self, delivery: &Delivery, failure: Failure) {
         let Some(attempt) = self.attempts.iter_mut().find(|it| it.join.id() == delivery.join)
         else {
             return;
         };
-        let Some(sender) = attempt.senders.get_mut(&delivery.sender) else { return };
-        (sender.statement, sender.checked_under) = (None, 0);
+        let sender = attempt.senders.get_mut(&delivery.sender);
+        let Some(sender) = sender.filter(|it| it.verified_on.is_none()) else { return };
+        sender.drop_welcome();
         sender.request.fail(failure.clone(), self.clock.now, &mut self.config.random);
         // A contact is not dropped for refusing a join on another server's template. Otherwise a
         // liar's template could get honest contacts dropped.
