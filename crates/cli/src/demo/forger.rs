@@ -11,6 +11,7 @@ use axum::extract::{Request, State};
 use axum::http::StatusCode;
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
+use roomstate_api::Api;
 use roomstate_certificate::Hash;
 use roomstate_certificate::steps::{Draft, MAX_BYTES};
 use roomstate_event::SigningKey;
@@ -18,18 +19,23 @@ use roomstate_protocol::join::Welcome;
 use roomstate_sandbox::loopback::{Embedded, eventually};
 use roomstate_server::Server;
 
+use super::PATIENCE;
 use super::stage::{Stage, free_name};
 
-/// Starts a server that holds the room, and tells newcomers that its state hash is `claimed`.
-pub fn start(stage: &Stage, claimed: Hash) -> Result<Embedded> {
-    let name = free_name()?;
-    let forger = Embedded::start(&name, &stage.furnish(&name)?, &[], |server, routes| {
+/// Starts a server that holds the room, and tells newcomers that its state hash is `claimed`. It
+/// needs the `later` events too, because a newcomer may sign the template of one of its witnesses.
+pub fn start(stage: &Stage, later: &str, claimed: Hash) -> Result<Embedded> {
+    let (name, api) = (free_name()?, free_name()?);
+    let settings = [format!("api_listen={api}")];
+    let forger = Embedded::start(&name, &stage.furnish(&name)?, &settings, |server, routes| {
         routes.route_layer(from_fn_with_state((server.clone(), claimed), intercept))
     })?;
     eventually("the forger is ready", || {
         ensure!(forger.server().is_ready(), "it is still reading its disk");
         Ok(())
     })?;
+    let api = Api::new(&format!("http://{api}"), None).with_timeout(PATIENCE);
+    api.expect(200, "POST", "/_roomstate/v1/import", later)?;
     Ok(forger)
 }
 

@@ -14,7 +14,10 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use roomstate_certificate::{At, Finding, Hash, Invalid, Policy, Signed, Trust, verify};
 use roomstate_event::{EventId, Keys, RoomVersion, base64};
+use roomstate_federation::{Client, ClientSettings, escape};
+use roomstate_node::join::client::ask_for_template;
 use roomstate_node::join::{JoinStatus, Stage as JoinStage};
+use roomstate_protocol::join::TemplateQuery;
 use roomstate_sandbox::loopback::{Resident, eventually};
 use roomstate_testkit::generate::{Recipe, Shape, parse_scale};
 use serde::Deserialize;
@@ -31,7 +34,7 @@ const THRESHOLD: usize = 2;
 const CHECKS: usize = 21;
 const GREETING: &str = "Hello, harbor";
 const REPLY: &str = "Welcome aboard";
-/// How long a join may take before the demo fails instead of hanging.
+/// How long a join may stand still before the demo fails instead of hanging.
 const PATIENCE: Duration = Duration::from_secs(60);
 const PATIENCE_PER_EVENT: Duration = Duration::from_millis(1);
 
@@ -92,8 +95,9 @@ fn play(args: &Args) -> Result<()> {
     let apart = demo.split()?;
     let healed = demo.heal(&apart)?;
     let newcomer = demo.stage.start_newcomer(&demo.residents)?;
+    demo.await_templates_on(&healed.heads, &newcomer)?;
     demo.refuse_a_forgery(&newcomer)?;
-    let joined = demo.join(&newcomer)?;
+    let joined = demo.join(&newcomer, &healed)?;
     demo.compare_costs(&newcomer, &joined, &healed)?;
     screen::conclude(began.elapsed());
     if !args.keep {
@@ -102,7 +106,7 @@ fn play(args: &Args) -> Result<()> {
         );
         return Ok(());
     }
-    demo.suggest(&newcomer, &joined);
+    demo.suggest(&newcomer, &joined, healed.heads[0]);
     loop {
         std::thread::park();
     }
@@ -140,7 +144,7 @@ impl Demo {
         Ok(apart)
     }
 
-    fn heal(&self, apart: &[Current; 2]) -> Result<Current> {
+    fn heal(&mut self, apart: &[Current; 2]) -> Result<Current> {
         let scene = Scene::open("It heals, and each server resolves the conflict by itself");
         self.stage.network.split([]);
         let healed = self.agreed(&self.residents, self.history.all_events())?;
@@ -149,13 +153,51 @@ impl Demo {
         for (resident, label) in self.residents.iter().zip(["A", "  B", "    C", "      D"]) {
             scene.state(label, &self.current(resident)?);
         }
-        Ok(healed)
+        let merged = self.merge(&healed)?;
+        ensure!(merged.state_hash == healed.state_hash, "a message has changed the state");
+        ensure!(merged.heads.len() == 1, "the message has not merged the sides");
+        scene.say("a message then merges the two sides");
+        Ok(merged)
+    }
+
+    /// Leaves the room with one forward extremity. A template may leave some of several for later,
+    /// and the state at the join would then not be the one that has just been shown.
+    fn merge(&mut self, healed: &Current) -> Result<Current> {
+        let (first, path) = (&self.residents[0], self.path("entry?inline=false"));
+        self.history.merge_heads(&healed.heads, |event_type, state_key| {
+            let path = format!("{path}&type={event_type}&state_key={}", escape(state_key));
+            let entry: serde_json::Value = serde_json::from_str(&first.text("GET", &path, "")?)?;
+            Ok(EventId::deserialize(&entry["entry"])?)
+        })?;
+        first.text("POST", "/_roomstate/v1/import", &self.history.merge)?;
+        self.agreed(&self.residents, self.history.all_events())
+    }
+
+    /// For some seconds after a heal, templates stay on the pre-heal parents. The newcomer signs
+    /// whichever resident's comes first, so this waits until all have moved on.
+    fn await_templates_on(&self, heads: &[EventId], newcomer: &Resident) -> Result<()> {
+        let (accept_self_signed, allow_private_addresses) = (true, true);
+        let settings =
+            ClientSettings { accept_self_signed, allow_private_addresses, ..Default::default() };
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let client = runtime.block_on(async { Client::new(newcomer.key.clone(), &settings) })?;
+        let (room_id, user) = (self.history.manifest.room_id.as_str().into(), newcomer.user("new"));
+        let witnesses = self.residents.iter().map(|resident| resident.name().into()).collect();
+        let query = TemplateQuery { witnesses, threshold: THRESHOLD, wants_signed: false };
+        query.witnesses.iter().try_for_each(|resident| {
+            eventually("templates cite the merge", || {
+                let asking = ask_for_template(&client, resident, ("join", &room_id, &user), &query);
+                let cited = runtime.block_on(asking)?.event["prev_events"].take();
+                ensure!(cited == json!(heads), "{resident} cites {cited}");
+                Ok(())
+            })
+        })
     }
 
     fn refuse_a_forgery(&self, newcomer: &Resident) -> Result<()> {
         let scene = Scene::open("A newcomer asks a forger to let it in");
         let claimed = Hash::of(&[b"a state in which nobody was banned"]);
-        let forger = forger::start(&self.stage, claimed)?;
+        let forger = forger::start(&self.stage, &self.history.since_the_split(), claimed)?;
         scene.hash("forger", &claimed.to_string(), "put into a real certificate, and signed");
         let answer = self.ask_to_join(newcomer, forger.server().name(), JoinStage::Verified);
         let error = answer.err().context("the newcomer has accepted a forgery")?;
@@ -169,7 +211,7 @@ impl Demo {
         newcomer.text("DELETE", &self.path("join"), "").map(drop)
     }
 
-    fn join(&self, newcomer: &Resident) -> Result<JoinStatus> {
+    fn join(&self, newcomer: &Resident, healed: &Current) -> Result<JoinStatus> {
         let scene = Scene::open("It asks A instead, and takes nothing on A's word");
         let reach = |stage| {
             let began = Instant::now();
@@ -180,6 +222,7 @@ impl Demo {
         let (bytes, witnesses) = (count(verified.certificate_bytes), verified.witnesses.len());
         let how = format!("{time:>7}  {bytes} bytes of proof, {witnesses} witnesses");
         scene.hash("verified", &verified.state_hash, how);
+        ensure!(verified.state_hash == healed.state_hash, "that is not the residents' state");
         self.talk(&scene, newcomer)?;
         drop(scene);
 
@@ -283,7 +326,7 @@ impl Demo {
         Ok(runs.swap_remove(CHECKS / 2))
     }
 
-    fn suggest(&self, newcomer: &Resident, joined: &JoinStatus) {
+    fn suggest(&self, newcomer: &Resident, joined: &JoinStatus, merge: EventId) {
         let (first, last) = (&self.residents[0], &self.residents[3]);
         let url = |server: &Resident, rest: &str| format!("'{}{}'", server.api(), self.path(rest));
         let (id, program) = (joined.event_id, self.stage.program.display());
@@ -307,7 +350,7 @@ impl Demo {
             ),
         );
         let room = &self.history.manifest.room_id;
-        let inspector = format!("{}/#room={room}&at={id}", first.api());
+        let inspector = format!("{}/#room={room}&at={merge}", first.api());
         screen::suggest(
             "in a browser: A's inspector, at the merge that healed the split",
             inspector,
@@ -340,8 +383,23 @@ impl Demo {
     fn ask_to_join(&self, newcomer: &Resident, via: &str, until: JoinStage) -> Result<JoinStatus> {
         let request = json!({"user": newcomer.user("new"), "via": [via], "until": until});
         let patience = PATIENCE + PATIENCE_PER_EVENT * self.history.common_events() as u32;
-        let lines =
-            newcomer.text_within(patience, "POST", &self.path("join"), &request.to_string())?;
+        let (path, mut fetched) = (self.path("join"), 0);
+        let lines = loop {
+            let began = Instant::now();
+            match newcomer.text_within(patience, "POST", &path, &request.to_string()) {
+                Err(_) if began.elapsed() >= patience => {}
+                answer => break answer?,
+            }
+            // Stage 3 of a large room takes only idle time, of which a busy machine has little.
+            let status = newcomer.text("GET", &path, "").ok();
+            let status = status.and_then(|it| serde_json::from_str::<JoinStatus>(&it).ok());
+            let before = std::mem::replace(&mut fetched, status.map_or(0, |it| it.events_fetched));
+            ensure!(
+                fetched > before,
+                "the join through {via} has not moved for {}",
+                span(patience)
+            );
+        };
         let status: JoinStatus = serde_json::from_str(lines.lines().last().unwrap_or_default())?;
         ensure!(status.stage == until && status.error.is_none(), "the join stops: {status:?}");
         Ok(status)
