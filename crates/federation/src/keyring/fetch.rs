@@ -28,9 +28,18 @@ pub(super) struct Fetches {
     running: HashMap<ServerName, (Shared<BoxFuture<'static, ()>>, AbortHandle)>,
     /// By the address of the request that caused each fetch. Our own needs have none.
     slots: FetchSlots<Option<IpAddr>, ServerName>,
-    /// Until when each server is left alone.
-    paused: LruCache<ServerName, (Time, Backoff)>,
+    paused: LruCache<ServerName, Pause>,
     replicas: Vec<ServerName>,
+}
+
+/// How long a server is left alone after a fetch.
+struct Pause {
+    since: Time,
+    until: Time,
+    backoff: Backoff,
+    /// The address of the request that caused the fetch, if one did. Everybody else then waits only
+    /// for the shortest pause, or a stranger could delay a server's join by asking for it early.
+    caused_by: Option<IpAddr>,
 }
 
 impl Default for Fetches {
@@ -73,7 +82,7 @@ impl Keyring {
         if is_found() {
             return;
         }
-        let may_ask = self.0.fetches.lock().may_ask(server);
+        let may_ask = self.0.fetches.lock().may_ask(server, address, now().time);
         let direct = self.fetch_directly(server, key_id, address).shared();
         let _ = timeout(Timers::DEFAULT.key_head_start, direct.clone()).await;
         let wanted = [(server.to_owned(), key_id.to_owned())];
@@ -132,7 +141,8 @@ impl Keyring {
     pub(super) async fn fetch_directly(&self, server: &str, key_id: &str, address: Option<IpAddr>) {
         let running = {
             let mut fetches = self.0.fetches.lock();
-            if !fetches.running.contains_key(server) && fetches.may_ask(server) {
+            if !fetches.running.contains_key(server) && fetches.may_ask(server, address, now().time)
+            {
                 let displaced = fetches.slots.take(address, server.into());
                 if let Some((_, task)) = displaced.and_then(|it| fetches.running.remove(&it)) {
                     task.abort();
@@ -170,7 +180,7 @@ impl Keyring {
         let mut fetches = self.0.fetches.lock();
         fetches.running.remove(&server);
         fetches.slots.release(&address, &server);
-        fetches.pause(server, is_found);
+        fetches.pause(server, is_found, address);
     }
 
     /// Queries a server for others' documents. It is believed no more than anybody else:
@@ -218,16 +228,22 @@ impl Keyring {
 
 impl Fetches {
     /// Leaves a server alone after a fetch, and for longer after each that has failed.
-    fn pause(&mut self, server: ServerName, is_found: bool) {
+    fn pause(&mut self, server: ServerName, is_found: bool, caused_by: Option<IpAddr>) {
         let earlier = self.paused.pop(&server);
         let earlier = earlier.filter(|_| !is_found && !self.replicas.contains(&server));
         let mut backoff =
-            earlier.map_or_else(|| Backoff::new(&Timers::DEFAULT.key_refetch), |(_, it)| it);
-        self.paused.put(server, (now().time + backoff.fail(&mut rand::rng()), backoff));
+            earlier.map_or_else(|| Backoff::new(&Timers::DEFAULT.key_refetch), |it| it.backoff);
+        let since = now().time;
+        let until = since + backoff.fail(&mut rand::rng());
+        self.paused.put(server, Pause { since, until, backoff, caused_by });
     }
 
-    fn may_ask(&self, server: &str) -> bool {
-        self.paused.peek(server).is_none_or(|(until, _)| *until <= now().time)
+    fn may_ask(&self, server: &str, address: Option<IpAddr>, now: Time) -> bool {
+        self.paused.peek(server).is_none_or(|pause| {
+            let is_anothers = pause.caused_by.is_some() && pause.caused_by != address;
+            let shortest = pause.since + *Timers::DEFAULT.key_refetch.start();
+            pause.until <= now || is_anothers && shortest <= now
+        })
     }
 }
 
@@ -239,9 +255,24 @@ mod tests {
     fn a_long_outage_does_not_lengthen_the_pause_before_a_replica_is_asked_again() {
         let mut fetches = Fetches { replicas: vec!["replica".into()], ..Fetches::default() };
         let pauses = ["replica", "stranger"].map(|server| {
-            (0..10).for_each(|_| fetches.pause(server.into(), false));
-            fetches.paused.peek(server).unwrap().1.failures()
+            (0..10).for_each(|_| fetches.pause(server.into(), false, None));
+            fetches.paused.peek(server).unwrap().backoff.failures()
         });
         assert_eq!(pauses, [1, 10]);
+    }
+
+    #[test]
+    fn a_stranger_that_asks_for_a_server_before_it_is_up_lengthens_only_its_own_pause() {
+        let [stranger, newcomer] = [1, 2].map(|it| Some(IpAddr::from([192, 0, 2, it])));
+        let may_ask_after = |caused_by, millis| {
+            let mut fetches = Fetches::default();
+            (0..10).for_each(|_| fetches.pause("new".into(), false, caused_by));
+            let since = fetches.paused.peek("new").unwrap().since;
+            let then = since + std::time::Duration::from_millis(millis);
+            [stranger, newcomer, None].map(|address| fetches.may_ask("new", address, then))
+        };
+        assert_eq!(may_ask_after(stranger, 100), [false; 3]);
+        assert_eq!(may_ask_after(stranger, 300), [false, true, true]);
+        assert_eq!(may_ask_after(None, 300), [false; 3]);
     }
 }
