@@ -47,6 +47,8 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let token = token.filter(|token| !token.is_empty());
     ensure!(listen.ip().is_loopback() || token.is_some(), "to listen on {listen}, give --token");
     let (archive, first_room) = open(&source, reading)?;
+    // This copy outlives the runtime, inside which a PostgreSQL client must not be dropped.
+    let routes = archive.routes(token);
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let served = runtime.block_on(async {
         let listener = Listener::bind(listen, None, Limits::default());
@@ -60,7 +62,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         }
         // A request may be reading a large room, and there is nothing to save.
         tokio::select! {
-            () = listener.serve(archive.routes(token), std::future::pending()) => {}
+            () = listener.serve(routes.clone(), std::future::pending()) => {}
             () = termination()? => {}
         }
         std::process::exit(0)

@@ -8,15 +8,16 @@ mod remote;
 mod scene;
 
 use std::path::{Path, PathBuf};
-use std::process::ExitCode;
+use std::process::{Command, ExitCode};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use roomstate_event::{RoomVersion, SigningKey};
+use rustix::process::Signal;
 use serde_json::{Value, json};
 
 use self::scene::Scene;
 use crate::interop::synapse::{self, Synapse};
-use crate::loopback::free_port;
+use crate::loopback::{Process, eventually, free_port};
 use crate::race::postgres::Postgres;
 
 /// Arguments of `roomstate-lab audit`.
@@ -75,6 +76,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
                 scene.and_then(Scene::play).with_context(|| format!("version {version} on {kind}"));
             broken.extend(outcome.err().map(|error| format!("{error:#}")));
         }
+        stop_an_inspector(&program, &source, &folder.join("inspect.log"))?;
     }
     match args.json {
         true => println!("{}", json!({"rooms": 2 * args.room_version.len(), "broken": broken})),
@@ -90,6 +92,23 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let logs = args.keep.unwrap_or_else(|| scratch.keep());
     eprintln!("{}\nthe logs are in {}", broken.join("\n"), logs.display());
     Ok(ExitCode::FAILURE)
+}
+
+/// `roomstate inspect` holds a connection to the database, and must end cleanly all the same.
+fn stop_an_inspector(program: &Path, source: &str, log: &Path) -> Result<()> {
+    let (mut command, address) = (Command::new(program), format!("127.0.0.1:{}", free_port()?));
+    command.args(["inspect", source, "--no-browser", "--listen", &address]);
+    let mut inspector = Process::start(command, log)?;
+    let api = roomstate_api::Api::new(&format!("http://{address}"), None);
+    eventually("the inspector answers", || api.expect(200, "GET", "/", ""))?;
+    inspector.signal(Signal::TERM)?;
+    let status = eventually("the inspector ends", || inspector.exit_status().context("it runs"))?;
+    ensure!(
+        status.success(),
+        "the inspector ends with {status}: {}",
+        std::fs::read_to_string(log)?
+    );
+    Ok(())
 }
 
 impl Database {
