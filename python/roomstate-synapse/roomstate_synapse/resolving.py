@@ -178,7 +178,7 @@ class Resolver:
             message = (
                 "Checked answers so far took Synapse %.1f s and roomstate %.1f s: %.1f s saved"
             )
-            logger.info(message, theirs, ours, theirs - ours)
+            logger.info(message, theirs, ours, round(theirs - ours, 1) or 0)
 
 
 # A job is one question that either side can answer. `spell_out` makes answers comparable, and

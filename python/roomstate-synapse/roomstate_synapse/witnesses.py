@@ -100,10 +100,8 @@ class Witnesses:
         if proof := await make_deferred_yieldable(decided):
             return proof
         absent = sum(is_not_found(error) for error in failures.values())
-        reasons = [f"{witness}: {error}" for witness, error in failures.items()]
-        reasons += [f"{' and '.join(names)}: {hashes[0]}" for hashes, names in votes.items()]
         raise Unvouched(
-            f"fewer than {self._config.threshold} witnesses agree ({'; '.join(reasons)})",
+            why_unvouched(self._config, contact, votes, failures),
             suspects_contact=len(self._config.witnesses) - absent >= self._config.threshold,
         )
 
@@ -117,6 +115,18 @@ class Witnesses:
         question = {"data": {"heads": parents}, "args": {"via": contact}}
         answer = await self._client.post_json(witness, path, **question, **REQUEST_OPTIONS)
         return roomstate.check_join_proof(answer["proof"], parents, witness, own_keys)
+
+
+def why_unvouched(config: Config, contact: str, votes: dict, failures: dict) -> str:
+    """Says what became of each witness."""
+    reasons = [f"{' and '.join(names)} signed {hashes[0]}" for hashes, names in votes.items()]
+    for witness, error in failures.items():
+        why = "does not hold this room" if is_not_found(error) else f"failed: {error}"
+        reasons.append(f"{witness} {why}")
+    if contact in config.witnesses:
+        reasons.append(f"{contact} is the server joined through, and does not count")
+    most = max(map(len, votes.values()), default=0)
+    return f"{most} of the witnesses agree, and {config.threshold} must ({'; '.join(reasons)})"
 
 
 def is_not_found(error: Exception) -> bool:

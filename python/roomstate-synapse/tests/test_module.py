@@ -9,6 +9,8 @@ import synapse.server  # Synapse's modules cannot be imported in just any order.
 import synapse.state
 from prometheus_client import REGISTRY
 from roomstate_synapse import Roomstate, internals
+from roomstate_synapse.witnesses import why_unvouched
+from synapse.api.errors import HttpResponseException
 from synapse.module_api.errors import ConfigError
 
 
@@ -35,6 +37,17 @@ class Settings(unittest.TestCase):
         ):
             with self.subTest(section), self.assertRaises(ConfigError):
                 Roomstate.parse_config(section)
+
+
+class Refusals(unittest.TestCase):
+    def test_every_witness_is_accounted_for(self):
+        config = Roomstate.parse_config({"witnesses": ["a", "b", "c"]})
+        absent = {"b": HttpResponseException(404, "Not Found", b"")}
+        self.assertEqual(
+            why_unvouched(config, "a", {("state", "members"): ["c"]}, absent),
+            "1 of the witnesses agree, and 2 must (c signed state; b does not hold this room; "
+            "a is the server joined through, and does not count)",
+        )
 
 
 class UnknownSynapse(unittest.TestCase):
