@@ -45,6 +45,9 @@ pub struct Overview {
     pub peers: Vec<ReplicaOverview>,
     /// Its joins, the unfinished ones first.
     pub joins: Vec<JoinOverview>,
+    /// The entries of `auto_join` that it is still trying to join, each with its last error.
+    #[serde(default)]
+    pub failed_auto_joins: std::collections::BTreeMap<String, String>,
     /// The servers that are proven to have lied, the latest first.
     pub fraud: Vec<Convicted>,
 }

@@ -13,7 +13,7 @@ use roomstate_node::join::{JoinRequest, JoinStatus, Stage};
 use roomstate_server::{Server, Settings};
 use serde::Serialize;
 
-use crate::output::{Printable, Printer, tell};
+use crate::output::{Count, Printable, Printer, tell};
 use crate::serve;
 
 #[derive(clap::Args)]
@@ -58,9 +58,9 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let has_lenders = !settings.replicas.is_empty() || !settings.witnesses.servers.is_empty();
     if !settings.name.is_empty() && settings.federation.notaries.is_empty() && !has_lenders {
         tell(format_args!(
-            "warning: with no --notary and no --witness, a join stalls at any event whose server is \
-             gone. Later ones like it will stall at this one, unless you keep this server running \
-             (`roomstate serve`)."
+            "warning: with no --notary and no --witness, this join stalls at any event whose server \
+             is gone. This server exits after the join, and servers that later check the history \
+             need its key. They stall too, unless a notary has it or you run `roomstate serve`."
         ));
     }
     let defaults = Settings::default();
@@ -145,9 +145,9 @@ async fn follow(
         } else if progress != told && status.stage == Stage::Verified {
             tell(format_args!("  {} of {} entries", status.entries_fetched, status.entries));
         } else if progress != told && status.stage == Stage::Unverified {
-            tell(format_args!("  {} events fetched", status.events_fetched));
+            tell(format_args!("  {} fetched", Count(status.events_fetched as usize, "event")));
         } else if progress != told {
-            tell(format_args!("  {} events recomputed", status.events_fetched));
+            tell(format_args!("  {} recomputed", Count(status.events_fetched as usize, "event")));
         }
         told = progress;
     }

@@ -63,7 +63,8 @@ struct Report {
 pub fn run(args: Args) -> Result<ExitCode> {
     let api = args.server.open();
     let server = api.overview(args.room.as_ref())?;
-    let knows_room = server.rooms.len() + server.parked.len() + server.joins.len() > 0;
+    let knows_room = server.rooms.len() + server.parked.len() + server.joins.len() > 0
+        || !server.failed_auto_joins.is_empty();
     ensure!(args.room.is_none() || knows_room, "{} knows nothing of that room", api.url());
 
     let ask = |room: &RoomOverview| {
@@ -108,7 +109,9 @@ impl Display for Report {
             let title = "Known losses, listed until `roomstate accept-loss`";
             section(f, title, &self.server.losses, crate::accept_loss::describe)?;
         }
-        section(f, "Rooms", rooms, |f, room| self.room(f, room))?;
+        let is_member = !self.server.memberships.is_empty();
+        let title = if is_member { "Rooms of which it is a resident" } else { "Rooms" };
+        section(f, title, rooms, |f, room| self.room(f, room))?;
         if self.server.more_rooms > 0 {
             write!(f, "\n  ... and {}: see --room", Count(self.server.more_rooms, "more room"))?;
         }
@@ -123,6 +126,18 @@ impl Display for Report {
             write!(f, "\n  {}{health}", Printable(&other.name))
         })?;
         section(f, "Joins", joins, join)?;
+        let failed = Vec::from_iter(&self.server.failed_auto_joins);
+        if !failed.is_empty() {
+            section(
+                f,
+                "Rooms of `auto_join` that it keeps trying",
+                &failed,
+                |f, (entry, error)| {
+                    let error = style(Printable(error)).yellow();
+                    write!(f, "\n  {}  not joined yet: {error}", Printable(entry))
+                },
+            )?;
+        }
         section(f, "Fraud proofs", fraud, |f, it| {
             write!(f, "\n  {} lied about {}", style(Printable(&it.server)).red(), it.event_id)
         })
@@ -250,6 +265,9 @@ fn join(f: &mut Formatter<'_>, join: &JoinOverview) -> fmt::Result {
     let (basis, events) = (Printable(&it.basis), Count(it.events_fetched as usize, "event"));
     match it.stage {
         Stage::Unverified => write!(f, "{}; {events} fetched", style("unverified").yellow())?,
+        Stage::Verified if it.entries_fetched == 0 => {
+            write!(f, "1. verified by {basis}; {} entries, not fetched", it.entries)?;
+        }
         Stage::Verified => {
             write!(f, "1. verified by {basis}; {} of {} entries", it.entries_fetched, it.entries)?;
         }

@@ -48,6 +48,8 @@ pub(crate) async fn overview(server: &Arc<Server>, only: Option<&RoomId>) -> Ove
     let mut joins = Vec::from_iter(joins.filter(|join| wanted(&join.room_id)));
     joins.sort_by_key(|join| join.status.as_ref().map(|it| (it.error.is_none(), it.stage)));
     joins.truncate(MOST_LISTED);
+    let mut failed_auto_joins = server.joins.failed_auto_joins();
+    failed_auto_joins.retain(|entry, _| only.is_none_or(|id| entry.split('?').next() == Some(id)));
     let mut memberships = memberships(server);
     memberships.retain(|it| wanted(&it.room_id));
     memberships.sort_by_key(|it| !it.member.stale);
@@ -66,6 +68,7 @@ pub(crate) async fn overview(server: &Arc<Server>, only: Option<&RoomId>) -> Ove
         parked: server.intake().parked.overview(wanted, MOST_LISTED, MOST_NAMED),
         peers: replicas.collect(),
         joins,
+        failed_auto_joins,
         fraud: convicted(server).into_iter().rev().take(MOST_LISTED).collect(),
     }
 }

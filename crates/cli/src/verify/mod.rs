@@ -212,7 +212,7 @@ fn check_certificate(
 fn check_fraud_proof(input: impl Read, keys: &Keys) -> Result<Fraud> {
     let proof = read_bounded(input)?;
     if proof.starts_with(b"{") || Kind::of(&proof).is_ok_and(|kind| !kind.is_fraud_proof()) {
-        bail!("this is no fraud proof: for a certificate, say what you asked with --at or --after");
+        bail!("say what you asked about, with --at or --after. Only a fraud proof needs neither");
     }
     let conviction = check_fraud(&proof, keys)?;
     Ok(Fraud { server: conviction.server().into(), event_id: conviction.event() })
@@ -265,7 +265,11 @@ impl Display for Answer {
         write!(f, "\n  it assumes that {}", self.assumes)?;
         if !self.unchecked.is_empty() {
             let fields = self.unchecked.join(", ");
-            write!(f, "\n  NOT checked, and only the server's word: {}", Printable(&fields))?;
+            write!(
+                f,
+                "\n  other fields of the answer, which are not checked: {}",
+                Printable(&fields)
+            )?;
         }
         self.sender.iter().try_for_each(|sender| write!(f, "\n  sent by {}", Printable(sender)))
     }

@@ -109,6 +109,22 @@ fn what_events_wait_for_is_named() {
 }
 
 #[test]
+fn status_shows_a_room_of_auto_join_until_it_is_joined() {
+    let mut home = Node::new().started();
+    let room_id = home.create_room(json!({"creator": home.user("alice"), "join_rule": "public"}));
+    home.kill();
+    let entries = [format!("{room_id}?via={}", home.name), format!("#nowhere:{}", home.name)];
+    let node = Node::new().with("--set", &format!("auto_join={}", entries.join(","))).started();
+    let is_shown = |entry: &str| {
+        run(&["status", "--api", &url(&node)]).1.contains(&format!("{entry}  not joined yet: "))
+    };
+    eventually(|| entries.iter().all(|entry| is_shown(entry)));
+    home.start();
+    eventually(|| !is_shown(&entries[0]));
+    assert!(is_shown(&entries[1]));
+}
+
+#[test]
 fn content_cannot_steer_the_terminal_and_a_token_is_needed() {
     let node = Node::new().with("--set", "api_token=secret").started();
     let post = |path: &str, body: Value| {

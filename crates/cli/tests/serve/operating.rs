@@ -36,6 +36,8 @@ fn bad_requests_get_matrix_errors() {
     node.get("/_roomstate/v1/events").assert_error(405, "M_UNRECOGNIZED");
     node.get(&room_path("%ff", "state")).assert_error(400, "M_INVALID_PARAM");
     node.get(&room_path("!no", "state/nonsense")).assert_error(404, "M_NOT_FOUND");
+    let by_alias = node.post(&room_path("%23a:b", "join"), r#"{"user_id": null, "via": ["b"]}"#);
+    by_alias.assert_error(400, "M_INVALID_PARAM");
     node.post("/_roomstate/v1/rooms", "{").assert_error(400, "M_BAD_JSON");
     assert!(node.get("/openapi.json").json["paths"]["/_roomstate/v1/events"]["post"].is_object());
 }

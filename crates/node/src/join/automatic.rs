@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use roomstate_federation::{Client, HostPort, escape};
+use roomstate_federation::{Client, HostPort, MatrixError, escape};
 use roomstate_protocol::join::{RoomAddress, RoomName};
 use roomstate_protocol::{Backoff, Timers};
 use tokio::time::sleep;
@@ -15,9 +15,11 @@ pub(super) async fn join(joins: Arc<Joins>, plain: Arc<dyn PlainJoins>, entry: S
     let mut pauses = Backoff::new(&Timers::DEFAULT.automatic_joins);
     while let Err(error) = attempt(&joins, plain.clone(), &entry).await {
         tracing::warn!(room = entry, %error, "cannot join a room of `auto_join` yet");
+        joins.failed_auto_joins.lock().insert(entry.clone(), MatrixError::from(error).message);
         let pause = pauses.fail(&mut rand::rng());
         sleep(pause).await;
     }
+    joins.failed_auto_joins.lock().remove(&entry);
 }
 
 async fn attempt(

@@ -13,6 +13,9 @@ pub enum JoinError {
     /// There is no join of that room.
     #[error("this server has not joined that room")]
     NotFound,
+    /// The room is named by an alias.
+    #[error("a join needs the room's ID, and not an alias")]
+    Alias,
     /// The user belongs to another server than this one, which is named.
     #[error("the user must be of the form @name:{0}")]
     ForeignUser(String),

@@ -62,13 +62,14 @@ pub struct Joins {
     residency: Residency,
     by_room: Mutex<BTreeMap<RoomId, Arc<Join>>>,
     history_turn: tokio::sync::Mutex<()>,
+    failed_auto_joins: Mutex<BTreeMap<String, String>>,
 }
 
 impl Joins {
     /// No join is known before [`resume`](Self::resume).
     pub fn new(parts: Parts, rooms: Rooms, members: Members, residency: Residency) -> Self {
-        let (by_room, history_turn) = Default::default();
-        Self { parts, rooms, members, residency, by_room, history_turn }
+        let (by_room, history_turn, failed_auto_joins) = Default::default();
+        Self { parts, rooms, members, residency, by_room, history_turn, failed_auto_joins }
     }
 
     /// The join of a room.
@@ -79,6 +80,11 @@ impl Joins {
     /// Every join, in the order of their room IDs.
     pub fn all(&self) -> Vec<Arc<Join>> {
         self.by_room.lock().values().cloned().collect()
+    }
+
+    /// The entries of `auto_join` that have not passed stage 1, each with its last error.
+    pub fn failed_auto_joins(&self) -> BTreeMap<String, String> {
+        self.failed_auto_joins.lock().clone()
     }
 
     /// Whether a join of the room may have been taken already, although the room is not held yet.
@@ -206,6 +212,9 @@ impl Joins {
         user: &str,
         request: JoinRequest,
     ) -> Result<Arc<Join>, JoinError> {
+        if room_id.starts_with('#') {
+            return Err(JoinError::Alias);
+        }
         if !is_user_of(self.name(), user) {
             return Err(JoinError::ForeignUser(self.name().into()));
         }

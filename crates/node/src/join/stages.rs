@@ -19,8 +19,8 @@ use crate::member::{Beginning, remove_whole_state};
 use crate::{JobError, errors};
 
 const HISTORY_ADVICE: &str = "No witnesses vouched, so this server must recompute the room before \
-    its user can talk. To talk at once, name witnesses that hold the room under [witnesses], and \
-    join through a server that is not one of them.";
+    its user can talk. To talk at once, name witnesses that hold the room (--witness, or \
+    [witnesses] in the settings), and join through a server that is not one of them.";
 
 /// What joining needs of the support for servers that speak only Matrix.
 pub trait PlainJoins: Send + Sync {

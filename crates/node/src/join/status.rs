@@ -13,8 +13,9 @@ use crate::room_path;
 #[derive(Clone, Debug, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct JoinRequest {
-    /// The user to let in. By default, `@roomstate:` and the server's name.
-    #[serde(default)]
+    /// The user to let in. By default, `@roomstate:` and the server's name. The field may
+    /// also be called `user_id`, as in `POST …/membership`.
+    #[serde(default, alias = "user_id")]
     pub user: Option<String>,
     /// Servers that hold the room. None of them is trusted.
     #[schema(value_type = Vec<String>)]

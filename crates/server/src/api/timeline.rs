@@ -26,7 +26,8 @@ const LONGEST_WAIT: Duration = Duration::from_secs(55);
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub(super) struct Wanted {
-    /// The `next` of the previous answer.
+    /// The `next` of the previous answer. Matrix's name for it, `since`, works too.
+    #[serde(alias = "since")]
     from: Option<String>,
     /// The most events to look at, up to 500. The default is 50.
     limit: Option<usize>,
