@@ -277,6 +277,17 @@ fn exposure(honest_witnesses: usize, until: &str) -> String {
     let cast = Cast::new(room_of(20), 1, &[Some(Lie); 3]);
     let [sender, first, second] = &cast.rogues[..] else { panic!() };
     conspire(&cast, sender);
+    // A slow sender is helped by the residents that a template names, and an honest one's welcome
+    // would lead to fraud proofs. So the conspirators name nobody.
+    for liar in &cast.rogues {
+        liar.on("make_join", |exchange| {
+            exchange.changed(async |bytes| {
+                let mut template: serde_json::Value = serde_json::from_slice(bytes).unwrap();
+                template["residents"] = json!([]);
+                *bytes = template.to_string().into();
+            })
+        });
+    }
     let witnesses = [&first.name, &second.name, &cast.honest[0].name];
     let mut node = cast.newcomer(&witnesses[..2 + honest_witnesses], 2);
     let fooled = cast.join(&node, &[&sender.name], "verified");
