@@ -133,6 +133,12 @@ impl Present<'_> {
         if !self.room.has_heard_of(server) {
             return false;
         }
+        // This spares nearly every server the search of the whole log.
+        if let Ok((view, room)) = self.view()
+            && room.has_joined_member(view.state, server)
+        {
+            return true;
+        }
         let (searched, has_had_user) = self.memory.past_users.entry(server.into()).or_default();
         let (room, from) = (&mut *self.room, *searched);
         *searched = room.end();
