@@ -56,6 +56,8 @@ These were new:
 | A room takes any signed event from anybody | 1 to 60 | 2 keep a stranger's junk (43 and 52). That is a thin margin |
 | The heaviest branch is the present, whatever that drops | 1 to 100 | 9 break a ban (5, 8, 28, 35, 55, 61, 68, 80 and 95) |
 
+At `e97e965`, after the door was rewritten, seeds 1 to 100 caught all three again. The checker found 21 failures to converge, 11 cases of a stranger's junk and 7 broken bans.
+
 ## What went wrong
 
 - The first attacker missed the heaviest fork in 40 seeds. A fork must be over a thousand valid events long, and be

@@ -21,6 +21,7 @@ But a backlog is "arriving" as soon as a server claims to be ahead, and a raid m
 
 The first two were reasoned about, and not built. The price is that an event can lack a ban for more than 30 s, when more than 20 restrictions are concurrent with it.
 The refusals also shed load, and what that was worth in a storm has not been measured by itself. The wait ends 15 s after the last restriction, so a mere claim prolongs nothing.
+Under the same attack no event was then refused and no join took over 1.1 s, but a member was stale for 25 s.
 It used to count restrictions that are not in force, with which a demoted moderator could have switched it off for good.
 
 ## A redacted ACL
