@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 
 use proptest::prelude::*;
 use roomstate_trie::{
-    Forest, Hash, Leaves, Nodes, Path, Prefix, Root, diff, get, leaves, subtree, subtree_hash,
+    Forest, Hash, Leaves, Nodes, Path, Prefix, Root, Update, diff, get, leaves, subtree,
+    subtree_hash,
 };
 
 /// A leaf is `slot << 8 | value`. Slots differ in their first and their last bits only, which
@@ -114,6 +115,29 @@ fn batches() -> impl Strategy<Value = Vec<(usize, Batch)>> {
     prop::collection::vec((any::<usize>(), batch), 1..12)
 }
 
+fn blend<L: Leaves>(
+    forest: &mut Forest,
+    [root, donor]: [Root; 2],
+    [changes, its_changes]: [Vec<(u32, bool)>; 2],
+    meanings: impl Fn() -> [L; 2],
+    step: usize,
+) -> Root {
+    let update = Update::new(forest, (root, changes), Some((donor, its_changes)));
+    complete(update, forest, meanings, step)
+}
+
+fn complete<L: Leaves>(
+    mut update: Update,
+    forest: &mut Forest,
+    meanings: impl Fn() -> [L; 2],
+    step: usize,
+) -> Root {
+    while !update.is_complete() {
+        update.step(forest, meanings(), step);
+    }
+    update.end(forest)
+}
+
 proptest! {
     #[test]
     fn versions_match_their_models_and_leave_nothing_behind(batches in batches()) {
@@ -137,7 +161,11 @@ proptest! {
     }
 
     #[test]
-    fn blending_any_two_versions_makes_any_third(batches in batches(), picks in any::<[usize; 3]>()) {
+    fn blending_any_two_versions_makes_any_third(
+        batches in batches(),
+        picks in any::<[usize; 3]>(),
+        step in 1..50usize,
+    ) {
         let mut forest = Forest::default();
         let versions = versions(&mut forest, batches);
         let [first, second, (_, wanted)] = picks.map(|pick| &versions[pick % versions.len()]);
@@ -146,8 +174,8 @@ proptest! {
             let change = |slot| wanted.get(&slot).map_or_else(|| (model[&slot], false), |&l| (l, true));
             differing.map(change).collect()
         });
-        let mut view = forest.view(Slots);
-        let root = view.blend([first.0, second.0], changes);
+        let root = blend(&mut forest, [first.0, second.0], changes, || [Slots, Slots], step);
+        let view = forest.view(Slots);
         let expected = subtree_hash(&hashed(wanted.values().copied()), 0);
         prop_assert_eq!(Nodes::hash(&view, root), expected);
         forest.release(versions.iter().map(|version| version.0).chain([root]));
@@ -158,6 +186,7 @@ proptest! {
     fn blending_hashes_a_leaf_again_when_only_its_meaning_changes(
         batches in batches(),
         picks in any::<[usize; 3]>(),
+        step in 1..50usize,
     ) {
         let versions = versions(&mut Forest::default(), batches);
         let [first, second, wanted] = picks.map(|pick| &versions[pick % versions.len()].1);
@@ -165,8 +194,9 @@ proptest! {
         let roots = [first, second].map(|model| {
             forest.view(Valued(model)).update(Root::EMPTY, changes(&Model::new(), model))
         });
-        let mut view = forest.view(Valued(wanted));
-        let root = view.blend(roots, [first, second].map(|model| changes(model, wanted)));
+        let changes = [first, second].map(|model| changes(model, wanted));
+        let root = blend(&mut forest, roots, changes, || [first, wanted].map(Valued), step);
+        let view = forest.view(Valued(wanted));
         let expected = subtree_hash(&hashed(wanted.values().copied()), 0);
         prop_assert_eq!(Nodes::hash(&view, root), expected);
     }
@@ -176,6 +206,7 @@ proptest! {
         batches in batches(),
         picks in any::<[usize; 3]>(),
         depth in 0..7u32,
+        step in 1..50usize,
     ) {
         let versions = versions(&mut Forest::default(), batches);
         let [first, second, wanted] = picks.map(|pick| &versions[pick % versions.len()].1);
@@ -193,10 +224,12 @@ proptest! {
             (folded, top)
         });
 
-        forest.view(Folding(first)).unfold_for(start, &changes(first, wanted));
+        let meanings = || [first, wanted].map(Folding);
+        let both = [first, second].map(|it| changes(it, wanted));
+        let blended = blend(&mut forest, [start, donor], both, meanings, step);
+        let update = Update::new(&mut forest, (start, changes(first, wanted)), None);
+        let updated = complete(update, &mut forest, meanings, step);
         let mut view = forest.view(Folding(wanted));
-        let updated = view.update(start, changes(first, wanted));
-        let blended = view.blend([start, donor], [first, second].map(|it| changes(it, wanted)));
         top.extend(view.top_changes([start, updated], depth));
         let planted = view.plant_top(&hashes(top), depth);
         for root in [updated, blended, planted] {

@@ -23,6 +23,6 @@ pub async fn keep_resuming(room: RoomHandle) {
 }
 
 async fn finish(room: RoomHandle, merge: Begun) {
-    let adopt = merge.work_out(room.room_id()).await;
-    let _ = room.run_admitted(Priority::Live, adopt).await;
+    // After a failure the room is read from disk again, and its lanes are free.
+    let _ = merge.finish(room).await;
 }

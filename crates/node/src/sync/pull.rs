@@ -406,7 +406,7 @@ impl<'a> Driver<'a> {
             };
             (insertion, absent) = room.run(priority, job).await?;
             // The lease must not run out because our own room is slow.
-            if insertion.inserted > before {
+            if insertion.inserted > before || insertion.is_preparing {
                 self.keeps_transfer(insertion.inserted - before);
             }
             match (absent, by_id.checked_sub(1)) {
@@ -506,12 +506,20 @@ struct Insertion {
     /// The events that nobody had a good copy of, and their descendants.
     unusable: HashSet<EventId>,
     inserted: usize,
+    /// Whether the last slice ended in the hashing that the next event needs.
+    is_preparing: bool,
 }
 
 impl Insertion {
     fn new(leader: &str) -> Self {
         let delivery = Delivery::in_order(Source::Fetched(leader.into()));
-        Self { delivery, events: VecDeque::new(), unusable: HashSet::new(), inserted: 0 }
+        Self {
+            delivery,
+            events: VecDeque::new(),
+            unusable: HashSet::new(),
+            inserted: 0,
+            is_preparing: false,
+        }
     }
 
     fn prepend(&mut self, Chunk { mut events, lacking }: Chunk) {
@@ -528,6 +536,7 @@ impl Insertion {
         slice: Duration,
     ) -> Result<Option<EventId>, JobError> {
         let began = now().time;
+        self.is_preparing = false;
         while let Some(event) = self.events.pop_front() {
             let (id, before) = (event.id(), room.len());
             match self.delivery.first_unknown(room, &event) {
@@ -535,6 +544,11 @@ impl Insertion {
                 Some(absent) => {
                     self.events.push_front(event);
                     return Ok(Some(absent));
+                }
+                None if !self.delivery.prepare(room, &event)? => {
+                    self.events.push_front(event);
+                    self.is_preparing = true;
+                    break;
                 }
                 None => match self.delivery.admit(room, event)? {
                     Ok(Inserted::Waiting) => self.inserted += 1,

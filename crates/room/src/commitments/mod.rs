@@ -14,7 +14,9 @@ use roomstate_resolve::{
     state_path,
 };
 use roomstate_rules::Key;
-use roomstate_trie::{Change, Forest, Hash, Leaves, Nodes, Path, Prefix, Root, TopEntry, View};
+use roomstate_trie::{
+    Change, Forest, Hash, Leaves, Nodes, Path, Prefix, Root, TopEntry, Update, View,
+};
 
 use self::by_prefix::ByPrefix;
 pub use self::by_prefix::top_depth;
@@ -35,6 +37,10 @@ const LEAST_COST_OF_PLANTING: usize = 128;
 const EVENTS_FOR_EACH_FAR_CHANGE: usize = 32;
 /// By how many entries a donor is judged.
 const SAMPLE: usize = 32;
+/// One step of making tries covers so many changes, which takes a few milliseconds.
+const CHANGES_FOR_A_STEP: usize = 256;
+/// How many states' tries may be half made: one for each lane of merges, and one for a backlog.
+const MOST_UNFINISHED: usize = 3;
 
 #[derive(Debug, Default)]
 pub struct Commitments {
@@ -42,6 +48,8 @@ pub struct Commitments {
     /// By trie. It is brought up to date only in a room that saves or reads tops.
     by_prefix: [ByPrefix; 2],
     committed: HashMap<StateId, Committed>,
+    /// The oldest first.
+    unfinished: Vec<Unfinished>,
     clock: u64,
     /// How many states may be committed to before some are let go.
     limit: usize,
@@ -53,6 +61,15 @@ struct Committed {
     roots: Roots,
     last_used: u64,
     /// Only present tries have one.
+    sketch: Option<Sketch>,
+}
+
+/// The tries of a state, while they are being made from those of `start`.
+#[derive(Debug)]
+struct Unfinished {
+    start: StateId,
+    wanted: StateId,
+    updates: [Update; 2],
     sketch: Option<Sketch>,
 }
 
@@ -122,6 +139,29 @@ impl Commitments {
         let root = self.commit(history, seals, state, Purpose::Question).tries[trie as usize];
         let state = history.snapshot(state);
         (self.view(history, seals, state, trie), root)
+    }
+
+    /// Takes one step towards the tries of `state`, for a new event. Says whether they are made.
+    pub fn approach(&mut self, history: &mut History, seals: &[Hash], state: StateId) -> bool {
+        if self.has(state) {
+            return true;
+        }
+        let mut unfinished = self.begin_or_resume(history, state, Purpose::NewEvent);
+        if self.step(history, seals, &mut unfinished, CHANGES_FOR_A_STEP) {
+            self.finish(history, seals, unfinished);
+            return true;
+        }
+        self.unfinished.push(unfinished);
+        if self.unfinished.len() > MOST_UNFINISHED {
+            let tries = self.unfinished.remove(0).updates.map(|it| it.end(&mut self.forest));
+            self.forest.release(tries);
+        }
+        false
+    }
+
+    /// The states that have been [approached](Self::approach), and whose tries are not made yet.
+    pub fn unfinished(&self) -> impl Iterator<Item = StateId> {
+        self.unfinished.iter().map(|it| it.wanted)
     }
 
     /// Whether the tries of `state` are in memory.
@@ -247,29 +287,62 @@ impl Commitments {
             committed.last_used = self.clock;
             return *committed;
         }
+        let mut unfinished = self.begin_or_resume(history, state, purpose);
+        while !self.step(history, seals, &mut unfinished, usize::MAX) {}
+        self.finish(history, seals, unfinished)
+    }
+
+    fn begin_or_resume(
+        &mut self,
+        history: &mut History,
+        state: StateId,
+        purpose: Purpose,
+    ) -> Unfinished {
+        if let Some(index) = self.unfinished.iter().position(|it| it.wanted == state) {
+            return self.unfinished.remove(index);
+        }
         let start = self.start(history, state, purpose);
         self.make_room(history, start);
         let (start, wanted) = (history.snapshot(start), history.snapshot(state));
         let donor = self.donor(history, start, wanted);
-        let [(state_trie, state_root), (closure_trie, closure)] = Trie::BOTH.map(|trie| {
-            let root = |from: Snapshot| {
-                self.committed.get(&from.id()).map_or(Root::EMPTY, |from| from.tries[trie as usize])
+        let updates = Trie::BOTH.map(|trie| {
+            let way_from = |from: Snapshot| {
+                let root = self.committed.get(&from.id()).map(|from| from.tries[trie as usize]);
+                (root.unwrap_or(Root::EMPTY), trie.changes(history, [from, wanted]))
             };
-            let way_from = |from| (root(from), trie.changes(history, [from, wanted]));
-            let ((root, changes), donor) = (way_from(start), donor.map(way_from));
-            self.view(history, seals, start, trie).unfold_for(root, &changes);
-            let mut view = self.view(history, seals, wanted, trie);
-            let root = match donor {
-                Some((donor, its_changes)) => view.blend([root, donor], [changes, its_changes]),
-                None => view.update(root, changes),
-            };
-            (root, view.hash(root))
+            let (own, donor) = (way_from(start), donor.map(way_from));
+            Update::new(&mut self.forest, own, donor)
         });
-
-        let roots = Roots { state: state_root, closure, entries: wanted.entries() };
         let sketch = self.committed.get(&start.id()).and_then(|start| start.sketch);
         let sketch = sketch.map(|it| it.moved(history, [start, wanted]));
-        self.insert(history, wanted, ([state_trie, closure_trie], roots), sketch)
+        Unfinished { start: start.id(), wanted: state, updates, sketch }
+    }
+
+    /// Goes on for at most `most` changes, and says whether both tries are complete.
+    fn step(
+        &mut self,
+        history: &mut History,
+        seals: &[Hash],
+        Unfinished { start, wanted, updates, .. }: &mut Unfinished,
+        most: usize,
+    ) -> bool {
+        let states = [*start, *wanted].map(|state| history.snapshot(state));
+        let mut pending = Trie::BOTH.into_iter().zip(&mut *updates);
+        if let Some((trie, update)) = pending.find(|(_, update)| !update.is_complete()) {
+            let meaning =
+                |state| Meaning { trie, state, history, seals, by_prefix: &self.by_prefix };
+            update.step(&mut self.forest, states.map(meaning), most);
+        }
+        updates.iter().all(Update::is_complete)
+    }
+
+    fn finish(&mut self, history: &mut History, seals: &[Hash], made: Unfinished) -> Committed {
+        let wanted = history.snapshot(made.wanted);
+        let tries = made.updates.map(|update| update.end(&mut self.forest));
+        let [state, closure] = Trie::BOTH
+            .map(|trie| self.view(history, seals, wanted, trie).hash(tries[trie as usize]));
+        let roots = Roots { state, closure, entries: wanted.entries() };
+        self.insert(history, wanted, (tries, roots), made.sketch)
     }
 
     /// Tries that were not made from present ones become the present if the state is far larger than

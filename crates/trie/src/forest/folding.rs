@@ -8,7 +8,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 
 use super::prefix::Prefix;
 use super::view::{Placed, split};
-use crate::{Change, Hash, Leaves, Root, View};
+use crate::{Hash, Leaves, Root, View};
 
 /// One subtree of a top: the bits of its prefix, and its hash. It has none if it has so few leaves
 /// that they are simply read again.
@@ -60,14 +60,6 @@ impl<L: Leaves> View<'_, L> {
         root
     }
 
-    /// Unfolds the subtrees that these changes fall into. The view must be that of `root`, and this
-    /// must come before they are made.
-    pub fn unfold_for(&mut self, root: Root, changes: &[Change]) {
-        if self.forest.has_folded {
-            self.unfold_along(root, &self.place(changes), 0);
-        }
-    }
-
     /// Unwinds with [`FalseTop`] if the leaves are not the ones that the hash covers.
     pub(super) fn unfold(&mut self, node: Root) {
         let Some(prefix) = self.forest.folded(node) else { return };
@@ -78,7 +70,8 @@ impl<L: Leaves> View<'_, L> {
         self.forest.unfold(node, planted);
     }
 
-    fn unfold_along(&mut self, node: Root, changes: &[Placed], depth: u32) {
+    /// Unfolds the subtrees that these changes fall into. The view must be that of `node`'s trie.
+    pub(super) fn unfold_along(&mut self, node: Root, changes: &[Placed], depth: u32) {
         if changes.is_empty() || !node.keeps_hash() || depth > Prefix::MAX_DEPTH {
             return;
         }

@@ -2,12 +2,14 @@
 
 mod folding;
 mod prefix;
+mod update;
 mod view;
 
 use std::hint::black_box;
 
 pub use self::folding::{FalseTop, TopEntry};
 pub use self::prefix::Prefix;
+pub use self::update::Update;
 pub use self::view::{Change, Leaves, View};
 use crate::Hash;
 

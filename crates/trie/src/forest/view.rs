@@ -3,6 +3,7 @@
 //! A large forest fits in no cache, and waiting for memory costs more than hashing. So work is
 //! done in passes whose reads do not depend on each other, and the processor overlaps them.
 
+use std::borrow::Cow;
 use std::convert::Infallible;
 use std::hint::black_box;
 
@@ -59,35 +60,36 @@ impl<L: Leaves> View<'_, L> {
 
     /// What [`update`](crate::update) makes, but faster, and already [kept](Forest::keep).
     pub fn update(&mut self, root: Root, unplaced: Vec<Change>) -> Root {
-        let mut changes = self.place(&unplaced);
+        let mut changes = Vec::from_iter(self.place(&unplaced));
         drop(unplaced);
-        if root != Root::EMPTY {
-            return self.update_placed(root, &changes);
-        }
-        changes.retain(|&(_, (_, set))| set);
-        let (root, _) = self.plant(&changes, 0);
-        self.forest.keep(root);
-        root
+        changes.sort_unstable_by_key(|&(prefix, _)| prefix);
+        self.update_placed(root, &changes)
     }
 
-    /// The same, given two tries and the changes that turn each into the wanted one. Wherever
-    /// either needs no change, its subtree is shared. After a merge, that is nearly everywhere.
-    pub fn blend(&mut self, roots: [Root; 2], changes: [Vec<Change>; 2]) -> Root {
-        let (changes, mut left_over) = (changes.map(|changes| self.place(&changes)), Vec::new());
-        let grafted =
-            self.build(|view| view.graft(roots, [&changes[0], &changes[1]], 0, &mut left_over));
+    /// Makes some of the first trie's changes, given all those of the second, and shares the second's
+    /// subtrees where it can.
+    pub(super) fn blend(&mut self, roots: [Root; 2], changes: [&[Placed]; 2]) -> Root {
+        let mut left_over = Vec::new();
+        let grafted = self.build(|view| view.graft(roots, changes, 0, &mut left_over));
         self.update_placed(grafted, &left_over)
     }
 
-    pub(super) fn place(&self, changes: &[Change]) -> Vec<Placed> {
+    pub(super) fn place(&self, changes: &[Change]) -> impl Iterator<Item = Placed> {
         let prefix = |Path([a, b, c, d, ..])| u32::from_be_bytes([a, b, c, d]);
-        let placed = |&change: &Change| (prefix(self.leaves.path(change.0)), change);
-        let mut changes: Vec<_> = changes.iter().map(placed).collect();
-        changes.sort_unstable_by_key(|&(prefix, _)| prefix);
-        changes
+        changes.iter().map(move |&change| (prefix(self.leaves.path(change.0)), change))
     }
 
-    fn update_placed(&mut self, mut root: Root, changes: &[Placed]) -> Root {
+    pub(super) fn update_placed(&mut self, mut root: Root, changes: &[Placed]) -> Root {
+        if root == Root::EMPTY {
+            let is_set = |&&(_, (_, set)): &&Placed| set;
+            let leaves = match changes.iter().all(|change| is_set(&change)) {
+                true => Cow::Borrowed(changes),
+                false => changes.iter().filter(is_set).copied().collect(),
+            };
+            (root, _) = self.plant(&leaves, 0);
+            self.forest.keep(root);
+            return root;
+        }
         self.forest.keep(root);
         for batch in changes.chunks(BATCH) {
             self.fetch_leaves(batch.iter().map(|&(_, (leaf, _))| leaf));

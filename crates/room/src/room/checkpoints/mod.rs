@@ -18,10 +18,12 @@ use std::io;
 use std::ops::RangeInclusive;
 
 use roomstate_certificate::At;
+use roomstate_event::EventId;
 use roomstate_event::codec::{DecodeError, Write};
 use roomstate_resolve::{Event, History, Roots, StateId};
 use roomstate_trie::{FalseTop, Hash, Path, Root, TopEntry, leaves, subtree};
 
+use super::Dag;
 use crate::commitments::{Purpose, Top, Trie, Tries, top_depth};
 use crate::{Log, Room, RoomError, entry};
 
@@ -108,6 +110,33 @@ impl<L: Log> Room<L> {
         }
         let dag = &mut self.dag;
         dag.commitments.roots(&mut dag.history, &dag.seals, before, Purpose::NewEvent)
+    }
+
+    /// Does a few milliseconds of the hashing that a child of these events needs, and says whether
+    /// nothing is left that can be done ahead. After a large merge, or where a long branch begins,
+    /// all of it would keep the room waiting for up to a second. No answer depends on it.
+    pub fn prepare_for_child(&mut self, parents: &[EventId]) -> bool {
+        let Some(events) = self.all_resolved(parents).ok() else { return true };
+        let Dag { history, commitments, .. } = &self.dag;
+        let is_near = matches!(events[..], [parent] if commitments.has(history.before(parent)));
+        if is_near || !history.has_resolved(&events) {
+            return true;
+        }
+        let Ok(state) = self.state_after(parents) else { return true };
+        let Dag { history, commitments, seals, .. } = &mut self.dag;
+        let is_begun = commitments.unfinished().any(|it| it == state);
+        !(is_begun || commitments.is_near_present(history, state))
+            || commitments.approach(history, seals, state)
+    }
+
+    /// Whether [`prepare_for_child`](Self::prepare_for_child) has begun for these events, or for
+    /// others that give the same state, and has not ended.
+    pub fn is_preparing_for(&mut self, parents: &[EventId]) -> Result<bool, RoomError> {
+        if self.dag.commitments.unfinished().next().is_none() || !self.has_resolved(parents)? {
+            return Ok(false);
+        }
+        let state = self.state_after(parents)?;
+        Ok(self.dag.commitments.unfinished().any(|it| it == state))
     }
 
     /// Whether the room has been restored, and the tries of its present state are still folded.

@@ -2,20 +2,20 @@
 //!
 //! The merge of two sides of a partition takes some hundred milliseconds in a large room, and one
 //! with an ancient parent takes seconds. Whatever needs such a merge asks for it here, and tries
-//! again when the room has adopted the result. `protocol::merges` decides whose turn it is.
+//! again when the room has adopted the result and hashed it. `protocol::merges` decides whose turn it is.
 
 use std::time::Duration;
 
-use roomstate_event::{EventId, RoomId};
+use roomstate_event::EventId;
 use roomstate_federation::now;
 use roomstate_protocol::admission::{Sender, Source};
 use roomstate_protocol::budget::Cost;
 use roomstate_protocol::merges::{Lane, Need, Request};
-use roomstate_room::Detached;
+use roomstate_room::{Detached, Resolution};
 
 use super::{TIMERS, Turn};
 use crate::pace::Pace;
-use crate::{JobError, LiveRoom, blocking};
+use crate::{JobError, LiveRoom, Priority, RoomHandle, blocking};
 
 /// How many sets of parents are remembered to be large merges.
 const MOST_REMEMBERED: usize = 4096;
@@ -41,6 +41,9 @@ impl LiveRoom {
 pub(super) fn is_needed(room: &mut LiveRoom, parents: &[EventId]) -> Result<bool, JobError> {
     if parents.len() < 2 || room.require_serving().is_err() {
         return Ok(false);
+    }
+    if room.is_preparing_for(parents)? {
+        return Ok(true);
     }
     // Measuring takes milliseconds, and every waiting merge is looked at after each that ends.
     if room.door.large_merges.contains(parents) {
@@ -93,28 +96,63 @@ pub(super) fn begin(room: &mut LiveRoom) -> Result<Vec<Begun>, JobError> {
 }
 
 impl Begun {
-    /// Works out the merge. Returns a job that adopts it, and has the room look at its postponed
-    /// events again.
-    pub async fn work_out(
-        self,
-        room_id: &RoomId,
-    ) -> impl FnOnce(&mut LiveRoom) -> Result<(), JobError> + use<> {
+    /// Works out the merge, has the room adopt and hash it in short jobs, and then has the room
+    /// look at its postponed events again.
+    pub async fn finish(self, room: RoomHandle) -> Result<(), JobError> {
         let Self { request, detached, incarnation } = self;
         let began = now().time;
         // New events wait for the merges of a heal, so those compete on equal terms.
         let pace = if request.lane == Lane::Ancient { Pace::Polite } else { Pace::Full };
         let resolution = blocking::spawn(move || pace.run(|| detached.resolve())).await;
         let took = now().since(began);
-        tracing::debug!(room = room_id.as_str(), %request.origin, %request.payer.name, ?request.lane, ?request.need, ?took, "merged beside the room");
-        move |room: &mut LiveRoom| {
-            room.require_incarnation(incarnation)?;
-            room.door.lanes.end(now().time, &request, took, &TIMERS);
-            let (source, cost) = (Source::Gossiped(request.payer), Cost { time: took, bytes: 0 });
-            room.context.budget.lock().charge_event(now().time, &source, &request.origin, cost);
-            room.door.turns.retain(|_, turn| *turn != Turn::AfterMerge);
-            room.door.wake_at(Some(now().time));
-            room.door.merges_adopted += 1;
-            resolution.map(|it| room.adopt_merge(it)).map_err(JobError::internal)
+        tracing::debug!(room = room.room_id().as_str(), %request.origin, %request.payer.name, ?request.lane, ?request.need, ?took, "merged beside the room");
+        let mut adoption = Adoption { request, resolution: resolution.ok(), took, incarnation };
+        let mut priority = Priority::Live;
+        while let Some(rest) = room.run_admitted(priority, |room| adoption.go_on(room)).await? {
+            (adoption, priority) = (rest, Priority::Backlog);
+        }
+        Ok(())
+    }
+}
+
+/// A merge that has been worked out. Its lane stays busy until the room has hashed it.
+struct Adoption {
+    request: Request,
+    /// `None` once the room has it, or if the other thread has failed.
+    resolution: Option<Resolution>,
+    took: Duration,
+    incarnation: u64,
+}
+
+impl Adoption {
+    /// Works for one slice of time, and returns itself if more is left.
+    fn go_on(mut self, room: &mut LiveRoom) -> Result<Option<Self>, JobError> {
+        room.require_incarnation(self.incarnation)?;
+        let began = now().time;
+        self.resolution.take().into_iter().for_each(|it| room.adopt_merge(it));
+        let is_prepared = prepare_for_a_slice(room, &self.request.parents);
+        self.took += now().since(began);
+        if !is_prepared {
+            return Ok(Some(self));
+        }
+        let Self { request, took, .. } = self;
+        room.door.lanes.end(now().time, &request, took, &TIMERS);
+        let (source, cost) = (Source::Gossiped(request.payer), Cost { time: took, bytes: 0 });
+        room.context.budget.lock().charge_event(now().time, &source, &request.origin, cost);
+        room.door.turns.retain(|_, turn| *turn != Turn::AfterMerge);
+        room.door.wake_at(Some(now().time));
+        room.door.merges_adopted += 1;
+        Ok(None)
+    }
+}
+
+/// Hashes the state after `parents` for one slice of time, and says whether that is done.
+pub(super) fn prepare_for_a_slice(room: &mut LiveRoom, parents: &[EventId]) -> bool {
+    let end = now().time + TIMERS.transfer_slice;
+    while !room.prepare_for_child(parents) {
+        if now().time >= end {
+            return false;
         }
     }
+    true
 }

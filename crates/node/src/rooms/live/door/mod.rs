@@ -173,6 +173,23 @@ impl Delivery {
         Ok(outcome)
     }
 
+    /// Does a slice of the hashing that `event` needs if it begins a long branch, and says whether
+    /// the event can be admitted now without keeping the room for long.
+    pub fn prepare(&self, room: &mut LiveRoom, event: &Pdu) -> Result<bool, JobError> {
+        let (began, parents) = (now().time, event.prev_events());
+        if !matches!(parents, [parent] if room.position(parent).is_some())
+            || room.is_costly(parents)?
+        {
+            return Ok(true);
+        }
+        let is_prepared = beside::prepare_for_a_slice(room, parents);
+        if self.role(room)?.is_metered() {
+            let cost = Cost { time: now().since(began), bytes: 0 };
+            room.context.budget.lock().charge_event(now().time, &self.source, event.origin(), cost);
+        }
+        Ok(is_prepared)
+    }
+
     /// The remote server that delivers, unless it is the operator.
     pub fn sender(&self) -> Option<&Sender> {
         self.source.sender()

@@ -1,0 +1,91 @@
+//! Making one trie from another, a few changes at a time.
+
+use super::view::Placed;
+use crate::{Change, Forest, Leaves, Root};
+
+/// A trie that is being made. The forest may be read and changed between two steps.
+///
+/// It keeps the tries that it is made from, until it is [ended](Self::end).
+#[derive(Debug)]
+pub struct Update {
+    own: Source,
+    donor: Option<Source>,
+    /// For so many of the changes the subtrees have been unfolded, and so many have been made.
+    unfolded: usize,
+    made: usize,
+}
+
+/// A trie, and the changes that turn it into the wanted one.
+#[derive(Debug)]
+struct Source {
+    root: Root,
+    unplaced: Vec<Change>,
+    /// In the order of their paths, once none is unplaced.
+    placed: Vec<Placed>,
+}
+
+impl Update {
+    /// Begins to make `changes` to the trie at `root`. A `donor` is another trie, with the changes
+    /// that would turn it into the same result. Wherever it needs none, its subtree is shared. After
+    /// a merge, that is nearly everywhere.
+    pub fn new(
+        forest: &mut Forest,
+        (root, changes): (Root, Vec<Change>),
+        donor: Option<(Root, Vec<Change>)>,
+    ) -> Self {
+        let mut source = |(root, unplaced)| {
+            forest.keep(root);
+            Source { root, unplaced, placed: Vec::new() }
+        };
+        Self { own: source((root, changes)), donor: donor.map(source), unfolded: 0, made: 0 }
+    }
+
+    /// Whether every change has been made.
+    pub fn is_complete(&self) -> bool {
+        self.own.unplaced.is_empty() && self.made == self.own.placed.len()
+    }
+
+    /// Does the next part of the work, for at most `most` changes. `old` and `new` are the leaves of
+    /// the first trie and of the wanted one.
+    pub fn step<L: Leaves>(&mut self, forest: &mut Forest, [old, new]: [L; 2], most: usize) {
+        let mut sources = [Some(&mut self.own), self.donor.as_mut()].into_iter().flatten();
+        if let Some(source) = sources.find(|source| !source.unplaced.is_empty()) {
+            let first = source.unplaced.len().saturating_sub(most);
+            source.placed.extend(forest.view(new).place(&source.unplaced[first..]));
+            source.unplaced.truncate(first);
+            if first == 0 {
+                source.unplaced = Vec::new();
+                source.placed.sort_unstable_by_key(|&(prefix, _)| prefix);
+            }
+            return;
+        }
+        let Source { root, placed, .. } = &mut self.own;
+        let next = |done: &mut usize, most: usize| {
+            let first = *done;
+            *done += most.min(placed.len() - first);
+            &placed[first..*done]
+        };
+        // A folded subtree can be read only as it was, so all are unfolded before the first change.
+        if forest.has_folded && self.made == 0 && self.unfolded < placed.len() {
+            return forest.view(old).unfold_along(*root, next(&mut self.unfolded, most), 0);
+        }
+        let mut view = forest.view(new);
+        let changed = match &self.donor {
+            _ if *root == Root::EMPTY => {
+                view.update_placed(*root, next(&mut self.made, usize::MAX))
+            }
+            Some(donor) => {
+                view.blend([*root, donor.root], [next(&mut self.made, most), &donor.placed])
+            }
+            None => view.update_placed(*root, next(&mut self.made, most)),
+        };
+        forest.release([std::mem::replace(root, changed)]);
+    }
+
+    /// The new trie, already [kept](Forest::keep). Unless the update is
+    /// [complete](Self::is_complete), that is good only for releasing.
+    pub fn end(self, forest: &mut Forest) -> Root {
+        forest.release(self.donor.map(|donor| donor.root));
+        self.own.root
+    }
+}
