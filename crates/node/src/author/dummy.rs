@@ -2,11 +2,13 @@
 //!
 //! Synapse sends them too, when a room has too many forward extremities. Here they have two uses.
 //! Merging an ancient branch costs every server about as much as the whole room, so no user's event
-//! does that. And in a large room, feeds and templates leave all far branches to events.
+//! does that. And in a large room, feeds and templates leave all far branches to events, and users'
+//! events leave the other side of a partition, so that it can be merged beside the room.
 
 use std::time::Duration;
 
 use roomstate_event::{EventId, Pdu};
+use roomstate_federation::now;
 use roomstate_protocol::Timers;
 use roomstate_protocol::merges::ancient_merge_delay;
 use tokio::time::{sleep, timeout};
@@ -20,8 +22,8 @@ const DUMMY_EVENT: &str = "org.matrix.dummy_event";
 const SENDERS_TRIED: usize = 8;
 
 impl Author {
-    /// Sends a dummy event whenever feeds or templates want one. After a failure they merge for
-    /// themselves for a while.
+    /// Sends a dummy event whenever one is wanted. After a failure, events, feeds and templates
+    /// merge for themselves for a while.
     pub async fn keep_merging_far_branches(self, room: RoomHandle) {
         let mut summary = room.watch();
         while summary.wait_for(|it| it.wants_dummy_event).await.is_ok() {
@@ -35,14 +37,38 @@ impl Author {
 
     async fn merge_far_branches(&self, room: &RoomHandle) -> Result<(), JobError> {
         room.keys().certify_own_key().await.map_err(uncertified)?;
-        let key = self.key.clone();
-        let merge = move |room: &mut LiveRoom| {
-            let Some(parents) = room.present().parents_for_dummy_event()? else { return Ok(()) };
-            let senders = senders(room)?;
-            let unsigned = draft_dummy(room, senders, parents)?;
-            sign_and_admit(room, unsigned, &key).map(drop)
+        let choose = |room: &mut LiveRoom| {
+            Ok((room.present().parents_for_dummy_event()?, room.present().has_other_side()))
         };
-        room.run_admitted(Priority::Live, merge).await
+        let (Some(parents), is_heal) = room.run_admitted(Priority::Live, choose).await? else {
+            return Ok(());
+        };
+        // Others' merges go first, and must not keep ours from its turn for ever.
+        let deadline = now().time + Timers::DEFAULT.longest_deferral;
+        loop {
+            let (parents, key) = (parents.clone(), self.key.clone());
+            let merge = move |room: &mut LiveRoom| {
+                // Another resident's merge may have been faster.
+                if is_heal && !room.present().has_other_side() {
+                    return Ok(());
+                }
+                if now().time < deadline {
+                    room.require_merged(&parents, key.server().into())?;
+                }
+                let senders = senders(room)?;
+                let unsigned = draft_dummy(room, senders, parents)?;
+                sign_and_admit(room, unsigned, &key).map(drop)
+            };
+            let mut summary = room.watch();
+            let adopted = summary.borrow().merges_adopted;
+            match room.run_admitted(Priority::Live, merge).await {
+                Err(JobError::Overloaded { retry_after, .. }) => {
+                    let next_merge = summary.wait_for(|it| it.merges_adopted != adopted);
+                    let _ = timeout(retry_after, next_merge).await;
+                }
+                outcome => return outcome,
+            }
+        }
     }
 
     /// Merges a room's ancient branches after a random delay. It begins again whenever a costly

@@ -225,6 +225,11 @@ impl Parents {
         !self.deferred.is_empty()
     }
 
+    /// Whether the last choice left the other side of a partition for later.
+    pub fn has_other_side(&self) -> bool {
+        self.deferred.has_other_side()
+    }
+
     fn restrictions(&self, room: &mut impl Graph) -> Vec<Position> {
         match self.restricting.is_empty() || self.chosen.is_empty() {
             true => Vec::new(),
@@ -377,14 +382,19 @@ impl Parents {
 
 /// The parents of new events.
 impl Parents {
-    /// The `prev_events` for a new event of one of our users. It merges far branches when that
-    /// is due, so that no server has to send an event just to merge.
+    /// The `prev_events` for a new event of one of our users. It merges far branches when that is
+    /// due. The other side of a large room's partition takes a second to merge, so that is left to
+    /// a dummy event, for which nobody waits, unless a restriction can wait no longer.
     pub fn for_event(&mut self, now: Time, room: &mut impl Graph) -> Vec<Position> {
         self.choose(now, room);
-        match self.is_merge_due(now, room, Duration::ZERO) {
-            true => self.for_due_merge(now, room),
-            false => self.extend(now, room, MAX_PREV_EVENTS, Far::None),
+        if self.is_merge_due(now, room, Duration::ZERO) {
+            let is_large = self.has_dummy_events && self.has_other_side();
+            if !is_large || self.has_overdue_restriction(now, room) {
+                return self.for_due_merge(now, room);
+            }
+            self.wants_dummy_event = true;
         }
+        self.extend(now, room, MAX_PREV_EVENTS, Far::None)
     }
 
     /// The `prev_events` for a new event that merges the far branches, whether or not that is due.
@@ -419,7 +429,7 @@ impl Parents {
         self.has_dummy_events = has_dummy_events;
     }
 
-    /// Whether a feed or a template has found a merge overdue, and has left it to a dummy event.
+    /// Whether an event, a feed or a template has left a merge that is due to a dummy event.
     pub fn wants_dummy_event(&self) -> bool {
         self.wants_dummy_event
     }

@@ -1,5 +1,7 @@
 //! Making one trie from another, a few changes at a time.
 
+use std::iter::once;
+
 use super::view::Placed;
 use crate::{Change, Forest, Leaves, Root};
 
@@ -48,8 +50,8 @@ impl Update {
     /// Does the next part of the work, for at most `most` changes. `old` and `new` are the leaves of
     /// the first trie and of the wanted one.
     pub fn step<L: Leaves>(&mut self, forest: &mut Forest, [old, new]: [L; 2], most: usize) {
-        let mut sources = [Some(&mut self.own), self.donor.as_mut()].into_iter().flatten();
-        if let Some(source) = sources.find(|source| !source.unplaced.is_empty()) {
+        let is_unplaced = |source: &&mut Source| !source.unplaced.is_empty();
+        if let Some(source) = once(&mut self.own).chain(&mut self.donor).find(is_unplaced) {
             let first = source.unplaced.len().saturating_sub(most);
             source.placed.extend(forest.view(new).place(&source.unplaced[first..]));
             source.unplaced.truncate(first);

@@ -160,7 +160,7 @@ impl Present<'_> {
         self.derive(|parents, graph| parents.for_event(now().time, graph))
     }
 
-    /// The `prev_events` for a dummy event that feeds or templates want, if it is still needed.
+    /// The `prev_events` for a dummy event that is wanted, if it is still needed.
     pub fn parents_for_dummy_event(&mut self) -> Result<Option<Vec<EventId>>, JobError> {
         let parents =
             self.derive(|it, graph| it.for_dummy_event(now().time, graph).unwrap_or_default())?;
@@ -233,6 +233,13 @@ impl Present<'_> {
     /// Whether the last choice left a far branch for later.
     pub fn has_deferred(&self) -> bool {
         self.memory.parents.has_deferred()
+    }
+
+    /// Whether the other side of a partition is still to be merged.
+    pub fn has_other_side(&mut self) -> bool {
+        let (parents, mut graph) = self.parts();
+        parents.choose(now().time, &mut graph);
+        parents.has_other_side()
     }
 
     /// Says that a remote server's join has just been let in here.
