@@ -369,8 +369,10 @@ impl Backlog {
                 }
                 let parents = parents_of(&mut server);
                 server.push(&parents, OWN, Effect::Joins);
+                let dummy = (server.parents.wants_dummy_event())
+                    .then(|| server.parents.for_dummy_event(server.now.time, &mut server.room));
                 server.wait(Duration::from_secs(1));
-                parents.contains(&tip)
+                parents.contains(&tip) || dummy.flatten().is_some_and(|it| it.contains(&tip))
             };
             (0..=120).find(merges)
         })
@@ -407,6 +409,23 @@ fn a_server_that_claims_to_have_more_keeps_no_backlog_s_bans_unmerged() {
         merged_at.iter().all(|it| it.is_some_and(|at| at < PROMISE.as_secs())),
         "{merged_at:?}"
     );
+}
+
+#[test]
+fn a_user_s_event_leaves_a_large_room_s_other_side_to_a_dummy_event_until_a_ban_is_overdue() {
+    let mut server = Server::new(1);
+    server.parents.use_dummy_events(true);
+    server.room.chain(&[TIP], 5000);
+    server.choose();
+    server.wait(TIMERS.settling);
+    let other_side = server.room.chain(&[TIP], 4000);
+    let other_side = server.push(&[other_side], HONEST, Effect::Restricts);
+    server.choose();
+    server.wait(Duration::from_secs(1));
+    assert!(!server.for_event().contains(&other_side));
+    assert!(server.parents.wants_dummy_event());
+    server.wait(TIMERS.longest_unmerged_restriction);
+    assert!(server.for_event().contains(&other_side));
 }
 
 #[test]

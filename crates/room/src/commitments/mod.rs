@@ -590,22 +590,27 @@ mod tests {
         add(room, event(&user, ("m.room.member", &user), r#"{"membership":"join"}"#), parents)
     }
 
-    #[test]
-    fn a_merge_on_one_side_does_not_start_from_the_other_side_s_tries() {
+    fn public_room() -> (Room<MemoryLog>, Pdu) {
         let create = event("@ada:a", ("m.room.create", ""), r#"{"room_version":"11"}"#);
         let create = create.build(RoomVersion::V11).unwrap();
-        let room = &mut Room::create(create.clone(), MemoryLog::default()).unwrap();
-        let ada = join(room, "ada", &[&create]);
+        let mut room = Room::create(create.clone(), MemoryLog::default()).unwrap();
+        let ada = join(&mut room, "ada", &[&create]);
         let public = event("@ada:a", ("m.room.join_rules", ""), r#"{"join_rule":"public"}"#);
-        let fork = add(room, public, &[&ada]);
+        let last = add(&mut room, public, &[&ada]);
+        (room, last)
+    }
+
+    #[test]
+    fn a_merge_on_one_side_does_not_start_from_the_other_side_s_tries() {
+        let (room, fork) = &mut public_room();
         let mut extend = |name: &str, from: &[&Pdu], length: usize| {
             let first = join(room, name, from);
             (1..length).fold(first, |last, at| join(room, &format!("{name}{at}"), &[&last]))
         };
-        let ours = extend("ours", &[&fork], 3000);
+        let ours = extend("ours", &[fork], 3000);
         let siblings = ["x", "y", "z"].map(|name| extend(name, &[&ours], 1));
         extend("later", &siblings.each_ref(), 20);
-        extend("theirs", &[&fork], 3000);
+        extend("theirs", &[fork], 3000);
 
         // This state is new, and the backlog has pushed its ancestors' tries out.
         let parents = [siblings[0].id(), siblings[1].id()];
@@ -614,5 +619,32 @@ mod tests {
         room.state_hash(state);
         let added = room.dag.commitments.branches() - before;
         assert!(added < 1000, "{added} branches for a difference of 20 entries");
+    }
+
+    #[test]
+    fn tries_that_are_made_in_steps_between_other_events_have_the_same_roots() {
+        let seals = [0, 3, usize::MAX].map(|most_steps| {
+            let (mut room, mut ours) = public_room();
+            let (room, mut old) = (&mut room, Vec::new());
+            for at in 0..20_000 {
+                ours = join(room, &format!("ours{at}"), &[&ours]);
+                old.push(ours.clone());
+            }
+            let (mut theirs, mut steps) = (old[19_450].clone(), 0);
+            let newest = room.state_before(&ours.id()).unwrap();
+            room.dag.commitments.release(|state, _| state != newest);
+            while steps < most_steps && !room.prepare_for_child(&[theirs.id()]) {
+                assert!(room.is_preparing_for(&[theirs.id()]).unwrap());
+                // Events on the start's branch change the forest, but not the wanted state.
+                ours = join(room, &format!("later{steps}"), &[&ours]);
+                steps += 1;
+            }
+            assert!(steps >= most_steps.min(4), "it took only {steps} steps");
+            let fork = theirs.id();
+            theirs = join(room, "theirs", &[&theirs]);
+            assert!(!room.is_preparing_for(&[fork]).unwrap());
+            room.dag.seals[room.position(&theirs.id()).unwrap().event().index()]
+        });
+        assert_eq!(seals, [seals[0]; 3]);
     }
 }
