@@ -23,6 +23,9 @@ pub async fn keep_resuming(room: RoomHandle) {
 }
 
 async fn finish(room: RoomHandle, merge: Begun) {
+    let (mut adoption, mut priority) = (merge.work_out(room.room_id()).await, Priority::Live);
     // After a failure the room is read from disk again, and its lanes are free.
-    let _ = merge.finish(room).await;
+    while let Ok(Some(rest)) = room.run_admitted(priority, |room| adoption.go_on(room)).await {
+        (adoption, priority) = (rest, Priority::Backlog);
+    }
 }

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use roomstate_event::EventId;
+use roomstate_event::{EventId, RoomId};
 use roomstate_federation::now;
 use roomstate_protocol::admission::{Sender, Source};
 use roomstate_protocol::budget::Cost;
@@ -15,7 +15,7 @@ use roomstate_room::{Detached, Resolution};
 
 use super::{TIMERS, Turn};
 use crate::pace::Pace;
-use crate::{JobError, LiveRoom, Priority, RoomHandle, blocking};
+use crate::{JobError, LiveRoom, blocking};
 
 /// How many sets of parents are remembered to be large merges.
 const MOST_REMEMBERED: usize = 4096;
@@ -96,27 +96,21 @@ pub(super) fn begin(room: &mut LiveRoom) -> Result<Vec<Begun>, JobError> {
 }
 
 impl Begun {
-    /// Works out the merge, has the room adopt and hash it in short jobs, and then has the room
-    /// look at its postponed events again.
-    pub async fn finish(self, room: RoomHandle) -> Result<(), JobError> {
+    /// Works out the merge on another thread.
+    pub async fn work_out(self, room_id: &RoomId) -> Adoption {
         let Self { request, detached, incarnation } = self;
         let began = now().time;
         // New events wait for the merges of a heal, so those compete on equal terms.
         let pace = if request.lane == Lane::Ancient { Pace::Polite } else { Pace::Full };
         let resolution = blocking::spawn(move || pace.run(|| detached.resolve())).await;
         let took = now().since(began);
-        tracing::debug!(room = room.room_id().as_str(), %request.origin, %request.payer.name, ?request.lane, ?request.need, ?took, "merged beside the room");
-        let mut adoption = Adoption { request, resolution: resolution.ok(), took, incarnation };
-        let mut priority = Priority::Live;
-        while let Some(rest) = room.run_admitted(priority, |room| adoption.go_on(room)).await? {
-            (adoption, priority) = (rest, Priority::Backlog);
-        }
-        Ok(())
+        tracing::debug!(room = room_id.as_str(), %request.origin, %request.payer.name, ?request.lane, ?request.need, ?took, "merged beside the room");
+        Adoption { request, resolution: resolution.ok(), took, incarnation }
     }
 }
 
 /// A merge that has been worked out. Its lane stays busy until the room has hashed it.
-struct Adoption {
+pub(crate) struct Adoption {
     request: Request,
     /// `None` once the room has it, or if the other thread has failed.
     resolution: Option<Resolution>,
@@ -125,8 +119,9 @@ struct Adoption {
 }
 
 impl Adoption {
-    /// Works for one slice of time, and returns itself if more is left.
-    fn go_on(mut self, room: &mut LiveRoom) -> Result<Option<Self>, JobError> {
+    /// Adopts and hashes the merge for one slice of time, and returns itself if more is left. At the
+    /// end it has the room look at its postponed events again.
+    pub fn go_on(mut self, room: &mut LiveRoom) -> Result<Option<Self>, JobError> {
         room.require_incarnation(self.incarnation)?;
         let began = now().time;
         self.resolution.take().into_iter().for_each(|it| room.adopt_merge(it));
