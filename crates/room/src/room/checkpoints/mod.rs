@@ -116,13 +116,15 @@ impl<L: Log> Room<L> {
     /// nothing is left that can be done ahead. After a large merge, or where a long branch begins,
     /// all of it would keep the room waiting for up to a second. No answer depends on it.
     pub fn prepare_for_child(&mut self, parents: &[EventId]) -> bool {
-        let Some(events) = self.all_resolved(parents).ok() else { return true };
+        let Ok(events) = self.all_resolved(parents) else { return true };
         let Dag { history, commitments, .. } = &self.dag;
-        let is_near = matches!(events[..], [parent] if commitments.has(history.before(parent)));
-        if is_near || !history.has_resolved(&events) {
-            return true;
-        }
-        let Ok(state) = self.state_after(parents) else { return true };
+        // The result of a merge that is not worked out yet will be near one of its parents.
+        let wanted = match events.len() > 1 && history.has_resolved(&events) {
+            true => parents,
+            false if events.iter().any(|&it| commitments.has(history.before(it))) => return true,
+            false => &parents[..parents.len().min(1)],
+        };
+        let Ok(state) = self.state_after(wanted) else { return true };
         let Dag { history, commitments, seals, .. } = &mut self.dag;
         let is_begun = commitments.unfinished().any(|it| it == state);
         !(is_begun || commitments.is_near_present(history, state))

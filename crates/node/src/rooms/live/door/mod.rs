@@ -177,9 +177,7 @@ impl Delivery {
     /// the event can be admitted now without keeping the room for long.
     pub fn prepare(&self, room: &mut LiveRoom, event: &Pdu) -> Result<bool, JobError> {
         let (began, parents) = (now().time, event.prev_events());
-        if !matches!(parents, [parent] if room.position(parent).is_some())
-            || room.is_costly(parents)?
-        {
+        if parents.iter().any(|id| room.position(id).is_none()) || room.is_costly(parents)? {
             return Ok(true);
         }
         let is_prepared = beside::prepare_for_a_slice(room, parents);
