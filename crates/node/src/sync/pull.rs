@@ -186,7 +186,9 @@ impl<'a> Driver<'a> {
             Err(StepError::Leader(error)) => self.unhelpful(&error.to_string()),
         };
         // All that the leader had may be only the half of a backlog that it has got so far.
-        let has_all = matches!(outcome, Outcome::UpToDate { .. }) && !self.theirs.amid_backlog;
+        // A server on the other side is amid a backlog too, but its events lead up to the present.
+        let has_all = matches!(outcome, Outcome::UpToDate { .. })
+            && (!self.theirs.amid_backlog || self.has_reached_present());
         if self.pull.has_transfer() && has_all {
             let end = |room: &mut LiveRoom| {
                 room.present().note_backlog(false);
@@ -202,6 +204,13 @@ impl<'a> Driver<'a> {
             }
         }
         outcome
+    }
+
+    /// Whether the last event that this pull has brought was made a moment ago.
+    fn has_reached_present(&self) -> bool {
+        let made_at = self.insertion.as_ref().and_then(|it| it.last_timestamp);
+        made_at
+            .is_some_and(|at| Duration::from_millis(now().unix_ms.abs_diff(at)) < TIMERS.settling)
     }
 
     fn unhelpful(&self, reason: &str) -> Outcome {
@@ -508,6 +517,8 @@ struct Insertion {
     inserted: usize,
     /// Whether the last slice ended in the hashing that the next event needs.
     is_preparing: bool,
+    /// The `origin_server_ts` of the last event that was new to the room.
+    last_timestamp: Option<i64>,
 }
 
 impl Insertion {
@@ -519,6 +530,7 @@ impl Insertion {
             unusable: HashSet::new(),
             inserted: 0,
             is_preparing: false,
+            last_timestamp: None,
         }
     }
 
@@ -538,7 +550,7 @@ impl Insertion {
         let began = now().time;
         self.is_preparing = false;
         while let Some(event) = self.events.pop_front() {
-            let (id, before) = (event.id(), room.len());
+            let (id, timestamp, before) = (event.id(), event.origin_server_ts(), room.len());
             match self.delivery.first_unknown(room, &event) {
                 Some(absent) if self.unusable.contains(&absent) => drop(self.unusable.insert(id)),
                 Some(absent) => {
@@ -556,6 +568,9 @@ impl Insertion {
                     Err(error) if error.retry_after().is_some() => return Err(error),
                     Err(_) => drop(self.unusable.insert(id)),
                 },
+            }
+            if room.len() > before {
+                self.last_timestamp = Some(timestamp);
             }
             if now().since(began) >= slice {
                 break;
