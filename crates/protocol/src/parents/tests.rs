@@ -347,7 +347,13 @@ struct Backlog {
 impl Backlog {
     /// The seconds in which an event first merges it, and in which a template does.
     fn merged_at(&self, before: impl Fn(&mut Server)) -> [Option<u64>; 2] {
-        [Server::for_event, |it: &mut Server| it.for_template(WIDE)].map(|parents_of| {
+        let event_or_dummy = |it: &mut Server| {
+            let parents = it.for_event();
+            let is_wanted = it.parents.wants_dummy_event();
+            let dummy = is_wanted.then(|| it.parents.for_dummy_event(it.now.time, &mut it.room));
+            dummy.flatten().unwrap_or(parents)
+        };
+        [event_or_dummy, |it: &mut Server| it.for_template(WIDE)].map(|parents_of| {
             let mut server = Server::new(1);
             server.parents.use_dummy_events(true);
             server.room.chain(&[TIP], 5000);
@@ -369,10 +375,8 @@ impl Backlog {
                 }
                 let parents = parents_of(&mut server);
                 server.push(&parents, OWN, Effect::Joins);
-                let dummy = (server.parents.wants_dummy_event())
-                    .then(|| server.parents.for_dummy_event(server.now.time, &mut server.room));
                 server.wait(Duration::from_secs(1));
-                parents.contains(&tip) || dummy.flatten().is_some_and(|it| it.contains(&tip))
+                parents.contains(&tip)
             };
             (0..=120).find(merges)
         })
