@@ -23,6 +23,7 @@ pub use entry::{Reach, is_derived};
 pub use error::RoomError;
 pub use log::{Log, MemoryLog, Visit};
 pub use position::Position;
+pub use room::copying::PackedEvent;
 pub use room::proving::{Budget, Dispute, HistoryProver, Move};
 pub use room::queries::{Answer, Resolved};
 pub use room::redactions::is_kept_whole;

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use roomstate_event::{EventId, ServerName};
 use roomstate_protocol::sync::Withheld;
 use roomstate_protocol::sync::wire::{self, LogSummary};
-use roomstate_room::Position;
+use roomstate_room::{PackedEvent, Position};
 
 use crate::{Access, JobError, LiveRoom};
 
@@ -118,6 +118,39 @@ impl<'a> Reader<'a> {
             Ok(last)
         };
         positions.map(sample).collect()
+    }
+
+    /// The copies that it gets of those of these events that it may read, until their bodies have
+    /// taken `bytes_left`. Those that need no look at who reads them are not unpacked.
+    pub fn events(
+        &mut self,
+        ids: &[EventId],
+        mut bytes_left: usize,
+    ) -> Result<Vec<PackedEvent>, JobError> {
+        let sees_messages = self.is_replica || !self.room.present().was_ever_hidden()?;
+        let (mut events, mut plain) = (Vec::new(), Vec::<Position>::new());
+        for id in ids {
+            let room = &*self.room;
+            let next = plain.last().map(|last| Position::new(last.index() + 1));
+            let next = next.filter(|&it| it < room.end() && room.id_at(it) == *id);
+            let is_plain = |&position: &Position| {
+                self.removed_by.is_none() && (sees_messages || room.key_at(position).is_some())
+            };
+            if let Some(position) = next.or_else(|| room.position(id)).filter(is_plain) {
+                plain.push(position);
+                continue;
+            }
+            events.extend(self.room.packed_events(&std::mem::take(&mut plain), &mut bytes_left)?);
+            if bytes_left > 0
+                && let Some(event) = self.room.present().event_for(self.name, id)?
+            {
+                let event = PackedEvent::from(&event);
+                bytes_left = bytes_left.saturating_sub(event.body.len());
+                events.push(event);
+            }
+        }
+        events.extend(self.room.packed_events(&plain, &mut bytes_left)?);
+        Ok(events)
     }
 
     fn id_at(&mut self, position: Position) -> Result<Option<EventId>, JobError> {

@@ -19,9 +19,10 @@ use serde::Deserialize;
 use super::client::priority;
 use super::log::{self, Reader};
 use super::{Syncing, TIMERS, offer};
+use crate::errors::blocking;
 use crate::{JobError, LiveRoom, Priority, RoomHandle};
 
-/// A chunk ends with the event that takes it past this size.
+/// A chunk ends with the event that takes its events' bodies past this size.
 const FULL_CHUNK_BYTES: usize = 2 << 20;
 /// A reader of this many of the newest events is taken to be fetching a backlog, and not the whole
 /// history.
@@ -245,18 +246,14 @@ async fn serve_packed(
     };
     let place = places.map(|places| places.try_acquire()).transpose();
     let _place = place.map_err(|_| JobError::overloaded("too many transfers"))?;
-    let pack = move |reader: Reader| {
+    let copy = move |mut reader: Reader| reader.events(&ids, FULL_CHUNK_BYTES);
+    let events = read(&room, &request, priority, copy).await?;
+    let pack = move || {
         let mut packer = Packer::default();
-        for id in &ids {
-            if packer.size() < FULL_CHUNK_BYTES
-                && let Some(event) = reader.room.present().event_for(reader.name, id)?
-            {
-                packer.push(&event);
-            }
-        }
+        events.iter().for_each(|event| packer.push_packed(event));
         Ok(packer.finish())
     };
-    Ok(read(&room, &request, priority, pack).await?)
+    if priority == Priority::Live { pack() } else { blocking(pack).await }
 }
 
 async fn serve_gossip(

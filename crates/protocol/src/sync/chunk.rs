@@ -13,6 +13,7 @@ use std::collections::HashMap;
 
 use roomstate_event::codec::{DecodeError, Reader, Write};
 use roomstate_event::{EventId, MAX_AUTH_EVENTS, MAX_PREV_EVENTS, Pdu, RoomId, RoomVersion};
+use roomstate_room::PackedEvent;
 
 /// The most events in one chunk: a few milliseconds of a room's time, so that joins get theirs.
 pub const MAX_EVENTS: usize = 1024;
@@ -28,7 +29,30 @@ pub struct Packer {
 impl Packer {
     /// Adds an event.
     pub fn push(&mut self, event: &Pdu) {
-        for cited in [event.prev_events(), event.auth_events()] {
+        self.cite([event.prev_events(), event.auth_events()]);
+        event.pack_body(&mut self.bytes);
+        self.list(event.id());
+    }
+
+    /// Adds an event that is packed already.
+    pub fn push_packed(&mut self, PackedEvent { id, cited, body }: &PackedEvent) {
+        self.cite(cited.each_ref().map(Vec::as_slice));
+        self.bytes.extend(body);
+        self.list(*id);
+    }
+
+    /// The size so far, in bytes.
+    pub fn size(&self) -> usize {
+        self.bytes.len()
+    }
+
+    /// The chunk.
+    pub fn finish(self) -> Vec<u8> {
+        self.bytes
+    }
+
+    fn cite(&mut self, lists: [&[EventId]; 2]) {
+        for cited in lists {
             self.bytes.put_varint(cited.len() as u64);
             for id in cited {
                 if let Some(place) = self.places.get(id) {
@@ -40,18 +64,6 @@ impl Packer {
                 }
             }
         }
-        event.pack_body(&mut self.bytes);
-        self.list(event.id());
-    }
-
-    /// The size so far, in bytes.
-    pub fn size(&self) -> usize {
-        self.bytes.len()
-    }
-
-    /// The chunk.
-    pub fn finish(self) -> Vec<u8> {
-        self.bytes
     }
 
     fn list(&mut self, id: EventId) {
@@ -134,6 +146,9 @@ mod tests {
         events.iter().for_each(|event| packer.push(event));
         let (size, chunk) = (packer.size(), packer.finish());
         assert_eq!(size, chunk.len());
+        let mut packer = Packer::default();
+        events.iter().for_each(|event| packer.push_packed(&event.into()));
+        assert_eq!(packer.finish(), chunk);
         let copies_of = |id: &[u8]| chunk.windows(id.len()).filter(|bytes| *bytes == id).count();
         assert_eq!([copies_of(&[7; 32]), copies_of(events[0].id().as_bytes())], [1, 0]);
         let as_json = |events: &[Pdu]| events.iter().map(Pdu::to_json).collect::<Vec<_>>();

@@ -2,6 +2,7 @@
 
 mod ancient;
 mod checkpoints;
+pub(crate) mod copying;
 pub(crate) mod proving;
 pub(crate) mod queries;
 mod recent;
