@@ -202,6 +202,11 @@ impl Commitments {
         self.nearest_present(history, state).is_some()
     }
 
+    /// Of the states with present tries, the one that was used last.
+    pub fn last_used_present(&self) -> Option<StateId> {
+        self.present().max_by_key(|(state, it, _)| (it.last_used, *state)).map(|it| it.0)
+    }
+
     /// The tries of `state`, which stay in memory until they are [released](Self::release_tries).
     pub fn keep_tries(&mut self, history: &mut History, seals: &[Hash], state: StateId) -> Tries {
         let tries = self.commit(history, seals, state, Purpose::Question).tries;

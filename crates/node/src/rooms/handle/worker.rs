@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use roomstate_federation::now;
-use roomstate_room::FalseTop;
+use roomstate_room::{FalseTop, RoomError};
 use roomstate_store::is_damage;
 
 use super::{Job, Reply, Shared};
@@ -148,12 +148,11 @@ fn load(shared: &Shared) -> io::Result<LiveRoom> {
     if shared.context.losses.outstanding().iter().any(|it| it.room_id.as_deref() == Some(room_id)) {
         fall_behind(shared);
     }
-    // The newest state's tries are what nearly every request starts from. Build them before the
-    // room counts as loaded, and not in the first client's time.
-    if let Some(head) = room.heads().into_iter().max_by_key(|head| room.position(head)) {
-        let state = room.state_before(&head).map_err(io::Error::other)?;
-        room.state_hash(state);
-    }
+    // This is done before the room counts as loaded, and not in the first client's time.
+    room.make_present_tries().map_err(|error| match error {
+        RoomError::Log(error) => error,
+        error => io::Error::other(error),
+    })?;
     let took_ms = start.elapsed().as_millis() as u64;
     tracing::info!(room = room_id.as_str(), events = room.len(), took_ms, "loaded");
     let mut room = LiveRoom::new(

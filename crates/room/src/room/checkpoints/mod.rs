@@ -35,7 +35,13 @@ const TOP_INTERVAL: RangeInclusive<usize> = 16..=128;
 const MOST_CHANGES: usize = 2048;
 /// How many tops on each side of a state are considered. Some may be on other branches of the room.
 const TOPS_CONSIDERED: usize = 4;
-/// The state at one of this many newest events is never made from a top.
+/// A short branch has no tops of its own, so they are also sought this many states further back.
+const SHORT_BRANCH: usize = 512;
+/// While no tries are in memory, a top is of use up to one change for every so many events.
+const EVENTS_FOR_EACH_FIRST_CHANGE: usize = 8;
+/// After a restart, the present state is sought among this many of the newest heads.
+const HEADS_CONSIDERED: usize = 8192;
+/// The state at one of this many newest events is not made from a top, unless a restart came since.
 const RECENT_EVENTS: usize = 128;
 /// After a restart, the present tries are unfolded in parts: the subtrees at this depth.
 const PART_DEPTH: usize = 10;
@@ -58,6 +64,8 @@ pub(crate) struct Checkpoints {
     chains: Vec<Chain>,
     tops_since_new_chain: usize,
     folded_parts: u16,
+    /// How many events the room was restored with.
+    restored: usize,
 }
 
 /// A whole top, and the changes that have followed it.
@@ -76,6 +84,7 @@ impl Checkpoints {
     /// Notes that the room has been restored with so many events.
     pub fn note_restored(&mut self, events: usize) {
         self.folded_parts = u16::from(events >= EVENTS_WORTH_UNFOLDING) << PART_DEPTH;
+        self.restored = events;
     }
 
     /// Notes a saved state or a top that is in the log.
@@ -141,21 +150,34 @@ impl<L: Log> Room<L> {
         Ok(self.dag.commitments.unfinished().any(|it| it == state))
     }
 
+    /// Makes the tries that nearly every request starts from after a restore: those of the largest
+    /// state at a head. The newest head will not do, since anybody can put one on an ancient parent.
+    pub fn make_present_tries(&mut self) -> Result<(), RoomError> {
+        let mut largest = None;
+        for head in Vec::from_iter(self.dag.history.heads().rev().take(HEADS_CONSIDERED)) {
+            largest = largest.max(Some((self.read_entry(head)?.roots.entries, head)));
+        }
+        if let Some((_, head)) = largest {
+            self.roots(self.dag.history.before(head));
+        }
+        Ok(())
+    }
+
     /// Whether the room has been restored, and the tries of its present state are still folded.
     /// Each change to a folded subtree first has to hash all its leaves.
     pub fn is_folded(&self) -> bool {
         self.dag.checkpoints.folded_parts > 0
     }
 
-    /// Unfolds a little of those tries. It changes no answer.
+    /// Unfolds a little of [those tries](Self::make_present_tries). It changes no answer.
     pub fn unfold_some(&mut self) {
         let Some(part) = self.dag.checkpoints.folded_parts.checked_sub(1) else { return };
         self.dag.checkpoints.folded_parts = part;
-        let Some(newest) = self.dag.history.heads().next_back() else { return };
-        let (state, mut path) = (self.dag.history.before(newest), Path::default());
-        path.0[..2].copy_from_slice(&(part << (16 - PART_DEPTH)).to_be_bytes());
         self.dag.history.tidy();
-        self.recall_tries(state);
+        // Any of them will do: a subtree in which two differ was unfolded when one was made.
+        let Some(state) = self.dag.commitments.last_used_present() else { return };
+        let mut path = Path::default();
+        path.0[..2].copy_from_slice(&(part << (16 - PART_DEPTH)).to_be_bytes());
         for trie in Trie::BOTH {
             let dag = &mut self.dag;
             let (mut view, root) = dag.commitments.open(&mut dag.history, &dag.seals, state, trie);
@@ -229,7 +251,8 @@ impl<L: Log> Room<L> {
 
     fn lacks_tries_of_old(&self, state: StateId) -> bool {
         let history = &self.dag.history;
-        let is_old = |event: Event| event.index() + RECENT_EVENTS < history.len();
+        let first_recent = history.len().saturating_sub(RECENT_EVENTS);
+        let is_old = |event: Event| event.index() < first_recent.max(self.dag.checkpoints.restored);
         !self.dag.commitments.has(state) && history.origin(state).is_some_and(is_old)
     }
 
@@ -244,11 +267,17 @@ impl<L: Log> Room<L> {
     /// in memory are as good a start.
     fn read_tops_near(&mut self, state: StateId) -> bool {
         let (history, commitments) = (&mut self.dag.history, &self.dag.commitments);
-        let Some(event) = history.origin(state) else { return false };
-        let tops = around(&self.dag.checkpoints.tops, event, TOPS_CONSIDERED).iter();
+        let (count, mut limit) = match commitments.is_empty() {
+            true => (CHAIN_PATIENCE, history.len() / EVENTS_FOR_EACH_FIRST_CHANGE),
+            false => (TOPS_CONSIDERED, 0),
+        };
+        limit = limit.max(MOST_CHANGES);
+        let ends = [Some(state), history.lineage(state).nth(SHORT_BRANCH)];
+        let origins = ends.into_iter().filter_map(|end| history.origin(end?));
+        let tops = origins.flat_map(|event| around(&self.dag.checkpoints.tops, event, count));
         let tops = tops.filter_map(|&(event, place)| {
-            let changes = history.changes_between([history.before(event), state], MOST_CHANGES)?;
-            Some((changes, event, place))
+            limit = history.changes_between([history.before(event), state], limit)?;
+            Some((limit, event, place))
         });
         let Some((changes, event, place)) = tops.min() else { return false };
         !commitments.is_cheaper_than_top(history, state, changes)

@@ -167,15 +167,50 @@ fn a_new_event_starts_from_the_present_tries_unless_its_parents_are_far_from_the
 }
 
 #[test]
+fn a_restart_whose_newest_events_are_on_an_old_parent_makes_no_tries_from_nothing() {
+    let events = harbor();
+    let mut room: Saving = room_of(&events);
+    let join = |room: &mut Saving, number: usize, parent: EventId| {
+        let user = format!("@eve{number}:a.test");
+        let mut template = Template {
+            room_id: events[0].room_id().to_string(),
+            sender: user.clone(),
+            event_type: "m.room.member".into(),
+            state_key: Some(user),
+            content: r#"{"membership":"join"}"#.into(),
+            prev_events: vec![parent],
+            ..Template::default()
+        };
+        let (state, draft) = (room.state_after(&[parent]), template.build(RoomVersion::V12));
+        template.auth_events = room.auth_events_for(state.unwrap(), &draft.unwrap());
+        let event = template.build(RoomVersion::V12).unwrap();
+        room.insert(&event).unwrap();
+        assert_eq!(room.verdict_at(room.end().back(1)), Ok(()));
+        event.id()
+    };
+    let old = events[events.len() / 3].id();
+    let newest = (0..3).fold(old, |parent, number| join(&mut room, number, parent));
+
+    let mut room = restarted(&room);
+    room.make_present_tries().unwrap();
+    let present = room.state_before(&events[events.len() - 1].id()).unwrap();
+    assert!(room.dag.commitments.is_near_present(&mut room.dag.history, present));
+    assert!(std::mem::take(&mut room.log.tops_read) > 0);
+    join(&mut room, 3, newest);
+    assert!(room.log.tops_read > 0, "the old branch's tries were made from the present ones");
+}
+
+#[test]
 fn unfolding_reaches_all_of_the_present_tries() {
     let events = harbor();
     let mut room = restarted(&room_of(&events));
-    room.dag.checkpoints.note_restored(EVENTS_WORTH_UNFOLDING);
+    room.make_present_tries().unwrap();
+    room.dag.checkpoints.folded_parts = 1 << PART_DEPTH;
     while room.is_folded() {
         room.unfold_some();
     }
     let (branches, dag) = (room.dag.commitments.branches(), &mut room.dag);
-    let state = dag.history.before(dag.history.heads().next_back().unwrap());
+    let state = dag.commitments.last_used_present().unwrap();
     for trie in Trie::BOTH {
         let (mut view, root) = dag.commitments.open(&mut dag.history, &dag.seals, state, trie);
         let Ok(_) = leaves(&mut view, root, 0, usize::MAX);
