@@ -230,6 +230,34 @@ fn an_ancient_merge_that_a_replica_passes_on_is_held_back_there_too() {
 }
 
 #[test]
+fn a_resident_that_is_catching_up_merges_beside_the_room_and_serves_only_afterwards() {
+    let mut nodes = Node::replicas().map(|it| {
+        let it = it.with("--set", "limits.ancient_entries=20").with("--set", "copies=0");
+        it.with("--set", "log.level=debug")
+    });
+    for node in &mut nodes {
+        node.kill();
+        node.start();
+    }
+    nodes.iter().for_each(Node::wait_until_ready);
+    let [first, second] = &mut nodes;
+    let (room_id, eve, head) = room_with_an_ancient_member(first);
+    eventually(|| crate::federating::resolved(second) == crate::federating::resolved(first));
+    second.kill();
+    let merge = eve.message(vec![head, eve.join.id()]);
+    let child = eve.message(vec![merge.id()]);
+    first.save(&[merge, child.clone()]);
+
+    second.start();
+    second.wait_until_ready();
+    assert_eq!(second.state_at(&child).json["status"], "accepted");
+    assert!(
+        std::fs::read_to_string(second.path("log")).unwrap().contains("merged beside the room")
+    );
+    second.assert_resolves(&export(second, &room_id));
+}
+
+#[test]
 fn in_a_large_room_a_dummy_event_merges_a_far_branch_and_no_template_does() {
     let node = Node::new().with("--set", "limits.ancient_entries=20").started();
     let room_id = node.create_room(json!({"creator": node.user("ada")}));

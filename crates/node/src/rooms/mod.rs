@@ -38,7 +38,7 @@ pub use self::handle::RoomHandle;
 pub use self::live::LiveRoom;
 pub use self::live::door::{Delivery, Gaps, add_join_contact, role_as_source};
 pub(crate) use self::live::door::{
-    add_sponsor, close_way_in, entrant, is_in_room, join_contacts, ways_in,
+    Preparation, add_sponsor, close_way_in, entrant, is_in_room, join_contacts, ways_in,
 };
 pub use self::membership::{membership_in, membership_of};
 pub use self::preload::preload;

@@ -21,7 +21,7 @@ use super::sources::{Chunk, Sources};
 use super::{Syncing, TIMERS, log, missing, offer};
 use crate::intake::SCREENING_TIME;
 use crate::keys::Verified;
-use crate::rooms::{add_join_contact, add_sponsor, is_in_room, role_as_source};
+use crate::rooms::{Preparation, add_join_contact, add_sponsor, is_in_room, role_as_source};
 use crate::{Delivery, JobError, LiveRoom, Priority, Source};
 use roomstate_protocol::admission::Sender;
 use roomstate_protocol::budget::Cost;
@@ -413,10 +413,16 @@ impl<'a> Driver<'a> {
                 let slice = room.slice(slice);
                 insertion.insert_for(room, slice).map(|absent| (insertion, absent))
             };
+            let merges_adopted = room.summary().merges_adopted;
             (insertion, absent) = room.run(priority, job).await?;
             // The lease must not run out because our own room is slow.
-            if insertion.inserted > before || insertion.is_preparing {
+            if insertion.inserted > before || insertion.preparation.is_some() {
                 self.keeps_transfer(insertion.inserted - before);
+            }
+            if insertion.preparation == Some(Preparation::Merging) {
+                let mut summary = room.watch();
+                let adopted = summary.wait_for(|it| it.merges_adopted != merges_adopted);
+                let _ = tokio::time::timeout(TIMERS.retry_hint, adopted).await;
             }
             match (absent, by_id.checked_sub(1)) {
                 (None, _) => {}
@@ -515,10 +521,10 @@ struct Insertion {
     /// The events that nobody had a good copy of, and their descendants.
     unusable: HashSet<EventId>,
     inserted: usize,
-    /// Whether the last slice ended in the hashing that the next event needs.
-    is_preparing: bool,
     /// The `origin_server_ts` of the last event that was new to the room.
     last_timestamp: Option<i64>,
+    /// What the next event still needed when the last slice ended.
+    preparation: Option<Preparation>,
 }
 
 impl Insertion {
@@ -529,8 +535,8 @@ impl Insertion {
             events: VecDeque::new(),
             unusable: HashSet::new(),
             inserted: 0,
-            is_preparing: false,
             last_timestamp: None,
+            preparation: None,
         }
     }
 
@@ -548,7 +554,7 @@ impl Insertion {
         slice: Duration,
     ) -> Result<Option<EventId>, JobError> {
         let began = now().time;
-        self.is_preparing = false;
+        self.preparation = None;
         while let Some(event) = self.events.pop_front() {
             let (id, timestamp, before) = (event.id(), event.origin_server_ts(), room.len());
             match self.delivery.first_unknown(room, &event) {
@@ -557,9 +563,9 @@ impl Insertion {
                     self.events.push_front(event);
                     return Ok(Some(absent));
                 }
-                None if !self.delivery.prepare(room, &event)? => {
+                None if let Some(left) = self.delivery.prepare(room, &event)? => {
                     self.events.push_front(event);
-                    self.is_preparing = true;
+                    self.preparation = Some(left);
                     break;
                 }
                 None => match self.delivery.admit(room, event)? {

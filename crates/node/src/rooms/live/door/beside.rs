@@ -15,6 +15,7 @@ use roomstate_room::{Detached, Resolution};
 
 use super::{TIMERS, Turn};
 use crate::pace::Pace;
+use crate::rooms::Standing;
 use crate::{JobError, LiveRoom, blocking};
 
 /// How many sets of parents are remembered to be large merges.
@@ -37,9 +38,9 @@ impl LiveRoom {
     }
 }
 
-/// Whether this merge belongs beside the room. A room that is catching up keeps nobody waiting.
+/// Whether this merge belongs beside the room. A room that is being joined keeps nobody waiting.
 pub(super) fn is_needed(room: &mut LiveRoom, parents: &[EventId]) -> Result<bool, JobError> {
-    if parents.len() < 2 || room.require_serving().is_err() {
+    if parents.len() < 2 || room.standing() == Standing::Joining {
         return Ok(false);
     }
     if room.is_preparing_for(parents)? {
@@ -82,6 +83,7 @@ pub(super) fn ask(
 pub(crate) struct Begun {
     request: Request,
     detached: Detached,
+    pace: Pace,
     incarnation: u64,
 }
 
@@ -90,7 +92,10 @@ pub(super) fn begin(room: &mut LiveRoom) -> Result<Vec<Begun>, JobError> {
     let mut begun = Vec::new();
     while let Some(request) = room.door.lanes.begin_next() {
         let detached = room.detach_merge(&request.parents)?;
-        begun.push(Begun { request, detached, incarnation: room.incarnation() });
+        // New events wait for the merges of a heal, and a room that is catching up waits for all.
+        let can_wait = request.lane == Lane::Ancient && room.standing().is_serving();
+        let pace = if can_wait { Pace::Polite } else { Pace::Full };
+        begun.push(Begun { request, detached, pace, incarnation: room.incarnation() });
     }
     Ok(begun)
 }
@@ -98,10 +103,8 @@ pub(super) fn begin(room: &mut LiveRoom) -> Result<Vec<Begun>, JobError> {
 impl Begun {
     /// Works out the merge on another thread.
     pub async fn work_out(self, room_id: &RoomId) -> Adoption {
-        let Self { request, detached, incarnation } = self;
+        let Self { request, detached, pace, incarnation } = self;
         let began = now().time;
-        // New events wait for the merges of a heal, so those compete on equal terms.
-        let pace = if request.lane == Lane::Ancient { Pace::Polite } else { Pace::Full };
         let resolution = blocking::spawn(move || pace.run(|| detached.resolve())).await;
         let took = now().since(began);
         tracing::debug!(room = room_id.as_str(), %request.origin, %request.payer.name, ?request.lane, ?request.need, ?took, "merged beside the room");

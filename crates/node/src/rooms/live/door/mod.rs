@@ -112,6 +112,15 @@ pub struct Delivery {
     bytes_stored: usize,
 }
 
+/// What an event needs before it can be admitted without keeping the room for long.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Preparation {
+    /// More slices of hashing, since it begins a long branch.
+    Hashing,
+    /// A large merge beside the room. It is worth looking again once any merge has been adopted.
+    Merging,
+}
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Kind {
     AnyOrder,
@@ -173,19 +182,31 @@ impl Delivery {
         Ok(outcome)
     }
 
-    /// Does a slice of the hashing that `event` needs if it begins a long branch, and says whether
-    /// the event can be admitted now without keeping the room for long.
-    pub fn prepare(&self, room: &mut LiveRoom, event: &Pdu) -> Result<bool, JobError> {
+    /// Goes on with what `event` needs before it is admitted, and says what is left of that.
+    ///
+    /// A room that is catching up does not postpone a large merge and go on, as others do. Its pull
+    /// waits for the merge, so that the pull's end still means that all has resolved.
+    pub(crate) fn prepare(
+        &self,
+        room: &mut LiveRoom,
+        event: &Pdu,
+    ) -> Result<Option<Preparation>, JobError> {
         let (began, parents) = (now().time, event.prev_events());
+        if let Some(payer) = self.sender().filter(|_| room.standing() == Standing::Behind)
+            && needs_merge_beside(room, event)?
+        {
+            beside::ask(room, parents, event.origin(), payer, Need::Awaited)?;
+            return Ok(Some(Preparation::Merging));
+        }
         if parents.iter().any(|id| room.position(id).is_none()) || room.is_costly(parents)? {
-            return Ok(true);
+            return Ok(None);
         }
         let is_prepared = beside::prepare_for_a_slice(room, parents);
         if self.role(room)?.is_metered() {
             let cost = Cost { time: now().since(began), bytes: 0 };
             room.context.budget.lock().charge_event(now().time, &self.source, event.origin(), cost);
         }
-        Ok(is_prepared)
+        Ok((!is_prepared).then_some(Preparation::Hashing))
     }
 
     /// The remote server that delivers, unless it is the operator.
@@ -425,7 +446,8 @@ fn needs_merge_beside(room: &mut LiveRoom, event: &Pdu) -> Result<bool, JobError
 
 /// How long an event on one ancient parent has to wait. A merge has had its turn beside the room.
 fn ancient_rest(room: &LiveRoom, event: &Pdu, need: Need, is_costly: bool) -> Duration {
-    match is_costly && !(room.is_merge(event.prev_events()) && room.require_serving().is_ok()) {
+    let merges_beside = room.standing() != Standing::Joining;
+    match is_costly && !(merges_beside && room.is_merge(event.prev_events())) {
         true => room.door.lanes.rest(now().time, Lane::Ancient, need, event.origin()),
         false => Duration::ZERO,
     }
