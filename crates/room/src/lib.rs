@@ -24,7 +24,9 @@ pub use error::RoomError;
 pub use log::{Log, MemoryLog, Visit};
 pub use position::Position;
 pub use room::copying::PackedEvent;
-pub use room::proving::{Budget, Dispute, HistoryProver, Move};
+pub use room::proving::{
+    BegunChunk, Budget, ChunkDraft, Dispute, HistoryProver, Move, PackedChunk,
+};
 pub use room::queries::{Answer, Resolved};
 pub use room::redactions::is_kept_whole;
 pub use room::resets::StateChange;

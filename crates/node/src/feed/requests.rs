@@ -120,17 +120,24 @@ pub(super) async fn chunks(
     require_at_most(ranges.len(), if are_entries { MAX_CHUNKS } else { 1 }, "ranges")?;
     require_at_most(at.events().len(), MAX_QUESTION_HEADS, "heads")?;
     until_resolved(&room, at.events().into()).await?;
-    let sender = request.sender();
-    let job = move |room: &mut LiveRoom| {
+    let (sender, mut out) = (request.sender(), Vec::new());
+    let find_state = move |room: &mut LiveRoom| {
         require_readable(room, &sender, &at)?;
-        let (state, mut out) = (room.state_at(&at)?, Vec::new());
+        Ok(room.state_at(&at)?)
+    };
+    if !are_entries {
+        let chunk = feeds.proving.chunk((&room, request.sender()), ranges[0], find_state).await?;
+        out.put_bytes(&chunk.unwrap_or_default());
+        return Ok(out);
+    }
+    let job = move |room: &mut LiveRoom| {
+        let state = find_state(room)?;
         for range in ranges {
             out.put_bytes(&room.chunk(state, range)?.unwrap_or_default());
         }
         Ok(out)
     };
-    let priority = if are_entries { Priority::Live } else { Priority::Bulk };
-    Ok(room.run_as(request.sender(), priority, job).await?)
+    Ok(room.run_as(request.sender(), Priority::Live, job).await?)
 }
 
 /// Names the entries in which two states differ, for a member that keeps the whole state.

@@ -1,5 +1,6 @@
 //! Certificates for this server's answers, and the costly merges behind some of those answers.
 
+mod chunks;
 mod inline;
 mod merges;
 mod notes;
@@ -31,6 +32,8 @@ pub struct Proving {
     streams: Arc<Mutex<HistoryStreams<HistoryProver>>>,
     /// A merge of all forward extremities can take hundreds of megabytes, so there is one at a time.
     detached_merge: Arc<Semaphore>,
+    /// One chunk is packed at a time, since each thread has its own share of a busy core.
+    packing: Arc<Semaphore>,
 }
 
 impl Proving {
@@ -41,6 +44,7 @@ impl Proving {
             client,
             streams: Arc::new(Mutex::new(HistoryStreams::new(&Timers::DEFAULT))),
             detached_merge: Arc::new(Semaphore::new(1)),
+            packing: Arc::new(Semaphore::new(1)),
         }
     }
 

@@ -240,8 +240,9 @@ impl States {
 
     /// The state that is ready to read and was made closest in time to `target`.
     pub fn nearest_live(&self, target: StateId) -> Snapshot {
-        let all = self.live().chain([Snapshot::default()]);
-        all.min_by_key(|state| (state.id.distance(target), state.id)).unwrap_or_default()
+        let ranks = self.live.keys().chain([&StateId::EMPTY]);
+        let ranks = ranks.map(|state| u64::from(state.distance(target)) << 32 | u64::from(state.0));
+        ranks.min().and_then(|rank| self.peek(StateId(rank as u32))).unwrap_or_default()
     }
 
     /// A short way to `target` from a state that is ready to read.

@@ -2,7 +2,8 @@
 
 use std::io;
 
-use roomstate_event::{EventId, Pdu};
+use roomstate_event::codec::{DecodeError, Reader};
+use roomstate_event::{EventId, Pdu, RoomVersion};
 use roomstate_resolve::{Event, History, World};
 
 use crate::{Log, Position, Room, RoomError, entry};
@@ -28,6 +29,12 @@ impl From<&Pdu> for PackedEvent {
 }
 
 impl PackedEvent {
+    /// Takes the ID and the bytes on trust.
+    pub(crate) fn unpack(&self, version: RoomVersion, room_id: &str) -> Result<Pdu, DecodeError> {
+        let Self { id, cited: [prev, auth], body } = self;
+        Pdu::unpack_stored(&mut Reader::new(body), version, room_id, prev, auth, *id)
+    }
+
     fn read(record: &[u8], history: &History) -> Result<Self, RoomError> {
         let (entry, body) = entry::read_resolved(record, history)?;
         let ids = |events: &[Event]| Vec::from_iter(events.iter().map(|&it| history.id(it)));

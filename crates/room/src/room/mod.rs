@@ -196,7 +196,7 @@ impl<L: Log> Room<L> {
 
     fn keep_better_copy(&mut self, event: Event, pdu: &Pdu) -> Result<(), RoomError> {
         if self.is_better_copy(pdu)? {
-            self.dag.packed = PackedRanges::default();
+            self.dag.packed.clear();
             self.dag.redactions.acls_made_whole += u64::from(pdu.event_type() == crate::SERVER_ACL);
             let entry = self.read_entry(event)?;
             entry::write_resolved(&mut self.buffer, &entry, pdu);

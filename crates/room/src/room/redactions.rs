@@ -60,7 +60,7 @@ impl<L: Log> Room<L> {
         };
         self.dag.recent = Default::default();
         if copy.state_key().is_some() {
-            self.dag.packed = Default::default();
+            self.dag.packed.clear();
         }
         Ok(self.log.replace(place, &self.buffer)?)
     }

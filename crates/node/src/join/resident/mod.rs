@@ -218,16 +218,14 @@ async fn serve_chunk(
 ) -> Result<Vec<u8>, MatrixError> {
     let range: Range = query.range.parse().map_err(MatrixError::invalid_param)?;
     let _turn = uploads.try_acquire().map_err(|_| errors::overloaded("too many transfers"))?;
-    let read = move |room: &mut LiveRoom| {
-        let state = room.state_before(&id).map_err(|_| room.unknown_event())?;
-        let too_large = || {
-            MatrixError::new(
-                StatusCode::PAYLOAD_TOO_LARGE,
-                "M_TOO_LARGE",
-                "ask for that range in halves",
-            )
-        };
-        Ok(room.chunk(state, range)?.ok_or_else(too_large)?)
+    let (room, reader) = (resident.directory.room(&room_id)?, request.origin.clone());
+    let find_state = move |room: &mut LiveRoom| {
+        room.present().require_full_access(&reader)?;
+        room.state_before(&id).map_err(|_| room.unknown_event())
     };
-    resident.directory.room(&room_id)?.run_for(&request.origin, Priority::Bulk, read).await
+    let chunk = resident.proving.chunk((&room, request.sender()), range, find_state).await?;
+    chunk.ok_or_else(|| {
+        let message = "ask for that range in halves";
+        MatrixError::new(StatusCode::PAYLOAD_TOO_LARGE, "M_TOO_LARGE", message)
+    })
 }

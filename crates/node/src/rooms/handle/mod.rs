@@ -4,7 +4,7 @@ mod worker;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
 use roomstate_certificate::At;
@@ -285,6 +285,14 @@ impl RoomHandle {
     /// its first request wastes the least, and leaves the core to the joins that have begun.
     pub(crate) fn template_turn(&self) -> Result<SemaphorePermit<'_>, JobError> {
         self.0.templates.try_acquire().map_err(|_| JobError::overloaded("too many are joining"))
+    }
+
+    /// Charges a remote server for the part of a bulk transfer that is not done in a job.
+    pub(crate) fn charge_bulk(&self, sender: &Sender, time: Duration) {
+        if !self.0.context.is_replica(&sender.name) {
+            let mut budget = self.0.context.budget_for(Priority::Bulk).lock();
+            budget.charge(now().time, sender, Cost { time, bytes: 0 });
+        }
     }
 
     /// Refuses with 429 if the queue is full.

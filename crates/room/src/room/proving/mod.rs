@@ -1,5 +1,6 @@
 //! Statements, certificates and chunks.
 
+mod chunks;
 mod citers;
 mod dispute;
 mod frames;
@@ -9,25 +10,23 @@ mod packed;
 mod plan;
 mod suspects;
 
+pub use chunks::{BegunChunk, ChunkDraft, PackedChunk};
 pub use dispute::{Dispute, Move};
-use hashbrown::HashMap;
 pub use history::HistoryProver;
 pub use plan::Budget;
-use roomstate_certificate::chunk::{self, Contents, Range};
 use roomstate_certificate::steps::{self, Anchor};
 use roomstate_certificate::{
     At, Claim, Finding, Hash, Invalid, Kind, Link, MAX_HEADS, RoomRef, Statement,
 };
 use roomstate_event::codec::DecodeError;
-use roomstate_event::{EventId, Keys, Pdu, SigningKey};
+use roomstate_event::{EventId, Keys, SigningKey};
 use roomstate_resolve::{Event, Record, Roots, StateId};
-use roomstate_trie::{Node, Nodes, leaves, subtree};
+use roomstate_trie::subtree;
 
 use self::oracle::Oracle;
-use self::packed::Packed;
 pub(crate) use self::packed::PackedRanges;
 use crate::commitments::Trie;
-use crate::{Log, Position, Room, RoomError};
+use crate::{Log, Room, RoomError};
 
 impl<L: Log> Room<L> {
     /// The room, as certificates name it.
@@ -109,37 +108,6 @@ impl<L: Log> Room<L> {
         oracle.finish(certificate)
     }
 
-    /// The entries of `state` in `range`, proven. `None` if they must be asked for in halves.
-    pub fn chunk(&mut self, state: StateId, range: Range) -> Result<Option<Vec<u8>>, RoomError> {
-        self.dag.history.tidy();
-        self.recall_tries(state);
-        let dag = &mut self.dag;
-        let (mut trie, root) =
-            dag.commitments.open(&mut dag.history, &dag.seals, state, Trie::State);
-        let Ok((node, proof)) = subtree(&mut trie, root, range.path(), range.depth());
-        if let Ok(Node::Leaf(leaf)) = trie.open(node, proof.0.len())
-            && !range.contains(&trie.path(leaf))
-        {
-            let outsider =
-                Contents::Outsider(trie.path(leaf), self.id_at(Position::new(leaf as usize)));
-            return Ok(Some(chunk::write(&proof, outsider)));
-        }
-        let hash = trie.hash(node);
-        let packed = match dag.packed.get(&range) {
-            Some(packed) if packed.hash == hash => packed.bytes,
-            earlier => {
-                let Ok(found) = leaves(&mut trie, node, proof.0.len(), chunk::MAX_ENTRIES + 1);
-                let Some(events) = self.read_chunk(&found, earlier)? else { return Ok(None) };
-                let bytes = chunk::pack(events);
-                let packed = Packed { hash, leaves: found.into(), bytes: bytes.clone() };
-                self.dag.packed.insert(range, packed);
-                bytes
-            }
-        };
-        Ok(Some(chunk::write(&proof, Contents::Events(packed)))
-            .filter(|bytes| bytes.len() <= chunk::MAX_BYTES))
-    }
-
     /// The hash of the members' half of the state at `at`. With it, the other entries can be checked alone.
     pub fn members_hash(&mut self, at: &At) -> Result<Hash, RoomError> {
         let state = self.state_at(at)?;
@@ -149,48 +117,6 @@ impl<L: Log> Room<L> {
             dag.commitments.open(&mut dag.history, &dag.seals, state, Trie::State);
         let Ok((_, proof)) = subtree(&mut trie, root, &Default::default(), 1);
         Ok(proof.0.first().copied().unwrap_or_default())
-    }
-
-    /// The proof that `state` has this entry, with its event, or that it has none.
-    pub fn prove_entry(
-        &mut self,
-        state: StateId,
-        event_type: &str,
-        state_key: &str,
-    ) -> Result<Vec<u8>, RoomError> {
-        let proof = self.chunk(state, Range::entry(event_type, state_key))?;
-        Ok(proof.ok_or(DecodeError("one event does not fit in a chunk"))?)
-    }
-
-    /// The events of some leaves, unless they are sure to be too much for one chunk. Only those
-    /// that were not packed `earlier` are read from the log.
-    fn read_chunk(
-        &mut self,
-        leaves: &[u32],
-        earlier: Option<Packed>,
-    ) -> Result<Option<Vec<Pdu>>, RoomError> {
-        if leaves.len() > chunk::MAX_ENTRIES {
-            return Ok(None);
-        }
-        let (mut at_hand, mut places) = (Vec::new(), HashMap::new());
-        if let Some(Packed { leaves, bytes, .. }) = earlier {
-            let ids =
-                Vec::from_iter(leaves.iter().map(|&leaf| self.id_at(Position::new(leaf as usize))));
-            at_hand
-                .extend(chunk::unpack_own(&bytes, &self.room_ref(), &ids)?.into_iter().map(Some));
-            places.extend(leaves.iter().copied().zip(0..));
-        }
-        let (mut events, mut content_bytes) = (Vec::with_capacity(leaves.len()), 0);
-        for leaf in leaves {
-            let kept = places.get(leaf).and_then(|&place: &usize| at_hand[place].take());
-            let pdu = kept.map_or_else(|| self.event_at(Position::new(*leaf as usize)), Ok)?;
-            content_bytes += pdu.content().len();
-            events.push(pdu);
-            if content_bytes > chunk::MAX_BYTES {
-                return Ok(None);
-            }
-        }
-        Ok(Some(events))
     }
 
     fn events_at(&self, at: &At) -> Result<Vec<Event>, RoomError> {

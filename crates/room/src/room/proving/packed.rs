@@ -31,9 +31,20 @@ pub struct PackedRanges {
     by_range: HashMap<Range, (Packed, bool)>,
     queue: VecDeque<Range>,
     bytes: usize,
+    generation: u64,
 }
 
 impl PackedRanges {
+    /// Forgets all ranges, because the log has another copy of some event now.
+    pub fn clear(&mut self) {
+        *self = Self { generation: self.generation + 1, ..Self::default() };
+    }
+
+    /// How often it has been cleared.
+    pub fn generation(&self) -> u64 {
+        self.generation
+    }
+
     pub fn get(&mut self, range: &Range) -> Option<Packed> {
         let (packed, is_wanted) = self.by_range.get_mut(range)?;
         *is_wanted = true;
