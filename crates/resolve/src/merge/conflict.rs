@@ -181,7 +181,10 @@ impl Conflict {
             }
         }
 
+        // An ancient merge has millions of events, so nothing is held longer than it is needed.
+        drop(observed.presence);
         let mut touched = sorted(touched);
+        touched.shrink_to_fit();
         self.subgraph.forget_hints();
         if has_subgraph && let Some(oldest) = self.update_subgraph_ends(world, first, &touched)? {
             self.subgraph.forget::<W>(oldest);

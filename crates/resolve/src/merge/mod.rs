@@ -119,7 +119,7 @@ impl Merge {
             let old = std::mem::replace(&mut self.power, new);
             dirty.extend(old.differences(&self.power));
         }
-        dirty.extend(moved.iter().map(|&(key, _)| key));
+        dirty.extend(moved.into_iter().map(|(key, _)| key));
 
         let mut settings = [None; 3];
         for (setting, key) in settings.iter_mut().zip(SETTINGS) {
@@ -163,7 +163,7 @@ pub(crate) fn mainline_order<W: World>(
     positions: &mut HashMap<Option<Event>, u32>,
     tracer: &mut impl Tracer,
 ) -> Result<Vec<Event>, W::Error> {
-    let events = Vec::from_iter(events);
+    let mut events = Vec::from_iter(events);
     let mut order = Vec::with_capacity(events.len());
     for (at, &event) in events.iter().enumerate() {
         if at % EXPECTED == 0 {
@@ -177,13 +177,14 @@ pub(crate) fn mainline_order<W: World>(
                 *new.insert(mainline::shared_depth(world, cited, power_levels)?)
             }
         };
-        order.push(((position, world.timestamp(event)?), event));
+        order.push((position, world.timestamp(event)?, event));
     }
-    order.sort_unstable_by(|a, b| a.0.cmp(&b.0).then_with(|| world.id(a.1).cmp(&world.id(b.1))));
-    order
-        .iter()
-        .for_each(|&((position, _), event)| tracer.ordered(event, Rank::Mainline(position)));
-    Ok(order.into_iter().map(|(_, event)| event).collect())
+    order.sort_unstable_by(|a, b| {
+        (a.0, a.1).cmp(&(b.0, b.1)).then_with(|| world.id(a.2).cmp(&world.id(b.2)))
+    });
+    order.iter().for_each(|&(position, _, event)| tracer.ordered(event, Rank::Mainline(position)));
+    events.iter_mut().zip(order).for_each(|(place, (.., event))| *place = event);
+    Ok(events)
 }
 
 /// The parent that needs the fewest changes to become the resolution, judged by a sample. Any

@@ -9,6 +9,9 @@ use crate::tracer::{Read, Tracer};
 use crate::world::{EXPECTED, find};
 use crate::{Event, World};
 
+/// The events of a larger replay have far fewer keys than their number.
+const MOST_RESERVED: usize = 1 << 17;
+
 /// The entries that a replay has set.
 pub type Written = HashMap<Key, Event>;
 
@@ -38,7 +41,7 @@ pub fn replay<W: World>(
     tracer: &mut impl Tracer,
     mut start: impl FnMut(&mut W, Key) -> Result<Option<Event>, W::Error>,
 ) -> Result<Written, W::Error> {
-    let mut written = Written::with_capacity(order.len());
+    let mut written = Written::with_capacity(order.len().min(MOST_RESERVED));
     for (at, &event) in order.iter().enumerate() {
         if at % EXPECTED == 0 {
             world.expect(order[at..].iter().copied().take(EXPECTED), true);
