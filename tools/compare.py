@@ -58,7 +58,7 @@ def storm(*arguments):
     keys = ["joins", "wrong", "unfinished", "verified_p50_ms", "verified_p99_ms"]
     print("storm", *(f"{key}={brief(total[key])}" for key in keys), f"large_merges={merges}")
     for it in figures:
-        if re.search("resident.*(memory|CPU|processor|merged both)|^a user's join is ack", it.get("figure", "")) and it["count"]:
+        if re.search("memory|CPU|merged both|^a user's join is ack", it.get("figure", "")) and it["count"]:
             print(" ", it["figure"][:34], "/".join(brief(it[key]) for key in ("p50", "p99", "worst")))
 
 
@@ -67,7 +67,7 @@ def bench(*arguments):
     for it in lab("bench", *arguments):
         if it.get("right") is False:
             print("WRONG", it)
-        elif "figure" in it and re.search("(p99|time each|under 50 ms|events a second.*)$", it["figure"]):
+        elif "figure" in it and re.search("(: p99|time each|under 50 ms|: events a second)$", it["figure"]):
             value = it["value"] * (1000 if it["unit"] == "s" else 1)
             label = re.sub(r"^[^,:]*[,:] | a second| time each| with p99 under 50 ms", "", it["figure"])
             rows.setdefault(re.split("[,:]", it["figure"])[0], []).append(f"{label}={brief(value)}".replace(" ", ""))
@@ -81,10 +81,9 @@ def manifest(room):
 
 def prepare(room):
     events, keys = f"{room}/events.jsonl", ["--keys", f"{room}/keys.json"]
-    Path("heads.json").write_text(json.dumps(manifest(room)["heads"]))
     importing = subprocess.Popen([SERVER, "import", events, *keys, "--data", "imported"])
     notes = ["--notes", f"{room}/notes.jsonl", "--out", "certificate"]
-    subprocess.run([SERVER, "prove", events, *keys, "--after-file", "heads.json", *notes], check=True)
+    subprocess.run([SERVER, "prove", events, *keys, *notes, "--after", *manifest(room)["heads"]], check=True)
     assert importing.wait() == 0
 
 
@@ -147,11 +146,10 @@ def resident(room):
 
 
 def history(room):
-    command = [SERVER, "verify", "certificate", "--keys", f"{room}/keys.json", "--after-file", "heads.json"]
-    takes_threads = "--threads" in subprocess.run([SERVER, "verify", "--help"], capture_output=True, text=True).stdout
-    for threads in ["1", "8"] if takes_threads else [None]:
+    command = [SERVER, "verify", "certificate", "--keys", f"{room}/keys.json", "--after", *manifest(room)["heads"]]
+    for threads in ["1", "8"]:
         began = time.monotonic()
-        process = subprocess.Popen(command + (["--threads", threads] if threads else []), stdout=subprocess.DEVNULL)
+        process = subprocess.Popen(command + ["--threads", threads], stdout=subprocess.DEVNULL)
         _, status, used = os.wait4(process.pid, 0)
         assert status == 0, "the certificate was refused"
         times = f"wall_s={time.monotonic() - began:.1f} cpu_s={used.ru_utime + used.ru_stime:.1f}"
