@@ -7,6 +7,8 @@
 mod remote;
 mod scene;
 
+use std::io::{Read, Write};
+use std::net::TcpStream;
 use std::path::{Path, PathBuf};
 use std::process::{Command, ExitCode};
 
@@ -99,8 +101,12 @@ fn stop_an_inspector(program: &Path, source: &str, log: &Path) -> Result<()> {
     let (mut command, address) = (Command::new(program), format!("127.0.0.1:{}", free_port()?));
     command.args(["inspect", source, "--no-browser", "--listen", &address]);
     let mut inspector = Process::start(command, log)?;
-    let api = roomstate_api::Api::new(&format!("http://{address}"), None);
-    eventually("the inspector answers", || api.expect(200, "GET", "/", ""))?;
+    // A connection that stayed open would keep the database's from being closed.
+    eventually("the inspector answers", || {
+        let mut connection = TcpStream::connect(&address)?;
+        connection.write_all(b"GET / HTTP/1.0\r\n\r\n")?;
+        Ok(connection.read_to_end(&mut Vec::new())?)
+    })?;
     inspector.signal(Signal::TERM)?;
     let status = eventually("the inspector ends", || inspector.exit_status().context("it runs"))?;
     ensure!(
