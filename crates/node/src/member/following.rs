@@ -1,6 +1,6 @@
 //! Following a feed: the task that drives the [`Follower`], and the checking of each update.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::io;
 use std::time::Duration;
 
@@ -8,7 +8,7 @@ use futures::StreamExt;
 use futures::future::{AbortHandle, BoxFuture, abortable, join_all};
 use futures::stream::FuturesUnordered;
 use rand::SeedableRng;
-use roomstate_certificate::frame::{self, Age as FrameAge, Frame};
+use roomstate_certificate::frame::{self, Age as FrameAge, Frame, SealedEvent};
 use roomstate_certificate::steps::Draft;
 use roomstate_certificate::{
     At, Invalid, Kind, Link, Signed, Statement, StatementSignature, Trust, Verified, verify,
@@ -38,6 +38,8 @@ use crate::witness::Inquiry;
 const BYTES_A_SECOND: u32 = 1 << 20;
 const REST_AFTER_WORK: u32 = 4;
 const SHORTEST_REST: Duration = Duration::from_millis(2);
+/// A member asks for a feed anew when it has refused so many updates in a row, and then twice as many.
+const FIRST_REFUSALS: usize = 2;
 /// So many residents have their keys fetched before their feeds have begun.
 const MOST_TRIED: usize = 256;
 
@@ -184,11 +186,15 @@ async fn follow(
     feeder: ServerName,
     news: &mpsc::UnboundedSender<Input>,
 ) -> Outcome {
+    let mut most_refusals = FIRST_REFUSALS;
     let (reason, referrals) = loop {
         let request = member.post(&feeder, "feed", &member.subscription()).lane(Lane::Interactive);
         match request.max_response_bytes(usize::MAX).send().await {
-            Ok(response) => match read_feed(member, &feeder, response, news).await {
-                Ok(()) => tracing::debug!(%feeder, "asking for the feed anew"),
+            Ok(response) => match read_feed(member, &feeder, response, most_refusals, news).await {
+                Ok(refusals) => {
+                    tracing::debug!(%feeder, refusals, "asking for the feed anew");
+                    most_refusals = FIRST_REFUSALS.max(2 * refusals);
+                }
                 Err(Miss(reason)) => break (reason, Vec::new()),
             },
             Err(ClientError::Refused(error)) => {
@@ -202,15 +208,18 @@ async fn follow(
     Outcome::Input(Input::Ended(feeder, member.others(referrals)))
 }
 
-/// Returns when the same feeder should be asked for its feed anew.
+/// Returns when the same feeder should be asked for its feed anew, with the number of updates that the
+/// member has just refused in a row. Each frame goes on from the one before, so after a refusal only a new
+/// feed can show that the feeder's heads have come to descend from the member's.
 async fn read_feed(
     member: &Member,
     feeder: &ServerName,
     mut response: roomstate_federation::Response,
+    most_refusals: usize,
     news: &mpsc::UnboundedSender<Input>,
-) -> Result<(), Miss> {
+) -> Result<usize, Miss> {
     let (mut messages, mut last) = (Messages::default(), None::<LastUpdate>);
-    let mut fed_at_ms = 0;
+    let (mut fed_at_ms, mut refusals) = (0, 0);
     while let Some(bytes) = response.chunk().await? {
         let _ = news.send(Input::Heard(feeder.clone()));
         member.services.context.metrics.feed_bytes.inc_by(bytes.len() as u64);
@@ -223,6 +232,7 @@ async fn read_feed(
                     rest += took * REST_AFTER_WORK;
                     let heads = checked.verified.finding.clone();
                     let is_taken = try_to_take(member, feeder, checked, news).await?;
+                    refusals = if is_taken { 0 } else { refusals + 1 };
                     if last.as_ref().is_some_and(LastUpdate::is_in_step) {
                         let margin_ms = TIMERS.member_stale.as_millis() as i64;
                         let until_ms = fed_at_ms - margin_ms;
@@ -241,8 +251,8 @@ async fn read_feed(
             }
         }
         sleep(rest.max(SHORTEST_REST)).await;
-        if last.as_ref().is_some_and(LastUpdate::needs_new_start) {
-            return Ok(());
+        if refusals >= most_refusals || last.as_ref().is_some_and(LastUpdate::needs_new_start) {
+            return Ok(refusals);
         }
     }
     Err("it has ended".into())
@@ -350,6 +360,30 @@ async fn try_to_take(
     Ok(age.is_some())
 }
 
+/// Whether there may be a ban, a kick, an ACL, a join rule or power levels between the heads `held` and
+/// the heads `seals`: among the `events` of their frame, or among those that it leaves out.
+fn may_bring_restriction(
+    member: &Inner,
+    database: &mut Database,
+    held: &[EventId],
+    events: &[SealedEvent],
+    seals: &[Link],
+) -> io::Result<bool> {
+    let restricts = |SealedEvent { pdu, .. }: &SealedEvent| match pdu.event_type() {
+        "m.room.member" => pdu.state_key() != Some(pdu.sender()),
+        "m.room.power_levels" | "m.room.join_rules" | "m.room.server_acl" => true,
+        _ => false,
+    };
+    if events.iter().any(restricts) {
+        return Ok(true);
+    }
+    let at_hand = events.iter().map(|event| event.pdu.id()).chain(held.iter().copied());
+    let at_hand = HashSet::<EventId>::from_iter(at_hand);
+    let cited = events.iter().flat_map(|event| &event.record.prev).chain(seals);
+    let others = BTreeSet::from_iter(cited.filter(|link| !at_hand.contains(&link.id)).copied());
+    Ok(!timeline::unknown_among(member, database, others)?.is_empty())
+}
+
 /// Moves the member to the heads of an update, and returns their age, unless they may be an old branch.
 fn take(
     member: &Inner,
@@ -364,7 +398,8 @@ fn take(
     let below: HashSet<_> = cited.chain(finding.at.events()).copied().collect();
     let how = match held.iter().all(|id| below.contains(id)) {
         true if view.progress.at() == finding.at => Move::Stay,
-        true => Move::Descend,
+        true if may_bring_restriction(member, database, &held, &events, &seals)? => Move::Descend,
+        true => Move::Extend,
         false => Move::Jump,
     };
     let now = now();

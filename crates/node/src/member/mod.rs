@@ -178,7 +178,13 @@ impl Members {
         let members = Self { services, by_room: Arc::default() };
         let losses = members.services.context.losses.outstanding();
         for (create, mut progress, outbox) in stored {
-            let Some(policy) = members.policy() else { break };
+            let Some(policy) = members.policy() else {
+                tracing::warn!(
+                    room = create.room_id(),
+                    "this server was a member of the room, which needs witnesses: name some, or join again to become a resident"
+                );
+                continue;
+            };
             // The timeline may have lost its end, whose positions will now hold other events.
             if losses.iter().any(|loss| loss.room_id.is_none()) {
                 progress.timeline.epoch = rand::random();

@@ -16,8 +16,10 @@ pub struct Recency {
     dated: Option<(Time, Age)>,
     /// Whether they were proven at that moment, and not only read from disk.
     is_proven: bool,
-    /// When the member last got other heads. A ban in them may be no older than that.
+    /// When the member last got other heads.
     moved_at: Time,
+    /// When it last got heads that may have brought a ban. That ban may be no older than this.
+    restricted_at: Time,
     /// When it last refused a branch only because it had moved since that was signed.
     contested_at: Option<Time>,
 }
@@ -27,6 +29,8 @@ pub struct Recency {
 pub enum Move {
     /// They are the same.
     Stay,
+    /// They descend from them by events that are all known, and of which none is a ban or the like.
+    Extend,
     /// They descend from them, and so keep every ban.
     Descend,
     /// They are not known to. They may be an old branch, which witnesses sign as readily.
@@ -49,7 +53,8 @@ pub enum Hold {
 impl Recency {
     /// Heads that have just been proven.
     pub fn proven(now: Time, age: Age) -> Self {
-        Self { dated: Some((now, age)), is_proven: true, moved_at: now, contested_at: None }
+        let dated = Some((now, age));
+        Self { dated, is_proven: true, moved_at: now, restricted_at: now, contested_at: None }
     }
 
     /// Heads that were read from disk. Nothing is sent on them until a feed has confirmed them.
@@ -80,28 +85,38 @@ impl Recency {
     /// A jump must lose no ban. So the witnesses must have found no restriction lacking in the new
     /// heads at some time after the member got its own. A feeder could prevent that for ever, by
     /// moving the member along its branch. So for a while after a jump has been refused for that
-    /// reason, every move has to meet the same condition.
+    /// reason, every move that may bring a ban has to meet the same condition.
+    ///
+    /// In a heal the witnesses hold the other side's bans long before any heads do. Heads that are more
+    /// complete than the member's therefore only need the bans that the member can have got.
     pub fn try_move(&mut self, now: Time, mut theirs: Age, how: Move, timers: &Timers) -> bool {
         let ours = self.age(now);
         let is_as_fresh =
             theirs.restrictions <= ours.restrictions && theirs.restrictions < Duration::MAX;
         let has_our_bans = is_as_fresh && theirs.restrictions <= now.since(self.moved_at);
+        let may_jump = has_our_bans
+            || theirs.complete < ours.complete
+                && theirs.restrictions <= now.since(self.restricted_at);
         let is_contested = self.contested_at.is_some_and(|at| now.since(at) < timers.member_stale);
         match how {
-            Move::Jump if !has_our_bans => {
+            Move::Jump if !may_jump => {
                 self.contested_at = self.contested_at.max(is_as_fresh.then_some(now));
                 return false;
             }
             Move::Descend if is_contested && !has_our_bans => return false,
             Move::Jump => {}
-            Move::Stay | Move::Descend => {
+            Move::Stay | Move::Extend | Move::Descend => {
                 theirs.complete = ours.complete.min(theirs.complete);
                 theirs.restrictions = ours.restrictions.min(theirs.restrictions);
             }
         }
         (self.dated, self.is_proven) = (Some((now, theirs)), true);
-        if how != Move::Stay {
-            (self.moved_at, self.contested_at) = (now, None);
+        match how {
+            Move::Stay => {}
+            Move::Extend => self.moved_at = now,
+            Move::Descend | Move::Jump => {
+                (self.moved_at, self.restricted_at, self.contested_at) = (now, now, None);
+            }
         }
         true
     }
@@ -200,6 +215,26 @@ mod tests {
         assert!(moves(107, UNKNOWN, Move::Descend));
         assert!(!moves(108, aged(2), Move::Jump));
         assert!(moves(120, UNKNOWN, Move::Descend), "the other branch is no longer offered");
+    }
+
+    #[test]
+    fn in_a_heal_a_member_changes_its_feeder_unless_it_may_have_got_a_ban_meanwhile() {
+        // From 101 on, the witnesses hold a ban that no heads have.
+        let healing =
+            |now: u64, complete| Age { complete: Duration::from_secs(complete), ..aged(now - 101) };
+        for (how, may_change) in [(Move::Extend, true), (Move::Descend, false)] {
+            let mut ours = Recency::proven(at(100), aged(0));
+            let mut moves = |now, complete, how| {
+                ours.try_move(at(now), healing(now, complete), how, &Timers::DEFAULT)
+            };
+            assert!(moves(105, 0, how));
+            assert!(!moves(106, 3, Move::Jump), "those heads are older");
+            assert!(
+                moves(107, 0, Move::Extend),
+                "that refusal does not hold up the member's own feed"
+            );
+            assert_eq!(moves(109, 0, Move::Jump), may_change);
+        }
     }
 
     #[test]
