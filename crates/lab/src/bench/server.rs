@@ -76,12 +76,22 @@ impl Server {
     /// The most memory that it has had, in bytes, where the system tells. That leaves out the
     /// pages of the program itself, which all servers on a machine share.
     pub fn peak_memory(&self) -> Option<u64> {
+        self.peak_memory_less(&["RssFile:", "RssShmem:"])
+    }
+
+    /// The same with the pages of the program.
+    pub fn peak_memory_with_program(&self) -> Option<u64> {
+        self.peak_memory_less(&[])
+    }
+
+    fn peak_memory_less(&self, fields: &[&str]) -> Option<u64> {
         let status = fs::read_to_string(format!("/proc/{}/status", self.process.id()?)).ok()?;
         let kibibytes = |name: &str| {
             let rest = status.lines().find_map(|line| line.strip_prefix(name))?;
             rest.split_whitespace().next()?.parse::<u64>().ok()
         };
-        Some((kibibytes("VmHWM:")? - kibibytes("RssFile:")? - kibibytes("RssShmem:")?) << 10)
+        let less: Option<u64> = fields.iter().map(|name| kibibytes(name)).sum();
+        Some((kibibytes("VmHWM:")? - less?) << 10)
     }
 
     /// The bytes of the files at the top of its data folder, which leaves out residents' rooms.

@@ -83,6 +83,8 @@ struct Feed {
     opened: Time,
     heard: Option<Time>,
     fresh_until: Option<Time>,
+    /// When the member last took its heads.
+    proven_at: Option<Time>,
     /// When its next update is overdue, if the last one was new.
     overdue_at: Option<Time>,
     has_been_fresh: bool,
@@ -171,10 +173,12 @@ impl Follower {
         self.timeout
     }
 
-    /// The resident whose feed is audible and the freshest.
+    /// The resident whose feed is audible and the freshest. If all are stale, as in a heal, it is the one
+    /// whose heads the member has, since it may have to refuse the others'.
     pub fn feeder(&self, now: Time) -> Option<&ServerName> {
         let audible = self.feeds.iter().filter(|it| it.heard.is_some() && now < self.silent_at(it));
-        audible.max_by_key(|feed| feed.fresh_until).map(|feed| &feed.resident)
+        let rank = |feed: &&Feed| (feed.fresh_until.filter(|until| now < *until), feed.proven_at);
+        audible.max_by_key(rank).map(|feed| &feed.resident)
     }
 
     /// Whether a resident's open feed has proven fresh heads. Anybody can send heartbeats, and a
@@ -217,7 +221,7 @@ impl Follower {
         let until = now + self.timers.member_stale - age;
         let Some(feed) = self.feed(name) else { return };
         (feed.heard, feed.fresh_until) = (Some(now), feed.fresh_until.max(Some(until)));
-        feed.overdue_at = None;
+        (feed.proven_at, feed.overdue_at) = (Some(now), None);
         if until <= now {
             return;
         }
@@ -319,6 +323,7 @@ impl Follower {
             opened: now,
             heard: None,
             fresh_until: None,
+            proven_at: None,
             overdue_at: None,
             has_been_fresh: false,
         });
@@ -465,6 +470,17 @@ mod tests {
         assert!(bench.run(3).is_some_and(|name| name.starts_with('w')));
         assert_eq!(bench.open.len(), 1);
         assert_eq!(bench.asked(), [""; 0]);
+    }
+
+    #[test]
+    fn of_two_stale_feeds_the_one_whose_heads_the_member_has_is_kept() {
+        let mut bench = Bench::new(1, &["beats1", "beats2"], &[]);
+        let first = ServerName::from(bench.run(1).unwrap());
+        bench.follower.handle(bench.now, Input::Proven(first.clone(), Duration::from_secs(10)));
+        bench.run(3);
+        let second = bench.open.iter().find(|name| **name != first).unwrap().clone();
+        bench.follower.handle(bench.now, Input::Proven(second.clone(), Duration::from_secs(20)));
+        assert_eq!(bench.run(10), Some(second.as_str()));
     }
 
     #[test]

@@ -269,8 +269,14 @@ impl Bench<'_> {
     fn footprint(&mut self, when: &str) -> Result<()> {
         let (server, events) = (&self.measured.server, self.sent.len() as f64);
         let (memory, disk) = (server.peak_memory().unwrap_or(0) as f64, server.disk()? as f64);
+        let whole = server.peak_memory_with_program().unwrap_or(0) as f64;
         let name = format!("{when}: a member's whole process, at its peak");
+        self.report.figure(&name, whole / MIB, "MiB");
+        let name = format!("{when}: ... without the program's pages");
         self.report.aim(&name, memory / MIB, "MiB", Target::AtMost(32.0));
+        let name = format!("{when}: ... beyond what it had before its join");
+        let growth = whole - self.measured.empty_memory as f64;
+        self.report.aim(&name, growth / MIB, "MiB", Target::AtMost(32.0));
         // The settings say that an event of the timeline takes about 1 KB.
         let name = format!("{when}: a member's disk, with {events} events");
         self.report.aim(&name, disk / 1e6, "MB", Target::AtMost((10.0 + events / 1e3).floor()));

@@ -36,6 +36,8 @@ pub struct Member {
     pub server: Server,
     /// What it had been sent when its first message was acknowledged, with TLS and HTTP.
     pub first_bytes: u64,
+    /// Its memory before it joined, with the program's pages.
+    pub empty_memory: u64,
     name: String,
 }
 
@@ -88,6 +90,7 @@ impl Scene {
         let witnesses = format!("witnesses.servers={},{}", first.server(), second.server());
         let settings = vec![witnesses, "witnesses.threshold=2".into()];
         let server = self.launch(&key, None, core, settings)?.ready()?;
+        let empty_memory = server.peak_memory_with_program().unwrap_or(0);
         let user = format!("@new:{}", key.server());
         let join = json!({"user": user, "via": [feeder.server()], "until": "verified"});
         server.post(&room_path(&self.room_id, "join"), &join.to_string())?;
@@ -95,7 +98,7 @@ impl Scene {
             json!({"sender": user, "type": "m.room.message", "content": {"body": "hello"}});
         server.post(&room_path(&self.room_id, "send"), &message.to_string())?;
         let first_bytes = self.network.traffic(key.server()).received_bytes;
-        let member = Member { server, first_bytes, name: key.server().into() };
+        let member = Member { server, first_bytes, empty_memory, name: key.server().into() };
         eventually("the member follows the feeder", || {
             let status = &self.get(&member.server, "timeline?limit=1")?["member"];
             ensure!(status["feeder"] == feeder.server() && status["stale"] == false, "{status}");
