@@ -264,6 +264,12 @@ impl Publishing {
     fn finish(&mut self, done: Done) {
         match done {
             Done::News(input) => {
+                if let Input::Answer(round, witness, Some(signatures)) = &input {
+                    let age = self.feeds.witnesses.clocks().age_of(&signatures.heads, now());
+                    if age.complete.max(age.restrictions) >= Timers::DEFAULT.member_stale {
+                        self.tell(Input::Outdated(*round, witness.clone()));
+                    }
+                }
                 if let Input::Heads(Some(round)) = &input {
                     let (heads, unmerged) = (round.heads.len(), round.unmerged.links.len());
                     tracing::debug!(heads, unmerged, round.lags, "a round of the feed begins");

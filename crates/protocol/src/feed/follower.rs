@@ -475,6 +475,7 @@ mod tests {
     #[test]
     fn of_two_stale_feeds_the_one_whose_heads_the_member_has_is_kept() {
         let mut bench = Bench::new(1, &["beats1", "beats2"], &[]);
+        bench.witnesses_are_up = false;
         let first = ServerName::from(bench.run(1).unwrap());
         bench.follower.handle(bench.now, Input::Proven(first.clone(), Duration::from_secs(10)));
         bench.run(3);

@@ -5,7 +5,7 @@
 //! resident, however many members name it.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::IpAddr;
 use std::sync::Arc;
 
@@ -51,6 +51,8 @@ pub enum Input<S, H = Heads> {
     Heads(Option<H>),
     /// The answer to [`Action::Ask`], or `None` if the witness has not signed what we would.
     Answer(RoundId, ServerName, Option<S>),
+    /// This comes before an answer whose times would make a member stale.
+    Outdated(RoundId, ServerName),
     /// The time that `poll_timeout` named has come.
     Timeout,
 }
@@ -99,6 +101,9 @@ struct Witness {
     named_by: usize,
     /// Whether it missed the hedge when it was last asked.
     is_slow: bool,
+    /// Whether it has called heads outdated that another witness found fresh. A member goes by the oldest
+    /// of its signatures, so one such witness would keep it stale.
+    dissents: bool,
     backoff: Backoff,
     rests_until: Time,
 }
@@ -109,6 +114,8 @@ struct Round<S, H> {
     /// When other witnesses are next asked in place of the slow ones.
     hedge_at: Option<Time>,
     questions: BTreeMap<ServerName, Question<S>>,
+    /// The witnesses that have called the heads outdated.
+    outdated_by: BTreeSet<ServerName>,
 }
 
 enum Question<S> {
@@ -150,6 +157,11 @@ impl<S: Clone, H: Clone> Publisher<S, H> {
                 heads.into_iter().for_each(|heads| self.begin_round(now, heads));
             }
             Input::Answer(round, witness, signature) => self.hear(now, round, witness, signature),
+            Input::Outdated(id, witness) => {
+                if let Some(round) = self.rounds.iter_mut().find(|round| round.id == id) {
+                    round.outdated_by.insert(witness);
+                }
+            }
             Input::Timeout => {}
         }
         if !self.members.is_empty() {
@@ -181,6 +193,7 @@ impl<S: Clone, H: Clone> Publisher<S, H> {
             let unknown = || Witness {
                 named_by: 0,
                 is_slow: false,
+                dissents: false,
                 backoff: Backoff::new(&self.timers.feed_witness_retry),
                 rests_until: Time::ZERO,
             };
@@ -194,7 +207,7 @@ impl<S: Clone, H: Clone> Publisher<S, H> {
         self.members.insert(id, Member { subscriber, sealed_from });
         if running.is_some() {
             self.ask_enough(now, self.rounds.len() - 1);
-            self.send_sealed(self.rounds.len() - 1);
+            self.send_sealed(now, self.rounds.len() - 1);
         }
     }
 
@@ -244,7 +257,8 @@ impl<S: Clone, H: Clone> Publisher<S, H> {
         if self.rounds.len() == OPEN_ROUNDS {
             self.rounds.pop_front();
         }
-        self.rounds.push_back(Round { id, heads, hedge_at: None, questions });
+        let outdated_by = BTreeSet::new();
+        self.rounds.push_back(Round { id, heads, hedge_at: None, questions, outdated_by });
         self.ask_enough(now, self.rounds.len() - 1);
     }
 
@@ -255,6 +269,7 @@ impl<S: Clone, H: Clone> Publisher<S, H> {
             }
         }
         self.ask_enough(now, index);
+        self.send_sealed(now, index);
     }
 
     /// Asks more witnesses, until each member that waits for this round can expect enough
@@ -263,15 +278,16 @@ impl<S: Clone, H: Clone> Publisher<S, H> {
         let is_newest = index + 1 == self.rounds.len();
         let round = &mut self.rounds[index];
         for member in self.members.values().filter(|it| it.sealed_from <= round.id) {
-            let Subscriber { witnesses, threshold, .. } = &member.subscriber;
+            let threshold = member.subscriber.threshold;
+            let witnesses = round.witnesses_for(now, &member.subscriber, &self.witnesses);
             let is_expected = |name: &&ServerName| {
                 matches!(round.questions.get(*name), Some(Question::Open | Question::Signed(_)))
             };
-            let lacking = threshold.saturating_sub(witnesses.iter().filter(is_expected).count());
+            let lacking = threshold.saturating_sub(witnesses.clone().filter(is_expected).count());
             if lacking == 0 {
                 continue;
             }
-            let unasked = witnesses.iter().filter(|name| !round.questions.contains_key(*name));
+            let unasked = witnesses.filter(|name| !round.questions.contains_key(*name));
             let mut unasked: Vec<_> = unasked.map(|name| (name, &self.witnesses[name])).collect();
             unasked.retain(|(_, witness)| witness.rests_until <= now);
             unasked
@@ -298,21 +314,40 @@ impl<S: Clone, H: Clone> Publisher<S, H> {
         let answer = signature.map_or(Question::Failed, Question::Signed);
         let question = self.rounds[index].questions.insert(name, answer);
         witness.is_slow = !matches!(question, Some(Question::Open));
-        if is_signed {
-            self.send_sealed(index);
-        } else if index + 1 == self.rounds.len() {
+        let has_new_dissent = self.note_dissent(index);
+        if (!is_signed || has_new_dissent) && index + 1 == self.rounds.len() {
             self.ask_enough(now, index);
         }
+        self.send_sealed(now, index);
     }
 
-    fn send_sealed(&mut self, index: usize) {
+    /// Compares the times that the witnesses have signed in a round. Returns whether one has begun to dissent.
+    fn note_dissent(&mut self, index: usize) -> bool {
+        let Round { questions, outdated_by, .. } = &self.rounds[index];
+        let signers = questions.iter().filter(|(_, it)| matches!(it, Question::Signed(_)));
+        let signers = signers.map(|(name, _)| (name, outdated_by.contains(name)));
+        if signers.clone().all(|(_, dissents)| dissents) {
+            return false;
+        }
+        let mut is_new = false;
+        for (name, dissents) in signers {
+            if let Some(witness) = self.witnesses.get_mut(name) {
+                is_new |= dissents && !witness.dissents;
+                witness.dissents = dissents;
+            }
+        }
+        is_new
+    }
+
+    fn send_sealed(&mut self, now: Time, index: usize) {
         let (round, mut served) = (&self.rounds[index], Vec::new());
         let signature = |name: &ServerName| match round.questions.get(name) {
             Some(Question::Signed(signature)) => Some(signature),
             _ => None,
         };
         for (id, member) in self.members.iter_mut().filter(|(_, it)| it.sealed_from <= round.id) {
-            let signatures = member.subscriber.witnesses.iter().filter_map(signature);
+            let signatures =
+                round.witnesses_for(now, &member.subscriber, &self.witnesses).filter_map(signature);
             if signatures.clone().count() >= member.subscriber.threshold {
                 served.push((*id, signatures.take(member.subscriber.threshold).cloned().collect()));
                 member.sealed_from = RoundId(round.id.0 + 1);
@@ -321,6 +356,24 @@ impl<S: Clone, H: Clone> Publisher<S, H> {
         if !served.is_empty() {
             self.actions.push_back(Action::SendSealed(round.heads.clone(), served));
         }
+    }
+}
+
+impl<S, H> Round<S, H> {
+    /// The witnesses that serve a member in this round. Those that dissent do only if the others are too few.
+    fn witnesses_for<'a>(
+        &self,
+        now: Time,
+        member: &'a Subscriber,
+        all: &'a BTreeMap<ServerName, Witness>,
+    ) -> impl Iterator<Item = &'a ServerName> + Clone + use<'a, S, H> {
+        let can_sign = |name: &&ServerName| match self.questions.get(*name) {
+            Some(question) => matches!(question, Question::Open | Question::Signed(_)),
+            None => all[*name].rests_until <= now,
+        };
+        let others = member.witnesses.iter().filter(|name| !all[*name].dissents);
+        let needs_all = others.filter(can_sign).count() < member.threshold;
+        member.witnesses.iter().filter(move |name| needs_all || !all[*name].dissents)
     }
 }
 
@@ -337,6 +390,8 @@ mod tests {
         publisher: Publisher<ServerName>,
         now: Time,
         down: Vec<&'static str>,
+        /// These call all heads outdated.
+        gloomy: Vec<&'static str>,
         answers: BTreeMap<(Time, u64), Input<ServerName>>,
         actions: Vec<Action<ServerName>>,
     }
@@ -344,8 +399,8 @@ mod tests {
     impl Bench {
         fn new(places: usize) -> Self {
             let publisher = Publisher::new(Timers::DEFAULT, Random::seed_from_u64(1), places);
-            let (down, answers, actions) = Default::default();
-            Self { publisher, now: Time::ZERO, down, answers, actions }
+            let (down, gloomy, answers, actions) = Default::default();
+            Self { publisher, now: Time::ZERO, down, gloomy, answers, actions }
         }
 
         fn subscribe(&mut self, id: u64, address: u8, witnesses: &[&str], threshold: usize) {
@@ -372,6 +427,11 @@ mod tests {
                 let (at, input) =
                     answer.map_or((timeout, Input::Timeout), |it| (it.key().0, it.remove()));
                 self.now = self.now.max(at);
+                if let Input::Answer(round, name, Some(_)) = &input
+                    && self.gloomy.contains(&name.as_str())
+                {
+                    self.publisher.handle(self.now, Input::Outdated(*round, name.clone()));
+                }
                 self.publisher.handle(self.now, input);
                 self.publisher.handle(self.now, Input::NewEvents);
             }
@@ -463,6 +523,30 @@ mod tests {
         bench.run_for(Timers::DEFAULT.feed_round / 4);
         assert_eq!([1, 2, 3].map(|id| bench.sealed_for(id).len()), [0, 1, 1]);
         assert_eq!(["a", "b", "c"].map(|it| bench.questions_to(it)), [0, 0, 1]);
+    }
+
+    #[test]
+    fn a_witness_that_alone_calls_the_heads_outdated_serves_only_members_that_need_it() {
+        let mut bench = Bench::new(10);
+        bench.gloomy = vec!["a"];
+        bench.subscribe(1, 1, &["a", "b", "c"], 2);
+        bench.subscribe(2, 2, &["a", "b"], 2);
+        bench.run(10);
+        assert_eq!(bench.sealed_for(1), vec![["b", "c"]; 10]);
+        assert_eq!(bench.sealed_for(2), vec![["a", "b"]; 10]);
+
+        bench.down = vec!["c"];
+        bench.run(10);
+        assert_eq!(bench.sealed_for(1), vec![["a", "b"]; 10]);
+    }
+
+    #[test]
+    fn no_further_witnesses_are_asked_when_all_call_the_heads_outdated() {
+        let mut bench = Bench::new(10);
+        bench.gloomy = vec!["a", "b", "c"];
+        bench.subscribe(1, 1, &["a", "b", "c"], 2);
+        bench.run(10);
+        assert_eq!((bench.sealed_for(1).len(), bench.questions_to("c")), (10, 0));
     }
 
     #[test]
