@@ -524,6 +524,49 @@ fn with_dummy_events_a_template_merges_only_a_ban_that_none_has_merged_in_time()
 }
 
 #[test]
+fn our_own_last_event_finds_a_slot_among_more_origins_than_there_are_slots() {
+    let mut server = Server::new(1);
+    let flood = |server: &mut Server, origins: std::ops::Range<usize>| {
+        origins
+            .for_each(|it| _ = server.push(&[TIP], &format!("@a:{it}.example"), Effect::Message));
+    };
+    flood(&mut server, 0..50);
+    let own = server.push(&[TIP], OWN, Effect::Message);
+    flood(&mut server, 50..100);
+    assert!(server.choose().contains(&own));
+}
+
+#[test]
+fn a_busy_room_shares_one_choice_for_a_moment_unless_more_than_a_join_has_come() {
+    for (effect, pause, is_shared) in [
+        (Effect::Joins, Duration::ZERO, true),
+        (Effect::Joins, TIMERS.shared_choice, false),
+        (Effect::SetsState, Duration::ZERO, false),
+        (Effect::Restricts, Duration::ZERO, false),
+    ] {
+        let mut server = Server::new(1);
+        server.siblings(TIP, BUSY);
+        server.choose();
+        let new = server.push(&[TIP], HONEST, effect);
+        server.wait(pause);
+        let chosen = server.parents.choose_shared(server.now.time, &mut server.room);
+        assert_eq!(!chosen.contains(&new), is_shared, "{effect:?} {pause:?}");
+        assert_eq!(server.parents.changes(), u64::from(effect != Effect::Joins));
+    }
+}
+
+#[test]
+fn members_see_a_lagging_branch_before_its_merge_but_not_the_other_side_of_a_partition() {
+    let mut server = Server::new(1);
+    let [ours, theirs] = server.heal();
+    let lagging = server.room.chain(&[TIP], 1);
+    assert_eq!(server.for_feed(), [ours]);
+    assert_eq!(server.parents.unmerged(&server.room, &[ours]), [lagging]);
+    let merge = server.parents.for_merge(server.now.time, &mut server.room);
+    assert_eq!(merge, [ours, theirs, lagging]);
+}
+
+#[test]
 fn a_merge_that_is_held_back_does_not_hide_its_recent_parents() {
     let mut server = Server::new(1);
     let recent = server.room.chain(&[TIP], 1);

@@ -116,6 +116,18 @@ fn servers_that_stall_do_not_keep_a_room_from_its_replicas() {
 }
 
 #[test]
+fn after_a_loss_a_silent_replica_is_awaited_whatever_other_servers_say() {
+    let answer = |name: &str| Some(if name == "silent" { Outcome::Unreachable } else { RESIDENT });
+    for (need, awaited) in [(Need::Loss, &["silent"][..]), (Need::Restart, &[])] {
+        let mut bench = Bench::new(&["silent", "replica"], &["remote"], Some(need));
+        bench.tell(Input::HeardFrom { name: "remote".into(), has_news: true });
+        bench.run(5, answer);
+        assert_eq!(Vec::from_iter(bench.sync.awaited().map(|it| it.to_string())), awaited);
+        assert!(need != Need::Loss || bench.caught_up_at.is_none());
+    }
+}
+
+#[test]
 fn a_server_that_claims_for_ever_to_be_ahead_delays_nothing_and_is_not_recommended() {
     let mut bench = Bench::new(&[], &[], Some(Need::History));
     for name in ["boaster", "resident"] {

@@ -31,3 +31,43 @@ pub fn accusations(statements: &[(At, Signed)]) -> Vec<(&Signed, Vec<&str>)> {
     }
     accusations
 }
+
+#[cfg(test)]
+mod tests {
+    use roomstate_certificate::{Claim, Hash, Link, Statement};
+    use roomstate_event::{EventId, SigningKey};
+
+    use super::*;
+
+    /// Who is accused and by whom, when each server signs this seal for this event.
+    fn accused(signers: &[(&str, u8, u8)]) -> Vec<String> {
+        let sign = |&(server, event, seal): &(&str, u8, u8)| {
+            let link = Link { id: EventId::from_bytes([event; 32]), seal: Hash([seal; 32]) };
+            let statement =
+                Statement { create: EventId::from_bytes([0; 32]), claim: Claim::Seal(link) };
+            (At::Event(link.id), statement.sign(&SigningKey::from_seed(server, "a", [7; 32])))
+        };
+        let statements = Vec::from_iter(signers.iter().map(sign));
+        let describe = |(suspect, mut opponents): (&Signed, Vec<&str>)| {
+            opponents.sort_unstable();
+            format!("{} by {}", suspect.signature.server, opponents.join(" "))
+        };
+        accusations(&statements).into_iter().map(describe).collect()
+    }
+
+    #[test]
+    fn the_statement_with_the_least_support_is_disputed_first_and_the_others_too() {
+        let all = accused(&[("a", 1, 1), ("b", 1, 1), ("liar", 1, 2)]);
+        assert_eq!(all, ["liar by a b", "a by liar", "b by liar"]);
+    }
+
+    #[test]
+    fn servers_that_agree_or_were_asked_about_other_events_dispute_nothing() {
+        assert!(accused(&[("a", 1, 1), ("b", 1, 1), ("c", 2, 2)]).is_empty());
+    }
+
+    #[test]
+    fn no_server_is_asked_to_dispute_with_itself() {
+        assert!(accused(&[("liar", 1, 1), ("liar", 1, 2)]).is_empty());
+    }
+}

@@ -287,6 +287,13 @@ mod tests {
     }
 
     #[test]
+    fn without_a_snapshot_that_the_heads_have_only_the_present_parents_are_fresh() {
+        let mut witness = Witness::with_chain(5);
+        witness.recent.snapshots.clear();
+        assert_eq!([witness.times(&[4]), witness.times(&[3])], [(999_999, 999_999), (0, 0)]);
+    }
+
+    #[test]
     fn a_time_that_is_no_longer_known_is_zero() {
         let mut witness = Witness::with_chain(10);
         witness.extend(true);
