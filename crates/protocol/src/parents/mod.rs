@@ -63,7 +63,7 @@ pub struct Parents {
     restricting_since: BTreeMap<Position, Time>,
     last_restricting: Option<Position>,
     last_own: Option<Position>,
-    /// Whether an event or a template has had to merge part of the present backlog.
+    /// Whether a merge of part of the present backlog could wait no longer.
     has_merged_amid_backlog: bool,
     held_back: u64,
     has_dummy_events: bool,
@@ -438,6 +438,12 @@ impl Parents {
     pub fn for_dummy_event(&mut self, now: Time, room: &mut impl Graph) -> Option<Vec<Position>> {
         self.choose(now, room);
         self.wants_dummy_event = false;
+        // Amid a backlog the choice keeps off other servers' merges of it. But one of those is as
+        // good as ours, and all residents that are still pulling reach their deadline together.
+        if self.is_amid_backlog(now) && self.is_merge_due(now, room, Duration::ZERO) {
+            self.has_merged_amid_backlog = true;
+            self.choose_anew(now, room);
+        }
         self.is_merge_due(now, room, Duration::ZERO).then(|| self.for_due_merge(now, room))
     }
 

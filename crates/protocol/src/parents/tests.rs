@@ -524,6 +524,31 @@ fn with_dummy_events_a_template_merges_only_a_ban_that_none_has_merged_in_time()
 }
 
 #[test]
+fn amid_a_backlog_no_dummy_event_repeats_a_merge_that_another_server_has_made() {
+    for is_merged_elsewhere in [false, true] {
+        let mut server = Server::new(1);
+        server.parents.use_dummy_events(true);
+        let ours = server.room.chain(&[TIP], 5000);
+        server.choose();
+        server.wait(TIMERS.settling);
+        server.parents.expect_backlog(server.now, &mut server.room);
+        let theirs = server.room.chain(&[TIP], 5000);
+        let ban = server.push(&[theirs], HONEST, Effect::Restricts);
+        let merge = is_merged_elsewhere.then(|| server.room.chain(&[ours, ban], 1));
+        for _ in 0..PROMISE.as_secs() - 1 {
+            server.parents.expect_backlog(server.now, &mut server.room);
+            assert_eq!(server.choose(), [ours]);
+            server.wait(Duration::from_secs(1));
+        }
+        let dummy = server.parents.for_dummy_event(server.now.time, &mut server.room);
+        match merge {
+            Some(merge) => assert_eq!((dummy, server.choose()), (None, vec![merge])),
+            None => assert_eq!(dummy, Some(vec![ours, ban])),
+        }
+    }
+}
+
+#[test]
 fn our_own_last_event_finds_a_slot_among_more_origins_than_there_are_slots() {
     let mut server = Server::new(1);
     let flood = |server: &mut Server, origins: std::ops::Range<usize>| {
