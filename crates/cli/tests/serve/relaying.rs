@@ -109,6 +109,8 @@ fn further_users_join_as_the_first_did_and_asking_again_makes_no_second_event() 
         let status = last_status(&node.in_room(&harbor.room, "join", join.clone()));
         let claims = json!([status["user"], status["stage"], status["basis"]]);
         assert_eq!(claims, json!([node.user("second"), stage, basis]));
+        // `roomstate verify` and `base64 -d` want the padding.
+        assert!(status["certificate"].as_str().is_none_or(|it| it.len().is_multiple_of(4)));
         harbor.say(node, "second", "Me too");
         let path = format!("state/{}?inline=false", status["event_id"].as_str().unwrap());
         eventually(|| harbor.get(host, &path)["state_hash"] == status["state_hash"]);

@@ -4,13 +4,14 @@ use std::sync::Arc;
 
 use roomstate_certificate::At;
 use roomstate_certificate::steps::Draft as Certificate;
-use roomstate_event::{Pdu, RoomId, base64};
+use roomstate_event::{Pdu, RoomId};
 use roomstate_federation::MatrixError;
 use roomstate_matrix::{Change, MEMBER};
 use roomstate_node::join::JoinStatus;
 use roomstate_node::rooms::membership_of;
 use roomstate_node::{LiveRoom, Priority};
 
+use super::answer::padded_base64;
 use super::rooms::send_event;
 use crate::Server;
 
@@ -40,7 +41,7 @@ pub(super) async fn join(
         assumes: "fewer than the threshold of this server's witnesses lie".into(),
         witnesses: signatures.map(|signature| signature.server.as_str().into()).collect(),
         certificate_bytes: proven.certificate.len() as u64,
-        certificate: Some(base64::encode(&proven.certificate)),
+        certificate: Some(padded_base64(&proven.certificate)),
         ..JoinStatus::of_further_user(&event, &proven.finding)
     })
 }
