@@ -4,13 +4,19 @@ use std::sync::Arc;
 
 use anyhow::{Context as _, Result};
 use axum::Router;
+use futures::{StreamExt, stream};
 use roomstate_federation::{Identity, Listener, Proxies};
+use roomstate_node::intake::keep_evicting;
 use roomstate_node::join::resident::Resident;
-use roomstate_node::{Priority, Settings};
+use roomstate_node::key_exchange::{complete_documents, prepare_for_join};
+use roomstate_node::rooms::{keep_resuming, keep_scrubbing, keep_warming_up};
+use roomstate_node::{Priority, RoomHandle, Settings};
 use roomstate_protocol::budget::NAMES_PER_ADDRESS;
 
 use crate::sync_host::SyncHost;
 use crate::{AppState, Server, api, http};
+
+const ROOMS_LOADED_AT_ONCE: usize = 4;
 
 /// What answers requests.
 #[derive(Clone)]
@@ -44,10 +50,7 @@ pub fn federation_routes(server: &Server) -> Router<AppState> {
         .merge(server.sync.routes())
         .merge(server.disputes.routes())
         .merge(resident.into_routes())
-        .layer(axum::middleware::from_fn_with_state(
-            server.rooms.clone(),
-            roomstate_node::key_exchange::prepare_for_join,
-        ))
+        .layer(axum::middleware::from_fn_with_state(server.rooms.clone(), prepare_for_join))
         .layer(axum::middleware::from_fn(roomstate_federation::track_caller))
 }
 
@@ -111,39 +114,36 @@ pub fn start(server: &Arc<Server>, federation: Router<AppState>) -> Result<Route
 }
 
 fn start_tasks(server: &Arc<Server>) {
-    let rooms = server.rooms();
-    server.spawn(async move {
-        // Any job loads a room. Few at a time, so that a thousand rooms are not a thousand threads.
-        let loads = futures::stream::iter(rooms);
-        futures::StreamExt::for_each_concurrent(loads, 4, |room| async move {
-            let _ = room.run_admitted(Priority::Bulk, |_| Ok(())).await;
-        })
-        .await;
-    });
-    server.spawn(server.intake().clone().keep_releasing());
-    let intake = server.intake().clone();
+    let (rooms, intake, keys) = (&server.rooms, server.intake(), server.keys());
+    server.spawn(load_all(server.rooms()));
+
+    server.spawn(intake.clone().keep_releasing());
+    let intake = intake.clone();
     server.spawn(async move { intake.parked.keep_seeking_keys().await });
-    server.spawn(server.keys().clone().run());
-    let keys = server.keys().clone();
-    server.rooms.for_each_room(move |room| {
-        roomstate_node::key_exchange::complete_documents(keys.clone(), room)
-    });
+    server.spawn(keys.clone().run());
+    let keys = keys.clone();
+    rooms.for_each_room(move |room| complete_documents(keys.clone(), room));
     let convictions = server.witness.convictions().clone();
-    let is_convicted = move |name: &str| convictions.is_convicted(name);
-    server.spawn(roomstate_node::intake::keep_evicting(server.rooms.clone(), is_convicted));
-    server.rooms.for_each_room(roomstate_node::rooms::keep_resuming);
+    server.spawn(keep_evicting(rooms.clone(), move |name: &str| convictions.is_convicted(name)));
+
+    rooms.for_each_room(keep_resuming);
     let author = server.author().clone();
-    server.rooms.for_each_room(move |room| author.clone().keep_merging_ancient_branches(room));
+    rooms.for_each_room(move |room| author.clone().keep_merging_ancient_branches(room));
     let author = server.author().clone();
-    server.rooms.for_each_room(move |room| author.clone().keep_merging_far_branches(room));
-    server.rooms.for_each_room(roomstate_node::rooms::keep_warming_up);
+    rooms.for_each_room(move |room| author.clone().keep_merging_far_branches(room));
+    rooms.for_each_room(keep_warming_up);
+
     server.sync.start(SyncHost(Arc::downgrade(server)));
     server.replicas().start(SyncHost(Arc::downgrade(server)));
     server.matrix.start();
     let records = server.records().clone();
-    server
-        .rooms
-        .for_each_room(move |room| roomstate_node::rooms::keep_scrubbing(room, records.clone()));
+    rooms.for_each_room(move |room| keep_scrubbing(room, records.clone()));
+}
+
+/// Reads rooms from disk, which any job does. A thousand rooms must not be a thousand threads.
+async fn load_all(rooms: Vec<RoomHandle>) {
+    let load = async |room: RoomHandle| drop(room.run_admitted(Priority::Bulk, |_| Ok(())).await);
+    stream::iter(rooms).for_each_concurrent(ROOMS_LOADED_AT_ONCE, load).await;
 }
 
 fn tls_identity(settings: &Settings) -> Result<Identity> {

@@ -70,7 +70,7 @@ impl Host for SyncHost {
         .boxed()
     }
 
-    fn ask_matrix(
+    fn fetch_unchecked_from_matrix(
         &self,
         room: &RoomHandle,
         name: &ServerName,
@@ -84,7 +84,7 @@ impl Host for SyncHost {
         .boxed()
     }
 
-    fn fetch_from_matrix(
+    fn fetch_and_save_from_matrix(
         &self,
         room: &RoomHandle,
         name: &ServerName,

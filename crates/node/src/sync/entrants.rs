@@ -138,7 +138,11 @@ impl Attempt {
             }
             self.wait_for_budget().await?;
             let asked = missing.iter().rev().take(ASKED).map(|(_, id)| *id).collect();
-            let fetched = self.syncing.host().ask_matrix(&self.room, &self.entrant.name, asked);
+            let fetched = self.syncing.host().fetch_unchecked_from_matrix(
+                &self.room,
+                &self.entrant.name,
+                asked,
+            );
             let verified = self.verified(fetched.await).await;
             events = verified.into_iter().map(Verified::into_pdu).collect();
         }

@@ -142,7 +142,9 @@ async fn fetch(syncing: &Syncing, sync: &RoomSync, holder: &Holder, ids: Vec<Eve
         _ => return Outcomes::new(),
     }
     match holder {
-        Holder::Matrix(name) => syncing.host().fetch_from_matrix(&sync.room, name, ids).await,
+        Holder::Matrix(name) => {
+            syncing.host().fetch_and_save_from_matrix(&sync.room, name, ids).await
+        }
         Holder::Roomstate(name) => {
             fetch_by_id(Remote { syncing, room: &sync.room, name }, &ids).await
         }

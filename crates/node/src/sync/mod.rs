@@ -109,7 +109,7 @@ pub trait Host: Send + Sync + 'static {
 
     /// The first few of these events with some of their ancestors, by Matrix's own endpoints. Their
     /// signatures are yet to be checked.
-    fn ask_matrix(
+    fn fetch_unchecked_from_matrix(
         &self,
         room: &RoomHandle,
         name: &ServerName,
@@ -117,7 +117,7 @@ pub trait Host: Send + Sync + 'static {
     ) -> BoxFuture<'static, Vec<Pdu>>;
 
     /// Fetches and saves events from a server that speaks only Matrix.
-    fn fetch_from_matrix(
+    fn fetch_and_save_from_matrix(
         &self,
         room: &RoomHandle,
         name: &ServerName,

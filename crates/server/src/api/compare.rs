@@ -20,7 +20,7 @@ use crate::Server;
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
-pub(super) struct Part {
+pub(super) struct SealsQuery {
     /// The first position. This server's order has ancestors first; others have other orders.
     from: usize,
     /// The position after the last. A page ends after 16,384 events anyway.
@@ -34,7 +34,7 @@ pub(super) struct Part {
     get,
     path = "/_roomstate/v1/rooms/{room_id}/seals",
     operation_id = "get_seal_page",
-    params(("room_id" = String, Path), Part),
+    params(("room_id" = String, Path), SealsQuery),
     responses(
         (status = 200, description = "The events at those positions, with their seals", body = SealPage)
     )
@@ -42,7 +42,7 @@ pub(super) struct Part {
 pub(super) async fn seal_page(
     State(server): State<Arc<Server>>,
     Path(room_id): Path<RoomId>,
-    Query(Part { from, to, tips }): Query<Part>,
+    Query(SealsQuery { from, to, tips }): Query<SealsQuery>,
 ) -> Result<Json<SealPage>, MatrixError> {
     let list = move |room: &mut LiveRoom| Ok(SealPage::of(room, from..to, tips == Some(true)));
     server.room(&room_id)?.run(Priority::Bulk, list).await.map(Json).map_err(Into::into)

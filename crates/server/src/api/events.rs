@@ -50,7 +50,7 @@ struct Refused {
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
-pub(super) struct Part {
+pub(super) struct ExportQuery {
     /// How many events to leave out at the start. A server keeps its events in the order in which
     /// it resolved them, so this carries on from an earlier export of that many lines.
     #[serde(default)]
@@ -135,7 +135,7 @@ async fn acknowledge(
     get,
     path = "/_roomstate/v1/rooms/{room_id}/export",
     operation_id = "export_events",
-    params(("room_id" = String, Path), Part),
+    params(("room_id" = String, Path), ExportQuery),
     responses(
         (status = 200, description = "The resolved events, one a line, ancestors first", body = super::Binary, content_type = "application/x-ndjson")
     )
@@ -143,7 +143,7 @@ async fn acknowledge(
 pub(super) async fn export(
     State(server): State<Arc<Server>>,
     Path(room_id): Path<RoomId>,
-    Query(Part { from }): Query<Part>,
+    Query(ExportQuery { from }): Query<ExportQuery>,
 ) -> Result<impl IntoResponse, MatrixError> {
     let room = server.room(&room_id)?;
     room.run(Priority::Live, |_| Ok(())).await?;

@@ -130,7 +130,7 @@ pub(super) async fn forget_join(
 }
 
 #[derive(Deserialize, IntoParams)]
-pub(super) struct Wanted {
+pub(super) struct JoinStateQuery {
     /// With `state_key`, asks for one entry.
     #[serde(rename = "type")]
     event_type: Option<String>,
@@ -166,7 +166,7 @@ struct Entry {
     get,
     path = "/_roomstate/v1/rooms/{room_id}/join/state",
     operation_id = "get_join_state",
-    params(("room_id" = String, Path), Wanted),
+    params(("room_id" = String, Path), JoinStateQuery),
     responses(
         (status = 200, description = "A page of the state before the join", body = Page)
     )
@@ -174,7 +174,7 @@ struct Entry {
 pub(super) async fn state(
     State(server): State<Arc<Server>>,
     Path(room_id): Path<RoomId>,
-    Query(wanted): Query<Wanted>,
+    Query(wanted): Query<JoinStateQuery>,
 ) -> Result<Json<Page>, MatrixError> {
     let file = server.joins.get(&room_id)?.whole_state();
     let file = file.ok_or_else(|| {
