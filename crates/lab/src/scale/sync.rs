@@ -91,12 +91,16 @@ impl Syncing {
         theirs.contacts.iter().for_each(|name| self.tell(Input::Introduced(name.as_str().into())));
 
         let mut pull = Pull::new(world.clock.now(), request, &theirs, world.timers.transfer_turn);
-        let outcome = match self.take_steps(&mut pull, leader, &theirs).await {
+        let mut last_timestamp = None;
+        let outcome = match self.take_steps(&mut pull, leader, &theirs, &mut last_timestamp).await {
             Some(Ending::UpToDate) => Outcome::UpToDate { caught_up: true },
             Some(Ending::Later) => Outcome::Ahead,
             Some(Ending::Failed(_)) | None => Outcome::Unhelpful,
         };
-        let has_all = matches!(outcome, Outcome::UpToDate { .. }) && !theirs.amid_backlog;
+        let age = |at| Duration::from_millis(world.clock.now().unix_ms.abs_diff(at));
+        let has_reached_present = last_timestamp.is_some_and(|at| age(at) < world.timers.settling);
+        let has_all = matches!(outcome, Outcome::UpToDate { .. })
+            && (!theirs.amid_backlog || has_reached_present);
         if pull.has_transfer() && has_all {
             self.note_backlog(false);
         }
@@ -122,7 +126,13 @@ impl Syncing {
     }
 
     /// Carries out a pull. Returns `None` if the leader has stopped answering.
-    async fn take_steps(&self, pull: &mut Pull, leader: Server, theirs: &Heads) -> Option<Ending> {
+    async fn take_steps(
+        &self,
+        pull: &mut Pull,
+        leader: Server,
+        theirs: &Heads,
+        last_timestamp: &mut Option<i64>,
+    ) -> Option<Ending> {
         let world = &self.world;
         loop {
             let answer = match pull.poll_action()? {
@@ -144,7 +154,7 @@ impl Syncing {
                     let knows_first = world.room(self.server).log.has(*listed.first()?);
                     Answer::Listed { knows_first, lacking: self.lacking(listed) }
                 }
-                Step::Fetch(ids) => self.fetch(pull, leader, &ids).await?,
+                Step::Fetch(ids) => self.fetch(pull, leader, &ids, last_timestamp).await?,
                 Step::End(ending) => return Some(ending),
             };
             pull.handle(world.clock.now(), answer);
@@ -195,7 +205,14 @@ impl Syncing {
     }
 
     /// Fetches events from the leader alone, and inserts them a slice of time at a time.
-    async fn fetch(&self, pull: &Pull, leader: Server, ids: &[EventId]) -> Option<Answer> {
+    /// `last_timestamp` becomes that of the last event that was new.
+    async fn fetch(
+        &self,
+        pull: &Pull,
+        leader: Server,
+        ids: &[EventId],
+        last_timestamp: &mut Option<i64>,
+    ) -> Option<Answer> {
         let (world, name) = (&self.world, self.world.network.name(leader));
         let keeps_transfer = |events| {
             let mut sync = world.residents[self.server].sync.borrow_mut();
@@ -216,6 +233,9 @@ impl Syncing {
                     self.note_backlog(true);
                 }
                 let (new, holds_all) = world.insert(self.server, batch, costs::BACKLOG_EVENT);
+                let newest = world.room(self.server).log.newest().filter(|_| new > 0);
+                *last_timestamp =
+                    newest.map(|it| world.events.borrow().get(it).timestamp).or(*last_timestamp);
                 self.gossip.retry_waiting(self.server);
                 world.network.work(self.server, Duration::ZERO).await;
                 inserted += new;
