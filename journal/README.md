@@ -74,6 +74,7 @@ Both sides of a trade-off were built and measured for [the store](store.md), [st
 - [members.md](members.md): taking part in a room by checking proofs.
 - [sealed-and-step-frames.md](sealed-and-step-frames.md): following a room while the witnesses are down, and why that was removed.
 - [unmerged-events.md](unmerged-events.md): why timelines lost and delayed the messages of a burst.
+- [delivery-to-members.md](delivery-to-members.md): where a message waits on its way to members, and what still misses the target.
 - [members-beside-synapse.md](members-beside-synapse.md): answering Synapse without holding the room.
 - [members-under-attack.md](members-under-attack.md): why only witnesses can refuse a member's event.
 
