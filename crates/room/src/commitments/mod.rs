@@ -373,7 +373,8 @@ impl Commitments {
         self.committed.iter().filter_map(|(state, it)| Some((*state, it, it.sketch.as_ref()?)))
     }
 
-    fn is_present(&self, state: StateId) -> bool {
+    /// Whether the tries of `state` are in memory, and are present ones.
+    pub fn is_present(&self, state: StateId) -> bool {
         self.committed.get(&state).is_some_and(|committed| committed.sketch.is_some())
     }
 

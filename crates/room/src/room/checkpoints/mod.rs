@@ -127,10 +127,11 @@ impl<L: Log> Room<L> {
     pub fn prepare_for_child(&mut self, parents: &[EventId]) -> bool {
         let Ok(events) = self.all_resolved(parents) else { return true };
         let Dag { history, commitments, .. } = &self.dag;
+        let is_near = |&parent: &Event| commitments.is_present(history.before(parent));
         // The result of a merge that is not worked out yet will be near one of its parents.
         let wanted = match events.len() > 1 && history.has_resolved(&events) {
             true => parents,
-            false if events.iter().any(|&it| commitments.has(history.before(it))) => return true,
+            false if events.iter().any(is_near) => return true,
             false => &parents[..parents.len().min(1)],
         };
         let Ok(state) = self.state_after(wanted) else { return true };
