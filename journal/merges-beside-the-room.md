@@ -4,7 +4,7 @@
 every resident for 7 to 9 s.
 
 **Decision.** Large merges are worked out on another thread. Only events merge far branches in a large room, and lagging branches wait while other
-servers' merges do. The stall is gone, but it was only one of several causes. The storm still collapsed.
+servers' merges do. The stall is gone, but it was only one of several causes. The storm still collapsed, until [the next entry](heal-in-slices.md).
 
 Every run below had 96 machines of two cores, the full room, 3,000 newcomers in 600 s, attackers, and seed 3. We read the slow jobs in a few residents'
 logs, and stopped most runs a minute or two after the heal. Each is one run.
