@@ -4,6 +4,7 @@ use std::time::Instant;
 
 use axum::Router;
 use roomstate_event::{EventId, Pdu, SigningKey, Template};
+use roomstate_protocol::Timers;
 use serde_json::json;
 
 use crate::abusing::{export, send};
@@ -189,7 +190,7 @@ fn a_stranger_s_join_brings_no_ancestors_that_are_cut_off_from_the_room() {
     *stranger.stock.lock() = junk.to_vec();
     let _ = send(&stranger.server, &node, &[join]);
     // The ancestors are fetched at once, and nothing shows that they have been dropped.
-    std::thread::sleep(std::time::Duration::from_secs(2));
+    std::thread::sleep(4 * *Timers::DEFAULT.missing_ancestors.start());
     assert_unknown(&node, &junk);
 }
 
