@@ -110,7 +110,7 @@ These are in the order in which they happened.
 - [bursts.md](bursts.md): fewer packets, and a fix for late notaries that caused a third collapse.
 - [storm-with-members.md](storm-with-members.md): checking every delivery, and what a paused witness and a slow disk did to the tail.
 - [collapse-with-attackers.md](collapse-with-attackers.md): how the full storm collapsed once it had attackers.
-- [full-size.md](full-size.md): 4,000 simulated servers in one process, and two more collapses that they showed.
+- [full-size.md](full-size.md): 4,000 simulated servers in one process, and three more collapses that they showed.
 - [merges-beside-the-room.md](merges-beside-the-room.md): moving large merges to another thread, and why that was not enough.
 - [heal-in-slices.md](heal-in-slices.md): what ended the collapse, and the seconds in which every resident stood still.
 

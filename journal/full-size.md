@@ -4,9 +4,9 @@
 slow to learn from.
 
 **The decision.** `roomstate-lab scale` runs the real state machines of 4,000 servers against
-[a model](../docs/contributors/simulation.md#the-full-size) of the room and the network. It found two more collapses, and each
-changed how parents are chosen: further merges of lagging branches wait for each other, and a server moves on to its own merge of
-half a backlog. With both changes, the model keeps within every limit.
+[a model](../docs/contributors/simulation.md#the-full-size) of the room and the network. It found three more collapses, and each
+changed how parents are chosen: further merges of lagging branches wait for each other, a server moves on to its own merge of
+half a backlog, and it takes another server's merge in place of repeating it. With those changes, the model keeps within every limit.
 
 The model lacks a witness's limit on feeds' merges, and the threads on which a real room works out large merges, so it charges each merge to the one core.
 
@@ -36,6 +36,19 @@ Seeds 2 to 5 make 7, 13, 21 and 6 large merges now. Before, in runs that ended 2
   similar merge for much less. The duplicate merges would still be made.
 - We did not try giving each resident other branches to merge, which would make the duplicates useful.
 
+### Do the pauses in a series still help?
+
+The test for this compared two runs of one seed, and a later change turned it red. It had passed by luck. The model had also fallen behind the server, which in a large room
+leaves merges to dummy events, and lets its own wait for other servers'. We gave the model both, and were ready to remove the pauses.
+
+| Large merges, with and without the pauses | |
+|---|---|
+| 40 residents and 1,500 newcomers in 60 s, seeds 1 to 10, before the fixes of the third collapse | 70 and 83 in all, and more with the pauses in two seeds |
+| 100 residents and 3,000 newcomers in 60 s, six seeds, at `9e7b927` | 12 to 16, and 30 to 48. Five of the six break a limit without them |
+| `Parents` alone: 20 residents and 300 lagging branches, 20 seeds | 60 to 82, and 220 to 237 |
+
+So the old test's storm was too small to show anything, and the pauses stay. The last row is the test now.
+
 ## The second collapse: one resident with a slow backlog
 
 At full size there were still 148 large merges, and 124 after other changes, at about three a second from 37 s after the heal. With 1,000 servers there were five.
@@ -62,28 +75,46 @@ After further changes to the choice of parents, seed 1 made 7, and still failed 
 Small runs had hidden it because their backlogs are never that slow. It needs no attacker, only a resident that stands still for a while at the heal,
 which is also what [the storm with attackers](collapse-with-attackers.md) had. We have not shown that it happened there.
 
+## The third collapse: residents whose backlog never ends
+
+The larger of those storms broke limits with every mechanism on. In seven seeds of ten the joins' p99 was 2.2 to 5.1 s. In the seed that we traced, about 30 dummy events came within three seconds, 25 s after the heal.
+
+A resident whose leader was itself amid a backlog did not count its own as ended, so residents kept each other in that condition. They held a merge of both sides, but did not move to it.
+When no ban had come for 15 s, each made a merge of its own. Now a resident whose dummy event is due first moves to another server's merge. Storms on real
+machines had meanwhile led to two more changes: a backlog ends once a transfer has reached the present, and users' events leave the other side to a dummy event.
+
+| Large merges, and the joins' p99 in s | Seed 1 | Seed 3 | Seed 6 | Seed 7 |
+|---|---|---|---|---|
+| Before | 39, 4.0 | 42, 5.1 | 43, 2.9 | 46, 3.0 |
+| Moving to another server's merge | 15, 0.9 | 25, 1.7 | 34, 1.4 | 19, 0.9 |
+| … and the other side left to a dummy event | 16, 0.8 | 14, 0.8 | 18, 0.8 | 44, 4.6 |
+| All three changes, at `9e7b927` | 12, 0.9 | 16, 0.8 | 15, 0.6 | 15, 0.8 |
+
+These are seeds that had failed. **We did not run the other two changes without the first**, so it may add little now. The storm of 40 residents has become
+dearer: ten seeds make 9 to 16 large merges, where they made 4 to 12. All ten keep within every limit, where one did not.
+
 ## What grows with the federation
 
-One run each, with seed 1, ten minutes, a quarter of the servers as residents, and the same 40,000 users an hour and 50,000 conflicts.
+One run each at `9e7b927`, with seed 1, ten minutes, a quarter of the servers as residents, and the same 40,000 users an hour and 50,000 conflicts.
 
     roomstate-lab scale --residents 62 --newcomers 188        # then 250 and 750, and 1000 and 3000
 
 | Servers | 250 | 1,000 | 4,000 |
 |---|---|---|---|
-| A verified join, p50 / p99 in ms | 247 / 572 | 237 / 702 | 220 / 578 |
-| … p99 in the 30 s after the heal | 601 | 909 | 1,026 |
+| A verified join, p50 / p99 in ms | 252 / 572 | 237 / 702 | 220 / 587 |
+| … p99 in the 30 s after the heal | 608 | 909 | 984 |
 | Joins that count, and others | 157, 25 | 606, 119 | 2,533, 367 |
-| Templates asked for, and events signed, for each join | 11.2, 1.01 | 10.6, 1.00 | 11.1, 1.01 |
-| Large merges | 4 | 7 | 6 |
-| The last resident that was never down has merged, in s | 13.2 | 16.1 | 18.5 |
-| Requests that a resident serves, median and most | 2,009, 18,118 | 1,173, 61,304 | 1,210, **132,698** |
-| Messages that it sends, median, in thousands | 40 | 43 | 63 |
-| Its connections, median and most | 99, 192 | 101, 522 | 106, **2,148** |
-| Its processor time in s, median and most | 10, 14 | 11, 22 | 12, **44** |
-| A newcomer's connections, median | 16 | 16 | 16 |
+| Templates asked for, and events signed, for each join | 11.3, 1.01 | 10.6, 1.00 | 11.0, 1.01 |
+| Large merges | 5 | 6 | 10 |
+| The last resident that was never down has merged, in s | 13.4 | 16.1 | 19.5 |
+| Requests that a resident serves, median and most | 1,995, 18,802 | 1,145, 55,685 | 1,206, **122,238** |
+| Messages that it sends, median, in thousands | 39 | 43 | 63 |
+| Its connections, median and most | 102, 163 | 102, 454 | 108, **1,964** |
+| Its processor time in s, median and most | 11, 14 | 11, 22 | 13, **39** |
+| A newcomer's connections, median | 17 | 15 | 16 |
 
-The median resident's connections do not grow, nor do the large merges, nor does anything that a newcomer does. Its messages grow with the room's events.
-**The most popular witness's requests, connections and processor time grow with the federation**, and 95% of those requests are questions.
+The median resident's connections do not grow, nor does anything that a newcomer does. The large merges double. Its messages grow with the room's events.
+**The most popular witness's requests, connections and processor time grow with the federation**, and 96% of those requests are questions.
 The time until all have merged grows slowly. The joins that do not count had no honest contact or too few witnesses in reach, and more than half of them never finish, since the model does not repeat a join.
 
 As a check, `--residents 100` once gave 199 / 592 ms for joins, and both sides merged after 12 s in the median and 17 s at most. An earlier storm of that size on
@@ -91,10 +122,13 @@ As a check, `--residents 100` once gave 199 / 592 ms for joins, and both sides m
 
 ## What the mechanisms are worth
 
-**Deferred merges** decide everything. Without them the full size makes 133 large merges, the worst resident works out 1,212, and over 1% of the joins fail.
+**Deferred merges** decide everything. Without them an earlier model of the full size made 133 large merges, the worst resident worked out 1,212, and over 1% of the joins failed.
+With dummy events, 40 residents and 200 newcomers make 437 to 635 large merges in place of 2 to 6, in each of eight seeds. That run also sets the waits for another server's merge and for a
+feed's dummy event to zero. While those two remain there are 28 to 56, which breaks no limit.
 
 **The pre-heal parents** act for 24 s of the ten minutes. The limit on joins that are too new for a witness was 4% of *all* joins, so the full size passed without
 them. That was the test's fault. It now also limits their share of the joins in the 30 s after the heal. We set that 8% between the figures of seeds 1 and 2, and ran seed 3 afterwards.
+The table is from the model without dummy events. At `9e7b927`, seed 1 has 15 such joins with the mechanism and 46 without, and a p99 of 984 and 1,747 ms.
 
 | Of about 355 joins after the heal | Seed 1 | Seed 2 | Seed 3 |
 |---|---|---|---|

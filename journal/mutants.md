@@ -24,8 +24,8 @@ of 271 had led to eight tests, of which the most important has a moderator demot
 | `certificate`, without its tests of limits | 423: trust, statements, steps, frames | 260 | 188 | 27 | 1 | 44 |
 | `protocol` | 577: the join's quorum and templates, admission, budgets, keys, readiness | 423 | 257 | 94 | 19 | 53 |
 
-Not run: `resolve`'s `History`, `certificate`'s chunks and `history`, and most of `protocol`, including the choice of
-parents, sync and the feed.
+Not run: `resolve`'s `History`, and `certificate`'s chunks and `history`. Of the rest of `protocol` we ran
+[a sample](#a-sample-of-the-rest-of-protocol).
 
 ## The gaps that mattered
 
@@ -50,6 +50,15 @@ We then ran those files again, and the new state machines of the join for the fi
 The three in `resolve` are equivalent. That round led to further tests: of unmerged messages, which seven of the frames'
 survivors are about, of the power order outside a merge, and of which range a source is asked for. Those seven are now
 caught. Two others are left, in a shortcut past the rules for a message that cites the current entries.
+
+## A sample of the rest of `protocol`
+
+The choice of parents, sync, the feed, witnessing and replicas have 1,565 mutants. **We ran 256 of them, drawn at random:** 177 were
+caught, 53 missed, 10 timed out and 16 did not build. So the crate's own tests miss about one in four or five of those that build.
+
+We wrote tests for what the survivors showed to have none here: whom a newcomer has disputed, which replicas are awaited after a loss, the slot
+for our own last event, what ends a shared choice of parents, which unmerged branches members see, and a witness's times without a snapshot.
+We did not run the mutants again. Many of the other survivors change whom a room syncs with next, or when a merge is due. That gap is open.
 
 ## What survives, and why we left it
 
