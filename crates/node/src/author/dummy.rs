@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use roomstate_event::{EventId, Pdu};
+use roomstate_event::{EventId, Pdu, SigningKey};
 use roomstate_federation::now;
 use roomstate_protocol::Timers;
 use roomstate_protocol::merges::ancient_merge_delay;
@@ -48,12 +48,10 @@ impl Author {
         loop {
             let (parents, key) = (parents.clone(), self.key.clone());
             let merge = move |room: &mut LiveRoom| {
-                // Another resident's merge may have been faster.
-                if is_heal && !room.present().has_other_side() {
+                if is_overtaken(room, is_heal)? {
                     return Ok(());
-                }
-                if now().time < deadline {
-                    room.require_merged(&parents, key.server().into())?;
+                } else if now().time < deadline {
+                    require_turn(room, &parents, &key)?;
                 }
                 let senders = senders(room)?;
                 let unsigned = draft_dummy(room, senders, parents)?;
@@ -113,6 +111,28 @@ impl Author {
             }
         }
         Ok(())
+    }
+}
+
+/// Whether another resident's merge has made ours unnecessary, or most likely will. If every resident
+/// sent the merge that it had once chosen, each of those would make more of them wait and choose one.
+fn is_overtaken(room: &mut LiveRoom, is_heal: bool) -> Result<bool, JobError> {
+    let mut present = room.present();
+    Ok(match is_heal {
+        true => !present.has_other_side(),
+        false => present.awaits_foreign_merge() && present.restrictions()?.is_empty(),
+    })
+}
+
+/// Refuses with a retry hint until other servers' large merges are done, and then ours is.
+fn require_turn(
+    room: &mut LiveRoom,
+    parents: &[EventId],
+    key: &SigningKey,
+) -> Result<(), JobError> {
+    match room.present().awaits_foreign_merge() {
+        true => Err(JobError::overloaded("another server's merge goes first")),
+        false => room.require_merged(parents, key.server().into()),
     }
 }
 

@@ -149,7 +149,11 @@ impl Deferred {
         self.foreign_merge_until = now + self.timers.foreign_merge;
     }
 
-    /// Whether another server's large merge is being worked out, or was a moment ago.
+    pub fn awaits_foreign_merge(&self, now: Time) -> bool {
+        now < self.foreign_merge_until
+    }
+
+    /// Whether another server's large merge is being worked out, or was within a quiet period.
     pub fn expects_merge(&self, now: Time) -> bool {
         self.foreign_merge_until > Time::ZERO && now < self.foreign_merge_until + self.quiet_period
     }

@@ -511,6 +511,11 @@ impl Parents {
         self.deferred.expect_merge(now);
     }
 
+    /// Whether such a merge is still [expected](Self::expect_merge).
+    pub fn awaits_foreign_merge(&self, now: Time) -> bool {
+        self.deferred.awaits_foreign_merge(now)
+    }
+
     /// Says that many events are about to arrive at once.
     pub fn expect_backlog(&mut self, now: crate::Now, room: &mut impl Graph) {
         if !self.is_amid_backlog(now.time) {

@@ -263,6 +263,11 @@ impl Present<'_> {
         self.memory.parents.expect_merge(now().time);
     }
 
+    /// Whether such a merge is being worked out, or was a moment ago.
+    pub fn awaits_foreign_merge(&self) -> bool {
+        self.memory.parents.awaits_foreign_merge(now().time)
+    }
+
     /// Says that many events are about to come at once.
     pub fn expect_backlog(&mut self) {
         match (self.standing.is_serving(), self.parts()) {
