@@ -92,8 +92,11 @@ pub(super) fn begin(room: &mut LiveRoom) -> Result<Vec<Begun>, JobError> {
     let mut begun = Vec::new();
     while let Some(request) = room.door.lanes.begin_next() {
         let detached = room.detach_merge(&request.parents)?;
-        // New events wait for the merges of a heal, and a room that is catching up waits for all.
-        let can_wait = request.lane == Lane::Ancient && room.standing().is_serving();
+        // New events wait for the merges of a heal, and for those that other servers have resolved
+        // and build on. A room that is catching up waits for all.
+        let can_wait = request.lane == Lane::Ancient
+            && request.need < Need::ResolvedElsewhere
+            && room.standing().is_serving();
         let pace = if can_wait { Pace::Polite } else { Pace::Full };
         begun.push(Begun { request, detached, pace, incarnation: room.incarnation() });
     }
