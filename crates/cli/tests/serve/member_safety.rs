@@ -7,13 +7,13 @@ use std::sync::Arc;
 
 use axum::response::IntoResponse;
 use roomstate_certificate::frame::Age;
-use roomstate_event::Pdu;
+use roomstate_event::{EventId, Pdu};
 use roomstate_node::{LiveRoom, Priority};
 use roomstate_protocol::feed::wire::PageRequest;
 use serde_json::{Value, json};
 
 use crate::harness::{BINARY, Node, eventually, room_path};
-use crate::members::Harbor;
+use crate::members::{Harbor, event_id};
 use crate::redacting::{SECRET, disk_has_secret, has_secret};
 use crate::rogue::{Cast, Rogue, room_of};
 use crate::settling::not_now;
@@ -177,6 +177,34 @@ fn a_late_retry_at_a_member_gets_the_same_signed_event() {
     let first = member.in_room(&harbor.room, "send", message.clone()).json;
     eventually(|| harbor.standing(&member)["unconfirmed"] == 0);
     assert_eq!(member.in_room(&harbor.room, "send", message).json["event"], first["event"]);
+}
+
+#[test]
+fn a_redaction_erases_a_message_whose_place_in_the_index_a_member_has_lost() {
+    let harbor = Harbor::new(4, "12");
+    let (mut member, host) = (harbor.member(), &harbor.residents[0]);
+    let (mut reader, target) = (harbor.reader(), harbor.alice_says(SECRET));
+    reader.until(&member, &target);
+    member.kill();
+    let database = rusqlite::Connection::open(member.path("data/server.db")).unwrap();
+    database.execute_batch("PRAGMA wal_checkpoint(TRUNCATE)").unwrap();
+    drop(database);
+    let (create, id): (EventId, EventId) =
+        (harbor.room.replace('!', "$").parse().unwrap(), target.parse().unwrap());
+    let (path, key) =
+        (member.path("data/server.db"), [&create.as_bytes()[..16], id.as_bytes()].concat());
+    let mut bytes = fs::read(&path).unwrap();
+    let places = Vec::from_iter((0..bytes.len()).filter(|&at| bytes[at..].starts_with(&key)));
+    assert!(!places.is_empty());
+    places.into_iter().for_each(|at| bytes[at + key.len() - 1] ^= 1);
+    fs::write(&path, bytes).unwrap();
+    member.start();
+
+    let redaction = json!({"sender": host.user("alice"), "type": "m.room.redaction", "content": {"redacts": target}});
+    let redaction = event_id(&host.in_room(&harbor.room, "send", redaction));
+    let timeline = || member.get(&room_path(&harbor.room, "timeline?limit=500"));
+    eventually(|| timeline().json["events"].to_string().contains(&redaction));
+    assert!(!has_secret(&timeline().bytes));
 }
 
 #[test]

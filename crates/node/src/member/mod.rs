@@ -35,7 +35,7 @@ use roomstate_federation::{Client, now};
 use roomstate_protocol::Timers;
 use roomstate_protocol::feed::Recency;
 use roomstate_protocol::witness::Age;
-use roomstate_store::Database;
+use roomstate_store::{Cause, Database};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
@@ -188,6 +188,10 @@ impl Members {
             // The timeline may have lost its end, whose positions will now hold other events.
             if losses.iter().any(|loss| loss.room_id.is_none()) {
                 progress.timeline.epoch = rand::random();
+            }
+            if losses.iter().any(|loss| loss.room_id.is_none() && loss.cause == Cause::Damaged) {
+                let (records, tables) = (&members.services.context.records, Tables::of(&create));
+                records.transact(|database| tables.discard_timeline(database, &mut progress))?;
             }
             let age = progress.age(&members.services.witnesses.clocks(), policy.threshold());
             let view = View { progress, recency: Recency::restored(now().time, age), outbox };

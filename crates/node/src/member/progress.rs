@@ -182,6 +182,20 @@ impl Tables {
         unwanted.iter().try_for_each(|key| database.delete(table, key))
     }
 
+    /// Empties a timeline of which any rows may be lost. A redaction could not find an event whose
+    /// position is gone, and would leave its content there.
+    pub fn discard_timeline(
+        self,
+        database: &mut Database,
+        progress: &mut Progress,
+    ) -> io::Result<()> {
+        for table in [TIMELINE, POSITIONS, REDACTED, ANCHORS] {
+            self.retain(database, table, |_| false)?;
+        }
+        progress.timeline.first = progress.timeline.next;
+        self.store_progress(database, progress)
+    }
+
     /// Deletes all but the timeline's rows.
     pub fn erase(self, database: &mut Database) -> io::Result<()> {
         let tables = [ROOMS, PROGRESS, OUTBOX, TRANSACTIONS, REDACTED];
