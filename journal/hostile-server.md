@@ -46,6 +46,23 @@ These were new:
   than the attacker, which saw only a marked word in a request.
 - The checker's mistake was to call it a leak when a newcomer shows its own join to a contact that its operator had named.
 
+## Bad signatures under many keys
+
+Two of 10,000 seeds at `225d420`, 7971287 and 7971800, were killed at the limit of 120 CPU-seconds, where a seed usually takes about one. Our first guess was
+an endless loop. But the simulated clock still moved, and a profile showed almost nothing but single Ed25519 checks.
+
+In both, one of the attacker's names showed a new key for each request, under one ID, and had signed a flood of 1,500 events with a key that no notary had got. Its other names
+listed that flood in their logs, without hints. Every pull from them tried each signature under every known key, and then sought another key, which the attacker gladly showed.
+Each key was tried four times: for the batch, again to name the error, and both once more after the search. The leader was charged for one check. So this was a hole in promise 5, although
+the checker does not measure processor time.
+
+Now such events skip the batch, the second pass tries only the new keys, and the leader pays for every candidate. Both seeds then passed, in 22 and 90 CPU-seconds of a dev build,
+which without the fix was killed on both. `admitting::a_member_pays_for_each_key_…` fails without the charge.
+
+We did not give up on a signer after its first bad signature. That would be cheaper, but a valid event without a hint could then be dropped for ever because of its neighbour.
+
+**What is left.** Only a pull's leader pays for each candidate. Pushed events, backfill and a pull's helpers do not, and the charge comes after the work. A notary holds at most 32 documents for one server.
+
 ## With the fixes taken out
 
 `tools/planted-bugs/run --only-simulated`:

@@ -334,6 +334,29 @@ fn a_member_pays_for_the_bad_signatures_that_it_has_us_pull() {
     eventually(|| metric(&node, "over_budget_total") > 0);
 }
 
+/// At the price of one check each, these events would never use up the budget.
+#[test]
+fn a_member_pays_for_each_key_that_a_bad_signature_is_tried_under() {
+    let node = Node::new().with("--set", "limits.sender_cpu_percent=1").started();
+    let room_id = node.create_room(json!({"creator": node.user("ada")}));
+    let member = Attacker::new(&room_id);
+    let join = member.join(&node);
+    let (name, own) = (&member.server.name, member.server.client.signing_key());
+    let key = |number: u8| SigningKey::from_seed(name, own.key_id(), [number; 32]);
+    for key in (1..100).map(|number| key(number).verifying_key()).chain([own.verifying_key()]) {
+        let choice = json!({"server": name, "key_id": own.key_id(), "key": key});
+        assert_eq!(node.post("/_roomstate/v1/keys/approve", &choice.to_string()).status, 200);
+    }
+    let forge = |_| {
+        let draft = member.draft(&[join.id()], &[join.id()], 0);
+        draft.build(join.version()).unwrap().sign(&key(100))
+    };
+    member.offer_ancestors(&Vec::from_iter((0..200).map(forge)));
+    let path = member.path(&format!("heads?newest={}", EventId::from_bytes([7; 32])));
+    assert!(member.server.is_answered(member.server.client.get(&node.name, path)));
+    eventually(|| metric(&node, "over_budget_total") > 0);
+}
+
 #[test]
 fn a_restart_does_not_give_a_server_its_allowance_for_waiting_events_back() {
     let (mut node, room_id) = node_with_room("public");

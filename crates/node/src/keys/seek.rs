@@ -28,6 +28,9 @@ const MAX_PAGES: usize = 256;
 const MAX_SEARCHES_FOR_REQUESTS: usize = 128;
 const DISPUTES_AT_ONCE: usize = 16;
 
+/// Signature checks that are ready to run.
+type Checks = Box<dyn FnOnce() -> Vec<Result<Verified, Unverified>> + Send>;
+
 /// The body of `POST /_roomstate/v1/rooms/{room_id}/keys` between servers.
 #[derive(Default, Serialize, Deserialize)]
 #[serde(default)]
@@ -124,12 +127,14 @@ impl RoomKeys {
     }
 
     /// Those of a server's events that are validly signed, in order. The keys that they lack are
-    /// sought first. `check` runs [`verify_all`](Self::verify_all) on a thread of the caller's choice.
-    pub async fn verify_all_seeking<F: Future<Output = Vec<Result<Verified, Unverified>>>>(
+    /// sought first. `run` does the checks, which block, on a thread of the caller's choice.
+    pub(crate) async fn verify_all_seeking<
+        F: Future<Output = Vec<Result<Verified, Unverified>>>,
+    >(
         &self,
         events: Vec<Pdu>,
         deliverer: &str,
-        check: impl Fn(Arc<[Pdu]>) -> F,
+        run: impl Fn(Checks) -> F,
     ) -> Vec<Verified> {
         let events: Arc<[Pdu]> = events.into();
         let (create, others): (Vec<_>, Vec<_>) =
@@ -137,12 +142,16 @@ impl RoomKeys {
         let own = self.store.own_sources();
         own.seek(own.unknown_keys(create), Some(deliverer)).await;
         self.seek(self.unknown_keys(others), Some(deliverer)).await;
-        let mut outcomes = check(events.clone()).await;
+        let tried =
+            self.with_keys(|keys| keys.only_of(events.iter().flat_map(Pdu::required_signers)));
+        let (room, all) = (self.clone(), events.clone());
+        let mut outcomes = run(Box::new(move || room.verify_all(&all))).await;
         let errors = outcomes.iter().filter_map(|outcome| outcome.as_ref().err());
         let bad = errors.filter(|error| matches!(error, Unverified::Bad(_)));
         let disputed = BTreeSet::from_iter(bad.filter_map(|error| self.key_wanted_by(error)));
         if disputed.len() > self.seek(disputed.into_iter().collect(), Some(deliverer)).await.len() {
-            outcomes = check(events).await;
+            let room = self.clone();
+            outcomes = run(Box::new(move || room.verify_again(&events, outcomes, &tried))).await;
         }
         outcomes.into_iter().flatten().collect()
     }

@@ -122,6 +122,10 @@ impl Sources {
         );
         let received = Vec::from_iter(try_join_all(parts).await?.into_iter().flatten());
         let fetching = began.elapsed();
+        // The leader pays, so a helper must not be able to multiply the bill.
+        if self.leader == *name {
+            self.checks.fetch_add(self.room.keys().further_checks(&received), Ordering::Relaxed);
+        }
         let checked =
             self.syncing.keep_verified(self.room.keys(), received, name, self.room.pace()).await;
         if began.elapsed() > TIMERS.sync_round && !self.room.is_in_background() {
@@ -193,11 +197,11 @@ impl Syncing {
         if events.is_empty() {
             return Vec::new();
         }
-        keys.verify_all_seeking(events, carrier, |events| async move {
+        keys.verify_all_seeking(events, carrier, |checks| async move {
             // The turn goes with the work, which runs on even if our caller does not wait for it.
-            let (turn, keys) = (self.checking.clone().acquire_owned().await, keys.clone());
+            let turn = self.checking.clone().acquire_owned().await;
             let check = move || {
-                let outcomes = keys.verify_all(&events);
+                let outcomes = checks();
                 drop(turn);
                 Ok(outcomes)
             };

@@ -66,8 +66,46 @@ impl RoomKeys {
     pub fn verify_all(&self, events: &[Pdu]) -> Vec<Result<Verified, Unverified>> {
         let keys =
             self.with_keys(|keys| keys.only_of(events.iter().flat_map(Pdu::required_signers)));
-        let passed = roomstate_event::verify_all(events, &keys, rand::random());
+        let secret = rand::random();
+        // A batch has to try such keys one by one, and `judge` would then try them all again.
+        let passed = match events.iter().any(|event| further_candidates(event, &keys) > 0) {
+            true => vec![false; events.len()],
+            false => roomstate_event::verify_all(events, &keys, secret),
+        };
         events.iter().zip(passed).map(|(event, passed)| self.judge(event, passed, &keys)).collect()
+    }
+
+    /// Revises the `outcomes` that the keys in `tried` have given. It blocks. A server can have any
+    /// number of keys under one ID, so only an event that a new key has signed is checked in full.
+    pub(super) fn verify_again(
+        &self,
+        events: &[Pdu],
+        outcomes: Vec<Result<Verified, Unverified>>,
+        tried: &Keys,
+    ) -> Vec<Result<Verified, Unverified>> {
+        let keys =
+            self.with_keys(|keys| keys.only_of(events.iter().flat_map(Pdu::required_signers)));
+        let mut new = Keys::default();
+        for (server, key_id, key) in keys.iter().filter(|it| !tried.contains(it.0, it.1, it.2)) {
+            new.insert(server, key_id, *key);
+        }
+        let may_pass = |event: &Pdu| {
+            self.is_create(event)
+                || event.required_signers().any(|it| event.verify_signer(&it, &new).is_ok())
+        };
+        let again = |(event, outcome): (_, Result<_, _>)| match outcome {
+            Err(_) if may_pass(event) => self.judge(event, false, &keys),
+            settled => settled,
+        };
+        events.iter().zip(outcomes).map(again).collect()
+    }
+
+    /// How many signature checks these events may take beyond one for each signature, because
+    /// several keys have a signature's ID and no hint tells them apart.
+    pub fn further_checks(&self, events: &[Pdu]) -> usize {
+        let keys =
+            self.with_keys(|keys| keys.only_of(events.iter().flat_map(Pdu::required_signers)));
+        events.iter().map(|event| further_candidates(event, &keys)).sum()
     }
 
     /// The keys for which one of the events has no candidate. No signature is checked.
@@ -291,4 +329,15 @@ impl RoomKeys {
             Err(error) => Err(Unverified::Bad(error)),
         }
     }
+}
+
+/// The number of keys that may have made the event's required signatures, less one for each.
+fn further_candidates(event: &Pdu, keys: &Keys) -> usize {
+    let required =
+        event.signatures().filter(|it| event.required_signers().any(|signer| signer == it.server));
+    required
+        .map(|it| {
+            keys.with_id(it.server, it.key_id).filter(|key| it.hint.fits(key)).skip(1).count()
+        })
+        .sum()
 }
