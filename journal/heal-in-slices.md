@@ -30,7 +30,6 @@ up to a factor of two. Other changes went in between the rows too. So only large
 | Hashing in slices, and our own merge beside the room (`bd4bcdd`, `88fc0a2`) | 477 / 1,532 ms | 726 / 2,168 ms | 6 to 19 s |
 | Slices also where a backlog begins with two parents; a backlog ends when it reaches the present (`fd655af`, `e75d99f`) | 440 / 1,250 ms | 669 / 1,755 ms | |
 
-[The results](../docs/results/storm.md) have the full runs that followed.
 
 **Half merges.** A ban has to be merged within 30 s. A backlog that took longer made every resident merge the part that it had, and all the others work out
 that merge, which made the backlogs slower still. We first kept the deadline by refusing events until the backlog was in. A member without any power
@@ -53,10 +52,26 @@ Now the user's event stays on its side, and a dummy event merges once the result
 **The end of a backlog.** A pull did not count as the whole backlog if its leader was amid a backlog too. In a heal both sides are, so nearly every
 merge waited for its deadline. A pull whose last event is fresh now counts. The median resident had merged after 18 s instead of 24.
 
+## At full size
+
+The small storm misled us once more. [The full runs](../docs/results/storm.md) no longer collapsed, but the first had a p99 of 17 s. Over ten minutes the
+attackers' merges with ancient parents add up. Honest residents build on the children of those, so everybody needs them. After the heal each side
+lacked the other's. One took 8 to 30 s at its low priority, and they ran back to back for three minutes. Residents that waited for them made lagging branches, and those
+made more large merges: 30 in half a minute, from as many residents.
+
+Two changes followed, and each had one run, on a new seed. So we cannot say how much of the difference is theirs.
+
+- **A dummy event gives way** to other servers' merges that arrive while it waits (`16459ec`). Moving it beside the room had made that wait long, and a merge of lagging
+  branches was then sent although others had made it unnecessary. We found this by reading the code, and the logs fit it.
+- **An ancient merge that others have resolved runs at full pace** (`056d099`). Honest events wait for it, so being polite only made them late.
+
+What we would try next is to make such a merge cost less than the whole room, or to keep honest events off the descendants of a
+merge that is held back. Either removes the cause, and neither is built.
+
 ## Wrong guesses
 
 - A job of 20 s after a restart sent us looking for a bug. It was the storm's own pause of that server.
 - The first slices did nothing for the start of a backlog. We had assumed one parent there, and the generated room forks at two.
 - After that, one side's residents still stalled for 0.3 to 1 s, which our own machine did not reproduce. We guessed that a question had left
-  folded tries of the fork's state, which made the event look near (`225d420`).
+  folded tries of the fork's state, which made the event look near (`225d420`). That guess was wrong too: the stall is in the full runs' logs.
 - We expected the feeds' lane to shorten the tail. It moved the median, and the tail was elsewhere.
