@@ -205,12 +205,15 @@ fn unfolding_reaches_all_of_the_present_tries() {
     let events = harbor();
     let mut room = restarted(&room_of(&events));
     room.make_present_tries().unwrap();
+    let state = room.dag.history.before(room.dag.history.heads().next_back().unwrap());
+    // Another state is used after that one, and so is the one that is unfolded.
+    let other = room.state_before(&events[events.len() - 20].id()).unwrap();
+    assert_ne!(room.state_hash(state), room.state_hash(other));
     room.dag.checkpoints.folded_parts = 1 << PART_DEPTH;
     while room.is_folded() {
         room.unfold_some();
     }
     let (branches, dag) = (room.dag.commitments.branches(), &mut room.dag);
-    let state = dag.commitments.last_used_present().unwrap();
     for trie in Trie::BOTH {
         let (mut view, root) = dag.commitments.open(&mut dag.history, &dag.seals, state, trie);
         let Ok(_) = leaves(&mut view, root, 0, usize::MAX);
