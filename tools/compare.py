@@ -41,6 +41,8 @@ def count_merges():
 
 def lab(*arguments):
     done = subprocess.run([LAB, *arguments, "--json"], capture_output=True, text=True)
+    if dropped := done.stderr.count("Too many open files"):
+        print("SPOILT: the proxy ran out of file descriptors", dropped, "times")
     if done.returncode != 0:
         print("exit", done.returncode, done.stderr[-200:])
     return [json.loads(line) for line in done.stdout.splitlines() if line.startswith("{")]
