@@ -36,7 +36,7 @@ The fourth and the sixth have unit tests, and no measurement of their own.
 
 The storm counts the first two against the 2 s, since it takes sides by site. We left that row as strict as it was, and added one without the messages that are sent while residents merge.
 
-With all six changes, the full storm with attackers (`c3e796e`, 96 machines, seed 3) took 2.9 s in the median and 9.4 s at worst for the 86 timed messages before 230 s. After the heal its residents were overloaded
+With all six changes, the full storm with attackers (`225d420`, 96 machines, seed 3) took 2.9 s in the median and 9.4 s at worst for the 86 timed messages before 230 s. After the heal its residents were overloaded
 by merges with ancient parents, and messages took minutes. That run had no logs of members, so we do not know what the seconds before the heal are made of.
 
 ## Options that were not built
