@@ -59,7 +59,7 @@ attackers' merges with ancient parents add up. Honest residents build on the chi
 lacked the other's. One took 8 to 30 s at its low priority, and they ran back to back for three minutes. Residents that waited for them made lagging branches, and those
 made more large merges: 30 in half a minute, from as many residents.
 
-Two changes followed, and each had one run, on a new seed. So we cannot say how much of the difference is theirs.
+Two changes followed, and each had one run, on a new seed. The p99 was then 4.6 and 4.2 s, but we cannot say how much of the difference is theirs.
 
 - **A dummy event gives way** to other servers' merges that arrive while it waits (`16459ec`). Moving it beside the room had made that wait long, and a merge of lagging
   branches was then sent although others had made it unnecessary. We found this by reading the code, and the logs fit it.
