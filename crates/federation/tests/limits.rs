@@ -24,7 +24,7 @@ use tokio::time::{sleep, timeout};
 /// Only so that a broken listener fails its test and does not hang it.
 const PATIENCE: Duration = Duration::from_secs(60);
 
-/// Serves `/`, `/work`, which holds its thread, and `/hold`, which reads its body and never answers.
+/// Serves `/`, `/busy`, which holds its thread, and `/hold`, which reads its body and never answers.
 /// Counts the requests held.
 fn serve(tls: bool, limits: Limits) -> (SocketAddr, Arc<AtomicUsize>) {
     let identity = tls.then(|| Identity::self_signed("127.0.0.1").unwrap());
@@ -41,7 +41,7 @@ fn serve(tls: bool, limits: Limits) -> (SocketAddr, Arc<AtomicUsize>) {
     };
     let routes = Router::new().route("/", get(async || ())).route("/hold", post(hold));
     let work = async |Path(ms)| std::thread::sleep(Duration::from_millis(ms));
-    let routes = routes.route("/work/{ms}", get(work));
+    let routes = routes.route("/busy/{ms}", get(work));
     tokio::spawn(listener.serve(routes, pending()));
     (address, held)
 }
@@ -154,7 +154,7 @@ async fn one_address_gets_its_share_of_the_processor_on_every_transport_and_behi
         let (server, _) = serve(lane.is_some(), limits);
         let (client, began) = (trial_client(matches!(lane, Some(Lane::Join))), Instant::now());
         for _ in 0..REQUESTS {
-            let path = format!("/work/{}", WORK.as_millis());
+            let path = format!("/busy/{}", WORK.as_millis());
             match lane {
                 Some(lane) => {
                     drop(client.get(&server.to_string(), path).lane(lane).send().await.unwrap());
