@@ -2,6 +2,7 @@
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
 
 use axum::extract::{Path, Query};
 use axum::routing::{get, post};
@@ -81,6 +82,12 @@ fn serve_stock(stock: &Stock, hearsay: Arc<Mutex<Hearsay>>) -> Router<Keyring> {
         .route("/_matrix/federation/v1/event/{id}", get(event))
 }
 
+/// Tells siblings apart. Among thousands, random numbers would now and then make one event twice.
+fn unique_number() -> u32 {
+    static NEXT: AtomicU32 = AtomicU32::new(1_000_000_000);
+    NEXT.fetch_add(1, Ordering::Relaxed)
+}
+
 fn pack<'a>(events: impl Iterator<Item = &'a Pdu>) -> Vec<u8> {
     let mut packer = Packer::default();
     events.for_each(|event| packer.push(event));
@@ -134,7 +141,7 @@ impl Attacker {
             room_id: self.room_id.clone(),
             sender: self.user(),
             event_type: "m.room.message".into(),
-            content: json!({"n": rand::random::<u32>(), "body": "x".repeat(bytes)}).to_string(),
+            content: json!({"n": unique_number(), "body": "x".repeat(bytes)}).to_string(),
             prev_events: prev_events.into(),
             auth_events: auth_events.into(),
             ..Template::default()

@@ -15,9 +15,14 @@ use crate::scene::Scene;
 use crate::strangers::Stranger;
 
 const FLOOD_ADDRESS: [u8; 4] = [127, 0, 0, 2];
-/// Each has a connection of its own. Together they make more requests than one address may have.
-const CLIENTS: usize = 4;
-const REQUESTS_EACH: usize = 100;
+/// The requests under way in each flood, which are more than one address may have.
+const REQUESTS: usize = 400;
+
+/// Each client has a connection of its own. One over QUIC carries only 32 requests at once, and
+/// the server would never see those that wait for a stream.
+fn clients(quic: bool) -> usize {
+    if quic { 16 } else { 4 }
+}
 
 /// A port that passes all that it gets on to `server`, from the flood's address. It serves one client.
 async fn detour(server: SocketAddr) -> SocketAddr {
@@ -71,7 +76,7 @@ async fn flood(server: SocketAddr, path: String, quic: bool, refusals: Arc<Atomi
             tokio::time::sleep(std::time::Duration::from_millis(100)).await;
         }
     };
-    futures::future::join_all((0..REQUESTS_EACH).map(keep_asking)).await;
+    futures::future::join_all((0..REQUESTS / clients(quic)).map(keep_asking)).await;
 }
 
 #[test]
@@ -79,7 +84,7 @@ fn floods_from_one_address_over_tcp_and_quic_keep_no_newcomer_from_its_witnesses
     let (mut scene, flooder) = (Scene::new(3), Stranger::serving(Router::new()));
     let counts = [(1, false), (2, true)].map(|(witness, quic)| {
         let (server, refusals) = (scene.residents[witness].name.parse().unwrap(), Arc::default());
-        for _ in 0..CLIENTS {
+        for _ in 0..clients(quic) {
             let path = scene.remote_path("statement");
             flooder.runtime.spawn(flood(server, path, quic, Arc::<AtomicUsize>::clone(&refusals)));
         }
