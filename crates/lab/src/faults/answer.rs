@@ -32,6 +32,8 @@ pub struct Answer {
 pub struct Verifier<'a> {
     pub keys: &'a Keys,
     pub policy: &'a Policy,
+    /// Before room version 12, a history that does not reach the create event needs it named.
+    pub create: Option<EventId>,
 }
 
 impl Answer {
@@ -78,6 +80,7 @@ impl Answer {
             |text: &String| Signed::from_bytes(&BASE64_STANDARD.decode(text).ok()?).ok();
         let statements: Vec<Signed> = self.statements.iter().filter_map(statement).collect();
         let trust = Trust {
+            create: verifier.create,
             policy: Some(verifier.policy),
             checkpoint: self.checkpoint.as_ref(),
             statements: &statements,

@@ -182,22 +182,28 @@ impl Clients {
             let link = answer.history.as_ref().ok_or_else(|| nonsense("no history link"))?;
             let proof = match wanted {
                 Wanted::None => Some(Proof::Unseen),
-                Wanted::Inline => answer.check_inline(self.verifier()),
+                Wanted::Inline => answer.check_inline(self.verifier(room)),
                 Wanted::History => None,
             };
             let proof = match proof {
                 Some(proof) => proof,
-                None => self.check_history(server, &answer, link).await,
+                None => self.check_history(server, room, &answer, link).await,
             };
             Ok(Got::State(Box::new(answer.state(proof))))
         };
         self.call(server, room, at.map_or(Asked::Current, Asked::StateAt), asking).await
     }
 
-    async fn check_history(&self, server: usize, answer: &Answer, link: &str) -> Proof {
+    async fn check_history(
+        &self,
+        server: usize,
+        room: usize,
+        answer: &Answer,
+        link: &str,
+    ) -> Proof {
         match self.fetch(server, link, None).await {
             Ok(_) if !self.hostile.is_empty() => Proof::Unseen,
-            Ok(certificate) => blocking(|| answer.check(certificate, self.verifier())),
+            Ok(certificate) => blocking(|| answer.check(certificate, self.verifier(room))),
             Err(Got::Nonsense(what)) => Proof::Failed(what),
             Err(Got::Busy { .. } | Got::Silence) => Proof::Unseen,
             Err(_) => Proof::Denied,
@@ -218,7 +224,7 @@ impl Clients {
                 }
                 status["error"].as_str().map_or(Ok(()), |error| Err(nonsense(error)))?;
                 let answer = Answer::read(&status)?;
-                let proof = answer.check_inline(self.verifier()).unwrap_or(Proof::Unseen);
+                let proof = answer.check_inline(self.verifier(room)).unwrap_or(Proof::Unseen);
                 let got = Got::State(Box::new(answer.state(proof)));
                 if status["stage"] == "resident" {
                     return Ok(got);
@@ -268,8 +274,9 @@ impl Clients {
         parse(&self.fetch(server, path, Some(body.to_string())).await?)
     }
 
-    fn verifier(&self) -> Verifier<'_> {
-        Verifier { keys: &self.keys, policy: &self.policy }
+    fn verifier(&self, room: usize) -> Verifier<'_> {
+        let create = self.rooms[room].events.first().map(Pdu::id);
+        Verifier { keys: &self.keys, policy: &self.policy, create }
     }
 
     async fn call(
