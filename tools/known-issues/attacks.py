@@ -1,0 +1,22 @@
+"""What one hostile server can do to honest ones with default settings."""
+from lib.federation import API, Server, require_alike, start_all
+from lib.hostile import Hostile, new_key
+from lib.scenarios import CONTROL, run, set_up
+
+
+def room_without_notaries_is_not_split():
+    """In a room that names no notaries, a stranger shows A one key and B another, and joins through A. In the
+    control it has one key."""
+    servers = a, b = Server("A"), Server("B")
+    start_all(servers)
+    evil = Hostile()
+    with set_up():
+        room = a.ok("a new room", f"{API}/rooms", {"creator": a.user, "notaries": []}).json["room_id"]
+        b.settle_in(room, [a])
+    evil.introduce(a, room)
+    evil.shown = evil.key if CONTROL else new_key()
+    evil.try_join(a, room)
+    require_alike(servers, room, a.say(room), patience=40)
+
+
+run([room_without_notaries_is_not_split], seconds=235)
