@@ -237,8 +237,11 @@ impl<'a> Federation<'a> {
 fn hold(servers: &[Resident], events: usize, since: Instant) -> Result<Vec<u64>> {
     in_parallel(servers, |server| {
         loop {
-            let rooms: Value =
-                serde_json::from_str(&server.text("GET", "/_roomstate/v1/rooms", "")?)?;
+            let rooms: Value = serde_json::from_str(&server.text(
+                "GET",
+                "/_roomstate/v1/rooms?partial=true",
+                "",
+            )?)?;
             let resolved = &rooms["rooms"][0]["resolved"];
             if *resolved == events {
                 return Ok(since.elapsed().as_millis() as u64);

@@ -32,7 +32,9 @@ pub struct WriteBatches {
     gathering: Arc<Mutex<HashMap<RoomId, Vec<Write>>>>,
 }
 
-type Write = (Bytes, oneshot::Sender<Result<Saved, JobError>>);
+/// What became of one event, and how many copies its batch has.
+type Outcome = (Result<Saved, JobError>, usize);
+type Write = (Bytes, oneshot::Sender<Outcome>);
 
 impl WriteBatches {
     /// Batches that go to `intake`, and are acknowledged once `replicas` have their copies.
@@ -41,14 +43,18 @@ impl WriteBatches {
     }
 
     /// Takes in the operator's events and has them copied. Those that are `Ok` may be acknowledged.
-    /// An error with a retry hint, for any of them, is returned for all.
-    pub async fn save(&self, priority: Priority, events: Vec<Bytes>) -> Result<Outcomes, JobError> {
+    /// An error with a retry hint, for any of them, is returned for all. The number is that of the copies.
+    pub async fn save(
+        &self,
+        priority: Priority,
+        events: Vec<Bytes>,
+    ) -> Result<(Outcomes, usize), JobError> {
         let Some(outcome) = self.add_to_batch(priority, &events) else {
             return self.save_together(priority, events).await;
         };
         match outcome.await.map_err(|_| JobError::unavailable("the server is stopping"))? {
-            Err(error) if error.retry_after().is_some() => Err(error),
-            outcome => Ok(vec![outcome]),
+            (Err(error), _) if error.retry_after().is_some() => Err(error),
+            (outcome, copies) => Ok((vec![outcome], copies)),
         }
     }
 
@@ -57,7 +63,7 @@ impl WriteBatches {
         &self,
         priority: Priority,
         events: &[Bytes],
-    ) -> Option<oneshot::Receiver<Result<Saved, JobError>>> {
+    ) -> Option<oneshot::Receiver<Outcome>> {
         let [event] = events else { return None };
         (priority == Priority::Live && event.len() <= MAX_EVENT_BYTES).then_some(())?;
         let (room_id, (caller, outcome)) = (room_id_of(event)?, oneshot::channel());
@@ -93,15 +99,18 @@ impl WriteBatches {
     async fn save_batch(self, batch: Vec<Write>) {
         let (events, callers): (Vec<_>, Vec<_>) = batch.into_iter().unzip();
         let outcomes = self.save_together(Priority::Live, events).await;
-        let outcomes = outcomes.unwrap_or_else(|error| vec![Err(error); callers.len()]);
-        callers.into_iter().zip(outcomes).for_each(|(caller, outcome)| drop(caller.send(outcome)));
+        let (outcomes, copies) =
+            outcomes.unwrap_or_else(|error| (vec![Err(error); callers.len()], 0));
+        for (caller, outcome) in callers.into_iter().zip(outcomes) {
+            let _ = caller.send((outcome, copies));
+        }
     }
 
     async fn save_together(
         &self,
         priority: Priority,
         events: Vec<Bytes>,
-    ) -> Result<Outcomes, JobError> {
+    ) -> Result<(Outcomes, usize), JobError> {
         let outcomes = self.intake.submit(Source::Operator, priority, events.clone()).await?;
         let mut saved = Vec::new();
         for (event, outcome) in events.into_iter().zip(&outcomes) {
@@ -113,7 +122,6 @@ impl WriteBatches {
         }
         // Duplicates are copied too, since they may be here from an attempt that failed for want of
         // a copy.
-        self.replicas.save_copies(&saved).await?;
-        Ok(outcomes)
+        Ok((outcomes, self.replicas.save_copies(&saved).await?))
     }
 }

@@ -222,7 +222,7 @@ impl Server {
         room: &RoomHandle,
         draft: Draft,
         txn_id: Option<&str>,
-    ) -> Result<Pdu, AuthorError> {
+    ) -> Result<(Pdu, usize), AuthorError> {
         self.author.send(room, draft, txn_id, &self.matrix).await
     }
 

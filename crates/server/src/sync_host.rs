@@ -140,18 +140,12 @@ impl replicas::Host for SyncHost {
         async move { join_all(members.iter().map(Member::until_up_to_date)).await.len() }.boxed()
     }
 
-    fn parked_for(
-        &self,
-        replica: &ServerName,
-        after: &str,
-    ) -> Result<replicas::copies::Page, JobError> {
-        let is_its = |source: &Source| match source {
-            Source::Pushed(sender) => sender.name == *replica,
-            other => *other == Source::Operator,
-        };
+    fn acknowledged_parked(&self, after: &str) -> Result<replicas::copies::Page, JobError> {
+        let is_acknowledged =
+            |source: &Source| !matches!(source, Source::Gossiped(_) | Source::Fetched(_));
         let server = self.server()?;
         let parked = &server.intake().parked;
-        let names = parked.left_by(is_its, base64::decode_array(after), PARKED_PER_PAGE);
+        let names = parked.left_by(is_acknowledged, base64::decode_array(after), PARKED_PER_PAGE);
         let events = parked.read(&names)?;
         let events = events.iter().filter_map(|json| serde_json::from_slice(json).ok()).collect();
         let next = names.last().filter(|_| names.len() == PARKED_PER_PAGE).map(base64::encode);

@@ -22,7 +22,7 @@ async fn only_the_waiting_events_that_nobody_was_told_are_saved_expire() {
         name: None,
         creation_content: Default::default(),
     };
-    let (room, first) = server.author().create_room(new, None).await.unwrap();
+    let (room, first, _) = server.author().create_room(new, None).await.unwrap();
     let deliver = async |source: Source, parent: EventId| -> EventId {
         let template = Template {
             room_id: room.room_id().into(),

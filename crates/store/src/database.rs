@@ -47,7 +47,7 @@ const JOURNAL_PAGES: RangeInclusive<u64> = 64..=1024;
 
 const COUNTS_TABLE: &str = "tally";
 /// Checking a larger file's B-trees would delay the start. There, a wrong inner node comes to light
-/// when a look-up goes through it.
+/// when a look-up goes through it, or else when the log is checked in the background.
 const MAX_STRUCTURE_CHECK_BYTES: u64 = 64 << 20;
 
 /// How many records one slice of the log's check reads, in about a millisecond.
@@ -166,10 +166,14 @@ impl Database {
     pub fn check_some_records(&mut self) -> io::Result<()> {
         let Some(Unchecked { start, mut before }) = self.unchecked.take() else { return Ok(()) };
         let end = start + RECORDS_CHECKED_AT_ONCE;
-        self.scan_range(start..end, &mut |_, _| {
-            before += 1;
+        let mut places = Vec::new();
+        self.scan_range(start..end, &mut |at, _| {
+            places.push(at);
             Ok(())
         })?;
+        before += places.len() as u64;
+        // A scan goes from leaf to leaf, and so passes a wrong key in an inner page.
+        places.into_iter().try_for_each(|at| self.require_found(at))?;
         if end >= self.counts.appended {
             return self.require_records(before);
         }
@@ -450,6 +454,26 @@ impl Database {
         }
     }
 
+    fn require_found(&mut self, at: u64) -> io::Result<()> {
+        let mut is_there = false;
+        self.query("SELECT at FROM log WHERE at = ?", [at as i64], |_| {
+            is_there = true;
+            Ok(())
+        })?;
+        self.require_record(at, is_there)
+    }
+
+    /// Checks that a search for `start` passes over no record at or after it. A wrong key in an inner
+    /// page sends the search one leaf too far, and such a record would seem to have been removed.
+    fn require_none_passed_over(&mut self, start: i64) -> io::Result<()> {
+        self.query("SELECT at FROM log WHERE at < ? ORDER BY at DESC LIMIT 1", [start], |row| {
+            match row.get::<_, i64>(0).map_err(damage)? {
+                at if at < start => Ok(()),
+                at => Err(damage(format!("record {at} cannot be looked up"))),
+            }
+        })
+    }
+
     fn require_record(&mut self, at: u64, is_there: bool) -> io::Result<()> {
         if is_there { Ok(()) } else { Err(self.fail(damage(format!("record {at} is gone")))) }
     }
@@ -486,6 +510,9 @@ impl Log for Database {
 
     fn remove(&mut self, at: u64) -> io::Result<()> {
         let removed = self.write("DELETE FROM log WHERE at = ?", [at as i64])?;
+        if removed == 0 {
+            self.require_none_passed_over(at as i64)?;
+        }
         self.counts.remaining = self.counts.remaining.saturating_sub(removed as u64);
         if let Some(unchecked) = self.unchecked.as_mut().filter(|it| at < it.start) {
             unchecked.before = unchecked.before.saturating_sub(removed as u64);
@@ -500,6 +527,7 @@ impl Log for Database {
 
     fn scan_range(&mut self, places: Range<u64>, visit: &mut Visit) -> io::Result<()> {
         let bounds = [places.start, places.end].map(|at| at.min(self.counts.appended) as i64);
+        self.require_none_passed_over(bounds[0])?;
         let sql = "SELECT at, record FROM log WHERE at >= ? AND at < ? ORDER BY at";
         self.scan_rows(sql, bounds, places.start, visit).map(drop)
     }

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use parking_lot::Mutex;
 
@@ -18,6 +19,8 @@ struct Shared {
     database: Mutex<Database>,
     /// What the next transaction writes first. The network's threads must not wait for an fsync.
     pending: Mutex<Vec<Row>>,
+    /// How many rows have been put soon, and are not durable yet.
+    unsaved: AtomicUsize,
     on_failure: Box<dyn Fn(&io::Error) + Send + Sync>,
 }
 
@@ -27,7 +30,8 @@ impl Records {
         on_failure: impl Fn(&io::Error) + Send + Sync + 'static,
     ) -> Self {
         let (database, on_failure) = (Mutex::new(database), Box::new(on_failure));
-        Self(Arc::new(Shared { database, pending: Mutex::default(), on_failure }))
+        let (pending, unsaved) = Default::default();
+        Self(Arc::new(Shared { database, pending, unsaved, on_failure }))
     }
 
     /// Reads and writes in one transaction, which is durable once this returns. It blocks.
@@ -40,11 +44,21 @@ impl Records {
             pending.iter().try_for_each(|(table, key, value)| database.put(table, key, value));
         put.and_then(|()| work(&mut database))
             .and_then(|value| database.commit().map(|()| value))
+            .inspect(|_| _ = self.0.unsaved.fetch_sub(pending.len(), Ordering::AcqRel))
             .inspect_err(|error| (self.0.on_failure)(error))
     }
 
     /// Writes a row that becomes durable with the next transaction, which also reports any error.
     pub fn put_soon(&self, table: &'static str, key: &[u8], value: &[u8]) {
+        self.0.unsaved.fetch_add(1, Ordering::AcqRel);
         self.0.pending.lock().push((table, key.into(), value.into()));
+    }
+
+    /// Makes all that was [put soon](Self::put_soon) durable. It blocks, unless there is nothing to do.
+    pub fn flush(&self) -> io::Result<()> {
+        match self.0.unsaved.load(Ordering::Acquire) {
+            0 => Ok(()),
+            _ => self.transact(|_| Ok(())),
+        }
     }
 }

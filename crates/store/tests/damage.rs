@@ -175,6 +175,35 @@ fn check_large_file(file: &Path) -> std::io::Result<()> {
 }
 
 #[test]
+fn a_record_that_a_wrong_inner_key_hides_is_not_taken_for_a_removed_one() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("large.db");
+    let mut database = Database::open_unsynced(&path).unwrap();
+    (0..LARGE.0).for_each(|at| assert_eq!(database.append(&large_value(at)).unwrap(), at));
+    database.close().unwrap();
+
+    // A cell of an inner page is a page number and a key, which has two bytes here.
+    let mut bytes = fs::read(&path).unwrap();
+    let cell_at = |page: usize, number: usize| {
+        let pointer = page + 12 + 2 * number;
+        page + usize::from(u16::from_be_bytes([bytes[pointer], bytes[pointer + 1]]))
+    };
+    let page = (8192..bytes.len()).step_by(8192).find(|&it| bytes[it] == 5 && bytes[it + 3] > 0);
+    let mut keys = (100..200).map(|number| cell_at(page.unwrap(), number) + 4);
+    let key = keys.find(|&key| bytes[key + 1] < 128 && bytes[key + 1] % 2 == 1).unwrap();
+    let hidden = u64::from(bytes[key] & 127) << 7 | u64::from(bytes[key + 1]);
+    bytes[key + 1] ^= 1;
+    fs::write(&path, bytes).unwrap();
+
+    let look_up =
+        Database::open_checked(&path).unwrap().scan_range(hidden..hidden + 1, &mut |_, _| Ok(()));
+    assert!(is_damage(&look_up.unwrap_err()));
+    let mut database = Database::open_checked(&path).unwrap();
+    let check = (0..LARGE.0).try_for_each(|_| database.check_some_records());
+    assert!(is_damage(&check.unwrap_err()));
+}
+
+#[test]
 fn damage_to_a_file_of_more_than_64_mib_is_harmless_or_known() {
     let folder = tempfile::tempdir().unwrap();
     let path = folder.path().join("large.db");

@@ -327,7 +327,8 @@ fn a_refilled_server_exports_no_blank_in_place_of_an_acknowledged_message() {
     let parse = |line: &str| Pdu::parse(line.as_bytes(), RoomVersion::V12).unwrap();
     let blank = |it: Pdu| if it.state_key().is_none() { it.redacted() } else { it };
     node.try_save(&Vec::from_iter(before.lines().map(parse).map(blank)));
-    assert_eq!(export(&node).matches(r#""content":{}"#).count(), 150);
+    let partial = node.get(&room_path(&room_id, "export?partial=true")).bytes;
+    assert_eq!(String::from_utf8(partial).unwrap().matches(r#""content":{}"#).count(), 150);
     replica.signal("CONT");
     node.wait_until_ready();
     assert_eq!(export(&node), before);

@@ -19,6 +19,7 @@ mod feeding;
 mod harness;
 mod inviting;
 mod joining;
+mod keeping;
 mod maintaining;
 mod member_safety;
 mod members;

@@ -29,7 +29,7 @@ async fn add_user(cast: &Cast, rogue: &Rogue) -> Result<EventId, MatrixError> {
         content: r#"{"membership":"join"}"#.into(),
     };
     let room = server.room(&cast.room.manifest.room_id.as_str().into())?;
-    Ok(server.send(&room, draft, None).await?.id())
+    Ok(server.send(&room, draft, None).await?.0.id())
 }
 
 #[test]

@@ -37,7 +37,7 @@ impl Api {
 
     /// How many events of its one room the server has resolved. Asking costs the room nothing.
     pub async fn resolved(&self) -> Option<usize> {
-        let list: Value = self.json("/_roomstate/v1/rooms", None).await.ok()?;
+        let list: Value = self.json("/_roomstate/v1/rooms?partial=true", None).await.ok()?;
         list["rooms"][0]["resolved"].as_u64().map(|count| count as usize)
     }
 

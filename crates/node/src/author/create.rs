@@ -30,14 +30,15 @@ pub struct NewRoom {
 }
 
 impl Author {
-    /// Creates a room, and returns its first events' IDs once they are acknowledged.
+    /// Creates a room, and returns its first events' IDs once they are acknowledged, with the
+    /// number of their copies.
     ///
     /// A retry goes on with the room of the earlier request.
     pub async fn create_room(
         &self,
         new: NewRoom,
         txn_id: Option<&str>,
-    ) -> Result<(RoomHandle, Vec<EventId>), AuthorError> {
+    ) -> Result<(RoomHandle, Vec<EventId>, usize), AuthorError> {
         self.require_own_user(&new.creator)?;
         let transaction = txn_id.map(|id| Transaction::named(&[&new.creator], id)).transpose()?;
         // The default notaries are those that answered, which may be others at a retry.
@@ -55,11 +56,11 @@ impl Author {
             let job = move |room: &mut LiveRoom| first_events(room, drafts, &key);
             let events = room.run(Priority::Live, job).await?;
             let lines = Vec::from_iter(events.iter().map(|it| Bytes::from(it.to_json())));
-            self.replicas.save_copies(&lines).await?;
-            Ok(events.iter().map(Pdu::id).collect())
+            let copies = self.replicas.save_copies(&lines).await?;
+            Ok((events.iter().map(Pdu::id).collect(), copies))
         };
         match finish.await {
-            Ok(events) => Ok((room, events)),
+            Ok((events, copies)) => Ok((room, events, copies)),
             Err(cause) => {
                 self.refusals.remember(request, room.create().id());
                 Err(AuthorError::RoomLeft { cause, room_id: room.room_id().into() })

@@ -111,7 +111,8 @@ impl Author {
         }
     }
 
-    /// Sends an event as one of this server's users, and returns it once it is acknowledged.
+    /// Sends an event as one of this server's users, and returns it once it is acknowledged, with
+    /// the number of its copies.
     ///
     /// A retry acknowledges the event of the earlier request instead.
     pub async fn send(
@@ -120,7 +121,7 @@ impl Author {
         draft: Draft,
         txn_id: Option<&str>,
         memberships: &impl Memberships,
-    ) -> Result<Pdu, AuthorError> {
+    ) -> Result<(Pdu, usize), AuthorError> {
         self.require_own_user(&draft.sender)?;
         room.keys().certify_own_key().await.map_err(uncertified)?;
         let (transaction, request) = retries::identify(room.room_id(), &draft, txn_id)?;
@@ -140,11 +141,13 @@ impl Author {
             memberships.settle_invites(room, &event).await?;
             self.replicas.save_copies_with_past(&event).await
         };
-        if let Err(cause) = acknowledge.await {
-            self.refusals.remember(request, event.id());
-            return Err(AuthorError::EventLeft { cause, event_id: event.id() });
+        match acknowledge.await {
+            Ok(copies) => Ok((event, copies)),
+            Err(cause) => {
+                self.refusals.remember(request, event.id());
+                Err(AuthorError::EventLeft { cause, event_id: event.id() })
+            }
         }
-        Ok(event)
     }
 
     /// Refuses a user of another server.

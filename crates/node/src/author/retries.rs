@@ -85,10 +85,29 @@ pub(super) fn event_of(
     room: &mut LiveRoom,
     transaction: Option<Transaction>,
 ) -> Result<Option<Pdu>, JobError> {
+    if transaction.is_some() {
+        list_returned_events(room)?;
+    }
+    let event = listed_event(room, transaction)?.map(|id| room.event(&id)).transpose()?.flatten();
+    // An earlier version listed forged events too.
+    Ok(event.filter(|event| is_signed_by_us(room, event)))
+}
+
+fn listed_event(
+    room: &mut LiveRoom,
+    transaction: Option<Transaction>,
+) -> Result<Option<EventId>, JobError> {
     let Some(Transaction(hash)) = transaction else { return Ok(None) };
-    list_returned_events(room)?;
     let id = room.log_mut().get(TABLE, &hash)?.and_then(|id| id.try_into().ok());
-    Ok(id.map(|id| room.event(&EventId::from_bytes(id))).transpose()?.flatten())
+    Ok(id.map(EventId::from_bytes))
+}
+
+/// An event can name one of our users without our signature, if it claims a third-party invite.
+/// Our earlier keys count, and those that only a room's notaries know do not.
+fn is_signed_by_us(room: &LiveRoom, event: &Pdu) -> bool {
+    let name = room.context.settings.name.as_str();
+    let own_keys = room.context.keys.keyring().keys().only_of([name]);
+    event.origin() == name && event.verify_signer(name, &own_keys).is_ok()
 }
 
 /// Lists a transaction's event, unless it is listed.
@@ -116,7 +135,11 @@ fn list_returned_events(room: &mut LiveRoom) -> Result<(), JobError> {
             && server_of(room.sender_at(position)) == Some(&room.context.settings.name)
         {
             let event = room.event_at(position)?;
-            note(room, Transaction::of(&event), event.id())?;
+            let transaction = Transaction::of(&event);
+            let is_news = listed_event(room, transaction)? != Some(event.id());
+            if transaction.is_some() && is_news && is_signed_by_us(room, &event) {
+                note(room, transaction, event.id())?;
+            }
         }
     }
     room.slot::<Searched>().0.0 = room.end();

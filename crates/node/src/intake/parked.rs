@@ -13,8 +13,8 @@ use parking_lot::Mutex;
 use rand::SeedableRng;
 use roomstate_event::{EventId, Pdu, RoomId, ServerName};
 use roomstate_federation::{KeyName, now, sleep_until};
-use roomstate_protocol::Random;
 use roomstate_protocol::keys::Searches;
+use roomstate_protocol::{Backoff, Random, Time, Timers};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use tokio::sync::Notify;
@@ -81,6 +81,9 @@ struct Entry {
     /// sources, and from then on the same key from the room's notaries.
     #[serde(skip)]
     has_room: bool,
+    /// When it may be offered again, if its room could not take it yet.
+    #[serde(skip)]
+    retry: Option<(Time, Backoff)>,
     source: Source,
     stranger: Option<ServerName>,
     bytes: usize,
@@ -141,6 +144,7 @@ impl Parked {
                     cited: [event.prev_events(), event.auth_events()].concat(),
                     awaits,
                     has_room: false,
+                    retry: None,
                     source: source.clone(),
                     stranger: stranger.as_deref().map(Into::into),
                     bytes: json.len(),
@@ -217,6 +221,29 @@ impl Parked {
         has_changed
     }
 
+    /// Leaves an event parked for a while, because its room cannot take it yet.
+    pub(super) fn put_off(&self, name: &Name) {
+        let mut index = self.index.lock();
+        let Some(entry) = index.entries.get_mut(name) else { return };
+        let fresh = || Backoff::new(&Timers::DEFAULT.key_search);
+        let mut backoff = entry.retry.take().map_or_else(fresh, |(_, backoff)| backoff);
+        entry.retry = Some((now().time + backoff.fail(&mut rand::rng()), backoff));
+        self.changed.notify_one();
+    }
+
+    /// The first time after `after` at which an event that was [put off](Self::put_off) is due.
+    pub(super) fn next_retry(&self, after: Time) -> Option<Time> {
+        let index = self.index.lock();
+        index.entries.values().filter_map(Entry::retry_at).filter(|at| *at > after).min()
+    }
+
+    /// The parked events that another parked event cites.
+    pub(super) fn cited(&self) -> HashSet<Name> {
+        let index = self.index.lock();
+        let ids = index.entries.values().flat_map(|entry| &entry.cited);
+        ids.filter_map(|id| index.by_id.get(id)).flatten().copied().collect()
+    }
+
     /// Seeks the keys that parked events await, for as long as it is polled.
     pub async fn keep_seeking_keys(&self) {
         let (mut running, mut new_rooms) = (FuturesUnordered::new(), self.rooms.subscribe());
@@ -275,7 +302,9 @@ impl Parked {
             Awaits::Key(key) => self.keys_of(room_id).has(key),
             Awaits::Room(_) => self.rooms.get(room_id).is_some(),
         });
-        let mut names: Vec<Name> = due.flat_map(|(_, names)| names).take(limit).copied().collect();
+        let is_rested = |name: &&Name| index.entries[*name].retry_at() <= Some(now().time);
+        let names = due.flat_map(|(_, names)| names).filter(is_rested);
+        let mut names: Vec<Name> = names.take(limit).copied().collect();
         let source = index.entries[names.first()?].source.clone();
         names.retain(|name| index.entries[name].source == source);
         Some((source, names))
@@ -358,6 +387,12 @@ impl Parked {
             }
         }
         lacks
+    }
+}
+
+impl Entry {
+    fn retry_at(&self) -> Option<Time> {
+        self.retry.as_ref().map(|(at, _)| *at)
     }
 }
 

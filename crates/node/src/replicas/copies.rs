@@ -259,7 +259,7 @@ pub struct Page {
     pub next: Option<String>,
 }
 
-/// Lists the parked events that a replica has left here, or may have held copies of.
+/// Lists the parked events that a replica may have acknowledged, or held copies of.
 async fn hand_back(
     State(replicas): State<Replicas>,
     Query(Cursor { after }): Query<Cursor>,
@@ -268,5 +268,5 @@ async fn hand_back(
     if !replicas.0.context.settings.is_replica(&request.origin) {
         return Ok(Json(Page { events: Vec::new(), next: None }));
     }
-    errors::blocking(move || Ok(Json(replicas.host().parked_for(&request.origin, &after)?))).await
+    errors::blocking(move || Ok(Json(replicas.host().acknowledged_parked(&after)?))).await
 }

@@ -72,8 +72,8 @@ pub trait Host: Send + Sync + 'static {
     /// Waits until a feed has confirmed each of the server's memberships, and returns their number.
     fn until_memberships_are_confirmed(&self) -> BoxFuture<'static, usize>;
 
-    /// A page of the parked events that came from our operator or from this replica. It blocks.
-    fn parked_for(&self, replica: &ServerName, after: &str) -> Result<copies::Page, JobError>;
+    /// A page of the parked events whose deliverers were told that they are saved. It blocks.
+    fn acknowledged_parked(&self, after: &str) -> Result<copies::Page, JobError>;
 }
 
 impl FromRef<Replicas> for Keyring {

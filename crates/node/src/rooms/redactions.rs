@@ -2,6 +2,9 @@
 //!
 //! The [`Room`] does the erasing, so no reader of a room has to think of redactions. They are
 //! judged after the job that resolved them, and before any other job runs.
+//!
+//! A room that is catching up judges none, since it may lack the ban of a redaction's sender. Nor
+//! does the order in which it got its events mean anything, for any server can influence that.
 
 use roomstate_event::{EventId, Pdu, json};
 use roomstate_room::{Position, Power, Reach, Room};
@@ -18,19 +21,70 @@ const DEFAULT_REDACT_LEVEL: i64 = 50;
 #[derive(Default)]
 struct Noted(u64);
 
+/// Whether the room has been catching up since its redactions were last judged.
+#[derive(Default)]
+struct WasBehind(bool);
+
+/// Tells which events came after the redactions that are being judged.
+enum Order {
+    /// The order in which they were resolved here.
+    Arrival,
+    /// Only those that build on a redaction came after it. For each event from the first of the
+    /// `redactions` on, `descent` has a bit for each of them that it descends from.
+    Descent { redactions: Vec<Position>, descent: Vec<u64> },
+}
+
+impl Order {
+    /// Covers the next 64 redactions that are to be judged.
+    fn by_descent(room: &Room<Database>) -> Self {
+        let redactions = Vec::from_iter(room.unjudged_redactions().take(u64::BITS as usize));
+        let (first, mut descent) = (redactions[0], Vec::<u64>::new());
+        for position in first.until(room.end()) {
+            let own = redactions.binary_search(&position).map_or(0, |bit| 1 << bit);
+            let parents = room.prev_events_at(position).filter(|parent| *parent >= first);
+            descent.push(parents.fold(own, |all, it| all | descent[it.index() - first.index()]));
+        }
+        Self::Descent { redactions, descent }
+    }
+
+    fn covers(&self, redaction: Position) -> bool {
+        match self {
+            Self::Arrival => true,
+            Self::Descent { redactions, .. } => redactions.contains(&redaction),
+        }
+    }
+
+    fn is_after(&self, event: Position, redaction: Position) -> bool {
+        match self {
+            _ if event < redaction => false,
+            Self::Arrival => true,
+            Self::Descent { redactions, descent } => redactions
+                .binary_search(&redaction)
+                .is_ok_and(|bit| descent[event.index() - redactions[0].index()] >> bit & 1 == 1),
+        }
+    }
+}
+
 /// Judges the redactions that have resolved, which erases the targets of those that are obeyed.
 pub(super) fn judge_new(room: &mut LiveRoom) -> Result<(), JobError> {
-    if room.unjudged_redaction().is_some() {
+    let is_behind = room.require_serving().is_err();
+    if !is_behind && room.unjudged_redaction().is_some() {
         let (state, restrictions) = (room.present().state()?, room.present().restrictions()?);
+        let was_behind = room.slot::<WasBehind>().0.0;
+        let mut order = if was_behind { Order::by_descent(room) } else { Order::Arrival };
         while let Some(position) = room.unjudged_redaction() {
+            if !order.covers(position) {
+                order = Order::by_descent(room);
+            }
             let redaction = room.event_at(position)?;
             let keys = [(MEMBER, redaction.sender()), (POWER_LEVELS, "")];
             let entries = keys.map(|(kind, state_key)| room.get(state, kind, state_key));
             let in_force = Vec::from_iter(entries.iter().flatten().chain(&restrictions).copied());
-            let reach = reach_of(room, &redaction, position, &in_force)?;
+            let reach = reach_of(room, &redaction, position, &in_force, &order)?;
             room.judge(position, reach)?;
         }
     }
+    room.slot::<WasBehind>().0.0 = is_behind;
     let (Noted(noted), room) = room.slot();
     if std::mem::replace(noted, room.erasures()) != room.erasures() {
         room.log_mut().request_scrub();
@@ -42,12 +96,13 @@ pub(super) fn judge_new(room: &mut LiveRoom) -> Result<(), JobError> {
 /// left, been banned or been demoted when it arrived, on a branch that it does not build on.
 ///
 /// A server that catches up judges many events at once. So each event `in_force` now is traced back
-/// to the one that was in force at the redaction's `position`.
+/// to the last one that did not come after the redaction.
 fn reach_of(
     room: &mut Room<Database>,
     redaction: &Pdu,
     position: Position,
     in_force: &[EventId],
+    order: &Order,
 ) -> Result<Reach, JobError> {
     let (sender, create) = (redaction.sender(), room.event_at(Position::FIRST)?);
     let cited_levels = cited(room, position, (POWER_LEVELS, ""));
@@ -59,8 +114,8 @@ fn reach_of(
         let is_relevant = |key: &(&str, &str)| [(MEMBER, sender), (POWER_LEVELS, "")].contains(key);
         let Some(key) = room.key_at(newest).filter(is_relevant) else { continue };
         let replaced = |&event: &Position| cited(room, event, key);
-        let then = std::iter::successors(Some(newest), replaced).find(|&it| it < position);
-        let Some(then) = then else { continue };
+        let mut earlier = std::iter::successors(Some(newest), replaced);
+        let Some(then) = earlier.find(|&it| !order.is_after(it, position)) else { continue };
         let built_on = std::iter::successors(replaced(&position), replaced);
         if built_on.take_while(|&it| it >= then).any(|it| it == then) {
             continue;

@@ -50,7 +50,7 @@ pub(super) fn newest(room: &mut LiveRoom, is_replica: bool) -> Option<EventId> {
 }
 
 pub(super) fn waiting_digest(room: &LiveRoom) -> u32 {
-    wire::digest(0, room.entrusted_waiting())
+    wire::digest(0, room.acknowledged_waiting())
 }
 
 /// The part of a room that one server may read.

@@ -462,7 +462,7 @@ impl<'a> Driver<'a> {
             (ids, after) = self.leader.page("waiting", self.theirs.log.length, after).await?;
             has_more = after.is_some();
             let keep_unknown = move |room: &mut LiveRoom| {
-                ids.retain(|id| !room.holds(id));
+                ids.retain(|id| !room.keeps(id));
                 Ok(ids)
             };
             self.save(&room.run(Priority::Live, keep_unknown).await?).await?;

@@ -182,7 +182,10 @@ async fn serve_waiting(
     request: Signed,
 ) -> Result<Vec<u8>, MatrixError> {
     let list = move |reader: Reader| {
-        Ok(wire::page_after(reader.room.entrusted_waiting().filter(|_| reader.is_replica), after))
+        Ok(wire::page_after(
+            reader.room.acknowledged_waiting().filter(|_| reader.is_replica),
+            after,
+        ))
     };
     Ok(pack_ids(
         read(&syncing.held(&room_id, &request.origin)?, &request, Priority::Live, list).await?,

@@ -125,7 +125,7 @@ impl<L: Log> Room<L> {
             }
             Err(missing) => {
                 let place = self.write_waiting(pdu)?;
-                self.dag.waiting.hold(pdu.id(), place, missing);
+                self.dag.begin_waiting(pdu, place, missing);
                 Ok(Inserted::Waiting)
             }
         }

@@ -95,7 +95,7 @@ impl<L: Log> Room<L> {
         self.dag.waiting.place(id).is_some()
     }
 
-    /// Up to `limit` events that have not come, and that others wait for.
+    /// Up to `limit` events that have not come, and that waiting ones cite.
     pub fn missing(&self, limit: usize) -> Vec<EventId> {
         self.dag.waiting.absent().take(limit).collect()
     }

@@ -28,7 +28,12 @@ pub(crate) struct Redactions {
 impl<L: Log> Room<L> {
     /// The position of the first accepted redaction that has not been [judged](Self::judge).
     pub fn unjudged_redaction(&self) -> Option<Position> {
-        self.dag.redactions.unjudged.first().map(|&event| Position::of(event))
+        self.unjudged_redactions().next()
+    }
+
+    /// The positions of all those, in order.
+    pub fn unjudged_redactions(&self) -> impl Iterator<Item = Position> {
+        self.dag.redactions.unjudged.iter().map(|&event| Position::of(event))
     }
 
     /// Settles for good how far the redaction at a position reaches. If its target is within reach,

@@ -41,7 +41,7 @@ impl<L: Log> Room<L> {
             }
             match room.dag.history.find_edges(&pdu) {
                 Ok(_) => room.dag.postpone(pdu.id(), place),
-                Err(missing) => room.dag.waiting.hold(pdu.id(), place, missing),
+                Err(missing) => room.dag.begin_waiting(&pdu, place, missing),
             }
         }
         Ok(room)

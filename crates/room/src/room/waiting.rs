@@ -2,6 +2,7 @@
 //!
 //! A whole room may be here, if it arrives backwards, so the events themselves stay in the log.
 //! Each waits for just one of the parents that it lacks, and is looked at again when that resolves.
+//! The others are only counted as cited, so that they are sought and kept meanwhile.
 
 use std::collections::BTreeSet;
 use std::hash::BuildHasher;
@@ -9,8 +10,9 @@ use std::sync::Arc;
 
 use foldhash::fast::RandomState;
 use hashbrown::{HashMap, HashTable};
-use roomstate_event::EventId;
+use roomstate_event::{EventId, Pdu};
 
+use super::Dag;
 use crate::{Log, Room, RoomError};
 
 /// How many missing ancestors an answer names at most.
@@ -24,7 +26,7 @@ pub struct Waiting {
     free: Vec<u32>,
     by_id: HashTable<u32>,
     hasher: RandomState,
-    /// The slots of events that are waited for, and are not here even to wait.
+    /// The slots of events that are cited, and are not here even to wait.
     absent: BTreeSet<u32>,
     /// The events that are postponed, and those that wait for one of these. Each has the ancestor
     /// that it waits for, and a postponed one has none.
@@ -33,7 +35,7 @@ pub struct Waiting {
     named: HashMap<u64, Arc<[EventId]>>,
 }
 
-/// An event that waits, is waited for, or both.
+/// An event that waits, is cited by one that waits, or both.
 #[derive(Debug)]
 struct Slot {
     id: EventId,
@@ -41,6 +43,8 @@ struct Slot {
     first_waiter: u32,
     /// The next event that waits for the same parent as this one.
     next_waiter: u32,
+    /// How often the waiting events cite this one.
+    citations: u32,
 }
 
 impl Waiting {
@@ -162,13 +166,25 @@ impl Waiting {
             Some(previous) => previous.next_waiter = next,
             None => self.slots[awaited as usize].first_waiter = next,
         }
-        if self.place(parent).is_none() && !self.is_awaited(parent) {
-            self.release(parent, &mut Vec::new());
+    }
+
+    fn cite(&mut self, id: &EventId) {
+        let slot = self.slot(id);
+        self.slots[slot as usize].citations += 1;
+    }
+
+    /// Takes a citation back. An event that has resolved meanwhile has none left.
+    fn uncite(&mut self, id: &EventId) {
+        let Some(slot) = self.find(id) else { return };
+        let slot = &mut self.slots[slot as usize];
+        slot.citations -= 1;
+        if slot.citations == 0 && slot.place == ABSENT {
+            self.release(id, &mut Vec::new());
         }
     }
 
     fn is_awaited(&self, id: &EventId) -> bool {
-        self.find(id).is_some_and(|slot| self.slots[slot as usize].first_waiter != END)
+        self.find(id).is_some_and(|slot| self.slots[slot as usize].citations > 0)
     }
 
     /// Gives back the free slots. While a room that came backwards resolves, this table has to
@@ -207,7 +223,8 @@ impl Waiting {
         if let Some(slot) = self.find(id) {
             return slot;
         }
-        let fresh = Slot { id: *id, place: ABSENT, first_waiter: END, next_waiter: END };
+        let fresh =
+            Slot { id: *id, place: ABSENT, first_waiter: END, next_waiter: END, citations: 0 };
         let slot = self.free.pop().unwrap_or(self.slots.len() as u32);
         match self.slots.get_mut(slot as usize) {
             Some(old) => *old = fresh,
@@ -220,8 +237,17 @@ impl Waiting {
     }
 }
 
+impl Dag {
+    /// Takes in an event that lacks an ancestor, and has not waited before.
+    pub fn begin_waiting(&mut self, pdu: &Pdu, place: u64, missing: EventId) {
+        let cited = pdu.prev_events().iter().chain(pdu.auth_events());
+        cited.filter(|id| self.history.find(id).is_none()).for_each(|id| self.waiting.cite(id));
+        self.waiting.hold(pdu.id(), place, missing);
+    }
+}
+
 impl<L: Log> Room<L> {
-    /// Whether a waiting event waits for this one. Each waits for one ancestor at a time.
+    /// Whether this event has not resolved, and a waiting one cites it.
     pub fn is_awaited(&self, id: &EventId) -> bool {
         self.dag.waiting.is_awaited(id)
     }
@@ -233,7 +259,7 @@ impl<L: Log> Room<L> {
         slots.map(|&slot| waiting.slots[slot as usize].id)
     }
 
-    /// Forgets a waiting event, unless another waits for it. Returns whether it did.
+    /// Forgets a waiting event, unless another cites it. Returns whether it did.
     pub fn discard(&mut self, id: &EventId) -> Result<bool, RoomError> {
         let place = self.dag.waiting.place(id).filter(|_| !self.is_awaited(id));
         let Some(place) = place else { return Ok(false) };
@@ -241,6 +267,7 @@ impl<L: Log> Room<L> {
         self.log.remove(place)?;
         for parent in event.prev_events().iter().chain(event.auth_events()) {
             self.dag.waiting.unlink(id, parent);
+            self.dag.waiting.uncite(parent);
         }
         self.dag.waiting.release(id, &mut Vec::new());
         self.dag.ancient.postponed.retain(|postponed| postponed != id);

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use axum::body::Body;
-use axum::extract::State;
+use axum::extract::{Query, State};
 use axum::http::header;
 use axum::response::IntoResponse;
 use futures::stream::{self, BoxStream};
@@ -19,6 +19,7 @@ use roomstate_federation::MatrixError;
 use roomstate_node::{Priority, RoomHandle, errors};
 use roomstate_store::Database;
 
+use super::partial::Partial;
 use crate::Server;
 
 const SLICE_BYTES: u64 = 512 << 10;
@@ -41,14 +42,19 @@ enum Owner {
     get,
     path = "/_roomstate/v1/backup",
     operation_id = "get_backup",
+    params(Partial),
     responses(
         (status = 200, description = "The data folder as a tar archive", body = super::Binary, content_type = "application/x-tar"),
-        (status = 429, description = "Another backup is under way", body = super::Error)
+        (status = 429, description = "Another backup is under way", body = super::Error),
+        (status = 503, description = "The server is not ready, and may lack acknowledged events", body = super::Error)
     )
 )]
 pub(super) async fn backup(
     State(server): State<Arc<Server>>,
+    Query(partial): Query<Partial>,
 ) -> Result<impl IntoResponse, MatrixError> {
+    partial.require(server.is_ready())?;
+    let losses = server.losses().all();
     let turn = server.backups.clone().try_acquire_owned();
     let turn = turn.map_err(|_| errors::overloaded("another backup is under way"))?;
     let records = Owner::Server(server.clone()).copy(&server, &server.folder().server_file());
@@ -62,6 +68,8 @@ pub(super) async fn backup(
     });
     let keys = stream::once(async move {
         drop(turn);
+        // Damage that has come to light meanwhile may have emptied a file before it was copied.
+        partial.require(server.losses().all().iter().all(|loss| losses.contains(loss)))?;
         let json = server.keys().snapshot().to_json().into_bytes();
         let folder = server.folder();
         let small_files = [

@@ -9,12 +9,13 @@ use axum::http::header;
 use axum::response::IntoResponse;
 use roomstate_event::{EventId, RoomId};
 use roomstate_federation::MatrixError;
-use roomstate_node::Priority;
+use roomstate_node::{LiveRoom, Priority};
 use roomstate_room::Position;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::lines::Lines;
+use super::partial::Partial;
 use super::place::{WAITING_HEADER, waiting_in};
 use crate::Server;
 
@@ -74,8 +75,8 @@ pub(super) async fn save(
     body: Body,
 ) -> Result<Json<Acknowledgement>, MatrixError> {
     let mut saved = Vec::new();
-    let refused = acknowledge(&server, body, Priority::Live, |id| saved.push(id)).await?;
-    Ok(Json(Acknowledgement { saved, refused, copies: server.replicas().required_copies() }))
+    let (refused, copies) = acknowledge(&server, body, Priority::Live, |id| saved.push(id)).await?;
+    Ok(Json(Acknowledgement { saved, refused, copies }))
 }
 
 /// Import a file of events
@@ -93,21 +94,26 @@ pub(super) async fn import(
     body: Body,
 ) -> Result<Json<Imported>, MatrixError> {
     let mut saved = 0;
-    let refused = acknowledge(&server, body, Priority::Bulk, |_| saved += 1).await?;
-    Ok(Json(Imported { saved, refused, copies: server.replicas().required_copies() }))
+    let (refused, copies) = acknowledge(&server, body, Priority::Bulk, |_| saved += 1).await?;
+    Ok(Json(Imported { saved, refused, copies }))
 }
 
+/// Returns the refused lines, and the fewest copies that a saved one has.
 async fn acknowledge(
     server: &Arc<Server>,
     body: Body,
     mut priority: Priority,
     mut on_saved: impl FnMut(EventId),
-) -> Result<Vec<Refused>, MatrixError> {
+) -> Result<(Vec<Refused>, usize), MatrixError> {
     let (mut lines, mut refused) = (Lines::new(body), Vec::new());
+    let mut fewest_copies = server.replicas().required_copies();
     while let Some(batch) = lines.next_batch().await? {
         let too_long = |&line| Refused { line, error: "the line is too long for an event".into() };
         refused.extend(batch.overlong.iter().map(too_long));
-        let outcomes = server.write_batches.save(priority, batch.lines).await?;
+        let (outcomes, copies) = server.write_batches.save(priority, batch.lines).await?;
+        if outcomes.iter().any(Result::is_ok) {
+            fewest_copies = fewest_copies.min(copies);
+        }
         for (line, outcome) in batch.numbers.into_iter().zip(outcomes) {
             match outcome {
                 Ok(event) => on_saved(event.id),
@@ -123,7 +129,7 @@ async fn acknowledge(
         priority = Priority::Bulk;
     }
     refused.sort_by_key(|refused| refused.line);
-    Ok(refused)
+    Ok((refused, fewest_copies))
 }
 
 /// Export a room
@@ -135,8 +141,9 @@ async fn acknowledge(
     get,
     path = "/_roomstate/v1/rooms/{room_id}/export",
     operation_id = "export_events",
-    params(("room_id" = String, Path), ExportQuery),
+    params(("room_id" = String, Path), ExportQuery, Partial),
     responses(
+        (status = 503, description = "The room may lack acknowledged events", body = super::Error),
         (status = 200, description = "The resolved events, one a line, ancestors first", body = super::Binary, content_type = "application/x-ndjson")
     )
 )]
@@ -144,12 +151,17 @@ pub(super) async fn export(
     State(server): State<Arc<Server>>,
     Path(room_id): Path<RoomId>,
     Query(ExportQuery { from }): Query<ExportQuery>,
+    Query(partial): Query<Partial>,
 ) -> Result<impl IntoResponse, MatrixError> {
     let room = server.room(&room_id)?;
     room.run(Priority::Live, |_| Ok(())).await?;
     let waiting = [(WAITING_HEADER, waiting_in(&server, &room))];
-    let extent = room.run(Priority::Bulk, |room| Ok((room.len(), room.incarnation())));
-    let (length, incarnation) = extent.await?;
+    let extent = |room: &mut LiveRoom| {
+        let has_lost = !room.context.losses.outstanding_in(room.room_id()).is_empty();
+        Ok((room.len(), room.incarnation(), room.require_serving().is_ok() && !has_lost))
+    };
+    let (length, incarnation, is_whole) = room.run(Priority::Bulk, extent).await?;
+    partial.require(is_whole)?;
     let slices = futures::stream::iter((from..length).step_by(EXPORTED_PER_JOB));
     let chunks = futures::StreamExt::then(slices, move |first| {
         let room = room.clone();
@@ -184,7 +196,7 @@ pub(super) async fn one(
         let json = member.event(id).await?.pdu.to_json();
         return Ok(([(header::CONTENT_TYPE, "application/json")], json));
     }
-    let job = move |room: &mut roomstate_node::LiveRoom| match room.event(&id)? {
+    let job = move |room: &mut LiveRoom| match room.event(&id)? {
         Some(event) => Ok(event),
         None => Err(room.unknown_event()),
     };

@@ -7,6 +7,7 @@ use roomstate_certificate::steps::Draft as Certificate;
 use roomstate_event::{Pdu, RoomId};
 use roomstate_federation::MatrixError;
 use roomstate_matrix::{Change, MEMBER};
+use roomstate_node::author::AuthorError;
 use roomstate_node::join::JoinStatus;
 use roomstate_node::rooms::membership_of;
 use roomstate_node::{LiveRoom, Priority};
@@ -29,7 +30,10 @@ pub(super) async fn join(
     let Some(member) = server.members.in_charge(room_id) else {
         let room = server.room(room_id)?;
         let finding = room.run(Priority::Join, move |room| Ok(room.finding(&at)?)).await?;
-        let copies = server.replicas().required_copies();
+        // The join may be left from a request that was refused for want of a copy.
+        let copies = server.replicas().save_copies_with_past(&event).await;
+        let copies =
+            copies.map_err(|cause| AuthorError::EventLeft { cause, event_id: event.id() })?;
         return Ok(JoinStatus { copies, ..JoinStatus::of_further_user(&event, &finding) });
     };
     let proven = member.state_at(&at).await?;

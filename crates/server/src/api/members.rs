@@ -95,8 +95,8 @@ pub(super) async fn change(
         roomstate_matrix::change_through(&server.matrix, &via, &room_id, &user_id, change, content)
             .await?;
     let copied = server.replicas().save_copies(&[event.to_json().into()]).await;
-    copied.map_err(|cause| AuthorError::EventLeft { cause, event_id: event.id() })?;
-    Sent::of(&server, &event, room_state)
+    let copies = copied.map_err(|cause| AuthorError::EventLeft { cause, event_id: event.id() })?;
+    Sent::of(&event, copies, room_state)
 }
 
 /// The invites from other servers that this server's users have not answered

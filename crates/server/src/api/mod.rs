@@ -21,6 +21,7 @@ mod members;
 pub(crate) mod offline;
 mod openapi;
 mod overview;
+mod partial;
 mod place;
 mod reader;
 mod rooms;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::body::Body;
-use axum::extract::{Path, State};
+use axum::extract::{Path, Query, State};
 use roomstate_event::{EventId, Pdu, RoomId, RoomVersion, ServerName};
 use roomstate_federation::MatrixError;
 use roomstate_matrix::{MEMBER, Stripped, change_as_member};
@@ -16,6 +16,7 @@ use serde_json::value::RawValue;
 use serde_json::{Map, Value};
 use utoipa::ToSchema;
 
+use super::partial::Partial;
 use super::{Error, json_body, raw_json};
 use crate::Server;
 
@@ -129,9 +130,17 @@ pub(super) struct Sent {
     get,
     path = "/_roomstate/v1/rooms",
     operation_id = "list_rooms",
-    responses((status = 200, description = "The rooms", body = RoomList))
+    params(Partial),
+    responses(
+        (status = 200, description = "The rooms", body = RoomList),
+        (status = 503, description = "The server may have lost rooms", body = Error)
+    )
 )]
-pub(super) async fn list(State(server): State<Arc<Server>>) -> Json<RoomList> {
+pub(super) async fn list(
+    State(server): State<Arc<Server>>,
+    Query(partial): Query<Partial>,
+) -> Result<Json<RoomList>, MatrixError> {
+    partial.require(server.replicas().has_room_list())?;
     let parked = server.intake().parked.overview(|_| true, usize::MAX, 0).into_iter();
     let parked: HashMap<_, _> = parked.map(|room| (room.room_id, room.events)).collect();
     let describe = |room: &RoomHandle| {
@@ -150,10 +159,10 @@ pub(super) async fn list(State(server): State<Arc<Server>>) -> Json<RoomList> {
             parked: parked.get(room.room_id()).copied().unwrap_or(0),
         }
     };
-    Json(RoomList {
+    Ok(Json(RoomList {
         memberships: crate::overview::memberships(&server),
         rooms: server.rooms().iter().map(describe).collect(),
-    })
+    }))
 }
 
 /// Create a room
@@ -186,11 +195,11 @@ pub(super) async fn create(
     let version = room_version.unwrap_or(RoomVersion::V12);
     let join_rule = join_rule.unwrap_or_else(|| "public".into());
     let new = NewRoom { creator, version, join_rule, name, creation_content };
-    let (room, events) = server.author().create_room(new, txn_id.as_deref()).await?;
+    let (room, events, copies) = server.author().create_room(new, txn_id.as_deref()).await?;
     for warning in &warnings {
         tracing::warn!(room = room.room_id().as_str(), "{warning}");
     }
-    let (copies, notaries) = (server.replicas().required_copies(), room.keys().status().notaries);
+    let notaries = room.keys().status().notaries;
     Ok(Json(Created { room_id: room.room_id().into(), events, copies, notaries, warnings }))
 }
 
@@ -229,8 +238,7 @@ pub(super) async fn send_draft(
     txn_id: Option<&str>,
 ) -> Result<Json<Sent>, MatrixError> {
     let (event, copies) = send_event(server, room_id, draft, txn_id).await?;
-    let Json(sent) = Sent::of(server, &event, Vec::new())?;
-    Ok(Json(Sent { copies, ..sent }))
+    Sent::of(&event, copies, Vec::new())
 }
 
 /// Sends as a member or as a resident, whichever this server is in that room. Returns the event,
@@ -252,21 +260,15 @@ pub(super) async fn send_event(
             sent => return Ok((sent?, 0)),
         }
     }
-    let event = server.send(&server.room(room_id)?, draft, txn_id).await?;
-    Ok((event, server.replicas().required_copies()))
+    Ok(server.send(&server.room(room_id)?, draft, txn_id).await?)
 }
 
 impl Sent {
     pub fn of(
-        server: &Server,
         event: &Pdu,
+        copies: usize,
         room_state: Vec<Stripped>,
     ) -> Result<Json<Self>, MatrixError> {
-        Ok(Json(Self {
-            event_id: event.id(),
-            event: raw_json(event)?,
-            copies: server.replicas().required_copies(),
-            room_state,
-        }))
+        Ok(Json(Self { event_id: event.id(), event: raw_json(event)?, copies, room_state }))
     }
 }

@@ -237,8 +237,13 @@ impl RoomKeys {
         self.with_keys(|keys| missing.list(now(), keys))
     }
 
-    /// Writes the documents that have been kept since the last call into the room's transaction.
+    /// Writes the documents that have been kept since the last call into the room's transaction. A
+    /// room without notaries has its keys in `server.db`, where they must be durable before its events.
     pub(crate) fn save(&self, database: &mut Database) -> io::Result<()> {
+        if !self.has_notaries() && database.needs_commit() {
+            // Damage to that file must not be taken for damage to the room's.
+            return self.store.0.records.0.flush().map_err(io::Error::other);
+        }
         let Some(notarised) = self.notarised().filter(|it| it.read().has_unsaved()) else {
             return Ok(());
         };

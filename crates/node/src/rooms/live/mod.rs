@@ -190,8 +190,17 @@ impl LiveRoom {
         }
     }
 
-    /// The waiting events that did not come from a remote server. Replicas share only those, since
-    /// the others would take up room on each replica without anybody's allowance being charged.
+    /// Whether an event is here to stay: it has resolved, or waits and will not expire.
+    pub(crate) fn keeps(&self, id: &EventId) -> bool {
+        self.holds(id) && !self.door.is_expiring(id)
+    }
+
+    /// The waiting events that somebody may have been told are saved. Replicas share those.
+    pub(crate) fn acknowledged_waiting(&self) -> impl Iterator<Item = EventId> {
+        self.waiting().filter(|id| !self.door.is_expiring(id))
+    }
+
+    /// The waiting events that did not come from a remote server.
     pub(crate) fn entrusted_waiting(&self) -> impl Iterator<Item = EventId> {
         self.waiting().filter(|id| !self.door.is_charged(id))
     }

@@ -91,6 +91,11 @@ impl Door {
         self.ledger.get(waiting).is_some()
     }
 
+    /// Whether a waiting event will expire, since nobody was told that it is saved.
+    pub fn is_expiring(&self, waiting: &EventId) -> bool {
+        self.ledger.get(waiting).is_some_and(|entry| !entry.is_acknowledged)
+    }
+
     /// The waiting events that a remote server has delivered or signed.
     pub fn waiting_from(&self, server: &str) -> HashSet<EventId> {
         self.ledger.delivered_or_signed_by(server).collect()
@@ -154,7 +159,8 @@ impl Delivery {
         Self { kind: Kind::Handshake, ..Self::new(Source::Pushed(sender)) }
     }
 
-    /// Events that were parked, and so acknowledged. It is too late to refuse them for their cost.
+    /// Events that were parked, and so acknowledged. It is too late to refuse them for their cost,
+    /// or for what has become of their deliverer.
     pub(crate) fn parked(source: Source) -> Self {
         Self { kind: Kind::Parked, ..Self::new(source) }
     }
@@ -282,9 +288,10 @@ impl Delivery {
             self.enter(room, role, &ancestor, role.is_stranger())?;
         }
         let inserted = self.enter(room, role, &event, must_be_accepted)?;
-        let is_expiring = room.door.ledger.get(&event.id()).is_some_and(|it| !it.is_acknowledged);
         match self.source {
-            Source::Pushed(_) if is_expiring => Err(Refusal::AncestorsMissing.into()),
+            Source::Pushed(_) if room.door.is_expiring(&event.id()) => {
+                Err(Refusal::AncestorsMissing.into())
+            }
             _ => Ok(inserted),
         }
     }
@@ -297,8 +304,14 @@ impl Delivery {
             _ if room.context.is_replica(name) => Role::Trusted,
             _ => roles::role_by_state(room, name)?,
         };
-        let is_behind_a_gap = role == Role::Undecided && room.standing() != Standing::Joining;
-        Ok(if is_behind_a_gap && self.kind == Kind::Parked { Role::InRoom } else { role })
+        if self.kind != Kind::Parked || room.standing() == Standing::Joining {
+            return Ok(role);
+        }
+        // No stranger's event is parked. Its deliverer was told that it is saved, and may have been
+        // removed since.
+        let is_acknowledged = matches!(self.source, Source::Pushed(_));
+        let keeps_its_place = role == Role::Undecided || is_acknowledged && role.is_outsider();
+        Ok(if keeps_its_place { Role::InRoom } else { role })
     }
 
     /// Whether the room takes an event from this deliverer because a stored event cites it.

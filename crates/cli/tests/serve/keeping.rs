@@ -1,0 +1,293 @@
+//! What is acknowledged is never lost, and neither is anything that it needs.
+
+use std::fs;
+use std::time::Duration;
+
+use roomstate_event::{EventId, Keys, Pdu, RoomVersion, SigningKey, Template};
+use roomstate_lab::loopback::Network;
+use serde_json::{Value, json};
+
+use crate::abusing::{export, send};
+use crate::admitting::holds;
+use crate::attacker::Attacker;
+use crate::federating::{federation, start, through};
+use crate::harness::{Node, eventually, room_path};
+use crate::replicating::{create, join, say};
+
+pub const API: &str = "/_roomstate/v1";
+
+/// Two replicas on a network that can be split.
+pub fn pair() -> (Network, Node, Node) {
+    let network = Network::new(|_, _| Duration::ZERO).unwrap();
+    let nodes = federation(2, &Keys::default(), |_, _| true);
+    let mut nodes = start(nodes.into_iter().map(|node| through(&network, node)));
+    let second = nodes.pop().unwrap();
+    (network, nodes.pop().unwrap(), second)
+}
+
+/// Empties a server's folder but for its key, and leaves it stopped.
+pub fn wipe(node: &mut Node) {
+    node.kill();
+    let key = fs::read(node.path("data/signing.key")).unwrap();
+    fs::remove_dir_all(node.path("data")).unwrap();
+    fs::create_dir(node.path("data")).unwrap();
+    fs::write(node.path("data/signing.key"), key).unwrap();
+}
+
+pub fn replace_disk(node: &mut Node) {
+    wipe(node);
+    node.start();
+    node.wait_until_ready();
+}
+
+pub fn without_notaries(node: &Node) -> String {
+    node.create_room(json!({"creator": node.user("ada"), "notaries": []}))
+}
+
+fn lose_room_file(node: &mut Node) {
+    node.kill();
+    let file = node.room_file();
+    let _ = fs::remove_file(format!("{}-wal", file.display()));
+    fs::remove_file(file).unwrap();
+}
+
+#[track_caller]
+fn push(from: &Attacker, node: &Node, event: &Pdu) {
+    let answer = send(&from.server, node, std::slice::from_ref(event)).unwrap();
+    assert_eq!(answer["pdus"], json!({event.id().to_string(): {}}));
+}
+
+fn event(node: &Node, room_id: &str, id: impl std::fmt::Display) -> Value {
+    node.get(&room_path(room_id, &format!("events/{id}"))).json
+}
+
+fn set_membership(node: &Node, room_id: &str, user: &str, membership: &str) {
+    let change = json!({"sender": node.user("ada"), "user_id": user, "membership": membership});
+    assert_eq!(node.in_room(room_id, "membership", change).status, 200);
+}
+
+/// A key that the attacker has not published.
+fn secret_key(of: &Attacker, key_id: &str) -> SigningKey {
+    SigningKey::from_seed(&of.server.name, key_id, rand::random())
+}
+
+fn approve(node: &Node, key: &SigningKey) {
+    let public = key.verifying_key().to_string();
+    let choice = json!({"server": key.server(), "key_id": key.key_id(), "key": public});
+    assert_eq!(node.post(&format!("{API}/keys/approve"), &choice.to_string()).status, 200);
+}
+
+fn signed_with(key: &SigningKey, template: Template) -> Pdu {
+    template.build(RoomVersion::V12).unwrap().sign(key)
+}
+
+#[test]
+fn only_our_own_signature_shows_that_a_transaction_id_was_used() {
+    use base64::Engine;
+    use sha2::Digest;
+
+    let node = Node::new().started();
+    let (room_id, ada) = (create(&node, "public"), node.user("ada"));
+    let eve = Attacker::new(&room_id);
+    let join = eve.join(&node);
+    let scope = json!([[room_id, ada, "m.room.member"], "t1"]).to_string();
+    let hash = base64::prelude::BASE64_URL_SAFE_NO_PAD.encode(&sha2::Sha256::digest(scope)[..16]);
+    let forged = json!({
+        "room_id": room_id, "sender": ada, "type": "m.room.member", "state_key": "@x:x",
+        "content": {"membership": "invite", "third_party_invite": {"signed": {}}},
+        "prev_events": [join.id()], "auth_events": [], "depth": 9,
+        "origin_server_ts": roomstate_federation::now_ms(), "roomstate_txn": hash,
+    });
+    let forged = Pdu::from_unhashed_json(forged.to_string().as_bytes(), RoomVersion::V12).unwrap();
+    let child = eve.message(&[forged.id()], &join, 0);
+    send(&eve.server, &node, &[forged.clone(), child]).unwrap();
+    assert!(holds(&node, &forged));
+
+    let ban = json!({"txn_id": "t1", "sender": ada, "user_id": eve.user(), "membership": "ban"});
+    let [first, retry] = [(); 2].map(|()| node.in_room(&room_id, "membership", ban.clone()).json);
+    assert_eq!(first["event"]["content"]["membership"], "ban");
+    assert_eq!(first["event_id"], retry["event_id"]);
+}
+
+#[test]
+fn a_rejected_event_is_kept_while_a_waiting_one_cites_it() {
+    let mut node = Node::new().started();
+    let room_id = create(&node, "public");
+    let eve = Attacker::new(&room_id);
+    let join = eve.join(&node);
+    let [first, second] = [(); 2].map(|()| eve.message(&[join.id()], &join, 0));
+    let rejected = eve.sign(eve.draft(&[first.id()], &[first.id()], 0));
+    let child = eve.message(&[second.id(), rejected.id()], &join, 0);
+    [&rejected, &child].into_iter().for_each(|event| push(&eve, &node, event));
+    node.kill();
+    node.start();
+    node.wait_until_ready();
+    [&first, &second].into_iter().for_each(|event| push(&eve, &node, event));
+    eventually(|| holds(&node, &child));
+}
+
+#[test]
+fn a_parked_event_outlasts_the_kick_of_its_sender() {
+    let mut node = Node::new().started();
+    let room_id = without_notaries(&node);
+    let eve = Attacker::new(&room_id);
+    let (join, key) = (eve.join(&node).id(), secret_key(&eve, "b"));
+    let message = signed_with(&key, eve.draft(&[join], &[join], 0));
+    push(&eve, &node, &message);
+    set_membership(&node, &room_id, &eve.user(), "leave");
+    // The room remembers for a moment who was in it, but not across a restart.
+    node.kill();
+    node.start();
+    node.wait_until_ready();
+    approve(&node, &key);
+    eventually(|| holds(&node, &message));
+}
+
+#[test]
+fn a_rejected_event_stays_parked_while_a_parked_one_cites_it() {
+    let node = Node::new().started();
+    let room_id = without_notaries(&node);
+    let eve = Attacker::new(&room_id);
+    let (join, keys) = (eve.join(&node), ["b", "c"].map(|id| secret_key(&eve, id)));
+    // Its auth events are not at hand when it comes, so that it is acknowledged.
+    let [late, marker] = [(); 2].map(|()| eve.draft(&[join.id()], &[join.id()], 0));
+    let (late, marker) = (eve.sign(late), signed_with(&keys[0], marker));
+    let rejected = signed_with(&keys[0], eve.draft(&[join.id()], &[late.id()], 0));
+    let child = signed_with(&keys[1], eve.draft(&[rejected.id()], &[join.id()], 0));
+    [&rejected, &marker, &child, &late].into_iter().for_each(|event| push(&eve, &node, event));
+    approve(&node, &keys[0]);
+    eventually(|| holds(&node, &marker));
+    approve(&node, &keys[1]);
+    eventually(|| holds(&node, &child));
+}
+
+#[test]
+fn the_key_of_an_acknowledged_join_outlasts_a_kill() {
+    let mut node = Node::new().started();
+    let room_id = without_notaries(&node);
+    for _ in 0..8 {
+        let [first, gone] = [(); 2].map(|()| Attacker::new(&room_id));
+        let crowd = [(); 8].map(|()| Attacker::new(&room_id));
+        let template = first.make_join(&node);
+        let join = gone.sign(Template {
+            event_type: "m.room.member".into(),
+            state_key: Some(gone.user()),
+            content: json!({"membership": "join"}).to_string(),
+            ..gone.draft(template.prev_events(), template.auth_events(), 0)
+        });
+        let name = node.name.clone();
+        std::thread::scope(|scope| {
+            // Keys that come in quick succession are saved together, a little later.
+            scope.spawn(|| {
+                for it in &crowd {
+                    it.server.is_answered(it.server.client.get(&name, it.path("heads")));
+                }
+            });
+            gone.server.send_join(&node, &join, true).unwrap();
+            node.kill();
+        });
+        let name = gone.server.name.clone();
+        drop(gone);
+        node.start();
+        node.wait_until_ready();
+        assert!(node.get(&format!("{API}/keys")).json.get(&name).is_some());
+    }
+}
+
+#[test]
+fn waiting_and_parked_events_outlast_one_disk_after_another() {
+    let [mut node, mut replica] = Node::replicas();
+    let room_id = without_notaries(&node);
+    let eve = Attacker::new(&room_id);
+    let join = eve.join(&node);
+    let waiting = eve.message(&[EventId::from_bytes([1; 32])], &join, 0);
+    let parked = signed_with(&secret_key(&eve, "b"), eve.draft(&[join.id()], &[join.id()], 0));
+    [&waiting, &parked].into_iter().for_each(|event| push(&eve, &node, event));
+    replace_disk(&mut replica);
+    replace_disk(&mut node);
+    assert_eq!([&waiting, &parked].map(|event| node.state_at(event).status), [409; 2]);
+}
+
+#[test]
+fn a_repeated_join_of_a_further_user_claims_only_the_copies_that_it_has() {
+    let (network, node, replica) = pair();
+    let host = through(&network, Node::new()).started();
+    let room_id = create(&host, "public");
+    join(&node, &room_id, &host);
+    network.split([replica.name.as_str()]);
+    let request = json!({"user": node.user("bo"), "via": [host.name]});
+    let ask = || node.in_room(&room_id, "join?stream=false", request.clone());
+    (0..2).for_each(|_| ask().assert_error(429, "M_LIMIT_EXCEEDED"));
+    network.split([]);
+    eventually(|| ask().json["copies"] == 1);
+}
+
+#[test]
+fn an_export_a_backup_and_the_list_of_rooms_are_whole_or_refused() {
+    let (network, mut node, replica) = pair();
+    let room_id = create(&node, "public");
+    let (paths, all) =
+        ([room_path(&room_id, "export"), format!("{API}/backup")], export(&node, &room_id));
+    lose_room_file(&mut node);
+    network.split([replica.name.as_str()]);
+    node.start();
+    for path in &paths {
+        node.get(path).assert_error(503, "M_UNKNOWN");
+        assert_eq!(node.get(&format!("{path}?partial=true")).status, 200);
+    }
+    wipe(&mut node);
+    node.start();
+    node.get(&format!("{API}/rooms")).assert_error(503, "M_UNKNOWN");
+    assert_eq!(node.get(&format!("{API}/rooms?partial=true")).json["rooms"], json!([]));
+
+    network.split([]);
+    node.wait_until_ready();
+    assert_eq!((export(&node, &room_id), node.get(&paths[1]).status), (all, 200));
+}
+
+#[test]
+fn a_server_that_catches_up_obeys_only_the_redactions_that_came_before_a_ban() {
+    let (network, mut node, mut replica) = pair();
+    let room_id = create(&node, "public");
+    let moderator = Attacker::new(&room_id);
+    let join = moderator.join(&node).id();
+    let levels = json!({
+        "sender": node.user("ada"), "type": "m.room.power_levels", "state_key": "",
+        "content": {"users": {moderator.user(): 50}},
+    });
+    let id_of = |sent: Value| serde_json::from_value::<EventId>(sent["event_id"].clone()).unwrap();
+    let levels = id_of(node.in_room(&room_id, "send", levels).json);
+    let message =
+        json!({"sender": node.user("ada"), "type": "m.room.message", "content": {"a": 1}});
+    let [spam, precious] =
+        [(); 2].map(|()| id_of(node.in_room(&room_id, "send", message.clone()).json));
+    let redaction = |target: EventId| {
+        moderator.sign(Template {
+            event_type: "m.room.redaction".into(),
+            content: json!({"redacts": target}).to_string(),
+            ..moderator.draft(&[precious], &[join, levels], 0)
+        })
+    };
+    let backup = node.get(&format!("{API}/backup")).bytes;
+    push(&moderator, &node, &redaction(spam));
+    set_membership(&node, &room_id, &moderator.user(), "ban");
+
+    wipe(&mut node);
+    tar::Archive::new(&backup[..]).unpack(node.path("data")).unwrap();
+    network.split([replica.name.as_str()]);
+    node.start();
+    // It is refused for want of a copy, and stored all the same.
+    let backdated = redaction(precious);
+    eventually(|| {
+        let _ = send(&moderator.server, &node, std::slice::from_ref(&backdated));
+        holds(&node, &backdated)
+    });
+    network.split([]);
+    node.wait_until_ready();
+    assert_eq!(say(&node, &room_id).status, 200);
+    replace_disk(&mut replica);
+    for node in [&node, &replica] {
+        let contents = [spam, precious].map(|id| event(node, &room_id, id)["content"].take());
+        assert_eq!(contents, [json!({}), json!({"a": 1})]);
+    }
+}

@@ -1,0 +1,11 @@
+# A server that had lost a room gave an empty export and an empty backup, with 200
+
+**How it showed.** While it waited for its replica, the guide's command replaced the last good backup with an empty one. After a wipe `GET /rooms` gave an empty list.
+
+**Cause.** None of the three handlers looked at standings or losses.
+
+**Fix.** They answer 503 while the answer may lack something: an export until its room serves and has no outstanding loss, a backup until the server is ready, and the list until the replicas have been heard. A backup is cut off if a loss comes to light meanwhile. `?partial=true` asks for what is there.
+
+**Test.** `keeping::an_export_a_backup_and_the_list_of_rooms_are_whole_or_refused`.
+
+**Cost.** Scripts that read these right after a start must wait for `/ready`.
