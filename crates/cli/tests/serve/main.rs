@@ -9,6 +9,7 @@ mod attacks;
 mod authoring;
 mod banning;
 mod browsing;
+mod catching_up;
 mod damage;
 mod deceiving;
 mod deleting;

@@ -17,6 +17,7 @@ use utoipa::{IntoParams, ToSchema};
 use super::lines::Lines;
 use super::partial::Partial;
 use super::place::{WAITING_HEADER, waiting_in};
+use super::unresolvable::{NotYetResolvable, minding_parked};
 use crate::Server;
 
 /// A body with more bad lines than this is not a file of events.
@@ -185,7 +186,10 @@ pub(super) async fn export(
     path = "/_roomstate/v1/rooms/{room_id}/events/{event_id}",
     operation_id = "get_event",
     params(("room_id" = String, Path), ("event_id" = String, Path)),
-    responses((status = 200, description = "The PDU", body = Object))
+    responses(
+        (status = 200, description = "The PDU", body = Object),
+        (status = 409, description = "The event is saved, and waits for its key or its room", body = NotYetResolvable)
+    )
 )]
 pub(super) async fn one(
     State(server): State<Arc<Server>>,
@@ -200,7 +204,10 @@ pub(super) async fn one(
         Some(event) => Ok(event),
         None => Err(room.unknown_event()),
     };
-    let room = server.room(&room_id)?;
-    let json = room.keys().json_with_mark(&room.run(Priority::Live, job).await?);
+    let look_up = || async {
+        let room = server.room(&room_id)?;
+        Ok(room.keys().json_with_mark(&room.run(Priority::Live, job).await?))
+    };
+    let json = minding_parked(&server, &room_id, &[id], look_up).await?;
     Ok(([(header::CONTENT_TYPE, "application/json")], json))
 }

@@ -22,7 +22,7 @@ pub(super) const MAX_HEADS_IN_LINK: usize = 64;
 pub(super) const WAITING_HEADER: HeaderName = HeaderName::from_static("roomstate-waiting");
 
 /// With no parameter, the current state.
-#[derive(Default, Deserialize, IntoParams)]
+#[derive(Clone, Default, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub(super) struct Place {
     /// The state before this event.
@@ -97,6 +97,17 @@ impl Place {
 
     /// The place. Its state may still be costly to work out.
     pub async fn locate(self, server: &Server, room_id: &RoomId) -> Result<Located, MatrixError> {
+        let named = self.spelt_out().ok().flatten();
+        let named = named.as_ref().map_or(&[][..], At::events);
+        let look_up = || self.clone().locate_in_room(server, room_id);
+        unresolvable::minding_parked(server, room_id, named, look_up).await
+    }
+
+    async fn locate_in_room(
+        self,
+        server: &Server,
+        room_id: &RoomId,
+    ) -> Result<Located, MatrixError> {
         if self.is_present() {
             server.joins.require_not_resolved_away(room_id).await?;
         }

@@ -11,19 +11,14 @@ use roomstate_certificate::At;
 use roomstate_event::{EventId, RoomId};
 use roomstate_federation::{MatrixError, read_body};
 use roomstate_node::proving::Reader;
-use roomstate_node::{LiveRoom, Priority, errors};
-use roomstate_room::Answer;
-use roomstate_room::assumed::Subject;
+use roomstate_node::{LiveRoom, Priority, RoomHandle};
 
 use super::answer::{AnswerQuery, Resolved};
 use super::place::{Located, Place, parse_event_id};
-use super::unresolvable::{NotYetResolvable, not_yet_resolvable};
+use super::unresolvable::{NotYetResolvable, Unresolved, once_resolved};
 use super::{Error, assumed};
 use crate::Server;
 
-/// How often an event is looked up while its ancestors keep arriving.
-const LOOKS: usize = 4;
-const MAX_MISSING: usize = 64;
 /// Room for a million heads.
 const MAX_HEADS_BYTES: usize = 64 << 20;
 
@@ -86,106 +81,16 @@ pub(super) async fn resolved(
     room_id: &RoomId,
     id: EventId,
 ) -> Result<Resolved, MatrixError> {
-    for _ in 0..LOOKS {
-        let Wait { waits_for, has_assumptions } = match find(server, room_id, id).await? {
-            Ok(answer) => return Ok(answer),
-            Err(wait) => wait,
-        };
-        if let Some(answer) = explain_wait(server, room_id.into(), id, waits_for).await? {
-            return Err(match has_assumptions {
-                true => assumed::instead_of(answer, server, room_id, id).await?,
-                false => answer,
-            });
-        }
-        // All that it lacks may have been acknowledged, and be on its way into the room.
-        server.intake().release_parked().await?;
-    }
-    Err(errors::unavailable("the event's ancestors are arriving"))
-}
-
-type Found = Result<Resolved, Wait>;
-
-/// Why there is no answer yet.
-struct Wait {
-    /// The events that the room lacks for it.
-    waits_for: Vec<EventId>,
-    has_assumptions: bool,
-}
-
-async fn find(server: &Server, room_id: &RoomId, id: EventId) -> Result<Found, MatrixError> {
-    // Parked first: an event leaves there only after it has entered its room, so it cannot slip
-    // between the two looks.
-    let was_parked = server.intake().parked.holds(room_id, &id);
-    let room = match server.room(room_id) {
-        Err(_) if was_parked => {
-            let waits_for = [id].into_iter().chain(EventId::from_room_id(room_id)).collect();
-            return Ok(Err(Wait { waits_for, has_assumptions: false }));
-        }
-        room => room?,
+    let answer = move |handle: &RoomHandle, room: &mut LiveRoom| {
+        Resolved::new(room, &Located::of(handle.clone(), At::Event(id)))
     };
-    let place = Located::of(room.clone(), At::Event(id));
-    let job = move |room: &mut LiveRoom| {
-        let waits_for = match room.answer(&id)? {
-            Answer::Resolved(_) => return Resolved::new(room, &place).map(Ok),
-            Answer::Waiting { missing } => missing,
-            Answer::Unknown if was_parked => vec![id],
-            Answer::Unknown
-                if crate::assumed::assumed_subjects(room)?.contains(&Subject::Copy(id)) =>
-            {
-                vec![id]
-            }
-            Answer::Unknown => return Err(room.unknown_event()),
-        };
-        Ok(Err(Wait {
-            waits_for,
-            has_assumptions: !crate::assumed::assumed_subjects(room)?.is_empty(),
-        }))
-    };
-    Ok(room.run(Priority::Live, job).await?)
-}
-
-/// What the room lacks may be parked here. Then it is what *those* events lack that is missing.
-/// `None` if some of that has come meanwhile.
-async fn explain_wait(
-    server: &Arc<Server>,
-    room_id: RoomId,
-    id: EventId,
-    waits_for: Vec<EventId>,
-) -> Result<Option<MatrixError>, MatrixError> {
-    let (parked, parked_for) = (server.clone(), room_id.clone());
-    let asked = waits_for.clone();
-    let lacks =
-        errors::blocking(move || Ok(parked.intake().parked.lacks(&parked_for, asked))).await?;
-    let mut missing = lacks.events;
-    if let Some(room) = server.rooms.get(&room_id) {
-        let job = move |room: &mut LiveRoom| {
-            let has_come = |id: &EventId| room.holds(id);
-            if waits_for.iter().any(has_come) {
-                return Ok(None);
-            }
-            let mut absent = Vec::new();
-            for id in missing {
-                match room.answer(&id)? {
-                    Answer::Resolved(_) => {}
-                    Answer::Waiting { missing } => absent.extend(missing),
-                    Answer::Unknown => absent.push(id),
-                }
-            }
-            Ok(Some(absent))
-        };
-        let Some(absent) = room.run(Priority::Live, job).await? else { return Ok(None) };
-        missing = absent;
+    match once_resolved(server, room_id, id, answer).await? {
+        Ok(answer) => Ok(answer),
+        Err(Unresolved { answer, has_assumptions: false }) => Err(answer),
+        Err(Unresolved { answer, .. }) => {
+            Err(assumed::instead_of(answer, server, room_id, id).await?)
+        }
     }
-    missing.sort_unstable();
-    missing.dedup();
-    missing.truncate(MAX_MISSING);
-    let keys: Vec<_> = lacks.keys.into_iter().take(MAX_MISSING).collect();
-    let is_stale = missing.is_empty() && keys.is_empty() || server.intake().has_parked_due();
-    let mut answer = not_yet_resolvable(&id, &missing, &keys);
-    if let redacted @ [_, ..] = &server.intake().redacted.among(&missing)[..] {
-        answer = answer.with("only_redacted", serde_json::json!(redacted));
-    }
-    Ok((!is_stale).then_some(answer))
 }
 
 /// A certificate on the `history` basis

@@ -1,10 +1,20 @@
 //! The answer for an event whose ancestors have not all come.
 
 use axum::http::StatusCode;
-use roomstate_event::EventId;
+use roomstate_event::{EventId, RoomId};
 use roomstate_federation::{KeyName, MatrixError};
+use roomstate_node::{JobError, LiveRoom, Priority, RoomHandle, errors};
+use roomstate_room::Answer;
+use roomstate_room::assumed::Subject;
 use serde_json::json;
 use utoipa::ToSchema;
+
+use crate::Server;
+use crate::assumed::assumed_subjects;
+
+/// How often an event is looked up while its ancestors keep arriving.
+const LOOKS: usize = 4;
+const MAX_MISSING: usize = 64;
 
 /// The event is saved, and has no state yet.
 #[derive(ToSchema)]
@@ -36,4 +46,131 @@ pub(super) fn not_yet_resolvable(
     .with("status", "not_yet_resolvable")
     .with("missing", json!(missing))
     .with("missing_keys", json!(keys))
+}
+
+/// An event that is saved, and has no state yet.
+pub(super) struct Unresolved {
+    /// The 409 that names what it waits for.
+    pub answer: MatrixError,
+    pub has_assumptions: bool,
+}
+
+/// Runs `job` if the event has resolved. Otherwise it may wait in its room, or be parked outside it.
+pub(super) async fn once_resolved<T: Send + 'static>(
+    server: &Server,
+    room_id: &RoomId,
+    id: EventId,
+    job: impl Fn(&RoomHandle, &mut LiveRoom) -> Result<T, JobError> + Clone + Send + 'static,
+) -> Result<Result<T, Unresolved>, MatrixError> {
+    for _ in 0..LOOKS {
+        let Wait { waits_for, has_assumptions } =
+            match find(server, room_id, id, job.clone()).await? {
+                Ok(found) => return Ok(Ok(found)),
+                Err(wait) => wait,
+            };
+        if let Some(answer) = explain_wait(server, room_id.into(), id, waits_for).await? {
+            return Ok(Err(Unresolved { answer, has_assumptions }));
+        }
+        // All that it lacks may have been acknowledged, and be on its way into the room.
+        server.intake().release_parked().await?;
+    }
+    Err(errors::unavailable("the event's ancestors are arriving"))
+}
+
+/// Runs a look-up that sees only what is in a room. If that lacks one of the events which it names,
+/// the parked ones are consulted, since those are acknowledged too.
+pub(super) async fn minding_parked<T, F: Future<Output = Result<T, MatrixError>>>(
+    server: &Server,
+    room_id: &RoomId,
+    named: &[EventId],
+    look_up: impl Fn() -> F,
+) -> Result<T, MatrixError> {
+    match look_up().await {
+        Err(error) if matches!(error.status.as_u16(), 404 | 409) && !named.is_empty() => {}
+        outcome => return outcome,
+    }
+    for &id in named {
+        once_resolved(server, room_id, id, |_, _| Ok(())).await?.map_err(|it| it.answer)?;
+    }
+    look_up().await
+}
+
+/// Why there is no answer yet.
+struct Wait {
+    /// The events that the room lacks for it.
+    waits_for: Vec<EventId>,
+    has_assumptions: bool,
+}
+
+async fn find<T: Send + 'static>(
+    server: &Server,
+    room_id: &RoomId,
+    id: EventId,
+    job: impl Fn(&RoomHandle, &mut LiveRoom) -> Result<T, JobError> + Send + 'static,
+) -> Result<Result<T, Wait>, MatrixError> {
+    // Parked first: an event leaves there only after it has entered its room, so it cannot slip
+    // between the two looks.
+    let was_parked = server.intake().parked.holds(room_id, &id);
+    let room = match server.room(room_id) {
+        Err(_) if was_parked => {
+            let waits_for = [id].into_iter().chain(EventId::from_room_id(room_id)).collect();
+            return Ok(Err(Wait { waits_for, has_assumptions: false }));
+        }
+        room => room?,
+    };
+    let handle = room.clone();
+    let job = move |room: &mut LiveRoom| {
+        let waits_for = match room.answer(&id)? {
+            Answer::Resolved(_) => return job(&handle, room).map(Ok),
+            Answer::Waiting { missing } => missing,
+            Answer::Unknown if was_parked => vec![id],
+            Answer::Unknown if assumed_subjects(room)?.contains(&Subject::Copy(id)) => vec![id],
+            Answer::Unknown => return Err(room.unknown_event()),
+        };
+        Ok(Err(Wait { waits_for, has_assumptions: !assumed_subjects(room)?.is_empty() }))
+    };
+    Ok(room.run(Priority::Live, job).await?)
+}
+
+/// What the room lacks may be parked here. Then it is what *those* events lack that is missing.
+/// `None` if some of that has come meanwhile.
+async fn explain_wait(
+    server: &Server,
+    room_id: RoomId,
+    id: EventId,
+    waits_for: Vec<EventId>,
+) -> Result<Option<MatrixError>, MatrixError> {
+    let (intake, parked_for) = (server.intake().clone(), room_id.clone());
+    let asked = waits_for.clone();
+    let lacks = errors::blocking(move || Ok(intake.parked.lacks(&parked_for, asked))).await?;
+    let mut missing = lacks.events;
+    if let Some(room) = server.rooms.get(&room_id) {
+        let job = move |room: &mut LiveRoom| {
+            let has_come = |id: &EventId| room.holds(id);
+            if waits_for.iter().any(has_come) {
+                return Ok(None);
+            }
+            let mut absent = Vec::new();
+            for id in missing {
+                match room.answer(&id)? {
+                    Answer::Resolved(_) => {}
+                    Answer::Waiting { missing } => absent.extend(missing),
+                    Answer::Unknown => absent.push(id),
+                }
+            }
+            Ok(Some(absent))
+        };
+        let Some(absent) = room.run(Priority::Live, job).await? else { return Ok(None) };
+        missing = absent;
+    }
+    missing.sort_unstable();
+    missing.dedup();
+    missing.truncate(MAX_MISSING);
+    let keys: Vec<_> = lacks.keys.into_iter().take(MAX_MISSING).collect();
+    let is_stale = missing.is_empty() && keys.is_empty() || server.intake().has_parked_due();
+    let mut answer = not_yet_resolvable(&id, &missing, &keys);
+    if let redacted @ [_, ..] = &server.intake().redacted.among(&missing)[..] {
+        answer = answer.with("only_redacted", json!(redacted));
+    }
+    Ok((!is_stale).then_some(answer))
 }
