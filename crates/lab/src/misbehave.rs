@@ -166,7 +166,7 @@ fn spoil_feed(honest: Response) -> Response {
 async fn pretend_to_save(request: Request) -> Response {
     let body = to_bytes(request.into_body(), MAX_BODY_BYTES).await.unwrap_or_default();
     let saved = serde_json::from_slice(&body).map_or(0, |it: Delivery| it.events.len());
-    Json(Receipt { saved, refusal: None }).into_response()
+    Json(Receipt { saved, refusal: None, is_invalid: false }).into_response()
 }
 
 impl Rogue {

@@ -166,14 +166,14 @@ fn a_member_takes_no_heads_older_than_those_it_gave_before_a_restart() {
 }
 
 #[test]
-fn an_event_that_the_feeder_acknowledges_and_drops_reaches_the_room_by_another_way() {
-    let victim = Victim::of(|rogue| {
-        rogue.on("deliver", async |exchange| {
-            let delivery: Value = serde_json::from_slice(&exchange.asked.body).unwrap();
-            let saved = delivery["events"].as_array().unwrap().len();
-            axum::Json(json!({"saved": saved, "refusal": null})).into_response()
-        })
-    });
+fn an_event_that_a_witness_acknowledges_and_drops_reaches_the_room_by_another_way() {
+    let mut cast = Cast::new(room_of(20), 2, &[None, None]);
+    // A member asks its witnesses in the order of their names.
+    cast.rogues.sort_by_key(|rogue| rogue.name.clone());
+    let node = cast.newcomer(&[&cast.rogues[0].name, &cast.rogues[1].name], 1);
+    cast.rogues[0].on("deliver", async |_| axum::Json(json!({"saved": 64})).into_response());
+    cast.join(&node, &[&cast.honest[1].name], "verified");
+    let victim = Victim { cast, node };
     victim.assert_follows("late");
     let message =
         json!({"sender": victim.node.user("new"), "type": "m.room.message", "content": {}});

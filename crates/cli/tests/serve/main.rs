@@ -39,6 +39,7 @@ mod retrying;
 mod rogue;
 mod saving;
 mod scene;
+mod sending;
 mod settling;
 mod simulated;
 mod strangers;

@@ -403,7 +403,11 @@ fn what_a_member_sends_while_cut_off_from_its_witnesses_outlives_its_feeder() {
     eventually(|| harbor.standing(&member)["feeder"] == harbor.residents[0].name);
     harbor.network.split([harbor.residents[0].name.as_str(), member.name.as_str()]);
     harbor.alice_says("only on the feeder's disk");
-    let sent = ["first", "second"].map(|body| harbor.say(&member, "new", body));
+    let sent = ["first", "second"].map(|body| {
+        let mut unacknowledged = harbor.try_say(&member, "new", body);
+        unacknowledged.assert_error(503, "M_UNKNOWN");
+        unacknowledged.json["event_id"].take().as_str().unwrap().to_owned()
+    });
 
     harbor.residents[0].kill();
     harbor.network.split([]);

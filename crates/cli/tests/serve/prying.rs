@@ -25,7 +25,7 @@ use crate::strangers::Stranger;
 
 const VISIBILITY: &str = "m.room.history_visibility";
 
-fn request(scene: &Scene, server: &Stranger, endpoint: &str, body: &Value) -> Request {
+pub fn request(scene: &Scene, server: &Stranger, endpoint: &str, body: &Value) -> Request {
     let path = format!("/_roomstate/v1/rooms/{}/{endpoint}", escape(&scene.room_id));
     server.client.post(&scene.residents[0].name, path).json(body)
 }
@@ -357,7 +357,7 @@ fn a_server_that_sends_only_heartbeats_gets_no_message_of_a_member() {
 }
 
 #[test]
-fn after_an_acl_a_feeder_gets_a_member_s_events_only_once_it_has_shown_that_it_may_read() {
+fn a_feeder_gets_none_of_a_member_s_events_after_an_acl_or_later() {
     let cast = Cast::new(room_of(20), 1, &[None]);
     let (witness, feeder) = (&cast.honest[0], &cast.rogues[0]);
     let mut node = cast.newcomer(&[&witness.name], 1);
@@ -376,7 +376,8 @@ fn after_an_acl_a_feeder_gets_a_member_s_events_only_once_it_has_shown_that_it_m
     let first = say(&cast, &node).json["event_id"].take();
     assert!(first.is_string() && feeder.script.asked("deliver").is_empty());
     eventually(|| has_come(&node, &first));
-    eventually(|| say(&cast, &node).status == 200 && !feeder.script.asked("deliver").is_empty());
+    eventually(|| say(&cast, &node).status == 200);
+    assert!(feeder.script.asked("deliver").is_empty());
 }
 
 #[test]

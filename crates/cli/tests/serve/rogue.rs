@@ -11,7 +11,7 @@ use axum::response::{IntoResponse, Response};
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
-use roomstate_event::{EventId, RoomVersion, Template};
+use roomstate_event::{EventId, Pdu, RoomVersion, Template};
 use roomstate_lab::loopback::{Embedded, copy_folder};
 use roomstate_lab::misbehave::{self, Conduct};
 use roomstate_protocol::feed::wire::{Message, Messages};
@@ -124,12 +124,19 @@ impl Cast {
 
     /// Has the room's creator set some state at an honest resident.
     pub fn set_state(&self, event_type: &str, content: Value) -> EventId {
-        let (create, mut room) = (&self.room.events[0], resolve(&self.room.events));
+        self.set_entry(event_type, "", content)
+    }
+
+    pub fn set_entry(&self, event_type: &str, state_key: &str, content: Value) -> EventId {
+        let export = String::from_utf8(self.honest[0].get(&self.path("export")).bytes).unwrap();
+        let create = &self.room.events[0];
+        let parse = |line: &str| Pdu::parse(line.as_bytes(), create.version()).unwrap();
+        let mut room = resolve(&Vec::from_iter(export.lines().map(parse)));
         let mut template = Template {
             room_id: create.room_id().into(),
             sender: create.sender().into(),
             event_type: event_type.into(),
-            state_key: Some(String::new()),
+            state_key: Some(state_key.into()),
             content: content.to_string(),
             prev_events: room.heads(),
             ..Template::default()

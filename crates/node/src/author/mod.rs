@@ -6,7 +6,7 @@ pub(crate) mod retries;
 
 use std::sync::Arc;
 
-use roomstate_event::{EventId, Keys, Pdu, RoomId, SigningKey, is_user_of, json};
+use roomstate_event::{EventError, EventId, Keys, Pdu, RoomId, SigningKey, is_user_of, json};
 use roomstate_federation::{MatrixError, now};
 use roomstate_protocol::Timers;
 
@@ -55,6 +55,21 @@ pub enum AuthorError {
         /// The room.
         room_id: RoomId,
     },
+}
+
+/// Why other servers would not take an event under our signature.
+pub(crate) enum SigningError {
+    Malformed(EventError),
+    NeedsOtherSigner(String),
+}
+
+impl From<SigningError> for JobError {
+    fn from(error: SigningError) -> Self {
+        match error {
+            SigningError::Malformed(error) => error.into(),
+            SigningError::NeedsOtherSigner(reason) => Self::forbidden(reason),
+        }
+    }
 }
 
 impl From<AuthorError> for MatrixError {
@@ -216,12 +231,20 @@ fn save_once(
     retries::note(room, transaction, event.id()).map(|()| event)
 }
 
-fn sign_and_admit(room: &mut LiveRoom, unsigned: Pdu, key: &SigningKey) -> Result<Pdu, JobError> {
+/// Signs an event that must need no other server's signature.
+pub(crate) fn sign_alone(unsigned: Pdu, key: &SigningKey) -> Result<Pdu, SigningError> {
     // Parsing it as others will catches an event that its signature made too large.
-    let event = Pdu::parse(unsigned.sign(key).to_json().as_bytes(), room.version())?;
+    let version = unsigned.version();
+    let event = Pdu::parse(unsigned.sign(key).to_json().as_bytes(), version)
+        .map_err(SigningError::Malformed)?;
     let mut own = Keys::default();
     own.insert(key.server(), key.key_id(), key.verifying_key());
-    event.verify(&own).map_err(JobError::forbidden)?;
+    event.verify(&own).map_err(|error| SigningError::NeedsOtherSigner(error.to_string()))?;
+    Ok(event)
+}
+
+fn sign_and_admit(room: &mut LiveRoom, unsigned: Pdu, key: &SigningKey) -> Result<Pdu, JobError> {
+    let event = sign_alone(unsigned, key)?;
     Delivery::new(Source::Operator).admit(room, Verified::own(event.clone()))??;
     Ok(event)
 }

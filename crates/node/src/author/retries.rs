@@ -60,7 +60,7 @@ impl Transaction {
         Pdu::from_unhashed_json(json.as_bytes(), unsigned.version())
     }
 
-    fn of(event: &Pdu) -> Option<Self> {
+    pub fn of(event: &Pdu) -> Option<Self> {
         let text = roomstate_event::json::string(event.extra_field(FIELD)?)?;
         Some(Self(URL_SAFE_NO_PAD.decode(&*text).ok()?.try_into().ok()?))
     }

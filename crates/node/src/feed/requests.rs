@@ -31,7 +31,7 @@ use tokio::time::timeout;
 use super::publishing::Application;
 use super::{Feeds, packing};
 use crate::join::resident::MatrixRelay;
-use crate::keys::Verified;
+use crate::keys::{Unverified, Verified};
 use crate::proving::Reader;
 use crate::rooms::{Access, Delivery};
 use crate::{JobError, LiveRoom, Priority, RoomHandle, errors};
@@ -207,19 +207,22 @@ pub(super) async fn deliver(
     Path(room_id): Path<RoomId>,
     request: Signed,
 ) -> Result<Json<Receipt>, MatrixError> {
-    let (wire::Delivery { events }, room) = (request.json()?, feeds.room(&room_id)?);
+    let (wire::Delivery { events, committed }, room) = (request.json()?, feeds.room(&room_id)?);
     require_at_most(events.len(), MAX_DELIVERED, "events")?;
     let (sender, mut verified) = (request.sender(), Vec::<Verified>::new());
     // Signatures are checked before the door sees an event, and any stranger gets this far.
     let (context, kib) = (feeds.rooms.context(), request.body.len() >> 10);
     context.check_budget(&sender)?;
     context.charge(&sender, Cost { time: CHECK_COST * (events.len() + kib / 8) as u32, bytes: 0 });
+    let mut invalid = None;
     for json in events {
-        let event = Pdu::parse(json.get().as_bytes(), room.version()).map_err(JobError::from)?;
-        if sender.name != *event.origin() {
-            return Err(MatrixError::forbidden("a member delivers only its own events"));
+        match check_delivered(&room, &sender, json.get()).await? {
+            Ok(event) => verified.push(event),
+            Err(reason) => {
+                invalid = Some(reason);
+                break;
+            }
         }
-        verified.push(room.keys().verify_seeking(&event, Some(&sender.name)).await?);
     }
     let mut cited = Vec::from_iter(verified.iter().flat_map(|it| it.prev_events()).copied());
     cited.retain(|id| verified.iter().all(|event| event.id() != *id));
@@ -229,12 +232,16 @@ pub(super) async fn deliver(
     let receipt = errors::detached(async move {
         let noting = relay.clone();
         let payer = sender.clone();
-        let admit = move |room: &mut LiveRoom| admit_all(room, sender, verified, &*noting);
+        let admit =
+            move |room: &mut LiveRoom| admit_all(room, sender, verified, committed, &*noting);
         let receipt = room.run_as(payer, Priority::Live, admit).await;
         relay.pass_on(&room);
         Ok(receipt?)
     });
-    let receipt = receipt.await?;
+    let mut receipt = receipt.await?;
+    if receipt.refusal.is_none() {
+        (receipt.is_invalid, receipt.refusal) = (invalid.is_some(), invalid);
+    }
     events.truncate(receipt.saved);
     if let Some(last) = events.last() {
         feeds.replicas.save_copies_with_past(last).await?;
@@ -242,27 +249,61 @@ pub(super) async fn deliver(
     Ok(Json(receipt))
 }
 
+/// A delivered event with its signatures checked, or why no server can ever take it.
+async fn check_delivered(
+    room: &RoomHandle,
+    sender: &Sender,
+    json: &str,
+) -> Result<Result<Verified, String>, MatrixError> {
+    let event = match Pdu::parse(json.as_bytes(), room.version()) {
+        Ok(event) => event,
+        Err(error) => return Ok(Err(error.to_string())),
+    };
+    if sender.name != *event.origin() {
+        return Err(MatrixError::forbidden("a member delivers only its own events"));
+    }
+    match room.keys().verify_seeking(&event, Some(&sender.name)).await {
+        Err(error @ Unverified::Bad(_)) => Ok(Err(error.to_string())),
+        verified => Ok(Ok(verified?)),
+    }
+}
+
 fn admit_all(
     room: &mut LiveRoom,
     sender: Sender,
     events: Vec<Verified>,
+    committed: usize,
     relay: &dyn MatrixRelay,
 ) -> Result<Receipt, JobError> {
     room.require_serving()?;
-    let mut delivery = Delivery::in_order(Source::Pushed(sender));
-    let mut receipt = Receipt { saved: 0, refusal: None };
-    for event in events {
-        match admit_one(room, &mut delivery, event, relay) {
-            Ok(()) => receipt.saved += 1,
+    let (mut delivery, count) = (Delivery::in_order(Source::Pushed(sender)), events.len());
+    for (saved, event) in events.into_iter().enumerate() {
+        let allowed = check_now(room, &event, saved < committed);
+        let is_invalid = allowed.is_ok();
+        match allowed.and_then(|()| admit_one(room, &mut delivery, event, relay)) {
+            Ok(()) => {}
             Err(error) if error.retry_after().is_some() => return Err(error),
-            Err(error) => return Ok(Receipt { refusal: Some(error.to_string()), ..receipt }),
+            Err(error) => {
+                return Ok(Receipt { saved, refusal: Some(error.to_string()), is_invalid });
+            }
         }
     }
-    Ok(receipt)
+    Ok(Receipt { saved: count, refusal: None, is_invalid: false })
 }
 
 /// Unlike an event that another resident has taken, a member's is refused if it would soft-fail.
-/// Its user is then told, and nobody has to merge it.
+/// Its user is then told, and nobody has to merge it. For a committed event it is too late for that.
+fn check_now(room: &mut LiveRoom, event: &Pdu, is_committed: bool) -> Result<(), JobError> {
+    if room.position(&event.id()).is_some() {
+        return Ok(());
+    }
+    room.present().check_acl(event.origin())?;
+    if is_committed && room.present().is_in_room(event.origin())? {
+        return Ok(());
+    }
+    room.present().check(event)
+}
+
 fn admit_one(
     room: &mut LiveRoom,
     delivery: &mut Delivery,
@@ -271,8 +312,6 @@ fn admit_one(
 ) -> Result<(), JobError> {
     let id = event.id();
     if room.position(&id).is_none() {
-        room.present().check_acl(event.origin())?;
-        room.present().check(&event)?;
         delivery.admit(room, event)??;
         relay.note_taken(room, id)?;
     }

@@ -8,6 +8,7 @@ use roomstate_protocol::feed::Hold;
 
 use super::{Ending, TIMERS};
 use crate::JobError;
+use crate::author::SigningError;
 
 /// Why a member cannot do what was asked.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -18,11 +19,11 @@ pub enum MemberError {
     /// No resident or witness has given what was needed. It becomes a 503.
     #[error("{0}")]
     Unanswered(String),
-    /// The event is made, and no resident has said that it has saved it. It becomes a 503.
-    #[error("no resident has saved the event yet, and this server goes on offering it: {1}")]
+    /// The event is made, and no witness has said that it has saved it. It becomes a 503.
+    #[error("no witness has saved the event yet, and this server goes on offering it: {1}")]
     Undelivered(EventId, String),
-    /// The event cited one that residents refuse or lack, and is dropped. It becomes a 503.
-    #[error("the event was not sent, because residents refuse or lack one that it cites")]
+    /// The event cited an invalid one, and is dropped. It becomes a 503.
+    #[error("the event was not sent, because it cites one that is invalid")]
     BehindRefused,
     /// Too many events are on their way. It becomes a 429.
     #[error("too many of this server's events are on their way into that room")]
@@ -69,6 +70,15 @@ impl From<&Ending> for MemberError {
 impl From<EventError> for MemberError {
     fn from(error: EventError) -> Self {
         Self::Invalid(error.to_string())
+    }
+}
+
+impl From<SigningError> for MemberError {
+    fn from(error: SigningError) -> Self {
+        match error {
+            SigningError::Malformed(error) => error.into(),
+            SigningError::NeedsOtherSigner(reason) => Self::Forbidden(reason),
+        }
     }
 }
 

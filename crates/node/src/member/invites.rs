@@ -5,12 +5,14 @@
 //! when it is empty again.
 
 use roomstate_event::Pdu;
+use roomstate_federation::now;
 use tokio::sync::MutexGuard;
 use tokio::time::timeout;
 
 use super::sending::Made;
 use super::{Member, MemberError, TIMERS};
 use crate::Draft;
+use crate::author::retries::Transaction;
 
 impl Member {
     /// Like [`send`](Self::send), for an event that `countersign` has another server sign first.
@@ -21,10 +23,11 @@ impl Member {
         countersign: impl FnOnce(Pdu) -> F,
     ) -> Result<Pdu, E> {
         let (transaction, _) = self.identify(&draft, txn_id)?;
+        self.until_sure_of(transaction).await?;
         let event = match self.event_of(transaction).await? {
             Some(earlier) => earlier,
-            None => match self.make_on_heads(draft).await? {
-                Made::InForce(event) => event,
+            None => match self.make_on_heads(draft, transaction).await? {
+                Made::InForce(event) => self.reuse(event, transaction).await?,
                 Made::New(event) => {
                     let event = countersign(event).await?;
                     let _turn = self.turn_with_empty_outbox().await?;
@@ -39,9 +42,20 @@ impl Member {
         Ok(event)
     }
 
-    async fn make_on_heads(&self, draft: Draft) -> Result<Made, MemberError> {
-        let _turn = self.turn_with_empty_outbox().await?;
-        self.make(draft, None).await
+    async fn make_on_heads(
+        &self,
+        draft: Draft,
+        transaction: Option<Transaction>,
+    ) -> Result<Made, MemberError> {
+        let asked_at = now().time;
+        let attempt = async |may_reuse| {
+            let _turn = self.turn_with_empty_outbox().await?;
+            self.make(draft.clone(), transaction, may_reuse).await
+        };
+        match attempt(true).await? {
+            Made::InForce(event) => attempt(self.may_stand(&event, asked_at).await).await,
+            new => Ok(new),
+        }
     }
 
     async fn turn_with_empty_outbox(&self) -> Result<MutexGuard<'_, ()>, MemberError> {

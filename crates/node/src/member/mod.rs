@@ -2,10 +2,11 @@
 //!
 //! A server is a member from the moment that its join is verified. It then follows one resident's
 //! feed (`following`), keeps the newest events (`timeline`), fills the gaps in them (`paging`),
-//! makes its users' events (`sending`), and answers for states (`answers`). `docs/protocol/members.md` has
+//! makes its users' events (`sending`, `delivery`), and answers for states (`answers`). `docs/protocol/members.md` has
 //! the whole picture, and `feed` is the resident's side.
 
 mod answers;
+mod delivery;
 mod discretion;
 mod ending;
 mod entries;
@@ -21,20 +22,22 @@ mod relay;
 mod residents;
 mod sending;
 mod timeline;
+mod transactions;
 mod unmerged;
 mod whole_state;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 
 use parking_lot::{Mutex, RwLock};
 use roomstate_certificate::{Link, Policy, RoomRef};
 use roomstate_event::{EventId, Pdu, RoomId, ServerName};
 use roomstate_federation::{Client, now};
-use roomstate_protocol::Timers;
 use roomstate_protocol::feed::Recency;
 use roomstate_protocol::witness::Age;
+use roomstate_protocol::{Time, Timers};
 use roomstate_store::{Cause, Database};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
@@ -118,6 +121,9 @@ pub struct Inner {
     authoring: tokio::sync::Mutex<()>,
     /// The last events that were dropped from the outbox unsaved, and why.
     given_up: Mutex<VecDeque<(EventId, MemberError)>>,
+    /// Whether every transaction ID that has been used is listed, also if the folder is an old one.
+    knows_transactions: AtomicBool,
+    started_at: Time,
     /// The events of entries that were proven lately: the power levels and our users' joins.
     known_entries: Mutex<BTreeMap<(String, String), Pdu>>,
     /// Our users' joins from before the heads last moved to another branch, which may lack them.
@@ -214,7 +220,7 @@ impl Members {
         let Some(policy) = self.policy() else { return Ok(None) };
         let mut progress = Progress::new(&beginning);
         if let Some(earlier) = earlier {
-            progress.timeline = earlier.erase().await?;
+            progress.timeline = earlier.erase(delivery::leave_over).await?;
         }
         let Beginning { create, join, age, power_levels, sender, .. } = beginning;
         let recency = age.map(|age| Recency::proven(now().time, age)).unwrap_or_default();
@@ -223,16 +229,20 @@ impl Members {
             Member::new(self.services.clone(), policy, create, View { progress, recency, outbox });
         power_levels.into_iter().chain([join]).for_each(|event| member.remember_entry(event));
         member.contacts.lock().helper = Some(sender);
+        member.knows_transactions.store(true, Ordering::Relaxed);
         member.store_beginning();
         self.insert(member.clone());
         member.start();
         Ok(Some(member))
     }
 
-    /// Ends a membership, and erases all that was kept of it.
+    /// Ends a membership, and erases all that was kept of it but the hashes of its transaction IDs.
     pub async fn forget(&self, room_id: &RoomId) -> Result<bool, MemberError> {
         let Some(member) = self.by_room.write().remove(room_id) else { return Ok(false) };
-        member.erase().await.map(|_| true)
+        let drop_left_over = |member: &Inner, database: &mut Database, _: &View| {
+            member.tables.retain(database, progress::LEFT_OVER, |_| false)
+        };
+        member.erase(drop_left_over).await.map(|_| true)
     }
 
     /// The membership of a room, also one that has ended.
@@ -284,6 +294,8 @@ impl Member {
             writing: Mutex::default(),
             authoring: tokio::sync::Mutex::default(),
             given_up: Mutex::default(),
+            knows_transactions: AtomicBool::new(false),
+            started_at: now().time,
             known_entries: Mutex::default(),
             doubted_joins: Mutex::default(),
             refusals: Refusals::default(),
@@ -396,7 +408,10 @@ impl Member {
             }
         };
         self.spawn(taking_part);
-        self.spawn(sending::keep_offering(self.clone()));
+        let member = self.clone();
+        self.spawn(async move { member.learn_transactions().await });
+        self.spawn(delivery::keep_offering(self.clone()));
+        self.spawn(delivery::offer_left_over(self.clone()));
         self.spawn(redactions::keep_scrubbing(self.clone()));
     }
 
@@ -475,10 +490,15 @@ impl Member {
         }
     }
 
-    /// Ends the member's tasks and deletes its rows. Returns its timeline, which is now empty.
-    async fn erase(&self) -> Result<extent::Extent, MemberError> {
+    /// Ends the member's tasks and deletes its rows, once `settle` has seen to its events that are
+    /// on their way. Returns its timeline, which is now empty.
+    async fn erase(
+        &self,
+        settle: fn(&Inner, &mut Database, &View) -> io::Result<()>,
+    ) -> Result<extent::Extent, MemberError> {
         self.closed.cancel();
-        self.read(|member, database, view| {
+        self.read(move |member, database, view| {
+            settle(member, database, view)?;
             let mut extent = view.progress.timeline;
             timeline::prune(member, database, &mut extent, 0)?;
             member.tables.erase(database).map(|()| extent)

@@ -1,4 +1,4 @@
-//! An event of our own that is in the outbox.
+//! The events of our own that are in the outbox.
 
 use roomstate_event::{Pdu, ServerName};
 
@@ -6,22 +6,71 @@ use roomstate_event::{Pdu, ServerName};
 #[derive(Clone)]
 pub(super) struct Outgoing {
     pub pdu: Pdu,
-    /// The residents that have said in this run that they have saved it.
+    /// The servers that have said in this run that they have saved it.
     pub saved_by: Vec<ServerName>,
+    /// Whether it is from an earlier run, which may have acknowledged it.
+    is_restored: bool,
 }
 
 impl Outgoing {
     pub fn new(pdu: Pdu) -> Self {
-        Self { pdu, saved_by: Vec::new() }
+        Self { pdu, saved_by: Vec::new(), is_restored: false }
     }
 
     pub fn saved(pdu: Pdu, by: ServerName) -> Self {
         Self { saved_by: vec![by], ..Self::new(pdu) }
     }
 
-    /// Each cites the one before it, so it is the deeper one.
-    pub fn in_order(mut outbox: Vec<Self>) -> Vec<Self> {
-        outbox.sort_by_key(|event| (event.pdu.depth(), event.pdu.origin_server_ts()));
+    /// Events from the disk, ancestors first. Depths can be equal, since they have a maximum.
+    pub fn restored(mut events: Vec<Pdu>) -> Vec<Self> {
+        let is_first = |event: &Pdu, among: &[Pdu]| {
+            among.iter().all(|other| !event.prev_events().contains(&other.id()))
+        };
+        events.sort_by_key(Pdu::origin_server_ts);
+        let mut outbox = Vec::new();
+        while let Some(first) = events.iter().position(|event| is_first(event, &events)) {
+            outbox.push(Self { is_restored: true, ..Self::new(events.remove(first)) });
+        }
         outbox
+    }
+}
+
+/// How many events, from the first on, may have been acknowledged.
+pub(super) fn acknowledged(outbox: &[Outgoing]) -> usize {
+    let last = outbox.iter().rposition(|event| event.is_restored || !event.saved_by.is_empty());
+    last.map_or(0, |last| last + 1)
+}
+
+/// How many events, from the first on, can no longer be taken back: they may have been
+/// acknowledged, or a later one cites them.
+pub(super) fn committed(outbox: &[Outgoing]) -> usize {
+    acknowledged(outbox).max(outbox.len().saturating_sub(1))
+}
+
+#[cfg(test)]
+mod tests {
+    use roomstate_event::{RoomVersion, Template};
+
+    use super::*;
+
+    #[test]
+    fn events_of_one_depth_and_millisecond_are_restored_ancestors_first() {
+        let mut chain = Vec::<Pdu>::new();
+        for _ in 0..60 {
+            let template = Template {
+                room_id: "!room:a".into(),
+                sender: "@me:a".into(),
+                event_type: "m.room.message".into(),
+                content: "{}".into(),
+                prev_events: Vec::from_iter(chain.last().map(Pdu::id)),
+                depth: (1 << 53) - 1,
+                ..Template::default()
+            };
+            chain.push(template.build(RoomVersion::V11).unwrap());
+        }
+        let mut on_disk = chain.clone();
+        on_disk.sort_by_key(Pdu::id);
+        let restored = Outgoing::restored(on_disk);
+        assert!(restored.iter().map(|event| event.pdu.id()).eq(chain.iter().map(Pdu::id)));
     }
 }

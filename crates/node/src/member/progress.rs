@@ -5,7 +5,8 @@
 //! | `member rooms` | | the create event |
 //! | `member progress` | | a [`Progress`] |
 //! | `member outbox` | an event ID | an event of ours that the witnesses may not have yet |
-//! | `member transactions` | a hash of a transaction ID | when it was used, and its event |
+//! | `member left over` | an event ID | the same, from before the last join |
+//! | `member transactions` | a hash of a transaction ID | when it was used, any refusal, and its event |
 //! | `member timeline` | a position | an event with its record |
 //! | `member positions` | an event ID | its position |
 //! | `member redacted` | a target, and the server that it must be from | the position of its redaction |
@@ -31,6 +32,7 @@ use super::outgoing::Outgoing;
 const ROOMS: &str = "member rooms";
 const PROGRESS: &str = "member progress";
 pub(super) const OUTBOX: &str = "member outbox";
+pub(super) const LEFT_OVER: &str = "member left over";
 pub(super) const TRANSACTIONS: &str = "member transactions";
 pub(super) const TIMELINE: &str = "member timeline";
 pub(super) const POSITIONS: &str = "member positions";
@@ -196,9 +198,9 @@ impl Tables {
         self.store_progress(database, progress)
     }
 
-    /// Deletes all but the timeline's rows.
+    /// Deletes the rows of one membership, but for its timeline's.
     pub fn erase(self, database: &mut Database) -> io::Result<()> {
-        let tables = [ROOMS, PROGRESS, OUTBOX, TRANSACTIONS, REDACTED];
+        let tables = [ROOMS, PROGRESS, OUTBOX, REDACTED];
         tables.into_iter().try_for_each(|table| self.retain(database, table, |_| false))
     }
 }
@@ -216,7 +218,7 @@ pub(super) fn load_all(database: &mut Database) -> io::Result<Vec<(Pdu, Progress
     })?;
     database.each(OUTBOX, |key, json| {
         if let Some((create, outbox)) = key.get(..TAG_BYTES).and_then(|tag| rooms.get_mut(tag)) {
-            outbox.extend(Pdu::parse(json, create.version()).ok().map(Outgoing::new));
+            outbox.extend(Pdu::parse(json, create.version()));
         }
     })?;
     let mut all = Vec::new();
@@ -224,7 +226,7 @@ pub(super) fn load_all(database: &mut Database) -> io::Result<Vec<(Pdu, Progress
         if let (Some((create, outbox)), Ok(progress)) =
             (rooms.remove(tag), serde_json::from_slice(json))
         {
-            all.push((create, progress, Outgoing::in_order(outbox)));
+            all.push((create, progress, Outgoing::restored(outbox)));
         }
     })?;
     Ok(all)

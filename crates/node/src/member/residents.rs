@@ -27,6 +27,8 @@ pub(super) struct Contacts {
     pub feeder: Option<ServerName>,
     /// The feeder, if it has shown that it may read the room.
     pub proven_feeder: Option<ServerName>,
+    /// The witness that last saved one of our events.
+    pub recipient: Option<ServerName>,
     /// The resident that answered last. Its connection is open.
     pub helper: Option<ServerName>,
     /// Up to when a feed has surely brought the unmerged events, in milliseconds since 1970.
@@ -52,7 +54,14 @@ impl<E: Display> From<E> for Miss {
 
 impl Contacts {
     pub fn new(residents: Vec<ServerName>) -> Self {
-        Self { residents, feeder: None, proven_feeder: None, helper: None, fed_until_ms: None }
+        Self {
+            residents,
+            feeder: None,
+            proven_feeder: None,
+            recipient: None,
+            helper: None,
+            fed_until_ms: None,
+        }
     }
 
     /// Whom to ask, in order. Those that are `doubted` come last.

@@ -12,7 +12,7 @@ use super::ending::{Ending, Handover};
 use super::entries::{Entry, Row, entry_at, position_of, store};
 use super::extent::{Cursor, Extent, LARGEST_GAP};
 use super::progress::{ANCHORS, POSITIONS, Progress, TIMELINE, ids_of};
-use super::{Inner, Member, MemberError, View, redactions};
+use super::{Inner, Member, MemberError, View, outgoing, redactions, transactions};
 use crate::keys::Verified;
 use crate::{Delivery, JobError, LiveRoom, Priority, RoomHandle, Source};
 
@@ -123,8 +123,11 @@ fn take_over(
     if !heads.is_empty() && heads.iter().chain(unmerged).any(|id| room.position(id).is_none()) {
         return Ok(None);
     }
-    for event in outbox.into_iter().map(|event| event.pdu) {
-        if room.position(&event.id()).is_none() && room.present().check(&event).is_ok() {
+    let committed = outgoing::committed(&outbox);
+    for (index, event) in outbox.into_iter().map(|event| event.pdu).enumerate() {
+        if room.position(&event.id()).is_none()
+            && (index < committed || room.present().check(&event).is_ok())
+        {
             let _ = Delivery::new(Source::Operator).admit(room, Verified::own(event))?;
         }
     }
@@ -228,10 +231,10 @@ fn push(
     view: &mut View,
     entries: impl IntoIterator<Item = Entry>,
 ) -> io::Result<()> {
-    let own_name = member.services.client.signing_key().server();
     let Progress { timeline: extent, discretion, .. } = &mut view.progress;
     for mut entry in entries {
-        discretion.note(&entry.event, own_name, &member.contacts.lock().residents);
+        discretion.note(&entry.event);
+        transactions::note_returned(member, database, &entry.event)?;
         if entry.event.is_shown {
             redactions::obey(member, database, &entry.event.pdu, extent.next)?;
         }

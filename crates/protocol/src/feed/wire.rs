@@ -145,6 +145,10 @@ pub enum Place {
 pub struct Delivery {
     /// The PDUs, ancestors first.
     pub events: Vec<Box<RawValue>>,
+    /// How many of them, from the first on, the member cannot take back, because it has acknowledged
+    /// or built on them. While it is in the room, those are stored even if they soft-fail.
+    #[serde(default)]
+    pub committed: usize,
 }
 
 /// What a resident has done with a [`Delivery`].
@@ -154,6 +158,9 @@ pub struct Receipt {
     pub saved: usize,
     /// Why the rules forbid the next one, if there is one.
     pub refusal: Option<String>,
+    /// Whether that event is refused for what it is, and not for the room's current state.
+    #[serde(default)]
+    pub is_invalid: bool,
 }
 
 impl Message {

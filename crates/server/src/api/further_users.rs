@@ -5,7 +5,7 @@ use std::sync::Arc;
 use roomstate_certificate::At;
 use roomstate_certificate::steps::Draft as Certificate;
 use roomstate_event::{Pdu, RoomId};
-use roomstate_federation::MatrixError;
+use roomstate_federation::{MatrixError, now};
 use roomstate_matrix::{Change, MEMBER};
 use roomstate_node::author::AuthorError;
 use roomstate_node::join::JoinStatus;
@@ -56,6 +56,13 @@ async fn membership(
     user: &str,
 ) -> Result<Option<Pdu>, MatrixError> {
     if let Some(member) = server.members.in_charge(room_id) {
+        let asked_at = now().time;
+        let entry = member.entry(MEMBER, user).await?;
+        // The feed lags, and the user may have been removed since.
+        let Some(join) = entry.filter(|it| membership_of(it).as_deref() == Some("join")) else {
+            return Ok(None);
+        };
+        member.until_confirmed(&join.id(), asked_at).await?;
         return Ok(member.entry(MEMBER, user).await?);
     }
     let user = user.to_owned();

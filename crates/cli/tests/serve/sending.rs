@@ -1,0 +1,224 @@
+//! What a member's acknowledgement is worth, and what its retries do.
+
+use std::fs;
+
+use axum::Json;
+use axum::response::IntoResponse;
+use roomstate_event::{Pdu, Template};
+use roomstate_lab::loopback::copy_folder;
+use serde_json::{Value, json};
+
+use crate::harness::{Node, Reply, eventually, room_path};
+use crate::members::{Harbor, event_id};
+use crate::prying::request;
+use crate::rogue::{Cast, room_of};
+use crate::scene::Scene;
+use crate::settling::not_now;
+
+fn message(sender: &str, body: &str) -> Value {
+    json!({"sender": sender, "type": "m.room.message", "content": {"body": body}, "txn_id": body})
+}
+
+/// Repeats a request for as long as it is told to.
+fn patiently(mut request: impl FnMut() -> Reply) -> Reply {
+    let mut reply = None;
+    eventually(|| !reply.insert(request()).retry_after);
+    reply.unwrap()
+}
+
+fn say_once(harbor: &Harbor, member: &Node, body: &str) -> String {
+    let message = message(&member.user("new"), body);
+    event_id(&patiently(|| member.in_room(&harbor.room, "send", message.clone())))
+}
+
+fn holds(node: &Node, room_id: &str, id: &str) -> bool {
+    node.get(&room_path(room_id, &format!("state/{id}"))).json["status"] == "accepted"
+}
+
+/// A member with the users `new` and `ann`. Its feeder and one witness say that they save events
+/// and drop them, and the two other witnesses are busy.
+fn among_careless_witnesses() -> (Cast, Node) {
+    let cast = Cast::new(room_of(20), 1, &[None; 4]);
+    let member = cast.newcomer(&Vec::from_iter(cast.rogues[1..].iter().map(|it| &it.name)), 2);
+    cast.join(&member, &[&cast.rogues[0].name], "verified");
+    let join = json!({"user_id": member.user("ann"), "membership": "join"}).to_string();
+    event_id(&patiently(|| member.post(&cast.path("membership"), &join)));
+    eventually(|| member.get(&cast.path("state")).json["member"]["unconfirmed"] == 0);
+    for rogue in &cast.rogues[..2] {
+        rogue.on("deliver", async |_| Json(json!({"saved": 64})).into_response());
+    }
+    cast.rogues[2..].iter().for_each(|witness| witness.on("deliver", async |_| not_now()));
+    (cast, member)
+}
+
+fn send(cast: &Cast, member: &Node, user: &str, body: &str) -> Reply {
+    member.post(&cast.path("send"), &message(&member.user(user), body).to_string())
+}
+
+/// Kicks a user, and waits until every witness has that.
+fn kick(cast: &Cast, user: &str) {
+    cast.set_entry("m.room.member", user, json!({"membership": "leave"}));
+    let export = cast.honest[0].get(&cast.path("export")).bytes;
+    let events = export.iter().filter(|byte| **byte == b'\n').count();
+    eventually(|| cast.rogues.iter().all(|it| it.server().rooms()[0].summary().resolved >= events));
+}
+
+#[test]
+fn a_feeder_s_word_acknowledges_nothing() {
+    let cast = Cast::new(room_of(20), 0, &[None; 2]);
+    let [feeder, witness] = &cast.rogues[..] else { panic!() };
+    let member = cast.newcomer(&[&witness.name], 1);
+    feeder.on("deliver", async |_| Json(json!({"saved": 64})).into_response());
+    witness.on("deliver", async |_| not_now());
+    cast.join(&member, &[&feeder.name], "verified");
+    let refused = send(&cast, &member, "new", "precious");
+    refused.assert_error(503, "M_UNKNOWN");
+
+    witness.script.start_over();
+    let sent = patiently(|| send(&cast, &member, "new", "precious"));
+    assert_eq!(refused.json["event_id"], event_id(&sent));
+}
+
+#[test]
+fn acknowledged_events_outlast_a_lost_copy_and_the_kick_of_one_sender() {
+    for restarts in [false, true] {
+        let (cast, mut member) = among_careless_witnesses();
+        let sent = ["ann", "new", "ann"].into_iter().zip(["first", "second", "third"]);
+        let sent = Vec::from_iter(sent.map(|(user, body)| send(&cast, &member, user, body)));
+        kick(&cast, &member.user("ann"));
+        if restarts {
+            member.kill();
+            member.start();
+        }
+        cast.rogues.iter().for_each(|witness| witness.script.start_over());
+        for id in sent.iter().map(event_id) {
+            eventually(|| holds(&cast.honest[0], &cast.room.manifest.room_id, &id));
+        }
+    }
+}
+
+#[test]
+fn an_acknowledged_event_outlasts_a_lost_copy_and_a_new_join() {
+    let (cast, member) = among_careless_witnesses();
+    let id = event_id(&send(&cast, &member, "new", "before the kick"));
+    ["ann", "new"].into_iter().for_each(|user| kick(&cast, &member.user(user)));
+    eventually(|| !member.get(&cast.path("join")).json["withdrawn"].is_null());
+    cast.rogues.iter().for_each(|witness| witness.script.start_over());
+    cast.join(&member, &[&cast.honest[0].name], "verified");
+    eventually(|| holds(&cast.honest[0], &cast.room.manifest.room_id, &id));
+}
+
+#[test]
+fn a_retry_behind_another_user_s_refused_event_makes_no_second_event() {
+    let (cast, member) = among_careless_witnesses();
+    cast.rogues.iter().for_each(|rogue| rogue.on("deliver", async |_| not_now()));
+    assert_eq!(send(&cast, &member, "ann", "first").status, 503);
+    let unanswered = send(&cast, &member, "new", "second");
+    kick(&cast, &member.user("ann"));
+    cast.rogues.iter().for_each(|witness| witness.script.start_over());
+    let retried = patiently(|| send(&cast, &member, "new", "second"));
+    assert_eq!(unanswered.json["event_id"], event_id(&retried));
+}
+
+#[test]
+fn a_transaction_id_outlasts_a_new_join() {
+    let harbor = Harbor::new(4, "12");
+    let member = harbor.member();
+    let first = say_once(&harbor, &member, "once");
+    harbor.reader().until(&member, &first);
+    harbor.change(&harbor.residents[0], "alice", &member.user("new"), "leave");
+    eventually(|| harbor.standing(&member)["removed"] == true);
+    harbor.until_all_agree(&[]);
+    harbor.join(&member, "verified");
+    assert_eq!(say_once(&harbor, &member, "once"), first);
+}
+
+#[test]
+fn a_transaction_id_outlasts_an_old_disk() {
+    let harbor = Harbor::new(4, "12");
+    let mut member = harbor.member();
+    harbor.until_all_agree(&[&member]);
+    member.kill();
+    copy_folder(&member.path("data"), &member.path("old")).unwrap();
+    member.start();
+    let first = say_once(&harbor, &member, "once");
+    harbor.reader().until(&harbor.residents[0], &first);
+    member.kill();
+    // More than a frame holds, so the event comes back in a gap.
+    (0..10).for_each(|_| drop(harbor.alice_says(&"x".repeat(50_000))));
+    fs::remove_dir_all(member.path("data")).unwrap();
+    fs::rename(member.path("old"), member.path("data")).unwrap();
+    member.start();
+    assert_eq!(say_once(&harbor, &member, "once"), first);
+}
+
+#[test]
+fn an_event_that_needs_another_server_s_signature_blocks_no_later_one() {
+    let harbor = Harbor::new(4, "12");
+    let (member, alice) = (harbor.member(), harbor.residents[0].user("alice"));
+    harbor.until_all_agree(&[&member]);
+    let (user, content) = (
+        member.user("new"),
+        json!({"membership": "join", "join_authorised_via_users_server": alice}),
+    );
+    let rename =
+        json!({"sender": user, "type": "m.room.member", "state_key": user, "content": content});
+    patiently(|| member.in_room(&harbor.room, "send", rename.clone()));
+    harbor.reader().until(&harbor.residents[0], &say_once(&harbor, &member, "later"));
+}
+
+#[test]
+fn a_receipt_names_the_event_that_no_server_can_take() {
+    let scene = Scene::new(1);
+    let (player, last) = (scene.add_player(), scene.say(0));
+    let mut sketch = scene.sketch(0);
+    sketch.messages(&player, last, 1);
+    let good = sketch.room.event_at(sketch.room.end().back(1)).unwrap();
+    let template = Template {
+        room_id: good.room_id().into(),
+        sender: player.user.clone(),
+        event_type: "m.room.message".into(),
+        content: "{}".into(),
+        prev_events: vec![good.id()],
+        ..Template::default()
+    };
+    let unsigned = template.build(good.version()).unwrap();
+    let as_value = |event: &Pdu| serde_json::from_str::<Value>(&event.to_json()).unwrap();
+    for bad in [as_value(&unsigned), json!({})] {
+        let body = json!({"events": [as_value(&good), bad]});
+        let receipt = player.server.ask(request(&scene, &player.server, "deliver", &body)).unwrap();
+        assert_eq!((&receipt["saved"], &receipt["is_invalid"]), (&json!(1), &json!(true)));
+    }
+}
+
+#[test]
+fn a_ban_that_others_have_lifted_is_sent_again_although_the_feed_lags() {
+    let mut harbor = Harbor::new(4, "12");
+    let (member, host) = (harbor.member(), &harbor.residents[0]);
+    let (spammer, levels) = (host.user("spammer"), json!({"users": {member.user("new"): 50}}));
+    let levels = json!({"sender": host.user("alice"), "type": "m.room.power_levels", "state_key": "", "content": levels});
+    harbor.reader().until(&member, &event_id(&host.in_room(&harbor.room, "send", levels)));
+    let first = harbor.change(&member, "new", &spammer, "ban");
+    harbor.reader().until(&member, &first);
+    harbor.until_all_agree(&[&member]);
+
+    harbor.residents[2].kill();
+    let host = &harbor.residents[0];
+    harbor.change(host, "alice", &spammer, "leave");
+    harbor.change(host, "spammer", &spammer, "join");
+    let again = harbor.change(&member, "new", &spammer, "ban");
+    assert_ne!(again, first);
+    eventually(|| holds(host, &harbor.room, &again));
+}
+
+#[test]
+fn a_further_user_who_was_kicked_unseen_is_not_told_that_it_has_joined() {
+    let mut harbor = Harbor::new(4, "12");
+    let member = harbor.member();
+    let join = json!({"user": member.user("ann"), "via": [harbor.residents[0].name]});
+    assert_eq!(patiently(|| member.in_room(&harbor.room, "join", join.clone())).status, 200);
+    harbor.until_all_agree(&[&member]);
+    harbor.residents[2].kill();
+    harbor.change(&harbor.residents[0], "alice", &member.user("ann"), "leave");
+    member.in_room(&harbor.room, "join", join).assert_error(503, "M_UNKNOWN");
+}

@@ -1,0 +1,316 @@
+//! Handing a member's events to its witnesses, until enough of them have signed for those.
+//!
+//! No other resident gets them. Its word that it has saved an event would be worth nothing, and a
+//! member cannot tell whether it is still in the room.
+
+use std::io;
+
+use rand::SeedableRng;
+use roomstate_certificate::{At, Link};
+use roomstate_event::{EventId, Pdu, ServerName};
+use roomstate_protocol::feed::wire::{Delivery, MAX_DELIVERED, Receipt};
+use roomstate_protocol::{Backoff, Random};
+use roomstate_store::Database;
+use serde_json::value::RawValue;
+use tokio::time::{sleep, timeout};
+
+use super::outgoing::{Outgoing, acknowledged, committed};
+use super::paging::Wanted;
+use super::progress::{LEFT_OVER, OUTBOX};
+use super::residents::Miss;
+use super::{Inner, Member, MemberError, TIMERS, View, transactions};
+
+/// So many events that were given up are remembered, for the requests that still wait for them.
+const MAX_GIVEN_UP: usize = 4096;
+/// How often a request asks the witnesses. The first round may meet connections from before a
+/// heal, or be refused just before a later event commits this one.
+const ROUNDS: usize = 2;
+
+/// The event at which a witness has stopped, and why.
+#[derive(Clone)]
+struct Refusal {
+    event: EventId,
+    reason: String,
+    /// No honest server takes it, whatever the room's state.
+    is_invalid: bool,
+}
+
+enum Outcome {
+    SavedBy(ServerName),
+    /// By `threshold` witnesses.
+    Refused(Refusal),
+}
+
+impl View {
+    /// Takes the events that the witnesses have out of the outbox, with the earlier ones that they cite.
+    pub(super) fn confirm(
+        &mut self,
+        member: &Inner,
+        database: &mut Database,
+        is_signed: impl Fn(&EventId) -> bool,
+    ) -> io::Result<()> {
+        let last = self.outbox.iter().rposition(|event| is_signed(&event.pdu.id()));
+        let confirmed = self.outbox.drain(..last.map_or(0, |last| last + 1));
+        Vec::from_iter(confirmed).iter().try_for_each(|event| forget(member, database, event))
+    }
+}
+
+impl Member {
+    /// Returns once a witness has saved an event of the outbox.
+    pub(super) async fn deliver(&self, id: &EventId) -> Result<(), MemberError> {
+        let mut failure = "the witnesses refuse it for now".to_owned();
+        let delivering = async {
+            for _ in 0..ROUNDS {
+                let outbox = self.view.borrow().outbox.clone();
+                let is_unsaved = |it: &Outgoing| it.pdu.id() == *id && it.saved_by.is_empty();
+                let Some(index) = outbox.iter().position(is_unsaved) else { break };
+                let mut witnesses = Vec::from_iter(self.witnesses());
+                let recipient = self.contacts.lock().recipient.clone();
+                witnesses.sort_by_key(|name| Some(name) != recipient.as_ref());
+                let offered = self.offer(witnesses, &outbox[..=index], committed(&outbox));
+                if let Err(error) = offered.await {
+                    failure = error.to_string();
+                }
+            }
+        };
+        if timeout(TIMERS.member_patience, delivering).await.is_err() {
+            failure = "no witness has answered".into();
+        }
+        self.fate_of(id).unwrap_or(Err(MemberError::Undelivered(*id, failure)))
+    }
+
+    /// Whether an event was saved or given up, unless it is still on its way.
+    fn fate_of(&self, id: &EventId) -> Option<Result<(), MemberError>> {
+        let is_unsaved = self.view.borrow().outgoing(id).is_some_and(|it| it.saved_by.is_empty());
+        self.failure_of(id).map(Err).or((!is_unsaved).then_some(Ok(())))
+    }
+
+    /// Why an event was given up, if it was. Any other that has left the outbox has been saved.
+    pub(super) fn failure_of(&self, id: &EventId) -> Option<MemberError> {
+        self.given_up.lock().iter().rfind(|(it, _)| it == id).map(|(_, error)| error.clone())
+    }
+
+    /// Offers the first events of the outbox until a witness saves them or enough refuse one, and
+    /// notes which it was.
+    async fn offer(
+        &self,
+        witnesses: Vec<ServerName>,
+        events: &[Outgoing],
+        committed: usize,
+    ) -> Result<(), MemberError> {
+        let ids = Vec::from_iter(events.iter().map(|event| event.pdu.id()));
+        match self.hand_to_any(witnesses, events, committed).await? {
+            Outcome::SavedBy(witness) => {
+                self.contacts.lock().recipient = Some(witness.clone());
+                // In a write, so that no event is given up while it is being acknowledged.
+                self.write(move |_, _, view| {
+                    let saved = view.outbox.iter_mut().filter(|it| ids.contains(&it.pdu.id()));
+                    for event in saved {
+                        event.saved_by.retain(|name| *name != witness);
+                        event.saved_by.push(witness.clone());
+                    }
+                    Ok(())
+                })
+                .await
+            }
+            Outcome::Refused(refusal) => {
+                let was_committed = ids.iter().take(committed).any(|id| *id == refusal.event);
+                // An event that is being made may cite this one.
+                let _turn = self.authoring.lock().await;
+                self.write(move |member, database, view| {
+                    give_up(member, database, view, &refusal, was_committed)
+                })
+                .await
+            }
+        }
+    }
+
+    async fn hand_to_any(
+        &self,
+        mut untried: Vec<ServerName>,
+        events: &[Outgoing],
+        committed: usize,
+    ) -> Result<Outcome, MemberError> {
+        let mut refusals = Vec::<Refusal>::new();
+        loop {
+            let hand = |witness| self.hand_to(witness, events, committed);
+            let (witness, refusal) =
+                self.ask_in_order(untried.clone(), TIMERS.member_hedge, hand).await?;
+            let Some(refusal) = refusal else { return Ok(Outcome::SavedBy(witness)) };
+            untried.retain(|name| *name != witness);
+            refusals.push(refusal.clone());
+            let alike = Vec::from_iter(refusals.iter().filter(|it| it.event == refusal.event));
+            if alike.len() >= self.policy.threshold() {
+                let is_invalid = alike.iter().all(|it| it.is_invalid);
+                return Ok(Outcome::Refused(Refusal { is_invalid, ..refusal }));
+            }
+        }
+    }
+
+    /// Delivers to one witness those of the events that it has not saved.
+    async fn hand_to(
+        &self,
+        witness: ServerName,
+        events: &[Outgoing],
+        committed: usize,
+    ) -> Result<Option<Refusal>, Miss> {
+        let held = events.iter().take_while(|it| it.saved_by.contains(&witness)).count();
+        let lacking = &events[held..];
+        let json = lacking.iter().map(|event| RawValue::from_string(event.pdu.to_json()));
+        let committed = committed.saturating_sub(held);
+        let delivery = Delivery { events: json.collect::<Result<_, _>>()?, committed };
+        let request = self.post(&witness, "deliver", &delivery).max_response_bytes(16 << 10);
+        let Receipt { saved, refusal, is_invalid } = request.send().await?.json().await?;
+        let reason = refusal.unwrap_or_default();
+        Ok(lacking.get(saved).map(|event| Refusal { event: event.pdu.id(), reason, is_invalid }))
+    }
+
+    /// Whether the heads lead to an event, as far as a resident says. A lie only makes our next
+    /// event fail to cite it.
+    async fn is_below_heads(&self, event: &[Link]) -> bool {
+        let progress = self.view.borrow().progress.clone();
+        let (at, Ok(state_hash)) = (&progress.at(), progress.parsed_state_hash()) else {
+            return false;
+        };
+        let wanted = Wanted { from: event, held: at.events(), limit: 1, at, state_hash };
+        self.page(wanted).await.is_ok_and(|page| page.events.is_empty())
+    }
+}
+
+/// Drops what a refusal keeps out of the room. An event that may have been acknowledged stays,
+/// unless it is invalid or cites an invalid one.
+fn give_up(
+    member: &Inner,
+    database: &mut Database,
+    view: &mut View,
+    Refusal { event: refused, reason, is_invalid }: &Refusal,
+    was_committed: bool,
+) -> io::Result<()> {
+    let Some(index) = view.outbox.iter().position(|event| event.pdu.id() == *refused) else {
+        return Ok(());
+    };
+    let first = match (is_invalid, was_committed) {
+        // A join is withdrawn as a whole, by those who look after it.
+        (true, _) if *refused == view.progress.join => return Ok(()),
+        (true, _) => index,
+        // Only a server that is not in the room has a committed event refused.
+        (false, true) => index.max(acknowledged(&view.outbox)),
+        (false, false) if index < committed(&view.outbox) => return Ok(()),
+        (false, false) => index,
+    };
+    for event in view.outbox.split_off(first) {
+        forget(member, database, &event)?;
+        match is_invalid {
+            true => transactions::free(member, database, &event.pdu)?,
+            false => transactions::note_refusal(member, database, &event.pdu, reason)?,
+        }
+        let failure = match *is_invalid && event.pdu.id() != *refused {
+            true => MemberError::BehindRefused,
+            false => MemberError::Forbidden(reason.clone()),
+        };
+        let mut given_up = member.given_up.lock();
+        if given_up.len() == MAX_GIVEN_UP {
+            given_up.pop_front();
+        }
+        given_up.push_back((event.pdu.id(), failure));
+    }
+    Ok(())
+}
+
+fn forget(member: &Inner, database: &mut Database, event: &Outgoing) -> io::Result<()> {
+    database.delete(OUTBOX, &member.tables.key(event.pdu.id().as_bytes()))
+}
+
+/// One witness may lie or lose its disk, so each event is offered to one after another until
+/// enough of them have it.
+pub(super) async fn keep_offering(member: Member) {
+    let (mut backoff, mut random) =
+        (Backoff::new(&TIMERS.member_offer), Random::from_rng(&mut rand::rng()));
+    loop {
+        let oldest = member.until(|view| view.outbox.first().map(|event| event.pdu.id())).await;
+        let is_brought = member.until(|view| view.outgoing(&oldest).is_none().then_some(()));
+        tokio::select! {
+            () = is_brought => backoff.reset(),
+            () = sleep(backoff.fail(&mut random)) => offer_again(&member).await,
+        }
+    }
+}
+
+/// The oldest events stand in the way of all others, and the newest cites them all.
+async fn offer_again(member: &Member) {
+    let outbox = member.view.borrow().outbox.clone();
+    let (Some(oldest), Some(newest)) = (outbox.first(), outbox.last().map(|it| it.pdu.id())) else {
+        return;
+    };
+    let Ok(anchor) = member.ask_witnesses(&At::Event(newest)).await else {
+        // Whoever has said that it has them may have lost them, and comes last.
+        let mut witnesses = Vec::from_iter(member.witnesses());
+        witnesses.sort_by_key(|name| oldest.saved_by.iter().position(|it| it == name));
+        let all = Vec::from_iter(outbox.iter().map(|event| Outgoing::new(event.pdu.clone())));
+        return drop(member.offer(witnesses, &all, committed(&outbox)).await);
+    };
+    // The witnesses have it, but the feed has not brought it. It has either passed in a gap, or it is
+    // not merged yet, and later events must go on citing it.
+    if member.ending().is_some() || member.is_below_heads(anchor.claim.links()).await {
+        let confirm = move |member: &Inner, database: &mut Database, view: &mut View| {
+            view.confirm(member, database, |id| *id == newest)
+        };
+        let _ = member.write(confirm).await;
+    }
+}
+
+/// Keeps the acknowledged events of a membership that a new join replaces.
+pub(super) fn leave_over(member: &Inner, database: &mut Database, view: &View) -> io::Result<()> {
+    let events = &view.outbox[..acknowledged(&view.outbox)];
+    for Outgoing { pdu, .. } in &view.outbox[events.len()..] {
+        transactions::note_refusal(member, database, pdu, "this server had left the room")?;
+    }
+    if events.iter().all(|event| event.pdu.id() == view.progress.join) {
+        return Ok(());
+    }
+    events.iter().try_for_each(|Outgoing { pdu, .. }| {
+        database.put(LEFT_OVER, &member.tables.key(pdu.id().as_bytes()), pdu.to_json().as_bytes())
+    })
+}
+
+/// Offers those events until enough witnesses have them. No new event cites them, since they lie
+/// before the removal.
+pub(super) async fn offer_left_over(member: Member) {
+    let (mut backoff, mut random) =
+        (Backoff::new(&TIMERS.member_offer), Random::from_rng(&mut rand::rng()));
+    let mut witnesses = Vec::from_iter(member.witnesses());
+    while let Ok(events) = member.read(left_over).await
+        && !events.is_empty()
+    {
+        let outcome = member.hand_to_any(witnesses.clone(), &events, events.len()).await;
+        let invalid = match outcome {
+            Ok(Outcome::Refused(Refusal { event, is_invalid: true, .. })) => Some(event),
+            _ => None,
+        };
+        let mut done = Vec::from_iter(invalid);
+        for id in events.iter().map(|event| event.pdu.id()) {
+            match member.ask_witnesses(&At::Event(id)).await {
+                Ok(_) => done.push(id),
+                Err(_) => break,
+            }
+        }
+        let delete = move |member: &Inner, database: &mut Database, _: &mut View| {
+            let mut keys = done.iter().map(|id| member.tables.key(id.as_bytes()));
+            keys.try_for_each(|key| database.delete(LEFT_OVER, &key))
+        };
+        let _ = member.write(delete).await;
+        witnesses.rotate_left(1);
+        sleep(backoff.fail(&mut random)).await;
+    }
+}
+
+/// As many of them as fit in a delivery, ancestors first.
+fn left_over(member: &Inner, database: &mut Database, _: &View) -> io::Result<Vec<Outgoing>> {
+    let (tag, mut events) = (member.tables.key([]), Vec::new());
+    database.each(LEFT_OVER, |key, json| {
+        if key.starts_with(&tag) {
+            events.extend(Pdu::parse(json, member.create.version()));
+        }
+    })?;
+    Ok(Outgoing::restored(events).into_iter().take(MAX_DELIVERED).collect())
+}
