@@ -4,6 +4,8 @@
 import logging
 from pathlib import Path
 
+from synapse.module_api.errors import ConfigError
+
 from .config import Config
 from .internals import why_unknown
 from .metrics import Metrics
@@ -19,6 +21,10 @@ class Roomstate:
     def __init__(self, config: Config, api):
         self.metrics = Metrics(api.server_name)
         obstacle = why_unknown(api, config.also_on_synapse)
+        if obstacle and config.refuses_unverified:
+            raise ConfigError(
+                f"roomstate cannot verify joins, which `unverifiable: refuse` demands: {obstacle}"
+            )
         if obstacle:
             logger.error("roomstate has installed nothing, and Synapse runs as usual: %s", obstacle)
             return

@@ -15,8 +15,8 @@ class Config:
     directory: str | None
     witnesses: list[str]
     threshold: int
-    # Whether a join goes ahead where the witnesses cannot vouch.
-    joins_unverified: bool
+    # Whether a join fails where the witnesses cannot vouch.
+    refuses_unverified: bool
     also_on_synapse: list[str]
 
     @staticmethod
@@ -53,7 +53,7 @@ class Config:
             directory=take("directory", None, lambda it: isinstance(it, str | None), "be a path"),
             witnesses=witnesses,
             threshold=threshold,
-            joins_unverified=unverifiable == "join",
+            refuses_unverified=is_on and unverifiable == "refuse",
             also_on_synapse=take("also_on_synapse", [], are_strings, "be a list of versions"),
         )
         if unread:

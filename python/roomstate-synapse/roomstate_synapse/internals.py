@@ -15,7 +15,8 @@ RECEIVING = "synapse.handlers.federation_event:FederationEventHandler."
 CLIENT = "synapse.federation.federation_client:FederationClient."
 STORE = "synapse.storage.databases.main:DataStore."
 
-# The names of the parameters of all that is replaced or called.
+# The names of the parameters of all that is replaced or called. Some releases lack those
+# with a question mark.
 SIGNATURES = {
     STATE + "_make_state_cache_entry": "new_state state_groups_ids",
     STATE + "_StateCacheEntry": "state state_group prev_group delta_ids",
@@ -33,6 +34,8 @@ SIGNATURES = {
     STORE + "_censor_event_txn": "self txn event_id pruned_json",
     STORE + "mark_event_rejected_txn": "self txn event_id rejection_reason",
     STORE + "_invalidate_caches_for_room_events": "self room_id",
+    STORE + "_invalidate_caches_for_room_events_and_stream": "self txn room_id",
+    STORE + "invalidate_get_event_cache_after_txn": "self txn event_id",
     STORE + "_send_invalidation_to_replication": "self txn cache_name keys",
     STORE + "register_external_cached_function": "self cache_name func",
     "synapse.storage.databases.state:StateGroupDataStore.store_state_group": (
@@ -44,6 +47,13 @@ SIGNATURES = {
     ),
     JOINING + "_sync_partial_state_room": "self initial_destination other_destinations room_id",
     RECEIVING + "_compute_event_context_with_maybe_missing_prevs": "self dest event",
+    RECEIVING + "_get_state_ids_after_missing_prev_event": "self destination room_id event_id",
+    RECEIVING + "_get_state_and_persist": "self destination room_id event_id",
+    RECEIVING + "_get_events_and_persist": "self destination room_id event_ids",
+    RECEIVING + "_auth_and_persist_outliers": "self room_id events from_send_join?",
+    CLIENT + "_check_sigs_and_hash_and_fetch_one": (
+        "self pdu origin room_version record_failure_callback"
+    ),
     CLIENT + "send_join": "self destinations pdu room_version partial_state",
     CLIENT + "_do_send_join": "self room_version destination pdu omit_members",
 }
@@ -59,7 +69,8 @@ def why_unknown(api, also_known: list[str]) -> str | None:
             found = list(inspect.signature(pkgutil.resolve_name(name)).parameters)
         except (ImportError, AttributeError):
             return f"this Synapse lacks {name}"
-        if found != parameters.split():
+        required = [it for it in parameters.split() if not it.endswith("?")]
+        if found not in (required, parameters.replace("?", "").split()):
             return f"{name} takes other parameters in this Synapse"
     if "resolve_events_with_store" in vars(api._hs.get_state_resolution_handler()):
         return "something else has replaced Synapse's resolver"

@@ -4,21 +4,26 @@
     beside make_join    the witnesses' keys are fetched, which opens the connections to them
     after make_join     the witnesses prove the hash of the state at the template's `prev_events`
     after send_join     all that the answer holds but members must be exactly that state's
-    after /state_ids    so must the whole state that Synapse has worked out before the join
+    before storing it   the witnesses make up for the events that are blank, spoilt or left out
+    after storing it    the join is called verified if Synapse has all of them
+    later               the same for the members, in `whole_states`
 
 Synapse's own checks all still run. In `shadow` mode nothing is refused.
 """
 
 import logging
-from collections import defaultdict
+from dataclasses import dataclass, field
 from pathlib import Path
 
+import attr
 import roomstate
-from synapse.api.errors import Codes, FederationError, SynapseError
+from synapse.api.errors import Codes, SynapseError
 
 from .config import Config
+from .copies import Copies, Stored, restore_content
 from .internals import Overlay
 from .metrics import Metrics
+from .whole_states import WholeStates
 from .witnesses import PendingProofs, Proof, Unvouched, Witnesses
 
 logger = logging.getLogger(__name__)
@@ -27,6 +32,7 @@ logger = logging.getLogger(__name__)
 MOST_CONTACTS = 3
 # Synapse drops events whose signatures it cannot check. It must not lose these that way.
 ESSENTIAL_KEYS = {("m.room.create", ""), ("m.room.power_levels", ""), ("m.room.join_rules", "")}
+MEMBER = "m.room.member"
 
 
 class FalseState(SynapseError):
@@ -37,14 +43,36 @@ class FalseState(SynapseError):
         self.liar = liar
 
 
+@dataclass
+class Answer:
+    """What must be in the database once Synapse has stored an answer to `send_join`."""
+
+    join: object
+    # The proven state before the join. If the answer is partial, it has no members.
+    state: dict
+    is_partial: bool
+    witnesses: list[str]
+    # The events that may be blank.
+    redacted: set[str] = field(default_factory=set)
+
+    def leads_to(self, after) -> bool:
+        """Whether this is the state after the join."""
+        if self.is_partial:
+            return self.state == {key: it for key, it in after.items() if key[0] != MEMBER}
+        return {**self.state, (MEMBER, self.join.state_key): self.join.event_id} == dict(after)
+
+
 class Joins:
     def __init__(self, api, config: Config, metrics: Metrics, directory: Path):
-        self._hs, self._in_thread = api._hs, api.defer_to_thread
+        self._api, self._hs, self._in_thread = api, api._hs, api.defer_to_thread
         self._config, self._metrics = config, metrics
         self._witnesses = Witnesses(api, config, metrics)
-        self._pending = PendingProofs(api, directory)
+        self._pending = PendingProofs(api, directory, must_read=config.refuses_unverified)
+        self._whole_states = WholeStates(api, config, metrics, self._witnesses, self._pending)
         # By the join's event ID, between make_join and send_join.
         self._proven: dict[str, Proof] = {}
+        # By room, between send_join and the end of the join.
+        self._answers: dict[str, Answer] = {}
 
     def install(self):
         joining = self._hs.get_federation_handler()
@@ -53,15 +81,9 @@ class Joins:
             joining._make_and_verify_event,
             self.make_event,
         )
-        self._sync_room, joining._sync_partial_state_room = (
-            joining._sync_partial_state_room,
-            self.sync_room,
-        )
-        receiving = self._hs.get_federation_event_handler()
-        self._context_of = receiving._compute_event_context_with_maybe_missing_prevs
-        receiving._compute_event_context_with_maybe_missing_prevs = self.context_of
         self._client = self._hs.get_federation_client()
         self._client.send_join = self.send_join
+        self._whole_states.install()
 
     async def join(self, target_hosts, room_id, joinee, content):
         """After a false state, begins again without its sender.
@@ -71,12 +93,21 @@ class Joins:
         hosts = list(target_hosts)
         while True:
             try:
-                return await self._join(hosts, room_id, joinee, content)
+                return await self._join_once(hosts, room_id, joinee, content)
             except FalseState as error:
                 others = [host for host in hosts if host != error.liar]
                 if not 0 < len(others) < len(hosts):
                     raise
                 hosts = others
+
+    async def _join_once(self, hosts, room_id, joinee, content):
+        try:
+            joined = await self._join(hosts, room_id, joinee, content)
+        finally:
+            answer = self._answers.pop(room_id, None)
+        if answer:
+            await self._check_stored(answer)
+        return joined
 
     async def make_event(self, target_hosts, room_id, user_id, membership, content, params=None):
         """Prefers a template that the witnesses can vouch for.
@@ -103,12 +134,15 @@ class Joins:
                 made = await self._make_event(hosts, *question)
             except SynapseError:
                 break
-        if self._config.is_on and not self._config.joins_unverified:
-            self._metrics.joins("refused").inc()
-            raise SynapseError(502, f"Cannot verify the room's state: {unvouched}", Codes.UNKNOWN)
-        self._metrics.joins("unverified").inc()
-        logger.warning("Joining %s without verifying its state: %s", room_id, unvouched)
+        self._refuse_or_warn(room_id, unvouched)
         return first
+
+    def _refuse_or_warn(self, room_id: str, why: Exception):
+        if self._config.refuses_unverified:
+            self._metrics.joins("refused").inc()
+            raise SynapseError(502, f"Cannot verify the room's state: {why}", Codes.UNKNOWN)
+        self._metrics.joins("unverified").inc()
+        logger.warning("Joining %s without verifying its state: %s", room_id, why)
 
     async def send_join(self, destinations, pdu, room_version, partial_state=True):
         """Raises `FalseState` if the server that has taken the join answers with one."""
@@ -125,86 +159,107 @@ class Joins:
         result = await type(client).send_join(
             overlay, destinations, pdu, room_version, partial_state
         )
-        if proof:
-            await self._check_answer(given, result, proof)
-        return result
+        return await self._check_answer(given, result, proof) if proof else result
 
     async def _check_answer(self, given: list, result, proof: Proof):
-        if await self._in_thread(self._is_true_answer, given, result, proof):
-            self._metrics.joins("verified").inc()
-            logger.info("The join of %s is verified by %s", result.event.room_id, proof.witnesses)
-            if result.partial_state:
-                await self._pending.add(result.event, proof)
-            else:
-                is_complete = len(result.state) == len(given)
-                self._metrics.whole_states("verified" if is_complete else "incomplete").inc()
-            return
+        """Returns the answer that Synapse is to store."""
+        if not await self._in_thread(has_proven_hash, given, result, proof):
+            self._note_lie(result)
+            return result
+        state = await self._in_thread(proven_part, given, result.partial_state)
+        answer, doubt = Answer(result.event, state, result.partial_state, proof.witnesses), None
+        if self._config.is_on:
+            result, doubt = await self._complete(answer, given, result, proof)
+        essential = {state[key] for key in ESSENTIAL_KEYS if key in state}
+        if not essential.issubset(event.event_id for event in result.state):
+            self._note_lie(result)
+            return result
+        if doubt:
+            self._refuse_or_warn(result.event.room_id, doubt)
+        if result.partial_state:
+            await self._keep(result.event, proof)
+        if not doubt:
+            self._answers[result.event.room_id] = answer
+        return result
+
+    async def _complete(self, answer: Answer, given: list, result, proof: Proof):
+        """Has the witnesses make up for the events that are blank, spoilt or left out.
+
+        Returns the new answer to `send_join`, and why it may still lack some.
+        """
+        join, copies, doubt = result.event, Copies(self._api), None
+        proven = [*answer.state.values(), *join.auth_event_ids()]
+
+        async def ask(witness: str) -> bool:
+            # Until a witness has the join, it shows this server no event.
+            theirs = await self._client._do_send_join(
+                join.room_version, witness, join, omit_members=result.partial_state
+            )
+            await copies.add_unchecked([*theirs.state, *theirs.auth_events], witness)
+            return not await self._in_thread(copies.lacking, proven)
+
+        await copies.add_checked([*result.state, *result.auth_chain])
+        if await self._in_thread(copies.lacking, proven):
+            try:
+                await self._witnesses.ask_in_turn(proof, ask)
+            except Unvouched as error:
+                doubt = error
+        state, needed = await self._in_thread(usable_part, given, copies, proven)
+        answer.redacted |= needed - copies.sound
+        answer.redacted |= await restore_content(self._api, join.room_id, copies, needed)
+        return attr.evolve(result, state=state, auth_chain=copies.held(needed)), doubt
+
+    async def _keep(self, join, proof: Proof):
+        try:
+            await self._pending.add(join, proof)
+        except OSError as error:
+            if self._config.refuses_unverified:
+                self._refuse_or_warn(join.room_id, error)
+            logger.exception("The proof for %s will not outlast a restart", join.room_id)
+
+    def _note_lie(self, result):
         self._metrics.lies("send_join").inc()
         logger.error("%s has given a false state for %s", result.origin, result.event.room_id)
         if self._config.is_on:
             raise FalseState(result.origin)
 
-    def _is_true_answer(self, given: list, result, proof: Proof) -> bool:
-        if not all(event.is_state() for event in given):
-            return False
-        entries = [((event.type, event.state_key), event.event_id) for event in given]
-        # A contact could have Synapse drop an event, by spoiling its signature. In a partial state
-        # the later check shows that up. In a whole one it cannot be told from a lost key.
-        needs_all = not (result.partial_state or self._config.joins_unverified)
-        needed = (event_id for key, event_id in entries if needs_all or key in ESSENTIAL_KEYS)
-        if not {event.event_id for event in result.state}.issuperset(needed):
-            return False
-        members_hash = proof.members_hash if result.partial_state else None
-        return roomstate.is_state(entries, proof.state_hash, members_hash)
+    async def _check_stored(self, answer: Answer):
+        """Only what Synapse has stored decides whether a join is called verified."""
+        join, event_ids = answer.join, answer.state.values()
+        states = self._hs.get_storage_controllers().state
+        after = await states.get_state_ids_for_event(join.event_id, await_full_state=False)
+        stored = await Stored.read(self._api, event_ids)
+        is_verified = stored.has_all(event_ids, answer.redacted)
+        is_verified = is_verified and await self._in_thread(answer.leads_to, after)
+        outcome = "verified" if is_verified else "incomplete"
+        self._metrics.joins(outcome).inc()
+        if not answer.is_partial:
+            self._metrics.whole_states(outcome).inc()
+        if is_verified:
+            logger.info("The join of %s is verified by %s", join.room_id, answer.witnesses)
+        else:
+            logger.warning("Synapse lacks a part of the proven state of %s", join.room_id)
 
-    async def context_of(self, dest: str, event):
-        """Takes only the proven state for a join. If `dest` gives another, the witnesses are next."""
-        context, proof = await self._context_of(dest, event), self._pending.of(event.event_id)
-        if proof is None or context.partial_state or await self._is_proven(context, proof):
-            return context
-        if self._config.is_on:
-            context = await self._context_from_witnesses(event, proof)
-            if context and not await self._is_proven(context, proof):
-                self._metrics.whole_states("incomplete").inc()
-                logger.warning("Synapse cannot check all of the state of %s", event.room_id)
-                return context
-        self._metrics.lies("state_ids").inc()
-        logger.error("%s has given a false whole state for %s", dest, event.room_id)
-        if context is None:
-            reason = "the state is not the one that the witnesses have signed"
-            raise FederationError("ERROR", 403, reason, affected=event.event_id)
-        return context
 
-    async def _is_proven(self, context, proof: Proof) -> bool:
-        state = await context.get_prev_state_ids()
-        if await self._in_thread(lambda: roomstate.is_state(list(state.items()), proof.state_hash)):
-            self._metrics.whole_states("verified").inc()
-            return True
+def has_proven_hash(given: list, result, proof: Proof) -> bool:
+    if not all(event.is_state() for event in given):
         return False
+    entries = [((event.type, event.state_key), event.event_id) for event in given]
+    members_hash = proof.members_hash if result.partial_state else None
+    return roomstate.is_state(entries, proof.state_hash, members_hash)
 
-    async def _context_from_witnesses(self, join, proof: Proof):
-        """The proven state, or else what Synapse makes of the answers of all who proved it.
 
-        Synapse leaves out events whose keys are lost, so even true answers can fail the hash.
-        """
-        if await self._hs.get_datastores().main.have_events_in_timeline(join.prev_event_ids()):
-            # Synapse would ask nobody about such a parent, so their answers would prove nothing.
-            return None
-        votes = defaultdict(int)
-        for witness in proof.witnesses:
-            try:
-                context = await self._context_of(witness, join)
-            except FederationError:
-                continue
-            entries = list((await context.get_prev_state_ids()).items())
-            if await self._in_thread(roomstate.is_state, entries, proof.state_hash):
-                return context
-            state = await self._in_thread(frozenset, entries)
-            votes[state] += 1
-            if votes[state] == len(proof.witnesses):
-                return context
-        return None
+def proven_part(given: list, is_partial: bool) -> dict:
+    proven = (event for event in given if not (is_partial and event.type == MEMBER))
+    return {(event.type, event.state_key): event.event_id for event in proven}
 
-    async def sync_room(self, initial_destination, other_destinations, room_id):
-        await self._sync_room(initial_destination, other_destinations, room_id)
-        await self._pending.forget(room_id)
+
+def usable_part(given: list, copies: Copies, proven: list[str]) -> tuple[list, set[str]]:
+    """The events of the state that are to be stored, and the IDs of those and their auth chain.
+
+    A member that is neither proven nor whole is left to the last step.
+    """
+    needed = copies.with_auth_chain(proven)
+    event_ids = [event.event_id for event in given]
+    usable = [it for it in event_ids if it in needed or not copies.lacking([it])]
+    return copies.held(usable), needed | copies.with_auth_chain(usable)

@@ -4,11 +4,13 @@
 Queries run in Synapse's database threads, and all Rust that can take long in its thread pool.
 """
 
+import json
 import logging
 import time
 from collections import OrderedDict
 from contextlib import asynccontextmanager
 from math import inf
+from typing import NamedTuple
 
 import roomstate
 from synapse.util.async_helpers import Linearizer
@@ -34,6 +36,8 @@ MOST_CENSORED = 1000
 # entries in all. It reads any further ones from the database.
 MOST_NOTED_ENTRIES = 2000
 BYTES_PER_NOTED_ENTRY = 300
+# A mirror holds at most so many events that Synapse was about to store, and has not stored.
+MOST_UNSTORED = 1000
 
 
 class Fallback(Exception):
@@ -42,6 +46,17 @@ class Fallback(Exception):
     def __init__(self, reason: str, detail: str = ""):
         super().__init__(f"{reason}: {detail}")
         self.reason = reason
+
+
+class Copy(NamedTuple):
+    """All in which two copies of an event can differ for the resolver."""
+
+    content: dict
+    is_rejected: bool
+
+    @staticmethod
+    def of(text: str, is_rejected: bool) -> "Copy":
+        return Copy(json.loads(text)["content"], is_rejected)
 
 
 class Mirror:
@@ -62,6 +77,28 @@ class Mirror:
         self._noted: dict[int, tuple[int, list[str]]] = {}
         self._noted_entries = 0
         self._current: tuple[int | None, roomstate.State] = (None, roomstate.EMPTY)
+        # The events that came from `unsaved` and have not been seen in the database since.
+        self._unconfirmed: dict[str, Copy] = {}
+
+    async def require_same_copies(self, unsaved: dict):
+        """Falls back unless the room holds the copies that Synapse would resolve with now.
+
+        Synapse takes an event from `unsaved`, and else from its database. The two can differ: it
+        keeps the copy that it has stored first, and redacts a new one whose redaction it holds.
+        """
+        held_before = unsaved.keys() - self.room.missing(list(unsaved)) - self._unconfirmed.keys()
+        unread = [*held_before, *(self._unconfirmed.keys() - unsaved.keys())]
+        rows = await self._read_events(unread) if unread else []
+        stored = {event_id: Copy.of(text, is_rejected) for event_id, text, is_rejected in rows}
+        ours = stored | self._unconfirmed
+        offered = (row_of(unsaved[event_id]) for event_id in unsaved.keys() & ours.keys())
+        theirs = stored | {event_id: Copy.of(*rest) for event_id, *rest in offered}
+        if differing := [event_id for event_id in theirs if ours[event_id] != theirs[event_id]]:
+            raise Fallback("copy", f"Synapse has another copy of {differing[0]}")
+        for event_id in stored:
+            self._unconfirmed.pop(event_id, None)
+        if len(self._unconfirmed) > MOST_UNSTORED:
+            raise Fallback("missing", "Synapse has not stored many events that it was about to")
 
     def note_group(self, group: int, base: int, event_ids: list[str]):
         """Synapse has stored a group. Anybody may call this, at any time.
@@ -142,15 +179,10 @@ class Mirror:
             wanted = await self._run(self.room.missing, event_ids)
         while wanted:
             batch, wanted[-EVENTS_AT_ONCE:] = set(wanted[-EVENTS_AT_ONCE:]), []
-            events = [unsaved[event_id] for event_id in batch if event_id in unsaved]
-            rows = [
-                (it.event_id, json_encoder.encode(it.get_pdu_json()), it.rejected_reason)
-                for it in events
-            ]
+            rows = [row_of(unsaved[event_id]) for event_id in batch if event_id in unsaved]
+            self._unconfirmed.update((event_id, Copy.of(*rest)) for event_id, *rest in rows)
             if len(rows) < len(batch):
-                rows += await self._stores.main.db_pool.runInteraction(
-                    "roomstate_read_events", database.read_events, list(batch - unsaved.keys())
-                )
+                rows += await self._read_events(list(batch - unsaved.keys()))
             for event_id, _, is_rejected in rows:
                 batch.discard(event_id)
                 if is_rejected:
@@ -159,6 +191,15 @@ class Mirror:
                 raise Fallback("missing", f"Synapse lacks {batch.pop()}")
             wanted += await self._run(self.room.add, [row[:2] for row in rows])
             self._mirrors.account_for(self)
+
+    async def _read_events(self, event_ids: list[str]) -> list[tuple[str, str, bool]]:
+        pool = self._stores.main.db_pool
+        return await pool.runInteraction("roomstate_read_events", database.read_events, event_ids)
+
+
+def row_of(event) -> tuple[str, str, bool]:
+    """An unsaved event, as `database.read_events` would give it."""
+    return event.event_id, json_encoder.encode(event.get_pdu_json()), bool(event.rejected_reason)
 
 
 class Mirrors:

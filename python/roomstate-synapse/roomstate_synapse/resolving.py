@@ -193,6 +193,7 @@ class ResolveMaps:
         self._stores, self._synapse_resolve = stores, synapse_resolve
 
     async def by_roomstate(self, mirror: Mirror, in_thread):
+        await mirror.require_same_copies(self.unsaved)
         lists = await in_thread(lambda: [list(state.values()) for state in self.states])
         forks = [await mirror.state_of_events(event_ids, self.unsaved) for event_ids in lists]
         largest = max(range(len(lists)), key=lambda at: len(lists[at]))
@@ -219,6 +220,7 @@ class ResolveGroups(ResolveMaps):
     name = "resolve_groups"
 
     async def by_roomstate(self, mirror: Mirror, in_thread) -> Resolved:
+        await mirror.require_same_copies(self.unsaved)
         groups = [state.group for state in self.states]
         forks = await mirror.states_of_groups(groups, self.unsaved)
         return Resolved(await in_thread(resolve_to_entry, mirror.room, dict(zip(groups, forks))))

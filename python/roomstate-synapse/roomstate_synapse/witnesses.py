@@ -15,6 +15,7 @@ import roomstate
 from synapse.api.errors import HttpResponseException
 from synapse.logging.context import PreserveLoggingContext
 from synapse.module_api import make_deferred_yieldable, run_in_background
+from synapse.module_api.errors import ConfigError
 from synapse.util.async_helpers import ObservableDeferred
 from twisted.internet.defer import Deferred, DeferredList
 
@@ -69,7 +70,8 @@ class Witnesses:
     async def prove(self, join, contact: str, keys: Keys) -> Proof:
         """Takes one round trip, and returns as soon as enough agree. The contact does not count."""
         if join.room_version.identifier not in roomstate.ROOM_VERSIONS:
-            raise Unvouched("roomstate does not know the room's version", suspects_contact=False)
+            # The version is the contact's word too.
+            raise Unvouched("roomstate does not know the room's version", suspects_contact=True)
         votes, failures, decided = defaultdict(list), {}, Deferred()
 
         def decide(proof: Proof | None):
@@ -105,6 +107,24 @@ class Witnesses:
             suspects_contact=len(self._config.witnesses) - absent >= self._config.threshold,
         )
 
+    async def ask_in_turn(self, proof: Proof, ask):
+        """Calls `ask` for one witness after another, until it says that nothing is lacking.
+
+        What `threshold` witnesses cannot supply is taken to be redacted, or signed with a lost key.
+        """
+        answered, failures = 0, []
+        for witness in dict.fromkeys([*proof.witnesses, *self._config.witnesses]):
+            try:
+                if await ask(witness):
+                    return
+            except Exception as error:
+                failures.append(f"{witness} failed: {error}")
+                continue
+            if (answered := answered + 1) >= self._config.threshold:
+                return
+        why = f"too few witnesses give the state's events ({'; '.join(failures)})"
+        raise Unvouched(why, suspects_contact=False)
+
     async def _ask(self, witness: str, join, contact: str, keys: Keys) -> tuple[str, str]:
         # Asking before the keys have come would open a second connection, and take longer.
         own_keys = await make_deferred_yieldable(keys[witness].observe())
@@ -136,7 +156,7 @@ def is_not_found(error: Exception) -> bool:
 class PendingProofs:
     """The proofs of joins whose members are still to come. A file for each outlasts a restart."""
 
-    def __init__(self, api, directory: Path):
+    def __init__(self, api, directory: Path, must_read: bool):
         self._in_thread, self._directory = api.defer_to_thread, directory
         # By the join's event ID: its room, and its proof.
         self._proofs: dict[str, tuple[str, Proof]] = {}
@@ -144,19 +164,24 @@ class PendingProofs:
             try:
                 saved = json.loads(path.read_text())
                 self._proofs[saved["event_id"]] = saved["room_id"], Proof(**saved["proof"])
-            except (OSError, ValueError, LookupError, TypeError):
+            except (OSError, ValueError, LookupError, TypeError) as error:
+                if must_read:
+                    raise ConfigError(
+                        f"{path} is unusable. Delete it to leave that join's members unchecked"
+                    ) from error
                 logger.exception("%s is unusable, so that join's members will go unchecked", path)
 
     def of(self, event_id: str) -> Proof | None:
         return self._proofs[event_id][1] if event_id in self._proofs else None
 
+    def witnesses_of(self, room_id: str) -> set[str]:
+        proofs = (proof for room, proof in self._proofs.values() if room == room_id)
+        return {witness for proof in proofs for witness in proof.witnesses}
+
     async def add(self, join, proof: Proof):
         self._proofs[join.event_id] = join.room_id, proof
         saved = {"event_id": join.event_id, "room_id": join.room_id, "proof": asdict(proof)}
-        try:
-            await self._in_thread(write_durably, self._path(join.event_id), json.dumps(saved))
-        except OSError:
-            logger.exception("The proof for %s will not outlast a restart", join.room_id)
+        await self._in_thread(write_durably, self._path(join.event_id), json.dumps(saved))
 
     async def forget(self, room_id: str):
         for event_id in [key for key, (room, _) in self._proofs.items() if room == room_id]:

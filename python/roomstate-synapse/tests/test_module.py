@@ -64,6 +64,13 @@ class UnknownSynapse(unittest.TestCase):
         with patch.object(internals, "version", return_value="1.999.0"):
             self.assert_installs_nothing({}, "this is 1.999.0")
 
+    def test_it_does_not_start_where_it_could_not_refuse_a_join(self):
+        section = {"mode": "on", "witnesses": ["a"], "unverifiable": "refuse"}
+        with patch.object(internals, "version", return_value="1.999.0"):
+            with self.assertRaisesRegex(ConfigError, "this is 1.999.0"):
+                Roomstate(Roomstate.parse_config(section), SimpleNamespace(server_name="strict"))
+            self.assert_installs_nothing(section | {"mode": "shadow"}, "this is 1.999.0")
+
     def test_a_changed_function_even_in_a_release_that_the_operator_vouches_for(self):
         with (
             patch.object(internals, "version", return_value="1.999.0"),

@@ -1,0 +1,342 @@
+# SPDX-License-Identifier: AGPL-3.0-or-later
+"""What a real Synapse stores at a verified join. The other servers and the hash are stood in for."""
+
+from types import SimpleNamespace
+from unittest.mock import AsyncMock, patch
+
+from harness import ADMIN, MEMBER, Room, SynapseTest, blanked, in_reactor, parse
+from roomstate_synapse import whole_states
+from synapse.api.errors import HttpResponseException, SynapseError
+from synapse.federation.transport.client import SendJoinResponse, StateRequestResponse
+from twisted.internet.defer import Deferred
+
+TROLL = "@troll:far.test"
+ENCRYPTION = {"algorithm": "m.megolm.v1.aes-sha2"}
+
+
+class Remote:
+    """A server in the room. It is honest until its attributes are changed."""
+
+    def __init__(self, room: Room):
+        self.room, self.copies, self.state = room, dict(room.events), dict(room.state)
+        self.omits_members, self.has_join = True, False
+        # The members that a partial answer names.
+        self.named: list[str] = []
+        # By endpoint: what it does first.
+        self.before = {}
+
+    def blank(self, *labels: str):
+        self.copies |= {label: blanked(self.copies[label]) for label in labels}
+
+    def refuse(self, *endpoints: str):
+        refusal = AsyncMock(side_effect=HttpResponseException(403, "Forbidden", b"{}"))
+        self.before |= dict.fromkeys(endpoints, refusal)
+
+    async def answer(self, endpoint: str, *arguments):
+        await self.before.get(endpoint, AsyncMock())()
+        return getattr(self, endpoint)(*arguments)
+
+    def send_join(self, omit_members: bool):
+        self.has_join, is_partial = True, omit_members and self.omits_members
+        labels = [it for key, it in self.state.items() if not (is_partial and key[0] == MEMBER)]
+        state = self.read(labels + self.named)
+        return SendJoinResponse(
+            self.chain(), state, {}, members_omitted=is_partial, servers_in_room=["contact"]
+        )
+
+    def state_ids(self):
+        chain = [event.event_id for event in self.chain()]
+        return {
+            "pdu_ids": [self.room.ids[it] for it in self.state.values()],
+            "auth_chain_ids": chain,
+        }
+
+    def whole_state(self, event_id: str):
+        if event_id not in self.room.ids.values() and not self.has_join:
+            raise HttpResponseException(403, "Forbidden", b"{}")
+        return StateRequestResponse(self.chain(), self.read(self.state.values()))
+
+    def event(self, event_id: str):
+        return {
+            "pdus": [it for label, it in self.copies.items() if self.room.ids[label] == event_id]
+        }
+
+    def chain(self) -> list:
+        cited = {it for event in self.room.events.values() for it in event["auth_events"]}
+        return self.read(label for label in self.copies if self.room.ids[label] in cited)
+
+    def read(self, labels) -> list:
+        return [parse(self.copies[label]) for label in labels]
+
+
+class JoinTest(SynapseTest):
+    def setUp(self):
+        super().setUp()
+        self.room = room = Room()
+        room.set("encryption", "m.room.encryption", ENCRYPTION)
+        room.member("troll", TROLL, TROLL, "join", "create levels rules")
+        room.member("ban", ADMIN, TROLL, "ban", "create levels admin troll")
+        room.member("bob", "@bob:far.test", "@bob:far.test", "join", "create levels rules")
+        self.enterContext(patch("roomstate.check_join_proof", return_value=("state", "members")))
+        self.enterContext(patch("roomstate.is_state", self.is_state))
+        self.enterContext(patch.object(whole_states, "PATIENCE_SECONDS", 0.2))
+
+    def is_state(self, entries, _state_hash, members_hash=None) -> bool:
+        def proven(pairs):
+            return {it for it in pairs if not (members_hash and it[0][0] == MEMBER)}
+
+        return proven(entries) == proven(self.true_state().items())
+
+    def true_state(self) -> dict:
+        return {key: self.room.ids[label] for key, label in self.room.state.items()}
+
+    async def start(self, mode="on", unverifiable="refuse"):
+        self.room.add("parent", {"type": "m.room.message"})
+        self.servers = {name: Remote(self.room) for name in ("contact", "w1", "w2")}
+        self.contact, self.w1, self.w2 = self.servers.values()
+        config = {"mode": mode, "witnesses": ["w1", "w2"], "unverifiable": unverifiable}
+        self.own = await self.synapse(config)
+        self.user = f"@user:{self.own.hs.hostname}"
+        http = self.own.hs.get_federation_http_client()
+        http.get_json = AsyncMock(return_value={"verify_keys": {}})
+        http.post_json = AsyncMock(return_value={"proof": ""})
+        self.own.hs.get_federation_client().transport_layer = self.transport()
+
+    def transport(self):
+        def ask(server: str, *question):
+            return self.servers[server].answer(*question)
+
+        template = self.room.place(["parent"], ["create", "levels", "rules"])
+        template |= {"type": MEMBER, "sender": self.user, "state_key": self.user, "content": {}}
+        template["content"]["membership"] = "join"
+        return SimpleNamespace(
+            make_membership_event=AsyncMock(return_value={"event": template, "room_version": "10"}),
+            send_join_v2=lambda destination, omit_members, **_: ask(
+                destination, "send_join", omit_members
+            ),
+            get_room_state_ids=lambda server, _room, event_id: ask(server, "state_ids"),
+            get_room_state=lambda _version, server, _room, event: ask(server, "whole_state", event),
+            get_event=lambda server, event_id, timeout: ask(server, "event", event_id),
+        )
+
+    async def begin_join(self):
+        joining = self.own.hs.get_federation_handler()
+        await joining.do_invite_join(["contact"], self.room.id, self.user, {})
+
+    async def join(self):
+        await self.begin_join()
+        await self.wait_for_members()
+
+    async def wait_for_members(self):
+        await self.wait_until(
+            lambda: not self.own.hs.get_federation_handler()._active_partial_state_syncs
+        )
+        self.assertFalse(await self.own.store.is_partial_state_room(self.room.id))
+
+    async def wait_until(self, holds):
+        while not holds():
+            await self.own.hs.get_module_api().sleep(0.02)
+
+    async def store_early(self, *events: dict):
+        """As after an earlier stay in the room."""
+        await self.own.store.store_room(self.room.id, ADMIN, False, parse(events[0]).room_version)
+        await self.own.handler._auth_and_persist_outliers(self.room.id, map(parse, events))
+
+    async def assert_has_state(self, blank=(), without=()):
+        """Synapse's current state is the true one, and each of its events can be read."""
+        held = await self.own.current_state(self.room)
+        del held[MEMBER, self.user]
+        labels = {key: label for key, label in self.room.state.items() if label not in without}
+        self.assertEqual(held, {key: self.room.ids[label] for key, label in labels.items()})
+        for label in labels.values():
+            event, stored = (
+                self.room.events[label],
+                await self.own.store.get_event(self.room.ids[label]),
+            )
+            content = (blanked(event) if label in blank else event)["content"]
+            self.assertEqual(stored.get_pdu_json()["content"], content, label)
+
+    def assert_counts(self, join="verified", whole="verified", lies=0):
+        lied = sum(self.own.count("lies", source=it) for it in ("send_join", "state_ids"))
+        counts = (
+            self.own.count("joins", outcome=join),
+            self.own.count("whole_states", outcome=whole),
+        )
+        self.assertEqual((*counts, lied), (1, 1, lies))
+
+
+class SendJoin(JoinTest):
+    @in_reactor
+    async def test_an_honest_contact_needs_no_witness_for_its_events(self):
+        await self.start()
+        for witness in (self.w1, self.w2):
+            witness.refuse("send_join", "whole_state")
+        await self.join()
+        await self.assert_has_state()
+        self.assert_counts()
+
+    @in_reactor
+    async def test_blank_copies_are_replaced_by_any_witness_that_has_whole_ones(self):
+        await self.start()
+        self.contact.named = ["bob"]
+        for liar in (self.contact, self.w1):
+            liar.blank("encryption", "levels", "bob")
+        await self.join()
+        await self.assert_has_state()
+        self.assert_counts()
+
+    @in_reactor
+    async def test_an_event_that_is_redacted_everywhere_passes(self):
+        await self.start()
+        for server in self.servers.values():
+            server.blank("encryption", "bob")
+        await self.join()
+        await self.assert_has_state(blank={"encryption", "bob"})
+        self.assert_counts()
+
+    @in_reactor
+    async def test_a_blank_copy_that_too_few_confirm_is_refused(self):
+        await self.start()
+        self.contact.blank("encryption")
+        self.w1.blank("encryption")
+        self.w2.refuse("send_join")
+        with self.assertRaisesRegex(SynapseError, "Cannot verify"):
+            await self.begin_join()
+        self.assertFalse(
+            await self.own.store.have_seen_events(self.room.id, self.room.ids.values())
+        )
+
+    @in_reactor
+    async def test_such_a_join_is_unverified_where_it_may_go_ahead(self):
+        await self.start(unverifiable="join")
+        self.contact.blank("encryption")
+        for witness in (self.w1, self.w2):
+            witness.refuse("send_join")
+            witness.has_join = True
+        await self.join()
+        await self.assert_has_state()
+        self.assert_counts(join="unverified")
+
+    @in_reactor
+    async def test_a_blank_copy_that_was_stored_earlier_gets_its_content(self):
+        await self.start()
+        earlier = [self.room.events[label] for label in ("create", "admin", "levels")]
+        await self.store_early(*earlier, blanked(self.room.events["encryption"]))
+        await self.own.store.get_event(self.room.ids["encryption"])
+        await self.join()
+        await self.assert_has_state()
+        self.assert_counts()
+
+    @in_reactor
+    async def test_a_ban_is_kept_although_its_auth_event_is_left_out(self):
+        await self.start()
+        self.contact.omits_members = False
+        del self.contact.copies["troll"]
+        await self.join()
+        await self.assert_has_state()
+        self.assert_counts()
+
+    @in_reactor
+    async def test_a_ban_is_kept_although_its_signature_is_spoilt(self):
+        await self.start(unverifiable="join")
+        self.contact.omits_members = False
+        self.contact.copies["ban"] = self.room.events["ban"] | {"signatures": {}}
+        await self.join()
+        await self.assert_has_state()
+        self.assert_counts()
+
+    @in_reactor
+    async def test_shadow_mode_changes_nothing_and_calls_nothing_false_verified(self):
+        await self.start(mode="shadow")
+        self.contact.blank("encryption")
+        await self.join()
+        await self.assert_has_state(blank={"encryption"})
+        self.assert_counts("incomplete", "incomplete")
+
+
+class Members(JoinTest):
+    def add_member_with_lost_key(self):
+        self.room.member("lost", "@eve:gone.test", "@eve:gone.test", "join", "create levels rules")
+
+    def hide_ban(self, server: Remote):
+        server.state[MEMBER, TROLL] = "troll"
+
+    @in_reactor
+    async def test_the_proven_state_is_taken_from_any_witness(self):
+        await self.start()
+        self.hide_ban(self.contact)
+        self.hide_ban(self.w1)
+        await self.join()
+        await self.assert_has_state()
+        self.assert_counts(lies=1)
+
+    @in_reactor
+    async def test_a_contact_that_refuses_cannot_keep_a_false_member(self):
+        await self.start()
+        self.contact.named = ["troll"]
+        self.contact.refuse("state_ids")
+        await self.join()
+        await self.assert_has_state()
+        self.assert_counts()
+
+    @in_reactor
+    async def test_nor_can_one_that_never_answers(self):
+        await self.start()
+        self.contact.named, self.contact.before["state_ids"] = ["troll"], Deferred
+        await self.join()
+        await self.assert_has_state()
+
+    @in_reactor
+    async def test_the_room_stays_partial_until_enough_witnesses_are_back(self):
+        self.add_member_with_lost_key()
+        await self.start()
+        for liar in (self.contact, self.w1):
+            liar.copies["ban"] = self.room.events["ban"] | {"signatures": {}}
+        self.w2.refuse("whole_state", "state_ids", "event")
+        await self.begin_join()
+        await self.wait_until(lambda: self.w2.before["whole_state"].call_count > 20)
+        self.assertTrue(await self.own.store.is_partial_state_room(self.room.id))
+        self.w2.before.clear()
+        await self.wait_for_members()
+        await self.assert_has_state(without={"lost"})
+        self.assert_counts(whole="incomplete")
+
+    @in_reactor
+    async def test_a_lost_key_is_no_lie_even_if_the_parent_has_been_pulled_meanwhile(self):
+        self.add_member_with_lost_key()
+        await self.start()
+        await self.join_beside_the_parent()
+        await self.assert_has_state(without={"lost"})
+        self.assert_counts(whole="incomplete")
+
+    @in_reactor
+    async def test_a_false_state_at_a_pulled_parent_is_not_taken(self):
+        await self.start()
+        self.hide_ban(self.contact)
+        await self.join_beside_the_parent()
+        await self.assert_has_state()
+
+    async def join_beside_the_parent(self):
+        """The join's parent enters the timeline, with the contact's state, before the members come."""
+        joining, starts = self.own.hs.get_federation_handler(), []
+        with patch.object(
+            joining, "_start_partial_state_room_sync", lambda **it: starts.append(it)
+        ):
+            await self.begin_join()
+        parent, receiving = parse(self.room.events["parent"]), self.own.handler
+        state = await receiving._get_state_ids_after_missing_prev_event(
+            "contact", self.room.id, parent.event_id
+        )
+        context = await self.own.hs.get_state_handler().compute_event_context(parent, state, False)
+        await receiving.persist_events_and_notify(self.room.id, [(parent, context)], True)
+        joining._start_partial_state_room_sync(**starts[0])
+        await self.wait_for_members()
+
+    @in_reactor
+    async def test_shadow_mode_counts_a_lie_and_refuses_nothing(self):
+        await self.start(mode="shadow")
+        self.hide_ban(self.contact)
+        await self.join()
+        held = await self.own.current_state(self.room)
+        self.assertEqual(held[MEMBER, TROLL], self.room.ids["troll"])
+        self.assert_counts(whole="incomplete", lies=1)
