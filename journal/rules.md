@@ -52,8 +52,8 @@ These came as surprises. Each has a line in `crates/rules/tests/cases/`.
   good `public_key`; `"public_keys": "none"` does not. Their base64 may hold stray characters.
 - `additional_creators` may have an empty local part, and a port such as `+99_999`.
 
-**One known difference.** Python reads digits of other scripts in such a port; we refuse them, because the set
-grows with Python's version. Only a room's creator can cause this, and only in the create event.
+Python reads digits of other scripts in such a port. We [did not at first](bugs/a-port-in-other-digits-was-rejected.md), and
+now take those of Unicode 14, as in power levels.
 
 ## How we know
 

@@ -4,6 +4,7 @@ use std::net::Ipv6Addr;
 
 use roomstate_event::{Pdu, server_of};
 
+use crate::Power;
 use crate::json::Json;
 use crate::{Key, Names, Rule};
 
@@ -88,10 +89,7 @@ fn is_valid_host(host: &str) -> bool {
     }
 }
 
-/// Synapse takes what Python reads as an integer: any size, with a sign, with `_` between digits
-/// and with space around. Digits of other scripts, which vary with Python's version, are refused.
+/// Synapse takes whatever Python reads as an integer.
 fn is_valid_port(port: &str) -> bool {
-    let port = port.trim();
-    let digits = port.strip_prefix(['+', '-']).unwrap_or(port);
-    digits.split('_').all(|run| !run.is_empty() && run.bytes().all(|byte| byte.is_ascii_digit()))
+    Power::from_text(port).is_some()
 }

@@ -67,7 +67,7 @@ impl Power {
     }
 
     /// White space, a sign, and runs of digits with one `_` between them.
-    fn from_text(text: &str) -> Option<Power> {
+    pub(crate) fn from_text(text: &str) -> Option<Power> {
         let text = text.trim();
         let runs = text.strip_prefix(['+', '-']).unwrap_or(text).split('_');
         let digits =

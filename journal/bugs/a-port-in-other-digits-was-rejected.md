@@ -1,0 +1,13 @@
+# A create event that Synapse accepts was rejected
+
+**How it showed.** With `@other:host:٣` in `additional_creators`, the room had no state at all.
+
+**Cause.** Synapse reads the port with Python's `int`, which takes the digits of all scripts. We took only ASCII's.
+
+**Fix.** The port is read by the function that reads power levels, with its table of Unicode 14.
+
+**Test.** `crates/rules/tests/cases/create.txt`, in the case of odd but valid creators.
+
+**Cost.** The verdict of such a create event changes. The rule set's number stays, because raising it would refuse every
+data folder and certificate for the sake of rooms that had no accepted event. A folder that holds such a room must
+import it again.
