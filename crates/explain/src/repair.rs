@@ -37,8 +37,11 @@ pub fn repairs(
 ) -> Result<Vec<Repair>, RoomError> {
     let lost = room.pdu(lost)?;
     let mut content: Value = serde_json::from_str(lost.content()).unwrap_or_default();
-    let (target, membership) = (lost.state_key().unwrap_or_default(), text(&lost, "membership"));
-    let membership = membership.filter(|_| lost.event_type() == MEMBER);
+    let (target, membership) = (lost.state_key().unwrap_or_default(), membership(&lost));
+    // What redaction leaves can do harm: an empty ACL denies every server.
+    if !lost.is_whole() && membership.is_none() {
+        return Ok(Vec::new());
+    }
     if let Some(content) = content.as_object_mut().filter(|_| membership.is_some()) {
         // These are good for one event only.
         content.remove("join_authorised_via_users_server");
@@ -62,6 +65,11 @@ pub fn repairs(
         steps.push(Repair { sender: Some(target.into()), ..again });
     }
     Ok(steps)
+}
+
+/// The membership, if this is a member event.
+pub fn membership(event: &Pdu) -> Option<String> {
+    text(event, "membership").filter(|_| event.event_type() == MEMBER)
 }
 
 /// An event with the key of `lost` and this content, from the first sender that may send it.

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::excerpt::predecessor;
-use crate::repair::{Repair, repairs};
+use crate::repair::{Repair, membership, repairs};
 use crate::rollback::{Cause, Undone};
 use crate::sentences::why_undone;
 use crate::{ExplainError, Findings, Inquiry, Question};
@@ -48,9 +48,11 @@ pub struct Reset {
     pub why: String,
     /// Whether this finding rests on an assumed state or copy.
     pub assumed: bool,
-    /// Whether the current state still has what took its place.
+    /// Whether the current state still has what took its place. A ban or a kick stays undone until
+    /// its user has been banned or has left.
     pub in_effect: bool,
-    /// If it is in effect: the events that would put things back, in order.
+    /// If it is in effect: the events that would put things back, in order. There are none if only
+    /// a redacted copy of the lost event is here, so that its content is unknown.
     pub repairs: Vec<Repair>,
 }
 
@@ -71,6 +73,10 @@ pub struct ResetSearch {
     present: StateId,
     /// The number of the next event.
     next: usize,
+    /// The events to look at before that one, the oldest last.
+    pending: Vec<Event>,
+    /// The rejected events that have been pending.
+    built_on: HashSet<Event>,
     /// The losses of one key that have been traced together, and those that have been reported.
     /// Many merges of the same two branches lose the same entries.
     traced: HashSet<Vec<Loss>>,
@@ -103,13 +109,13 @@ pub fn resets(
 impl ResetSearch {
     /// Begins at the create event. Repairs are worked out for the state `present`.
     pub fn new(present: StateId) -> Self {
-        let (traced, reported, found) = Default::default();
-        Self { present, next: 0, traced, reported, found }
+        let (pending, built_on, traced, reported, found) = Default::default();
+        Self { present, next: 0, pending, built_on, traced, reported, found }
     }
 
     /// Whether it has swept over all events.
     pub fn is_finished(&self, room: &impl RoomView) -> bool {
-        self.next >= room.events().len()
+        self.next >= room.events().len() && self.pending.is_empty()
     }
 
     /// Sweeps over about `budget` events, or up to a merge that has to be traced.
@@ -119,13 +125,12 @@ impl ResetSearch {
         mut budget: usize,
     ) -> Result<Option<Inquiry>, ExplainError> {
         while budget > 0 && !self.is_finished(room) {
-            let event = Event::from_index(self.next);
-            (self.next, budget) = (self.next + 1, budget - 1);
-            let (footing, before) = (room.footing(event), room.events().before(event));
-            // The state before a rejected event is nobody's, unless a later event builds on it.
-            if footing == Footing::Outlier || room.events().verdict(event).is_err() {
+            budget -= 1;
+            let Some(event) = self.pending.pop() else {
+                self.take_up_next(room);
                 continue;
-            }
+            };
+            let (footing, before) = (room.footing(event), room.events().before(event));
             let parents = states_of_parents(room, room.known_prev(event));
             if parents.iter().all(|&parent| parent == before) {
                 continue;
@@ -133,11 +138,7 @@ impl ResetSearch {
             budget = budget.saturating_sub(MERGE_COST);
             let losses = backward_changes(room.states(), &parents, before, footing);
             if footing == Footing::AfterGap {
-                let undone = |(lost, winner)| Undone { lost, winner, cause: Cause::Gap };
-                losses
-                    .into_iter()
-                    .flatten()
-                    .try_for_each(|it| self.report(room, Some(event), undone(it)))?;
+                self.report_untraced(room, Some(event), losses, Cause::Gap)?;
             } else if self.is_news(losses) {
                 return trace(room, At::Event(room.events().id(event))).map(Some);
             }
@@ -151,10 +152,20 @@ impl ResetSearch {
         room: &mut impl RoomView,
         heads: &[Event],
     ) -> Result<Option<Inquiry>, ExplainError> {
-        let parents = states_of_parents(room, heads);
-        let is_traceable = (2..=Inquiry::MAX_HEADS).contains(&heads.len());
-        let losses = |it| backward_changes(it, &parents, self.present, Footing::Resolved);
-        let losses = is_traceable.then(|| room.states()).map(losses).unwrap_or_default();
+        let mut heads = heads.to_vec();
+        heads.sort_unstable_by_key(|&head| room.events().id(head));
+        // Of heads with the same state, one is enough.
+        let mut states = HashSet::new();
+        heads.retain(|&head| states.insert(room.events().after(head)));
+        if heads.len() < 2 {
+            return Ok(None);
+        }
+        let parents = states_of_parents(room, &heads);
+        let losses = backward_changes(room.states(), &parents, self.present, Footing::Resolved);
+        if heads.len() > Inquiry::MAX_HEADS {
+            self.report_untraced(room, None, losses, Cause::TooManyHeads)?;
+            return Ok(None);
+        }
         let at = At::heads(heads.iter().map(|&head| room.events().id(head)));
         self.is_news(losses).then(|| trace(room, at)).transpose()
     }
@@ -171,6 +182,36 @@ impl ResetSearch {
     /// What it has found so far, ancestors first.
     pub fn found(&self) -> &[Reset] {
         &self.found
+    }
+
+    /// The state before a rejected event is nobody's, until an accepted event builds on it.
+    fn take_up_next(&mut self, room: &impl RoomView) {
+        let (event, history) = (Event::from_index(self.next), room.events());
+        self.next += 1;
+        let has_state = |event| room.footing(event) != Footing::Outlier;
+        if !has_state(event) || history.verdict(event).is_err() {
+            return;
+        }
+        self.pending.push(event);
+        let mut visited = 0;
+        while let Some(&child) = self.pending.get(visited) {
+            let parents = room.known_prev(child).iter().copied();
+            let rejected = parents.filter(|&it| history.verdict(it).is_err() && has_state(it));
+            self.pending.extend(rejected.filter(|&it| self.built_on.insert(it)));
+            visited += 1;
+        }
+        self.pending.sort_unstable_by(|a, b| b.cmp(a));
+    }
+
+    fn report_untraced(
+        &mut self,
+        room: &mut impl RoomView,
+        at: Option<Event>,
+        losses: Vec<Vec<Loss>>,
+        cause: Cause,
+    ) -> Result<(), RoomError> {
+        let mut losses = losses.into_iter().flatten();
+        losses.try_for_each(|(lost, winner)| self.report(room, at, Undone { lost, winner, cause }))
     }
 
     fn is_news(&mut self, losses: Vec<Vec<Loss>>) -> bool {
@@ -192,12 +233,12 @@ impl ResetSearch {
         let (kind, because_of) = match cause {
             Cause::AnotherBranch(cause) => (ResetKind::Overruled, Some(cause)),
             Cause::OwnBranch(cause, _) => (ResetKind::Reset, cause.or(winner)),
-            Cause::Order => (ResetKind::Reset, winner),
+            Cause::Order | Cause::TooManyHeads => (ResetKind::Reset, winner),
             Cause::Gap => (ResetKind::Gap, at),
         };
         let pdu = room.pdu(lost)?;
         let (event_type, state_key) = (pdu.event_type(), pdu.state_key().unwrap_or_default());
-        let in_effect = room.entry(self.present, event_type, state_key) == winner;
+        let in_effect = is_in_effect(room, (lost, winner), self.present)?;
         let repairs = if in_effect { repairs(room, lost, self.present)? } else { Vec::new() };
         let (why, history) = (why_undone(room, undone)?, room.events());
         self.found.push(Reset {
@@ -216,6 +257,35 @@ impl ResetSearch {
         });
         Ok(())
     }
+}
+
+/// Whether the state `present` still suffers from a loss.
+fn is_in_effect(
+    room: &mut impl RoomView,
+    (lost, winner): Loss,
+    present: StateId,
+) -> Result<bool, RoomError> {
+    let pdu = room.pdu(lost)?;
+    let target = pdu.state_key().unwrap_or_default();
+    let mut entry = room.entry(present, pdu.event_type(), target);
+    if entry == winner {
+        return Ok(true);
+    }
+    // Whoever was thrown out can replace the entry by joining, which puts nothing right.
+    let remedies: &[_] = match membership(&pdu).as_deref() {
+        Some("ban") => &["ban"],
+        Some("leave") if pdu.sender() != target => &["ban", "leave"],
+        _ => return Ok(false),
+    };
+    let history = room.events();
+    let earlier = HashSet::<_>::from_iter(lineage(history, lost).skip(1));
+    while let Some(event) = entry.filter(|it| Some(*it) == winner || !earlier.contains(it)) {
+        if membership(&room.pdu(event)?).is_some_and(|it| remedies.contains(&it.as_str())) {
+            return Ok(false);
+        }
+        entry = predecessor(room.events(), event).filter(|_| entry != winner);
+    }
+    Ok(true)
 }
 
 fn trace(room: &mut impl RoomView, at: At) -> Result<Inquiry, ExplainError> {
@@ -241,7 +311,7 @@ fn backward_changes(
 ) -> Vec<Vec<Loss>> {
     history.tidy();
     let merged = history.snapshot(merged);
-    let (mut changes, mut lacking) = (Vec::new(), HashMap::<_, usize>::new());
+    let (mut changes, mut lacking) = (HashSet::new(), HashMap::<_, usize>::new());
     for &parent in parents {
         let parent = history.snapshot(parent);
         history.visit_differing_entries([parent, merged], |key, [old, new]| {
@@ -257,9 +327,8 @@ fn backward_changes(
             is_revived && !descends(history, new, old)
         }
     };
-    changes.retain(goes_back);
+    let mut changes = Vec::from_iter(changes.into_iter().filter(goes_back));
     changes.sort_unstable();
-    changes.dedup();
     changes
         .chunk_by(|a, b| a.0 == b.0)
         .map(|it| it.iter().map(|(_, loss)| *loss).collect())
@@ -268,6 +337,10 @@ fn backward_changes(
 
 /// Whether `newer` took the place of `older`, or of an entry that did, and so on.
 fn descends(history: &History, newer: Event, older: Event) -> bool {
-    let mut earlier = std::iter::successors(Some(newer), |&event| predecessor(history, event));
-    earlier.find(|&event| event <= older) == Some(older)
+    lineage(history, newer).find(|&event| event <= older) == Some(older)
+}
+
+/// An entry, the one that it replaced, and so on.
+fn lineage(history: &History, newest: Event) -> impl Iterator<Item = Event> {
+    std::iter::successors(Some(newest), |&event| predecessor(history, event))
 }

@@ -41,6 +41,8 @@ pub enum Cause {
     Order,
     /// The stored state after a gap lacks it.
     Gap,
+    /// The merge was not traced.
+    TooManyHeads,
 }
 
 /// Finds the keys of one merge that went backwards.

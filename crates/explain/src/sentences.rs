@@ -56,6 +56,7 @@ pub(crate) fn why_undone(room: &mut impl RoomView, undone: Undone) -> Result<Str
                          event after it"
             .into(),
         Cause::Gap => "because the state that another server gave after a gap lacks it".into(),
+        Cause::TooManyHeads => "in a merge of too many forward extremities to say why".into(),
     };
     let outcome = match undone.winner {
         Some(winner) => format!("In its place is {}", describe(room, winner)?),

@@ -49,5 +49,6 @@ function describe(room, reset) {
     h("p", h("bdi", reset.why)),
     h("p.muted", "Undone: ", eventLink(room, lost), cause && [" Cause: ", eventLink(room, cause)]),
     repairs.length > 0 && [h("p", "To put it back:"), h("ol", repairs.map(repair))],
+    reset.in_effect && !repairs.length && h("p", "Only a redacted copy is here, so the content to put back is unknown."),
   );
 }

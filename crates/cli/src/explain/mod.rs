@@ -19,7 +19,7 @@ use crate::{NOT_YET_RESOLVABLE, REFUSED};
 const EXAMPLES: &str = "\
 With neither --at nor --after: how the room's heads resolve to its current state. With --type,
 an earlier merge that dropped a change of that entry is found and explained too. The exit code is
-3 if the answer is only assumed, or if the current state leaves out events that are not yet resolvable.
+3 if the answer is only assumed, or if the current state leaves out events or forward extremities.
 
 Examples:
   roomstate explain events.jsonl --keys keys.json --at '$…'
@@ -65,7 +65,8 @@ pub fn run(args: Args) -> Result<ExitCode> {
             code = NOT_YET_RESOLVABLE.into();
         }
         Ok(explanation) => {
-            if explanation.waiting > Some(0) || explanation.status.as_deref() == Some("assumed") {
+            let is_incomplete = explanation.waiting.max(explanation.unmerged) > Some(0);
+            if is_incomplete || explanation.status.as_deref() == Some("assumed") {
                 code = NOT_YET_RESOLVABLE.into();
             }
             let loss = explanation.entry.as_ref().and_then(|entry| entry.lost);

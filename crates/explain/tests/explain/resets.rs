@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use roomstate_certificate::At;
-use roomstate_event::{EventId, RoomVersion};
+use roomstate_event::{EventId, RoomVersion, Template};
 use roomstate_explain::{
     Contest, Explanation, Loss, Outcome, Question, Repair, Reset, RollbackKind, TieBreak, explain,
     resets,
@@ -185,9 +185,15 @@ fn the_list_of_a_room_s_resets_is_what_explaining_every_merge_finds() {
     for seed in 0..150 {
         let events = hostile::room_of(seed).pdus;
         let mut room = Fixture::of(events.clone(), Default::default()).room;
-        let accepted = events.iter().map(|it| it.id());
-        let accepted = accepted.filter(|id| room.verdict_at(room.position(id).unwrap()).is_ok());
-        let places = Vec::from_iter(accepted.map(At::Event).chain([At::heads(room.heads())]));
+        // The accepted events and their ancestors.
+        let mut built_on = BTreeSet::new();
+        for at in room.all_positions().collect::<Vec<_>>().into_iter().rev() {
+            if room.verdict_at(at).is_ok() || built_on.contains(&at) {
+                built_on.extend(room.prev_events_at(at).chain([at]));
+            }
+        }
+        let places = built_on.into_iter().map(|at| At::Event(room.id_at(at)));
+        let places = Vec::from_iter(places.chain([At::heads(room.heads())]));
         // Where several parents lose their entries of one key, an explanation names only the worst.
         let (mut expected, mut allowed) = (BTreeSet::new(), BTreeSet::new());
         for at in places {
@@ -244,4 +250,92 @@ fn a_merge_of_more_heads_than_an_event_may_cite_is_explained_and_audited() {
     assert_eq!(explain(room, question).unwrap().merge.unwrap().refused, 25);
     let lost = all_resets(room);
     assert!(lost.len() == 25 && lost.iter().all(|it| it.at.is_none() && it.in_effect));
+}
+
+/// Bob does something and is demoted. Returns that deed, and the parents whose merge undoes it.
+fn deed_and_demotion(
+    script: &mut Script,
+    deed: impl FnOnce(&mut Script) -> EventId,
+) -> (EventId, [EventId; 2]) {
+    let (old, deed) = (script.head, deed(script));
+    (deed, [old, set_level(script, 0)])
+}
+
+fn set_carol(script: &mut Script, sender: &str, membership: &str) -> EventId {
+    set(script, sender, MEMBER, CAROL, json!({"membership": membership}))
+}
+
+fn reset_of(script: &mut Script, lost: EventId) -> Option<Reset> {
+    all_resets(&mut script.fixture.room).into_iter().find(|it| it.lost == lost)
+}
+
+#[test]
+fn a_reset_at_a_rejected_merge_counts_once_an_accepted_event_descends_from_it() {
+    let mut script = room(RoomVersion::V10);
+    let (ban, parents) = deed_and_demotion(&mut script, |it| set_carol(it, BOB, "ban"));
+    let by_outsider = |script: &mut Script, parents: &[EventId]| {
+        script.add(Template { sender: "@outsider:b.test".into(), ..script.message(parents) })
+    };
+    let merge = by_outsider(&mut script, &parents);
+    let next = by_outsider(&mut script, &[merge]);
+    assert_eq!(reset_of(&mut script, ban), None);
+
+    script.add(script.message(&[next]));
+    let reset = reset_of(&mut script, ban).expect("the ban is undone");
+    assert_eq!((reset.at, reset.in_effect), (Some(merge), true));
+}
+
+#[test]
+fn an_undone_ban_or_kick_stays_in_effect_although_its_user_joins_again() {
+    for membership in ["ban", "leave"] {
+        let mut script = room(RoomVersion::V10);
+        let (lost, parents) = deed_and_demotion(&mut script, |it| set_carol(it, BOB, membership));
+        script.add(script.message(&parents));
+        for _ in 0..2 {
+            set_carol(&mut script, CAROL, "join");
+            let reset = reset_of(&mut script, lost).unwrap();
+            assert!(reset.in_effect, "{reset:?}");
+            assert_eq!(reset.repairs[0].content, json!({"membership": membership}));
+        }
+        set_carol(&mut script, CAROL, "leave");
+        assert_eq!(reset_of(&mut script, lost).unwrap().in_effect, membership == "ban");
+        for (sender, later) in [(ALICE, "ban"), (ALICE, "leave"), (CAROL, "join")] {
+            set_carol(&mut script, sender, later);
+            assert!(!reset_of(&mut script, lost).unwrap().in_effect, "after the {later}");
+        }
+    }
+}
+
+#[test]
+fn a_redacted_copy_gives_no_repair_unless_it_is_a_membership() {
+    let acl = ("m.room.server_acl", "", json!({"allow": ["*"]}), 0);
+    let ban = (MEMBER, CAROL, json!({"membership": "ban", "reason": "spam"}), 1);
+    for (event_type, key, content, repairs) in [acl, ban] {
+        let mut script = room(RoomVersion::V10);
+        let (lost, parents) = deed_and_demotion(&mut script, |script| {
+            let event = script.finish(script.state(BOB, event_type, key, content));
+            script.insert(event.redacted())
+        });
+        script.add(script.message(&parents));
+        let reset = reset_of(&mut script, lost).unwrap();
+        assert_eq!((reset.in_effect, reset.repairs.len()), (true, repairs), "{reset:?}");
+    }
+}
+
+#[test]
+fn a_reset_is_found_however_many_heads_there_are() {
+    for have_own_states in [false, true] {
+        let mut script = room(RoomVersion::V10);
+        let (ban, [old, _]) = deed_and_demotion(&mut script, |it| set_carol(it, BOB, "ban"));
+        for number in 0..300 {
+            script.head = old;
+            match have_own_states {
+                true => script.join(&format!("@u{number}:a.test")),
+                false => script.add(script.message(&[old])),
+            };
+        }
+        let reset = reset_of(&mut script, ban).expect("the ban is undone");
+        assert_eq!((reset.at, reset.in_effect, reset.repairs.len()), (None, true, 1));
+        assert_eq!(reset.why.contains("too many"), have_own_states, "{}", reset.why);
+    }
 }
