@@ -39,7 +39,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let keys = read_keys(&args.files.keys)?;
     roomstate_node::preload(&args.data, keys.clone(), |log| {
         let imported = args.files.import_into(log)?;
-        unresolved = imported.unresolved().len();
+        unresolved = imported.unresolved_len();
         let mut room = imported.room.context("the file has no create event under a known key")?;
         if let Some(file) = &args.notes {
             keep_notes(&mut room, file, &keys)

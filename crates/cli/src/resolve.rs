@@ -63,7 +63,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         return print_gaps(room.gaps(asked)?, args.json);
     }
     let mut printer = Printer::new(args.json).verified(opened.is_verified);
-    let mut all_resolved = true;
+    let mut all_resolved = !args.all || opened.unreadable() == 0;
     if asked.is_empty() && !args.all {
         let current = current(&mut opened, args.with_state)?;
         all_resolved = matches!(current, Present::Current(_));
@@ -173,13 +173,20 @@ struct AfterHeads {
     waiting: usize,
     /// The earlier name of `waiting`.
     unresolved: usize,
+    /// How many of those cannot even be read, such as the last of a file that breaks off.
+    #[serde(skip_serializing_if = "is_zero")]
+    unreadable: usize,
     #[serde(flatten)]
     missing: Missing,
 }
 
+fn is_zero(count: &usize) -> bool {
+    *count == 0
+}
+
 fn current(opened: &mut OpenedRoom, with_state: bool) -> Result<Present> {
     let unresolved = opened.unresolved();
-    let waiting = unresolved.len();
+    let (waiting, unreadable) = (opened.unresolved_len(), opened.unreadable());
     if let Some(room) = &mut opened.room
         && let Some(assumed) = room.current(with_state)?
     {
@@ -206,8 +213,16 @@ fn current(opened: &mut OpenedRoom, with_state: bool) -> Result<Present> {
         state: with_state.then(|| room.state(after)),
     };
     let (room_id, room_version) = (room.room_id().into(), room.version());
-    let after =
-        AfterHeads { room_id, room_version, heads, state, waiting, unresolved: waiting, missing };
+    let after = AfterHeads {
+        room_id,
+        room_version,
+        heads,
+        state,
+        waiting,
+        unresolved: waiting,
+        unreadable,
+        missing,
+    };
     Ok(if waiting == 0 { Present::Current(after) } else { Present::Incomplete(after) })
 }
 
@@ -217,7 +232,11 @@ impl Display for Present {
             Self::Current(after) => write!(f, "{after}\n  current state: {}", after.state),
             Self::Incomplete(after) => {
                 write!(f, "{after}\n  state of what can be resolved: {}", after.state)?;
-                write!(f, "\n{}{}", Waiting(after.waiting), after.missing)
+                write!(f, "\n{}{}", Waiting(after.waiting), after.missing)?;
+                match after.unreadable {
+                    0 => Ok(()),
+                    count => write!(f, "\n  {count} of them cannot be read"),
+                }
             }
             Self::NotYetResolvable { missing, .. } => {
                 write!(f, "not yet resolvable without the room's create event{missing}")

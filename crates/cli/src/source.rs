@@ -128,7 +128,7 @@ impl Source {
         }
         Ok(Ok(match self {
             Self::File(opened) => {
-                let unresolved = opened.unresolved().len();
+                let unresolved = opened.unresolved_len();
                 let room = room_of(opened)?;
                 let waiting = at.is_none().then(|| room.without_state(unresolved));
                 let at = at.map_or_else(|| heads_of(room).map(At::heads), Ok)?;
@@ -174,7 +174,7 @@ impl Source {
         self.page(0..1, false)?;
         match self {
             Self::File(opened) => {
-                let unresolved = opened.unresolved().len();
+                let unresolved = opened.unresolved_len();
                 let room = room_of(opened)?;
                 Ok(Holding {
                     room_id: room.room().room_id().into(),

@@ -86,7 +86,7 @@ pub fn witness(args: WitnessArgs) -> Result<ExitCode> {
 
 pub fn checkpoint(args: CheckpointArgs) -> Result<ExitCode> {
     let imported = import_with(&args.files, &args.at, false)?;
-    let waiting = if args.at.is_empty() { imported.unresolved().len() } else { 0 };
+    let waiting = if args.at.is_empty() { imported.unresolved_len() } else { 0 };
     let Some(mut room) = imported.room else {
         tell("no checkpoint was written: the room's create event or other ancestors are missing");
         return Ok(NOT_YET_RESOLVABLE.into());

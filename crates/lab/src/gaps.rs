@@ -23,7 +23,7 @@ const TABLES: &str = "
     CREATE TABLE rooms (room_id TEXT PRIMARY KEY, room_version TEXT);
     CREATE TABLE room_stats_state (room_id TEXT, name TEXT, canonical_alias TEXT);
     CREATE TABLE partial_state_rooms (room_id TEXT);
-    CREATE TABLE events (stream_ordering INTEGER PRIMARY KEY, topological_ordering BIGINT, event_id TEXT UNIQUE, room_id TEXT);
+    CREATE TABLE events (stream_ordering INTEGER PRIMARY KEY, topological_ordering BIGINT, event_id TEXT UNIQUE, room_id TEXT, outlier BOOL);
     CREATE INDEX events_in_order ON events (room_id, topological_ordering, stream_ordering);
     CREATE TABLE event_json (event_id TEXT UNIQUE, json TEXT);
     CREATE TABLE rejections (event_id TEXT UNIQUE);
@@ -195,7 +195,11 @@ impl GroupWriter<'_> {
             return Ok(());
         }
         let (id, room_id) = (pdu.id().to_string(), pdu.room_id().to_string());
-        insert(self.database, "events", params![None::<i64>, pdu.depth() as i64, id, room_id])?;
+        insert(
+            self.database,
+            "events",
+            params![None::<i64>, pdu.depth() as i64, id, room_id, false],
+        )?;
         let mut json = pdu.to_json();
         if let Some(replaced) = history.replaced_by(event) {
             let unsigned = serde_json::json!({"replaces_state": history.id(replaced)});

@@ -29,6 +29,10 @@ pub struct RoomData {
     pub(crate) state_responses: Vec<StateResponse>,
     /// For a scenario: what it calls each event.
     pub(crate) names: Vec<(String, EventId)>,
+    /// How many of its files break off in the middle of an event.
+    pub(crate) cut_files: usize,
+    /// For a database: the events that it holds as no outliers.
+    pub(crate) timeline: Option<Vec<EventId>>,
 }
 
 /// A room of a database, before it is read.
@@ -104,7 +108,18 @@ struct Listener<'a> {
 impl RoomData {
     pub(crate) fn new(events: EventsFile, locations: Locations) -> Self {
         let (room_id, own_keys, stored, state_responses, names) = Default::default();
-        Self { events, locations, room_id, own_keys, stored, state_responses, names }
+        let (cut_files, timeline) = Default::default();
+        Self {
+            events,
+            locations,
+            room_id,
+            own_keys,
+            stored,
+            state_responses,
+            names,
+            cut_files,
+            timeline,
+        }
     }
 
     /// The size of its events, which progress is measured against.
@@ -170,7 +185,19 @@ impl RoomData {
             keys,
         };
         let mut listener = Listener { locations: &self.locations, problems, progress };
-        Ok(import.run(&mut self.events, log, &mut listener)?)
+        let mut imported = import.run(&mut self.events, log, &mut listener)?;
+        imported.unreadable = self.cut_files + self.unreadable_rows(&imported).count();
+        Ok(imported)
+    }
+
+    /// The IDs under which a database has something that cannot be read as that event.
+    pub(crate) fn unreadable_rows<L: Log>(
+        &self,
+        imported: &Imported<L>,
+    ) -> impl Iterator<Item = EventId> {
+        let ids = if let Locations::Database(ids) = &self.locations { &ids[..] } else { &[] };
+        let is_held = |id| imported.room.as_ref().is_some_and(|room| room.holds(id));
+        ids.iter().filter(move |id| !is_held(id) && imported.lack(id).is_none()).copied()
     }
 
     /// Turns the states of `/state` and `/send_join` responses into assumptions.

@@ -19,7 +19,7 @@ pub use data::{Options, RoomData, RoomListing};
 pub use dump::{ListedEntry, read_state_list};
 pub use error::InputError;
 pub use input::Input;
-pub use opened::OpenedRoom;
+pub use opened::{OpenedRoom, StoredFaults};
 pub use problems::Problems;
 
 #[cfg(doctest)]

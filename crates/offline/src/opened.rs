@@ -1,8 +1,11 @@
 //! A room that has been read and worked out, across its gaps as far as anything is assumed.
 
+use std::collections::HashSet;
+
 use roomstate_event::EventId;
+use roomstate_resolve::Event;
 use roomstate_room::assumed::Standing;
-use roomstate_room::reconstruction::Reconstruction;
+use roomstate_room::reconstruction::{Discrepancy, Reconstruction, WrongEntry};
 use roomstate_room::{Answer, RoomError, RoomView};
 use roomstate_store::FileLog;
 use roomstate_store::import::{Imported, KeepRedacted, Lack, Stage};
@@ -17,6 +20,20 @@ pub struct OpenedRoom {
     pub is_verified: bool,
     /// What was left out. Its room has moved into the reconstruction.
     left_out: Imported<FileLog>,
+    /// For a database: the events whose rows cannot be read, and those that are no outliers.
+    unreadable_rows: Vec<EventId>,
+    timeline: Option<Vec<EventId>>,
+}
+
+/// Where a source's word differs from what the room's events give.
+#[derive(Default)]
+pub struct StoredFaults {
+    /// The entries that are stored wrongly.
+    pub states: Vec<Discrepancy>,
+    /// The events whose stored verdict is wrong.
+    pub verdicts: Vec<Event>,
+    /// Stored entries that may well be right. The source has their events, which cannot be judged.
+    pub unjudged: Vec<WrongEntry>,
 }
 
 impl OpenedRoom {
@@ -44,8 +61,10 @@ impl OpenedRoom {
             problems.note_unchecked(&left_out.unchecked);
         }
         let is_verified = !options.unverified && left_out.unchecked.is_empty();
+        let (unreadable_rows, timeline) =
+            (data.unreadable_rows(&left_out).collect(), data.timeline.take());
         let Some(room) = left_out.room.take() else {
-            return Ok(Self { room: None, is_verified, left_out });
+            return Ok(Self { room: None, is_verified, left_out, unreadable_rows, timeline });
         };
         let is_absent = |id: &&EventId| !room.has(id) && !left_out.redacted_copies.contains_key(id);
         if let Some(&id) = copies.iter().find(is_absent) {
@@ -62,7 +81,7 @@ impl OpenedRoom {
                 _ => {}
             }
         }
-        Ok(Self { room: Some(room), is_verified, left_out })
+        Ok(Self { room: Some(room), is_verified, left_out, unreadable_rows, timeline })
     }
 
     /// The answer at an event without any assumption. It is never [`Answer::Unknown`].
@@ -89,5 +108,50 @@ impl OpenedRoom {
         ids.extend(self.room.iter().flat_map(|room| room.room().waiting()));
         ids.sort_unstable();
         ids
+    }
+
+    /// Whether it comes from a homeserver's database.
+    pub fn is_database(&self) -> bool {
+        self.timeline.is_some()
+    }
+
+    /// How many events of the input cannot even be read.
+    pub fn unreadable(&self) -> usize {
+        self.left_out.unreadable
+    }
+
+    /// How many events are [unresolved](Self::unresolved) or [unreadable](Self::unreadable).
+    pub fn unresolved_len(&self) -> usize {
+        self.unresolved().len() + self.unreadable()
+    }
+
+    /// How many events have no state, apart from those that a database holds as outliers.
+    pub fn unexamined(&self) -> usize {
+        match (&self.room, &self.timeline) {
+            (None, _) => self.unresolved_len(),
+            (Some(room), None) => room.without_state(self.unresolved_len()),
+            (Some(room), Some(ids)) => ids.iter().filter(|id| room.with_state(id).is_err()).count(),
+        }
+    }
+
+    /// Compares the stored states and verdicts with those that the events give.
+    pub fn stored_faults(&mut self) -> Result<StoredFaults, RoomError> {
+        let mut unjudged = HashSet::<_>::from_iter(self.unresolved());
+        unjudged.extend(&self.unreadable_rows);
+        let mut faults = StoredFaults::default();
+        let Some(room) = &mut self.room else { return Ok(faults) };
+        unjudged.retain(|id| room.events().find(id).is_none());
+        // A verdict cannot be checked against a state of which a part is unknown.
+        let mut in_doubt = HashSet::<Event>::new();
+        for Discrepancy { events, entries } in room.discrepancies()? {
+            let is_unjudged = |it: &WrongEntry| it.stored.is_some_and(|id| unjudged.contains(&id));
+            let (doubtful, entries): (Vec<_>, Vec<_>) = entries.into_iter().partition(is_unjudged);
+            in_doubt.extend(events.iter().filter(|_| !doubtful.is_empty()));
+            faults.unjudged.extend(doubtful);
+            faults.states.extend((!entries.is_empty()).then_some(Discrepancy { events, entries }));
+        }
+        faults.verdicts = room.disputed_verdicts();
+        faults.verdicts.retain(|event| !in_doubt.contains(event));
+        Ok(faults)
     }
 }

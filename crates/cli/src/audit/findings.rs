@@ -1,9 +1,11 @@
 //! What an audit finds in one room.
 
+use std::collections::HashSet;
+
 use anyhow::Result;
 use roomstate_event::{EventId, RoomId};
-use roomstate_explain::{Reset, describe, resets, room_name};
-use roomstate_offline::{InputError, OpenedRoom, RoomListing};
+use roomstate_explain::{Reset, ResetKind, describe, resets, room_name};
+use roomstate_offline::{InputError, OpenedRoom, RoomListing, StoredFaults};
 use roomstate_room::reconstruction::{Discrepancy, Reconstruction, WrongEntry};
 use roomstate_room::{Footing, RoomView};
 use roomstate_store::FileLog;
@@ -37,9 +39,14 @@ pub enum Finding {
         rule: Option<String>,
         assumed: bool,
     },
-    /// Events of a dump that have no state, so that nothing can be said of them.
+    /// What nothing can be said of.
     Incomplete {
+        /// Events that have no state, apart from a database's outliers.
         events: usize,
+        /// Events that cannot be read.
+        unreadable: usize,
+        /// Entries of stored states whose events cannot be judged.
+        entries: usize,
     },
     Skipped {
         reason: String,
@@ -88,21 +95,30 @@ pub struct Totals {
 }
 
 impl RoomAudit {
-    /// Audits one room. In a homeserver's database it is normal for events to have no state.
-    pub fn of(mut opened: OpenedRoom, is_database: bool) -> Result<Self> {
-        let unresolved = opened.unresolved().len();
+    /// Audits one room.
+    pub fn of(mut opened: OpenedRoom) -> Result<Self> {
+        let StoredFaults { states, verdicts, unjudged } = opened.stored_faults()?;
+        let (events, unreadable) = (opened.unexamined(), opened.unreadable());
+        let incomplete = (events + unreadable + unjudged.len() > 0)
+            .then_some(Finding::Incomplete { events, unreadable, entries: unjudged.len() });
         let room = opened.room.as_mut().ok_or(InputError::NoCreate)?;
         let present = room.present()?;
-        let found = resets(room, &present.heads, present.state)?;
+        let mut found = resets(room, &present.heads, present.state)?;
+        // An entry that cannot be judged is left out of the state after a gap, which is no loss.
+        let unjudged = HashSet::<_>::from_iter(unjudged.into_iter().filter_map(|it| it.key));
+        found.retain(|it| {
+            let is_left_out = it.kind == ResetKind::Gap && it.winner.is_none();
+            !(is_left_out && unjudged.contains(&(it.event_type.clone(), it.state_key.clone())))
+        });
         let mut findings = Vec::from_iter(found.into_iter().map(Finding::StateReset));
-        for discrepancy in room.discrepancies()? {
+        for discrepancy in states {
             findings.push(Finding::WrongState(WrongState::of(
                 room,
                 discrepancy,
                 present.is_assumed,
             )?));
         }
-        for event in room.disputed_verdicts() {
+        for event in verdicts {
             findings.push(Finding::WrongVerdict {
                 event_id: room.id_of(event),
                 event: describe(room, event)?,
@@ -111,16 +127,12 @@ impl RoomAudit {
                 assumed: room.footing(event) != Footing::Resolved,
             });
         }
-        let events = room.all_with_state().count();
-        let stateless = room.without_state(unresolved);
-        findings.extend(
-            (stateless > 0 && !is_database).then_some(Finding::Incomplete { events: stateless }),
-        );
+        findings.extend(incomplete);
         Ok(Self {
             room_id: room.room().room_id().into(),
             name: room_name(room, present.state)?,
             version: room.room().version().to_string(),
-            events,
+            events: room.all_with_state().count(),
             gaps: room.on_footing(Footing::AfterGap).count(),
             is_verified: opened.is_verified,
             findings,

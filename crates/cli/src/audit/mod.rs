@@ -20,7 +20,7 @@ const EXAMPLES: &str = "\
 It only reads, and Synapse may go on running. docs/operators/real-rooms.md explains each finding.
 
 Exit codes: 0 nothing found; 1 a state reset, or a wrong stored state or verdict; 3 nothing found,
-but some room could not be audited.
+but some room could not be audited, or not all of it.
 
 Examples:
   roomstate audit postgresql://synapse@localhost/synapse
@@ -126,7 +126,7 @@ impl Audit<'_> {
         let assumptions = self.args.reading.assumptions();
         let opened =
             OpenedRoom::open(data, &self.options, assumptions, &mut self.problems, &mut progress)?;
-        RoomAudit::of(opened, self.input.is_database())
+        RoomAudit::of(opened)
     }
 
     fn print(&mut self, audit: RoomAudit) -> Result<()> {

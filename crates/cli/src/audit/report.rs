@@ -78,12 +78,16 @@ impl Display for Finding {
                     None => write!(f, "rejected {}. The rules accept it.", Printable(event)),
                 }
             }
-            Self::Incomplete { events } => write!(
-                f,
-                "  {} Nothing can be said of {} behind gaps: give --assumptions.",
-                style("INCOMPLETE").yellow().bold(),
-                Count(*events, "event")
-            ),
+            Self::Incomplete { events, unreadable, entries } => {
+                write!(f, "  {} Nothing can be said of:", style("INCOMPLETE").yellow().bold())?;
+                let parts = [
+                    (Count(*events, "event"), "without a state. For a dump, give --assumptions"),
+                    (Count(*unreadable, "event"), "that cannot be read"),
+                    (Count(*entries, "entry"), "of stored states, whose events cannot be judged"),
+                ];
+                let mut parts = parts.iter().filter(|(count, _)| count.0 > 0);
+                parts.try_for_each(|(count, what)| write!(f, "\n    {count} {what}"))
+            }
             Self::Skipped { reason } => {
                 write!(f, "  {} {}", style("NOT AUDITED").yellow().bold(), Printable(reason))
             }
@@ -125,6 +129,9 @@ impl Display for Totals {
         )?;
         if self.skipped_rooms > 0 {
             write!(f, " {} could not be audited.", Count(self.skipped_rooms, "room"))?;
+        }
+        if self.incomplete_rooms > 0 {
+            write!(f, " Parts of {} were left out.", Count(self.incomplete_rooms, "room"))?;
         }
         write!(
             f,
@@ -185,6 +192,10 @@ fn write_reset(f: &mut Formatter<'_>, reset: &Reset) -> fmt::Result {
     )?;
     if !reset.in_effect {
         return write!(f, "\n    That entry has changed since, so there is nothing to put back.");
+    }
+    if reset.repairs.is_empty() {
+        let why = "Only a redacted copy is here, so the content to put back is unknown";
+        return write!(f, "\n    It is still in effect. {why}.");
     }
     write!(f, "\n    It is still in effect. To put it back:")?;
     reset.repairs.iter().try_for_each(|Repair { sender, event_type, state_key, content }| {

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use roomstate_certificate::At;
-use roomstate_event::{EventId, Keys};
+use roomstate_event::{EventId, Keys, json, server_of};
 use roomstate_explain::SealPage;
 use roomstate_federation::{Client, ClientError, ClientSettings, Lane, escape};
 use roomstate_offline::Input;
@@ -24,6 +24,7 @@ use crate::source::{Holding, Source};
 /// Each question makes the other server list a whole state.
 const MAX_QUESTIONS: usize = 400;
 const MAX_HEADS: usize = 20;
+const MAX_USERS_TRIED: usize = 5;
 const TIMEOUT: Duration = Duration::from_secs(300);
 const MAX_REPLY_BYTES: usize = 1 << 30;
 
@@ -67,7 +68,8 @@ pub fn compare(args: &super::Args, names: [&str; 2], theirs: &str) -> Result<Rep
     let mut search = Search::new(args, names[0], theirs)?;
     let mut sides = [Side::of(Input::label(names[0]), &search.holding), Side::unknown(names[1])];
     let mut starts = Vec::new();
-    for head in args.matrix.at.map_or_else(|| search.their_heads(), |at| vec![at]) {
+    let heads = args.matrix.at.map_or_else(|| search.their_heads(), |at| Ok(vec![at]))?;
+    for &head in &heads {
         match search.ours.answer(&head)? {
             Ok(_) => starts.push(head),
             Err(why) => sides[0].lacks = Some(Gap { events: None, first: head, why: Some(why) }),
@@ -98,6 +100,10 @@ pub fn compare(args: &super::Args, names: [&str; 2], theirs: &str) -> Result<Rep
             report.set_split(Split { event_id, answers: None, wrong: None });
         }
     }
+    if heads.is_empty() {
+        report.set_heads_unknown();
+    }
+    report.set_stored_wrongly(0, super::stored_wrongly(&mut search.ours)?);
     report.states_compared =
         Some(search.probes.values().filter(|it| **it != Probe::Unknown).count());
     Ok(report.labelled((search.ours.assumes_anything(), search.ours.is_verified())))
@@ -241,11 +247,36 @@ impl Search {
     }
 
     /// Matrix has no request for heads, but the template of a join has them as its parents. It
-    /// changes nothing. A room that is closed to us gives none.
-    fn their_heads(&self) -> Vec<EventId> {
+    /// changes nothing. A room that is not public gives one only for a user who is in it.
+    fn their_heads(&mut self) -> Result<Vec<EventId>> {
+        let heads = self.parents_for(&format!("@roomstate:{}", self.client.signing_key().server()));
+        if !heads.is_empty() {
+            return Ok(heads);
+        }
+        let mut heads = self.our_members()?.into_iter().map(|user| self.parents_for(&user));
+        Ok(heads.find(|heads| !heads.is_empty()).unwrap_or_default())
+    }
+
+    /// Some joined users of the server in whose name we ask.
+    fn our_members(&mut self) -> Result<Vec<String>> {
+        let (state, mut members) = (Vec::from_iter(self.ours.state(None)?), Vec::new());
+        for (id, key) in state.iter().zip(self.ours.keys(&state)?) {
+            let Some((_, user)) = key.filter(|key| key.0 == "m.room.member") else { continue };
+            if members.len() < MAX_USERS_TRIED
+                && server_of(&user) == Some(self.client.signing_key().server())
+                && let Some(event) = self.ours.event(id, self.holding.version)?
+                && json::get(event.content(), "membership") == Some(r#""join""#)
+            {
+                members.push(user);
+            }
+        }
+        Ok(members)
+    }
+
+    /// The parents that this user's join would get, or none if it is refused.
+    fn parents_for(&self, user: &str) -> Vec<EventId> {
         let (room, version) = (escape(&self.holding.room_id), self.holding.version);
-        let user = format!("@roomstate:{}", self.client.signing_key().server());
-        let reply = self.ask::<Value>(format!("make_join/{room}/{}?ver={version}", escape(&user)));
+        let reply = self.ask::<Value>(format!("make_join/{room}/{}?ver={version}", escape(user)));
         let heads = reply.unwrap_or_default().pointer("/event/prev_events").cloned();
         let heads: Vec<_> =
             heads.and_then(|it| serde_json::from_value(it).ok()).unwrap_or_default();

@@ -14,7 +14,7 @@ use anyhow::{Result, bail};
 use roomstate_event::EventId;
 use roomstate_offline::Input;
 
-use self::report::{DifferingEntry, Finding, Report};
+use self::report::{DifferingEntry, Finding, Report, StoredWrongly};
 use crate::api::Api;
 use crate::output::Printer;
 use crate::resolve::report_if_unresolvable;
@@ -26,8 +26,8 @@ A side is an export, Synapse's database, the URL of a roomstate server's local A
 for any Matrix server. That one is asked over federation, in the name of a server that is in the
 room. Or both sides are plain lists of state: event IDs, or answers to /state or /state_ids.
 
-Exit codes: 0 the same; 1 one has computed another result, or the lists differ; 3 one only lacks
-events, events are waiting and could not be compared, or the states are only assumed.
+Exit codes: 0 the same; 1 one has computed or stored another result, or the lists differ; 3 one only
+lacks events, some events could not be compared, or the states are only assumed.
 
 Examples:
   roomstate diff http://127.0.0.1:8228 http://10.0.0.2:8228 --room '!room'
@@ -74,7 +74,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     report.entries.truncate(args.limit);
     let code = match report.status {
         Finding::Same if !report.assumed => ExitCode::SUCCESS,
-        Finding::Same | Finding::LacksEvents => NOT_YET_RESOLVABLE.into(),
+        Finding::Same | Finding::LacksEvents | Finding::Incomplete => NOT_YET_RESOLVABLE.into(),
         Finding::ComputedDifferently => REFUSED.into(),
     };
     let mut printer = Printer::new(args.json).verified(report.is_verified);
@@ -106,7 +106,21 @@ fn between_our_own(args: &Args, names: [&str; 2]) -> Result<Result<Report, ExitC
     let is_assumed = a.assumes_anything() || b.assumes_anything();
     let labels = (is_assumed, a.is_verified() && b.is_verified());
     let compare = if is_assumed { assumed::compare } else { seals::compare };
-    Ok(Ok(compare(names.map(Input::label), [a, b])?.labelled(labels)))
+    let faults = [stored_wrongly(&mut a)?, stored_wrongly(&mut b)?];
+    let mut report = compare(names.map(Input::label), [a, b])?.labelled(labels);
+    (0..).zip(faults).for_each(|(side, faults)| report.set_stored_wrongly(side, faults));
+    Ok(Ok(report))
+}
+
+/// What a side has stored wrongly, if it is a database.
+fn stored_wrongly(source: &mut Source) -> Result<Option<StoredWrongly>> {
+    let Source::File(opened) = source else { return Ok(None) };
+    if !opened.is_database() {
+        return Ok(None);
+    }
+    let faults = opened.stored_faults()?;
+    let (states, verdicts) = (faults.states.len(), faults.verdicts.len());
+    Ok((states + verdicts > 0).then_some(StoredWrongly { states, verdicts }))
 }
 
 /// Where two states differ, in the order of type and state key. `keys` gives those of some of one

@@ -40,6 +40,8 @@ pub enum Finding {
     Same,
     /// One side lacks events that the other has, or events wait for some that neither has.
     LacksEvents,
+    /// A Matrix server has not told its forward extremities, so it may have newer events.
+    Incomplete,
     /// Whether or not one also lacks events.
     ComputedDifferently,
 }
@@ -52,6 +54,15 @@ pub struct Side {
     /// The earlier name of `waiting`.
     unresolved: Option<usize>,
     pub lacks: Option<Gap>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    stored_wrongly: Option<StoredWrongly>,
+}
+
+/// How often a database has stored something else than its own events give.
+#[derive(Serialize)]
+pub struct StoredWrongly {
+    pub states: usize,
+    pub verdicts: usize,
 }
 
 /// The events that the other side has resolved, and this one has not.
@@ -97,7 +108,8 @@ impl Side {
     }
 
     pub fn unknown(name: &str) -> Self {
-        Self { name: name.into(), resolved: None, waiting: None, unresolved: None, lacks: None }
+        let (resolved, waiting, unresolved, lacks, stored_wrongly) = Default::default();
+        Self { name: name.into(), resolved, waiting, unresolved, lacks, stored_wrongly }
     }
 }
 
@@ -122,6 +134,19 @@ impl Report {
 
     pub fn set_split(&mut self, split: Split) {
         (self.status, self.split) = (Finding::ComputedDifferently, Some(split));
+    }
+
+    /// The two sides are compared by what their events give, which a database need not have stored.
+    pub fn set_stored_wrongly(&mut self, side: usize, faults: Option<StoredWrongly>) {
+        if faults.is_some() {
+            (self.status, self.sides[side].stored_wrongly) = (Finding::ComputedDifferently, faults);
+        }
+    }
+
+    pub fn set_heads_unknown(&mut self) {
+        if let Finding::Same = self.status {
+            self.status = Finding::Incomplete;
+        }
     }
 
     pub fn set_entries(&mut self, compared: Compared, entries: Vec<DifferingEntry>) {
@@ -162,6 +187,7 @@ impl Display for Report {
         }
         for (letter, side) in LETTERS.iter().zip(&self.sides) {
             side.lacks.iter().try_for_each(|gap| write_gap(f, *letter, gap))?;
+            side.stored_wrongly.iter().try_for_each(|it| write_stored_wrongly(f, *letter, it))?;
         }
         let agreement = match (self.status, self.states_compared) {
             (Finding::Same, None) => {
@@ -176,9 +202,14 @@ impl Display for Report {
         match (&self.split, self.compared) {
             (Some(split), _) => write!(f, "\n\n{split}")?,
             (None, Some(Compared::Before(_))) => {}
+            (None, _) if matches!(self.status, Finding::ComputedDifferently) => {}
             (None, _) => write!(f, "\n\n{}", style::<String>(agreement).green())?,
         }
         self.compared.iter().try_for_each(|&compared| self.write_entries(f, compared))?;
+        if let Finding::Incomplete = self.status {
+            let warning = "INCOMPLETE: the Matrix server would not tell its forward extremities, so it may have newer events.";
+            write!(f, "\n\n{}", style(warning).yellow().bold())?;
+        }
         if self.assumed {
             let warning = "ASSUMED: states after a gap rest on another server's word, and may differ for that reason.";
             write!(f, "\n\n{}", style(warning).yellow().bold())?;
@@ -223,6 +254,16 @@ pub fn write_entries(
         0 => Ok(()),
         more => write!(f, "\n  ... and {more} more: raise --limit"),
     }
+}
+
+fn write_stored_wrongly(f: &mut Formatter<'_>, letter: char, it: &StoredWrongly) -> fmt::Result {
+    let headline = format!("{letter} has not stored what its events give.");
+    let (states, verdicts) = (Count(it.states, "wrong state"), Count(it.verdicts, "wrong verdict"));
+    write!(
+        f,
+        "\n\n{} `roomstate audit` lists {states} and {verdicts}.",
+        style(headline).red().bold()
+    )
 }
 
 fn write_gap(f: &mut Formatter<'_>, letter: char, gap: &Gap) -> fmt::Result {

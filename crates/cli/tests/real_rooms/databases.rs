@@ -135,7 +135,7 @@ fn an_audit_finds_each_kind_of_damage_and_changes_nothing() {
     assert_eq!(findings(&desk, "wrong_verdict")[0]["event_id"], json!(events[1].id()));
 
     change(&desk, "INSERT INTO rooms VALUES ('!old:a.example', '1')");
-    change(&desk, "INSERT INTO events VALUES (NULL, 1, '$1:a.example', '!old:a.example')");
+    change(&desk, "INSERT INTO events VALUES (NULL, 1, '$1:a.example', '!old:a.example', 0)");
     assert_eq!(findings(&desk, "skipped")[0]["room_id"], "!old:a.example");
     let text = desk.run("audit db").stdout;
     for words in ["WRONG STORED STATE", "WRONG VERDICT", "NOT AUDITED", "Audited 1 room"] {
@@ -176,4 +176,68 @@ fn a_database_s_redacted_power_levels_are_assumed_and_a_forged_event_is_not() {
     let run = desk.run("resolve db --all --json");
     assert_eq!(run.answer(story.rejoin.id())["status"], "not_yet_resolvable");
     assert!(run.stderr.contains("signatures are wrong: 1"), "{}", run.stderr);
+}
+
+/// The story as a database in `db`, up to the event before its fork.
+fn sound_database() -> (Desk, Story) {
+    let (desk, story) = (Desk::new(), Story::new(RoomVersion::V11, "!room:a.example", 0));
+    let events = story.events().into_iter().take(6).cloned().collect();
+    let mut room = RoomWithGaps::new(events, 0).unwrap();
+    room.write_to(&create_database(&desk.0.path().join("db")).unwrap(), &keys()).unwrap();
+    assert_eq!(desk.run("audit db").code, 0);
+    (desk, story)
+}
+
+#[test]
+fn a_row_that_cannot_be_read_makes_a_database_incomplete() {
+    for damage in ["UPDATE event_json SET json = substr(json, 1, 100)", "DELETE FROM event_json"] {
+        for is_newest in [false, true] {
+            let (desk, story) = sound_database();
+            let event = if is_newest { &story.topic } else { &story.power };
+            change(&desk, &format!("{damage} WHERE event_id = '{}'", event.id()));
+            for command in ["audit db", "resolve db", "explain db", "diff db db"] {
+                assert_eq!(desk.run(command).code, 3, "{command} after {damage}");
+            }
+            let found = &findings(&desk, "incomplete")[0];
+            let events = if is_newest { 1 } else { 4 };
+            assert_eq!(json!([found["events"], found["unreadable"]]), json!([events, 1]));
+        }
+    }
+}
+
+#[test]
+fn events_that_have_lost_their_stored_states_after_a_gap_are_not_passed_over() {
+    let (desk, _) = harbor();
+    assert_eq!(findings(&desk, "incomplete"), [] as [Value; 0]);
+    change(&desk, "DELETE FROM event_to_state_groups");
+    assert_eq!(findings(&desk, "incomplete").len(), 1);
+    change(&desk, "UPDATE events SET outlier = 1");
+    assert_eq!(findings(&desk, "incomplete"), [] as [Value; 0]);
+}
+
+#[test]
+fn an_entry_whose_event_cannot_be_judged_is_not_called_wrong() {
+    let (desk, story) = (Desk::new(), Story::new(RoomVersion::V11, "!room:a.example", 0));
+    let mut room = RoomWithGaps::new(story.events().map(Pdu::clone).into(), 0).unwrap();
+    // Bob's server has since shown another key under the same ID.
+    let (mut keys, other) = (keys().only_of(["a.example"]), crate::support::key("c.example"));
+    keys.insert("b.example", other.key_id(), other.verifying_key());
+    room.write_to(&create_database(&desk.0.path().join("db")).unwrap(), &keys).unwrap();
+    let run = desk.run("audit db --json");
+    let kinds = Vec::from_iter(run.answers().into_iter().map(|line| line["finding"].clone()));
+    assert_eq!(json!([run.code, kinds]), json!([3, ["incomplete", "totals"]]), "{run:?}");
+    assert!(run.answers()[0]["entries"].as_u64() > Some(0));
+}
+
+#[test]
+fn diff_tells_of_a_database_that_has_not_stored_what_its_events_give() {
+    let (desk, _) = sound_database();
+    std::fs::copy(desk.0.path().join("db"), desk.0.path().join("sound")).unwrap();
+    assert_eq!(desk.run("diff sound db").code, 0);
+    change(&desk, "DELETE FROM current_state_events WHERE type = 'm.room.topic'");
+    let run = desk.run("diff sound db --json");
+    let sides = &run.answers()[0]["sides"];
+    let found = json!([run.code, sides[0]["stored_wrongly"], sides[1]["stored_wrongly"]]);
+    assert_eq!(found, json!([1, null, {"states": 1, "verdicts": 0}]));
+    assert!(desk.run("diff db sound").stdout.contains("A has not stored what its events give"));
 }

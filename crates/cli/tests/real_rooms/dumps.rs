@@ -215,3 +215,41 @@ fn two_lists_of_state_are_compared() {
     assert_eq!((run.code, &run.answers()[0]["entries"]), (1, &json!([entry])));
     assert_eq!(desk.run("diff clients plain --keys keys").code, 2);
 }
+
+#[test]
+fn a_file_that_breaks_off_in_a_line_is_incomplete() {
+    let (story, desk) = story(RoomVersion::V11);
+    let start = lines(&story.lines()[..6]);
+    let last = story.ban.to_json().replacen('{', r#"{"unsigned":{"é":[-1,true,"\u00e9"]},"#, 1);
+    let write = |tail: &[u8]| {
+        std::fs::write(desk.0.path().join("cut"), [start.as_bytes(), tail].concat()).unwrap()
+    };
+    for end in (1..40).chain([last.len() - 1]) {
+        write(&last.as_bytes()[..end]);
+        let run = desk.run("resolve cut --keys keys --json");
+        let found = &run.answers()[0];
+        let found = json!([run.code, found["status"], found["waiting"], found["unreadable"]]);
+        assert_eq!(found, json!([3, "incomplete", 1, 1]), "after {end} bytes");
+    }
+    desk.write("start", &start);
+    let commands =
+        ["resolve cut --all", "resolve cut start", "explain cut", "audit cut", "diff cut start"];
+    for command in commands.into_iter().chain(["import cut --data data"]) {
+        assert_eq!(desk.run(&format!("{command} --keys keys")).code, 3, "{command}");
+    }
+    for whole in [&*last, "{}", "no event"] {
+        write(whole.as_bytes());
+        assert_eq!(desk.run("resolve cut --keys keys").code, 0, "{whole}");
+    }
+}
+
+#[test]
+fn a_scenario_that_is_nested_too_deeply_is_refused() {
+    let desk = Desk::new();
+    for (open, close) in [("[", "]"), ("{a:", "}"), ("[']',/*]*/", "]")] {
+        let notes = format!("{}0{}", open.repeat(200_000), close.repeat(200_000));
+        desk.write("deep", format!("{{tardis_version: 1, events: [], notes: {notes}}}"));
+        let run = desk.run("resolve deep --unverified");
+        assert!(run.code == 2 && run.stderr.contains("nested too deeply"), "{run:?}");
+    }
+}

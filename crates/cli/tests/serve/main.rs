@@ -22,6 +22,7 @@ mod inviting;
 mod joining;
 mod keeping;
 mod maintaining;
+mod matrix_servers;
 mod member_safety;
 mod members;
 mod notaries;

@@ -23,9 +23,9 @@ const ROOMS: &str = "\
 /// The query for a room's events. In the order of depth, nearly every event comes after its
 /// ancestors.
 const EVENTS: &str = "\
-    SELECT e.event_id, j.json, g.state_group, r.event_id
+    SELECT e.event_id, j.json, g.state_group, r.event_id, CASE WHEN e.outlier THEN 'yes' END
     FROM events e
-    JOIN event_json j ON j.event_id = e.event_id
+    LEFT JOIN event_json j ON j.event_id = e.event_id
     LEFT JOIN event_to_state_groups g ON g.event_id = e.event_id
     LEFT JOIN rejections r ON r.event_id = e.event_id
     WHERE e.room_id = $1
@@ -143,11 +143,12 @@ fn read_room(connection: &mut Connection, room_id: &str) -> Result<RoomData, Inp
     let mut stored = Stored::default();
     let groups = state_groups::read(connection, room_id, &mut stored.groups)?;
     stored.group_numbers = groups.iter().map(|(number, group)| (*group, *number)).collect();
-    let (mut spool, mut ids) = (Spool::new()?, Vec::new());
+    let (mut spool, mut ids, mut timeline) = (Spool::new()?, Vec::new(), Vec::new());
     let rejected = stored.rejected.insert(Default::default());
     connection.for_each_row(EVENTS, &[room_id], |row| {
         let (id, event) = (event_id(row.text(0)), row.text(1));
         ids.push(id);
+        timeline.extend(row.text(4).is_empty().then_some(id));
         // Groups are numbered from 1. One that does not exist reads as empty, to Synapse too.
         if let number @ 1.. = row.integer(2) {
             let group = groups.get(&number).copied().unwrap_or(Group::EMPTY);
@@ -166,7 +167,8 @@ fn read_room(connection: &mut Connection, room_id: &str) -> Result<RoomData, Inp
     // Synapse empties it when its last user leaves.
     let is_known = !current.is_empty() && !stored.extremities.is_empty();
     stored.current = is_known.then(|| stored.groups.add_list(current));
-    Ok(RoomData { stored, ..RoomData::new(spool.finish()?, Locations::Database(ids)) })
+    let data = RoomData::new(spool.finish()?, Locations::Database(ids));
+    Ok(RoomData { stored, timeline: Some(timeline), ..data })
 }
 
 /// A damaged ID becomes one that no event has.

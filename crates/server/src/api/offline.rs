@@ -108,7 +108,7 @@ impl Archive {
 
 impl Reader {
     fn new(opened: OpenedRoom) -> Result<Self, JobError> {
-        let unresolved = opened.unresolved().len();
+        let unresolved = opened.unresolved_len();
         let mut room =
             opened.room.ok_or(JobError::not_found("the room's create event is missing"))?;
         let (present, waiting) = (room.present()?, room.unjudged().count());

@@ -95,6 +95,9 @@ pub struct Imported<L> {
     pub redacted_copies: HashMap<EventId, Pdu>,
     /// How many lines were taken [unverified](Import::unverified), by what kept them from being checked.
     pub unchecked: BTreeMap<SignatureError, u64>,
+    /// How many events the source has that cannot be read, and so have no ID. The import leaves this
+    /// at 0, since it cannot tell such an event from a line that is none.
+    pub unreadable: usize,
     /// The events that are in the file but not in the room.
     left_out: HashMap<EventId, Arc<Lack>>,
 }
@@ -219,7 +222,7 @@ impl<'a> Import<'a> {
                 .retain(|id| left_out.get(id).is_none_or(|lack| **lack != Lack::Create)),
         }
         missing_create.sort_unstable();
-        Ok(Imported { room, missing_create, redacted_copies, unchecked, left_out })
+        Ok(Imported { room, missing_create, redacted_copies, unchecked, unreadable: 0, left_out })
     }
 
     /// Whether this copy can be part of a room.
@@ -272,6 +275,11 @@ impl<L: Log> Imported<L> {
         let mut ids: Vec<_> = waiting.chain(self.left_out.keys().copied()).collect();
         ids.sort_unstable();
         ids
+    }
+
+    /// How many events are not resolved, the unreadable ones among them.
+    pub fn unresolved_len(&self) -> usize {
+        self.unresolved().len() + self.unreadable
     }
 }
 
