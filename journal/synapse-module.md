@@ -97,7 +97,7 @@ So a fork cost 1.1 to 1.2 times no fork in the median, and 2.6 times at worst. T
 small, with 120 to 200 events on this side and 12 to 20 on the far one. In B, one event waited 33 s in the inbox of the
 Synapse with the module, until Synapse's sweep of that inbox found it. That happened in one smaller run too, again with
 the module, to an event that never reaches it. The harness now waits until Synapse has let go of its inbox before it
-sends the next. At 500 members there was nothing to gain: 2.78 against 2.72 processor seconds in all.
+sends the next, since [the race is Synapse's own](bugs/an-event-lay-in-synapse-s-inbox.md). At 500 members there was nothing to gain: 2.78 against 2.72 processor seconds in all.
 
 **Where the worst fork's time goes.** The module now counts its own time. Run C is the same command with the hook on
 state groups, at a load of about 75. Run D has 40 forks and a partition of 1,600 against 160 events, in the Synapse with
