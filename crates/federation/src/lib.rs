@@ -21,6 +21,7 @@ mod relay;
 mod signed;
 mod signing;
 mod tls;
+mod unwritten;
 
 pub use addresses::{BadProxy, ClientAddress, Proxies};
 pub use caller::{caller, track_caller};

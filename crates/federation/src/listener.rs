@@ -12,7 +12,7 @@ use axum::Router;
 use axum::body::Body;
 use axum::extract::ConnectInfo;
 use axum::http::{Request, StatusCode};
-use axum::response::IntoResponse;
+use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -31,6 +31,7 @@ use tower_service::Service;
 
 use crate::addresses::{Quota, Share};
 use crate::pacing::{PacedExecutor, Pacer};
+use crate::unwritten::Unwritten;
 use crate::{ClientAddress, Identity, MatrixError, Proxies};
 
 /// Connections that the kernel holds for us during a burst.
@@ -44,6 +45,11 @@ const MAX_BODY_BYTES: usize = 128 << 20;
 const MAX_BODY_BYTES_PER_ADDRESS: usize = 16 << 20;
 /// This much of each body is not counted, so that large bodies cannot keep joins out.
 const FREE_BODY_BYTES: usize = 8 << 10;
+/// The bytes of all answers that have yet to be written, and of those for one address.
+const MAX_ANSWER_BYTES: usize = 256 << 20;
+const MAX_ANSWER_BYTES_PER_ADDRESS: usize = 32 << 20;
+/// A smaller answer is not counted, so that acknowledgements and errors always get out.
+const FREE_ANSWER_BYTES: usize = 1 << 10;
 /// A body earns time at this rate, so a large one may take long and a trickle may not.
 const MIN_BODY_BYTES_PER_SECOND: f64 = 16_384.0;
 /// When most places are taken, connections that were idle this long make room.
@@ -136,6 +142,7 @@ impl Listener {
             quic_connections: Quota::new(connections, connections_per_address),
             handlers: Quota::new(MAX_HANDLERS, self.limits.requests_per_address),
             bodies: Quota::new(MAX_BODY_BYTES, MAX_BODY_BYTES_PER_ADDRESS),
+            answers: Quota::new(MAX_ANSWER_BYTES, MAX_ANSWER_BYTES_PER_ADDRESS),
             pacer: Pacer::new(self.limits.cpu_percent_per_address),
             limits: self.limits,
             crowded: Notify::new(),
@@ -218,6 +225,20 @@ fn too_busy() -> MatrixError {
     MatrixError::overloaded("too many requests are under way", Duration::from_secs(1))
 }
 
+/// Counts an answer against its address until it is written, or else gives a refusal in its place.
+/// One that is made as it is read has no size yet, and its endpoint limits how many there are.
+fn counted(response: Response, answers: &Quota, address: ClientAddress) -> Response {
+    let bytes = response.body().size_hint().exact().unwrap_or(0) as usize;
+    if bytes <= FREE_ANSWER_BYTES || address.0.is_none() {
+        return response;
+    }
+    // Even the largest answer must fit beside others.
+    match answers.take(address, bytes.min(MAX_ANSWER_BYTES_PER_ADDRESS / 2)) {
+        Some(share) => response.map(|body| Body::new(Unwritten::new(body, share))),
+        None => too_busy().into_response(),
+    }
+}
+
 /// What all connections of one listener have in common.
 struct Shared {
     router: Router,
@@ -227,6 +248,7 @@ struct Shared {
     quic_connections: Quota,
     handlers: Quota,
     bodies: Quota,
+    answers: Quota,
     pacer: Pacer,
     crowded: Notify,
     made_room_at: Mutex<Instant>,
@@ -333,11 +355,13 @@ impl Shared {
             let (mut router, turn) = (self.router.clone(), self.handlers.take(address, 1));
             // A direct connection is paced as a whole. A proxy's is paced request by request.
             let (pacer, paced) = (self.pacer.clone(), ClientAddress(address.0.xor(owner.0)));
+            let answers = self.answers.clone();
             async move {
                 let response = match turn {
                     Some(_turn) => pacer.run(paced, router.call(request)).await?,
                     None => too_busy().into_response(),
                 };
+                let response = counted(response, &answers, address);
                 drop(share);
                 let activity = handling.0.clone();
                 drop(handling);

@@ -10,22 +10,24 @@ use std::time::{Duration, Instant};
 use axum::Router;
 use axum::extract::Path;
 use axum::routing::{get, post};
-use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use roomstate_event::SigningKey;
 use roomstate_federation::{
     Client, ClientError, ClientSettings, Identity, Lane, Limits, Listener, Proxies, read_body,
 };
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpSocket, TcpStream};
 use tokio::time::{sleep, timeout};
 
 /// Only so that a broken listener fails its test and does not hang it.
 const PATIENCE: Duration = Duration::from_secs(60);
+/// More than the system's buffers and a client's window take.
+const LARGE_BYTES: usize = 24 << 20;
 
-/// Serves `/`, `/busy`, which holds its thread, and `/hold`, which reads its body and never answers.
-/// Counts the requests held.
+/// Serves `/`, `/large`, `/busy`, which holds its thread, and `/hold`, which reads its body and never
+/// answers. Counts the requests held.
 fn serve(tls: bool, limits: Limits) -> (SocketAddr, Arc<AtomicUsize>) {
     let identity = tls.then(|| Identity::self_signed("127.0.0.1").unwrap());
     let mut listener = Listener::bind(([127, 0, 0, 1], 0).into(), identity, limits).unwrap();
@@ -42,6 +44,7 @@ fn serve(tls: bool, limits: Limits) -> (SocketAddr, Arc<AtomicUsize>) {
     let routes = Router::new().route("/", get(async || ())).route("/hold", post(hold));
     let work = async |Path(ms)| std::thread::sleep(Duration::from_millis(ms));
     let routes = routes.route("/busy/{ms}", get(work));
+    let routes = routes.route("/large", get(async || vec![0; LARGE_BYTES]));
     tokio::spawn(listener.serve(routes, pending()));
     (address, held)
 }
@@ -63,7 +66,7 @@ async fn request(server: SocketAddr, from: u8, head: &str, body_bytes: usize) ->
 }
 
 /// The status of the answer, or nothing if the connection is closed.
-async fn status(mut stream: TcpStream) -> String {
+async fn status(mut stream: impl AsyncRead + Unpin) -> String {
     let mut line = [0; 12];
     let read = timeout(PATIENCE, stream.read_exact(&mut line)).await.unwrap();
     read.map_or(String::new(), |_| String::from_utf8_lossy(&line[9..]).into())
@@ -175,4 +178,61 @@ async fn one_address_gets_its_share_of_the_processor_on_every_transport_and_behi
     for took in join_all(floods.map(|(lane, proxies)| flood(lane, proxies))).await {
         assert!(took >= least, "{took:?}");
     }
+}
+
+#[tokio::test]
+async fn one_address_cannot_fill_the_memory_with_answers_that_it_does_not_read() {
+    let (server, _) = serve(false, Limits::default());
+    let mut unread = Vec::new();
+    for _ in 0..8 {
+        let mut stream = request(server, 2, "GET /large HTTP/1.1", 0).await;
+        unread.push((status(&mut stream).await, stream));
+    }
+    assert_eq!(unread[0].0, "200");
+    assert_eq!(unread[7].0, "429");
+    assert_eq!(status(request(server, 2, "GET / HTTP/1.1", 0).await).await, "200");
+    assert_eq!(status(request(server, 3, "GET /large HTTP/1.1", 0).await).await, "200");
+}
+
+#[tokio::test]
+async fn unread_answers_count_over_http2_and_over_quic_and_those_that_are_read_do_not() {
+    for (quic, lane) in [(false, Lane::Bulk), (true, Lane::Join)] {
+        let (server, _) = serve(true, Limits::default());
+        let ask = || {
+            let request = trial_client(quic).get(&server.to_string(), "/large").lane(lane);
+            request.timeout(PATIENCE).max_response_bytes(LARGE_BYTES).send()
+        };
+        for _ in 0..4 {
+            assert_eq!(ask().await.unwrap().bytes().await.unwrap().len(), LARGE_BYTES);
+        }
+        let unread = join_all([(); 8].map(|()| ask())).await;
+        let is_refused = |it: &_| matches!(it, Err(ClientError::Refused(it)) if it.status == 429);
+        assert!(unread.iter().any(is_refused));
+    }
+}
+
+/// Rooms work on those threads, and a stranger can have any number of slow names looked up.
+#[test]
+fn looking_up_a_name_takes_no_blocking_thread() {
+    let mut runtime = tokio::runtime::Builder::new_current_thread();
+    runtime.max_blocking_threads(1).enable_all().build().unwrap().block_on(async {
+        let (server, _) = serve(true, Limits::default());
+        let (_keep_busy, busy) = std::sync::mpsc::channel::<()>();
+        tokio::task::spawn_blocking(move || busy.recv());
+        let request = trial_client(false).get(&format!("localhost:{}", server.port()), "/");
+        request.timeout(PATIENCE).send().await.unwrap();
+    });
+}
+
+#[tokio::test(start_paused = true)]
+async fn attempts_to_connect_that_nobody_waits_for_do_not_pile_up() {
+    let silent = std::net::TcpListener::bind("0.0.0.0:0").unwrap();
+    let (client, port) = (trial_client(false), silent.local_addr().unwrap().port());
+    for number in 0..500 {
+        let server = format!("127.1.{}.{}:{port}", number / 250, number % 250);
+        assert!(client.get(&server, "/").send().now_or_never().is_none());
+    }
+    sleep(Duration::from_millis(1)).await;
+    let tasks = tokio::runtime::Handle::current().metrics().num_alive_tasks();
+    assert!(tasks < 150, "{tasks}");
 }

@@ -9,9 +9,9 @@ use base64::engine::general_purpose::STANDARD;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::{TcpStream, lookup_host};
+use tokio::net::TcpStream;
 
-use super::ClientError;
+use super::{ClientError, dns};
 
 const MAX_ADDRESSES: usize = 4;
 /// The head start of each address over the next one (RFC 8305).
@@ -47,7 +47,8 @@ impl Dialer {
     pub async fn addresses(&self, host: &str, port: u16) -> std::io::Result<Vec<SocketAddr>> {
         let allowed =
             |address: &SocketAddr| self.allow_private_addresses || is_public(address.ip());
-        Ok(lookup_host((host, port)).await?.filter(allowed).take(MAX_ADDRESSES).collect())
+        let found = dns::addresses(host).await?.into_iter().map(|ip| SocketAddr::new(ip, port));
+        Ok(found.filter(allowed).take(MAX_ADDRESSES).collect())
     }
 
     async fn dial_address(

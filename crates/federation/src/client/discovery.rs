@@ -5,14 +5,13 @@ use std::time::Duration;
 use axum::body::Body;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use hickory_resolver::Resolver;
 use hickory_resolver::proto::rr::RData;
 use hyper::header;
 use serde::Deserialize;
 use tokio::time::timeout;
 
 use super::connection::{Connector, Endpoint};
-use super::{ClientError, Lane, Response};
+use super::{ClientError, Lane, Response, dns};
 use crate::HostPort;
 
 const DEFAULT_PORT: u16 = 8448;
@@ -112,7 +111,7 @@ impl Directory for Connector {
     }
 
     async fn targets(&self, name: &str) -> Option<Vec<Target>> {
-        let found = Resolver::builder_tokio().ok()?.build().ok()?.srv_lookup(name).await.ok()?;
+        let found = dns::resolver().ok()?.srv_lookup(name).await.ok()?;
         let targets = found.answers().iter().filter_map(|record| {
             let RData::SRV(srv) = &record.data else { return None };
             let host = srv.target.to_ascii().trim_end_matches('.').to_owned();

@@ -3,6 +3,7 @@
 mod connection;
 mod dial;
 mod discovery;
+mod dns;
 mod pool;
 mod request;
 

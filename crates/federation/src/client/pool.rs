@@ -9,6 +9,7 @@ use futures::future::{self, BoxFuture, Shared};
 use lru::LruCache;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio_util::task::AbortOnDropHandle;
 
 use super::connection::{Connection, Connector, Endpoint};
 use super::discovery::{discover, first_to_answer};
@@ -139,20 +140,23 @@ impl Pool {
         slots.get_or_insert((server.to_owned(), lane), || Arc::new(Mutex::new(empty()))).clone()
     }
 
-    /// Connects in a task of its own, which outlives a caller who loses patience.
+    /// Connects in a task of its own, which outlives a caller who loses patience. It ends once no
+    /// caller waits and the pool has forgotten the slot, or anybody could have such tasks pile up.
     fn fill(
         self: &Arc<Self>,
         slot: &SharedSlot,
         server: &str,
         lane: Lane,
     ) -> Shared<BoxFuture<'static, Result<(), ClientError>>> {
-        let (pool, slot, server) = (self.clone(), slot.clone(), server.to_owned());
+        let (pool, slot, server) = (self.clone(), Arc::downgrade(slot), server.to_owned());
         let task = tokio::spawn(async move {
             let opened = pool.open_hedged(&server, lane).await;
+            let slot = slot.upgrade().ok_or(ClientError::TimedOut)?;
             let mut slot = slot.lock();
             slot.connecting = None;
             opened.map(|connection| slot.kept.push(connection))
         });
+        let task = AbortOnDropHandle::new(task);
         task.map(|ended| ended.unwrap_or(Err(ClientError::TimedOut))).boxed().shared()
     }
 }

@@ -29,6 +29,9 @@ pub(super) const STORED_KEYS_PATH: &str = "/_roomstate/v1/keys";
 /// How many servers we ask about at once. We answer for ten times as many.
 pub(super) const MAX_QUERIED_SERVERS: usize = 1000;
 const MAX_QUERY_BYTES: usize = 1 << 20;
+/// An answer takes no further server's documents once it has this many bytes, which leaves it within
+/// what a client reads. The asker comes back for the others.
+const FULL_ANSWER_BYTES: usize = 3 << 20;
 const CONCURRENT_REFRESHES: usize = 32;
 const DAY_MS: i64 = 86_400_000;
 
@@ -169,11 +172,7 @@ impl Keyring {
             },
         );
         let _ = tokio::time::timeout(Timers::DEFAULT.notary_refresh, refreshing).await;
-        let mut answer = NotaryAnswer::default();
-        for server in query.server_keys.keys() {
-            answer.documents.extend(self.vouch_for(server, query.with_pinned));
-            tokio::task::coop::consume_budget().await;
-        }
+        let mut answer = gather(query, |server| self.vouch_for(server, query.with_pinned)).await;
         if query.for_room {
             answer.appointments.clone_from(&self.0.appointments.lock());
         }
@@ -257,8 +256,22 @@ async fn stored_keys(
     body: Body,
 ) -> Result<Json<ServerKeys>, MatrixError> {
     let query = read_query(body).await?;
-    let documents = query.server_keys.keys().flat_map(|server| keyring.notarised(server)).collect();
-    Ok(listing(NotaryAnswer { documents, appointments: Vec::new() }))
+    Ok(listing(gather(&query, |server| keyring.notarised(server)).await))
+}
+
+/// The documents of the servers in a query, as far as they fit into one answer.
+async fn gather(query: &Query, documents_of: impl Fn(&str) -> Vec<KeyDocument>) -> NotaryAnswer {
+    let (mut answer, mut bytes) = (NotaryAnswer::default(), 0);
+    for server in query.server_keys.keys() {
+        let documents = documents_of(server);
+        bytes += documents.iter().map(|it| it.json().len()).sum::<usize>();
+        answer.documents.extend(documents);
+        if bytes >= FULL_ANSWER_BYTES {
+            break;
+        }
+        tokio::task::coop::consume_budget().await;
+    }
+    answer
 }
 
 async fn read_query(body: Body) -> Result<Query, MatrixError> {
