@@ -69,11 +69,16 @@ impl History {
     }
 
     /// Whether resolving the states after `events` takes more work than comparing `limit` entries,
-    /// and no merge that is kept is similar enough to start from.
+    /// and no merge that is kept is similar enough to start from. Finding that out is no more work
+    /// than that either, so a merge is large if its parents would take long to recall.
     pub fn is_large_merge(&mut self, events: &[Event], limit: usize) -> bool {
-        !self.has_resolved(events)
-            && self.merge_work(events, limit) > limit
-            && !self.keeps_similar(&self.states_after(events), limit / DEARER_SHIFT)
+        if self.has_resolved(events) {
+            return false;
+        }
+        let parents = self.states_after(events);
+        !self.are_within_reach(&parents, limit)
+            || self.merge_work(events, limit) > limit
+                && !self.keeps_similar(&parents, limit / DEARER_SHIFT)
     }
 
     /// Prepares to resolve the states after `events` on another thread. That shares the events and
@@ -96,11 +101,7 @@ impl History {
 
     /// Like [`Self::share`], with the arrays from which these states are quickest to get ready.
     fn share_with(&mut self, states: impl Iterator<Item = StateId>) -> Self {
-        let start = |state| {
-            let base = self.lineage(state).take(LINEAGE).find(|&base| self.is_live(base));
-            base.unwrap_or_else(|| self.nearest_live(state))
-        };
-        let (wanted, mut history) = (states.map(start).collect(), self.share());
+        let (wanted, mut history) = (self.states.starts(states, LINEAGE), self.share());
         history.arrays = history.states.take_along(&wanted, &self.arrays);
         history
     }

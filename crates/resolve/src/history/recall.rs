@@ -10,6 +10,8 @@ use crate::closure::recount;
 
 /// Following one change costs about as much as sweeping over this many events.
 const SWEPT_FOR_EACH_CHANGE: usize = 16;
+/// Finding the nearest state that is ready to read costs about as much as following so many changes.
+const CHANGES_PER_ROUTE: usize = 32;
 
 impl History {
     /// Makes a state ready to read. That costs its distance from the nearest one that is, and at
@@ -25,6 +27,16 @@ impl History {
         } else {
             self.sweep(state, &route)
         }
+    }
+
+    /// Whether making all these states ready to read follows no more than `limit` changes. Unlike
+    /// doing so, finding that out costs no more than the limit.
+    pub(super) fn are_within_reach(&self, states: &[StateId], limit: usize) -> bool {
+        let mut absent = states.iter().filter(|&&state| !self.is_live(state));
+        let spend = |left: usize, &state: &StateId| {
+            (left - self.states.route_length(state, left)?).checked_sub(CHANGES_PER_ROUTE)
+        };
+        absent.try_fold(limit, spend).is_some()
     }
 
     /// The state that is ready to read and was made closest in time to `state`.

@@ -162,6 +162,9 @@ impl History {
 
     /// Whether a merge is kept whose parents are each within `most` changes of one of these.
     pub(super) fn keeps_similar(&mut self, states: &[StateId], most: usize) -> bool {
+        if states.len() > MOST_PARENTS {
+            return false;
+        }
         let parents: Vec<_> = states.iter().rev().map(|&state| self.snapshot(state)).collect();
         let Some(reuse) = self.reuse.take() else { return false };
         let is_found = self.find_similar(&reuse.kept, &parents, most).is_some();

@@ -1,5 +1,7 @@
 //! Every state that a room has had, as changes to another, with the recent ones ready to read.
 
+use std::collections::BTreeSet;
+
 use hashbrown::{HashMap, HashSet};
 
 use super::arrays::{Array, Arrays};
@@ -243,6 +245,46 @@ impl States {
         let ranks = self.live.keys().chain([&StateId::EMPTY]);
         let ranks = ranks.map(|state| u64::from(state.distance(target)) << 32 | u64::from(state.0));
         ranks.min().and_then(|rank| self.peek(StateId(rank as u32))).unwrap_or_default()
+    }
+
+    /// For each of the `targets`, the state that is ready to read and from which it is quickest to make:
+    /// one of the last `depth` that it was made from, or else the nearest in time.
+    pub fn starts(&self, targets: impl Iterator<Item = StateId>, depth: usize) -> HashSet<StateId> {
+        let live = BTreeSet::from_iter(self.live.keys().copied().chain([StateId::EMPTY]));
+        // Thousands of targets may share one lineage, which is then walked once.
+        let (mut starts, mut visited) = (HashSet::new(), HashSet::new());
+        for target in targets {
+            let mut lineage = std::iter::successors(Some(target), |&it| Some(self.base(it)));
+            let is_end = |state: &StateId| self.peek(*state).is_some() || !visited.insert(*state);
+            match lineage.by_ref().take(depth).find(is_end) {
+                Some(end) => starts.extend(live.get(&end)),
+                None => {
+                    let around = [live.range(..target).next_back(), live.range(target..).next()];
+                    starts
+                        .extend(around.into_iter().flatten().min_by_key(|it| it.distance(target)));
+                }
+            }
+        }
+        starts
+    }
+
+    /// How many changes lie on the [`route`](Self::route) to `target`, unless they are more than `limit`.
+    pub fn route_length(&self, target: StateId, limit: usize) -> Option<usize> {
+        let (mut from, mut to) = (self.nearest_live(target).id, target);
+        let (mut undone, mut redone) = (0, 0);
+        while from != to && redone <= limit {
+            if from > to && undone <= limit {
+                undone += self.changes(from).len().max(1);
+                from = self.base(from);
+                continue;
+            }
+            redone += self.changes(to).len().max(1);
+            to = self.base(to);
+            if self.peek(to).is_some() {
+                (from, undone) = (to, 0);
+            }
+        }
+        Some(undone + redone).filter(|length| *length <= limit)
     }
 
     /// A short way to `target` from a state that is ready to read.

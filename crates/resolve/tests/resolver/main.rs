@@ -40,6 +40,21 @@ fn the_power_order_puts_the_mightier_sender_first_and_an_auth_event_before_its_c
     assert_eq!(order, [promotion, by_alice, by_bob]);
 }
 
+/// A room asks this on its own thread, and any member can leave thousands of heads on old parents.
+#[test]
+fn asking_whether_a_merge_is_large_recalls_no_old_state() {
+    let mut script = Script::new(RoomVersion::V11);
+    let joins = Vec::from_iter((0..3000).map(|user| script.join(&format!("@{user}:b.test"))));
+    let history = script.fixture.room.history();
+    let joins = Vec::from_iter(joins.iter().map(|id| history.find(id).unwrap()));
+    for parents in [&joins[1000..1100], &[joins[1500], joins[2999]]] {
+        let state = history.after(parents[0]);
+        assert!(!history.is_live(state));
+        assert!(history.is_large_merge(parents, 200));
+        assert!(!history.is_live(state));
+    }
+}
+
 #[test]
 fn small_partitions() {
     seeds(45).for_each(|seed| put_to_the_test(seed, &partition::room(seed, 40, 60)));
