@@ -14,6 +14,7 @@ pub mod history;
 mod index;
 mod invalid;
 mod join_proof;
+mod memory;
 mod note;
 mod seals;
 mod statement;

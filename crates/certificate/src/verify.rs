@@ -5,6 +5,9 @@ use crate::invalid::require;
 use crate::steps::MAX_BYTES;
 use crate::{Conditional, Invalid, Kind, Trust, Verified};
 
+/// The most that one byte of a certificate of steps comes to.
+const DECODED_BYTES_PER_BYTE: usize = 100;
+
 /// Checks a certificate that is in memory.
 pub fn verify(certificate: &[u8], trust: Trust) -> Result<Verified, Invalid> {
     let mut verifier = Verifier::new(trust);
@@ -39,6 +42,13 @@ impl<'a> Verifier<'a> {
             self.refused = self.take(bytes).err();
         }
         self.refused.clone().map_or(Ok(()), Err)
+    }
+
+    /// About how much memory the check of what has come takes. A caller who does not trust the sender
+    /// gives up when that is too much: a few bytes can stand for an event.
+    pub fn memory_bytes(&self) -> usize {
+        let of_history = self.history.as_ref().map_or(0, |history| history.memory_bytes());
+        of_history + self.held.len() * DECODED_BYTES_PER_BYTE
     }
 
     /// The answer, now that all bytes have come.

@@ -54,7 +54,7 @@ pub fn spawn<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> Jo
 #[expect(clippy::disallowed_methods, reason = "this is what to use in its place")]
 pub(crate) fn consume<I: Send + 'static, T: Send + 'static>(
     mut items: mpsc::Receiver<I>,
-    work: impl FnOnce(&mut dyn Iterator<Item = I>) -> T + Send + 'static,
+    work: impl FnOnce(&mut (dyn Iterator<Item = I> + Send)) -> T + Send + 'static,
 ) -> JoinHandle<T> {
     if !threads_are_simulated() {
         return spawn(move || work(&mut std::iter::from_fn(|| items.blocking_recv())));

@@ -136,6 +136,8 @@ pub struct Limits {
     pub stranger_keys_mib: usize,
     /// Events from the operator and `replicas` that wait for a key or for their create event.
     pub parked_mib: usize,
+    /// The memory for checking one history from another server. All checks together get twice that.
+    pub history_check_mib: usize,
     /// A parent is ancient if its state lacks this many entries. Events on those take turns.
     pub ancient_entries: u64,
     /// Within this time, some resident merges a branch that is on an ancient parent.
@@ -368,6 +370,7 @@ impl Default for Limits {
             all_strangers_waiting_mib: 64,
             stranger_keys_mib: 32,
             parked_mib: 256,
+            history_check_mib: 1024,
             ancient_entries: 32_768,
             ancient_merge_s: 3600,
             copy_timeout_ms: 5000,

@@ -106,6 +106,7 @@ impl Server {
             witnesses: witness_client.clone(),
             policy: settings.witnesses.policy()?,
             disputes: disputes.clone(),
+            history_memory: join::HistoryMemory::new(settings.limits.history_check_mib << 20),
             records: context.records.clone(),
             stop: context.stop.clone(),
         };

@@ -18,6 +18,9 @@ use crate::{Basis, Finding, Invalid, Kind, Signature, Trust, Verified};
 
 /// An event ID that is spelt out, with the marker before it.
 const BYTES_PER_HEAD: usize = 33;
+/// What a frame of hints takes in memory, and each of its bytes, which may be an entry.
+const HINT_BYTES: usize = 64;
+const BYTES_PER_HINTED: usize = 8;
 const CUT_SHORT: DecodeError = DecodeError("the certificate is cut short");
 
 /// Takes the bytes after the prefix.
@@ -69,11 +72,16 @@ impl<'a> HistoryCheck<'a> {
         Ok(())
     }
 
+    pub fn memory_bytes(&self) -> usize {
+        let Some(Progress { intake, ancestors, .. }) = &self.progress else { return 0 };
+        ancestors.as_ref().map_or(intake.memory_bytes(), |ancestors| ancestors.memory_bytes)
+    }
+
     pub fn finish(self, is_abandoned: impl Fn() -> bool + Sync) -> Result<Verified, Invalid> {
         let progress =
             self.progress.filter(|progress| progress.is_complete() && self.partial.is_empty());
         let Progress { finding, sender, authors, ancestors, .. } = progress.ok_or(CUT_SHORT)?;
-        let Ancestors { ids, segments, is_accepted } = ancestors.ok_or(CUT_SHORT)?;
+        let Ancestors { ids, segments, is_accepted, .. } = ancestors.ok_or(CUT_SHORT)?;
         authors.finish(&ids)?;
         let events = ids.len();
         drop(ids);
@@ -104,6 +112,7 @@ impl<'a> HistoryCheck<'a> {
         };
         let input = &mut Reader::new(frame);
         if ancestors.segments.awaits_hints() {
+            ancestors.memory_bytes += HINT_BYTES + BYTES_PER_HINTED * frame.len();
             ancestors.segments.hint(input)?;
         } else if progress.authors.is_in_note() {
             progress.authors.noted_events(input, &ancestors.ids)?;

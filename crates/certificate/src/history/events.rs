@@ -10,6 +10,7 @@ use super::segments::Segments;
 use super::threads::Threads;
 use super::unpack::{Frames, Ids, Unpacked, Unpacker};
 use crate::invalid::require;
+use crate::memory::kept_bytes;
 use crate::{At, Finding, Invalid, RoomRef, Trust};
 
 /// How many events ahead the memory that they will read is prefetched.
@@ -17,6 +18,8 @@ const LOOK_AHEAD: usize = 64;
 /// The size of a batch of events that is handed to another thread. A thread that works alone takes
 /// smaller batches, which stay in its cache.
 const SHARED_BATCH: usize = 16_384;
+/// What every event takes: its ID twice, its row, and its entries in the tables of names and states.
+const EVENT_BYTES: usize = 128;
 
 #[derive(Default)]
 pub struct Intake {
@@ -37,6 +40,7 @@ struct Filed {
     cited: Vec<bool>,
     /// The position after each event with which a segment may end.
     candidates: Vec<usize>,
+    memory_bytes: usize,
 }
 
 /// All events, which are exactly the ancestors of those that were asked about.
@@ -45,6 +49,7 @@ pub struct Ancestors {
     pub segments: Segments,
     /// The verdict that the hints claim for the event that was asked about.
     pub is_accepted: bool,
+    pub memory_bytes: usize,
 }
 
 impl Intake {
@@ -60,6 +65,11 @@ impl Intake {
         if self.frames.is_full(most) { self.advance(room, authors, threads) } else { Ok(()) }
     }
 
+    /// About what the events that are filed take. The others are two batches at most.
+    pub fn memory_bytes(&self) -> usize {
+        self.filed.memory_bytes
+    }
+
     pub fn finish(
         mut self,
         finding: &Finding,
@@ -68,7 +78,7 @@ impl Intake {
     ) -> Result<Ancestors, Invalid> {
         self.advance(&finding.room, authors, Threads::Caller)?;
         self.filed.take(&self.unpacked, &finding.room, authors, Threads::Caller)?;
-        let Filed { history, mut cited, candidates } = self.filed;
+        let Filed { history, mut cited, candidates, memory_bytes } = self.filed;
         let mut history = history.ok_or(DecodeError("there are no events"))?;
         let ids = self.unpacker.finish()?;
         let find = |id| ids.find(id).ok_or_else(|| Invalid::Incomplete(format!("the event {id}")));
@@ -86,7 +96,8 @@ impl Intake {
             At::Heads(_) => (true, &asked[..]),
         };
         history.ask_about(parents.to_vec());
-        Ok(Ancestors { ids, segments: Segments::new(history, candidates), is_accepted })
+        let segments = Segments::new(history, candidates);
+        Ok(Ancestors { ids, segments, is_accepted, memory_bytes })
     }
 
     /// A malformed frame is reported only if the events before it are in order.
@@ -138,6 +149,8 @@ impl Filed {
         let Unpacked { pdu, edges, membership, hints } = event;
         edges.iter().for_each(|parent| self.cited[parent.index()] = true);
         self.cited.push(false);
+        self.memory_bytes +=
+            EVENT_BYTES + size_of::<Event>() * edges.iter().count() + kept_bytes(pdu);
         if hints.may_end_segment {
             self.candidates.push(self.cited.len());
             require(self.candidates.len() < MAX_SEGMENTS, "there are too many segments")?;

@@ -79,6 +79,9 @@ impl Segments {
         threads: Threads,
         is_abandoned: impl Fn() -> bool + Sync,
     ) -> Result<(Hash, u64), Invalid> {
+        if self.history.judge_invites(&is_abandoned).is_err() {
+            return Err(if is_abandoned() { Invalid::TooCostly } else { Invalid::WrongHint });
+        }
         let count = threads.count().min(self.bounds.len()).min(MOST_THREADS);
         if count == 1 {
             self.bounds.truncate(1);

@@ -73,7 +73,12 @@ impl Case {
 
     /// Decodes a fraud proof.
     pub fn from_bytes(proof: &[u8]) -> Result<Self, Invalid> {
+        Self::from_bytes_within(proof, usize::MAX)
+    }
+
+    pub(super) fn from_bytes_within(proof: &[u8], memory_bytes: usize) -> Result<Self, Invalid> {
         let input = &mut decoder(proof, Kind::Fraud)?;
+        input.memory_left = memory_bytes;
         let room = RoomRef::read(input)?;
         let (transcript, plan) = (Transcript::read(input, &room)?, Plan::read(input, &room)?);
         input.input.finish()?;

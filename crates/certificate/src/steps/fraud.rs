@@ -47,12 +47,21 @@ pub fn prove_fraud(
 
 /// Checks a fraud proof. It needs the accused's key, and nothing else.
 pub fn check_fraud(proof: &[u8], keys: &Keys) -> Result<Conviction, Invalid> {
+    check_fraud_within(proof, keys, usize::MAX)
+}
+
+/// Like [`check_fraud`], but refuses a proof that would take more than about `memory_bytes` to decode.
+pub fn check_fraud_within(
+    proof: &[u8],
+    keys: &Keys,
+    memory_bytes: usize,
+) -> Result<Conviction, Invalid> {
     if Kind::of(proof)? == Kind::WrongRoom {
         let (signed, event) = wrong_room::check(proof, keys)?;
         let (server, statements) = (signed.signature.server, vec![signed.statement]);
         return Ok(Conviction { server, event, statements });
     }
-    let Case { room, mut transcript, plan } = Case::from_bytes(proof)?;
+    let Case { room, mut transcript, plan } = Case::from_bytes_within(proof, memory_bytes)?;
     require(
         plan.anchors.len() <= 2 && plan.steps.len() <= 1,
         "a fraud proof has too many statements or steps",

@@ -13,6 +13,7 @@ use roomstate_trie::Hash;
 pub use self::room::RoomRef;
 use crate::Invalid;
 use crate::invalid::require;
+use crate::memory::kept_bytes;
 
 /// `RSC`, and the version of the format.
 const MAGIC: [u8; 4] = *b"RSC\x01";
@@ -21,6 +22,10 @@ const MAX_NAME_BYTES: usize = 4 * 255;
 /// About how many new hashes an event brings if it is far from the others: its own, and those that
 /// it cites.
 const HASHES_PER_EVENT: usize = 4;
+/// An item of a list is held this many times over, by vectors that grow and by hash maps.
+const COPIES: usize = 3;
+/// What a hash takes in the table.
+const TABLE_BYTES: usize = 64;
 
 /// What some bytes are. It is their sixth, after the magic and the rule set.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -94,6 +99,8 @@ pub(crate) struct Encoder {
 pub(crate) struct Decoder<'a> {
     pub input: Reader<'a>,
     table: Table,
+    /// How much more memory the things that are read may take. Three bytes can stand for hundreds.
+    pub memory_left: usize,
 }
 
 type Ids = smallvec::SmallVec<[EventId; 4]>;
@@ -197,7 +204,7 @@ impl Encoder {
 
 impl<'a> Decoder<'a> {
     pub fn new(bytes: &'a [u8]) -> Self {
-        Self { input: Reader::new(bytes), table: Table::new() }
+        Self { input: Reader::new(bytes), table: Table::new(), memory_left: usize::MAX }
     }
 
     /// Starts after the prefix, which must be that of `kind`.
@@ -235,7 +242,15 @@ impl<'a> Decoder<'a> {
         max: usize,
         mut read: impl FnMut(&mut Self) -> Result<T, DecodeError>,
     ) -> Result<C, DecodeError> {
-        (0..self.input.count(max)?).map(|_| read(self)).collect()
+        let count = self.input.count(max)?;
+        self.spend(count.saturating_mul(COPIES * size_of::<T>() + TABLE_BYTES))?;
+        (0..count).map(|_| read(self)).collect()
+    }
+
+    fn spend(&mut self, bytes: usize) -> Result<(), DecodeError> {
+        let left = self.memory_left.checked_sub(bytes);
+        self.memory_left = left.ok_or(DecodeError("it would take too much memory"))?;
+        Ok(())
     }
 
     pub fn flag(&mut self) -> Result<bool, DecodeError> {
@@ -290,6 +305,7 @@ impl<'a> Decoder<'a> {
             }
         }
         let pdu = unpack(&mut self.input, &prev, &auth)?;
+        self.spend((prev.len() + auth.len()) * size_of::<EventId>() + kept_bytes(&pdu))?;
         self.implied(pdu.id().as_bytes());
         Ok(pdu)
     }

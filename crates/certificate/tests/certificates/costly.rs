@@ -3,8 +3,8 @@
 
 use roomstate_certificate::chunk::{self, Contents, Range};
 use roomstate_certificate::steps::{
-    Anchor, Draft, MAX_BYTES, MAX_EVENTS, MAX_NAMED, MAX_NODES, MAX_READS, Plan, TrieLeaf,
-    TrieNode, prove,
+    Anchor, Case, Draft, MAX_BYTES, MAX_EVENTS, MAX_NAMED, MAX_NODES, MAX_READS, Plan, TrieLeaf,
+    TrieNode, check_fraud_within, prove,
 };
 use roomstate_certificate::{
     At, Claim, Hash, Invalid, Kind, Link, MAX_HEADS, Record, Roots, Verifier,
@@ -193,6 +193,19 @@ fn there_is_a_limit_to_bytes() {
     let chunk = chunk::write(&Proof::default(), Contents::Events(chunk::pack(events)));
     let all: Range = "".parse().unwrap();
     refused!(chunk::check(&chunk, &draft.finding.room, hash, all), Invalid::Malformed(_));
+}
+
+#[test]
+fn a_fraud_proof_is_refused_before_its_few_bytes_unfold_into_much_memory() {
+    let fixture = Script::new(VERSION).fixture;
+    let (room, transcript, plan) = (fixture.room.room_ref(), Default::default(), Plan::default());
+    let mut proof = Case { room, transcript, plan }.to_bytes();
+    // It keeps the first of its seven lists, and gets 100,000 branches of three bytes each.
+    proof.truncate(proof.len() - 6);
+    proof.put_varint(100_000);
+    proof.extend([0, 1, 1].repeat(100_000));
+    let refusal = check_fraud_within(&proof, &fixture.keys, 20 * proof.len()).unwrap_err();
+    assert_eq!(refusal.to_string(), "malformed: it would take too much memory");
 }
 
 #[test]

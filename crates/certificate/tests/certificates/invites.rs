@@ -1,10 +1,11 @@
 //! Third-party invites against offers of very many keys cost nobody more than once.
 
+use roomstate_certificate::history::{Hints, HistoryWriter};
 use roomstate_certificate::steps::{Anchor, Case, MAX_INVITE_KEYS, Plan};
-use roomstate_certificate::{At, Invalid, Kind, check_fraud};
+use roomstate_certificate::{At, Invalid, Kind, OriginNote, check_fraud, verify};
 use roomstate_event::{EventId, RoomVersion, SigningKey, base64};
 use roomstate_room::{Room, RoomError};
-use roomstate_testkit::fixture::{WITNESSES, anchor};
+use roomstate_testkit::fixture::{WITNESSES, anchor, write_events};
 use roomstate_testkit::hostile::signing_key;
 use roomstate_testkit::tamper::Forgery;
 use serde_json::json;
@@ -100,4 +101,22 @@ fn a_fraud_proof_has_that_budget_too() {
     let transcript = Forgery::of(&mut fixture.room).unwrap().store;
     let case = Case { room: fixture.room.room_ref(), transcript, plan };
     assert_eq!(check_fraud(&case.to_bytes(), &fixture.keys), Err(Invalid::TooCostly));
+}
+
+/// The invite is false, so a verifier that had tried its keys would have refused the hint.
+#[test]
+fn a_history_s_invites_are_judged_only_once_all_its_events_have_their_authors() {
+    let mut script = Script::new(RoomVersion::V11);
+    offer(&mut script, 0..KEYS);
+    let at = At::Event(invite(&mut script, 0, &identity_server(KEYS)));
+    let mut fixture = script.fixture;
+    let (finding, events) = (fixture.room.finding(&at).unwrap(), fixture.ancestors(&at));
+    let refusal = |promised_notes: &[OriginNote]| {
+        let mut writer = HistoryWriter::new(&finding, events.len(), 0, false);
+        let all_accepted = vec![Hints::default(); events.len()];
+        write_events(&mut writer, &events, &all_accepted, promised_notes, &fixture.keys);
+        verify(&writer.take(), fixture.trust(&at)).unwrap_err()
+    };
+    assert!(matches!(refusal(&fixture.notes()), Invalid::Authorship(..)));
+    assert_eq!(refusal(&[]), Invalid::WrongHint);
 }

@@ -1,8 +1,6 @@
 //! Fetching and checking a certificate on the `history` basis: for stage 1 of a newcomer that has no
 //! witnesses or cannot reach them, and for the `history` link in a member's answer.
 
-use std::sync::Arc;
-
 use bytes::Bytes;
 use roomstate_certificate::{At, Invalid, Trust, Verified, Verifier};
 use roomstate_event::{Keys, Pdu, SignatureError};
@@ -12,6 +10,7 @@ use roomstate_protocol::join::Failure;
 use roomstate_protocol::witness::Question;
 use tokio::sync::mpsc;
 use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
 
 use super::client::failure;
 use super::parts::Parts;
@@ -20,12 +19,12 @@ use crate::JobError;
 use crate::member::Member;
 use crate::room_path;
 
-/// The size of the largest history. Events that an origin note is to cover are held until it comes,
-/// so this also bounds the memory that a liar can take.
+/// The size of the largest history.
 const MAX_BYTES: usize = 1 << 30;
 /// The size of the largest page of the names of keys.
 pub(super) const SIGNERS_PAGE_BYTES: usize = 2 << 20;
 const PIECES_AHEAD: usize = 64;
+const TOO_LARGE: &str = "checking it takes more memory than `limits.history_check_mib` allows";
 
 /// One resident's history of one place in a room.
 struct Download<'a> {
@@ -79,7 +78,14 @@ impl Download<'_> {
         request: Request,
         observe: impl FnMut(&Bytes),
     ) -> Result<Verified, Failure> {
-        let checking = async { self.stream(request, self.obtain_keys().await?, observe).await };
+        // The check ends when this future is dropped, and the other way round.
+        let check = CancellationToken::new();
+        let _while_awaited = check.drop_guard_ref();
+        let checking = async {
+            let streaming = self.stream(request, self.obtain_keys().await?, &check, observe);
+            let outcome = check.run_until_cancelled(streaming).await;
+            outcome.filter(|_| !check.is_cancelled()).unwrap_or_else(|| Err(invalid(TOO_LARGE)))
+        };
         timeout(Timers::DEFAULT.history_check, checking).await.map_err(|_| Failure::TimedOut)?
     }
 
@@ -109,23 +115,31 @@ impl Download<'_> {
         &self,
         request: Request,
         event_keys: Option<Keys>,
+        check: &CancellationToken,
         mut observe: impl FnMut(&Bytes),
     ) -> Result<Verified, Failure> {
         let mut response = in_bulk(request, MAX_BYTES).send().await.map_err(failure)?;
         let (pieces, received) = mpsc::channel::<Bytes>(PIECES_AHEAD);
         let keys = self.parts.keys.keyring().keys().clone();
         let (at, create) = (self.at.clone(), Some(self.create.id()));
-        // Dropping this future drops `waiting`, and that ends the check.
-        let waiting = Arc::new(());
-        let waiter = Arc::downgrade(&waiting);
+        let (memory, check) = (self.parts.history_memory.clone(), check.clone());
         let checking = crate::blocking::consume(received, move |received| {
             let event_keys = event_keys.as_ref();
             let trust = Trust { create, event_keys, ..Trust::new(&at, &keys) };
             let mut verifier = Verifier::on(trust, crate::blocking::verifier_threads());
-            for piece in received {
-                verifier.feed(&piece)?;
-            }
-            crate::blocking::in_own_pool(|| verifier.finish_unless(|| waiter.strong_count() == 0))
+            crate::blocking::in_own_pool(|| {
+                let mut bytes = 0;
+                for piece in received.take_while(|_| !check.is_cancelled()) {
+                    verifier.feed(&piece)?;
+                    // The caller may keep the pieces.
+                    bytes += piece.len();
+                    memory.note(&check, bytes + verifier.memory_bytes());
+                }
+                match check.is_cancelled() {
+                    true => Err(Invalid::TooCostly),
+                    false => verifier.finish_unless(|| check.is_cancelled()),
+                }
+            })
         });
         while let Some(piece) = response.chunk().await.map_err(failure)? {
             observe(&piece);

@@ -11,6 +11,7 @@ mod automatic;
 pub mod client;
 mod error;
 mod history;
+mod history_memory;
 mod membership;
 mod newcomer;
 mod parts;
@@ -37,6 +38,7 @@ use roomstate_event::{RoomId, ServerName, is_user_of};
 use roomstate_federation::HostPort;
 
 pub use self::error::JoinError;
+pub use self::history_memory::HistoryMemory;
 pub use self::parts::Parts;
 pub use self::progress::Join;
 pub use self::proven_parents::ProvenParents;

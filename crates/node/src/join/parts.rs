@@ -3,6 +3,7 @@
 use roomstate_certificate::Policy;
 use roomstate_federation::Client;
 
+use super::history_memory::HistoryMemory;
 use crate::keys::KeyStore;
 use crate::witness::{Disputes, WitnessClient};
 use crate::{Records, Stop};
@@ -20,6 +21,8 @@ pub struct Parts {
     pub policy: Option<Policy>,
     /// Pursues those who sign what is wrong.
     pub disputes: Disputes,
+    /// Bounds what the checks of histories take.
+    pub history_memory: HistoryMemory,
     /// Where joins are saved.
     pub records: Records,
     /// Runs the joins' tasks.

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use axum::Router;
 use axum::extract::{FromRef, Path, State};
 use axum::routing::post;
-use roomstate_certificate::steps::{MAX_BYTES, room_of_fraud};
-use roomstate_certificate::{At, Hash, Signed, Testimony, check_fraud};
+use roomstate_certificate::steps::{check_fraud_within, room_of_fraud};
+use roomstate_certificate::{At, Hash, Signed, Testimony};
 use roomstate_event::{EventId, Keys, RoomId, ServerName};
 use roomstate_federation::{
     self as federation, Client, ClientError, Keyring, Lane, MatrixError, now,
@@ -25,6 +25,10 @@ use crate::rooms::Rooms;
 use crate::{JobError, LiveRoom, Priority, RoomHandle, errors};
 
 const LOCKS: usize = 32;
+/// The largest fraud proof that is taken from another server, and the memory for decoding it. Anybody
+/// whom a join has named can send one. A resident's own proofs have no such limit.
+const MAX_FOREIGN_PROOF_BYTES: usize = 32 << 20;
+const FOREIGN_PROOF_MEMORY_BYTES: usize = 256 << 20;
 
 /// Disputes other servers' statements, and has residents dispute them. Clones share everything.
 #[derive(Clone)]
@@ -36,6 +40,8 @@ pub struct Disputes {
     budget: Arc<parking_lot::Mutex<DisputeBudget>>,
     /// Held while a server is disputed with, by the hash of its name.
     locks: Arc<[Mutex<()>; LOCKS]>,
+    /// Held while another server's fraud proof is checked.
+    foreign_proof: Arc<Mutex<()>>,
 }
 
 /// Counts a dispute as under way until this is dropped.
@@ -56,7 +62,8 @@ impl Disputes {
     /// Disputes about `rooms`, in which `witness` signs for this server.
     pub fn new(client: Client, rooms: Rooms, witness: Witness) -> Self {
         let keyring = rooms.context().keys.keyring().clone();
-        Self { client, keyring, rooms, witness, budget: Arc::default(), locks: Arc::default() }
+        let (budget, locks, foreign_proof) = Default::default();
+        Self { client, keyring, rooms, witness, budget, locks, foreign_proof }
     }
 
     /// The endpoints by which other servers dispute with this one.
@@ -100,12 +107,13 @@ impl Disputes {
 
     async fn have_disputed(&self, room_id: &RoomId, signed: &Signed, by: &str, rooms: &[EventId]) {
         let request = self.client.post(by, room_path(room_id, "dispute")).bytes(signed.to_bytes());
-        let request =
-            request.lane(Lane::Bulk).timeout(Timers::DEFAULT.dispute).max_response_bytes(MAX_BYTES);
+        let request = request.lane(Lane::Bulk).timeout(Timers::DEFAULT.dispute);
+        let request = request.max_response_bytes(MAX_FOREIGN_PROOF_BYTES);
         if let Ok(proof) = async { request.send().await?.bytes().await }.await
             && room_of_fraud(&proof).is_ok_and(|room| rooms.contains(&room.create))
         {
-            let _ = self.convict(&signed.signature.server, proof.into()).await;
+            let (accused, _turn) = (&signed.signature.server, self.foreign_proof.lock().await);
+            let _ = self.convict(accused, proof.into(), FOREIGN_PROOF_MEMORY_BYTES).await;
         }
     }
 
@@ -127,7 +135,7 @@ impl Disputes {
         if matches!(outcome, Err(NoProof::Silence)) && room.summary().is_large() {
             self.budget.lock().note_silence(now().time, accused.clone(), &Timers::DEFAULT);
         }
-        Ok(self.convict(&accused, outcome?).await?)
+        Ok(self.convict(&accused, outcome?, usize::MAX).await?)
     }
 
     async fn take_rounds(&self, room: &RoomHandle, signed: Signed) -> Result<Vec<u8>, NoProof> {
@@ -183,10 +191,16 @@ impl Disputes {
 
     /// Checks a fraud proof and keeps it. A proof against anybody but the accused fails for want of
     /// a key, before any of its steps is taken.
-    async fn convict(&self, accused: &str, proof: Vec<u8>) -> Result<Vec<u8>, JobError> {
+    async fn convict(
+        &self,
+        accused: &str,
+        proof: Vec<u8>,
+        memory_bytes: usize,
+    ) -> Result<Vec<u8>, JobError> {
         let (keys, convictions) = (self.keys_of(accused), self.convictions().clone());
         let check = move || {
-            let conviction = check_fraud(&proof, &keys).map_err(JobError::invalid)?;
+            let conviction =
+                check_fraud_within(&proof, &keys, memory_bytes).map_err(JobError::invalid)?;
             convictions.add(conviction, &proof).map(|()| proof)
         };
         errors::blocking_job(check).await

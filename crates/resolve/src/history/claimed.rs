@@ -30,12 +30,15 @@ pub struct ClaimedHistory {
     outline: Outline,
     /// By key, the entry in the state that was claimed last.
     entries: Vec<Option<Event>>,
+    /// The third-party invites that are claimed to be accepted, and have not been judged.
+    invites: Vec<Event>,
 }
 
 impl ClaimedHistory {
     /// An empty history. `create` must be added too.
     pub fn new(create: &Pdu) -> Self {
-        Self { history: History::new(create), outline: Outline::default(), entries: Vec::new() }
+        let (outline, entries, invites) = Default::default();
+        Self { history: History::new(create), outline, entries, invites }
     }
 
     /// Brings into the cache what [`Self::add`] will read of these `auth_events`.
@@ -45,7 +48,8 @@ impl ClaimedHistory {
     }
 
     /// Adds an event with its claimed verdict. An accepted event is judged by its `auth_events` at
-    /// once, so that even under false claims every auth chain is a valid one.
+    /// once, so that even under false claims every auth chain is a valid one. Only a third-party invite
+    /// is left to [`Self::judge_invites`], since that is costly and nobody may have signed it.
     ///
     /// `membership` may name an `m.room.member` event whose state key is this event's sender.
     pub fn add(
@@ -63,7 +67,9 @@ impl ClaimedHistory {
             }
             None => history.auth_fields_of(pdu),
         };
-        if is_accepted && verdict(history, &auth_fields, &edges.auth, None, &mut ()) != Ok(Ok(())) {
+        if is_accepted && auth_fields.redeems_invite() {
+            self.invites.push(Event::from_index(history.len()));
+        } else if is_accepted && !passes(history, &auth_fields, &edges.auth) {
             return Ok(Err(FalseClaim));
         }
         let verdict = if is_accepted { Ok(()) } else { Err(SOME_RULE) };
@@ -75,6 +81,16 @@ impl ClaimedHistory {
         edges.prev.iter().for_each(|parent| last_child[parent.index()] = event.index() as u32);
         last_child.push(0);
         Ok(Ok(()))
+    }
+
+    /// Judges the third-party invites by their `auth_events`. That must come before any resolution.
+    pub fn judge_invites(&mut self, should_stop: impl Fn() -> bool) -> Result<(), FalseClaim> {
+        let history = &mut self.history;
+        let is_valid = |invite| {
+            let (auth_fields, edges) = (history.auth_fields_at(invite), history.edges(invite));
+            !should_stop() && passes(history, &auth_fields, &edges.auth)
+        };
+        self.invites.drain(..).all(is_valid).then_some(()).ok_or(FalseClaim)
     }
 
     /// An event's claimed verdict, and its `prev_events`.
@@ -127,4 +143,8 @@ impl ClaimedHistory {
         let outline = Arc::new(self.outline);
         (0..count).map(|_| SegmentResolver::new(self.history.share(), outline.clone())).collect()
     }
+}
+
+fn passes(history: &mut History, auth_fields: &AuthFields, auth: &[Event]) -> bool {
+    verdict(history, auth_fields, auth, None, &mut ()) == Ok(Ok(()))
 }

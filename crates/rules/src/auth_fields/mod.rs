@@ -156,6 +156,11 @@ impl AuthFields {
         if let Some(Detail::InviteKeys(keys)) = self.detail() { keys.count() } else { 0 }
     }
 
+    /// Whether this is a third-party invite, whose check may take a thousand signature checks.
+    pub fn redeems_invite(&self) -> bool {
+        matches!(self.detail(), Some(Detail::SignedToken(_)))
+    }
+
     /// For a third-party invite, the key that a check has found to have signed its token.
     pub fn invite_signer(&self) -> Option<[u8; 32]> {
         let Detail::SignedToken(token) = self.detail()? else { return None };

@@ -1,0 +1,17 @@
+# A contact that was in no room took gigabytes of a joining server's memory
+
+**How it showed.** 99 MiB of an invented history took a newcomer from 41 MiB to 4 GiB, and it would have read ten times as much. A fraud
+proof of 49 MiB without a signature took 2.7 GiB.
+
+**Cause.** Both were limited in bytes on the wire, but ten bytes can stand for an event and three for a trie node. No signature helps: a
+liar can invent a whole room, or accuse its own other name.
+
+**Fix.** A verifier estimates its memory as it goes, for events, their details and hints. A check of a history ends at
+`limits.history_check_mib`. All checks together get twice that, and the largest gives way, also if it has stalled. Another server's fraud
+proof may have 32 MiB, is refused before it would decode to more than 256 MiB, and waits for the one before it.
+
+**Test.** `exhausting::a_history_is_given_up_when_its_check_takes_too_much_memory`, `the_largest_check_gives_way_although_it_has_stalled` in
+`crates/node/src/join/history_memory.rs`, and `costly::a_fraud_proof_is_refused_before_its_few_bytes_unfold_into_much_memory`.
+
+**Cost.** A join without witnesses of a room with more than about three million events needs a higher `limits.history_check_mib`. A newcomer
+does not learn of a conviction whose proof is larger than about 20 MB. The resident that made it keeps it.
