@@ -17,7 +17,7 @@ use crate::admission::{Sender, Source};
 pub const NAMES_PER_ADDRESS: u32 = 2;
 /// A server pays this fraction of the cost of other servers' events that it relays. An honest relay
 /// must be able to pass on all that a hostile address gets in at its end, and the honest events too.
-const RELAY_DIVISOR: u32 = 2 * NAMES_PER_ADDRESS;
+pub(crate) const RELAY_DIVISOR: u32 = 2 * NAMES_PER_ADDRESS;
 
 /// What some work has cost.
 #[derive(Clone, Copy, Debug, Default)]

@@ -14,8 +14,8 @@ use std::time::Duration;
 use rand::Rng;
 use roomstate_event::{EventId, ServerName};
 
-use crate::admission::Sender;
-use crate::budget::Account;
+use crate::admission::{Sender, Source};
+use crate::budget::{Account, RELAY_DIVISOR};
 use crate::{Time, Timers};
 
 /// How far apart the parents of a large merge are.
@@ -70,7 +70,8 @@ struct Turns {
     resting: HashMap<ServerName, Time>,
 }
 
-/// The greatest goes first: its class of need, its payer's place, and its need.
+/// The greatest goes first: its class of need, its payer's place, and its need. Among equals it is the
+/// one that asked first, so that no supply of newer merges keeps an old one waiting.
 type Rank = (Need, Reverse<u64>, Need);
 
 #[derive(Debug)]
@@ -116,7 +117,7 @@ impl MergeLanes {
         let place = turns.line.entry(Account::scarcest(&request.payer)).or_insert(last);
         place.is_wanted = true;
         let rank = (request.need.min(Need::ResolvedElsewhere), Reverse(place.number), request.need);
-        if !turns.is_busy && turns.next.as_ref().is_none_or(|(best, _)| rank >= *best) {
+        if !turns.is_busy && turns.next.as_ref().is_none_or(|(best, _)| rank > *best) {
             turns.next = Some((rank, request));
         }
         Duration::ZERO
@@ -150,6 +151,32 @@ impl MergeLanes {
         turns.resting.retain(|_, until| *until > now);
         let until = turns.resting.entry(origin.into()).or_default();
         *until = (*until).max(now + timers.shortest_merge_rest.max(took * own));
+    }
+}
+
+/// The merges that one deliverer has left waiting in a room, and those of all deliverers.
+///
+/// Work is counted in entries, as far as an event's farthest parent is from the present. An allowance
+/// in bytes would let one second of sending leave hours of it.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct WaitingWork {
+    /// That of the deliverer's address, or of its name if it has none.
+    pub own: u64,
+    /// That of the whole room.
+    pub all: u64,
+}
+
+impl WaitingWork {
+    /// About two seconds' worth.
+    const PER_ADDRESS: u64 = 1 << 19;
+    const PER_ROOM: u64 = 8 * Self::PER_ADDRESS;
+
+    /// Whether the deliverer may add a merge. One that has none waiting always may, so that every
+    /// merge gets in some time, whatever the others send.
+    pub fn has_room(self, source: &Source) -> bool {
+        // An honest relay passes on what several hostile addresses have got in at its end.
+        let share = if matches!(source, Source::Pushed(_)) { 1 } else { RELAY_DIVISOR.into() };
+        self.own == 0 || self.own < share * Self::PER_ADDRESS && self.all < Self::PER_ROOM
     }
 }
 
@@ -221,6 +248,18 @@ mod tests {
         lanes.end(now, &ancient, SECOND, &Timers::DEFAULT);
         lanes.ask(now, request(Lane::Ancient, Need::Awaited, "mallory"));
         assert!(lanes.has_next());
+    }
+
+    #[test]
+    fn a_payer_s_oldest_merge_goes_first() {
+        let mut lanes = MergeLanes::default();
+        let [old, new] = ["eve", "mallory"].map(|origin| Request {
+            origin: origin.into(),
+            ..request(Lane::Ancient, Need::Awaited, "ada")
+        });
+        lanes.ask(Time::ZERO, old.clone());
+        lanes.ask(Time::ZERO, new);
+        assert_eq!(lanes.begin_next(), Some(old));
     }
 
     /// The number of merges that go before an honest server's, if in each round the hostile payers

@@ -14,20 +14,20 @@ use crate::rogue::{Cast, room_of};
 use crate::strangers::Stranger;
 
 /// A stranger with a user in a room.
-struct Member {
-    stranger: Stranger,
-    join: Pdu,
+pub struct Member {
+    pub stranger: Stranger,
+    pub join: Pdu,
 }
 
 impl Member {
-    fn of(node: &Node, room_id: &str) -> Self {
+    pub fn of(node: &Node, room_id: &str) -> Self {
         let stranger = Stranger::serving(Router::new());
         let join = stranger.make_join(node, room_id, &format!("@eve:{}", stranger.name)).unwrap();
         stranger.send_join(node, &join, true).unwrap();
         Self { stranger, join }
     }
 
-    fn message(&self, prev_events: Vec<EventId>) -> Pdu {
+    pub fn message(&self, prev_events: Vec<EventId>) -> Pdu {
         message(&self.join, self.stranger.client.signing_key(), prev_events)
     }
 }
@@ -97,7 +97,7 @@ fn merges_with_ancient_parents_take_turns_and_get_the_right_answer() {
 }
 
 /// A room in which a thousand users have joined since the member did, and its newest event.
-fn room_with_an_ancient_member(node: &Node) -> (String, Member, EventId) {
+pub fn room_with_an_ancient_member(node: &Node) -> (String, Member, EventId) {
     let room_id = node.create_room(json!({"creator": node.user("ada")}));
     let eve = Member::of(node, &room_id);
     for number in 0..1100 {

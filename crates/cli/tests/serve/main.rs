@@ -13,6 +13,7 @@ mod catching_up;
 mod damage;
 mod deceiving;
 mod deleting;
+mod exhausting;
 mod explaining;
 mod extremities;
 mod federating;

@@ -21,8 +21,6 @@ pub(super) enum Reason {
     OtherSide,
     /// It lags, and is merged together with others that do.
     Lagging,
-    /// It is a merge that has cost as much as the whole room, and others may not have had time for it.
-    Costly,
     /// Merging it would cost as much as the whole room. Anybody can make such a branch, and every
     /// server would merge it at the same time, each in a shape of its own. So no user's event does,
     /// unless there is a restriction on it. One resident's dummy event does.
@@ -37,8 +35,6 @@ pub(super) struct Deferred {
     tips: BTreeMap<Position, (Reason, Position)>,
     /// The oldest unmerged event of the other side, when that was last compared.
     other_side_from: Option<Position>,
-    /// Since when there have been costly ones, without any of them being merged.
-    costly_since: Option<Time>,
     /// Since when there have been lagging ones, without the oldest of them being merged.
     lagging_since: Option<Time>,
     /// Until when a backlog is expected, or when the last one ended.
@@ -58,7 +54,6 @@ impl Deferred {
             timers,
             tips: BTreeMap::new(),
             other_side_from: None,
-            costly_since: None,
             lagging_since: None,
             backlog_until: Time::ZERO,
             foreign_merge_until: Time::ZERO,
@@ -70,7 +65,6 @@ impl Deferred {
 
     pub fn insert(&mut self, now: Time, tip: Position, reason: Reason, mut oldest: Position) {
         match reason {
-            Reason::Costly => _ = self.costly_since.get_or_insert(now),
             Reason::Lagging => _ = self.lagging_since.get_or_insert(now),
             Reason::OtherSide => oldest = oldest.min(self.other_side_from.unwrap_or(oldest)),
             Reason::Ancient => {}
@@ -89,10 +83,6 @@ impl Deferred {
 
     pub fn is_empty(&self) -> bool {
         self.tips.is_empty()
-    }
-
-    pub fn is_held_back(&self, tip: Position) -> bool {
-        self.tips.get(&tip).is_some_and(|(reason, _)| *reason == Reason::Costly)
     }
 
     pub fn has_other_side(&self) -> bool {
@@ -129,11 +119,7 @@ impl Deferred {
             self.lagging_since = Some(now);
         }
         self.other_side_from.take_if(|oldest| merged.contains(*oldest));
-        let has_merged_costly = self.because(Reason::Costly).any(|tip| merged.contains(tip));
         self.tips.retain(|tip, _| !merged.contains(*tip) && extremities.binary_search(tip).is_ok());
-        let since = self.costly_since.filter(|_| !has_merged_costly).unwrap_or(now);
-        let has_costly = self.because(Reason::Costly).next().is_some();
-        self.costly_since = has_costly.then_some(since);
         let has_lagging = self.because(Reason::Lagging).next().is_some();
         self.lagging_since = self.lagging_since.filter(|_| has_lagging);
     }
@@ -175,22 +161,17 @@ impl Deferred {
     }
 
     /// The tips that a merge takes in now, oldest first.
-    pub fn mergeable(&self, now: Time) -> impl Iterator<Item = Position> {
-        self.mergeable_with_details(now).map(|(tip, _)| tip)
+    pub fn mergeable(&self) -> impl Iterator<Item = Position> {
+        self.mergeable_with_details().map(|(tip, _)| tip)
     }
 
     /// When new events should begin to merge the far branches.
     ///
     /// Each kind has a deadline of its own. Anybody can keep up a supply of old lagging branches,
     /// and by their age every ban in a backlog would be overdue as soon as it arrived.
-    pub fn due_at(
-        &self,
-        now: Time,
-        arrivals: &Arrivals,
-        restrictions: &[Position],
-    ) -> Option<Time> {
+    pub fn due_at(&self, arrivals: &Arrivals, restrictions: &[Position]) -> Option<Time> {
         let tips = |is_other_side: bool| {
-            let tips = self.mergeable_with_details(now);
+            let tips = self.mergeable_with_details();
             let tips = tips
                 .filter(move |(_, (reason, _))| (*reason == Reason::OtherSide) == is_other_side);
             arrivals_of(arrivals, tips.map(|(tip, (_, oldest))| (oldest, tip)))
@@ -224,18 +205,9 @@ impl Deferred {
         after_merges.max(self.backlog_until.min(since + 2 * longest))
     }
 
-    fn mergeable_with_details(
-        &self,
-        now: Time,
-    ) -> impl Iterator<Item = (Position, (Reason, Position))> {
-        let takes_costly =
-            self.costly_since.is_some_and(|it| now.since(it) >= self.timers.costly_deferral);
+    fn mergeable_with_details(&self) -> impl Iterator<Item = (Position, (Reason, Position))> {
         let tips = self.tips.iter().map(|(tip, details)| (*tip, *details));
-        tips.filter(move |(_, (reason, _))| match reason {
-            Reason::OtherSide | Reason::Lagging => true,
-            Reason::Costly => takes_costly,
-            Reason::Ancient => false,
-        })
+        tips.filter(|(_, (reason, _))| *reason != Reason::Ancient)
     }
 }
 

@@ -16,6 +16,7 @@ mod comparison;
 mod deferred;
 mod feeds;
 mod graph;
+mod held_back;
 pub mod model;
 mod order;
 mod templates;
@@ -33,6 +34,7 @@ use self::comparison::{Branch, Comparison, Reach, Tips};
 use self::deferred::{Deferred, Reason};
 use self::feeds::LastHeads;
 pub use self::graph::{Ancestors, Effect, Graph, Position};
+use self::held_back::HeldBack;
 use self::order::{origins_in_turn, senders_in_turn};
 pub use self::templates::Joiner;
 use self::templates::Templates;
@@ -65,7 +67,9 @@ pub struct Parents {
     last_own: Option<Position>,
     /// Whether a merge of part of the present backlog could wait no longer.
     has_merged_amid_backlog: bool,
-    held_back: u64,
+    held_back: HeldBack,
+    /// How many costly merges have been held back in this run.
+    costly_merges: u64,
     has_dummy_events: bool,
     wants_dummy_event: bool,
     arrivals: Arrivals,
@@ -126,7 +130,8 @@ impl Parents {
             last_restricting: None,
             last_own: room.forward_extremities().into_iter().rfind(is_own),
             has_merged_amid_backlog: false,
-            held_back: 0,
+            held_back: HeldBack::default(),
+            costly_merges: 0,
             has_dummy_events: false,
             wants_dummy_event: false,
             arrivals: Arrivals::new(now, room.end()),
@@ -139,6 +144,9 @@ impl Parents {
     /// Takes note of the events that have arrived. All methods that take the room do this first.
     pub fn observe(&mut self, now: Time, room: &impl Graph) {
         self.arrivals.settle(now, self.timers.settling);
+        if self.held_back.release(now) {
+            self.last_choice = None;
+        }
         if self.observed == room.end() {
             return;
         }
@@ -154,6 +162,8 @@ impl Parents {
             }
             if effect != Effect::Rejected && server_of(room.sender(event)) == Some(&self.own_name) {
                 self.last_own = Some(event);
+            } else {
+                self.held_back.note(room, &self.merged, event);
             }
         }
     }
@@ -220,9 +230,9 @@ impl Parents {
         self.chosen.len() >= BUSY
     }
 
-    /// Whether the last choice left a far branch for later.
+    /// Whether the last choice left a far branch or a costly merge for later.
     pub fn has_deferred(&self) -> bool {
-        !self.deferred.is_empty()
+        !self.deferred.is_empty() || !self.held_back.is_empty()
     }
 
     /// Whether the last choice left the other side of a partition for later.
@@ -238,9 +248,9 @@ impl Parents {
     }
 
     fn choose_anew(&mut self, now: Time, room: &mut impl Graph) {
-        let (extremities, amid_backlog) = (room.forward_extremities(), self.is_amid_backlog(now));
+        let (extremities, amid_backlog) = (self.extremities(room), self.is_amid_backlog(now));
         self.deferred.forget_other_side();
-        let waiting = self.waiting(room, &extremities);
+        let waiting = self.waiting(&extremities);
         // With a slot for everything the order does not matter, and the replay can be saved.
         let slots_are_short = self.chosen.len() + waiting.len() > MAX_CHOSEN && !amid_backlog;
         let restrictions = if slots_are_short { self.restrictions(room) } else { Vec::new() };
@@ -274,16 +284,32 @@ impl Parents {
         });
     }
 
-    /// The events that could be merged now, oldest first. A costly merge stands back for its own
-    /// parents, or anybody could hide the room's newest events below one.
-    fn waiting(&self, room: &impl Graph, extremities: &[Position]) -> Vec<Position> {
-        let hidden = self.deferred.because(Reason::Costly).flat_map(|it| room.prev_events(it));
-        let hidden =
-            hidden.filter(|&it| it + NEAR > room.end() && room.effect(it) != Effect::Rejected);
-        let mut waiting: Vec<_> = extremities.iter().copied().chain(hidden).collect();
-        waiting.retain(|&event| !self.merged.contains(event) && !self.deferred.contains(event));
-        waiting.sort_unstable();
-        waiting
+    /// The forward extremities, oldest first. Those that are held back give way to the parents that are
+    /// not. An old parent stays hidden, since the merge above it is what takes it in.
+    fn extremities(&self, room: &impl Graph) -> Vec<Position> {
+        let mut extremities = room.forward_extremities();
+        if self.held_back.is_empty() {
+            return extremities;
+        }
+        extremities.retain(|&event| !self.held_back.contains(event));
+        let counts = |&(event, was_held_back): &(Position, bool)| {
+            (was_held_back || event + NEAR > room.end()) && room.effect(event) != Effect::Rejected
+        };
+        extremities.extend(self.held_back.uncovered().filter(counts).map(|(event, _)| event));
+        extremities.sort_unstable();
+        extremities.dedup();
+        extremities
+    }
+
+    /// Those of the `extremities` that could be merged now.
+    fn waiting(&self, extremities: &[Position]) -> Vec<Position> {
+        extremities.iter().copied().filter(|&event| self.could_merge(event)).collect()
+    }
+
+    fn could_merge(&self, event: Position) -> bool {
+        !self.merged.contains(event)
+            && !self.deferred.contains(event)
+            && !self.held_back.contains(event)
     }
 
     /// The candidates for free slots: restrictions, our own last event, and then the others.
@@ -293,8 +319,7 @@ impl Parents {
         restrictions: Vec<Position>,
         others: &[Position],
     ) -> Vec<Position> {
-        let own =
-            self.last_own.filter(|&it| !self.merged.contains(it) && !self.deferred.contains(it));
+        let own = self.last_own.filter(|&it| self.could_merge(it));
         [senders_in_turn(room, restrictions), Vec::from_iter(own), origins_in_turn(room, others)]
             .concat()
     }
@@ -352,6 +377,7 @@ impl Parents {
         }
         self.chosen = comparison.events(choice);
         self.merged.add(&self.chosen, |event| room.prev_events(event));
+        self.held_back.forget_merged(room, &self.merged);
         self.restricting.retain(|&event| !self.merged.contains(event));
         self.restricting_since.retain(|&event, _| !self.merged.contains(event));
         is_far
@@ -394,7 +420,7 @@ impl Parents {
             }
             self.wants_dummy_event = true;
         }
-        self.extend(now, room, MAX_PREV_EVENTS, Far::None)
+        self.extend(room, MAX_PREV_EVENTS, Far::None)
     }
 
     /// The `prev_events` for a new event that merges the far branches, whether or not that is due.
@@ -417,7 +443,7 @@ impl Parents {
         if self.restrictions(room).is_empty() {
             self.deferred.note_merge(now);
         }
-        self.extend(now, room, MAX_PREV_EVENTS, far)
+        self.extend(room, MAX_PREV_EVENTS, far)
     }
 
     /// Says whether this server sends a dummy event when one is [wanted](Self::wants_dummy_event).
@@ -458,7 +484,7 @@ impl Parents {
 
     /// If the last choice left an ancient branch: how many costly merges have been held back.
     pub fn ancient_round(&self) -> Option<u64> {
-        self.deferred.has_ancient().then_some(self.held_back)
+        self.deferred.has_ancient().then_some(self.costly_merges)
     }
 
     /// The heads of a member's feed, which leave one slot for the member's own last event. They
@@ -480,29 +506,32 @@ impl Parents {
             }
             false => self.is_merge_due(now, room, overdue),
         };
-        self.extend(now, room, MAX_PREV_EVENTS - 1, if merges { Far::All } else { Far::None })
+        self.extend(room, MAX_PREV_EVENTS - 1, if merges { Far::All } else { Far::None })
     }
 
     /// The forward extremities that a feed's `heads` leave out, and that its members should see
     /// before they are merged, oldest first. The other side of a partition comes with its merge.
     pub fn unmerged(&self, room: &impl Graph, heads: &[Position]) -> Vec<Position> {
         let mut tips = room.forward_extremities();
-        tips.retain(|tip| !heads.contains(tip) && !self.deferred.is_large(*tip));
+        tips.retain(|&tip| !self.deferred.is_large(tip) && !self.held_back.is_merge(tip));
+        tips.retain(|tip| !heads.contains(tip));
         tips
     }
 
-    /// Keeps new events off a costly merge, for which other servers may have had no
-    /// turn yet. It must be called before the next choice.
-    pub fn hold_back(&mut self, now: Time, merge: Position) {
-        self.held_back += 1;
-        if !self.merged.contains(merge) {
-            self.deferred.insert(now, merge, Reason::Costly, merge);
-        }
+    /// Keeps new events off costly merges, for which other servers may have had no turn yet, and off
+    /// all that descends from them. It must be called before the next choice.
+    pub fn hold_back(&mut self, now: Time, room: &impl Graph, merges: &[Position]) {
+        self.observe(now, room);
+        self.costly_merges += merges.len() as u64;
+        let unmerged = merges.iter().copied().filter(|&merge| !self.merged.contains(merge));
+        let until = now + self.timers.costly_deferral;
+        unmerged.clone().for_each(|merge| self.held_back.insert(merge, until));
+        self.held_back.retrace(room, &self.merged, unmerged.min().unwrap_or(room.end()));
     }
 
     /// The merges that are [held back](Self::hold_back), which must be so after a restart too.
     pub fn held_back(&self) -> Vec<Position> {
-        self.deferred.because(Reason::Costly).collect()
+        self.held_back.merges().collect()
     }
 
     /// Says that another server's large merge has arrived, and is not resolved yet. It most likely
@@ -537,7 +566,7 @@ impl Parents {
 
     fn is_merge_due(&self, now: Time, room: &mut impl Graph, since: Duration) -> bool {
         let restrictions = self.restrictions(room);
-        let due_at = self.deferred.due_at(now, &self.arrivals, &restrictions);
+        let due_at = self.deferred.due_at(&self.arrivals, &restrictions);
         due_at.is_some_and(|due_at| now >= due_at + since) && !self.is_healing(now, &restrictions)
     }
 
@@ -567,13 +596,7 @@ impl Parents {
     }
 
     /// The last choice, with further events in the slots that it leaves free.
-    fn extend(
-        &mut self,
-        now: Time,
-        room: &mut impl Graph,
-        slots: usize,
-        taken: Far,
-    ) -> Vec<Position> {
+    fn extend(&mut self, room: &mut impl Graph, slots: usize, taken: Far) -> Vec<Position> {
         let merges = taken != Far::None;
         let Some(choice) = &self.last_choice else { return Vec::new() };
         match &choice.extended {
@@ -584,13 +607,12 @@ impl Parents {
             _ => {}
         }
         let (restrictions, waiting) =
-            (self.restrictions(room), self.waiting(room, &room.forward_extremities()));
+            (self.restrictions(room), self.waiting(&self.extremities(room)));
         let mut far = Vec::new();
         if merges {
-            let mut lagging: Vec<_> = self.deferred.mergeable(now).collect();
+            let mut lagging: Vec<_> = self.deferred.mergeable().collect();
             let own = self.last_own.filter(|&it| {
-                lagging.contains(&it)
-                    || it >= self.arrivals.settled && !self.deferred.is_held_back(it)
+                lagging.contains(&it) || it >= self.arrivals.settled && !self.held_back.contains(it)
             });
             lagging.retain(|_| taken == Far::All);
             lagging = origins_in_turn(room, &lagging);

@@ -105,7 +105,7 @@ impl Parents {
         if self.must_merge(now.time, room, joiner, Duration::ZERO) {
             return self.for_due_merge(now.time, room);
         }
-        let shared = self.extend(now.time, room, MAX_PREV_EVENTS, Far::None);
+        let shared = self.extend(room, MAX_PREV_EVENTS, Far::None);
         self.deal_out(now.time, room, &shared).unwrap_or(shared)
     }
 
@@ -180,8 +180,8 @@ impl Parents {
             return parents.clone();
         }
         self.choose(now.time, room);
-        let newest = self.extend(now.time, room, MAX_PREV_EVENTS, Far::None);
-        let tips = [self.waiting(room, &room.forward_extremities()), self.chosen.clone()].concat();
+        let newest = self.extend(room, MAX_PREV_EVENTS, Far::None);
+        let tips = [self.waiting(&self.extremities(room)), self.chosen.clone()].concat();
         // An event from the future would never count as propagated.
         let spreading = cut_ms..cut_ms + 2 * spread_ms;
         let mut events = extremities_without(room, tips, |event| {
@@ -209,7 +209,7 @@ impl Parents {
     ) -> Option<Vec<Position>> {
         self.last_choice.as_ref().filter(|_| shared.len() == MAX_PREV_EVENTS)?;
         let known = self.last_choice.as_ref()?.end;
-        let mut left_over = self.waiting(room, &room.forward_extremities());
+        let mut left_over = self.waiting(&self.extremities(room));
         let dealt = &mut self.templates.dealt;
         dealt.retain(|_, at| now.since(*at) < self.timers.dealt_extremity);
         dealt.extend(shared.iter().map(|&event| (event, now)));

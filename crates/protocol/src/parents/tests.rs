@@ -596,7 +596,7 @@ fn a_merge_that_is_held_back_does_not_hide_its_recent_parents() {
     let mut server = Server::new(1);
     let recent = server.room.chain(&[TIP], 1);
     let merge = server.room.chain(&[recent, Position::new(5)], 1);
-    server.parents.hold_back(server.now.time, merge);
+    server.parents.hold_back(server.now.time, &server.room, &[merge]);
     server.wait(PROMISE);
     assert_eq!(server.all_parents(), [[recent]; 4]);
 }
@@ -606,8 +606,64 @@ fn a_merge_that_is_held_back_does_not_bring_a_rejected_parent_into_the_choice() 
     let mut server = Server::new(1);
     let rejected = server.push(&[TIP], HONEST, Effect::Rejected);
     let merge = server.room.chain(&[rejected, Position::new(5)], 1);
-    server.parents.hold_back(server.now.time, merge);
+    server.parents.hold_back(server.now.time, &server.room, &[merge]);
     assert_eq!(server.all_parents(), [[TIP]; 4]);
+}
+
+/// A costly merge on `parent`, which is held back from now on.
+fn costly_merge(server: &mut Server, parent: Position) -> Position {
+    let merge = server.room.chain(&[parent, Position::new(5)], 1);
+    server.parents.hold_back(server.now.time, &server.room, &[merge]);
+    merge
+}
+
+#[test]
+fn nobody_builds_on_a_descendant_of_a_costly_merge_and_it_hides_no_event() {
+    let mut server = Server::new(1);
+    let merge = costly_merge(&mut server, TIP);
+    let child = server.push(&[merge], "@eve:other.example", Effect::Joins);
+    let honest = server.push(&[TIP], HONEST, Effect::Message);
+    server.room.chain(&[child, honest], 3);
+    server.wait(PROMISE);
+    assert_eq!(server.all_parents(), [[honest]; 4]);
+
+    let held_back = server.parents.held_back();
+    server.restart();
+    server.parents.hold_back(server.now.time, &server.room, &held_back);
+    assert_eq!(server.all_parents(), [[honest]; 4]);
+}
+
+/// A Synapse builds on every merge, and a hostile member can keep giving it new ones.
+#[test]
+fn a_descendant_is_merged_once_its_own_costly_ancestors_have_had_their_time() {
+    let mut server = Server::new(1);
+    let first = costly_merge(&mut server, TIP);
+    let between = server.room.chain(&[first], 3);
+    server.wait(TIMERS.costly_deferral / 2);
+    let second = costly_merge(&mut server, between);
+    let last = server.room.chain(&[second], 2 * NEAR);
+    assert_eq!(server.all_parents(), [[TIP]; 4]);
+    server.wait(TIMERS.costly_deferral / 2);
+    server.assert_all_descend_from(between);
+    assert!(!server.ancestors(server.parents.chosen()).contains(second));
+    server.wait(TIMERS.costly_deferral / 2);
+    server.choose();
+    server.wait(PROMISE);
+    server.assert_all_descend_from(last);
+}
+
+#[test]
+fn a_ban_on_top_of_a_costly_merge_is_merged_in_time_and_frees_what_follows() {
+    let mut server = Server::new(1);
+    let merge = costly_merge(&mut server, TIP);
+    let ban = server.push(&[merge], HONEST, Effect::Restricts);
+    let after = server.push(&[ban], HONEST, Effect::Message);
+    server.assert_all_descend_from(ban);
+    let parents = server.for_event();
+    server.push(&parents, OWN, Effect::Message);
+    server.choose();
+    server.push(&[TIP], HONEST, Effect::Message);
+    server.assert_all_descend_from(after);
 }
 
 #[test]

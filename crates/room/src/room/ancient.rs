@@ -74,6 +74,24 @@ impl<L: Log> Room<L> {
         self.should_postpone(&Edges { prev, ..Edges::default() })
     }
 
+    /// How many entries from the present the farthest of these events is, among those that have
+    /// resolved. It is 0 if that is less than makes a merge large.
+    pub fn distance_from_present(&mut self, parents: &[EventId]) -> Result<u64, RoomError> {
+        let Ancient { limit, largest, present, .. } = self.dag.ancient;
+        let least = limit.unwrap_or(u64::MAX).min(LARGE_MERGE as u64 / 2);
+        if largest < least {
+            return Ok(0);
+        }
+        let mut farthest = 0;
+        for id in parents {
+            let Some(parent) = self.dag.history.find(id) else { continue };
+            let (entries, _) = self.entries_at(parent)?;
+            let distances = [largest, present.unwrap_or(largest)].map(|it| it.abs_diff(entries));
+            farthest = farthest.max(distances[0].min(distances[1]));
+        }
+        Ok(if farthest < least { 0 } else { farthest })
+    }
+
     /// Whether merging these resolved events is worth [detaching](Self::detach_merge). It no longer
     /// is once the result has been adopted.
     pub fn is_large_merge(&mut self, parents: &[EventId]) -> Result<bool, RoomError> {

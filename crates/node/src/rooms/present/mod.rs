@@ -104,7 +104,7 @@ impl PresentMemory {
         let mut graph = RoomGraph { room, last_replay: &mut last_replay };
         let random = Random::from_rng(&mut rand::rng());
         let mut parents = Parents::new(now, &graph, stored, own_name, TIMERS, random);
-        held_back.into_iter().for_each(|merge| parents.hold_back(now, merge));
+        parents.hold_back(now, &graph, &held_back);
         let view = (!parents.chosen().is_empty()).then(|| View::of(now, &parents, &mut graph).ok());
         Self {
             parents,
@@ -247,13 +247,14 @@ impl Present<'_> {
         self.memory.parents.note_join(now().time);
     }
 
-    /// Keeps new events off a costly merge for a while, since other servers may have
-    /// had no turn for it yet.
+    /// Keeps new events off a costly merge and its descendants for a while, since other servers may
+    /// have had no turn for it yet.
     pub fn hold_back(&mut self, merge: &Pdu) {
         if let Some(event) =
             self.room.position(&merge.id()).filter(|_| merge.prev_events().len() > 1)
         {
-            self.memory.parents.hold_back(now().time, event);
+            let (parents, graph) = self.parts();
+            parents.hold_back(now().time, &graph, &[event]);
             self.memory.stored = None;
         }
     }

@@ -11,6 +11,7 @@ use roomstate_event::{EventId, Pdu, ServerName};
 use roomstate_federation::now;
 use roomstate_protocol::Time;
 use roomstate_protocol::admission::{OwnMembership, Sender};
+use roomstate_protocol::merges::WaitingWork;
 use roomstate_room::{Inserted, Room};
 use roomstate_store::Database;
 use serde::{Deserialize, Serialize};
@@ -40,6 +41,9 @@ pub(super) struct Entry {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub origin: Option<ServerName>,
     pub bytes: usize,
+    /// What it counts for as [`WaitingWork`].
+    #[serde(default)]
+    pub work: u64,
     /// An event that nobody was told is saved expires.
     pub is_acknowledged: bool,
     /// The event of a server outside the room is dropped if it turns out to be rejected.
@@ -55,6 +59,8 @@ pub(super) struct Ledger {
     entries: BTreeMap<EventId, (Entry, Time)>,
     /// The entries that must be accepted, by their senders. No ID is `None`, which sorts before all.
     from_outsiders: BTreeSet<(ServerName, Option<EventId>)>,
+    /// The entries that count as work.
+    costly: BTreeSet<EventId>,
 }
 
 impl Ledger {
@@ -63,8 +69,8 @@ impl Ledger {
         room.log_mut().each(TABLE, |id, json| {
             stored.extend(id.try_into().ok().zip(serde_json::from_slice::<Entry>(json).ok()));
         })?;
-        let mut ledger =
-            Self { context, entries: BTreeMap::new(), from_outsiders: BTreeSet::new() };
+        let (entries, from_outsiders, costly) = Default::default();
+        let mut ledger = Self { context, entries, from_outsiders, costly };
         for (id, entry) in stored.into_iter().map(|(id, it)| (EventId::from_bytes(id), it)) {
             if room.is_waiting(&id) {
                 ledger.context.allowance.lock().charge(
@@ -93,6 +99,25 @@ impl Ledger {
 
     pub fn get(&self, id: &EventId) -> Option<&Entry> {
         self.entries.get(id).map(|(entry, _)| entry)
+    }
+
+    /// The work that waits, as far as it counts against another merge from `sender`.
+    ///
+    /// What was pushed counts for a while although it lacks ancestors, or a chain could hide behind one
+    /// missing event. What was fetched does not, or it could keep out the very ancestors that it lacks.
+    pub fn waiting_work(&self, room: &Room<Database>, sender: &Sender) -> WaitingWork {
+        let mut work = WaitingWork::default();
+        for (id, (entry, expiry)) in
+            self.costly.iter().flat_map(|id| self.entries.get_key_value(id))
+        {
+            let is_own = entry.sender.address == sender.address
+                && (sender.address.is_some() || entry.sender.name == sender.name);
+            let is_held_up = room.is_held_up(id);
+            let is_hidden = entry.is_acknowledged && now().time < *expiry;
+            work.own += entry.work * u64::from(is_own && (is_held_up || is_hidden));
+            work.all += entry.work * u64::from(is_held_up);
+        }
+        work
     }
 
     /// Takes an event off the list of those [that a server has left](Self::left_by_outsider).
@@ -137,6 +162,7 @@ impl Ledger {
     /// Closes an event's entry, if it has one, and gives its sender the allowance back.
     pub fn remove(&mut self, room: &mut Room<Database>, id: &EventId) -> io::Result<()> {
         let Some((entry, _)) = self.entries.remove(id) else { return Ok(()) };
+        self.costly.remove(id);
         self.context.allowance.lock().refund(&entry.sender.name, entry.bytes);
         entry.entrant.iter().chain([&entry.sender]).for_each(|it| self.unlist(&it.name, *id));
         room.postpone_woken(!self.entries.is_empty());
@@ -155,6 +181,7 @@ impl Ledger {
         if entry.must_be_accepted {
             self.from_outsiders.insert((entry.sender.name.clone(), Some(id)));
         }
+        self.costly.extend((entry.work > 0).then_some(id));
         self.entries.insert(id, (entry, expiry));
         expiry
     }

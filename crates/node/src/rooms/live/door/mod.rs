@@ -115,6 +115,8 @@ pub struct Delivery {
     kind: Kind,
     dropped: Dropped,
     bytes_stored: usize,
+    /// Whether a merge has been refused for its work. Its descendants would wait for it in vain.
+    has_put_off: bool,
 }
 
 /// What an event needs before it can be admitted without keeping the room for long.
@@ -138,7 +140,8 @@ enum Kind {
 impl Delivery {
     /// Events in any order. One that lacks ancestors, or is a costly merge, waits in the room.
     pub fn new(source: Source) -> Self {
-        Self { source, kind: Kind::AnyOrder, dropped: Dropped::default(), bytes_stored: 0 }
+        let (kind, dropped) = (Kind::AnyOrder, Dropped::default());
+        Self { source, kind, dropped, bytes_stored: 0, has_put_off: false }
     }
 
     /// Events that come after their ancestors. A large or costly merge waits in the room if we have
@@ -380,6 +383,7 @@ impl Delivery {
                     sender,
                     origin,
                     bytes,
+                    work: 0,
                     is_acknowledged,
                     must_be_accepted,
                     entrant: None,
@@ -402,7 +406,7 @@ impl Delivery {
     }
 
     fn enter_metered(
-        &self,
+        &mut self,
         room: &mut LiveRoom,
         role: Role,
         event: &Pdu,
@@ -435,7 +439,32 @@ impl Delivery {
             Role::Undecided if !room.has_heard_of(&entry.sender.name) => Entitlement::Unknown,
             _ => Entitlement::Member,
         };
-        ledger::insert_waiting(room, event, entry, claim)
+        let work = self.admit_work(room, event, &entry.sender, is_costly)?;
+        ledger::insert_waiting(room, event, Entry { work, ..entry }, claim)
+    }
+
+    /// The work that an event will take once it has waited. It refuses with a retry hint if the
+    /// deliverer has left as much of that as it may.
+    fn admit_work(
+        &mut self,
+        room: &mut LiveRoom,
+        event: &Pdu,
+        sender: &Sender,
+        is_costly: bool,
+    ) -> Result<u64, JobError> {
+        let parents = event.prev_events();
+        if room.is_waiting(&event.id()) {
+            return Ok(0);
+        }
+        let may_be_large = is_costly || parents.len() > 1;
+        let work = if may_be_large { room.distance_from_present(parents)? } else { 0 };
+        self.has_put_off |= work > 0
+            && self.kind != Kind::Parked
+            && !room.door.ledger.waiting_work(&room.room, sender).has_room(&self.source);
+        match self.has_put_off {
+            true => Err(JobError::overloaded("too many large merges are waiting for their turn")),
+            false => Ok(work),
+        }
     }
 }
 

@@ -17,7 +17,7 @@ use super::beside::{self, Begun};
 use super::sponsors::Sponsor;
 use super::turn::Turn;
 use super::{Entry, TIMERS, ancient_rest, check_against_own_past, in_merge_budget};
-use crate::{JobError, LiveRoom};
+use crate::{JobError, LiveRoom, Standing};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Occasion {
@@ -167,6 +167,10 @@ fn judge(
     let is_invalid = !is_cited
         && (is_from_stranger || matches!(room.check_against_auth_events(event), Some(Err(_))));
     if !is_invalid && beside::is_needed(room, event.prev_events())? {
+        // The pull asks for the merges that the room needs to catch up. No other may prolong that.
+        if room.standing() == Standing::Behind {
+            return Ok(Some(Turn::after(TIMERS.retry_hint)));
+        }
         return ask_for_merge(room, event, payer, need).map(Some);
     }
     let is_costly = !is_invalid && room.is_costly(event.prev_events())?;
