@@ -94,7 +94,12 @@ impl EntryFiles {
     }
 
     /// The whole state, if it was asked for. A bad or missing chunk gives an [`Invalid`].
-    pub fn check_state(&self, finding: &Finding) -> Result<Option<Vec<Entry>>> {
+    /// Its redacted copies are added to `redacted`.
+    pub fn check_state(
+        &self,
+        finding: &Finding,
+        redacted: &mut Vec<EventId>,
+    ) -> Result<Option<Vec<Entry>>> {
         let Some(folder) = &self.chunks else { return Ok(None) };
         let held =
             ranges_in(folder).with_context(|| format!("cannot read {}", folder.display()))?;
@@ -111,6 +116,7 @@ impl EntryFiles {
                 chunk::check(&files::read(&file)?, &finding.room, finding.state_hash, range);
             for event in events.with_context(|| format!("the chunk in {}", file.display()))? {
                 let state_key = event.state_key().unwrap_or_default();
+                redacted.extend((!event.is_whole()).then(|| event.id()));
                 state.push((event.event_type().into(), state_key.into(), event.id()));
             }
         }

@@ -15,7 +15,7 @@ use roomstate_node::rooms::add_join_contact;
 use roomstate_node::sync::{CONSIDERED, missing_to_ask};
 use roomstate_node::{Delivery, JobError, LiveRoom, Priority, RoomHandle, Source, intake};
 use roomstate_protocol::Timers;
-use roomstate_room::Inserted;
+use roomstate_room::{Inserted, Position};
 
 use super::Matrix;
 use super::RemoteHistory;
@@ -149,6 +149,48 @@ impl<'a> Backfill<'a> {
         self.frontier = room.run(Priority::Bulk, keep_missing).await?;
         Ok(outcomes.iter().flatten().any(|inserted| *inserted != Inserted::Duplicate))
     }
+}
+
+/// Replaces the room's redacted copies with what a server has in the state before `at`. Under a
+/// history visibility that hides them, Synapse gives state events whole in no other way.
+pub async fn mend_from_state(
+    matrix: &Matrix,
+    room: &RoomHandle,
+    holder: &ServerName,
+    at: EventId,
+) -> Result<(), ClientError> {
+    let mut events = RemoteHistory { matrix, room, holder }.state(at).await?;
+    let keep_better = move |room: &mut LiveRoom| {
+        events.retain(|event| room.is_better_copy(event).unwrap_or(false));
+        Ok(events)
+    };
+    let events = room.run(Priority::Bulk, keep_better).await?;
+    let events = matrix.sync.keep_verified(room.keys(), events, holder, Pace::Full).await;
+    let delivery = Delivery::new(Source::Fetched(holder.into()));
+    for outcome in intake::deliver(room, delivery, Priority::Bulk, events).await? {
+        outcome?;
+    }
+    Ok(())
+}
+
+/// Does that if a resolved event's state has redacted copies. It fails if the server does not
+/// answer and more than memberships are at stake: the largest states are too large to be read.
+pub(crate) async fn mend_state_before(
+    matrix: &Matrix,
+    room: &RoomHandle,
+    holder: &ServerName,
+    at: EventId,
+) -> Result<(), ClientError> {
+    let look = move |room: &mut LiveRoom| {
+        let Ok(state) = room.state_before(&at) else { return Ok(None) };
+        let mut blanks = Vec::from_iter(room.lacking_content_from(Position::FIRST));
+        blanks.retain(|&event| room.is_entry_of(state, event));
+        let is_membership = |&event: &Position| room.membership_at(event).is_some();
+        Ok((!blanks.is_empty()).then(|| blanks.iter().all(is_membership)))
+    };
+    let Some(are_memberships) = room.run(Priority::Bulk, look).await? else { return Ok(()) };
+    let outcome = mend_from_state(matrix, room, holder, at).await;
+    if are_memberships { Ok(()) } else { outcome }
 }
 
 /// Lets the contact that has taken our join, and the servers that it has named, bring the history.

@@ -109,6 +109,7 @@ pub async fn is_in(matrix: &Matrix, room_id: &RoomId) -> Result<bool, MatrixErro
 /// Fetches what has happened in a room while we were not in it.
 async fn come_back(matrix: Matrix, room: RoomHandle, resident: ServerName, join: EventId) {
     let _ = Backfill::new(&matrix, &room, &resident).run(|| ()).await;
+    let _ = super::backfill::mend_state_before(&matrix, &room, &resident, join).await;
     matrix.sync.room(&room).ask_for_ancestors(&resident);
     let _ = super::followers::become_gateway(&matrix, &room, &resident, join).await;
     let _ = super::followers::add_all_servers(&matrix, &room).await;

@@ -10,7 +10,7 @@ use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use roomstate_certificate::At;
-use roomstate_event::{Pdu, RoomId, ServerName};
+use roomstate_event::{EventId, Pdu, RoomId, ServerName};
 use roomstate_federation::{ClientError, HostPort, MatrixError};
 use roomstate_node::join::resident::Change;
 use roomstate_node::join::{Join, PlainJoins, ProvenParents, SavedJoin, Stage};
@@ -22,7 +22,7 @@ use tokio::time::{sleep, timeout};
 
 use super::Matrix;
 use super::answers::all_failed;
-use super::backfill::{Backfill, add_holders};
+use super::backfill::{Backfill, add_holders, mend_state_before};
 use super::handshake::{Handshake, Proposal, Receipt};
 
 /// How many missing events the status names.
@@ -147,8 +147,8 @@ async fn finish(matrix: &Matrix, join: &Join, saved: &SavedJoin) -> Result<(), M
             if let Err(error) = fetching.await {
                 tracing::info!(room = room.room_id().as_str(), %holder, %error, "cannot fetch history");
             }
-            if conclude(matrix, join, &room, &event, &saved.status.sender).await? {
-                return Ok(());
+            if is_complete(join, &room, event.id(), holder, matrix).await? {
+                return conclude(matrix, join, &room, &event, &saved.status.sender).await;
             }
         }
         sleep(*pauses.start()).await;
@@ -165,33 +165,46 @@ fn report(join: &Join, room: &RoomHandle) {
     join.update(|saved| saved.status.events_fetched = (summary.resolved + summary.waiting) as u64);
 }
 
-/// Completes the join if it has resolved, and otherwise says what it waits for.
+/// Whether the join has resolved, and its state has the content that `holder` can give. Otherwise
+/// the status says what it waits for.
+async fn is_complete(
+    join: &Join,
+    room: &RoomHandle,
+    id: EventId,
+    holder: &ServerName,
+    matrix: &Matrix,
+) -> Result<bool, MatrixError> {
+    let look = move |room: &mut LiveRoom| {
+        Ok(room.position(&id).is_none().then(|| room.missing(MOST_NAMED)))
+    };
+    if let Some(mut missing) = room.run_admitted(Priority::Live, look).await? {
+        missing.sort_unstable();
+        if join.status().is_some_and(|status| status.missing != missing) {
+            join.update(|saved| saved.status.missing = missing);
+        }
+        return Ok(false);
+    }
+    let mended = mend_state_before(matrix, room, holder, id).await;
+    if let Err(error) = &mended {
+        tracing::info!(room = room.room_id().as_str(), %holder, %error, "cannot fetch the state's content");
+    }
+    Ok(mended.is_ok())
+}
+
+/// Completes a join that has resolved.
 async fn conclude(
     matrix: &Matrix,
     join: &Join,
     room: &RoomHandle,
     event: &Pdu,
     contact: &str,
-) -> Result<bool, MatrixError> {
+) -> Result<(), MatrixError> {
     let id = event.id();
     let look = move |room: &mut LiveRoom| {
-        if room.position(&id).is_none() {
-            let mut missing = room.missing(MOST_NAMED);
-            missing.sort_unstable();
-            return Ok(Err(missing));
-        }
         room.mark_caught_up();
-        Ok(Ok(room.finding(&At::Event(id))?))
+        Ok(room.finding(&At::Event(id))?)
     };
-    let finding = match room.run_admitted(Priority::Live, look).await? {
-        Ok(finding) => finding,
-        Err(missing) => {
-            if join.status().is_some_and(|status| status.missing != missing) {
-                join.update(|saved| saved.status.missing = missing);
-            }
-            return Ok(false);
-        }
-    };
+    let finding = room.run_admitted(Priority::Live, look).await?;
     super::followers::become_gateway(matrix, room, contact, id).await?;
     super::followers::add_all_servers(matrix, room).await?;
     let events = room.summary().resolved as u64;
@@ -205,5 +218,5 @@ async fn conclude(
             status.error = Some(format!("{contact} took the join, but the rules reject it"));
         }
     };
-    Ok(join.save(record).await.map(|()| true)?)
+    Ok(join.save(record).await?)
 }

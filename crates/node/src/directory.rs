@@ -7,7 +7,7 @@ use roomstate_protocol::join::Referral;
 
 use crate::member::Members;
 use crate::replicas::Replicas;
-use crate::rooms::{Rooms, membership_in, membership_of};
+use crate::rooms::{Rooms, membership_of};
 use crate::{Intake, JobError, LiveRoom, Priority, RoomHandle, Standing, blocking};
 
 /// Looks rooms up for requests, and says why one is not here. Cheap to clone.
@@ -48,13 +48,13 @@ impl Directory {
         let user = user.to_owned();
         let look = move |room: &mut LiveRoom| {
             room.require_serving()?;
-            let (present, own_name) = (room.present().state()?, room.context.settings.name.clone());
+            let own_name = room.context.settings.name.clone();
             // A server that has left is not told who else does.
-            let is_informed = room.has_joined_member(present, &own_name);
-            is_informed.then(|| membership_in(room, present, &user)).transpose()
+            let is_informed = room.present().check_acl(&own_name).is_ok()
+                && room.present().is_in_room(&own_name)?;
+            is_informed.then(|| room.present().is_joined(&user)).transpose()
         };
-        let membership = self.rooms.get(room_id)?.run(Priority::Join, look).await.ok()??;
-        Some(membership.as_deref() == Some("join"))
+        self.rooms.get(room_id)?.run(Priority::Join, look).await.ok()?
     }
 
     /// Whether this server is a resident or a member of a room.

@@ -124,8 +124,12 @@ async fn require_in_one_of(
 /// The rooms whose members may join, if this room is restricted.
 fn allowed_rooms(room: &mut LiveRoom) -> Result<Option<Vec<RoomId>>, JobError> {
     room.require_serving()?;
-    let present = room.present().state()?;
-    Ok(room.setting(present, "m.room.join_rules")?.as_ref().and_then(rooms_allowed_by))
+    let rules = room.present().settings("m.room.join_rules")?;
+    let allowed_by_both = |merged: Option<Vec<RoomId>>, unmerged: Option<Vec<RoomId>>| {
+        let (merged, unmerged) = (merged?, unmerged?);
+        Some(merged.into_iter().filter(|room_id| unmerged.contains(room_id)).collect())
+    };
+    Ok(rules.iter().map(rooms_allowed_by).reduce(allowed_by_both).flatten())
 }
 
 fn rooms_allowed_by(rules: &Pdu) -> Option<Vec<RoomId>> {

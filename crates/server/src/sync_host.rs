@@ -101,6 +101,20 @@ impl Host for SyncHost {
             None => async { Outcomes::new() }.boxed(),
         }
     }
+
+    fn mend_from_matrix_state(
+        &self,
+        room: &RoomHandle,
+        name: &ServerName,
+        at: EventId,
+    ) -> BoxFuture<'static, bool> {
+        let (server, room, name) = (self.0.upgrade(), room.clone(), name.clone());
+        async move {
+            let Some(server) = server else { return false };
+            roomstate_matrix::mend_from_state(&server.matrix, &room, &name, at).await.is_ok()
+        }
+        .boxed()
+    }
 }
 
 impl replicas::Host for SyncHost {

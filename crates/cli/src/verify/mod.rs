@@ -98,6 +98,9 @@ struct Answer {
     sender: Option<String>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     proven: Vec<ProvenEntry>,
+    /// The state hash fixes these events of a page or a whole state, but their content has not come.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    redacted_events: Vec<EventId>,
     /// The fields of a server's answer that nothing proves. They are that server's word.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     unchecked: Vec<String>,
@@ -147,7 +150,7 @@ fn check_answer(args: &Args, input: impl BufRead + Send, at: &At, keys: &Keys) -
     let notarised =
         args.believe_notaries.as_deref().map(|path| notaries::read(path, keys)).transpose()?;
     let trust = Trust {
-        create: args.create.or(notarised.as_ref().map(|it| it.create)),
+        create: args.create,
         event_keys: notarised.as_ref().map(|it| &it.event_keys),
         policy: policy.as_ref(),
         checkpoint: checkpoint.as_ref(),
@@ -171,10 +174,12 @@ fn check_answer(args: &Args, input: impl BufRead + Send, at: &At, keys: &Keys) -
     for saved in around.into_iter().chain(beside) {
         let checked = saved.check(&verified.finding, &proven)?;
         answer.proven.extend(checked.entry);
+        answer.redacted_events.extend(checked.redacted_events);
         answer.unchecked.extend(checked.unchecked);
     }
     answer.proven.extend(args.entries.check_entries(&verified.finding)?);
-    answer.found.state.state = args.entries.check_state(&verified.finding)?;
+    answer.found.state.state =
+        args.entries.check_state(&verified.finding, &mut answer.redacted_events)?;
     if let Some(path) = &args.save_checkpoint {
         let Verified { finding, seals, .. } = verified;
         ensure!(!seals.is_empty(), "the certificate holds, but `history` gives no seals to save");
@@ -249,6 +254,7 @@ impl Answer {
             },
             sender: sender.clone(),
             proven: Vec::new(),
+            redacted_events: Vec::new(),
             unchecked: Vec::new(),
         }
     }
@@ -258,6 +264,9 @@ impl Display for Answer {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{}", self.found)?;
         self.proven.iter().try_for_each(|entry| write!(f, "\n  {entry}"))?;
+        for id in &self.redacted_events {
+            write!(f, "\n  {id} is a redacted copy, and its content is not proven")?;
+        }
         write!(f, "\n  verified on the `{}` basis", self.basis)?;
         if !self.witnesses.is_empty() {
             write!(f, ": {}", Printable(&self.witnesses.join(", ")))?;

@@ -37,6 +37,8 @@ pub struct SavedAnswer {
 pub struct Checked {
     /// The entry that it proves, if it is about one.
     pub entry: Option<ProvenEntry>,
+    /// The events of a page that are redacted copies.
+    pub redacted_events: Vec<EventId>,
     /// The names of the fields that nothing proves.
     pub unchecked: Vec<String>,
 }
@@ -106,6 +108,8 @@ impl SavedAnswer {
             (Some(claimed), Some(event)) => check_event("event", claimed, event, checked)?,
             (Some(_), None) => agrees("event", false)?,
         }
+        let is_redacted = event.as_ref().is_some_and(|event| !event.is_whole());
+        agrees("redacted", self.take::<bool>("redacted")?.is_none_or(|it| it == is_redacted))?;
         checked.entry = Some(ProvenEntry::new(event_type, state_key, event)?);
         Ok(())
     }
@@ -122,6 +126,9 @@ impl SavedAnswer {
             |it: &Pdu| (it.event_type().into(), it.state_key().unwrap_or("").into(), it.id());
         let state = self.take::<Vec<Entry>>("state")?;
         agrees("state", state.is_none_or(|state| state.into_iter().eq(events.iter().map(entry))))?;
+        checked.redacted_events = events.iter().filter(|it| !it.is_whole()).map(Pdu::id).collect();
+        let marked = self.take::<Vec<EventId>>("redacted_events")?;
+        agrees("redacted_events", marked.is_none_or(|marked| marked == checked.redacted_events))?;
         let Some(claimed) = self.take::<Vec<Value>>("events")? else { return Ok(()) };
         agrees("events", claimed.len() == events.len())?;
         claimed

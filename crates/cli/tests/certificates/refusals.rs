@@ -2,6 +2,7 @@
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use roomstate_event::{RoomVersion, Template};
+use roomstate_federation::KeyDocument;
 use serde_json::json;
 
 use crate::desk::{Desk, at};
@@ -168,4 +169,36 @@ fn an_event_without_ancestors_is_not_verified_under_a_create_event_of_the_sender
     }
     desk.verified(&format!("honest {place} --create {}", real.id()));
     desk.assert_refused(&format!("forged {place} --create {}", real.id()), "another room");
+}
+
+#[test]
+fn a_file_of_notarised_keys_does_not_stand_in_for_the_create_event() {
+    let desk = Desk::new(RoomVersion::V11);
+    let create = |sender: &str, state_key: &str, content: serde_json::Value| {
+        let template = Template {
+            room_id: desk.story.create.room_id().into(),
+            sender: sender.into(),
+            event_type: "m.room.create".into(),
+            state_key: Some(state_key.into()),
+            content: content.to_string(),
+            ..Template::default()
+        };
+        let event = template.build(RoomVersion::V11).unwrap();
+        event.sign(&key(event.origin()))
+    };
+    let orphan = create(ALICE, "x", json!({}));
+    let notary = key(BOB.split_once(':').unwrap().1);
+    let notaries = json!({notary.server(): {notary.key_id(): notary.verifying_key().to_string()}});
+    let invented =
+        create(BOB, "", json!({"room_version": "11", "org.roomstate.notaries": notaries}));
+    let document =
+        KeyDocument::publishing(&key(orphan.origin()), &[], i64::from(u32::MAX)).unwrap();
+    desk.write(
+        "documents",
+        invented.to_json() + "\n" + document.countersigned(&notary).unwrap().json(),
+    );
+    desk.write("events.jsonl", invented.to_json() + "\n" + &orphan.to_json());
+    let place = at(&orphan);
+    desk.make("prove", &format!("{place} --create {} --out forged", invented.id()));
+    desk.assert_refused(&format!("forged {place} --believe-notaries documents"), "--create");
 }

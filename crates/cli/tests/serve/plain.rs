@@ -20,6 +20,9 @@ use crate::strangers::Stranger;
 struct Line {
     events: Vec<Pdu>,
     withheld: HashSet<EventId>,
+    /// The events that its history visibility hides, which come whole only in a state.
+    hidden: HashSet<EventId>,
+    refuses_states: bool,
     /// The events that it was sent in transactions.
     received: Vec<Value>,
     refuses_transactions: bool,
@@ -82,7 +85,15 @@ async fn backfill(State(line): State<Shared>, query: Query<Vec<(String, String)>
     let is_asked = |event: &&Pdu| query.iter().any(|(_, id)| *id == event.id().to_string());
     let page = line.events.iter().rev().skip_while(|event| !is_asked(event)).take(100);
     let page = page.filter(|event| !line.withheld.contains(&event.id()));
-    Json(json!({"pdus": Vec::from_iter(page.map(value))}))
+    let copy =
+        |it: &Pdu| if line.hidden.contains(&it.id()) { value(&it.redacted()) } else { value(it) };
+    Json(json!({"pdus": Vec::from_iter(page.map(copy))}))
+}
+
+async fn state(State(line): State<Shared>) -> Result<Json<Value>, MatrixError> {
+    let line = line.lock().unwrap();
+    let answer = json!({"pdus": Vec::from_iter(line.events.iter().map(value)), "auth_chain": []});
+    if line.refuses_states { Err(MatrixError::unrecognized()) } else { Ok(Json(answer)) }
 }
 
 impl Homeserver {
@@ -102,6 +113,7 @@ impl Homeserver {
             .route("/_matrix/federation/v1/make_join/{room}/{user}", get(make_join))
             .route("/_matrix/federation/v2/send_join/{room}/{id}", put(send_join))
             .route("/_matrix/federation/v1/backfill/{room}", get(backfill))
+            .route("/_matrix/federation/v1/state/{room}", get(state))
             .with_state(line.clone())
             .route("/_matrix/federation/v1/send/{id}", put(receive))
             .fallback(async || MatrixError::unrecognized());
@@ -263,4 +275,34 @@ fn a_join_that_its_contact_keeps_unverified_can_be_made_again_through_another() 
     let request = json!({"via": [resident.name], "until": "resident"});
     let done = last_status(&node.in_room(&home.room_id, "join", request));
     assert_eq!(json!([done["stage"], done["event_id"]]), json!(["resident", again["event_id"]]));
+}
+
+fn name_of(node: &Node, home: &Homeserver) -> Value {
+    node.get(&room_path(&home.room_id, "entry?type=m.room.name")).json["event"]["content"].take()
+}
+
+#[test]
+fn a_join_is_unverified_until_the_state_that_a_backfill_redacts_has_its_content() {
+    let (home, node) = (Homeserver::new("public"), Node::new().started());
+    let name = home.add("m.room.name", Some(""), json!({"name": "Lounge"}));
+    home.line.lock().unwrap().hidden.insert(name.id());
+    home.line.lock().unwrap().refuses_states = true;
+    assert_eq!(last_status(&home.join(&node, "unverified"))["stage"], "unverified");
+    eventually(|| node.state_at(home.events().last().unwrap()).status == 200);
+    assert_eq!(node.get(&room_path(&home.room_id, "join")).json["stage"], "unverified");
+    home.line.lock().unwrap().refuses_states = false;
+    assert_eq!(last_status(&home.join(&node, "resident"))["stage"], "resident");
+    assert_eq!(name_of(&node, &home), json!({"name": "Lounge"}));
+}
+
+#[test]
+fn a_room_that_has_blank_state_from_an_earlier_run_gets_its_content() {
+    let (home, mut node) = (Homeserver::new("public"), Node::new().started());
+    last_status(&home.join(&node, "resident"));
+    let name = home.add("m.room.name", Some(""), json!({"name": "Lounge"}));
+    home.line.lock().unwrap().hidden.insert(name.id());
+    node.save(&[name.redacted()]);
+    node.kill();
+    node.start();
+    eventually(|| name_of(&node, &home) == json!({"name": "Lounge"}));
 }

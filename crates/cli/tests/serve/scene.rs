@@ -50,6 +50,13 @@ impl Scene {
         scene
     }
 
+    /// A room that one server already holds.
+    pub fn around(resident: Node, room_id: &str) -> Self {
+        let network = Network::new(|_, _| Duration::ZERO).unwrap();
+        let passer_by = Stranger::serving(Router::new());
+        Self { residents: vec![resident], room_id: room_id.into(), network, passer_by }
+    }
+
     /// Has a new server join through a resident.
     pub fn add_resident(&mut self, contact: usize) {
         self.join_as_resident(self.new_server(), contact);

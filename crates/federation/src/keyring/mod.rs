@@ -48,6 +48,8 @@ struct Inner {
     keys: RwLock<Keys>,
     /// Those of `keys` that the operator has pinned or approved, and our own.
     pinned: RwLock<Keys>,
+    /// Those of `pinned` that sign requests although no valid document lists them.
+    pinned_for_requests: RwLock<Keys>,
     /// Those that were pinned at the start. No document adds another key under one of their IDs.
     exclusive: Keys,
     /// The appointments that we have made as a notary.
@@ -79,6 +81,7 @@ impl Keyring {
             lenders: OnceLock::new(),
             keys: RwLock::new(pinned.clone()),
             pinned: RwLock::new(pinned.clone()),
+            pinned_for_requests: RwLock::new(pinned.clone()),
             exclusive: pinned,
             appointments: Mutex::default(),
             retirements: Mutex::default(),
@@ -89,6 +92,12 @@ impl Keyring {
             save,
             learnt: watch::Sender::new(()),
         }))
+    }
+
+    /// Lets only these of the pinned keys sign requests. The others still count for events, and sign
+    /// requests only while a valid document lists them.
+    pub fn pin_for_requests_only(&self, keys: Keys) {
+        *self.0.pinned_for_requests.write() = keys;
     }
 
     /// Says when one of our own earlier keys went out of use. We publish every key that is known
@@ -107,6 +116,7 @@ impl Keyring {
     /// Takes the operator's word for one more key, beside any others under its ID.
     pub fn approve(&self, server: &str, key_id: &str, key: VerifyingKey) {
         self.0.pinned.write().insert(server, key_id, key);
+        self.0.pinned_for_requests.write().insert(server, key_id, key);
         self.0.keys.write().insert(server, key_id, key);
         self.0.learnt.send_replace(());
     }
@@ -193,10 +203,11 @@ impl Keyring {
         self.request_keys(server, key_id)
     }
 
-    /// The keys that may sign a server's requests now. A pinned key never expires, but its own
-    /// server can retire it.
+    /// The keys that may sign a server's requests now. One that is pinned for requests never
+    /// expires, but its own server can retire it.
     fn request_keys(&self, server: &str, key_id: &str) -> Vec<VerifyingKey> {
-        let mut keys = Vec::from_iter(self.0.pinned.read().with_id(server, key_id).copied());
+        let mut keys =
+            Vec::from_iter(self.0.pinned_for_requests.read().with_id(server, key_id).copied());
         let archive = self.0.archive.lock();
         let (documents, now_ms) = (archive.of(server).iter().rev(), archive.time_at(server, now()));
         for key in documents.filter_map(|filed| filed.document.request_key(key_id, now_ms)) {

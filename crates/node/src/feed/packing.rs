@@ -85,7 +85,7 @@ impl Round {
         })
     }
 
-    /// What `reader` is sent. Unless the room has ever hidden its history, all readers get the same.
+    /// What `reader` is sent. All readers that see all messages get the same.
     pub fn pack(
         &self,
         room: &mut LiveRoom,
@@ -93,7 +93,8 @@ impl Round {
         lack: &Lack,
         key: &SigningKey,
     ) -> Result<Body, JobError> {
-        let (mut bodies, is_shared) = (self.bodies.lock(), !room.present().was_ever_hidden()?);
+        let (mut bodies, is_shared) =
+            (self.bodies.lock(), room.present().sees_all_messages(reader)?);
         if let Some((_, body)) = bodies.iter().find(|(it, _)| is_shared && it == lack) {
             return Ok(body.clone());
         }

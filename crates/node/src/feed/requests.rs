@@ -193,7 +193,7 @@ pub(super) async fn place(
         room.present().access(&sender.name)
     };
     Ok(Json(match room.run(Priority::Live, job).await? {
-        Access::Whole => Place::Residents(feeds.referrals(&room)),
+        Access::Whole | Access::WorldReadable => Place::Residents(feeds.referrals(&room)),
         Access::UpTo(last) => Place::Removed(last),
         Access::None => Place::Removed(Vec::new()),
     }))

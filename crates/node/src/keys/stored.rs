@@ -1,6 +1,7 @@
 //! The keys from this server's own sources, kept across restarts. Certificates need them long after
 //! their events came.
 
+use std::path::Path;
 use std::{fs, io};
 
 use anyhow::{Context as _, Result};
@@ -31,16 +32,13 @@ pub(super) fn open_keyring(
     // Our own key is pinned too, because the events that it has signed outlive a change of key.
     let (mut pinned, own) = (Keys::default(), client.signing_key());
     pinned.insert(own.server(), own.key_id(), own.verifying_key());
-    let restored = Some(folder.restored_keys()).filter(|file| file.exists());
-    for file in settings.keys.iter().chain(&restored) {
-        let (keys, problems) = fs::read(file)
-            .map_err(anyhow::Error::from)
-            .and_then(|json| Ok(Keys::read_file(&json)?))
-            .with_context(|| format!("cannot use {}", file.display()))?;
-        for problem in problems {
-            tracing::warn!(file = %file.display(), %problem, "passing over an entry of a keys file");
-        }
-        add_missing(&mut pinned, &keys);
+    if let Some(file) = &settings.keys {
+        add_missing(&mut pinned, &read_keys(file)?);
+    }
+    // A backup, an import or an earlier keys file does not say which of its keys have expired.
+    let for_requests = pinned.clone();
+    if folder.restored_keys().exists() {
+        add_missing(&mut pinned, &read_keys(&folder.restored_keys())?);
     }
     let pinned = records.transact(|records| pin(records, pinned))?;
     let retired = records.transact(|records| retire(records, &pinned, own))?;
@@ -51,6 +49,7 @@ pub(super) fn open_keyring(
     };
     let keyring =
         Keyring::new(client, pinned, settings.federation.notaries.clone(), Box::new(save));
+    keyring.pin_for_requests_only(for_requests);
     retired.iter().for_each(|(key_id, expired_ms)| keyring.date_retirement(key_id, *expired_ms));
     keyring.set_replicas(settings.replica_names());
     keyring.limit_spare_documents(settings.limits.stranger_keys_mib << 20);
@@ -68,6 +67,17 @@ pub(super) fn open_keyring(
         })
     })?;
     Ok(keyring)
+}
+
+fn read_keys(file: &Path) -> Result<Keys> {
+    let (keys, problems) = fs::read(file)
+        .map_err(anyhow::Error::from)
+        .and_then(|json| Ok(Keys::read_file(&json)?))
+        .with_context(|| format!("cannot use {}", file.display()))?;
+    for problem in problems {
+        tracing::warn!(file = %file.display(), %problem, "passing over an entry of a keys file");
+    }
+    Ok(keys)
 }
 
 /// The servers that keys may be borrowed from.

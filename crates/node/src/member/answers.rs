@@ -218,7 +218,9 @@ impl Inner {
             self.known_entries.lock().insert((event_type.into(), state_key.into()), event.clone());
         }
     }
+}
 
+impl Member {
     /// The events of some entries of a state, as far as it has them.
     pub(super) async fn fetch_entries(
         &self,

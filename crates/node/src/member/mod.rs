@@ -128,6 +128,7 @@ pub struct Inner {
     known_entries: Mutex<BTreeMap<(String, String), Pdu>>,
     /// Our users' joins from before the heads last moved to another branch, which may lack them.
     doubted_joins: Mutex<BTreeMap<String, Pdu>>,
+    blank_entries: Mutex<residents::BlankEntries>,
     contacts: Mutex<residents::Contacts>,
     refusals: Refusals,
     /// The copy of the whole state, while one is kept.
@@ -297,6 +298,7 @@ impl Member {
             knows_transactions: AtomicBool::new(false),
             started_at: now().time,
             known_entries: Mutex::default(),
+            blank_entries: Mutex::default(),
             doubted_joins: Mutex::default(),
             refusals: Refusals::default(),
             whole_state: Mutex::default(),

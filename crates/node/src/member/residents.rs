@@ -1,24 +1,27 @@
 //! Asking residents, none of which is trusted or sure to answer.
 
+use std::collections::HashSet;
 use std::fmt::Display;
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use roomstate_certificate::chunk::{self, Range};
-use roomstate_certificate::{At, Hash};
+use roomstate_certificate::{At, Hash, Invalid};
 use roomstate_event::codec::Reader;
-use roomstate_event::{Pdu, ServerName};
-use roomstate_federation::{Lane, Request};
+use roomstate_event::{EventId, Pdu, ServerName};
+use roomstate_federation::{Lane, Request, now};
+use roomstate_protocol::Time;
 use roomstate_protocol::feed::wire::ChunksRequest;
 use serde::Serialize;
 use tokio::time::{sleep, timeout};
 
-use super::{Inner, MemberError, TIMERS};
-use crate::room_path;
+use super::{Inner, Member, MemberError, TIMERS};
+use crate::{blocking, room_path};
 
 /// The most residents that one request is put to.
 const MOST_ASKED: usize = 8;
+const MOST_BLANK_ENTRIES: usize = 1 << 16;
 
 /// The residents that a member can turn to.
 pub(super) struct Contacts {
@@ -153,7 +156,9 @@ impl Inner {
         let answered = timeout(TIMERS.member_patience, asking).await.ok().flatten();
         answered.ok_or(MemberError::Unanswered(failure))
     }
+}
 
+impl Member {
     /// What [`chunks`](Self::chunks) gives, always from a resident.
     pub(super) async fn fetch_chunks(
         &self,
@@ -161,26 +166,124 @@ impl Inner {
         state_hash: Hash,
         ranges: &[Range],
     ) -> Result<Vec<Option<Chunk>>, MemberError> {
+        let ask = |resident| self.chunks_from(resident, (at, state_hash), ranges);
+        let chunks = self.ask_residents(&[], ask).await?.1;
+        self.with_content((at, state_hash), ranges, chunks).await
+    }
+
+    /// One resident's chunks, checked.
+    async fn chunks_from(
+        &self,
+        resident: ServerName,
+        (at, state_hash): (&At, Hash),
+        ranges: &[Range],
+    ) -> Result<Vec<Option<Chunk>>, Miss> {
         let ranges_as_text = ranges.iter().map(Range::to_string).collect();
-        let request = &ChunksRequest { at: at.clone().into(), ranges: ranges_as_text };
-        let ask = async |resident: ServerName| {
-            let request = self.post(&resident, "chunks", request);
-            let bytes =
-                request.max_response_bytes(chunk::MAX_BYTES + 64).send().await?.bytes().await?;
-            let (mut input, mut chunks) = (Reader::new(&bytes), Vec::new());
-            for range in ranges {
-                let proof = input.bytes()?.to_vec();
-                chunks.push(match proof.is_empty() && range.depth() < MOST_HALVED {
-                    true => None,
-                    false => {
-                        let events = chunk::check(&proof, &self.room, state_hash, *range)?;
-                        Some(Chunk { events, proof })
-                    }
-                });
+        let request = ChunksRequest { at: at.clone().into(), ranges: ranges_as_text };
+        let request = self.post(&resident, "chunks", &request);
+        let bytes = request.max_response_bytes(chunk::MAX_BYTES + 64).send().await?.bytes().await?;
+        let (mut input, mut chunks) = (Reader::new(&bytes), Vec::new());
+        for range in ranges {
+            let proof = input.bytes()?.to_vec();
+            chunks.push(match proof.is_empty() && range.depth() < MOST_HALVED {
+                true => None,
+                false => {
+                    let events = chunk::check(&proof, &self.room, state_hash, *range)?;
+                    Some(Chunk { events, proof })
+                }
+            });
+        }
+        Ok(chunks)
+    }
+
+    /// The chunks, with the content that our witnesses have of their redacted copies. The state
+    /// hash cannot tell the two apart, so an entry stays blank only if as many witnesses as the
+    /// threshold have it so, or no more of them answer.
+    pub(super) async fn with_content(
+        &self,
+        state: (&At, Hash),
+        ranges: &[Range],
+        mut chunks: Vec<Option<Chunk>>,
+    ) -> Result<Vec<Option<Chunk>>, MemberError> {
+        for (range, chunk) in ranges.iter().zip(&mut chunks) {
+            let Some(chunk) = chunk else { continue };
+            let (mut blanks, mut witnesses) =
+                (self.unexplained_blanks(&chunk.events).await?, Vec::from_iter(self.witnesses()));
+            for _ in 0..self.policy.threshold() {
+                let ask = |it| self.chunks_from(it, state, std::slice::from_ref(range));
+                if !blanks.is_empty()
+                    && let Ok((witness, mut theirs)) =
+                        self.ask_in_order(witnesses.clone(), TIMERS.member_hedge, ask).await
+                {
+                    witnesses.retain(|name| *name != witness);
+                    let theirs = theirs.pop().flatten().map(|it| it.events).unwrap_or_default();
+                    chunk.take_content(&mut blanks, theirs).map_err(MemberError::unanswered)?;
+                } else {
+                    break;
+                }
             }
-            Ok(chunks)
+            self.blank_entries.lock().extend(blanks);
+        }
+        Ok(chunks)
+    }
+
+    /// The redacted copies that no redaction explains, and that witnesses were not lately asked for.
+    async fn unexplained_blanks(&self, events: &[Pdu]) -> Result<HashSet<EventId>, MemberError> {
+        let mut blanks = Vec::from_iter(events.iter().filter(|it| !it.is_whole()).cloned());
+        blanks.retain(|event| !self.blank_entries.lock().contains(&event.id()));
+        if blanks.is_empty() {
+            return Ok(HashSet::new());
+        }
+        let member = self.clone();
+        let sort = move || {
+            let mut unexplained = HashSet::new();
+            for event in blanks {
+                unexplained.extend((!member.has_redacted(&event)?).then(|| event.id()));
+            }
+            std::io::Result::Ok(unexplained)
         };
-        Ok(self.ask_residents(&[], ask).await?.1)
+        let sorted = blocking::spawn(sort).await.map_err(MemberError::unanswered)?;
+        sorted.map_err(MemberError::unanswered)
+    }
+}
+
+impl Chunk {
+    /// Takes those of the `blanks` that are whole among another copy's `events`.
+    fn take_content(
+        &mut self,
+        blanks: &mut HashSet<EventId>,
+        events: Vec<Pdu>,
+    ) -> Result<(), Invalid> {
+        let before = blanks.len();
+        for (own, other) in self.events.iter_mut().zip(events) {
+            if other.is_whole() && other.id() == own.id() && blanks.remove(&own.id()) {
+                *own = other;
+            }
+        }
+        if blanks.len() < before {
+            self.proof = chunk::repack(&self.proof, self.events.clone())?;
+        }
+        Ok(())
+    }
+}
+
+/// The entries whose content the witnesses have lately not given.
+#[derive(Default)]
+pub(super) struct BlankEntries {
+    ids: HashSet<EventId>,
+    until: Time,
+}
+
+impl BlankEntries {
+    fn contains(&self, id: &EventId) -> bool {
+        now().time < self.until && self.ids.contains(id)
+    }
+
+    fn extend(&mut self, ids: HashSet<EventId>) {
+        if now().time >= self.until || self.ids.len() > MOST_BLANK_ENTRIES {
+            *self = Self { ids: HashSet::new(), until: now().time + *TIMERS.whole_copies.end() };
+        }
+        self.ids.extend(ids);
     }
 }
 

@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
 use super::residents::Miss;
-use super::{Chunk, Cursor, Inner, Member, MemberError, TIMERS, View};
+use super::{Chunk, Cursor, Member, MemberError, TIMERS, View};
 use crate::blocking;
 
 /// The event of each entry by its path: the ID, and then the event as a chunk packs it.
@@ -186,7 +186,7 @@ impl Member {
     }
 }
 
-impl Inner {
+impl Member {
     /// Ranges of the state with this hash, from the copy if it has them, or else from a resident.
     /// A range that must be asked for in halves is `None`.
     pub async fn chunks(
@@ -197,9 +197,10 @@ impl Inner {
     ) -> Result<Vec<Option<Chunk>>, MemberError> {
         let copy = self.whole_state.lock().upgrade();
         if let Some(copy) = copy {
-            let ranges = ranges.to_vec();
-            if let Ok(Some(chunks)) = with(&copy, move |it| it.chunks(state_hash, &ranges)).await {
-                return Ok(chunks);
+            let wanted = ranges.to_vec();
+            if let Ok(Some(chunks)) = with(&copy, move |it| it.chunks(state_hash, &wanted)).await {
+                // The copy began with the word of whichever resident gave each part of it.
+                return self.with_content((at, state_hash), ranges, chunks).await;
             }
         }
         self.fetch_chunks(at, state_hash, ranges).await

@@ -12,7 +12,7 @@ use axum::routing::get;
 use axum::{Json, Router};
 use roomstate_certificate::{OriginNote, Signature};
 use roomstate_event::codec::{DecodeError, Reader, Write};
-use roomstate_event::{EventId, Keys, RoomId, ServerName, server_of};
+use roomstate_event::{EventId, Keys, RoomId, ServerName, SigningKey, server_of};
 use roomstate_federation::{Client, ClientError, Keyring, Lane, MatrixError, Signed, escape, now};
 use roomstate_protocol::{Time, Timers};
 use roomstate_room::{Log, Position, Room};
@@ -30,6 +30,7 @@ const NOTES_PER_GATHERING: usize = 32;
 /// A note can be a little ahead of this server. It cannot make it store much else.
 const MAX_EVENTS_AHEAD: usize = 1024;
 const COUNTED_AT_ONCE: usize = 8192;
+const CHECKED_AT_ONCE: usize = 128;
 const MAX_NOTE_BYTES: usize = 32 << 20;
 
 /// Signs this server's notes, and fetches those of others. Cheap to clone.
@@ -78,10 +79,10 @@ impl Notes {
     /// Gets ready for notes, a little at a time. The first count in a large room takes seconds.
     pub async fn count_origins(&self, room: &RoomHandle) -> Result<(), JobError> {
         loop {
-            let name = self.client.signing_key().server().to_owned();
+            let key = self.client.signing_key().clone();
             let count = move |room: &mut LiveRoom| {
                 let (origins, room) = room.slot::<Origins>();
-                Ok(origins.count(room, &name, COUNTED_AT_ONCE))
+                origins.count(room, &key, (COUNTED_AT_ONCE, CHECKED_AT_ONCE))
             };
             if room.run(Priority::Bulk, count).await? {
                 return Ok(());
@@ -102,7 +103,7 @@ impl Notes {
     fn own(&self, room: &mut LiveRoom) -> Result<OriginNote, JobError> {
         room.require_serving()?;
         let (key, (origins, room)) = (self.client.signing_key(), room.slot::<Origins>());
-        origins.count(room, key.server(), room.len());
+        origins.count(room, key, (room.len(), room.len()))?;
         let events = origins
             .own_positions
             .iter()
@@ -139,20 +140,34 @@ impl FromRef<Notes> for Keyring {
 }
 
 impl Origins {
-    /// Counts up to so many more events. Says whether that was all.
-    fn count(&mut self, room: &Room<Database>, own_name: &str, at_most: usize) -> bool {
-        let end = room.end().min(self.counted + at_most);
-        for position in std::mem::replace(&mut self.counted, end).until(end) {
+    /// Counts up to `most` more events, and checks the signatures of up to `most_own` of ours. Says
+    /// whether that was all.
+    ///
+    /// An event in our name is ours only if our present key has signed it. A room's notary can put
+    /// any key under our name, and one that we have retired may have been stolen.
+    fn count(
+        &mut self,
+        room: &mut Room<Database>,
+        key: &SigningKey,
+        (most, mut most_own): (usize, usize),
+    ) -> Result<bool, JobError> {
+        let (end, mut own_keys) = (room.end().min(self.counted + most), Keys::default());
+        own_keys.insert(key.server(), key.key_id(), key.verifying_key());
+        while self.counted < end && most_own > 0 {
+            let position = self.counted;
             let server = server_of(room.sender_at(position)).unwrap_or_default();
-            if server == own_name {
-                self.own_positions.push(position.index() as u32);
+            if server == key.server() {
+                let is_ours = room.event_at(position)?.verify_signer(key.server(), &own_keys);
+                self.own_positions.extend(is_ours.is_ok().then_some(position.index() as u32));
+                most_own -= 1;
             } else if let Some(origin) = self.by_server.get_mut(server) {
                 origin.events += 1;
             } else {
                 self.by_server.insert(server.into(), Origin { events: 1, events_when_asked: 0 });
             }
+            self.counted = position + 1;
         }
-        end == room.end()
+        Ok(self.counted == room.end())
     }
 
     /// The servers whose fresh notes would save the most, each with the longest note to take.

@@ -124,7 +124,8 @@ impl Driver {
                 // A contact may be there on hearsay, or banned since, and a link shows every event.
                 let mesh = sync.mesh()?;
                 let permit = mesh.permit(&name);
-                sync.room.require_full_access(&name).await.ok()?;
+                let check = move |room: &mut LiveRoom| room.present().require_gossip_access(&name);
+                sync.room.run(Priority::Live, check).await.ok()?;
                 mesh.dial(permit);
                 None
             })),

@@ -84,7 +84,7 @@ pub(super) fn expel_unwelcome(room: &mut LiveRoom, mesh: &Gossip) {
         }
         let (welcome, unwelcome): (HashSet<_>, _) =
             (mesh.listeners().into_iter()).partition(|name| {
-                known.contains(name) || room.present().require_full_access(name).is_ok()
+                known.contains(name) || room.present().require_gossip_access(name).is_ok()
             });
         unwelcome.iter().for_each(|name| mesh.expel(name));
         *known = welcome;

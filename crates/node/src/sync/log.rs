@@ -67,7 +67,7 @@ impl<'a> Reader<'a> {
     pub fn admit(room: &'a mut LiveRoom, name: &'a ServerName) -> Result<Self, JobError> {
         let removed_by = match room.present().require_some_access(name)? {
             Access::UpTo(tips) => Some(tips),
-            Access::Whole | Access::None => None,
+            Access::Whole | Access::WorldReadable | Access::None => None,
         };
         Ok(Self { is_replica: room.context.settings.is_replica(name), room, name, removed_by })
     }
@@ -127,7 +127,7 @@ impl<'a> Reader<'a> {
         ids: &[EventId],
         mut bytes_left: usize,
     ) -> Result<Vec<PackedEvent>, JobError> {
-        let sees_messages = self.is_replica || !self.room.present().was_ever_hidden()?;
+        let sees_messages = self.room.present().sees_all_messages(self.name)?;
         let (mut events, mut plain) = (Vec::new(), Vec::<Position>::new());
         for id in ids {
             let room = &*self.room;

@@ -1,13 +1,12 @@
-//! Asking by ID for ancestors that events wait for, and for whole copies of redacted events.
+//! Asking by ID for ancestors that events wait for.
 //!
 //! Pulling brings all that a roomstate server has accepted. This is for the rest: ancestors that
 //! only a Matrix server has, that are themselves waiting elsewhere, or that we once dropped.
 
-use std::collections::HashMap;
 use std::sync::Arc;
 
-use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
-use roomstate_event::{EventId, ServerName, server_of};
+use rand::seq::{IndexedRandom, IteratorRandom};
+use roomstate_event::{EventId, ServerName};
 use roomstate_protocol::Backoff;
 use roomstate_protocol::admission::Role;
 use roomstate_protocol::sync::Input;
@@ -24,10 +23,10 @@ use crate::{LiveRoom, Outcomes, Priority, Source};
 /// How many missing events are considered. Each request is for a random few of them, so that IDs
 /// which nobody has cannot starve the rest.
 pub const CONSIDERED: usize = 4096;
-const ASKED: usize = 128;
+pub(super) const ASKED: usize = 128;
 
 #[derive(Clone)]
-enum Holder {
+pub(super) enum Holder {
     Roomstate(ServerName),
     Matrix(ServerName),
 }
@@ -68,48 +67,16 @@ async fn fetch_ancestors(syncing: &Syncing, sync: &RoomSync, holder: &Holder) ->
     any(Inserted::Resolved) || any(Inserted::Waiting)
 }
 
-/// Looks at the room only after it has changed, and less often while no whole copy turns up.
-pub(super) async fn keep_fetching_whole_copies(syncing: Syncing, sync: Arc<RoomSync>) {
-    let (mut summary, mut backoff) = (sync.room.watch(), Backoff::new(&TIMERS.whole_copies));
-    let mut last_count = 0;
-    while last_count > 0 || summary.changed().await.is_ok() {
-        let pause = backoff.fail(&mut rand::rng());
-        sleep(pause).await;
-        summary.mark_unchanged();
-        let choose = |room: &mut LiveRoom| Ok((room.redacted().len(), redacted_to_ask(room)));
-        let Ok((count, ids)) = sync.room.run_admitted(Priority::Bulk, choose).await else {
-            continue;
-        };
-        if std::mem::replace(&mut last_count, count) != count || count == 0 {
-            backoff.reset();
-        }
-        if let Some(holder) = any_holder(&sync) {
-            fetch(&syncing, &sync, &holder, ids).await;
-        }
-    }
-}
-
-/// Some of the redacted copies, with their origins in turn. A server's own events that nobody has
-/// whole then do not stand in the way of the honest ones that it has redacted.
-fn redacted_to_ask(room: &LiveRoom) -> Vec<EventId> {
-    let mut events = Vec::from_iter(room.redacted().filter_map(|id| room.position(&id)));
-    events.shuffle(&mut rand::rng());
-    let mut counts = HashMap::<_, usize>::new();
-    let turns = events.into_iter().filter_map(|event| {
-        let count = counts.entry(server_of(room.sender_at(event))).or_default();
-        *count += 1;
-        (*count <= ASKED).then_some((*count, event))
-    });
-    let mut turns = Vec::from_iter(turns);
-    turns.sort_by_key(|(turn, _)| *turn);
-    turns.into_iter().take(ASKED).map(|(_, event)| room.id_at(event)).collect()
-}
-
 fn any_holder(sync: &RoomSync) -> Option<Holder> {
+    holders(sync).choose(&mut rand::rng()).cloned()
+}
+
+/// Some residents, and then the Matrix servers that have lately been of use.
+pub(super) fn holders(sync: &RoomSync) -> Vec<Holder> {
     let mut holders =
         Vec::from_iter(sync.residents(MAX_HOLDERS).into_iter().map(Holder::Roomstate));
     holders.extend(sync.matrix_holders.names.lock().iter().cloned().map(Holder::Matrix));
-    holders.choose(&mut rand::rng()).cloned()
+    holders
 }
 
 /// The missing events to ask a server for. Those that its own events wait for come first, since
@@ -128,7 +95,12 @@ pub(super) fn some_of(ids: impl Iterator<Item = EventId>) -> Vec<EventId> {
     ids.choose_multiple(&mut rand::rng(), ASKED)
 }
 
-async fn fetch(syncing: &Syncing, sync: &RoomSync, holder: &Holder, ids: Vec<EventId>) -> Outcomes {
+pub(super) async fn fetch(
+    syncing: &Syncing,
+    sync: &RoomSync,
+    holder: &Holder,
+    ids: Vec<EventId>,
+) -> Outcomes {
     let (Holder::Matrix(name) | Holder::Roomstate(name)) = holder;
     let server = name.clone();
     // The room would take nothing from a stranger, who is not to learn these IDs either.

@@ -15,6 +15,7 @@ mod pull;
 mod room;
 mod routes;
 mod sources;
+mod whole_copies;
 
 use std::collections::HashMap;
 use std::ops::Deref;
@@ -123,6 +124,15 @@ pub trait Host: Send + Sync + 'static {
         name: &ServerName,
         ids: Vec<EventId>,
     ) -> BoxFuture<'static, Outcomes>;
+
+    /// Replaces redacted copies with the events that a Matrix server has in the state before `at`.
+    /// Says whether it has answered.
+    fn mend_from_matrix_state(
+        &self,
+        room: &RoomHandle,
+        name: &ServerName,
+        at: EventId,
+    ) -> BoxFuture<'static, bool>;
 }
 
 impl Syncing {
@@ -161,7 +171,7 @@ impl Syncing {
             let (syncing, sync) = (syncing.clone(), syncing.room(&room));
             room.spawn(gossip::keep_publishing(syncing.clone(), sync.clone()));
             room.spawn(missing::keep_fetching_ancestors(syncing.clone(), sync.clone()));
-            room.spawn(missing::keep_fetching_whole_copies(syncing.clone(), sync.clone()));
+            room.spawn(whole_copies::keep_fetching(syncing.clone(), sync.clone()));
             driver::Driver::new(syncing, sync).run()
         });
     }

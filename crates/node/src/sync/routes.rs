@@ -266,7 +266,7 @@ async fn serve_gossip(
 ) -> Result<Response, MatrixError> {
     let room = syncing.held(&room_id, &request.origin)?;
     let mesh = syncing.room(&room).mesh().map(|mesh| (mesh.permit(&request.origin), mesh));
-    read(&room, &request, Priority::Live, |it| it.room.present().require_full_access(it.name))
+    read(&room, &request, Priority::Live, |it| it.room.present().require_gossip_access(it.name))
         .await?;
     let (permit, mesh) = mesh.ok_or(MatrixError::not_found("no mesh for this room"))?;
     Ok(mesh.accept(permit, request.upgrade))

@@ -123,7 +123,10 @@ impl Disputes {
         // Many newcomers meet the same liar at once, and one proof serves them all.
         let lock = usize::from(Hash::of(&[accused.as_bytes()]).0[0]) % LOCKS;
         let _turn = timeout(Timers::DEFAULT.dispute_turn, self.locks[lock].lock()).await;
-        if let Some(proof) = self.convictions().proof_against(&accused).await? {
+        // A proof shows events, so one from another room is not for those who may read this one.
+        if let Some(proof) = self.convictions().proof_against(&accused).await?
+            && room_of_fraud(&proof).is_ok_and(|it| it.create == room.create().id())
+        {
             return Ok(proof);
         }
         self.budget.lock().begin(now().time, &accused).map_err(|declined| match declined {

@@ -342,12 +342,14 @@ impl<L: Log> Room<L> {
     /// Whether the event at a position is a ban, a kick, an ACL, a join rule or power levels, and
     /// is an entry of `state`.
     pub fn is_restriction_in(&mut self, state: StateId, position: Position) -> bool {
-        let (event, history) = (position.event(), &self.dag.history);
-        let Some(key) = history.key_at(event) else { return false };
-        self.effect_at(position) == crate::Effect::Restricts && {
-            let state = self.snapshot(state);
-            self.dag.history.get(state, key) == Some(event)
-        }
+        self.effect_at(position) == crate::Effect::Restricts && self.is_entry_of(state, position)
+    }
+
+    /// Whether the event at a position is an entry of `state`.
+    pub fn is_entry_of(&mut self, state: StateId, position: Position) -> bool {
+        let Some(key) = self.dag.history.key_at(position.event()) else { return false };
+        let state = self.snapshot(state);
+        self.dag.history.get(state, key) == Some(position.event())
     }
 
     /// A whole state, in the order of type and state key.

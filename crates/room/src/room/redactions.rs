@@ -94,6 +94,11 @@ impl<L: Log> Room<L> {
         self.dag.redacted.contains(&position.event())
     }
 
+    /// The positions of all such events from `first` on, in order.
+    pub fn lacking_content_from(&self, first: Position) -> impl Iterator<Item = Position> {
+        self.dag.redacted.range(first.event()..).map(|&event| Position::of(event))
+    }
+
     /// Whether inserting `pdu` would replace a redacted copy that the room holds.
     pub fn is_better_copy(&mut self, pdu: &Pdu) -> Result<bool, RoomError> {
         let id = pdu.id();

@@ -3,7 +3,7 @@
 //! Nothing here changes a verdict, a state or a seal. It lets a server obey a ban from the moment
 //! that it holds it, without paying for the merge of the branch that the ban is on.
 
-use hashbrown::HashMap;
+use hashbrown::{HashMap, HashSet};
 use roomstate_event::Pdu;
 use roomstate_resolve::{Event, History, Snapshot, StateId, Verdict, World, power_order};
 use roomstate_rules::{AuthFields, Key, Membership, check};
@@ -12,6 +12,8 @@ use crate::{Log, Position, Room};
 
 /// The type of the state event that lists the servers which may take part.
 pub const SERVER_ACL: &str = "m.room.server_acl";
+/// How many merged power levels a replay goes back through.
+const MAX_REWOUND_LEVELS: usize = 1024;
 
 /// What an event does to the state.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -45,6 +47,88 @@ impl Restrictions {
     fn entry(&self, history: &History, state: Snapshot, key: Key) -> Option<Event> {
         self.entries.get(&key).copied().or_else(|| history.get(state, key))
     }
+
+    /// Adds what has passed only in another replay. No ban is lifted by that.
+    fn add(&mut self, history: &History, other: Self) {
+        let known = HashSet::<_>::from_iter(self.passed.iter().copied());
+        for position in other.passed.into_iter().filter(|it| !known.contains(it)) {
+            self.passed.push(position);
+            let Some(key) = history.key_at(position.event()) else { continue };
+            if !self.entries.get(&key).is_some_and(|&entry| is_ban(history, entry)) {
+                self.entries.insert(key, position.event());
+            }
+        }
+    }
+}
+
+/// Where a replay begins.
+struct Replay {
+    state: Snapshot,
+    /// The power levels to begin with, if they are not those of the state.
+    first_levels: Option<Option<Event>>,
+    /// The merged power levels since then, which take their turn among the unmerged events.
+    merged_levels: Vec<Event>,
+}
+
+impl Replay {
+    fn over(state: Snapshot) -> Self {
+        Self { state, first_levels: None, merged_levels: Vec::new() }
+    }
+
+    /// Begins at the oldest merged power levels that a candidate builds on, as the merge will.
+    fn rewound(
+        history: &History,
+        state: Snapshot,
+        candidates: &[Event],
+        is_merged: &impl Fn(Event) -> bool,
+    ) -> Self {
+        let levels_of = |event: &Event| cited(history, *event, Key::POWER_LEVELS);
+        let built_on = candidates.iter().map(levels_of).filter(|it| it.is_none_or(is_merged));
+        let Some(oldest) = built_on.min() else { return Self::over(state) };
+        let line = std::iter::successors(history.get(state, Key::POWER_LEVELS), levels_of);
+        let merged_levels =
+            Vec::from_iter(line.take_while(|&it| Some(it) > oldest).take(MAX_REWOUND_LEVELS));
+        Self { state, first_levels: merged_levels.last().map(levels_of), merged_levels }
+    }
+
+    fn run(
+        &self,
+        history: &mut History,
+        candidates: &[Event],
+        is_merged: &impl Fn(Event) -> bool,
+    ) -> Restrictions {
+        let events = candidates.iter().chain(&self.merged_levels).copied();
+        let is_conflicted = |cited| !is_merged(cited) || self.merged_levels.contains(&cited);
+        let Ok(order) = power_order(history, events, is_conflicted);
+        let mut replayed = Restrictions::default();
+        for event in order.into_iter().filter(|&it| effect(history, it) == Effect::Restricts) {
+            let auth_fields = history.auth_fields_at(event);
+            let mut lookup = |key| {
+                let entry = self.entry(history, &replayed, key);
+                // The state's bans have come to terms with a merged event already.
+                let is_banned = entry.is_some_and(|it| is_ban(history, it)) && !is_merged(event);
+                let is_excused = key == auth_fields.sender() && !is_banned;
+                let entry = if is_excused { cited(history, event, key) } else { entry };
+                entry.map(|it| history.auth_fields_at(it))
+            };
+            if let (Ok(()), Some(key)) =
+                (check(history.version(), &auth_fields, &mut lookup), auth_fields.key())
+            {
+                replayed.entries.insert(key, event);
+                replayed.passed.extend((!is_merged(event)).then(|| Position::of(event)));
+            }
+        }
+        replayed
+    }
+
+    fn entry(&self, history: &History, replayed: &Restrictions, key: Key) -> Option<Event> {
+        match self.first_levels {
+            Some(first) if key == Key::POWER_LEVELS => {
+                replayed.entries.get(&key).copied().or(first)
+            }
+            _ => replayed.entry(history, self.state, key),
+        }
+    }
 }
 
 impl<L: Log> Room<L> {
@@ -63,29 +147,15 @@ impl<L: Log> Room<L> {
         is_merged: impl Fn(Position) -> bool,
     ) -> Restrictions {
         let (state, history) = (self.snapshot(state), &mut self.dag.history);
-        let candidates = candidates.iter().map(|&position| position.event());
-        let Ok(order) = power_order(history, candidates, |cited| !is_merged(Position::of(cited)));
-        let mut replayed = Restrictions::default();
-        for event in order.into_iter().filter(|&it| effect(history, it) == Effect::Restricts) {
-            let auth_fields = history.auth_fields_at(event);
-            let mut lookup = |key| {
-                let entry =
-                    replayed.entry(history, state, key).map(|it| history.auth_fields_at(it));
-                let is_banned =
-                    entry.as_ref().and_then(AuthFields::membership) == Some(Membership::Ban);
-                if key != auth_fields.sender() || is_banned {
-                    return entry;
-                }
-                let mut cited = history.auth_of(event).iter();
-                cited
-                    .find(|&&it| history.key_at(it) == Some(key))
-                    .map(|&it| history.auth_fields_at(it))
-            };
-            if let (Ok(()), Some(key)) =
-                (check(history.version(), &auth_fields, &mut lookup), auth_fields.key())
-            {
-                replayed.entries.insert(key, event);
-                replayed.passed.push(Position::of(event));
+        let candidates = Vec::from_iter(candidates.iter().map(|&position| position.event()));
+        let is_merged = |event| is_merged(Position::of(event));
+        let mut replayed = Replay::over(state).run(history, &candidates, &is_merged);
+        if replayed.passed.len() < candidates.len() {
+            // Unmerged power levels have come last there, but the merge may put them before merged ones.
+            let rewound = Replay::rewound(history, state, &candidates, &is_merged);
+            if !rewound.merged_levels.is_empty() {
+                let more = rewound.run(history, &candidates, &is_merged);
+                replayed.add(history, more);
             }
         }
         replayed
@@ -156,6 +226,15 @@ fn effect(history: &History, event: Event) -> Effect {
     }
 }
 
+fn is_ban(history: &History, event: Event) -> bool {
+    history.auth_fields_at(event).membership() == Some(Membership::Ban)
+}
+
+/// The auth event with this key that an event cites.
+fn cited(history: &History, event: Event, key: Key) -> Option<Event> {
+    history.auth_of(event).iter().copied().find(|&it| history.key_at(it) == Some(key))
+}
+
 /// The verdict on the last of `events`, when each before it that passes is added to the state.
 fn check_last(
     history: &History,
@@ -169,7 +248,10 @@ fn check_last(
                 Some(&auth_fields) => Some(auth_fields.clone()),
                 None => entry(key).map(|it| history.auth_fields_at(it)),
             };
-        verdict = check(history.version(), event, &mut lookup);
+        // Rule 5.3.1 passes a creator's first join in any state, and the creator can make another.
+        let has_membership = event.key().and_then(&mut lookup).is_some();
+        let judged = if has_membership { &event.as_later_event() } else { event };
+        verdict = check(history.version(), judged, &mut lookup);
         added.extend(verdict.is_ok().then_some(event));
     }
     verdict

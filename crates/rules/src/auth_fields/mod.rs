@@ -95,6 +95,16 @@ impl AuthFields {
         }
     }
 
+    /// The same event as if it had other `prev_events` than the create event alone. Rule 5.3.1 then
+    /// does not take it for the creator's first join.
+    pub fn as_later_event(&self) -> AuthFields {
+        let Repr::Plain(facts @ Facts { kind: Kind::Member(change), .. }) = self.0 else {
+            return self.clone();
+        };
+        let kind = Kind::Member(MemberChange { follows_create: false, ..change });
+        AuthFields(Repr::Plain(Facts { kind, ..facts }))
+    }
+
     /// The auth events selection: every key that the event may cite and that [`check`] may read,
     /// each once, the create event included.
     ///

@@ -42,6 +42,10 @@ pub(super) struct Entry {
     /// That event.
     #[schema(value_type = Option<Object>)]
     event: Option<Box<RawValue>>,
+    /// Present and true if that is a redacted copy, whose content says nothing about the room.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    #[schema(value_type = Option<bool>)]
+    redacted: bool,
     /// The proof of either, under `state_hash`: a chunk in base64.
     proof: String,
 }
@@ -71,6 +75,10 @@ pub(super) struct Page {
     #[serde(skip_serializing_if = "Vec::is_empty")]
     #[schema(value_type = Option<Vec<String>>)]
     contradicted_events: Vec<EventId>,
+    /// Those of the page's events that are redacted copies, if `events` or `proof` has them.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    #[schema(value_type = Option<Vec<String>>)]
+    redacted_events: Vec<EventId>,
     /// The bits with which the paths of this page's entries begin.
     range: String,
     /// The chunk of that range, in base64.
@@ -103,7 +111,7 @@ pub(super) async fn one(
         let range = Range::entry(&r#type, &state_key);
         let (answer, _, mut chunk) =
             super::member::chunk(&member, &place, &wishes, |_| range).await?;
-        let event = chunk.events.pop().map(|event| (event.id(), event.to_json()));
+        let event = chunk.events.pop().map(|event| (event.to_json(), event));
         return Entry::new(answer, (r#type, state_key), event, &chunk.proof);
     }
     let place = place.resolve(&server, &room_id).await?;
@@ -115,7 +123,7 @@ pub(super) async fn one(
         Ok((Resolved::new(room, &place)?, event, room.prove_entry(state, &r#type, &state_key)?))
     };
     let (answer, event, proof) = room.run(Priority::Live, job).await?;
-    let event = event.map(|event| (event.id(), room.keys().json_with_mark(&event)));
+    let event = event.map(|event| (room.keys().json_with_mark(&event), event));
     Entry::new(answer.certified(&server, &room, wishes).await?, name, event, &proof)
 }
 
@@ -123,12 +131,21 @@ impl Entry {
     fn new(
         answer: Resolved,
         (r#type, state_key): (String, String),
-        event: Option<(EventId, String)>,
+        event: Option<(String, Pdu)>,
         proof: &[u8],
     ) -> Result<Json<Self>, MatrixError> {
-        let (entry, json) = event.unzip();
+        let (json, pdu) = event.unzip();
+        let (entry, redacted) = (pdu.as_ref().map(Pdu::id), pdu.is_some_and(|it| !it.is_whole()));
         let event = json.map(RawValue::from_string).transpose().map_err(MatrixError::internal)?;
-        Ok(Json(Self { answer, r#type, state_key, entry, event, proof: padded_base64(proof) }))
+        Ok(Json(Self {
+            answer,
+            r#type,
+            state_key,
+            entry,
+            event,
+            redacted,
+            proof: padded_base64(proof),
+        }))
     }
 }
 
@@ -212,7 +229,9 @@ impl PageWishes {
             |it: &Pdu| (it.event_type().into(), it.state_key().unwrap_or("").into(), it.id());
         let next =
             |from| format!("{same_state}&from={from}&events={with_events}&proof={with_proof}");
+        let redacted = events.iter().filter(|it| (with_events || with_proof) && !it.is_whole());
         Ok(Json(Page {
+            redacted_events: redacted.map(Pdu::id).collect(),
             contradicted_events: Vec::new(),
             state: events.iter().map(entry).collect(),
             events: with_events.then(|| events.iter().map(raw_json).collect()).transpose()?,

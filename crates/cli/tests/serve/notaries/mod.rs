@@ -8,6 +8,7 @@ use std::process::Command;
 
 use roomstate_event::{Keys, Pdu, RoomVersion, SigningKey, Template};
 use roomstate_federation::{KeyDocument, RetiredKey, escape, now_ms};
+use roomstate_store::Store;
 use serde_json::json;
 
 use self::cast::*;
@@ -385,6 +386,48 @@ fn an_expired_key_authenticates_no_request_until_its_server_renews_it() {
             server.stranger.ask(server.push(&nodes[0], &[])),
             Err("401 M_UNAUTHORIZED".into())
         );
+    }
+    server.show(EVERYBODY, 0);
+    eventually(|| server.stranger.ask(server.push(&nodes[0], &[])).is_ok());
+}
+
+#[test]
+fn our_note_covers_no_event_that_a_notary_has_forged_in_our_name() {
+    let (node, notary) = (Node::new().started(), Scripted::honest());
+    let forged = [SigningKey::from_seed(&node.name, KEY_ID, [9; 32])];
+    let vouched = document(&forged[0]).countersigned(&notary.key(0)).unwrap();
+    notary.script.lock().unwrap().vouched = vec![vouched];
+    let events = room_of_forgeries(&notary.key(0), RoomVersion::V12, &forged);
+    node.save(&events);
+    eventually(|| node.state_at(&events[3]).json["status"] == "accepted");
+    let path = format!("/_roomstate/v1/note/{}", escape(events[0].room_id()));
+    let mut note = Err(String::new());
+    eventually(|| {
+        note = notary.stranger.ask(notary.client(0).get(&node.name, path.clone()));
+        note.is_ok()
+    });
+    assert_eq!(note.unwrap()["events"], json!([]));
+}
+
+#[test]
+fn a_key_from_a_backup_counts_for_events_and_signs_no_request_once_it_has_expired() {
+    let (mut nodes, server) = (nodes(1), Scripted::new());
+    let (key, mut keys) = (server.key(0), Keys::default());
+    let expired = KeyDocument::publishing(&key, &[], 1).unwrap();
+    server.script.lock().unwrap().shown.insert(EVERYBODY.into(), expired);
+    keys.insert(&server.name, KEY_ID, key.verifying_key());
+    nodes[0].kill();
+    let store = Store::open(&nodes[0].path("data"), None, |_| ()).unwrap();
+    let (folder, json) = (&store.folder, keys.to_json().into_bytes());
+    for (file, bytes) in [folder.restored_keys_checksum(&json), (folder.restored_keys(), json)] {
+        fs::write(file, bytes).unwrap();
+    }
+    drop(store);
+    for _ in 0..2 {
+        restart(&mut nodes[0]);
+        assert!(nodes[0].get("/_roomstate/v1/keys").json[&server.name].is_object());
+        let answer = server.stranger.ask(server.push(&nodes[0], &[]));
+        assert_eq!(answer, Err("401 M_UNAUTHORIZED".into()));
     }
     server.show(EVERYBODY, 0);
     eventually(|| server.stranger.ask(server.push(&nodes[0], &[])).is_ok());

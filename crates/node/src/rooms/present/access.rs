@@ -5,7 +5,7 @@
 
 use std::collections::HashSet;
 
-use roomstate_event::{EventId, Pdu, ServerName, json};
+use roomstate_event::{EventId, Pdu, ServerName, json, server_of};
 use roomstate_protocol::parents::{Effect, Position};
 use roomstate_room::{Membership, Room, SERVER_ACL, StateId};
 use roomstate_store::Database;
@@ -15,6 +15,7 @@ use crate::{JobError, Standing};
 
 const MEMBER: &str = "m.room.member";
 const VISIBILITY: &str = "m.room.history_visibility";
+const WORLD_READABLE: &str = "world_readable";
 /// How many unmerged invites and joins one event may rest on.
 const MAX_UNMERGED_ENTRIES: usize = 64;
 /// How many of a server's unmerged joins are tried, newest first.
@@ -25,6 +26,9 @@ const MAX_JOINS_TRIED: usize = 8;
 pub enum Access {
     /// All of it.
     Whole,
+    /// The server is not in the room, which is world-readable. Messages from when it was not come
+    /// redacted.
+    WorldReadable,
     /// The server has been removed. It may read these events and their ancestors.
     UpTo(Vec<EventId>),
     /// Nothing.
@@ -100,31 +104,60 @@ impl Present<'_> {
 
     /// Whether a server has a joined user, or an unmerged join that would pass.
     pub fn is_in_room(&mut self, server: &str) -> Result<bool, JobError> {
+        let leaves = self.unmerged_leaves(server)?;
         let (view, room) = self.view()?;
-        if room.keeps_joined_member(view.state, &view.restrictions, server) {
+        if leaves.is_empty() && room.keeps_joined_member(view.state, &view.restrictions, server) {
             return Ok(true);
         }
-        for join in unmerged_joins(view, room, server) {
-            let join = self.room.event_at(join)?;
-            match self.check(&join) {
-                Err(JobError::Forbidden(_)) => {}
-                outcome => return outcome.map(|()| true),
+        let merged =
+            if leaves.is_empty() { Vec::new() } else { room.memberships_of(view.state, server) };
+        let unmerged = unmerged_joins(view, room, server);
+        for membership in merged.into_iter().chain(unmerged) {
+            if self.is_join_in_force(membership, &leaves)? {
+                return Ok(true);
             }
         }
         Ok(false)
     }
 
+    /// Whether a user is joined in the state of the chosen parents, and nothing unmerged ends that.
+    pub fn is_joined(&mut self, user: &str) -> Result<bool, JobError> {
+        let leaves = self.unmerged_leaves(server_of(user).unwrap_or_default())?;
+        let (view, room) = self.view()?;
+        let entry = room.get(view.state, MEMBER, user).and_then(|id| room.position(&id));
+        entry.map_or(Ok(false), |entry| self.is_join_in_force(entry, &leaves))
+    }
+
+    /// Whether an entry of the chosen parents' state, or an unmerged event, is a join that holds.
+    fn is_join_in_force(&mut self, join: Position, leaves: &[Position]) -> Result<bool, JobError> {
+        if self.room.effect_at(join) != Effect::Joins || self.leave_after(join, leaves)?.is_some() {
+            return Ok(false);
+        }
+        let (view, room) = self.view()?;
+        if view.merged.contains(join) {
+            return Ok(room.restricted_by(&view.restrictions, join).is_none());
+        }
+        let join = self.room.event_at(join)?;
+        match self.check(&join) {
+            Err(JobError::Forbidden(_)) => Ok(false),
+            outcome => outcome.map(|()| true),
+        }
+    }
+
+    /// The event of this type with an empty state key: that of the chosen parents' state, and then
+    /// the restriction that has taken its place, if one has. A right needs both.
+    pub fn settings(&mut self, event_type: &str) -> Result<Vec<Pdu>, JobError> {
+        let (view, room) = self.view()?;
+        let merged = room.get(view.state, event_type, "").and_then(|id| room.position(&id));
+        let unmerged = merged.and_then(|it| room.restricted_by(&view.restrictions, it));
+        merged.into_iter().chain(unmerged).map(|it| Ok(room.event_at(it)?)).collect()
+    }
+
     /// Whether anyone may join.
     pub fn is_public(&mut self) -> Result<bool, JobError> {
-        let (view, room) = self.view()?;
-        let rules = room.get(view.state, "m.room.join_rules", "");
-        let Some(rules) = rules.and_then(|id| room.position(&id)) else { return Ok(false) };
-        for rules in [rules].into_iter().chain(room.restricted_by(&view.restrictions, rules)) {
-            if json::get(room.event_at(rules)?.content(), "join_rule") != Some(r#""public""#) {
-                return Ok(false);
-            }
-        }
-        Ok(true)
+        let rules = self.settings("m.room.join_rules")?;
+        let is_public = |it: &Pdu| json::get(it.content(), "join_rule") == Some(r#""public""#);
+        Ok(!rules.is_empty() && rules.iter().all(is_public))
     }
 
     /// Whether a user of the server has ever joined or been banned. Any member can invite one, or
@@ -209,12 +242,10 @@ impl Present<'_> {
             return Ok(access.clone());
         }
         let denying_acl = self.denying_acl(server)?;
-        let is_admitted = denying_acl.is_none()
-            && (self.is_in_room(server)? || visibility(self.room, state)? == "world_readable");
-        let access = if is_admitted {
-            Access::Whole
-        } else {
-            self.access_after_removal(server, denying_acl)?
+        let access = match denying_acl {
+            None if self.is_in_room(server)? => Access::Whole,
+            None if visibility(self.room, state)? == WORLD_READABLE => Access::WorldReadable,
+            _ => self.access_after_removal(server, denying_acl)?,
         };
         self.view()?.0.last_access = Some((server.to_owned(), events, access.clone()));
         Ok(access)
@@ -223,11 +254,20 @@ impl Present<'_> {
     /// Refuses a server unless it may read the whole room.
     pub fn require_full_access(&mut self, server: &str) -> Result<(), JobError> {
         match self.access(server)? {
-            Access::Whole => Ok(()),
+            Access::Whole | Access::WorldReadable => Ok(()),
             Access::UpTo(tips) => {
                 Err(JobError::Removed { refusal: self.refusal(server).into(), up_to: tips })
             }
             Access::None => Err(self.refusal(server)),
+        }
+    }
+
+    /// Refuses a server unless it may have a gossip link, which shows every event whole. One that
+    /// only looks on at a world-readable room may not.
+    pub fn require_gossip_access(&mut self, server: &str) -> Result<(), JobError> {
+        match self.access(server)? {
+            Access::WorldReadable => Err(self.refusal(server)),
+            _ => self.require_full_access(server),
         }
     }
 
@@ -248,7 +288,7 @@ impl Present<'_> {
     /// Whether a server may read an event.
     pub fn may_read(&mut self, server: &str, id: &EventId) -> Result<bool, JobError> {
         Ok(match (self.access(server)?, self.room.position(id)) {
-            (Access::Whole, _) => true,
+            (Access::Whole | Access::WorldReadable, _) => true,
             (Access::UpTo(tips), Some(event)) => {
                 self.memory.readers.is_below(self.room, tips, event)
             }
@@ -264,17 +304,33 @@ impl Present<'_> {
             return Ok(None);
         }
         let Some(event) = self.room.event(id)? else { return Ok(None) };
-        if event.state_key().is_some()
-            || self.context.settings.is_replica(server)
-            || !self.was_ever_hidden()?
-        {
+        if event.state_key().is_some() || self.sees_all_messages(server)? {
             return Ok(Some(event));
         }
         // Who may see a waiting message is not known yet, and a redacted copy would be kept.
         let Ok(state) = self.room.state_before(id) else { return Ok(None) };
-        let is_visible =
-            self.room.has_joined_member(state, server) || !hides(&visibility(self.room, state)?);
+        let is_visible = self.room.has_joined_member(state, server)
+            || match visibility(self.room, state)?.as_str() {
+                WORLD_READABLE => true,
+                other => !hides(other) && self.access(server)? != Access::WorldReadable,
+            };
         Ok(Some(if is_visible { event } else { event.redacted() }))
+    }
+
+    /// Whether the history visibility lets other servers keep an event's content from this one.
+    pub fn is_hidden_from_us(&mut self, event: Position) -> Result<bool, JobError> {
+        if self.room.key_at(event).is_some() || !self.was_ever_hidden()? {
+            return Ok(false);
+        }
+        let state = self.room.state_before(&self.room.id_at(event))?;
+        Ok(!self.room.has_joined_member(state, &self.context.settings.name)
+            && hides(&visibility(self.room, state)?))
+    }
+
+    /// Whether a server gets every message whole that it may read at all.
+    pub fn sees_all_messages(&mut self, server: &str) -> Result<bool, JobError> {
+        Ok(self.context.settings.is_replica(server)
+            || !self.was_ever_hidden()? && self.access(server)? != Access::WorldReadable)
     }
 
     /// A number that changes whenever a server may have lost its access.
@@ -297,7 +353,7 @@ impl Present<'_> {
 
     /// Whether any event has tried to hide history. If none has, no old state needs to be recalled,
     /// which costs far more than reading an event.
-    pub fn was_ever_hidden(&mut self) -> Result<bool, JobError> {
+    fn was_ever_hidden(&mut self) -> Result<bool, JobError> {
         let visibility = &mut self.memory.visibility;
         for position in
             self.room.positions_of(VISIBILITY, "", visibility.searched.until(self.room.end()))

@@ -7,6 +7,8 @@ mod access;
 mod acl;
 mod draft;
 mod graph;
+mod late_removals;
+mod leaves;
 mod losses;
 mod removal;
 
@@ -63,6 +65,8 @@ pub(super) struct PresentMemory {
     /// For some servers, how far the log has been searched for a user of theirs, and with what result.
     past_users: HashMap<String, (Position, bool)>,
     visibility: access::VisibilityHistory,
+    late_removals: late_removals::LateRemovals,
+    leaves: leaves::Leaves,
     readers: removal::Readers,
 }
 
@@ -107,6 +111,7 @@ impl PresentMemory {
         parents.hold_back(now, &graph, &held_back);
         let view = (!parents.chosen().is_empty()).then(|| View::of(now, &parents, &mut graph).ok());
         Self {
+            leaves: leaves::Leaves::load(room, parents.merged()),
             parents,
             last_replay,
             view: view.flatten(),
@@ -116,6 +121,7 @@ impl PresentMemory {
             acls_made_whole: 0,
             past_users: HashMap::new(),
             visibility: access::VisibilityHistory::default(),
+            late_removals: late_removals::LateRemovals::default(),
             readers: removal::Readers::default(),
         }
     }

@@ -1,5 +1,8 @@
 //! What a server may still read once it has lost its place: the event that removed it, and that
 //! event's ancestors. It needs those to learn that it is out.
+//!
+//! A removed server can still write events, with any parents. So a removal counts only if it is not
+//! [late](super::late_removals).
 
 use std::collections::VecDeque;
 
@@ -52,7 +55,7 @@ impl Present<'_> {
         }
         Ok(match self.access_after_removal(name, denying_acl)? {
             Access::UpTo(events) => events,
-            Access::Whole | Access::None => Vec::new(),
+            Access::Whole | Access::WorldReadable | Access::None => Vec::new(),
         })
     }
 
@@ -66,26 +69,42 @@ impl Present<'_> {
             return Ok(Access::None);
         }
         let first_acl = denying_acl.map(|acl| self.first_denying_acl(server, acl)).transpose()?;
-        let (view, room) = self.view()?;
-        let by_merge: Vec<EventId> = read(room, REMOVED_TABLE, server)?;
-        let mut tips: Vec<_> = by_merge.iter().filter_map(|id| room.position(id)).collect();
+        let by_merge: Vec<EventId> = read(self.room, REMOVED_TABLE, server)?;
+        let mut tips: Vec<_> = by_merge.iter().filter_map(|id| self.room.position(id)).collect();
+        let first_merge = tips.iter().min().copied();
         // Whatever became of its users after the ACL does not let it read on.
-        let end = first_acl.unwrap_or(room.end());
+        let end = first_acl.unwrap_or(self.room.end());
         tips.retain(|&tip| tip < end);
+        let (leaves, (view, room)) = (self.unmerged_leaves(server)?, self.view()?);
         for entry in room.memberships_of(view.state, server) {
-            let restriction = room.restricted_by(&view.restrictions, entry).filter(|&it| it < end);
-            tips.extend(match last_join(room, entry, end) {
+            tips.extend(match last_join(self.room, entry, end) {
                 Some((_, Some(removal))) => Some(removal),
-                Some((join, None)) => {
-                    restriction.map(|it| first_since(room, it, join)).or(first_acl)
-                }
+                Some((join, None)) => self.unmerged_end((entry, join), &leaves, end)?.or(first_acl),
                 None => None,
             });
         }
-        tips.sort_unstable_by(|a, b| b.cmp(a));
-        tips.dedup();
-        tips.truncate(MAX_TIPS);
+        keep_newest(&mut tips);
+        let late = &mut self.memory.late_removals;
+        let in_time = |tip| match Some(tip) == first_acl {
+            true => Some(tip),
+            false => late.stand_in(self.room, server, first_merge, tip),
+        };
+        let mut tips = Vec::from_iter(tips.into_iter().filter_map(in_time));
+        keep_newest(&mut tips);
         Ok(if tips.is_empty() { Access::None } else { Access::UpTo(self.ids(&tips)) })
+    }
+
+    /// The first unmerged event before `end` that ends a user's last join. `entry` is that user's.
+    fn unmerged_end(
+        &mut self,
+        (entry, join): (Position, Position),
+        leaves: &[Position],
+        end: Position,
+    ) -> Result<Option<Position>, JobError> {
+        let (leave, (view, room)) = (self.leave_after(join, leaves)?, self.view()?);
+        let restriction = room.restricted_by(&view.restrictions, entry).filter(|&it| it < end);
+        let restriction = restriction.map(|it| first_since(room, it, join));
+        Ok(restriction.into_iter().chain(leave.filter(|&it| it < end)).min())
     }
 
     /// The first of an unbroken line of ACLs that deny the server, which ends in `acl`.
@@ -98,6 +117,12 @@ impl Present<'_> {
         }
         Ok(acl)
     }
+}
+
+fn keep_newest(tips: &mut Vec<Position>) {
+    tips.sort_unstable_by(|a, b| b.cmp(a));
+    tips.dedup();
+    tips.truncate(MAX_TIPS);
 }
 
 /// A membership event and the earlier ones of its user, each replaced by the one before it.

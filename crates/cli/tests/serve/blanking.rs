@@ -1,0 +1,127 @@
+//! A copy without content is marked, and is fetched whole from somebody else.
+
+use std::process::Command;
+
+use axum::response::IntoResponse;
+use roomstate_certificate::chunk::{self, Range};
+use roomstate_certificate::{At, RoomRef};
+use roomstate_event::codec::Write;
+use roomstate_event::{EventId, Pdu};
+use roomstate_node::{LiveRoom, Priority};
+use roomstate_protocol::feed::wire::ChunksRequest;
+use serde_json::{Value, json};
+
+use crate::abusing::export;
+use crate::federating::import;
+use crate::harness::{BINARY, Node, eventually};
+use crate::rogue::{Cast, Rogue, room_of};
+use crate::scene::Scene;
+
+const ENCRYPTION: &str = "m.room.encryption";
+
+/// From now on, the rogue's proofs of entries have redacted copies.
+fn blank_all_entries(rogue: &Rogue) {
+    let room = rogue.server().rooms().remove(0);
+    rogue.on("chunks", move |exchange| {
+        let ChunksRequest { at, ranges } = serde_json::from_slice(&exchange.asked.body).unwrap();
+        let (room, subject) = (room.clone(), RoomRef::of(room.create()));
+        let pack = move |room: &mut LiveRoom| {
+            let (state, mut out) = (room.state_at(&At::from(at))?, Vec::new());
+            for range in ranges.iter().map(|bits| bits.parse::<Range>().unwrap()) {
+                let honest = room.chunk(state, range)?.unwrap();
+                let events =
+                    chunk::check(&honest, &subject, room.state_hash(state), range).unwrap();
+                let blanks = events.iter().map(Pdu::redacted).collect();
+                out.put_bytes(&chunk::repack(&honest, blanks).unwrap());
+            }
+            Ok(out)
+        };
+        async move { room.run(Priority::Live, pack).await.unwrap_or_default().into_response() }
+    });
+}
+
+#[test]
+fn a_member_takes_the_content_of_an_entry_from_a_witness_when_its_feeder_blanks_it() {
+    let cast = Cast::new(room_of(20), 2, &[None]);
+    let (rogue, content) = (&cast.rogues[0], json!({"algorithm": "m.megolm.v1.aes-sha2"}));
+    let id = cast.set_state(ENCRYPTION, content.clone());
+    blank_all_entries(rogue);
+    let member = cast.newcomer(&[&rogue.name, &cast.honest[0].name, &cast.honest[1].name], 2);
+    cast.join(&member, &[&rogue.name], "verified");
+    let entry = || member.get(&cast.path(&format!("entry?type={ENCRYPTION}"))).json;
+    eventually(|| entry()["entry"] == json!(id));
+    assert!(!rogue.script.asked("chunks").is_empty());
+    let entry = entry();
+    assert_eq!((&entry["event"]["content"], &entry["redacted"]), (&content, &Value::Null));
+    crate::members::assert_verifies(
+        &member,
+        &[&rogue.name, &cast.honest[0].name, &cast.honest[1].name],
+        &entry,
+    );
+}
+
+/// What `verify` prints about an answer on the `history` basis.
+fn verify(node: &Node, answer: &Value) -> Value {
+    let history = node.get(answer["history"].as_str().unwrap()).bytes;
+    let keys = node.get("/_roomstate/v1/keys").bytes;
+    for (name, bytes) in
+        [("history", history), ("keys", keys), ("answer", answer.to_string().into())]
+    {
+        std::fs::write(node.path(name), bytes).unwrap();
+    }
+    let mut command = Command::new(BINARY);
+    command
+        .args(["verify", "history", "--answer", "answer", "--keys", "keys", "--json", "--after"]);
+    let output =
+        command.arg(answer["heads"][0].as_str().unwrap()).current_dir(node.path("")).output();
+    serde_json::from_slice(&output.unwrap().stdout).unwrap_or_default()
+}
+
+#[test]
+fn an_entry_without_content_is_marked_by_the_server_and_by_verify() {
+    let scene = Scene::new(1);
+    let (node, admin) = (&scene.residents[0], scene.add_player());
+    scene.set_power(0, json!({&admin.user: 100}));
+    let mut sketch = scene.sketch(0);
+    let id =
+        sketch.write(&admin, &[sketch.head()], (ENCRYPTION, Some("")), json!({"algorithm": "a"}));
+    import(node, &[sketch.take_unsent()[0].redacted()]);
+
+    let entry = node.get(&scene.path(&format!("entry?type={ENCRYPTION}"))).json;
+    assert_eq!(entry["redacted"], true);
+    let mut page = node.get(&scene.path("entries?events=true&proof=true")).json;
+    assert_eq!(page.as_object_mut().unwrap().remove("redacted_events"), Some(json!([id])));
+    assert_eq!(verify(node, &page)["redacted_events"], json!([id]));
+    page["redacted_events"] = json!([]);
+    assert_eq!(verify(node, &page), Value::Null);
+}
+
+fn is_whole(node: &Node, scene: &Scene, id: EventId) -> bool {
+    export(node, &scene.room_id).iter().any(|it| it.id() == id && it.is_whole())
+}
+
+#[test]
+fn hidden_history_does_not_keep_a_blank_message_from_being_fetched() {
+    let mut scene = Scene::new(1);
+    let player = scene.add_player();
+    scene.send(0, "m.room.history_visibility", Some(""), json!({"history_visibility": "joined"}));
+    let mut sketch = scene.sketch(0);
+    let say = |sketch: &mut crate::scene::Sketch, parent| {
+        sketch.write(&player, &[parent], ("m.room.message", None), json!({"body": "Hi"}))
+    };
+    (0..8000).fold(sketch.head(), |last, _| say(&mut sketch, last));
+    scene.deliver(0, &mut sketch);
+    scene.add_resident(0);
+    scene.converge();
+
+    let mut sketch = scene.sketch(0);
+    let ids = [(); 2].map(|()| {
+        let head = sketch.head();
+        say(&mut sketch, head)
+    });
+    let events = sketch.take_unsent();
+    import(&scene.residents[1], &Vec::from_iter(events.iter().map(Pdu::redacted)));
+    scene.converge();
+    scene.residents[0].save(&events);
+    eventually(|| ids.iter().all(|id| is_whole(&scene.residents[1], &scene, *id)));
+}

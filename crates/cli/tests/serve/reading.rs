@@ -1,0 +1,276 @@
+//! A server reads nothing from after it has lost its place, whatever it writes.
+
+use axum::Router;
+use roomstate_certificate::{Claim, Hash, Link, Statement};
+use roomstate_event::{EventId, Pdu, Template};
+use roomstate_federation::{escape, now_ms};
+use serde_json::json;
+
+use crate::federating::import;
+use crate::harness::{Node, room_path};
+use crate::scene::{MEMBER, POWER_LEVELS, Player, Scene, Sketch};
+use crate::strangers::Stranger;
+
+const VISIBILITY: &str = "m.room.history_visibility";
+/// So many events make a branch far, so that a quiet room does not merge it.
+const FAR: usize = 1100;
+
+/// A membership event of a player's server, with whatever auth events it likes.
+fn forge(
+    scene: &Scene,
+    (player, user): (&Player, &str),
+    membership: &str,
+    [prev_events, auth_events]: [&[EventId]; 2],
+) -> Pdu {
+    let template = Template {
+        room_id: scene.room_id.clone(),
+        sender: user.into(),
+        event_type: MEMBER.into(),
+        state_key: Some(user.into()),
+        content: json!({"membership": membership}).to_string(),
+        prev_events: prev_events.into(),
+        auth_events: auth_events.into(),
+        depth: 1,
+        origin_server_ts: now_ms() + 1000,
+    };
+    let version = scene.sketch(0).room.version();
+    template.build(version).unwrap().sign(player.server.client.signing_key())
+}
+
+fn entry(scene: &Scene, event_type: &str, state_key: &str) -> EventId {
+    let path = scene.path(&format!("entry?type={event_type}&state_key={state_key}&inline=false"));
+    serde_json::from_value(scene.residents[0].get(&path).json["entry"].take()).unwrap()
+}
+
+/// Checks that a player gets its removal and not the secret, also after a restart.
+#[track_caller]
+fn assert_reads_up_to(scene: &mut Scene, player: &Player, removal: EventId, secret: EventId) {
+    for _ in 0..2 {
+        assert!(!scene.shows(0, player, secret), "it reads the secret");
+        assert!(scene.shows(0, player, removal), "it cannot read its removal");
+        scene.restart_all();
+    }
+}
+
+/// Gives the resident a long branch of an honest player, and returns a copy of the room from before.
+fn move_far_on(scene: &Scene, honest: &Player) -> (Sketch, EventId) {
+    let mut sketch = scene.sketch(0);
+    let fork = sketch.head();
+    sketch.messages(honest, fork, FAR);
+    scene.deliver(0, &mut sketch);
+    (sketch, fork)
+}
+
+#[test]
+fn a_kicked_server_s_backdated_leave_that_cites_its_knock_opens_nothing() {
+    let mut scene = Scene::new(1);
+    let player = scene.add_player();
+    let rules = scene.set_join_rule("knock");
+    let kick = scene.set_membership(0, &player.user, "leave");
+    let (secret, levels) = (scene.say(0), entry(&scene, POWER_LEVELS, ""));
+    let own = (&player, player.user.as_str());
+    let knock = forge(&scene, own, "knock", [&[secret], &[levels, rules, kick]]);
+    let leave = forge(&scene, own, "leave", [&[rules], &[levels, knock.id()]]);
+    import(&scene.residents[0], &[knock, leave.clone()]);
+    assert_eq!(scene.membership(0, &player.user), json!(leave.id()));
+    assert_reads_up_to(&mut scene, &player, kick, secret);
+}
+
+#[test]
+fn a_backdated_join_and_a_leave_that_cites_later_power_levels_open_nothing() {
+    let mut scene = Scene::new(1);
+    let player = scene.add_player();
+    let [public, levels] = ["m.room.join_rules", POWER_LEVELS].map(|it| entry(&scene, it, ""));
+    let ban = scene.set_membership(0, &player.user, "ban");
+    scene.set_join_rule("invite");
+    let secret = scene.say(0);
+    let later_levels = scene.set_power(0, json!({"@secret:example.org": 1}));
+    let other = format!("@other:{}", player.server.name);
+    let join = forge(&scene, (&player, &other), "join", [&[ban], &[levels, public]]);
+    let leave =
+        forge(&scene, (&player, &other), "leave", [&[join.id()], &[later_levels, join.id()]]);
+    import(&scene.residents[0], &[join, leave.clone()]);
+    assert_eq!(scene.membership(0, &other), json!(leave.id()));
+    assert_reads_up_to(&mut scene, &player, ban, secret);
+}
+
+#[test]
+fn a_second_user_that_was_never_let_in_opens_nothing_by_leaving_on_the_present() {
+    let mut scene = Scene::new(1);
+    let player = scene.add_player();
+    let rules = scene.set_join_rule("invite");
+    let ban = scene.set_membership(0, &player.user, "ban");
+    let secret = scene.say(0);
+    let mut sketch = scene.sketch(0);
+    let other = format!("@other:{}", player.server.name);
+    let invite = sketch.set_membership(&player, rules, &other, "invite");
+    let player = Player { user: other, ..player };
+    let join = sketch.set_membership(&player, invite, &player.user, "join");
+    sketch.write(
+        &player,
+        &[join, secret],
+        (MEMBER, Some(&player.user)),
+        json!({"membership": "leave"}),
+    );
+    scene.deliver(0, &mut sketch);
+    assert_reads_up_to(&mut scene, &player, ban, secret);
+}
+
+#[test]
+fn a_leave_that_is_not_merged_ends_a_server_s_reading() {
+    let mut scene = Scene::new(1);
+    let [leaver, honest] = [(); 2].map(|()| scene.add_player());
+    scene.set_join_rule("invite");
+    let (mut sketch, fork) = move_far_on(&scene, &honest);
+    let secret = sketch.head();
+    assert!(scene.shows(0, &leaver, secret));
+    let leave = sketch.set_membership(&leaver, fork, &leaver.user, "leave");
+    scene.deliver(0, &mut sketch);
+    assert_eq!(scene.membership(0, &leaver.user), json!(leave));
+    assert_reads_up_to(&mut scene, &leaver, leave, secret);
+}
+
+#[test]
+fn a_creator_who_has_left_does_not_get_in_by_a_second_first_join() {
+    let (node, server) = (Node::new().started(), Stranger::serving(Router::new()));
+    let creator = Player { user: format!("@creator:{}", server.name), server };
+    let create = Template {
+        sender: creator.user.clone(),
+        event_type: "m.room.create".into(),
+        state_key: Some(String::new()),
+        content: json!({"room_version": "12"}).to_string(),
+        ..Template::default()
+    };
+    let create = create.build(roomstate_event::RoomVersion::V12).unwrap();
+    let create = create.sign(creator.server.client.signing_key());
+    import(&node, std::slice::from_ref(&create));
+    let mut scene = Scene::around(node, create.room_id());
+    scene.converge();
+    let mut sketch = scene.sketch(0);
+    let join = sketch.set_membership(&creator, create.id(), &creator.user, "join");
+    let set_rule = |sketch: &mut Sketch, parent, rule| {
+        sketch.write(
+            &creator,
+            &[parent],
+            ("m.room.join_rules", Some("")),
+            json!({"join_rule": rule}),
+        )
+    };
+    let levels = sketch.write(&creator, &[join], (POWER_LEVELS, Some("")), json!({}));
+    set_rule(&mut sketch, levels, "public");
+    scene.deliver(0, &mut sketch);
+    let (honest, mut sketch) = (scene.add_player(), scene.sketch(0));
+    let head = sketch.head();
+    let closed = set_rule(&mut sketch, head, "invite");
+    let leave = sketch.set_membership(&creator, closed, &creator.user, "leave");
+    let secret = sketch.messages(&honest, leave, FAR);
+    scene.deliver(0, &mut sketch);
+    let content = json!({"membership": "join", "displayname": "again"});
+    sketch.write(&creator, &[create.id()], (MEMBER, Some(&creator.user)), content);
+    scene.deliver(0, &mut sketch);
+    assert_eq!(scene.membership(0, &creator.user), json!(leave));
+    assert_reads_up_to(&mut scene, &creator, leave, secret);
+}
+
+#[test]
+fn a_ban_is_obeyed_although_older_unmerged_power_levels_lack_its_moderator() {
+    let mut scene = Scene::new(1);
+    let [first, second, moderator, hostile] = [(); 4].map(|()| scene.add_player());
+    let mut users = json!({&first.user: 100, &second.user: 100});
+    let fork = scene.set_power(0, users.clone());
+    let mut sketch = scene.sketch(0);
+    sketch.write(&first, &[fork], (POWER_LEVELS, Some("")), json!({"users": users, "invite": 10}));
+    let older_levels = sketch.take_unsent();
+    std::thread::sleep(std::time::Duration::from_millis(2));
+    users[&moderator.user] = json!(50);
+    let promotion =
+        sketch.write(&second, &[fork], (POWER_LEVELS, Some("")), json!({"users": users}));
+    sketch.messages(&second, promotion, FAR);
+    scene.deliver(0, &mut sketch);
+    import(&scene.residents[0], &older_levels);
+    let ban = sketch.set_membership(&moderator, promotion, &hostile.user, "ban");
+    let secret = sketch.messages(&moderator, ban, 1);
+    scene.deliver(0, &mut sketch);
+    assert_eq!(scene.membership(0, &hostile.user), json!(ban));
+    assert_reads_up_to(&mut scene, &hostile, ban, secret);
+
+    // A moderator whose demotion is merged gains nothing by going back in time.
+    let (scene, honest) = (Scene::new(1), &first);
+    let [moderator, victim] = [(); 2].map(|()| scene.add_player());
+    let promotion = scene.set_power(0, json!({&moderator.user: 50}));
+    scene.set_power(0, json!({}));
+    let (mut sketch, _) = move_far_on(&scene, &victim);
+    let last = sketch.head();
+    sketch.set_membership(&moderator, promotion, &victim.user, "ban");
+    scene.deliver(0, &mut sketch);
+    assert!(scene.shows(0, &victim, last) && !scene.shows(0, honest, last));
+}
+
+#[test]
+fn a_room_that_becomes_world_readable_keeps_its_earlier_messages_from_strangers() {
+    let scene = Scene::new(2);
+    let (member, stranger) = (scene.add_player(), Stranger::serving(Router::new()));
+    let private = scene.say(0);
+    scene.send(0, VISIBILITY, Some(""), json!({"history_visibility": "world_readable"}));
+    let public = scene.say(0);
+    let name = &scene.residents[0].name;
+    let reads = |server: &Stranger, id: EventId| {
+        let post = |endpoint| server.client.post(name, scene.remote_path(endpoint));
+        let requests = [
+            server.client.get(name, format!("/_matrix/federation/v1/event/{id}")),
+            post("packed").bytes(id.as_bytes().to_vec()),
+            post("page").json(&json!({"from": [id], "held": [], "heads": [id], "limit": 1})),
+        ];
+        requests.map(|it| server.bytes(it).unwrap().windows(6).any(|it| it == b"secret"))
+    };
+    assert_eq!(reads(&member.server, private), [true; 3]);
+    assert_eq!(reads(&stranger, public), [true; 3]);
+    assert_eq!(reads(&stranger, private), [false; 3]);
+}
+
+/// Whether the resident would authorise a player's join of a room that is restricted to the scene's.
+fn vouches(scene: &Scene, player: &Player) -> impl Fn() -> bool {
+    let node = &scene.residents[0];
+    let room_id = node.create_room(json!({"creator": scene.admin(0), "join_rule": "invite"}));
+    let allow = json!([{"type": "m.room_membership", "room_id": scene.room_id}]);
+    let rules = json!({"join_rule": "restricted", "allow": allow});
+    let event = json!({"sender": scene.admin(0), "type": "m.room.join_rules", "state_key": "", "content": rules});
+    assert_eq!(node.in_room(&room_id, "send", event).status, 200);
+    move || player.server.make_join(node, &room_id, &player.user).is_ok()
+}
+
+#[test]
+fn a_ban_or_a_leave_that_is_not_merged_stops_a_restricted_join() {
+    let scene = Scene::new(1);
+    let [moderator, banned, leaver] = [(); 3].map(|()| scene.add_player());
+    scene.set_power(0, json!({&moderator.user: 50}));
+    let (mut sketch, fork) = move_far_on(&scene, &banned);
+    let vouches = [&banned, &leaver].map(|player| vouches(&scene, player));
+    assert_eq!(vouches.each_ref().map(|it| it()), [true; 2]);
+    sketch.set_membership(&moderator, fork, &banned.user, "ban");
+    sketch.set_membership(&leaver, fork, &leaver.user, "leave");
+    scene.deliver(0, &mut sketch);
+    assert_eq!(vouches.each_ref().map(|it| it()), [false; 2]);
+}
+
+#[test]
+fn a_fraud_proof_is_given_only_in_its_own_room() {
+    let scene = Scene::new(1);
+    let (node, liar, nosy) =
+        (&scene.residents[0], scene.add_player(), Stranger::serving(Router::new()));
+    let other_room = node.create_room(json!({"creator": scene.admin(0)}));
+    let join = nosy.make_join(node, &other_room, &format!("@nosy:{}", nosy.name)).unwrap();
+    nosy.send_join(node, &join, true).unwrap();
+
+    let claim = Claim::Seal(Link { id: entry(&scene, MEMBER, &liar.user), seal: Hash::EMPTY });
+    let lie = Statement { create: EventId::from_bytes([7; 32]), claim };
+    let lie = lie.sign(liar.server.client.signing_key()).to_bytes();
+    let dispute = |server: &Stranger, room_id: &str| {
+        let path = room_path(&escape(room_id).to_string(), "dispute");
+        server.bytes(server.client.post(&node.name, path).bytes(lie.clone()))
+    };
+    let proof = dispute(&liar.server, &scene.room_id);
+    assert!(proof.is_some());
+    assert_ne!(dispute(&nosy, &other_room), proof);
+    assert_eq!(dispute(&liar.server, &scene.room_id), proof);
+}

@@ -1,0 +1,71 @@
+//! Users' own leaves that the chosen parents lack.
+//!
+//! Such a leave is no restriction, since anybody can make one and must not force a merge by that.
+//! But it ends its user's place in the room at once, as a ban does.
+
+use std::collections::HashMap;
+
+use roomstate_event::server_of;
+use roomstate_protocol::parents::{Ancestors, Effect, Position};
+use roomstate_room::{Membership, Room};
+use roomstate_store::Database;
+
+use super::Present;
+use crate::JobError;
+
+/// The leaves that were not merged when the room was loaded, and all since. A new choice of parents
+/// can drop one that is merged.
+pub(super) struct Leaves {
+    searched: Position,
+    by_server: HashMap<String, Vec<Position>>,
+}
+
+impl Leaves {
+    pub fn load(room: &Room<Database>, merged: &Ancestors) -> Self {
+        let mut leaves = Self { searched: room.end(), by_server: HashMap::new() };
+        leaves.note(room, merged.others(room.end()));
+        leaves
+    }
+
+    fn note(&mut self, room: &Room<Database>, events: impl Iterator<Item = Position>) {
+        for event in events.filter(|&it| room.effect_at(it) == Effect::SetsState) {
+            if room.membership_at(event) == Some(Membership::Leave) {
+                let server = server_of(room.sender_at(event)).unwrap_or_default();
+                self.by_server.entry(server.into()).or_default().push(event);
+            }
+        }
+    }
+}
+
+impl Present<'_> {
+    /// The unmerged leaves of a server's users, oldest first.
+    pub(super) fn unmerged_leaves(&mut self, server: &str) -> Result<Vec<Position>, JobError> {
+        let (leaves, end) = (&mut self.memory.leaves, self.room.end());
+        let new = std::mem::replace(&mut leaves.searched, end).until(end);
+        leaves.note(self.room, new);
+        let mut found = leaves.by_server.get(server).cloned().unwrap_or_default();
+        let (view, _) = self.view()?;
+        found.retain(|&leave| !view.merged.contains(leave));
+        Ok(found)
+    }
+
+    /// The first of the `leaves` that ends a join. A later join outlasts a leave that it builds on,
+    /// and in a public room any leave.
+    pub(super) fn leave_after(
+        &mut self,
+        join: Position,
+        leaves: &[Position],
+    ) -> Result<Option<Position>, JobError> {
+        for &leave in leaves {
+            let room = &*self.room;
+            let mut earlier = std::iter::successors(Some(join), |&it| room.replaced_at(it));
+            if room.key_at(leave) == room.key_at(join)
+                && earlier.find(|&it| it <= leave) != Some(leave)
+                && (leave > join || !self.is_public()?)
+            {
+                return Ok(Some(leave));
+            }
+        }
+        Ok(None)
+    }
+}

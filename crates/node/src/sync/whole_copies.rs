@@ -1,0 +1,185 @@
+//! Fetching the content of events that came redacted, although no redaction explains that.
+//!
+//! Anybody who relays an event can redact it, and Synapse redacts even state events when its history
+//! visibility hides them. Each round asks every holder in turn, until one has the content.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
+
+use rand::seq::{IndexedRandom, SliceRandom};
+use roomstate_event::{EventId, ServerName, server_of};
+use roomstate_protocol::Backoff;
+use roomstate_room::Position;
+use tokio::time::sleep;
+
+use super::missing::{ASKED, CONSIDERED, Holder, fetch, holders, some_of};
+use super::room::{MAX_HOLDERS, RoomSync};
+use super::{Syncing, TIMERS};
+use crate::rooms::{join_contacts, role_as_source};
+use crate::{JobError, LiveRoom, Priority};
+
+/// For how many events one job finds out whether the history visibility hides them from us.
+const SORTED_AT_ONCE: usize = 256;
+
+/// The redacted copies whose content other servers would give us.
+#[derive(Default)]
+struct Wanted {
+    searched: Position,
+    /// How often each has been asked for.
+    tries: BTreeMap<Position, u32>,
+}
+
+/// What one round asks for.
+struct Round {
+    ids: Vec<EventId>,
+    /// Whether some of them have never been asked for.
+    has_news: bool,
+    /// Those that are entries of the present state, and for which a whole state is worth reading.
+    entries: Vec<EventId>,
+}
+
+/// Looks at the room only after it has changed, and less often while no whole copy turns up.
+pub(super) async fn keep_fetching(syncing: Syncing, sync: Arc<RoomSync>) {
+    let (mut summary, mut backoff) = (sync.room.watch(), Backoff::new(&TIMERS.whole_copies));
+    let mut has_blanks = true;
+    while has_blanks || summary.changed().await.is_ok() {
+        let pause = backoff.fail(&mut rand::rng());
+        sleep(pause).await;
+        summary.mark_unchanged();
+        let count = |room: &mut LiveRoom| Ok(room.redacted().len());
+        has_blanks = !matches!(sync.room.run_admitted(Priority::Bulk, count).await, Ok(0));
+        if !has_blanks || matches!(mend(&syncing, &sync).await, Ok(true)) {
+            backoff.reset();
+        }
+    }
+}
+
+/// Goes on for as long as that is of use. Says whether there was anything new to ask for.
+async fn mend(syncing: &Syncing, sync: &RoomSync) -> Result<bool, JobError> {
+    let sort = |room: &mut LiveRoom| room.with_slot(Wanted::search);
+    while !sync.room.run_admitted(Priority::Bulk, sort).await? {}
+    let mut had_news = false;
+    loop {
+        let choose = |room: &mut LiveRoom| room.with_slot(Wanted::next_round);
+        let Round { ids, has_news, entries } = sync.room.run(Priority::Bulk, choose).await?;
+        let (asked, left) = (ids.len(), ask_holders(syncing, sync, ids).await?.len());
+        had_news |= has_news;
+        ask_for_state(syncing, sync, entries).await?;
+        if 2 * left >= asked {
+            break;
+        }
+    }
+    // What the history visibility hides from us, a replica may have been allowed to see.
+    let replica = syncing.context().settings.replica_names().choose(&mut rand::rng()).cloned();
+    if let Some(replica) = replica {
+        let ids = sync.room.run(Priority::Bulk, |room| Ok(some_of(room.redacted()))).await?;
+        fetch(syncing, sync, &Holder::Roomstate(replica), ids).await;
+    }
+    Ok(had_news)
+}
+
+/// Returns those of the events that nobody has given whole.
+async fn ask_holders(
+    syncing: &Syncing,
+    sync: &RoomSync,
+    mut ids: Vec<EventId>,
+) -> Result<Vec<EventId>, JobError> {
+    for holder in holders(sync) {
+        if !ids.is_empty() {
+            fetch(syncing, sync, &holder, ids.clone()).await;
+            ids = still_blank(sync, ids).await?;
+        }
+    }
+    Ok(ids)
+}
+
+/// Synapse gives a state event from before our join whole only as a part of a state.
+async fn ask_for_state(
+    syncing: &Syncing,
+    sync: &RoomSync,
+    entries: Vec<EventId>,
+) -> Result<(), JobError> {
+    if still_blank(sync, entries).await?.is_empty() {
+        return Ok(());
+    }
+    let residents = sync.residents(CONSIDERED);
+    let choose = move |room: &mut LiveRoom| {
+        Ok((room.present().parents()?.last().copied(), matrix_servers(room, &residents)?))
+    };
+    let (Some(at), servers) = sync.room.run(Priority::Bulk, choose).await? else { return Ok(()) };
+    for server in servers {
+        if syncing.host().mend_from_matrix_state(&sync.room, &server, at).await {
+            break;
+        }
+    }
+    Ok(())
+}
+
+/// Some servers in the room that are not known to be `residents`, in a random order.
+fn matrix_servers(
+    room: &mut LiveRoom,
+    residents: &[ServerName],
+) -> Result<Vec<ServerName>, JobError> {
+    let (state, own_name) = (room.present().state()?, room.context.settings.name.clone());
+    let mut servers = room.joined_servers(state);
+    servers.shuffle(&mut rand::rng());
+    servers.truncate(MAX_HOLDERS);
+    let chosen = join_contacts(room).filter(|(_, is_chosen)| *is_chosen);
+    servers.extend(chosen.map(|(name, _)| name.clone()));
+    servers.retain(|name| *name != own_name && !residents.contains(name));
+    servers.retain(|name| role_as_source(room, name).is_ok_and(|role| !role.is_stranger()));
+    Ok(servers)
+}
+
+async fn still_blank(sync: &RoomSync, mut ids: Vec<EventId>) -> Result<Vec<EventId>, JobError> {
+    let keep = move |room: &mut LiveRoom| {
+        ids.retain(|id| room.position(id).is_some_and(|it| room.lacks_content_at(it)));
+        Ok(ids)
+    };
+    sync.room.run(Priority::Bulk, keep).await
+}
+
+impl Wanted {
+    /// Takes note of some more redacted copies, and says whether that was all.
+    fn search(&mut self, room: &mut LiveRoom) -> Result<bool, JobError> {
+        let new = Vec::from_iter(room.lacking_content_from(self.searched).take(SORTED_AT_ONCE));
+        for &event in &new {
+            if !room.present().is_hidden_from_us(event)? {
+                self.tries.insert(event, 0);
+            }
+            self.searched = event + 1;
+        }
+        Ok(new.len() < SORTED_AT_ONCE)
+    }
+
+    /// State events come first, and then those that have been asked for least, the newest first.
+    /// Their origins take turns, so that a server's own events that nobody has whole do not stand in
+    /// the way of the honest ones that it has redacted.
+    fn next_round(&mut self, room: &mut LiveRoom) -> Result<Round, JobError> {
+        self.tries.retain(|&event, _| room.lacks_content_at(event));
+        let mut events = Vec::from_iter(self.tries.keys().copied());
+        events.sort_by_key(|&it| (self.tries[&it], room.key_at(it).is_none(), Reverse(it)));
+        let mut counts = HashMap::<_, usize>::new();
+        let mut turns = Vec::from_iter(events.into_iter().map(|event| {
+            let count = counts.entry(server_of(room.sender_at(event))).or_default();
+            *count += 1;
+            (*count, event)
+        }));
+        turns.sort_by_key(|(turn, _)| *turn);
+
+        let state = room.present().state()?;
+        let mut round = Round { ids: Vec::new(), has_news: false, entries: Vec::new() };
+        for (_, event) in turns.into_iter().take(ASKED) {
+            let (id, tries) = (room.id_at(event), self.tries.entry(event).or_default());
+            *tries += 1;
+            round.ids.push(id);
+            round.has_news |= *tries == 1;
+            // A state is large, and Synapse may have obeyed a redaction that we have not.
+            if tries.is_power_of_two() && room.is_entry_of(state, event) {
+                round.entries.push(id);
+            }
+        }
+        Ok(round)
+    }
+}
