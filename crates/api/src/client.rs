@@ -111,7 +111,7 @@ impl Api {
             let body = serde_json::from_str(&body).unwrap_or_default();
             return Err(anyhow!(Refusal { status, body }).context(self.url.clone()));
         }
-        serde_json::from_str(&body)
+        roomstate_event::json::from_str(&body)
             .with_context(|| format!("{} does not answer as roomstate's local API does", self.url))
     }
 

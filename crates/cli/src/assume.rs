@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{Context, Result};
+use roomstate_event::json::Raw;
 use roomstate_event::{EventId, RoomId};
 use roomstate_node::room_path;
 use serde::{Deserialize, Serialize};
@@ -93,7 +94,7 @@ pub fn run(Args { action, server, json }: Args) -> Result<ExitCode> {
     let (server, all) = (server.open(), |room_id: &RoomId| room_path(room_id, "assumptions"));
     let make = |kind: &str, claim: &AssumeArgs| {
         let path = format!("{}/{kind}/{}", all(&claim.room_id), claim.event_id);
-        server.call::<Value>("PUT", &path, &claim.body(kind)?.to_string())
+        server.call::<Value>("PUT", &path, &claim.body(kind)?)
     };
     let shown = match &action {
         Action::Gaps { room_id, event_id } => {
@@ -119,14 +120,15 @@ pub fn run(Args { action, server, json }: Args) -> Result<ExitCode> {
 }
 
 impl AssumeArgs {
-    fn body(&self, kind: &str) -> Result<Value> {
+    fn body(&self, kind: &str) -> Result<String> {
         Ok(match &self.file {
-            None => json!({"from": self.from}),
-            Some(file) if kind == "state" => json!({"state": read_state(file)?}),
+            None => json!({"from": self.from}).to_string(),
+            Some(file) if kind == "state" => json!({"state": read_state(file)?}).to_string(),
             Some(file) => {
                 let failure = || format!("cannot use {}", file.display());
                 let json = std::fs::read(file).with_context(failure)?;
-                json!({"event": serde_json::from_slice::<Value>(&json).with_context(failure)?})
+                let event: Raw = roomstate_event::json::from_slice(&json).with_context(failure)?;
+                format!(r#"{{"event":{event}}}"#)
             }
         })
     }

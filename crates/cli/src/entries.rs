@@ -38,7 +38,7 @@ pub struct ProvenEntry {
     /// `None` if it is proven to have nothing there.
     event_id: Option<EventId>,
     #[serde(skip_serializing_if = "Option::is_none")]
-    content: Option<serde_json::Value>,
+    content: Option<roomstate_event::json::Raw>,
     /// The state hash fixes the event. It cannot stop a relay from redacting it.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     redacted: bool,
@@ -52,7 +52,7 @@ impl ProvenEntry {
             state_key,
             event_id: event.as_ref().map(Pdu::id),
             redacted: event.as_ref().is_some_and(|event| !event.is_whole()),
-            content: event.map(|event| serde_json::from_str(event.content())).transpose()?,
+            content: event.map(|event| event.content().parse()).transpose()?,
         })
     }
 }

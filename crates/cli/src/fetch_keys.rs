@@ -6,6 +6,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use roomstate_event::json::Raw;
 use roomstate_event::{Keys, SigningKey};
 use roomstate_federation::{Client, ClientError, ClientSettings, KeyDocument};
 use roomstate_offline::Input;
@@ -109,9 +110,9 @@ async fn ask(client: &Client, notary: &str, wanted: &Wanted, keys: &mut Keys) ->
     if queries.is_empty() {
         return Ok(());
     }
-    let own: Value = client.get(notary, "/_matrix/key/v2/server").send().await?.json().await?;
-    let own = KeyDocument::parse(&own.to_string())
-        .filter(|it| it.server() == notary && it.is_self_signed());
+    let own: Raw = client.get(notary, "/_matrix/key/v2/server").send().await?.json().await?;
+    let own =
+        KeyDocument::parse(own.get()).filter(|it| it.server() == notary && it.is_self_signed());
     let notary_keys = keys_of(&own.context("it publishes no valid key document")?);
     keys.extend(&notary_keys.only_of(queries.remove_entry(notary).map(|(name, _)| name)));
     let (queries, mut failure) = (Vec::from_iter(queries), Ok(()));
@@ -141,12 +142,12 @@ async fn query(
 ) -> Result<Vec<KeyDocument>, ClientError> {
     #[derive(Deserialize)]
     struct Reply {
-        server_keys: Vec<Value>,
+        server_keys: Vec<Raw>,
     }
     let request = client.post(notary, "/_matrix/key/v2/query").json(&body);
     let reply: Reply =
         request.timeout(TIMEOUT).max_response_bytes(MAX_REPLY_BYTES).send().await?.json().await?;
-    Ok(reply.server_keys.iter().filter_map(|it| KeyDocument::parse(&it.to_string())).collect())
+    Ok(reply.server_keys.iter().filter_map(|it| KeyDocument::parse(it.get())).collect())
 }
 
 fn keys_of(document: &KeyDocument) -> Keys {

@@ -1,15 +1,16 @@
 //! `roomstate follow`: prints a room's events as they reach a running server.
 
+use std::collections::BTreeMap;
 use std::fmt::{self, Display, Formatter};
 use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::Result;
 use roomstate_event::RoomId;
+use roomstate_event::json::{self, Raw};
 use roomstate_federation::escape;
 use roomstate_node::member::MemberStatus;
 use serde::{Deserialize, Serialize};
-use serde_json::Value;
 
 use crate::api::{LocalApi, Refusal};
 use crate::output::{Printable, Printer, tell};
@@ -56,7 +57,7 @@ struct Batch {
 
 /// An event as the server describes it.
 #[derive(Serialize, Deserialize)]
-struct Line(Value);
+struct Line(BTreeMap<String, Raw>);
 
 pub fn run(Args { room, last, mut from, once, server, json }: Args) -> Result<ExitCode> {
     let (api, timeout) = (server.open(), if once { 0 } else { POLL_MS });
@@ -86,8 +87,8 @@ pub fn run(Args { room, last, mut from, once, server, json }: Args) -> Result<Ex
         let (mut printer, count) = (Printer::new(json), events.len());
         for (index, mut line) in events.into_iter().enumerate() {
             // Carrying on from within a batch repeats that batch, and misses nothing.
-            line.0["next"] =
-                if index + 1 == count { Some(&next) } else { from.as_ref() }.cloned().into();
+            let next = if index + 1 == count { Some(&next) } else { from.as_ref() };
+            line.0.insert("next".into(), Raw::of(&next)?);
             printer.print(&line)?;
         }
         printer.finish()?;
@@ -108,17 +109,21 @@ fn warn_of(warnings: Vec<String>, warned: &mut Vec<String>) {
 
 impl Display for Line {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
-        let event = &self.0["event"];
-        let text = |value: &Value| value.as_str().unwrap_or_default().to_owned();
-        let (event_type, content) = (text(&event["type"]), &event["content"]);
-        let what = match (&*event_type, content["body"].as_str()) {
+        let field = |name| self.0.get(name).map_or("", Raw::get);
+        let text = |object, key| json::get(object, key).and_then(json::string);
+        let (event, content) =
+            (field("event"), json::get(field("event"), "content").unwrap_or("{}"));
+        let event_type = text(event, "type").unwrap_or_default();
+        let what = match (&*event_type, text(content, "body")) {
             ("m.room.member", _) => {
-                format!("{}: {}", text(&content["membership"]), text(&event["state_key"]))
+                let (membership, user) = (text(content, "membership"), text(event, "state_key"));
+                format!("{}: {}", membership.unwrap_or_default(), user.unwrap_or_default())
             }
-            _ if self.0["redacted"] == true => format!("{event_type}, redacted"),
+            _ if field("redacted") == "true" => format!("{event_type}, redacted"),
             ("m.room.message", Some(body)) => body.into(),
             _ => format!("{event_type} {content}"),
         };
-        write!(f, "{}  {}", Printable(&text(&event["sender"])), Printable(&what))
+        let sender = text(event, "sender").unwrap_or_default();
+        write!(f, "{}  {}", Printable(&sender), Printable(&what))
     }
 }

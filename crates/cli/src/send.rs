@@ -5,10 +5,11 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use roomstate_event::json::{self, Raw};
 use roomstate_event::{EventId, RoomId};
 use roomstate_federation::escape;
 use serde::{Deserialize, Serialize};
-use serde_json::{Value, json};
+use serde_json::json;
 
 use crate::api::{LocalApi, Refusal};
 use crate::output::Printer;
@@ -61,21 +62,21 @@ struct Sent {
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
-    let content: Value = match &args.content {
-        Some(json) => serde_json::from_str(json).context("--content is not JSON")?,
-        None => json!({"msgtype": "m.text", "body": args.text}),
+    let content: Raw = match &args.content {
+        Some(json) => json.parse().context("--content is not JSON")?,
+        None => Raw::of(&json!({"msgtype": "m.text", "body": args.text}))?,
     };
     let txn_id = args.txn_id.unwrap_or_else(|| format!("{:032x}", rand::random::<u128>()));
     let request = json!({
         "sender": args.sender,
         "type": args.event_type,
         "state_key": args.state_key,
-        "content": content,
         "txn_id": txn_id,
     });
+    let request = json::with_member(&request.to_string(), "content", content.get());
     let (api, path) =
         (args.server.open(), format!("/_roomstate/v1/rooms/{}/send", escape(&args.room)));
-    let send = || api.call::<Sent>("POST", &path, &request.to_string());
+    let send = || api.call::<Sent>("POST", &path, &request);
     let status = |sent: &Result<Sent>| Some(Refusal::behind(sent.as_ref().err()?)?.status);
     let mut sent = send();
     for _ in 1..TRIES {

@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use anyhow::{Context, Result, ensure};
 use roomstate_certificate::At;
+use roomstate_event::json::Raw;
 use roomstate_event::{EventId, Pdu, RoomId, RoomVersion};
 use roomstate_explain::{Explanation, Question, SealPage, explain, keys_of, seals_of};
 use roomstate_federation::escape;
@@ -14,7 +15,6 @@ use roomstate_room::reconstruction::Reconstruction;
 use roomstate_room::{RULE_SET, RoomView};
 use roomstate_store::FileLog;
 use serde::{Deserialize, Serialize};
-use serde_json::Value;
 
 use crate::api::{Api, Refusal};
 use crate::input::Reading;
@@ -241,10 +241,10 @@ impl Source {
         match self {
             Self::File(opened) => Ok(room_of(opened)?.copy_of(id)?),
             Self::Server(api, room) => {
-                let reply = api.get::<Value>(&room_path(room, &format!("events/{id}")));
+                let reply = api.get::<Raw>(&room_path(room, &format!("events/{id}")));
                 match reply.as_ref().err().and_then(Refusal::behind) {
                     Some(Refusal { status: 404 | 503, .. }) => Ok(None),
-                    _ => Ok(Some(Pdu::parse(reply?.to_string().as_bytes(), version)?)),
+                    _ => Ok(Some(Pdu::parse(reply?.get().as_bytes(), version)?)),
                 }
             }
         }

@@ -10,6 +10,7 @@ use ed25519_dalek::{Signer, Verifier};
 use serde_json::Value;
 use sha2::{Digest, Sha512};
 
+use crate::json::{self, RawRef};
 use crate::{KeyError, SignatureError, base64};
 
 /// What every key ID starts with.
@@ -45,8 +46,18 @@ impl KeyHint {
 }
 
 /// The elements of an array, or any other value alone.
-fn as_list(value: &Value) -> &[Value] {
-    value.as_array().map_or(std::slice::from_ref(value), Vec::as_slice)
+fn as_list(value: &str) -> Vec<&str> {
+    let list = json::from_str::<Vec<RawRef>>(value);
+    list.map_or_else(|_| vec![value], |list| list.iter().map(RawRef::get).collect())
+}
+
+/// The documents in a notary's answer, or else what [`as_list`] gives. A key document may have a
+/// field `server_keys` too, and a server may have that name.
+fn documents_in(value: &str) -> Vec<&str> {
+    let fields = json::from_str::<BTreeMap<String, RawRef>>(value).unwrap_or_default();
+    let listed = fields.get("server_keys").map(RawRef::get);
+    let listed = listed.filter(|it| it.starts_with('[') && !fields.contains_key("server_name"));
+    as_list(listed.unwrap_or(value))
 }
 
 impl Keys {
@@ -174,39 +185,44 @@ impl Keys {
         let unusable = |error: &dyn fmt::Display| {
             KeyError(format!(r#"expected {{"server": {{"ed25519:id": "key"}}}}: {error}"#))
         };
-        let values = serde_json::Deserializer::from_slice(json).into_iter();
-        let values: Vec<Value> = values.collect::<Result<_, _>>().map_err(|it| unusable(&it))?;
-        let listed = values.iter().flat_map(|it| as_list(it.get("server_keys").unwrap_or(it)));
-        if !listed.clone().any(Value::is_object) {
+        let text = str::from_utf8(json).map_err(|it| unusable(&it))?;
+        let values = json::split_values(text).map_err(|it| unusable(&it))?;
+        let listed = Vec::from_iter(values.into_iter().flat_map(documents_in));
+        if !listed.iter().any(|value| value.starts_with('{')) {
             return Err(unusable(&"there is no such object"));
         }
         let (mut keys, mut problems) = (Self::default(), Vec::new());
         for value in listed {
-            match (value["server_name"].as_str(), value.as_object()) {
-                (Some(server), _) => {
-                    keys.read_entry(server, &value["verify_keys"], &mut problems);
-                    let retired = Some(&value["old_verify_keys"]).filter(|it| !it.is_null());
-                    retired.into_iter().for_each(|it| keys.read_entry(server, it, &mut problems));
-                }
-                (None, Some(file)) => {
-                    file.iter().for_each(|(server, it)| keys.read_entry(server, it, &mut problems));
-                }
-                (None, None) => problems.push(KeyError("an entry is no key document".into())),
+            match json::canonical_with_any_numbers(value.as_bytes()) {
+                Ok(object) if object.starts_with('{') => keys.read_object(&object, &mut problems),
+                _ => problems.push(KeyError("an entry is no key document".into())),
             }
         }
         Ok((keys, problems))
     }
 
+    /// Reads a key document, which speaks for its own server alone, or else keys by their servers.
+    fn read_object(&mut self, object: &str, problems: &mut Vec<KeyError>) {
+        let Some(server) = json::get(object, "server_name").and_then(json::string) else {
+            return json::members(object)
+                .for_each(|(server, by_id)| self.read_entry(&server, by_id, problems));
+        };
+        self.read_entry(&server, json::get(object, "verify_keys").unwrap_or_default(), problems);
+        if let Some(retired) = json::get(object, "old_verify_keys").filter(|it| *it != "null") {
+            self.read_entry(&server, retired, problems);
+        }
+    }
+
     /// Reads one server's keys by their IDs. In a key document, each is an object with a `key`.
-    fn read_entry(&mut self, server: &str, by_id: &Value, problems: &mut Vec<KeyError>) {
-        if !by_id.is_object() {
+    fn read_entry(&mut self, server: &str, by_id: &str, problems: &mut Vec<KeyError>) {
+        if !by_id.starts_with('{') {
             problems.push(KeyError(format!("the entry of {server} is no object of key IDs")));
         }
-        for (key_id, listed) in by_id.as_object().into_iter().flatten() {
-            for text in as_list(listed.get("key").unwrap_or(listed)) {
-                let key = text.as_str().and_then(VerifyingKey::from_base64);
+        for (key_id, listed) in json::members(by_id) {
+            for text in as_list(json::get(listed, "key").unwrap_or(listed)) {
+                let key = json::string(text).and_then(|text| VerifyingKey::from_base64(&text));
                 match key.filter(|_| key_id.starts_with(KEY_ID_PREFIX)) {
-                    Some(key) => drop(self.insert(server, key_id, key)),
+                    Some(key) => drop(self.insert(server, &key_id, key)),
                     None => {
                         problems.push(KeyError(format!("{key_id} of {server} is no Ed25519 key")))
                     }

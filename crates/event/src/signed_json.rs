@@ -2,7 +2,7 @@
 
 use serde_json::{Value, json};
 
-use crate::json::{JsonError, canonical_with_any_numbers, members, object};
+use crate::json::{JsonError, canonical_with_any_numbers, without_members};
 use crate::{Keys, Signature, SignatureError, SigningKey, base64};
 
 /// What a signature on this object covers: its canonical form without `signatures` and `unsigned`.
@@ -11,10 +11,11 @@ pub fn signable_json(text: &[u8]) -> Result<String, JsonError> {
     if !canonical.starts_with('{') {
         return Err(JsonError::NotAnObject);
     }
-    Ok(object(members(&canonical).filter(|(key, _)| key != "signatures" && key != "unsigned")))
+    Ok(without_members(&canonical, &["signatures", "unsigned"]))
 }
 
-/// Adds a signature to an object, beside those that it has.
+/// Adds a signature to an object, beside those that it has. It is for objects of our own
+/// making, since a `Value` cannot hold all that another server can send.
 pub fn sign_json(value: &mut Value, key: &SigningKey) -> Result<(), JsonError> {
     let signature = key.sign(signable_json(value.to_string().as_bytes())?.as_bytes());
     let mut place = value;

@@ -32,7 +32,11 @@ impl RoomVersion {
     /// The version that a create event, given as JSON, declares.
     pub fn of_create_event(event: &[u8]) -> Result<Self, EventError> {
         let event = json::canonical_with_any_numbers(event)?;
-        let content = json::get(&event, "content").ok_or(EventError::Missing("content"))?;
+        Self::declared_in(json::get(&event, "content").ok_or(EventError::Missing("content"))?)
+    }
+
+    /// The version that a create event's content, as canonical JSON, declares.
+    pub fn declared_in(content: &str) -> Result<Self, EventError> {
         match json::get(content, "room_version") {
             Some(version) => json::string(version)
                 .ok_or(EventError::Malformed { field: "room_version", must: "be a string" })?

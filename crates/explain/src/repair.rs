@@ -1,11 +1,11 @@
 //! The events that would put back what a state reset has undone.
 
+use roomstate_event::json::Raw;
 use roomstate_event::{Pdu, Template, json};
 use roomstate_resolve::{Event, StateId, World};
 use roomstate_room::{RoomError, RoomView};
 use roomstate_rules::check;
 use serde::{Deserialize, Serialize};
-use serde_json::{Value, json};
 use utoipa::ToSchema;
 
 use crate::sentences::text;
@@ -26,7 +26,7 @@ pub struct Repair {
     pub state_key: String,
     /// The content.
     #[schema(value_type = Object)]
-    pub content: Value,
+    pub content: Raw,
 }
 
 /// What to send after the state `present`, in order, to have the effect of `lost` again.
@@ -36,17 +36,16 @@ pub fn repairs(
     present: StateId,
 ) -> Result<Vec<Repair>, RoomError> {
     let lost = room.pdu(lost)?;
-    let mut content: Value = serde_json::from_str(lost.content()).unwrap_or_default();
     let (target, membership) = (lost.state_key().unwrap_or_default(), membership(&lost));
     // What redaction leaves can do harm: an empty ACL denies every server.
     if !lost.is_whole() && membership.is_none() {
         return Ok(Vec::new());
     }
-    if let Some(content) = content.as_object_mut().filter(|_| membership.is_some()) {
-        // These are good for one event only.
-        content.remove("join_authorised_via_users_server");
-        content.remove("third_party_invite");
-    }
+    // These are good for one event only.
+    let spent =
+        membership.as_ref().map(|_| ["join_authorised_via_users_server", "third_party_invite"]);
+    let content =
+        content_of(&json::without_members(lost.content(), spent.as_slice().as_flattened()));
     let mut senders = vec![lost.sender().to_owned()];
     senders.extend(powerful_users(room, present)?);
     let again = find_sender(room, &lost, content, &senders, present);
@@ -56,10 +55,10 @@ pub fn repairs(
     // The user has to be let in first: unbanned if need be, and invited.
     let now = room.entry(present, MEMBER, target).map(|it| room.pdu(it)).transpose()?;
     let is_banned = now.and_then(|it| text(&it, "membership")).is_some_and(|it| it == "ban");
-    let first = json!({"membership": if is_banned { "leave" } else { "invite" }});
+    let first = with_membership(if is_banned { "leave" } else { "invite" });
     let mut steps = vec![find_sender(room, &lost, first, &senders, present)];
     if is_banned {
-        steps.push(Repair { content: json!({"membership": "invite"}), ..steps[0].clone() });
+        steps.push(Repair { content: with_membership("invite"), ..steps[0].clone() });
     }
     if membership.as_deref() == Some("join") {
         steps.push(Repair { sender: Some(target.into()), ..again });
@@ -72,11 +71,19 @@ pub fn membership(event: &Pdu) -> Option<String> {
     text(event, "membership").filter(|_| event.event_type() == MEMBER)
 }
 
+fn with_membership(membership: &str) -> Raw {
+    content_of(&json::with_member("{}", "membership", &json::quoted(membership)))
+}
+
+fn content_of(json: &str) -> Raw {
+    json.parse().expect("an object that is made of canonical JSON is JSON")
+}
+
 /// An event with the key of `lost` and this content, from the first sender that may send it.
 fn find_sender(
     room: &mut impl RoomView,
     lost: &Pdu,
-    content: Value,
+    content: Raw,
     senders: &[String],
     present: StateId,
 ) -> Repair {

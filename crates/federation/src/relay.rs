@@ -7,9 +7,9 @@
 use axum::body::Body;
 use axum::extract::{FromRequest, OriginalUri, Request};
 use axum::http::{HeaderValue, Method, StatusCode, header};
+use roomstate_event::json::Raw;
 use roomstate_event::{MAX_EVENT_BYTES, ServerName, base64};
 use roomstate_protocol::admission::Sender;
-use serde_json::value::RawValue;
 
 use crate::signing::{Addressee, RELAYED};
 use crate::{Client, Keyring, MatrixError, Signed};
@@ -26,7 +26,7 @@ pub struct Relay {
     /// Who answers for what it costs.
     pub sender: Sender,
     path: String,
-    body: Option<Box<RawValue>>,
+    body: Option<Raw>,
     authorization: HeaderValue,
     vouching: Option<HeaderValue>,
 }
@@ -75,7 +75,7 @@ impl Relay {
 
     /// Its body.
     pub fn body(&self) -> Option<&str> {
-        self.body.as_deref().map(RawValue::get)
+        self.body.as_ref().map(Raw::get)
     }
 
     /// Says that this server vouches for the join, with its signature if there is an event already.

@@ -41,7 +41,7 @@ impl Signed {
 
     /// The body as JSON.
     pub fn json<T: DeserializeOwned>(&self) -> Result<T, MatrixError> {
-        serde_json::from_slice(&self.body).map_err(MatrixError::bad_json)
+        roomstate_event::json::from_slice(&self.body).map_err(MatrixError::bad_json)
     }
 }
 

@@ -3,10 +3,10 @@
 use std::fmt::Display;
 
 use axum::http::StatusCode;
+use roomstate_event::json::Raw;
 use roomstate_event::{Pdu, ServerName};
 use roomstate_federation::{ClientError, MatrixError};
 use roomstate_protocol::join::{MAX_REFERRALS, Referral};
-use serde_json::value::RawValue;
 
 use super::Matrix;
 
@@ -38,7 +38,7 @@ pub(super) async fn countersigned(
     matrix: &Matrix,
     signer: &str,
     ours: &Pdu,
-    returned: Option<&RawValue>,
+    returned: Option<&Raw>,
 ) -> Result<Pdu, ClientError> {
     let copy = returned.and_then(|json| Pdu::parse(json.get().as_bytes(), ours.version()).ok());
     let copy = copy.filter(|copy| copy.id() == ours.id() && copy.is_whole());

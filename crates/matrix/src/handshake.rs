@@ -2,24 +2,20 @@
 
 use std::collections::VecDeque;
 
+use roomstate_event::json::{self, Raw};
 use roomstate_event::{EventId, Pdu, RoomId, ServerName};
-use roomstate_federation::{ClientError, MatrixError, Request, now_ms};
+use roomstate_federation::{ClientError, MatrixError, escape, now_ms};
 use roomstate_node::join::client::ask_for_template;
 use roomstate_node::{Priority, RoomHandle, Source};
 use roomstate_protocol::Timers;
 use roomstate_protocol::join::TemplateQuery;
-use ruma::api::federation::membership::{
-    create_join_event, create_knock_event, create_leave_event,
-};
-use serde_json::value::RawValue;
-use serde_json::{Map, Value};
+use serde::Deserialize;
 
+use super::Change;
 use super::Matrix;
 use super::answers::{all_failed, countersigned, referred};
 use super::backfill::{Backfill, add_holders};
 use super::invites::{Stripped, stripped};
-use super::wire::{ask, id};
-use super::{Change, raw};
 
 const MAX_RESIDENTS: usize = 16;
 /// A state without its members, and its auth chain.
@@ -42,13 +38,14 @@ pub(crate) struct Proposal {
 }
 
 /// What the resident answers to the signed event. Nothing in it has been checked.
-#[derive(Default)]
+#[derive(Default, Deserialize)]
+#[serde(default)]
 pub(crate) struct Receipt {
-    event: Option<Box<RawValue>>,
-    pub state: Vec<Box<RawValue>>,
+    event: Option<Raw>,
+    pub state: Vec<Raw>,
     pub servers_in_room: Option<Vec<String>>,
     /// What the answer to a knock says about the room.
-    preview: Vec<Stripped>,
+    knock_room_state: Vec<Raw>,
 }
 
 /// Has the first of some residents that will take a user's change. After a knock, it also
@@ -59,7 +56,7 @@ pub async fn change_through(
     room_id: &RoomId,
     user: &str,
     change: Change,
-    content: Map<String, Value>,
+    content: &str,
 ) -> Result<(Pdu, Vec<Stripped>), MatrixError> {
     matrix.author.require_own_user(user)?;
     let is_held = matrix.rooms.get(room_id).is_some();
@@ -70,13 +67,13 @@ pub async fn change_through(
     while let Some(resident) = untried.pop_front().filter(|_| failures.len() < MAX_RESIDENTS) {
         let handshake = Handshake { matrix, resident: &resident, room_id, user, change };
         let attempt = async {
-            let Proposal { event, by_roomstate } = handshake.propose(content.clone()).await?;
+            let Proposal { event, by_roomstate } = handshake.propose(content).await?;
             Ok((handshake.send(event).await?, by_roomstate))
         };
         match attempt.await {
             Ok(((event, receipt), by_roomstate)) => {
                 handshake.conclude(&event, by_roomstate).await?;
-                return Ok((event, receipt.preview));
+                return Ok((event, stripped(&receipt.knock_room_state)));
             }
             Err(error) => {
                 failures.push((resident, error));
@@ -116,13 +113,16 @@ async fn come_back(matrix: Matrix, room: RoomHandle, resident: ServerName, join:
 }
 
 impl Handshake<'_> {
-    /// Asks for a template, and signs the change with this further content, such as a `reason`.
-    pub async fn propose(&self, mut content: Map<String, Value>) -> Result<Proposal, ClientError> {
+    /// Asks for a template, and signs the change with this further content, such as a `reason`,
+    /// which is a JSON object.
+    pub async fn propose(&self, content: &str) -> Result<Proposal, ClientError> {
         let Self { matrix, resident, room_id, user, change } = *self;
         let (subject, query) = ((change.as_str(), room_id, user), TemplateQuery::default());
         let response = ask_for_template(&matrix.client, resident, subject, &query).await?;
-        content.insert("membership".into(), change.as_str().into());
-        let template = response.template_for(resident, (room_id, user), content);
+        let content = json::canonical(content.as_bytes());
+        let content = content.map_err(|error| ClientError::BadRequest(error.to_string()))?;
+        let content = json::with_member(&content, "membership", &json::quoted(change.as_str()));
+        let template = response.template_for(resident, (room_id, user), &content);
         let event = template.and_then(|template| template.sign(now_ms(), matrix.signing_key()));
         let event = event.map_err(|failure| ClientError::BadResponse(failure.to_string()))?;
         Ok(Proposal { event, by_roomstate: response.events.is_some() })
@@ -155,33 +155,20 @@ impl Handshake<'_> {
         if event.required_signers().count() == 1 {
             return Ok((event, receipt));
         }
-        let signed = countersigned(self.matrix, self.resident, &event, receipt.event.as_deref());
+        let signed = countersigned(self.matrix, self.resident, &event, receipt.event.as_ref());
         Ok((signed.await?, receipt))
     }
 
     async fn hand_over(&self, event: &Pdu) -> Result<Receipt, ClientError> {
-        let (to, pdu) = ((&self.matrix.client, self.resident), raw(event));
-        let (room_id, event_id) = (id(self.room_id)?, id(event.id())?);
-        let limit = |it: Request| {
-            it.timeout(Timers::DEFAULT.matrix_send_join).max_response_bytes(MAX_RECEIPT_BYTES)
+        let (endpoint, query) = match self.change {
+            Change::Join => ("v2/send_join", "?omit_members=true"),
+            Change::Knock => ("v1/send_knock", ""),
+            Change::Leave => ("v2/send_leave", ""),
         };
-        match self.change {
-            Change::Join => {
-                let mut request = create_join_event::v2::Request::new(room_id, event_id, pdu);
-                request.omit_members = true;
-                let create_join_event::v2::RoomState { event, state, servers_in_room, .. } =
-                    ask(to, request, limit).await?.room_state;
-                Ok(Receipt { event, state, servers_in_room, preview: Vec::new() })
-            }
-            Change::Knock => {
-                let request = create_knock_event::v1::Request::new(room_id, event_id, pdu);
-                let preview = stripped(&ask(to, request, limit).await?.knock_room_state);
-                Ok(Receipt { preview, ..Receipt::default() })
-            }
-            Change::Leave => {
-                let request = create_leave_event::v2::Request::new(room_id, event_id, pdu);
-                ask(to, request, limit).await.map(|_| Receipt::default())
-            }
-        }
+        let (room_id, id) = (escape(self.room_id), escape(&event.id().to_string()).to_string());
+        let path = format!("/_matrix/federation/{endpoint}/{room_id}/{id}{query}");
+        let request = self.matrix.client.put(self.resident, path).json(&Raw::from(event));
+        let request = request.timeout(Timers::DEFAULT.matrix_send_join);
+        request.max_response_bytes(MAX_RECEIPT_BYTES).send().await?.json().await
     }
 }

@@ -2,7 +2,9 @@
 
 use std::collections::{BTreeSet, HashSet};
 
+use axum::Json;
 use axum::extract::State;
+use roomstate_event::json::Raw;
 use roomstate_event::{EventId, Pdu};
 use roomstate_federation::MatrixError;
 use roomstate_node::{JobError, LiveRoom, Priority, RoomHandle};
@@ -12,42 +14,45 @@ use ruma::UInt;
 use ruma::api::federation::backfill::get_backfill::v1 as get_backfill;
 use ruma::api::federation::event::get_event::v1 as get_event;
 use ruma::api::federation::event::get_missing_events::v1 as get_missing_events;
-use serde_json::value::RawValue;
+use serde::Serialize;
 
-use super::wire::{Incoming, Outgoing, event_id, event_ids, origin_and_time};
-use super::{Matrix, raw};
+use super::Matrix;
+use super::wire::{Incoming, OwnTransaction, event_id, event_ids};
 
 pub(super) const MAX_EVENTS: usize = 100;
+
+#[derive(Serialize)]
+pub(super) struct MissingEvents {
+    events: Vec<Raw>,
+}
 
 pub(super) async fn event(
     State(matrix): State<Matrix>,
     Incoming(request, asker): Incoming<get_event::Request>,
-) -> Result<Outgoing<get_event::Response>, MatrixError> {
+) -> Result<Json<OwnTransaction>, MatrixError> {
     // An event that the asker may not read gets the same answer as one that does not exist.
     let (id, absent) = (event_id(&request.event_id)?, || MatrixError::not_found("no such event"));
     let room = matrix.event_finder.find(&matrix.rooms, &asker.sender(), id).await?;
     let choose = move |room: &mut LiveRoom| Ok(Vec::from_iter(room.position(&id)));
     let mut pdus =
         copies(&room.ok_or_else(absent)?, asker.sender(), Priority::Bulk, choose).await?;
-    let (origin, time) = origin_and_time(&matrix).map_err(MatrixError::internal)?;
-    Ok(Outgoing(get_event::Response::new(origin, time, pdus.pop().ok_or_else(absent)?)))
+    Ok(Json(OwnTransaction::new(&matrix, vec![pdus.pop().ok_or_else(absent)?])))
 }
 
 pub(super) async fn backfill(
     State(matrix): State<Matrix>,
     Incoming(request, asker): Incoming<get_backfill::Request>,
-) -> Result<Outgoing<get_backfill::Response>, MatrixError> {
+) -> Result<Json<OwnTransaction>, MatrixError> {
     let (room, from) = (matrix.room(&request.room_id.as_str().into())?, event_ids(&request.v)?);
     let walk = move |room: &mut LiveRoom| walk_back(room, &from, &HashSet::new(), request.limit);
     let pdus = copies(&room, asker.sender(), Priority::Bulk, walk).await?;
-    let (origin, time) = origin_and_time(&matrix).map_err(MatrixError::internal)?;
-    Ok(Outgoing(get_backfill::Response::new(origin, time, pdus)))
+    Ok(Json(OwnTransaction::new(&matrix, pdus)))
 }
 
 pub(super) async fn missing_events(
     State(matrix): State<Matrix>,
     Incoming(request, asker): Incoming<get_missing_events::Request>,
-) -> Result<Outgoing<get_missing_events::Response>, MatrixError> {
+) -> Result<Json<MissingEvents>, MatrixError> {
     let room = matrix.room(&request.room_id.as_str().into())?;
     let (earliest, latest) =
         (event_ids(&request.earliest_events)?, event_ids(&request.latest_events)?);
@@ -60,7 +65,7 @@ pub(super) async fn missing_events(
         Ok(walk_back(room, &from, &known, request.limit)?.into_iter().rev().collect())
     };
     let events = copies(&room, asker.sender(), Priority::Live, walk).await?;
-    Ok(Outgoing(get_missing_events::Response::new(events)))
+    Ok(Json(MissingEvents { events }))
 }
 
 /// The positions of these events and their ancestors by `prev_events`, the newest first, without
@@ -92,7 +97,7 @@ async fn copies(
     reader: Sender,
     priority: Priority,
     choose: impl FnOnce(&mut LiveRoom) -> Result<Vec<Position>, JobError> + Send + 'static,
-) -> Result<Vec<Box<RawValue>>, MatrixError> {
+) -> Result<Vec<Raw>, MatrixError> {
     let name = reader.name.clone();
     let read = move |room: &mut LiveRoom| {
         room.present().require_some_access(&name)?;
@@ -104,7 +109,7 @@ async fn copies(
         for position in positions {
             let id = room.id_at(position);
             let copy = room.present().event_for(&name, &id)?;
-            copies.extend(copy.map(|event| raw(&event)));
+            copies.extend(copy.as_ref().map(Raw::from));
         }
         Ok(copies)
     };

@@ -3,28 +3,25 @@
 
 use std::collections::BTreeMap;
 
-use axum::extract::State;
+use axum::Json;
+use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use parking_lot::Mutex;
+use roomstate_event::json::Raw;
 use roomstate_event::{EventId, Pdu, RoomId, RoomVersion, ServerName, is_user_of, json, server_of};
-use roomstate_federation::{ClientError, MatrixError, now_ms};
+use roomstate_federation::{ClientError, MatrixError, Signed, escape, now_ms};
+use roomstate_node::rooms::Context;
 use roomstate_node::{
-    Draft, JobError, LiveRoom, Memberships, Priority, Records, RoomHandle, Source, errors,
+    Draft, JobError, LiveRoom, Memberships, Priority, RoomHandle, Source, errors,
 };
 use roomstate_protocol::Timers;
-use ruma::api::federation::membership::RawStrippedState;
-use ruma::api::federation::membership::create_invite::v2 as create_invite;
 use serde::{Deserialize, Serialize};
-use serde_json::value::RawValue;
-use serde_json::{Map, Value};
 use utoipa::ToSchema;
 
 use super::Matrix;
 use super::answers::{all_failed, countersigned};
-use super::membership::as_room_state;
 use super::outbox::send_transaction;
-use super::wire::{self, Incoming, Outgoing};
-use super::{MEMBER, membership_of, raw};
+use super::{MEMBER, membership_of};
 
 const TABLE: &str = "invites";
 /// Beyond this many open invites, the oldest is forgotten.
@@ -58,7 +55,22 @@ pub struct Stripped {
     state_key: String,
     sender: String,
     #[schema(value_type = Object)]
-    content: Map<String, Value>,
+    content: Raw,
+}
+
+/// The body of `PUT /invite`.
+#[derive(Serialize, Deserialize)]
+struct InviteRequest {
+    room_version: String,
+    event: Raw,
+    #[serde(default)]
+    invite_room_state: Vec<Raw>,
+}
+
+/// Its answer.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Countersigned {
+    event: Raw,
 }
 
 /// The room, the user and the inviting server. Any server can claim to invite to any room, so
@@ -76,10 +88,9 @@ impl Invite {
 }
 
 impl Invites {
-    pub fn load(records: &Records) -> Result<Self, MatrixError> {
-        let mut stored = Vec::<Invite>::new();
-        records
-            .transact(|it| it.each(TABLE, |_, json| stored.extend(serde_json::from_slice(json))))?;
+    pub fn load(context: &Context) -> Result<Self, MatrixError> {
+        let stored: Vec<Invite> =
+            context.losses.readable_rows(TABLE).map_err(errors::unavailable)?;
         Ok(Self(Mutex::new(stored.into_iter().map(|it| (it.key(), it)).collect())))
     }
 
@@ -99,10 +110,11 @@ impl Invites {
 
 pub(super) async fn receive(
     State(matrix): State<Matrix>,
-    Incoming(sent, request): Incoming<create_invite::Request>,
-) -> Result<Outgoing<create_invite::Response>, MatrixError> {
-    let (room_id, id) = (sent.room_id.to_string(), wire::event_id(&sent.event_id)?);
-    let create_invite::Request { event, room_version, invite_room_state, .. } = sent;
+    Path((room_id, id)): Path<(String, String)>,
+    request: Signed,
+) -> Result<Json<Countersigned>, MatrixError> {
+    let id: EventId = id.parse().map_err(MatrixError::invalid_param)?;
+    let InviteRequest { event, room_version, invite_room_state } = request.json()?;
     let version = RoomVersion::ALL.into_iter().find(|it| it.as_str() == room_version.as_str());
     let version = version.ok_or_else(|| {
         let message = "this server has only room versions 6 to 12";
@@ -124,6 +136,7 @@ pub(super) async fn receive(
         room.run(Priority::Live, move |room| room.present().check_acl(&origin)).await?;
     }
     matrix.rooms.context().keys.own_sources().verify_seeking(&event, None).await?;
+    let signed = event.try_sign(matrix.signing_key()).map_err(MatrixError::bad_json)?;
     let invite = Invite {
         room_id: room_id.into(),
         room_version: version,
@@ -134,17 +147,20 @@ pub(super) async fn receive(
         room_state: stripped(&invite_room_state),
     };
     keep_invite(&matrix, invite).await?;
-    Ok(Outgoing(create_invite::Response::new(raw(&event.sign(matrix.signing_key())))))
+    Ok(Json(Countersigned { event: Raw::from(&signed) }))
 }
 
 /// As many of these events as there is room for.
-pub(crate) fn stripped(events: &[RawStrippedState]) -> Vec<Stripped> {
+pub(crate) fn stripped(events: &[Raw]) -> Vec<Stripped> {
     let mut bytes_left = MAX_PREVIEW_BYTES;
     let fits = |event: &Stripped| {
         let bytes = serde_json::to_vec(event).map_or(usize::MAX, |json| json.len());
         bytes_left.checked_sub(bytes).map(|left| bytes_left = left).is_some()
     };
-    let read = |event| serde_json::from_slice(&serde_json::to_vec(event).ok()?).ok();
+    let read = |event: &Raw| {
+        let event = json::canonical_with_any_numbers(event.get().as_bytes()).ok()?;
+        json::from_str(&event).ok().filter(|it: &Stripped| it.content.get().starts_with('{'))
+    };
     events.iter().filter_map(read).filter(fits).collect()
 }
 
@@ -183,7 +199,7 @@ pub(crate) async fn close_invites(
 pub(super) async fn note_withdrawals(
     matrix: &Matrix,
     origin: &ServerName,
-    pdus: &[Box<RawValue>],
+    pdus: &[Raw],
 ) -> Result<(), MatrixError> {
     let withdrawn = pdus.iter().filter_map(|pdu| {
         let event = json::canonical(pdu.get().as_bytes()).ok()?;
@@ -227,7 +243,7 @@ pub(crate) async fn invite(
         if let Some(event) = roomstate_node::author::already_sent(room, &draft)? {
             return Ok((event, None));
         }
-        let event = room.present().draft(draft)?.sign(&key);
+        let event = room.present().draft(draft)?.try_sign(&key)?;
         let before = room.state_after(event.prev_events())?;
         let preview = super::membership::preview(room, before, Some(event.sender()))?;
         Ok((event, Some(preview)))
@@ -248,13 +264,16 @@ pub(super) async fn deliver(
     preview: &[Pdu],
 ) -> Result<Pdu, MatrixError> {
     let delivering = async {
-        let (room_id, event_id) = (wire::id(event.room_id())?, wire::id(event.id())?);
-        let (version, preview) = (wire::id(event.version().as_str())?, as_room_state(preview));
-        let request = create_invite::Request::new(room_id, event_id, version, raw(event), preview);
-        let answer = wire::ask((&matrix.client, &invited.into()), request, |it| {
-            it.timeout(Timers::DEFAULT.matrix_invite)
-        })
-        .await?;
+        let (room_id, id) = (escape(event.room_id()), escape(&event.id().to_string()).to_string());
+        let body = InviteRequest {
+            room_version: event.version().to_string(),
+            event: event.into(),
+            invite_room_state: preview.iter().map(Raw::from).collect(),
+        };
+        let path = format!("/_matrix/federation/v2/invite/{room_id}/{id}");
+        let request = matrix.client.put(invited, path).json(&body);
+        let request = request.timeout(Timers::DEFAULT.matrix_invite);
+        let answer: Countersigned = request.send().await?.json().await?;
         countersigned(matrix, invited, event, Some(&answer.event)).await
     };
     delivering.await.map_err(|error: ClientError| all_failed("the invite", &[(invited, error)]))
@@ -284,7 +303,7 @@ pub(super) async fn tell_of_removal(matrix: Matrix, event: Pdu) {
     let Some(name) = event.state_key().and_then(server_of) else { return };
     for pause in Timers::DEFAULT.removal_notice {
         tokio::time::sleep(pause).await;
-        if send_transaction(&matrix, name, vec![raw(&event)]).await.is_ok() {
+        if send_transaction(&matrix, name, vec![Raw::from(&event)]).await.is_ok() {
             return;
         }
     }

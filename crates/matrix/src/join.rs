@@ -3,6 +3,7 @@
 use std::collections::HashSet;
 use std::sync::Arc;
 
+use axum::extract::rejection::QueryRejection;
 use axum::extract::{Path, Query, State};
 use axum::response::Response;
 use axum::{Extension, Json};
@@ -15,7 +16,7 @@ use roomstate_node::join::resident::{
 use roomstate_node::restricted;
 use roomstate_node::{JobError, Joiner, LiveRoom, Priority, RoomHandle};
 use roomstate_protocol::join::{MAX_REFERRALS, TemplateQuery, TemplateResponse};
-use ruma::api::federation::membership::create_join_event::v2 as send_join;
+use serde::Deserialize;
 use serde_json::Value;
 
 use super::MEMBER;
@@ -23,7 +24,6 @@ use super::Matrix;
 use super::membership::{read_event, require_version};
 use super::reply::{self, Piece, events_json};
 use super::state::{self, Ids, PartialState};
-use super::wire::Incoming;
 
 impl MatrixRelay for Matrix {
     fn note_taken(&self, room: &mut LiveRoom, id: EventId) -> Result<(), JobError> {
@@ -59,19 +59,28 @@ pub(super) async fn make_join(
     Ok(Json(TemplateResponse { residents, ..offering.await? }))
 }
 
+#[derive(Deserialize)]
+pub(super) struct JoinOptions {
+    #[serde(default)]
+    omit_members: bool,
+}
+
 pub(super) async fn send_join(
     State(matrix): State<Matrix>,
     vouching: Option<Extension<Vouching>>,
-    Incoming(sent, request): Incoming<send_join::Request>,
+    Path((room_id, id)): Path<(RoomId, String)>,
+    options: Result<Query<JoinOptions>, QueryRejection>,
+    request: Signed,
 ) -> Result<Response, MatrixError> {
-    let (room, omit_members) = (matrix.room(&sent.room_id.as_str().into())?, sent.omit_members);
-    let mut join = read_event(&request.body, &room, &sent.event_id)?;
+    let Query(JoinOptions { omit_members }) = options.map_err(MatrixError::invalid_param)?;
+    let room = matrix.room(&room_id)?;
+    let mut join = read_event(&request.body, &room, &id)?;
     if let Some(Extension(Vouching { server, signature: Some((key_id, bytes)) })) = vouching
         && restricted::asks_to_vouch(&join, &server)
     {
         // Parsing it as others will catches an event that the signature makes too large.
         let signed = join.with_signature(&server, &key_id, bytes).to_json();
-        join = read_event(signed.as_bytes(), &room, &sent.event_id)?;
+        join = read_event(signed.as_bytes(), &room, &id)?;
     }
     let key = matrix.signing_key();
     let join = restricted::countersign((&matrix.directory, key), &room, join).await?;

@@ -32,7 +32,7 @@ use axum::extract::FromRef;
 use axum::middleware::from_fn_with_state;
 use axum::routing::{get, post, put};
 use axum::{Json, Router};
-use roomstate_event::{Pdu, RoomId, ServerName, SigningKey};
+use roomstate_event::{RoomId, ServerName, SigningKey};
 use roomstate_federation::{Client, Keyring, MatrixError};
 use roomstate_node::directory::Directory;
 use roomstate_node::join::Joins;
@@ -41,7 +41,6 @@ use roomstate_node::rooms::{Rooms, membership_in, membership_of};
 use roomstate_node::sync::Syncing;
 use roomstate_node::witness::{Convictions, WitnessClient};
 use roomstate_node::{Author, Intake, JobError, Replicas, RoomHandle};
-use serde_json::value::RawValue;
 use serde_json::{Value, json};
 
 pub use self::backfill::mend_from_state;
@@ -115,7 +114,7 @@ impl Matrix {
         Ok(Self {
             large_replies: reply::LargeReplies::default(),
             outbox: Arc::default(),
-            invites: Arc::new(invites::Invites::load(&parts.rooms.context().records)?),
+            invites: Arc::new(invites::Invites::load(parts.rooms.context())?),
             event_finder: Arc::default(),
             parts: Arc::new(parts),
         })
@@ -204,9 +203,4 @@ fn routes(matrix: &Matrix) -> Router<Matrix> {
 
 async fn version() -> Json<Value> {
     Json(json!({"server": {"name": "roomstate", "version": env!("CARGO_PKG_VERSION")}}))
-}
-
-/// An event as a part of a request or a response.
-fn raw(event: &Pdu) -> Box<RawValue> {
-    RawValue::from_string(event.to_json()).unwrap_or_default()
 }

@@ -1,11 +1,10 @@
 //! The membership events of a member's users that involve other servers.
 
-use roomstate_event::{Pdu, server_of};
+use roomstate_event::{Pdu, json, server_of};
 use roomstate_federation::MatrixError;
 use roomstate_node::Draft;
 use roomstate_node::member::{Member, MemberError};
 use roomstate_node::rooms::membership_of;
-use serde_json::{Map, Value};
 
 use super::invites::{close_invites, deliver, invited_server, is_removal, tell_of_removal};
 use super::membership::PREVIEW;
@@ -58,15 +57,16 @@ async fn change_own(
     txn_id: Option<&str>,
 ) -> Result<Pdu, MatrixError> {
     let (room_id, user) = (member.room_id(), &draft.sender);
-    let content: Map<String, Value> = serde_json::from_str(&draft.content).unwrap_or_default();
-    let change = content.get("membership").and_then(Value::as_str).and_then(Change::named);
+    let content = json::canonical(draft.content.as_bytes()).unwrap_or_default();
+    let membership = json::get(&content, "membership").and_then(json::string);
+    let change = membership.as_deref().and_then(Change::named);
     let inviters = matrix.inviters(room_id, user);
     let may_pass = |change: &Change| *change == Change::Join || !inviters.is_empty();
     match (member.send(draft.clone(), txn_id).await, change.filter(may_pass)) {
         (Err(MemberError::Forbidden(_)), Some(change)) => {
             let residents = member.residents().into_iter();
             let via = Vec::from_iter(residents.chain(inviters));
-            Ok(change_through(matrix, &via, room_id, user, change, content).await?.0)
+            Ok(change_through(matrix, &via, room_id, user, change, &content).await?.0)
         }
         (sent, _) => {
             let event = sent?;

@@ -2,23 +2,22 @@
 
 use std::sync::Arc;
 
-use axum::extract::State;
+use axum::Json;
+use axum::extract::{Path, State};
 use axum::http::StatusCode;
-use roomstate_event::{Pdu, ServerName};
+use roomstate_event::json::Raw;
+use roomstate_event::{EventId, Pdu, RoomId, RoomVersion, ServerName};
 use roomstate_federation::{MatrixError, Signed};
 use roomstate_node::join::resident::{require_user_of, take_membership, unhashed};
 use roomstate_node::{Draft, JobError, LiveRoom, Priority, RoomHandle};
 use roomstate_room::StateId;
 use ruma::RoomVersionId;
-use ruma::api::federation::membership::RawStrippedState;
-use ruma::api::federation::membership::create_knock_event::v1 as send_knock;
-use ruma::api::federation::membership::create_leave_event::v2 as send_leave;
 use ruma::api::federation::membership::prepare_knock_event::v1 as make_knock;
 use ruma::api::federation::membership::prepare_leave_event::v1 as make_leave;
-use serde_json::value::{RawValue, to_raw_value};
+use serde::Serialize;
 
-use super::wire::{self, Incoming, Outgoing};
-use super::{Change, MEMBER, Matrix, raw};
+use super::wire::Incoming;
+use super::{Change, MEMBER, Matrix};
 
 /// What somebody who is invited, or knocks, is shown of a room.
 pub(super) const PREVIEW: [&str; 7] = [
@@ -31,64 +30,75 @@ pub(super) const PREVIEW: [&str; 7] = [
     "m.room.encryption",
 ];
 
+#[derive(Serialize)]
+pub(super) struct Template {
+    room_version: RoomVersion,
+    event: Raw,
+}
+
+#[derive(Serialize)]
+pub(super) struct LeaveTaken {}
+
+#[derive(Serialize)]
+pub(super) struct KnockTaken {
+    knock_room_state: Vec<Raw>,
+}
+
 pub(super) async fn make_leave(
     State(matrix): State<Matrix>,
     Incoming(request, asker): Incoming<make_leave::Request>,
-) -> Result<Outgoing<make_leave::Response>, MatrixError> {
+) -> Result<Json<Template>, MatrixError> {
     let room = matrix.room(&request.room_id.as_str().into())?;
-    let (version, event) =
-        make(&room, asker, Change::Leave.draft(request.user_id.as_str())).await?;
-    Ok(Outgoing(make_leave::Response::new(Some(version), event)))
+    make(&room, asker, Change::Leave.draft(request.user_id.as_str())).await
 }
 
 pub(super) async fn make_knock(
     State(matrix): State<Matrix>,
     Incoming(request, asker): Incoming<make_knock::Request>,
-) -> Result<Outgoing<make_knock::Response>, MatrixError> {
+) -> Result<Json<Template>, MatrixError> {
     let room = matrix.room(&request.room_id.as_str().into())?;
     require_version(&room, request.ver.iter().map(RoomVersionId::as_str))?;
-    let (version, event) =
-        make(&room, asker, Change::Knock.draft(request.user_id.as_str())).await?;
-    Ok(Outgoing(make_knock::Response::new(version, event)))
+    make(&room, asker, Change::Knock.draft(request.user_id.as_str())).await
 }
 
 async fn make(
     room: &RoomHandle,
     asker: Signed,
     draft: Draft,
-) -> Result<(RoomVersionId, Box<RawValue>), MatrixError> {
+) -> Result<Json<Template>, MatrixError> {
     let sender = asker.sender();
     let make = move |room: &mut LiveRoom| template(room, &asker.origin, draft);
-    let template = unhashed(&room.run_as(sender, Priority::Live, make).await?)?;
-    let version = wire::id(room.version().as_str()).map_err(MatrixError::internal)?;
-    Ok((version, to_raw_value(&template).map_err(MatrixError::internal)?))
+    let event = unhashed(&room.run_as(sender, Priority::Live, make).await?)?;
+    Ok(Json(Template { room_version: room.version(), event }))
 }
 
 pub(super) async fn send_leave(
     State(matrix): State<Matrix>,
-    Incoming(request, sender): Incoming<send_leave::Request>,
-) -> Result<Outgoing<send_leave::Response>, MatrixError> {
-    let room = matrix.room(&request.room_id.as_str().into())?;
-    take(&matrix, &room, &request.event_id, Change::Leave, &sender).await?;
-    Ok(Outgoing(send_leave::Response::new()))
+    Path((room_id, id)): Path<(RoomId, String)>,
+    request: Signed,
+) -> Result<Json<LeaveTaken>, MatrixError> {
+    let room = matrix.room(&room_id)?;
+    take(&matrix, &room, &id, Change::Leave, &request).await?;
+    Ok(Json(LeaveTaken {}))
 }
 
 pub(super) async fn send_knock(
     State(matrix): State<Matrix>,
-    Incoming(request, sender): Incoming<send_knock::Request>,
-) -> Result<Outgoing<send_knock::Response>, MatrixError> {
-    let room = matrix.room(&request.room_id.as_str().into())?;
-    take(&matrix, &room, &request.event_id, Change::Knock, &sender).await?;
+    Path((room_id, id)): Path<(RoomId, String)>,
+    request: Signed,
+) -> Result<Json<KnockTaken>, MatrixError> {
+    let room = matrix.room(&room_id)?;
+    take(&matrix, &room, &id, Change::Knock, &request).await?;
     let preview =
         |room: &mut LiveRoom| room.present().state().and_then(|it| preview(room, it, None));
     let preview = room.run_admitted(Priority::Live, preview).await?;
-    Ok(Outgoing(send_knock::Response::new(as_room_state(&preview))))
+    Ok(Json(KnockTaken { knock_room_state: preview.iter().map(Raw::from).collect() }))
 }
 
 async fn take(
     matrix: &Matrix,
     room: &RoomHandle,
-    id: &ruma::EventId,
+    id: &str,
     change: Change,
     request: &Signed,
 ) -> Result<(), MatrixError> {
@@ -99,21 +109,12 @@ async fn take(
 }
 
 /// The event of a request whose path names its ID.
-pub(super) fn read_event(
-    json: &[u8],
-    room: &RoomHandle,
-    id: &ruma::EventId,
-) -> Result<Pdu, MatrixError> {
+pub(super) fn read_event(json: &[u8], room: &RoomHandle, id: &str) -> Result<Pdu, MatrixError> {
     let event = Pdu::parse(json, room.version()).map_err(MatrixError::bad_json)?;
-    match event.id() == wire::event_id(id)? {
+    match event.id() == id.parse::<EventId>().map_err(MatrixError::invalid_param)? {
         true => Ok(event),
         false => Err(MatrixError::invalid_param("the event has another ID than the path says")),
     }
-}
-
-/// A preview as an invite or the answer to a knock has it.
-pub(super) fn as_room_state(preview: &[Pdu]) -> Vec<RawStrippedState> {
-    preview.iter().map(|event| RawStrippedState::Pdu(raw(event))).collect()
 }
 
 /// The unsigned event of one of `origin`'s users, or Matrix's error if it would not be taken.

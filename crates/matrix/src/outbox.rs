@@ -6,22 +6,21 @@ use std::collections::{HashMap, HashSet};
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
+use roomstate_event::json::Raw;
 use roomstate_event::{EventId, RoomId, ServerName, base64, server_of};
 use roomstate_federation::ClientError;
 use roomstate_node::{JobError, LiveRoom, Priority, RoomHandle};
 use roomstate_protocol::{Backoff, Timers};
 use roomstate_room::Position;
-use ruma::api::federation::transactions::send_transaction_message::v1 as send;
 use serde::Deserialize;
-use serde_json::value::RawValue;
 use sha2::{Digest, Sha256};
 use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
 
 use super::Matrix;
 use super::roster::{Follower, Share, drop_follower, roster, store_follower};
+use super::wire;
 use super::wire::MAX_PDUS;
-use super::{raw, wire};
 
 /// Positions that one job looks through. Only the events that are due are read.
 const MAX_SCANNED: usize = 4096;
@@ -119,7 +118,7 @@ enum TransactionOutcome {
 
 enum Next {
     /// Send these events. That covers the log up to the event with this ID.
-    Send(Vec<Box<RawValue>>, EventId),
+    Send(Vec<Raw>, EventId),
     LookFurther,
     Wait(Share),
     /// The follower has left the room, and has been told all that it may know.
@@ -174,7 +173,7 @@ impl Sender {
         }
     }
 
-    async fn send(&self, pdus: Vec<Box<RawValue>>, up_to: EventId) -> Option<TransactionOutcome> {
+    async fn send(&self, pdus: Vec<Raw>, up_to: EventId) -> Option<TransactionOutcome> {
         let Self { matrix, room, name, .. } = self;
         match send_transaction(matrix, name, pdus).await {
             Ok(Answer { roomstate: false }) => Some(TransactionOutcome::DeliveredUpTo(up_to)),
@@ -237,7 +236,7 @@ fn batch(
     name: &ServerName,
     share: Share,
     start: Position,
-) -> Result<(Vec<Box<RawValue>>, EventId), JobError> {
+) -> Result<(Vec<Raw>, EventId), JobError> {
     let (context, present) = (room.context.clone(), room.present().state()?);
     let is_allowed = room.present().check_acl(name).is_ok();
     let is_joined = room.has_joined_member(present, name);
@@ -255,7 +254,7 @@ fn batch(
         let id = room.id_at(position);
         let before = room.state_before(&id)?;
         if is_joined || room.has_joined_member(before, name) {
-            pdus.extend(room.present().event_for(name, &id)?.as_ref().map(raw));
+            pdus.extend(room.present().event_for(name, &id)?.as_ref().map(Raw::from));
         }
         if pdus.len() == MAX_PDUS {
             break;
@@ -274,7 +273,7 @@ pub(super) struct Answer {
 pub(super) async fn send_transaction(
     matrix: &Matrix,
     name: &str,
-    pdus: Vec<Box<RawValue>>,
+    pdus: Vec<Raw>,
 ) -> Result<Answer, ClientError> {
     // The receiver drops a transaction whose ID it has seen, so the ID follows from the contents.
     let mut hash = Sha256::new();
@@ -283,10 +282,9 @@ pub(super) async fn send_transaction(
     let id = base64::encode(&id[..18]).replace(['+', '/'], "_");
     let destination = matrix.outbox.destination(name);
     let _turn = destination.turn.lock().await;
-    let (origin, time) = wire::origin_and_time(matrix)?;
-    let mut transaction = send::Request::new(id.into(), origin, time);
-    transaction.pdus = pdus;
-    wire::prepare(&matrix.client, name, transaction)?
+    let request = matrix.client.put(name, format!("/_matrix/federation/v1/send/{id}"));
+    request
+        .json(&wire::OwnTransaction::new(matrix, pdus))
         .timeout(Timers::DEFAULT.matrix_transaction)
         .send()
         .await?

@@ -63,7 +63,7 @@ async fn begin(
 ) -> Result<SavedJoin, MatrixError> {
     let propose = async |resident| {
         let handshake = Handshake { matrix, resident, room_id, user, change: Change::Join };
-        (handshake.propose(Default::default()).await, handshake)
+        (handshake.propose("{}").await, handshake)
     };
     let mut proposals = FuturesUnordered::new();
     for resident in contacts.iter().filter(|it| !matrix.convictions.is_convicted(it)) {

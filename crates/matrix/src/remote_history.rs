@@ -1,5 +1,6 @@
 //! Asking a server that speaks only Matrix for events. Their signatures are still to be checked.
 
+use roomstate_event::json::Raw;
 use roomstate_event::{EventId, Pdu, ServerName};
 use roomstate_federation::{Client, ClientError, Lane, Request};
 use roomstate_node::{RoomHandle, errors};
@@ -8,7 +9,7 @@ use ruma::OwnedRoomId;
 use ruma::api::federation::authorization::get_event_authorization;
 use ruma::api::federation::backfill::get_backfill;
 use ruma::api::federation::event::{get_event, get_room_state, get_room_state_ids};
-use serde_json::value::RawValue;
+use serde::Deserialize;
 
 use super::Matrix;
 use super::history::MAX_EVENTS;
@@ -16,6 +17,17 @@ use super::wire::{self, Transaction, id};
 
 const MAX_PAGE_BYTES: usize = 8 << 20;
 const MAX_STATE_BYTES: usize = 128 << 20;
+
+#[derive(Deserialize)]
+struct State {
+    pdus: Vec<Raw>,
+    auth_chain: Vec<Raw>,
+}
+
+#[derive(Deserialize)]
+struct AuthChain {
+    auth_chain: Vec<Raw>,
+}
 
 /// One room's history on another server.
 #[derive(Clone, Copy)]
@@ -70,9 +82,10 @@ impl RemoteHistory<'_> {
     /// What the holder takes for the state before an event, and its auth chain.
     pub async fn state(&self, at: EventId) -> Result<Vec<Pdu>, ClientError> {
         let request = get_room_state::v1::Request::new(id(at)?, self.room_id()?);
-        let mut state = wire::ask(self.holder(), request, as_listing).await?;
-        state.pdus.append(&mut state.auth_chain);
-        self.parse_many(state.pdus).await
+        let request = as_listing(wire::prepare(&self.matrix.client, self.holder, request)?);
+        let State { mut pdus, mut auth_chain } = request.send().await?.json().await?;
+        pdus.append(&mut auth_chain);
+        self.parse_many(pdus).await
     }
 
     /// The IDs of the state before an event, and those of its auth chain.
@@ -86,7 +99,9 @@ impl RemoteHistory<'_> {
     /// The auth chain of an event.
     pub async fn auth_chain(&self, event: EventId) -> Result<Vec<Pdu>, ClientError> {
         let request = get_event_authorization::v1::Request::new(self.room_id()?, id(event)?);
-        self.parse_many(wire::ask(self.holder(), request, as_listing).await?.auth_chain).await
+        let request = as_listing(wire::prepare(&self.matrix.client, self.holder, request)?);
+        let AuthChain { auth_chain } = request.send().await?.json().await?;
+        self.parse_many(auth_chain).await
     }
 
     async fn page(&self, request: Request) -> Result<Vec<Pdu>, ClientError> {
@@ -97,7 +112,7 @@ impl RemoteHistory<'_> {
         Ok(of_room(self.room, &pdus))
     }
 
-    async fn parse_many(&self, pdus: Vec<Box<RawValue>>) -> Result<Vec<Pdu>, ClientError> {
+    async fn parse_many(&self, pdus: Vec<Raw>) -> Result<Vec<Pdu>, ClientError> {
         let room = self.room.clone();
         errors::blocking(move || Ok(of_room(&room, &pdus))).await.map_err(ClientError::Refused)
     }
@@ -118,7 +133,7 @@ fn as_listing(request: Request) -> Request {
         .max_response_bytes(MAX_STATE_BYTES)
 }
 
-fn of_room(room: &RoomHandle, pdus: &[Box<RawValue>]) -> Vec<Pdu> {
+fn of_room(room: &RoomHandle, pdus: &[Raw]) -> Vec<Pdu> {
     let events = pdus.iter().filter_map(|it| Pdu::parse(it.get().as_bytes(), room.version()).ok());
     events.filter(|event| event.room_id() == room.room_id()).collect()
 }

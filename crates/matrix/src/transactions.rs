@@ -4,13 +4,13 @@ use std::collections::{BTreeMap, HashSet, VecDeque};
 
 use axum::Json;
 use axum::extract::State;
+use roomstate_event::json::Raw;
 use roomstate_event::{EventId, Pdu, RoomId};
 use roomstate_federation::{MatrixError, Signed};
 use roomstate_node::{LiveRoom, Priority, RoomHandle, Source, errors, sync};
 use roomstate_protocol::Timers;
 use roomstate_room::Inserted;
 use serde::Deserialize;
-use serde_json::value::RawValue;
 use serde_json::{Value, json};
 use tokio::time::timeout;
 
@@ -51,7 +51,7 @@ pub(super) async fn receive(
 type ByRoom = BTreeMap<RoomId, (RoomHandle, Vec<Pdu>)>;
 
 /// An event that is malformed, or of a room that is not held, has no ID to report it under.
-fn by_room(matrix: &Matrix, pdus: &[Box<RawValue>]) -> Result<ByRoom, MatrixError> {
+fn by_room(matrix: &Matrix, pdus: &[Raw]) -> Result<ByRoom, MatrixError> {
     #[derive(Deserialize)]
     struct Addressed {
         room_id: RoomId,
@@ -59,7 +59,7 @@ fn by_room(matrix: &Matrix, pdus: &[Box<RawValue>]) -> Result<ByRoom, MatrixErro
 
     let mut rooms = ByRoom::new();
     for json in pdus.iter().map(|it| it.get()) {
-        let Ok(Addressed { room_id }) = serde_json::from_str(json) else { continue };
+        let Ok(Addressed { room_id }) = roomstate_event::json::from_str(json) else { continue };
         let room = match matrix.room(&room_id) {
             Err(_) if matrix.joins.is_beginning(&room_id) => {
                 return Err(errors::unavailable("this server is joining that room"));

@@ -1,25 +1,19 @@
-//! Requests and responses as ruma's types, over roomstate's own client and request signatures.
+//! Requests and responses, over roomstate's own client and request signatures.
 //!
-//! Events stay raw JSON, since only `roomstate_event` reads them as strictly as Synapse does. Three
-//! things are not ruma's: responses that are [streamed](super::reply), `make_join` with its further
-//! fields for roomstate servers, and reading a [`Transaction`].
+//! Ruma's types serve for those without events. A body that holds events has a type of our own,
+//! since ruma keeps them in `serde_json`'s types, which cannot carry every event.
 
 use std::fmt::Display;
 
-use axum::body::Body;
 use axum::extract::{FromRequest, FromRequestParts, Path, Request};
 use axum::http::{self, Method};
-use axum::response::{IntoResponse, Response};
+use roomstate_event::json::Raw;
 use roomstate_event::{EventId, ServerName};
 use roomstate_federation::{Client, ClientError, MatrixError, Signed, now_ms};
 use ruma::api::error::DeserializationError;
 use ruma::api::path_builder::SinglePath;
-use ruma::api::{
-    IncomingRequest, IncomingResponse, OutgoingBody, OutgoingRequest, OutgoingResponseExt,
-};
-use ruma::{MilliSecondsSinceUnixEpoch, OwnedServerName, UInt};
-use serde::Deserialize;
-use serde_json::value::RawValue;
+use ruma::api::{IncomingRequest, IncomingResponse, OutgoingBody, OutgoingRequest};
+use serde::{Deserialize, Serialize};
 
 use super::Matrix;
 
@@ -29,15 +23,26 @@ pub(super) const MAX_PDUS: usize = 50;
 /// A request whose signature was checked, and who sent it.
 pub(super) struct Incoming<R>(pub R, pub Signed);
 
-/// A handler's response.
-pub(super) struct Outgoing<R>(pub R);
+/// A transaction of ours, or our response to `event` or `backfill`.
+#[derive(Serialize)]
+pub(super) struct OwnTransaction {
+    origin: String,
+    origin_server_ts: i64,
+    pdus: Vec<Raw>,
+}
 
-/// All that we read of a transaction, or of the response to `event` or `backfill`. Ruma would refuse
-/// one without its `origin` and its time, of which we believe neither.
+impl OwnTransaction {
+    pub fn new(matrix: &Matrix, pdus: Vec<Raw>) -> Self {
+        Self { origin: matrix.name().into(), origin_server_ts: now_ms(), pdus }
+    }
+}
+
+/// All that we read of a transaction, or of the response to `event` or `backfill`. We believe neither
+/// its `origin` nor its time.
 #[derive(Deserialize)]
 pub(super) struct Transaction {
     #[serde(default)]
-    pub pdus: Vec<Box<RawValue>>,
+    pub pdus: Vec<Raw>,
 }
 
 impl<R: IncomingRequest> FromRequest<Matrix> for Incoming<R> {
@@ -56,13 +61,6 @@ impl<R: IncomingRequest> FromRequest<Matrix> for Incoming<R> {
             Err(DeserializationError::Json(error)) => Err(MatrixError::bad_json(error)),
             Err(error) => Err(MatrixError::invalid_param(error)),
         }
-    }
-}
-
-impl<R: OutgoingResponseExt> IntoResponse for Outgoing<R> {
-    fn into_response(self) -> Response {
-        let response = self.0.try_into_http_response::<Vec<u8>>().map_err(MatrixError::internal);
-        response.map(|response| response.map(Body::from)).into_response()
     }
 }
 
@@ -91,20 +89,12 @@ pub(super) fn prepare<R: OutgoingRequest<PathBuilder = SinglePath>>(
         _ => client.put(server, path),
     };
     let json: Vec<u8> = body.try_into_buf().map_err(|error| unusable(error.into()))?;
-    Ok(request.json(&serde_json::from_slice::<&RawValue>(&json).map_err(unusable)?))
+    Ok(request.json(&roomstate_event::json::from_slice::<Raw>(&json).map_err(unusable)?))
 }
 
 /// One of our IDs or names as ruma's type.
 pub(super) fn id<T: TryFrom<String, Error: Display>>(id: impl Display) -> Result<T, ClientError> {
     T::try_from(id.to_string()).map_err(unusable)
-}
-
-/// The two fields with which a transaction, and a response of that shape, begins.
-pub(super) fn origin_and_time(
-    matrix: &Matrix,
-) -> Result<(OwnedServerName, MilliSecondsSinceUnixEpoch), ClientError> {
-    let time = MilliSecondsSinceUnixEpoch(UInt::try_from(now_ms()).unwrap_or_default());
-    Ok((id(matrix.name())?, time))
 }
 
 /// An event ID of a request, which must have the form that room versions 6 to 12 give it.

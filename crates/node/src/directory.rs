@@ -27,6 +27,9 @@ impl Directory {
 
     /// The room, or `NotFound`. A server that may be back from a lost disk says `Unavailable`.
     pub fn room(&self, room_id: &RoomId) -> Result<RoomHandle, JobError> {
+        if let Some(loss) = self.rooms.context().losses.unreadable(room_id) {
+            return Err(JobError::unavailable(format!("a known loss: {}", loss.detail)));
+        }
         self.rooms.get(room_id).ok_or_else(|| match self.replicas.has_room_list() {
             _ if self.rooms.context().room_files.is_deleted(room_id) => {
                 JobError::not_found("this server's operator has deleted that room")

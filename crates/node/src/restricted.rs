@@ -6,7 +6,6 @@
 use roomstate_event::{Pdu, RoomId, ServerName, SigningKey, json, server_of};
 use roomstate_protocol::join::AUTHORISER;
 use roomstate_room::{Position, Power};
-use serde_json::{Map, Value};
 
 use crate::directory::Directory;
 use crate::member::Member;
@@ -45,15 +44,14 @@ pub fn with_authoriser_of(
     join: Draft,
     refused: JobError,
 ) -> Result<Draft, JobError> {
-    let mut content: Map<_, _> = serde_json::from_str(&join.content).unwrap_or_default();
+    let content = json::canonical(join.content.as_bytes()).map_err(JobError::malformed)?;
     let parents = room.present().parents()?;
     let present = room.state_after(&parents)?;
     if membership_in(room, present, &join.sender)?.as_deref() == Some("ban") {
         return Err(refused);
     }
     for user in likely_authorisers(room, server)? {
-        content.insert(AUTHORISER.into(), user.into());
-        let content = Value::Object(content.clone()).to_string();
+        let content = json::with_member(&content, AUTHORISER, &json::quoted(&user));
         let vouched = Draft { content, ..join.clone() };
         if room.present().draft_on(parents.clone(), vouched.clone()).is_ok() {
             return Ok(vouched);
@@ -72,9 +70,7 @@ pub async fn countersign(
     if !asks_to_vouch(&join, key.server()) {
         return Ok(join);
     }
-    // Parsing it as others will catches an event that the signature makes too large.
-    let signed = join.sign(key).to_json();
-    let signed = Pdu::parse(signed.as_bytes(), join.version()).map_err(JobError::malformed)?;
+    let signed = join.try_sign(key).map_err(JobError::malformed)?;
     // Only the user's own server may learn which rooms the user is in.
     room.keys().verify_seeking(&signed, None).await?;
     let named = room.run(Priority::Join, allowed_rooms).await?.ok_or_else(unrestricted)?;

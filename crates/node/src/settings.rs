@@ -229,7 +229,42 @@ impl Settings {
         self.witnesses.policy()?;
         roomstate_federation::Proxies::parse(&self.limits.proxies)
             .context("cannot use limits.proxies")?;
-        ensure!(self.limits.intake_events > 0, "limits.intake_events must be at least 1");
+        self.check_numbers()
+    }
+
+    /// Below its range a number keeps the server from working, and above it something overflows.
+    fn check_numbers(&self) -> Result<()> {
+        const MOST: u64 = u32::MAX as u64;
+        const MOST_MIB: u64 = 1 << 24;
+        let limits = &self.limits;
+        let numbers = [
+            ("threads", self.threads as u64, 0..=1024),
+            ("limits.connections", limits.connections as u64, 1..=1 << 24),
+            ("limits.connections_per_address", limits.connections_per_address as u64, 0..=MOST),
+            ("limits.requests_per_address", limits.requests_per_address as u64, 0..=MOST),
+            ("limits.rooms", limits.rooms as u64, 0..=MOST),
+            ("limits.gossip_rooms", limits.gossip_rooms as u64, 0..=MOST),
+            ("limits.members", limits.members as u64, 0..=MOST),
+            ("limits.timeline_events", limits.timeline_events, 1..=MOST),
+            ("limits.room_queue", limits.room_queue as u64, 1..=MOST),
+            ("limits.intake_events", limits.intake_events.into(), 1..=MOST),
+            ("limits.sender_kib_per_s", limits.sender_kib_per_s as u64, 0..=MOST),
+            ("limits.stranger_waiting_mib", limits.stranger_waiting_mib as u64, 0..=MOST_MIB),
+            (
+                "limits.all_strangers_waiting_mib",
+                limits.all_strangers_waiting_mib as u64,
+                0..=MOST_MIB,
+            ),
+            ("limits.stranger_keys_mib", limits.stranger_keys_mib as u64, 1..=MOST_MIB),
+            ("limits.parked_mib", limits.parked_mib as u64, 0..=MOST_MIB),
+            ("limits.ancient_entries", limits.ancient_entries, 1..=MOST),
+            ("limits.ancient_merge_s", limits.ancient_merge_s, 0..=MOST),
+            ("limits.copy_timeout_ms", limits.copy_timeout_ms, 1..=MOST),
+        ];
+        for (name, number, range) in numbers {
+            let (least, most) = (range.start(), range.end());
+            ensure!(range.contains(&number), "{name} must be at least {least}, and at most {most}");
+        }
         Ok(())
     }
 
@@ -438,5 +473,22 @@ mod tests {
         assert_eq!(it.api_token.as_deref(), Some("123"));
         assert_eq!(it.replicas, ["a:1", "b:2"]);
         assert!(Settings::load(None, [], pairs(&[("limits.typo", "1")])).is_err());
+    }
+
+    #[test]
+    fn a_number_with_which_no_server_works_is_refused() {
+        let check = |name: &str, number: u64| {
+            let overrides =
+                [("name".into(), "a.example".into()), (name.into(), number.to_string())];
+            Settings::load(None, [], overrides).unwrap().check().map_err(|it| it.to_string())
+        };
+        let limits = "connections stranger_keys_mib room_queue timeline_events ancient_entries";
+        for name in limits.split(' ').map(|name| format!("limits.{name}")) {
+            assert_eq!(check(&name, 1000), Ok(()));
+            for number in [0, 1 << 44, i64::MAX as u64] {
+                assert!(check(&name, number).is_err_and(|it| it.starts_with(&name)), "{name}");
+            }
+        }
+        assert!(check("threads", 0).is_ok() && check("threads", i64::MAX as u64).is_err());
     }
 }

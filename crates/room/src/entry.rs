@@ -82,7 +82,7 @@ pub fn read_header(record: &[u8]) -> Result<Pdu, RoomError> {
     let version =
         RoomVersion::from_number(input.byte()?).ok_or(DecodeError("unknown room version"))?;
     let room_id = input.str()?;
-    Ok(Pdu::unpack(&mut input, version, room_id)?)
+    Ok(Pdu::unpack_own(&mut input, version, room_id)?)
 }
 
 pub fn write_waiting(out: &mut Vec<u8>, pdu: &Pdu) {
@@ -92,7 +92,7 @@ pub fn write_waiting(out: &mut Vec<u8>, pdu: &Pdu) {
 }
 
 pub fn read_waiting(record: &[u8], history: &History) -> Result<Pdu, RoomError> {
-    Ok(Pdu::unpack(&mut open(record, WAITING)?, history.version(), history.room_id())?)
+    Ok(Pdu::unpack_own(&mut open(record, WAITING)?, history.version(), history.room_id())?)
 }
 
 pub fn write_resolved(out: &mut Vec<u8>, entry: &Entry, pdu: &Pdu) {

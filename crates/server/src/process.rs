@@ -29,6 +29,7 @@ pub fn run_with(
     settings: Settings,
     extend: impl FnOnce(&Arc<Server>, Router<AppState>) -> Router<AppState>,
 ) -> Result<()> {
+    settings.check()?;
     start_logging(&settings.log)?;
     // Every connection and room takes descriptors, and the usual soft limit is 1,024.
     #[cfg(unix)]

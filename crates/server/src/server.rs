@@ -95,7 +95,7 @@ impl Server {
         let questions = context.metrics.witness_questions.clone();
         let witness_client =
             witness::WitnessClient::new(client.clone(), keyring.clone(), convictions, questions);
-        let unfinished = join::unfinished_rooms(&context.records)?;
+        let unfinished = join::unfinished_rooms(&context.losses)?;
         let rooms = Rooms::find(context.clone(), Arc::new(AssumedGaps), |room_id| {
             unfinished.contains(room_id)
         })?;
@@ -236,6 +236,8 @@ impl Server {
     /// Whether every room is loaded and caught up, but for those that are still being joined.
     pub fn is_ready(&self) -> bool {
         let is_ready = |room: &RoomHandle| match room.summary() {
+            // It cannot be read, which is a known loss of that room alone.
+            _ if room.is_closed() => true,
             summary if summary.standing.is_serving() => summary.loaded,
             summary => summary.standing == Standing::Joining,
         };

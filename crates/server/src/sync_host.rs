@@ -161,7 +161,8 @@ impl replicas::Host for SyncHost {
         let parked = &server.intake().parked;
         let names = parked.left_by(is_acknowledged, base64::decode_array(after), PARKED_PER_PAGE);
         let events = parked.read(&names)?;
-        let events = events.iter().filter_map(|json| serde_json::from_slice(json).ok()).collect();
+        let events =
+            events.iter().filter_map(|json| roomstate_event::json::from_slice(json).ok()).collect();
         let next = names.last().filter(|_| names.len() == PARKED_PER_PAGE).map(base64::encode);
         Ok(replicas::copies::Page { events, next })
     }

@@ -550,7 +550,10 @@ fn blob<'row>(row: &'row Row, column: usize) -> io::Result<&'row [u8]> {
 /// Classifies an error of SQLite's. Our statements are fixed and valid, so an error that the
 /// machine has not caused means that the file is damaged.
 fn to_io(error: rusqlite::Error) -> io::Error {
+    let code = error.sqlite_error().map(|error| error.extended_code.get());
     match error.sqlite_error_code() {
+        // The read itself has worked, and found the file's end inside a large row.
+        _ if code == Some(rusqlite::ffi::SQLITE_IOERR_SHORT_READ) => damage(error),
         Some(ErrorCode::DiskFull) => io::Error::new(io::ErrorKind::StorageFull, error),
         Some(ErrorCode::DatabaseBusy | ErrorCode::DatabaseLocked) => {
             io::Error::new(io::ErrorKind::ResourceBusy, "another process is using this data")

@@ -33,7 +33,7 @@ pub use folder::Folder;
 pub use frozen::Frozen;
 pub use losses::{Cause, Loss, Losses};
 pub use records::Records;
-pub use room_files::RoomFiles;
+pub use room_files::{RoomFiles, is_unreadable};
 pub use store::Store;
 
 #[cfg(doctest)]

@@ -10,6 +10,7 @@ use std::time::SystemTime;
 
 use parking_lot::Mutex;
 use roomstate_event::RoomId;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
@@ -50,6 +51,16 @@ pub enum Cause {
     Restored,
     /// The signing key was missing or damaged, and has been replaced. No event was lost with it.
     SigningKey,
+    /// A room or a row is intact, but this release cannot make sense of it. It is left as it is.
+    /// Catching up cannot cure that, so it holds nothing else up.
+    Unreadable,
+}
+
+impl Loss {
+    /// Whether the server has yet to catch up after it.
+    fn is_outstanding(&self) -> bool {
+        !self.recovered && self.cause != Cause::Unreadable
+    }
 }
 
 /// The losses that the operator has not accepted yet. Cheap to clone.
@@ -76,13 +87,46 @@ impl Losses {
 
     /// The losses that are neither recovered nor accepted.
     pub fn outstanding(&self) -> Vec<Loss> {
-        self.list.borrow().iter().filter(|loss| !loss.recovered).cloned().collect()
+        self.list.borrow().iter().filter(|loss| loss.is_outstanding()).cloned().collect()
     }
 
     /// The outstanding losses of a room's own file, and those of the whole server.
     pub fn outstanding_in(&self, room_id: &RoomId) -> Vec<Loss> {
         let concerns = |loss: &&Loss| loss.room_id.as_ref().is_none_or(|it| it == room_id);
-        self.list.borrow().iter().filter(|loss| !loss.recovered).filter(concerns).cloned().collect()
+        self.list
+            .borrow()
+            .iter()
+            .filter(|loss| loss.is_outstanding())
+            .filter(concerns)
+            .cloned()
+            .collect()
+    }
+
+    /// The loss of a room that cannot be read.
+    pub fn unreadable(&self, room_id: &RoomId) -> Option<Loss> {
+        let is_it =
+            |it: &&Loss| it.cause == Cause::Unreadable && it.room_id.as_ref() == Some(room_id);
+        self.list.borrow().iter().find(is_it).cloned()
+    }
+
+    /// The rows of a table in the server's records, which are JSON. One that cannot be read costs
+    /// only itself, as a known loss.
+    pub fn readable_rows<T: DeserializeOwned>(&self, table: &str) -> io::Result<Vec<T>> {
+        let (mut rows, mut unreadable) = (Vec::new(), Vec::new());
+        self.records.transact(|records| {
+            records.each(table, |key, json| match roomstate_event::json::from_slice(json) {
+                Ok(row) => rows.push(row),
+                Err(error) => {
+                    unreadable.push(format!("{:?} ({error})", String::from_utf8_lossy(key)))
+                }
+            })
+        })?;
+        if let Some(first) = unreadable.first() {
+            let count = unreadable.len();
+            let detail = format!("{count} of the stored {table} cannot be read, such as {first}");
+            self.record(None, Cause::Unreadable, detail)?;
+        }
+        Ok(rows)
     }
 
     /// Wakes whenever a loss is recorded, recovered or accepted.

@@ -1,13 +1,14 @@
 //! The rooms in a data folder: listing, adding, loading, repairing and deleting them.
 
 use std::collections::HashSet;
+use std::fmt::Display;
 use std::fs::{self, File};
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
 use parking_lot::RwLock;
-use roomstate_event::{Pdu, RoomId, RoomVersion};
+use roomstate_event::{EventError, Pdu, RoomId, RoomVersion};
 use roomstate_room::{FalseTop, Log, Room, RoomError, is_derived};
 
 use crate::commit_count::CommitCount;
@@ -23,6 +24,9 @@ const CREATE_TABLE: &str = "create";
 const DELETED_TABLE: &str = "deleted rooms";
 /// A deleted room has this value until its files are gone, so that a crash leaves none behind.
 const FILES_REMAIN: &[u8] = b"files remain";
+
+/// A room's ID, and its create event if that can be read.
+type StoredCreate = (RoomId, Result<Pdu, EventError>);
 
 /// The rooms' databases. Cheap to clone. All methods but `is_deleted` block.
 #[derive(Clone)]
@@ -57,17 +61,24 @@ impl RoomFiles {
 
     /// The create event of every room in the folder. A file that is not listed yet is added,
     /// even if its room was once deleted: only the operator can have put it there.
+    /// A room whose create event cannot be read is left out, as a known loss.
     pub fn find(&self) -> io::Result<Vec<Pdu>> {
-        let mut creates = self.records.transact(stored_creates)?;
-        let file_of = |create: &Pdu| self.folder.room_file(&create.room_id().into());
-        let listed: HashSet<_> = creates.iter().map(file_of).collect();
+        let mut stored = self.records.transact(stored_creates)?;
+        let listed: HashSet<_> = stored.iter().map(|(id, _)| self.folder.room_file(id)).collect();
         for file in self.folder.room_files("db")?.iter().filter(|file| !listed.contains(*file)) {
             let in_file = |error| io::Error::other(format!("{}: {error}", file.display()));
-            if let Some(create) = self.create_in(file).map_err(in_file)?
-                && file_of(&create) == *file
+            if let Some((room_id, create)) = self.create_in(file).map_err(in_file)?
+                && self.folder.room_file(&room_id) == *file
             {
-                self.add(&create)?;
-                creates.push(create);
+                create.iter().try_for_each(|create| self.add(create))?;
+                stored.push((room_id, create));
+            }
+        }
+        let mut creates = Vec::new();
+        for (room_id, create) in stored {
+            match create {
+                Ok(create) => creates.push(create),
+                Err(error) => self.note_unreadable(&room_id, &error)?,
             }
         }
         Ok(creates)
@@ -147,16 +158,31 @@ impl RoomFiles {
     }
 
     /// Reads a listed room from its file, or starts it there. Whatever turns out to be missing or
-    /// damaged is recorded as a known loss, and the room comes back with the rest.
+    /// damaged is recorded as a known loss, and the room comes back with the rest. If no repair
+    /// helps, the error [`is_unreadable`].
     pub fn load(&self, create: &Pdu) -> io::Result<Room<Database>> {
-        match self.restore(create) {
+        let room_id = RoomId::from(create.room_id());
+        let room = match self.restore(create) {
             Err(damage) if is_damage(&damage) => {
-                self.set_aside(&create.room_id().into(), &damage)?;
+                self.set_aside(&room_id, &damage)?;
                 // Twice in a row is not chance, and trying again would never end.
-                self.restore(create).map_err(io::Error::other)
+                self.restore(create).map_err(|it| if is_damage(&it) { unreadable(it) } else { it })
             }
             other => other,
+        };
+        match (&room, self.losses.unreadable(&room_id)) {
+            (Err(error), _) if is_unreadable(error) => self.note_unreadable(&room_id, error)?,
+            (Ok(_), Some(past)) => drop(self.losses.accept(|loss| *loss == past)?),
+            _ => {}
         }
+        room
+    }
+
+    fn note_unreadable(&self, room_id: &RoomId, why: &dyn Display) -> io::Result<()> {
+        let file = self.folder.room_file(room_id);
+        let file = self.folder.within(&file).display();
+        let detail = format!("{file} cannot be read ({why}); `roomstate delete-room` removes it");
+        self.losses.record(Some(room_id), Cause::Unreadable, detail)
     }
 
     /// Records damage as a known loss, and repairs the room's file. The room must not be open.
@@ -200,16 +226,21 @@ impl RoomFiles {
             Room::restore(database)
         };
         match room {
-            Ok(room) if room.create_id() == create.id() => Ok(room),
-            Ok(_) => Err(io::Error::other("the file holds a room with another create event")),
+            Ok(room) if room.create_id() != create.id() => {
+                Err(unreadable("the file holds a room with another create event"))
+            }
+            Ok(room) if room.version() != create.version() => {
+                Err(unreadable("it was judged under another room version than it declares"))
+            }
+            Ok(room) => Ok(room),
             Err(RoomError::Log(error)) => Err(error),
-            Err(error) => Err(io::Error::other(error)),
+            Err(error) => Err(unreadable(error)),
         }
     }
 
     /// The create event in a file that is not listed. If the file is too damaged to tell which room
     /// it holds, the loss is the whole server's.
-    fn create_in(&self, file: &Path) -> io::Result<Option<Pdu>> {
+    fn create_in(&self, file: &Path) -> io::Result<Option<StoredCreate>> {
         match Database::open(file).and_then(|mut database| stored_creates(&mut database)) {
             Err(damage) if is_damage(&damage) => {
                 self.losses.record(None, Cause::Damaged, self.describe(file, &damage))?;
@@ -229,10 +260,24 @@ fn store_create(database: &mut Database, create: &Pdu) -> io::Result<()> {
     database.put(CREATE_TABLE, create.room_id().as_bytes(), create.to_json().as_bytes())
 }
 
-fn stored_creates(database: &mut Database) -> io::Result<Vec<Pdu>> {
+fn stored_creates(database: &mut Database) -> io::Result<Vec<StoredCreate>> {
     let mut creates = Vec::new();
-    database.each(CREATE_TABLE, |_, json| {
-        creates.push(RoomVersion::of_create_event(json).and_then(|it| Pdu::parse(json, it)));
+    database.each(CREATE_TABLE, |room_id, json| {
+        let create = RoomVersion::of_create_event(json).and_then(|it| Pdu::parse_stored(json, it));
+        creates.push((RoomId::from(&*String::from_utf8_lossy(room_id)), create));
     })?;
-    creates.into_iter().collect::<Result<_, _>>().map_err(io::Error::other)
+    Ok(creates)
+}
+
+/// Whether an error means that one room cannot be read, although the disk works.
+pub fn is_unreadable(error: &io::Error) -> bool {
+    error.get_ref().is_some_and(|cause| cause.is::<Unreadable>())
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+struct Unreadable(String);
+
+fn unreadable(why: impl Display) -> io::Error {
+    io::Error::other(Unreadable(why.to_string()))
 }

@@ -143,6 +143,27 @@ fn after_a_crash_damage_to_any_file_is_harmless_or_known() {
 }
 
 #[test]
+fn a_file_that_is_cut_inside_a_large_row_is_a_known_loss() {
+    let (events, folder) = (events(), tempfile::tempdir().unwrap());
+    let store = open(folder.path());
+    store.room_files.add(&events[0]).unwrap();
+    let mut room = store.room_files.load(&events[0]).unwrap();
+    commit(&store, &mut room, &events[0]);
+    let put = |it: &mut Database| it.put("table", b"large", &[7; 100_000]);
+    put(room.log_mut()).and_then(|()| room.log_mut().commit()).unwrap();
+    store.records.transact(put).unwrap();
+    drop((room, store));
+    let whole = image_of(folder.path());
+    for name in whole.keys().filter(|name| name.extension().is_some_and(|it| it == "db")) {
+        for lost in [1000, 4000, 8000, 20_000] {
+            let mut image = whole.clone();
+            image.insert(name.clone(), whole[name][..whole[name].len() - lost].into());
+            assert_ne!(inspect(unpack(&image).path(), &events[..1]).1, [], "{name:?}, {lost}");
+        }
+    }
+}
+
+#[test]
 fn after_a_clean_stop_damage_to_any_file_is_harmless_or_known() {
     let events = events();
     damage_every_file(&images(&events)[COMMITS], &events);

@@ -13,6 +13,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use roomstate_certificate::{At, Finding, Hash, Invalid, Policy, Signed, Trust, verify};
+use roomstate_event::json::Raw;
 use roomstate_event::{EventId, Keys, RoomVersion, base64};
 use roomstate_federation::{Client, ClientSettings, escape};
 use roomstate_node::join::client::ask_for_template;
@@ -187,8 +188,10 @@ impl Demo {
         query.witnesses.iter().try_for_each(|resident| {
             eventually("templates cite the merge", || {
                 let asking = ask_for_template(&client, resident, ("join", &room_id, &user), &query);
-                let cited = runtime.block_on(asking)?.event["prev_events"].take();
-                ensure!(cited == json!(heads), "{resident} cites {cited}");
+                let template = runtime.block_on(asking)?.event;
+                let cited =
+                    roomstate_event::json::get(template.get(), "prev_events").unwrap_or_default();
+                ensure!(cited == Raw::of(&heads)?.get(), "{resident} cites {cited}");
                 Ok(())
             })
         })
@@ -392,7 +395,8 @@ impl Demo {
             }
             // Stage 3 of a large room takes only idle time, of which a busy machine has little.
             let status = newcomer.text("GET", &path, "").ok();
-            let status = status.and_then(|it| serde_json::from_str::<JoinStatus>(&it).ok());
+            let status =
+                status.and_then(|it| roomstate_event::json::from_str::<JoinStatus>(&it).ok());
             let before = std::mem::replace(&mut fetched, status.map_or(0, |it| it.events_fetched));
             ensure!(
                 fetched > before,
@@ -400,7 +404,8 @@ impl Demo {
                 span(patience)
             );
         };
-        let status: JoinStatus = serde_json::from_str(lines.lines().last().unwrap_or_default())?;
+        let status: JoinStatus =
+            roomstate_event::json::from_str(lines.lines().last().unwrap_or_default())?;
         ensure!(status.stage == until && status.error.is_none(), "the join stops: {status:?}");
         Ok(status)
     }

@@ -6,6 +6,7 @@
 use anyhow::{Context, Result};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use roomstate_certificate::{At, Checkpoint, Link, Trust, verify};
+use roomstate_event::json::Raw;
 use roomstate_event::{EventId, Keys, RoomId, RoomVersion};
 use roomstate_node::room_path;
 use serde_json::Value;
@@ -51,7 +52,7 @@ fn take_step(api: &Api, room: &RoomId, id: EventId, agreed: &Checkpoint) -> Resu
     let answer: Value = api.get(&room_path(room, &format!("state/{id}?since={since}")))?;
     let certificate = answer["certificate"].as_str().context("it gives no certificate")?;
     // The keys only show who sent the event, which both sides have admitted anyway.
-    let keys = Keys::from_json(api.get::<Value>("/_roomstate/v1/keys")?.to_string().as_bytes())?;
+    let keys = Keys::from_json(api.get::<Raw>("/_roomstate/v1/keys")?.get().as_bytes())?;
     let at = At::Event(id);
     let trust = Trust { checkpoint: Some(agreed), ..Trust::new(&at, &keys) };
     let verified = verify(&BASE64_STANDARD.decode(certificate)?, trust)?;

@@ -3,7 +3,7 @@
 //! Each check takes its fields out of the answer. Whatever is left at the end is reported as
 //! unchecked, so a field that a server adds or invents is never passed over in silence.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 use std::fmt;
 
 use anyhow::{Context, Result};
@@ -11,11 +11,12 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use roomstate_certificate::chunk::{self, Range};
 use roomstate_certificate::{At, Finding, Invalid};
 use roomstate_event::codec::DecodeError;
+use roomstate_event::json::{self, Raw};
 use roomstate_event::{EventId, Pdu};
 use roomstate_resolve::{state_hash, state_path};
 use serde::Deserialize;
 use serde::de::{self, DeserializeOwned, Deserializer, MapAccess, SeqAccess, Visitor};
-use serde_json::{Map, Value};
+use serde_json::Value;
 
 use crate::entries::ProvenEntry;
 use crate::output::Entry;
@@ -28,7 +29,8 @@ const UNHASHED_FIELDS: [&str; 2] = ["signatures", "unsigned"];
 
 /// The fields of an answer that have not been checked yet.
 pub struct SavedAnswer {
-    fields: Map<String, Value>,
+    /// Each in canonical JSON.
+    fields: BTreeMap<String, Raw>,
     has_given_certificate: bool,
 }
 
@@ -45,15 +47,16 @@ pub struct Checked {
 
 impl SavedAnswer {
     pub fn parse(json: &[u8]) -> Result<Self, Invalid> {
-        let fields = serde_json::from_slice(json);
+        let canonical = json::canonical_with_any_numbers(json).unwrap_or_default();
+        let fields = json::from_str(&canonical);
         let fields = fields.map_err(|_| DecodeError("the answer is not a JSON object"))?;
-        serde_json::from_slice::<WithoutRepeats>(json)
+        json::from_slice::<WithoutRepeats>(json)
             .map_err(|_| DecodeError("the answer has a field twice"))?;
         Ok(Self { fields, has_given_certificate: false })
     }
 
     pub fn take_certificate(&mut self) -> Result<Vec<u8>, Invalid> {
-        let Some(Value::String(text)) = self.fields.remove("certificate") else {
+        let Ok(Some(text)) = self.take::<String>("certificate") else {
             return Err(DecodeError(
                 "the answer has no certificate: verify the one at its `history` link, with --answer",
             )
@@ -71,8 +74,8 @@ impl SavedAnswer {
         let has_no_seal = matches!(finding.at, At::Heads(_));
         same.extend((has_no_seal || proven.get("seal").is_some()).then_some("seal"));
         for field in same {
-            let claimed = self.fields.remove(field);
-            agrees(field, claimed.is_none_or(|claimed| claimed == proven[field]))?;
+            let (claimed, proven) = (self.fields.remove(field), Raw::of(&proven[field])?);
+            agrees(field, claimed.is_none_or(|claimed| claimed == proven))?;
         }
         let mut checked = Checked::default();
         if ["entry", "event"].iter().any(|field| self.fields.contains_key(*field)) {
@@ -83,8 +86,8 @@ impl SavedAnswer {
         if !self.fields.contains_key("range") {
             self.check_whole_state(finding)?;
         }
-        let says_nothing = |field: &str, value: &Value| {
-            value.is_null() && matches!(field, "certificate" | "basis")
+        let says_nothing = |field: &str, value: &Raw| {
+            value.get() == "null" && matches!(field, "certificate" | "basis")
         };
         let rest = self.fields.into_iter().filter(|(field, value)| !says_nothing(field, value));
         checked.unchecked.extend(rest.map(|(field, _)| field));
@@ -104,9 +107,9 @@ impl SavedAnswer {
         let id = self.take::<Option<EventId>>("entry")?;
         agrees("entry", id.is_none_or(|id| id == event.as_ref().map(Pdu::id)))?;
         match (self.fields.remove("event"), &event) {
-            (None, _) | (Some(Value::Null), None) => {}
+            (None, _) => {}
             (Some(claimed), Some(event)) => check_event("event", claimed, event, checked)?,
-            (Some(_), None) => agrees("event", false)?,
+            (Some(claimed), None) => agrees("event", claimed.get() == "null")?,
         }
         let is_redacted = event.as_ref().is_some_and(|event| !event.is_whole());
         agrees("redacted", self.take::<bool>("redacted")?.is_none_or(|it| it == is_redacted))?;
@@ -129,7 +132,7 @@ impl SavedAnswer {
         checked.redacted_events = events.iter().filter(|it| !it.is_whole()).map(Pdu::id).collect();
         let marked = self.take::<Vec<EventId>>("redacted_events")?;
         agrees("redacted_events", marked.is_none_or(|marked| marked == checked.redacted_events))?;
-        let Some(claimed) = self.take::<Vec<Value>>("events")? else { return Ok(()) };
+        let Some(claimed) = self.take::<Vec<Raw>>("events")? else { return Ok(()) };
         agrees("events", claimed.len() == events.len())?;
         claimed
             .into_iter()
@@ -147,7 +150,7 @@ impl SavedAnswer {
     }
 
     fn take<T: DeserializeOwned>(&mut self, field: &str) -> Result<Option<T>> {
-        let value = self.fields.remove(field).map(serde_json::from_value).transpose();
+        let value = self.fields.remove(field).map(|it| json::from_str(it.get())).transpose();
         let value = value.map_err(|_| Invalid::from(DecodeError("it has the wrong shape")));
         value.with_context(|| format!("the answer's `{field}`"))
     }
@@ -171,15 +174,15 @@ fn agrees(field: &str, holds: bool) -> Result<()> {
 }
 
 /// Compares JSON and not IDs, because changed content leaves an event's ID as it is.
-fn check_event(field: &str, mut claimed: Value, event: &Pdu, checked: &mut Checked) -> Result<()> {
-    let mut proven: Value = serde_json::from_str(&event.to_json())?;
+fn check_event(field: &str, claimed: Raw, event: &Pdu, checked: &mut Checked) -> Result<()> {
+    let (claimed, proven) = (claimed.get(), event.to_json());
     for part in UNHASHED_FIELDS {
-        let remove = |event: &mut Value| event.as_object_mut()?.remove(part);
-        if remove(&mut claimed) != remove(&mut proven) {
+        if json::get(claimed, part) != json::get(&proven, part) {
             checked.unchecked.push(format!("{field}.{part}"));
         }
     }
-    agrees(field, claimed == proven)
+    let hashed = |event| json::without_members(event, &UNHASHED_FIELDS);
+    agrees(field, hashed(claimed) == hashed(&proven))
 }
 
 /// Any JSON in which no object has a field twice. Parsers differ on which of two counts, so a

@@ -28,6 +28,7 @@ mod matrix_servers;
 mod member_safety;
 mod members;
 mod notaries;
+mod odd_inputs;
 mod operating;
 mod plain;
 mod proving;

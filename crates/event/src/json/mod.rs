@@ -1,15 +1,19 @@
 //! Canonical JSON: making it from any JSON text, and reading it in place.
 //!
 //! Where the spec is silent this follows Synapse: of duplicate keys the last counts, `-0` is `0`,
-//! `1e10` is a float, and a lone surrogate is an error. Nothing here recurses.
+//! `1e10` is a float, and a lone surrogate is an error. Nothing here recurses into an event.
 
 mod canonical;
+mod raw;
 mod read;
 mod strings;
+mod typed;
 
+pub use raw::{Raw, RawRef};
 pub use read::{elements, get, integer, members};
 pub use strings::string;
 pub(crate) use strings::{after_plain_string, write_string};
+pub use typed::{from_slice, from_str, split_values};
 
 use canonical::{Numbers, rewrite};
 
@@ -18,6 +22,9 @@ pub const MAX_INTEGER: i64 = (1 << 53) - 1;
 
 /// How many arrays and objects may enclose one another in an event, the event included.
 pub const MAX_NESTING: usize = 127;
+
+/// The like for a text that has events inside it.
+const MAX_ENVELOPE_NESTING: usize = 2 * MAX_NESTING;
 
 /// Why some text has no canonical form.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -47,7 +54,26 @@ pub fn canonical(text: &[u8]) -> Result<String, JsonError> {
 /// Like [`canonical`], but floats and large integers stay as they are written, and there is room
 /// for an envelope around events. It is for what is not an event itself, such as a transaction.
 pub fn canonical_with_any_numbers(text: &[u8]) -> Result<String, JsonError> {
-    rewrite(text, 2 * MAX_NESTING).map(|(json, _)| json)
+    rewrite(text, MAX_ENVELOPE_NESTING).map(|(json, _)| json)
+}
+
+/// A canonical object with a canonical value under a key, in place of any that it had there.
+pub fn with_member(json: &str, key: &str, value: &str) -> String {
+    let mut all = std::collections::BTreeMap::from_iter(members(json));
+    all.insert(key.into(), value);
+    object(all.into_iter())
+}
+
+/// A canonical object without some of its keys.
+pub fn without_members(json: &str, keys: &[&str]) -> String {
+    object(members(json).filter(|(key, _)| !keys.contains(&&**key)))
+}
+
+/// A text as a JSON string.
+pub fn quoted(text: &str) -> String {
+    let mut out = Vec::new();
+    write_string(text, &mut out);
+    into_text(out)
 }
 
 pub(crate) fn canonical_within(text: &[u8], max_nesting: usize) -> Result<String, JsonError> {
@@ -69,9 +95,7 @@ pub(crate) fn canonical_object(text: &[u8], ignored: &[&str]) -> Result<String, 
     }
     match numbers {
         Numbers::Canonical => Ok(json),
-        Numbers::Other => canonical(
-            object(members(&json).filter(|(key, _)| !ignored.contains(&&**key))).as_bytes(),
-        ),
+        Numbers::Other => canonical(without_members(&json, ignored).as_bytes()),
     }
 }
 

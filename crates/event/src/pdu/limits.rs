@@ -72,7 +72,10 @@ impl Pdu {
 
     /// Checks this copy's size. A signature that it still lacks counts as the shortest possible,
     /// so that leaving signatures out is no way round the limit.
-    pub(super) fn check_size(&self) -> Result<(), EventError> {
+    ///
+    /// Every reader takes a copy that passes. Only [`sign`](Self::sign) and
+    /// [`with_signature`](Self::with_signature) can make one that does not.
+    pub fn check_size(&self) -> Result<(), EventError> {
         // Escapes make six bytes of one, and a signer's name may appear twice.
         if 12 * self.text.len() + 128 * self.signatures.len() < MAX_EVENT_BYTES - 4096 {
             return Ok(());

@@ -288,6 +288,12 @@ fn append(text: &mut String, pieces: &[&str]) -> Span {
     Span { start, end: text.len() as u32 }
 }
 
+impl From<&Pdu> for json::Raw {
+    fn from(event: &Pdu) -> Self {
+        Self::trusted(event.to_json())
+    }
+}
+
 /// Equal copies have the same JSON.
 impl PartialEq for Pdu {
     fn eq(&self, other: &Self) -> bool {

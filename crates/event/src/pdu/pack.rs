@@ -119,6 +119,20 @@ impl Pdu {
         Self::unpack_body(input, version, room_id, &prev_events, &auth_events)
     }
 
+    /// Like [`unpack`](Self::unpack), for what we packed ourselves and have kept under a checksum.
+    /// As with [`parse_stored`](Self::parse_stored), it may be of any size.
+    pub fn unpack_own(
+        input: &mut Reader,
+        version: RoomVersion,
+        room_id: &str,
+    ) -> Result<Pdu, DecodeError> {
+        let parents = [read_ids(input, MAX_PREV_EVENTS)?, read_ids(input, MAX_AUTH_EVENTS)?];
+        let (mut event, header) =
+            Self::read_body(input, None, version, room_id, [&parents[0], &parents[1]])?;
+        event.check_unpacked(header, Self::identify)?;
+        Ok(event.fit_to_hand_out())
+    }
+
     /// Packs all but the room's ID and version, `prev_events` and `auth_events`. Whoever holds
     /// many events can say those more briefly.
     pub fn pack_body(&self, out: &mut Vec<u8>) {
@@ -175,6 +189,7 @@ impl Pdu {
         let parents = [prev_events, auth_events];
         let (mut event, header) = Self::read_body(input, None, version, room_id, parents)?;
         event.check_unpacked(header, Self::identify)?;
+        event.check_size()?;
         Ok(event)
     }
 
@@ -196,6 +211,7 @@ impl Pdu {
             header,
             if has_hash { Self::identify_redacted } else { Self::identify },
         )?;
+        event.check_size()?;
         Ok(event)
     }
 
@@ -209,7 +225,7 @@ impl Pdu {
         if !(self.has_canonical_json() && identify(self) && self.header() == header) {
             return Err(NOT_CANONICAL);
         }
-        Ok(self.check_size()?)
+        Ok(())
     }
 
     /// Like [`unpack_body`](Self::unpack_body), but takes the ID and the bytes on trust. It is only
@@ -225,7 +241,17 @@ impl Pdu {
         let (mut event, _) =
             Self::read_body(input, None, version, room_id, [prev_events, auth_events])?;
         event.set_id(id);
-        Ok(event)
+        Ok(event.fit_to_hand_out())
+    }
+
+    /// Earlier releases stored copies with any number of needless signatures, and events of their
+    /// own that a signature had made too large. Others can take only the redacted copy of those.
+    fn fit_to_hand_out(mut self) -> Pdu {
+        self.drop_surplus_signatures(usize::MAX);
+        if self.needs_whole() || self.check_size().is_ok() {
+            return self;
+        }
+        Some(self.redacted()).filter(|redacted| redacted.check_size().is_ok()).unwrap_or(self)
     }
 
     fn header(&self) -> [u8; 2] {
@@ -257,7 +283,8 @@ impl Pdu {
         [prev_events, auth_events]: [&[EventId]; 2],
     ) -> Result<(Pdu, [u8; 2]), DecodeError> {
         // No event reaches beyond this, and the bound keeps hostile lengths from costing memory.
-        let window = &input.rest()[..input.rest().len().min(2 * MAX_EVENT_BYTES)];
+        // The largest has 655 signatures, each of which repeats a name of `MAX_SIGNER_BYTES`.
+        let window = &input.rest()[..input.rest().len().min(MAX_INPUT_BYTES)];
         let body = &mut Reader::new(window);
         if room_id.len() > MAX_INPUT_BYTES {
             return Err(DecodeError("the room ID is too long"));

@@ -20,12 +20,19 @@ impl Pdu {
     /// A copy whose content hash does not match gives the redacted copy. What nothing vouches for
     /// is dropped: `unsigned`, `event_id`, and signatures that are not Ed25519's 64 bytes.
     pub fn parse(json: &[u8], version: RoomVersion) -> Result<Pdu, EventError> {
+        let event = Self::parse_stored(json, version)?;
+        event.check_size().map(|()| event)
+    }
+
+    /// Like [`parse`](Self::parse), for what we have stored ourselves. Earlier releases could sign
+    /// an event that was a few bytes too large, and its room must still open.
+    pub fn parse_stored(json: &[u8], version: RoomVersion) -> Result<Pdu, EventError> {
         let canonical = canonical_event(json)?;
         let members = Members::split(&canonical);
         let mut event = members.to_event(version)?;
         event.set_hashes(members.hashes.ok_or(EventError::Missing("hashes"))?)?;
         event.add_signatures(members.signatures.unwrap_or("{}"))?;
-        event.finish()
+        event.identified()
     }
 
     /// Makes a whole, unsigned event from JSON that lacks its content hash, such as the template
@@ -35,13 +42,17 @@ impl Pdu {
     }
 
     /// Checks and hashes a newly assembled event.
-    pub(super) fn finish(mut self) -> Result<Pdu, EventError> {
+    pub(super) fn finish(self) -> Result<Pdu, EventError> {
+        let event = self.identified()?;
+        event.check_size().map(|()| event)
+    }
+
+    fn identified(mut self) -> Result<Pdu, EventError> {
         self.check_fields()?;
         // If the damage lay only in what redaction strips, a second look finds a whole copy.
         while !self.identify() {
             self = self.redacted();
         }
-        self.check_size()?;
         Ok(self)
     }
 

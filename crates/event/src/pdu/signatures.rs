@@ -6,8 +6,13 @@ use smallvec::SmallVec;
 
 use super::{MEMBER, Pdu, Span, append};
 use crate::{
-    KeyHint, Keys, Signature, SignatureError, SigningKey, VerifyingKey, base64, json, server_of,
+    EventError, KeyHint, Keys, Signature, SignatureError, SigningKey, VerifyingKey, base64, json,
+    server_of,
 };
+
+/// How many signatures a stored copy keeps of each required signer, and of all others together.
+/// Any relay can add more, and each repeats its server's name in the packed form.
+const MAX_KEPT_SIGNATURES: usize = 4;
 
 #[derive(Clone)]
 pub(super) struct StoredSignature {
@@ -46,9 +51,14 @@ impl Pdu {
         self.check_signer(server, keys, &self.signed_bytes(), &mut VerifyingKey::verify)
     }
 
-    /// This copy with one more signature.
-    ///
-    /// That can take a copy at the very edge over the size limit, and others will then refuse it.
+    /// This copy with one more signature, unless that takes it over the size limit. Servers sign
+    /// with this, so that they never make an event which others cannot read.
+    pub fn try_sign(&self, key: &SigningKey) -> Result<Pdu, EventError> {
+        let signed = self.sign(key);
+        signed.check_size().map(|()| signed)
+    }
+
+    /// Like [`try_sign`](Self::try_sign), whatever the size. It is for tests and generated rooms.
     #[must_use]
     pub fn sign(&self, key: &SigningKey) -> Pdu {
         let mut copy = self.clone();
@@ -83,6 +93,7 @@ impl Pdu {
     /// The copy to store of an event that [`verify`](Self::verify) has passed under `keys`. Each
     /// required signature gets the [`KeyHint`] of its key. Those that were passed over for want of
     /// a key are dropped: anybody can add one, and whoever learnt that key would refuse the copy.
+    /// Of the rest, only a few are kept.
     #[must_use]
     pub fn verified_copy(mut self, keys: &Keys) -> Pdu {
         let hint_of = |signature: Signature| {
@@ -94,7 +105,33 @@ impl Pdu {
         let mut hints = SmallVec::<[_; 2]>::from_iter(self.signatures().map(hint_of)).into_iter();
         self.signatures
             .retain(|stored| hints.next().flatten().map(|hint| stored.hint = hint).is_some());
+        self.drop_surplus_signatures(MAX_KEPT_SIGNATURES);
         self
+    }
+
+    /// Keeps `most_required` signatures of each required signer, and a few of the others: first
+    /// those of the sender's server and of an invited user's.
+    pub(super) fn drop_surplus_signatures(&mut self, most_required: usize) {
+        if self.signatures.len() <= MAX_KEPT_SIGNATURES {
+            return;
+        }
+        let (all, mut kept) = (Vec::from_iter(self.signatures().enumerate()), Vec::new());
+        let required = Vec::from_iter(self.required_signers());
+        let mut others = Vec::new();
+        for by_server in all.chunk_by(|a, b| a.1.server == b.1.server) {
+            let (first, server) = (by_server[0].0, by_server[0].1.server);
+            if required.iter().any(|signer| signer == server) {
+                kept.extend(by_server.iter().take(most_required).map(|(index, _)| *index));
+                continue;
+            }
+            let is_party =
+                server == self.origin() || Some(server) == self.state_key().and_then(server_of);
+            others.extend(by_server.iter().map(|(index, _)| (!is_party, index - first, *index)));
+        }
+        others.sort_unstable();
+        kept.extend(others.iter().take(MAX_KEPT_SIGNATURES).map(|(_, _, index)| *index));
+        kept.sort_unstable();
+        self.signatures = kept.into_iter().map(|index| self.signatures[index].clone()).collect();
     }
 
     /// This copy with a [`KeyHint`] only where `keys` has several keys with the signature's ID.

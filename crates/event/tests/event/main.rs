@@ -3,6 +3,7 @@
 mod json;
 mod pack;
 mod parse;
+mod readers;
 mod signatures;
 
 use std::borrow::Cow;

@@ -228,6 +228,7 @@ fn a_reset_says_who_lost_what_and_its_repairs_pass_the_rules() {
     assert_eq!((reset.at, reset.because_of, reset.why.as_str()), (Some(at), Some(closed), why));
     assert!(reset.in_effect && reset.repairs.len() == 2, "{reset:?}");
     for Repair { sender, event_type, state_key, content } in reset.repairs.clone() {
+        let content = serde_json::from_str(content.get()).unwrap();
         let id = set(&mut script, &sender.unwrap(), &event_type, &state_key, content);
         let room = &script.fixture.room;
         assert_eq!(room.verdict_at(room.position(&id).unwrap()), Ok(()));
@@ -295,7 +296,10 @@ fn an_undone_ban_or_kick_stays_in_effect_although_its_user_joins_again() {
             set_carol(&mut script, CAROL, "join");
             let reset = reset_of(&mut script, lost).unwrap();
             assert!(reset.in_effect, "{reset:?}");
-            assert_eq!(reset.repairs[0].content, json!({"membership": membership}));
+            assert_eq!(
+                reset.repairs[0].content.get(),
+                json!({"membership": membership}).to_string()
+            );
         }
         set_carol(&mut script, CAROL, "leave");
         assert_eq!(reset_of(&mut script, lost).unwrap().in_effect, membership == "ban");

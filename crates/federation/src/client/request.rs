@@ -57,7 +57,7 @@ impl Request {
         }
     }
 
-    /// Sets a JSON body. An event goes in as a `serde_json::value::RawValue`.
+    /// Sets a JSON body. An event goes in as a [`Raw`](roomstate_event::json::Raw).
     pub fn json(mut self, body: &impl Serialize) -> Self {
         let body = serde_json::to_vec(body).map_err(|e| ClientError::BadRequest(e.to_string()));
         self.body = body.map(|body| Some(("application/json", body.into())));
@@ -246,7 +246,8 @@ impl Response {
     /// The whole body as JSON.
     pub async fn json<T: DeserializeOwned>(self) -> Result<T, ClientError> {
         let bytes = self.bytes().await?;
-        serde_json::from_slice(&bytes).map_err(|error| ClientError::BadResponse(error.to_string()))
+        roomstate_event::json::from_slice(&bytes)
+            .map_err(|error| ClientError::BadResponse(error.to_string()))
     }
 
     /// The whole body.

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
 use roomstate_event::ServerName;
-use roomstate_protocol::keys::MAX_DOCUMENT_BYTES;
+use roomstate_protocol::keys::MAX_PUBLISHED_BYTES;
 use roomstate_protocol::{Now, Time};
 
 use super::{KeyDocument, Keyring};
@@ -156,7 +156,7 @@ impl Archive {
             bytes = bytes + document.weight() - older.map_or(0, KeyDocument::weight);
         }
         // A few heavy documents would fill the store before any was evicted.
-        let is_kept_out = document.weight() > MAX_DOCUMENT_BYTES && self.is_crowded();
+        let is_kept_out = document.weight() > MAX_PUBLISHED_BYTES && self.is_crowded();
         let limit = if is_kept_out { 0 } else { self.max_spare_bytes };
         let is_full = bytes > limit.max(self.spare_bytes) && !was_saved;
         if is_full || older.is_none() && self.of(server).len() >= MAX_DOCUMENTS_PER_SERVER {

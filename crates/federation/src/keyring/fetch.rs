@@ -9,7 +9,7 @@ use futures::stream::{self, FuturesUnordered};
 use futures::{FutureExt, StreamExt};
 use lru::LruCache;
 use roomstate_event::{ServerName, VerifyingKey};
-use roomstate_protocol::keys::{FetchSlots, MAX_DOCUMENT_BYTES};
+use roomstate_protocol::keys::{FetchSlots, MAX_PUBLISHED_BYTES};
 use roomstate_protocol::{Backoff, Time, Timers};
 use tokio::task::AbortHandle;
 use tokio::time::timeout;
@@ -161,7 +161,7 @@ impl Keyring {
     async fn fetch(self, server: ServerName, key_id: String, address: Option<IpAddr>) {
         let request = self.0.client.get(&server, OWN_KEYS_PATH).lane(Lane::Join);
         let request = request.timeout(Timers::DEFAULT.key_fetch);
-        let request = request.max_response_bytes(MAX_DOCUMENT_BYTES);
+        let request = request.max_response_bytes(MAX_PUBLISHED_BYTES);
         let fetching = async {
             let response = request.send().await?;
             Ok::<_, ClientError>((response.date_ms(), response.bytes().await?))

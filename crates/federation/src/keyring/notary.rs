@@ -12,10 +12,10 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use futures::{StreamExt, stream};
 use roomstate_event::ServerName;
+use roomstate_event::json::Raw;
 use roomstate_protocol::Timers;
 use roomstate_protocol::keys::{Appointment, MissingKey, RetiredKey};
 use serde::{Deserialize, Serialize};
-use serde_json::value::RawValue;
 
 use super::archive::Filed;
 use super::{KeyDocument, KeyName, Keyring, Source};
@@ -57,7 +57,7 @@ pub(super) struct Criteria {
 
 #[derive(Deserialize, Serialize)]
 pub(super) struct ServerKeys {
-    pub server_keys: Vec<Box<RawValue>>,
+    pub server_keys: Vec<Raw>,
     #[serde(default, rename = "org.roomstate.appointments", skip_serializing_if = "Vec::is_empty")]
     pub appointments: Vec<Appointment>,
 }
@@ -284,6 +284,6 @@ async fn read_query(body: Body) -> Result<Query, MatrixError> {
 }
 
 fn listing(NotaryAnswer { documents, appointments }: NotaryAnswer) -> Json<ServerKeys> {
-    let raw = |document: KeyDocument| RawValue::from_string(document.json().to_owned()).ok();
+    let raw = |document: KeyDocument| document.json().parse().ok();
     Json(ServerKeys { server_keys: documents.into_iter().filter_map(raw).collect(), appointments })
 }

@@ -100,7 +100,8 @@ impl<'a> Residents<'a> {
         let start = Instant::now();
         let statuses = newcomer.text_within(PATIENCE, "POST", &path, &request)?;
         let took = start.elapsed();
-        let last: JoinStatus = serde_json::from_str(statuses.lines().last().unwrap_or_default())?;
+        let last: JoinStatus =
+            roomstate_event::json::from_str(statuses.lines().last().unwrap_or_default())?;
         ensure!(last.stage == until && last.error.is_none(), "the join ended with {last:?}");
         Ok((took, last))
     }

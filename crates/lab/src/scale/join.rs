@@ -6,6 +6,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use roomstate_certificate::{Policy, Signed, Statement};
+use roomstate_event::json::Raw;
 use roomstate_event::{EventId, Pdu, RoomVersion, ServerName, SigningKey};
 use roomstate_protocol::join::{
     Action, Config, Delivery, Failure, Input, JoinTemplate, MAX_REFERRALS, Newcomer, Referral,
@@ -246,13 +247,13 @@ impl Joining {
         residents: Vec<ServerName>,
     ) -> Result<JoinTemplate, Failure> {
         let user = format!("@user:{}", self.world.network.name(self.arrival.server));
-        let content = serde_json::Map::from_iter([("membership".into(), "join".into())]);
+        let content = r#"{"membership":"join"}"#;
         let response = TemplateResponse {
             room_version: RoomVersion::V11,
-            event: json!({
+            event: Raw::of(&json!({
                 "room_id": ROOM_ID, "sender": user, "state_key": user, "type": "m.room.member",
-                "content": content, "prev_events": parents, "auth_events": [], "depth": 1,
-            }),
+                "content": {"membership": "join"}, "prev_events": parents, "auth_events": [], "depth": 1,
+            })).expect("it is JSON"),
             events: Some(ROOM_EVENTS),
             residents,
             create: None,

@@ -1,10 +1,13 @@
 //! Creating a room.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
+use roomstate_event::json::Raw;
 use roomstate_event::{EventId, Pdu, RoomVersion, SigningKey, Template, json};
 use roomstate_federation::now;
 use roomstate_room::Position;
-use serde_json::{Map, Value, json};
+use serde_json::{Value, json};
 
 use super::retries::{self, Transaction};
 use super::{Author, AuthorError, sign_and_admit};
@@ -26,7 +29,7 @@ pub struct NewRoom {
     /// The room's name.
     pub name: Option<String>,
     /// More content for the create event.
-    pub creation_content: Map<String, Value>,
+    pub creation_content: BTreeMap<String, Raw>,
 }
 
 impl Author {
@@ -106,26 +109,29 @@ impl Author {
     }
 
     fn create_event(&self, new: &NewRoom, nonce: Option<String>) -> Result<Pdu, JobError> {
-        let mut content = new.creation_content.clone();
-        content.insert("room_version".into(), new.version.as_str().into());
+        let mut own = vec![("room_version", new.version.to_string())];
         if !new.version.creator_is_sender() {
-            content.insert("creator".into(), new.creator.clone().into());
+            own.push(("creator", new.creator.clone()));
         }
         let unique = identity::random_name(18);
         // Without a nonce, two version 12 rooms that are created in one millisecond would be one.
         let nonce = nonce.or_else(|| new.version.room_id_is_create_id().then(|| unique.clone()));
-        content.extend(nonce.map(|nonce| (NONCE.into(), nonce.into())));
+        own.extend(nonce.map(|nonce| (NONCE, nonce)));
+        let mut content = new.creation_content.clone();
+        for (key, text) in own {
+            content.insert(key.into(), Raw::of(&text).map_err(JobError::internal)?);
+        }
         let template = Template {
             room_id: format!("!{unique}:{}", self.key.server()),
             sender: new.creator.clone(),
             event_type: "m.room.create".into(),
             state_key: Some(String::new()),
-            content: Value::Object(content).to_string(),
+            content: serde_json::to_string(&content).map_err(JobError::internal)?,
             depth: 1,
             origin_server_ts: now().unix_ms,
             ..Template::default()
         };
-        Ok(template.build(new.version)?.sign(&self.key))
+        Ok(template.build(new.version)?.try_sign(&self.key)?)
     }
 }
 

@@ -233,10 +233,7 @@ fn save_once(
 
 /// Signs an event that must need no other server's signature.
 pub(crate) fn sign_alone(unsigned: Pdu, key: &SigningKey) -> Result<Pdu, SigningError> {
-    // Parsing it as others will catches an event that its signature made too large.
-    let version = unsigned.version();
-    let event = Pdu::parse(unsigned.sign(key).to_json().as_bytes(), version)
-        .map_err(SigningError::Malformed)?;
+    let event = unsigned.try_sign(key).map_err(SigningError::Malformed)?;
     let mut own = Keys::default();
     own.insert(key.server(), key.key_id(), key.verifying_key());
     event.verify(&own).map_err(|error| SigningError::NeedsOtherSigner(error.to_string()))?;

@@ -126,7 +126,7 @@ impl Joins {
 
     /// Takes up the joins that a restart has interrupted, and begins those of `auto_join`.
     pub fn resume(self: &Arc<Self>, plain: Arc<dyn PlainJoins>) -> Result<(), JobError> {
-        for saved in saved::all(&self.parts.records)? {
+        for saved in saved::all(&self.rooms.context().losses)? {
             let join = Join::new(saved.status.room_id.clone(), self.parts.records.clone());
             join.conclude_stage_1(Ok(saved));
             self.by_room.lock().insert(join.room_id.clone(), join.clone());

@@ -210,7 +210,7 @@ impl JoinContext {
         let (subject, query) = (("join", &self.room_id, &*self.user), query.unwrap_or_default());
         let response = client::ask_for_template(&self.parts.client, &server, subject, &query).await;
         let template = response.map_err(failure).and_then(|response| {
-            let content = [("membership".into(), "join".into())].into_iter().collect();
+            let content = r#"{"membership":"join"}"#;
             let template = response.template_for(&server, (&self.room_id, &self.user), content)?;
             let mut evidence = self.evidence.lock();
             evidence.creates.extend(response.create.clone().map(|create| (server.clone(), create)));

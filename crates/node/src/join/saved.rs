@@ -5,10 +5,10 @@ use std::io;
 
 use ::base64::prelude::{BASE64_STANDARD, Engine};
 use roomstate_certificate::{At, Basis, Finding, Link, RoomRef, Signed};
+use roomstate_event::json::Raw;
 use roomstate_event::{Pdu, RoomId, RoomVersion, ServerName};
-use roomstate_store::Database;
+use roomstate_store::{Database, Losses};
 use serde::{Deserialize, Serialize};
-use serde_json::value::RawValue;
 
 use super::verified::{Passed, SealedJoin, VerifiedJoin};
 use super::{JoinStatus, Stage};
@@ -82,10 +82,7 @@ impl SavedJoin {
             },
             certificate: sealed.as_ref().map(|it| BASE64_STANDARD.encode(&it.certificate)),
             statements: statements.map(|it| BASE64_STANDARD.encode(it.to_bytes())).collect(),
-            events: entries
-                .iter()
-                .filter_map(|it| RawValue::from_string(it.to_json()).ok())
-                .collect(),
+            events: entries.iter().map(Raw::from).collect(),
             ..unverified.status.clone()
         };
         Self { status, seal: sealed.map(|sealed| sealed.seal.seal.to_string()), ..unverified }
@@ -132,7 +129,7 @@ impl SavedJoin {
     }
 
     fn parse_event(&self, json: &str) -> Option<Pdu> {
-        Pdu::parse(json.as_bytes(), RoomVersion::from_number(self.room_version)?).ok()
+        Pdu::parse_stored(json.as_bytes(), RoomVersion::from_number(self.room_version)?).ok()
     }
 
     /// Stores the join, in place of the room's earlier one and of any unverified join events.
@@ -148,17 +145,14 @@ fn unusable() -> JobError {
 }
 
 /// Every join that has passed stage 1.
-pub(super) fn all(records: &Records) -> Result<Vec<SavedJoin>, JobError> {
-    let mut all = Vec::new();
-    records
-        .transact(|it| it.each(JOINS_TABLE, |_, json| all.extend(serde_json::from_slice(json))))?;
-    Ok(all)
+pub(super) fn all(losses: &Losses) -> Result<Vec<SavedJoin>, JobError> {
+    losses.readable_rows(JOINS_TABLE).map_err(JobError::unavailable)
 }
 
 /// The rooms whose history a join is still fetching. They have yet to catch up, whether or not this
 /// server has replicas, and since that may never end, they do not keep it from being ready.
-pub fn unfinished_rooms(records: &Records) -> Result<HashSet<RoomId>, JobError> {
-    let mut joins = all(records)?;
+pub fn unfinished_rooms(losses: &Losses) -> Result<HashSet<RoomId>, JobError> {
+    let mut joins = all(losses)?;
     joins.retain(|it| it.until == Stage::Resident && it.status.stage < Stage::Resident);
     Ok(joins.into_iter().map(|it| it.status.room_id).collect())
 }

@@ -1,10 +1,10 @@
 //! What is asked of a join, and what it reports.
 
 use roomstate_certificate::Finding;
+use roomstate_event::json::Raw;
 use roomstate_event::{EventId, Pdu, RoomId, ServerName};
 use roomstate_federation::KeyName;
 use serde::{Deserialize, Serialize};
-use serde_json::value::RawValue;
 use utoipa::ToSchema;
 
 use crate::room_path;
@@ -132,7 +132,7 @@ pub struct JoinStatus {
     /// The proven create, power-levels, join-rules and own membership events, where there are any.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     #[schema(value_type = Vec<Object>)]
-    pub events: Vec<Box<RawValue>>,
+    pub events: Vec<Raw>,
     /// The progress of stage 2, towards `entries`.
     pub entries_fetched: u64,
     /// The progress of stage 3.

@@ -1,11 +1,13 @@
 //! The operator's decisions about keys: a new room's notaries, approvals and appointments.
 
+use std::collections::BTreeMap;
+
 use futures::future::join_all;
+use roomstate_event::json::Raw;
 use roomstate_event::{Keys, RoomId, ServerName, VerifyingKey};
 use roomstate_federation::MatrixError;
 use roomstate_protocol::Timers;
 use roomstate_protocol::keys::{Appointment, NOTARIES_FIELD};
-use serde_json::{Map, Value};
 use tokio::time::timeout;
 
 use super::stored::{APPROVED_TABLE, keep_appointments, stored_keys};
@@ -27,7 +29,7 @@ impl KeyStore {
     /// the `chosen` ones, or else this server, its replicas and its own notaries. It returns warnings.
     pub async fn name_notaries(
         &self,
-        content: &mut Map<String, Value>,
+        content: &mut BTreeMap<String, Raw>,
         chosen: Option<&[ServerName]>,
     ) -> Result<Vec<String>, OperatorError> {
         if content.contains_key(NOTARIES_FIELD) {
@@ -54,8 +56,7 @@ impl KeyStore {
             _ => None,
         });
         if !notaries.is_empty() {
-            let named = serde_json::from_str(&notaries.to_json()).unwrap_or_default();
-            content.insert(NOTARIES_FIELD.into(), named);
+            content.extend(notaries.to_json().parse().map(|named| (NOTARIES_FIELD.into(), named)));
         }
         Ok(warnings)
     }

@@ -25,6 +25,8 @@ const TIMERS: Timers = Timers::DEFAULT;
 const PAGE_BYTES: usize = 1 << 20;
 /// The most pages that are read from one server. A hostile one could hand out pages for ever.
 const MAX_PAGES: usize = 256;
+/// How many documents are carried over from one page to the next, for each event to be checked.
+const MAX_DOCUMENTS_PER_EVENT: usize = 2;
 const MAX_SEARCHES_FOR_REQUESTS: usize = 128;
 const DISPUTES_AT_ONCE: usize = 16;
 
@@ -150,10 +152,66 @@ impl RoomKeys {
         let bad = errors.filter(|error| matches!(error, Unverified::Bad(_)));
         let disputed = BTreeSet::from_iter(bad.filter_map(|error| self.key_wanted_by(error)));
         if disputed.len() > self.seek(disputed.into_iter().collect(), Some(deliverer)).await.len() {
-            let room = self.clone();
-            outcomes = run(Box::new(move || room.verify_again(&events, outcomes, &tried))).await;
+            let (room, all) = (self.clone(), events.clone());
+            outcomes = run(Box::new(move || room.verify_again(&all, outcomes, &tried))).await;
+        }
+        if self.notarised().is_some_and(|room| room.read().is_crowded()) {
+            outcomes = self.verify_page_by_page(events, outcomes, deliverer, run).await;
         }
         outcomes.into_iter().flatten().collect()
+    }
+
+    /// Checks the events that have failed under each page of their deliverer's documents in turn.
+    /// They may need more documents than the room holds on to while no stored event needs them.
+    async fn verify_page_by_page<F: Future<Output = Vec<Result<Verified, Unverified>>>>(
+        &self,
+        events: Arc<[Pdu]>,
+        mut outcomes: Vec<Result<Verified, Unverified>>,
+        deliverer: &str,
+        run: impl Fn(Checks) -> F,
+    ) -> Vec<Result<Verified, Unverified>> {
+        let failed = events.iter().zip(&outcomes).filter(|(_, outcome)| outcome.is_err());
+        let signers = failed.flat_map(|(event, _)| event.required_signers());
+        let servers = BTreeSet::from_iter(signers.map(|name| ServerName::from(&*name)));
+        let mut query =
+            DocumentQuery { servers: Some(Vec::from_iter(servers)), ..DocumentQuery::default() };
+        // A restricted join has two signers, whose documents may be on different pages.
+        let mut useful = Vec::new();
+        for _ in 0..MAX_PAGES {
+            if outcomes.iter().all(Result::is_ok) {
+                break;
+            }
+            let Ok(page) = self.ask(deliverer, &query).await else { break };
+            useful.truncate(MAX_DOCUMENTS_PER_EVENT * events.len());
+            useful.extend(self.useful_in(&page, &events).await);
+            let (room, events, documents) = (self.clone(), events.clone(), useful.clone());
+            let again = move || {
+                let again = |(event, outcome): (&Pdu, Result<_, _>)| {
+                    outcome.or_else(|error| room.verify_with(event, &documents).ok_or(error))
+                };
+                events.iter().zip(outcomes).map(again).collect()
+            };
+            outcomes = run(Box::new(again)).await;
+            query.skip += page.documents.len();
+            if page.is_last || page.documents.is_empty() {
+                break;
+            }
+        }
+        outcomes
+    }
+
+    /// The documents that a notary has signed, and that may give the key of one of the events.
+    async fn useful_in(&self, page: &DocumentPage, events: &[Pdu]) -> Vec<KeyDocument> {
+        let mut useful = Vec::new();
+        for json in &page.documents {
+            let is_useful = |document: &KeyDocument| {
+                events.iter().any(|event| document.keys_for(event).next().is_some())
+                    && self.notarised().is_some_and(|it| it.read().is_signed_by_a_notary(document))
+            };
+            useful.extend(KeyDocument::parse(json).filter(is_useful));
+            tokio::task::coop::consume_budget().await;
+        }
+        useful
     }
 
     /// The keys of all the room's events, as far as a resident supplies documents for them. A

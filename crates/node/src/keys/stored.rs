@@ -101,7 +101,7 @@ pub(crate) fn pin(records: &mut Database, mut keys: Keys) -> io::Result<Keys> {
     // Usually nothing has changed, and reading thousands of keys again would slow the start.
     if keys.to_json().as_bytes() != stored {
         if !rows.is_empty() {
-            add_missing(&mut keys, &Keys::from_json(&stored).map_err(io::Error::other)?);
+            add_missing(&mut keys, &read_stored(PINNED_TABLE, &stored));
         }
         rows.iter().try_for_each(|row| records.delete(PINNED_TABLE, row))?;
         for (number, piece) in (0_u32..).zip(keys.to_json().as_bytes().chunks(PIECE_BYTES)) {
@@ -134,7 +134,16 @@ pub(super) fn keep_appointments(records: &mut Database, all: &[Appointment]) -> 
 
 pub(super) fn stored_keys(records: &mut Database, table: &str) -> io::Result<Keys> {
     let stored = records.get(table, b"")?.unwrap_or_else(|| b"{}".into());
-    Keys::from_json(&stored).map_err(io::Error::other)
+    Ok(read_stored(table, &stored))
+}
+
+/// A stored key that cannot be read costs only itself. Events that need it wait, and name it.
+fn read_stored(table: &str, json: &[u8]) -> Keys {
+    let (keys, problems) = Keys::read_file(json).unwrap_or_else(|it| (Keys::default(), vec![it]));
+    for problem in problems {
+        tracing::error!(table, %problem, "passing over a stored key");
+    }
+    keys
 }
 
 /// Adds those of `more` whose key IDs are not in `keys`.

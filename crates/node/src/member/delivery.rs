@@ -7,11 +7,11 @@ use std::io;
 
 use rand::SeedableRng;
 use roomstate_certificate::{At, Link};
+use roomstate_event::json::Raw;
 use roomstate_event::{EventId, Pdu, ServerName};
 use roomstate_protocol::feed::wire::{Delivery, MAX_DELIVERED, Receipt};
 use roomstate_protocol::{Backoff, Random};
 use roomstate_store::Database;
-use serde_json::value::RawValue;
 use tokio::time::{sleep, timeout};
 
 use super::outgoing::{Outgoing, acknowledged, committed};
@@ -156,9 +156,9 @@ impl Member {
     ) -> Result<Option<Refusal>, Miss> {
         let held = events.iter().take_while(|it| it.saved_by.contains(&witness)).count();
         let lacking = &events[held..];
-        let json = lacking.iter().map(|event| RawValue::from_string(event.pdu.to_json()));
+        let events = lacking.iter().map(|event| Raw::from(&event.pdu)).collect();
         let committed = committed.saturating_sub(held);
-        let delivery = Delivery { events: json.collect::<Result<_, _>>()?, committed };
+        let delivery = Delivery { events, committed };
         let request = self.post(&witness, "deliver", &delivery).max_response_bytes(16 << 10);
         let Receipt { saved, refusal, is_invalid } = request.send().await?.json().await?;
         let reason = refusal.unwrap_or_default();

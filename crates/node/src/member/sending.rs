@@ -143,7 +143,7 @@ impl Member {
         match outgoing {
             Some(event) => Ok(event),
             // Feeds and pages leave signatures out.
-            None => Ok(self.event(id).await?.pdu.sign(self.services.client.signing_key())),
+            None => Ok(self.event(id).await?.pdu.try_sign(self.services.client.signing_key())?),
         }
     }
 

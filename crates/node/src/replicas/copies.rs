@@ -8,13 +8,13 @@ use axum::{Json, Router};
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use roomstate_event::json::Raw;
 use roomstate_event::{EventId, Pdu, RoomId, ServerName, json};
 use roomstate_federation::{ClientError, Lane, MatrixError, Signed, escape, now, sleep_until};
 use roomstate_protocol::replicas::{Placement, PlacementAction, PlacementInput};
 use roomstate_protocol::{Time, Timers};
 use roomstate_room::Inserted;
 use serde::{Deserialize, Serialize};
-use serde_json::value::RawValue;
 use tokio::time::timeout;
 
 use super::Replicas;
@@ -254,7 +254,7 @@ struct Cursor {
 #[derive(Serialize, Deserialize)]
 pub struct Page {
     /// The events, as JSON.
-    pub events: Vec<Box<RawValue>>,
+    pub events: Vec<Raw>,
     /// The `after` of the next page.
     pub next: Option<String>,
 }

@@ -7,6 +7,7 @@ use std::sync::Once;
 use axum::extract::{Query, State};
 use axum::routing::get;
 use axum::{Json, Router};
+use roomstate_event::json::Raw;
 use roomstate_event::{Pdu, RoomVersion, ServerName};
 use roomstate_federation::{ClientError, MatrixError, Signed, escape, now, sleep_until};
 use roomstate_protocol::Timers;
@@ -14,7 +15,6 @@ use roomstate_protocol::readiness::{Need, Outcome};
 use roomstate_protocol::replicas::{DiskGeneration, InventoryAction, InventoryInput};
 use roomstate_store::{Cause, Loss};
 use serde::{Deserialize, Serialize};
-use serde_json::value::RawValue;
 use tokio::task::JoinSet;
 
 use super::{Replicas, copies};
@@ -39,7 +39,7 @@ struct PageQuery {
 
 #[derive(Deserialize, Serialize)]
 struct Page {
-    creates: Vec<Box<RawValue>>,
+    creates: Vec<Raw>,
     next: Option<String>,
     version: u64,
     /// Whether the answering server's own list is known to be complete.
@@ -229,7 +229,7 @@ async fn hold_listed(
     page: &Page,
     standing: Standing,
 ) -> bool {
-    let mut creates = Vec::from_iter(page.creates.iter().filter_map(|it| parse_create(it)));
+    let mut creates = Vec::from_iter(page.creates.iter().filter_map(parse_create));
     creates.retain(|create| replicas.0.rooms.get(&create.room_id().into()).is_none());
     creates.retain(|create| replicas.0.rooms.require_not_deleted(&create.room_id().into()).is_ok());
     creates.is_empty() || replicas.host().hold_rooms(replica, creates, standing).await
@@ -269,7 +269,7 @@ fn lacks_key(replica: &ServerName) -> ClientError {
     ClientError::BadResponse("a room under an unknown key".into())
 }
 
-fn parse_create(json: &RawValue) -> Option<Pdu> {
+fn parse_create(json: &Raw) -> Option<Pdu> {
     let json = json.get().as_bytes();
     let create = Pdu::parse(json, RoomVersion::of_create_event(json).ok()?).ok()?;
     roomstate_room::begins_room(&create).then_some(create)
@@ -307,7 +307,7 @@ async fn serve_rooms(
         let may_read =
             move |room: &mut LiveRoom| Ok(room.present().require_full_access(&name).is_ok());
         if is_replica || room.run_as(sender.clone(), Priority::Bulk, may_read).await? {
-            page.creates.extend(RawValue::from_string(room.create().to_json()));
+            page.creates.push(room.create().into());
         }
         if page.creates.len() == ROOMS_PER_PAGE {
             page.next = Some(room.room_id().into());

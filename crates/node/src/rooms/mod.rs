@@ -24,7 +24,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::{Mutex, RwLock};
-use roomstate_event::{Pdu, RoomId};
+use roomstate_event::{Pdu, RoomId, RoomVersion};
 pub use roomstate_protocol::admission::Source;
 pub(crate) use roomstate_protocol::allowance::Entitlement;
 pub use roomstate_protocol::queue::Priority;
@@ -187,8 +187,16 @@ impl Rooms {
     }
 }
 
-/// Whether the event is a create event that the rules accept.
+/// Whether the event is a create event that the rules accept, and that every reader takes for the same.
+///
+/// In versions 6 to 10 its ID and signatures hold under any of them, so whoever has told us the
+/// version could otherwise choose the rules.
 pub fn can_start_room(event: &Pdu) -> bool {
+    if RoomVersion::declared_in(event.content()) != Ok(event.version())
+        || event.check_size().is_err()
+    {
+        return false;
+    }
     let answer =
         Room::create(event.clone(), MemoryLog::default()).and_then(|mut it| it.answer(&event.id()));
     matches!(answer, Ok(Answer::Resolved(resolved)) if resolved.verdict.is_ok())

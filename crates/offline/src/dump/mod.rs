@@ -12,10 +12,10 @@ use std::io::{self, BufRead, BufReader, Read, Seek, SeekFrom};
 use std::path::{Path, PathBuf};
 
 use roomstate_event::MAX_INPUT_BYTES;
+use roomstate_event::json::{self, RawRef};
 use roomstate_store::import::EventsFile;
 use serde::Deserialize;
 use serde::de::IgnoredAny;
-use serde_json::value::RawValue;
 
 use self::scenario::Scenario;
 pub use self::state_list::{ListedEntry, read_state_list};
@@ -35,17 +35,17 @@ struct Fields<'a> {
     event_id: Option<String>,
     /// TARDIS and others.
     #[serde(borrow, alias = "chunk")]
-    events: Option<Vec<&'a RawValue>>,
+    events: Option<Vec<RawRef<'a>>>,
     /// `/state`, `/backfill`, `/event` and transactions.
     #[serde(borrow)]
-    pdus: Option<Vec<&'a RawValue>>,
+    pdus: Option<Vec<RawRef<'a>>>,
     /// `/send_join`.
     #[serde(borrow)]
-    state: Option<Vec<&'a RawValue>>,
+    state: Option<Vec<RawRef<'a>>>,
     #[serde(borrow)]
-    auth_chain: Option<Vec<&'a RawValue>>,
+    auth_chain: Option<Vec<RawRef<'a>>>,
     #[serde(borrow)]
-    event: Option<&'a RawValue>,
+    event: Option<RawRef<'a>>,
     #[serde(default)]
     members_omitted: bool,
 }
@@ -101,7 +101,7 @@ fn documents_in(file: &mut File) -> io::Result<Option<String>> {
     let mut first_line = Vec::new();
     BufReader::new(&*file).take(MAX_INPUT_BYTES as u64).read_until(b'\n', &mut first_line)?;
     file.rewind()?;
-    if serde_json::from_slice(&first_line).is_ok_and(|it: Fields| it.hashes.is_some()) {
+    if json::from_slice(&first_line).is_ok_and(|it: Fields| it.hashes.is_some()) {
         return Ok(None);
     }
     let mut bytes = Vec::new();
@@ -153,8 +153,8 @@ impl Reader {
 
     fn take_documents(&mut self, text: &str, path: &Path) -> Result<(), InputError> {
         let mut found = Found::default();
-        for document in serde_json::Deserializer::from_str(text).into_iter::<&RawValue>() {
-            found.search(document.map_err(InputError::in_file(path))?.get(), 0);
+        for document in json::split_values(text).map_err(InputError::in_file(path))? {
+            found.search(document, 0);
         }
         if self.scenario.take(text, found.events.iter().map(|(event, _)| *event)) {
             return Ok(());
@@ -180,9 +180,9 @@ impl<'a> Found<'a> {
     /// Takes the events out of a JSON value. Whatever holds none is taken for one, and is then
     /// reported as a bad one.
     fn search(&mut self, value: &'a str, depth: usize) {
-        if let Some(elements) = parse::<Vec<&RawValue>>(value, '[').filter(|_| depth < MAX_DEPTH) {
+        if let Some(elements) = parse::<Vec<RawRef>>(value, '[').filter(|_| depth < MAX_DEPTH) {
             // Version 1 of `/send_join` answers `[200, {…}]`.
-            let elements = elements.into_iter().map(RawValue::get).filter(|it| *it != "200");
+            let elements = elements.iter().map(RawRef::get).filter(|it| *it != "200");
             return elements.for_each(|element| self.search(element, depth + 1));
         }
         let fields =
@@ -205,7 +205,7 @@ impl<'a> Found<'a> {
 
 impl<'a> Fields<'a> {
     /// The state, if this is an answer to `/state` or `/send_join` that leaves no member out.
-    fn whole_state(&self) -> Option<&[&'a RawValue]> {
+    fn whole_state(&self) -> Option<&[RawRef<'a>]> {
         let is_whole = self.auth_chain.is_some() && !self.members_omitted;
         self.state.as_deref().or(self.pdus.as_deref()).filter(|_| is_whole)
     }
@@ -213,5 +213,5 @@ impl<'a> Fields<'a> {
 
 /// Parses a value, if it begins as an array or an object does. serde takes an array for a struct too.
 fn parse<'a, T: Deserialize<'a>>(value: &'a str, first: char) -> Option<T> {
-    value.starts_with(first).then(|| serde_json::from_str(value).ok())?
+    value.starts_with(first).then(|| json::from_str(value).ok())?
 }

@@ -1,12 +1,13 @@
 //! Plain lists of a state's events.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::io::Read;
 use std::path::Path;
 
+use roomstate_event::json::{self, RawRef};
 use roomstate_event::{EventId, RoomVersion};
 use roomstate_store::import::parse_exported;
-use serde_json::Value;
 
 use super::documents_in;
 use crate::InputError;
@@ -33,21 +34,22 @@ pub fn read_state_list(path: &Path) -> Result<Option<Vec<ListedEntry>>, InputErr
     let Some(text) = documents_in(&mut file).map_err(InputError::in_file(path))? else {
         return Ok(one_id_a_line(file));
     };
-    let documents = serde_json::Deserializer::from_str(&text).into_iter::<Value>();
-    let Ok(documents) = documents.collect::<Result<Vec<_>, _>>() else { return Ok(None) };
-    let (list, may_have_pdus) = match &documents[..] {
-        [Value::Array(list)] => (list, false),
-        [only] if only.get("sender").is_none() => {
-            let Some(list) = LISTS.iter().find_map(|it| only[it].as_array()) else {
+    let Ok(documents) = json::split_values(&text) else { return Ok(None) };
+    let (list, may_have_pdus) = match documents[..] {
+        [only] if only.starts_with('[') => (elements(only).unwrap_or_default(), false),
+        [only] if !fields(only).contains_key("sender") => {
+            let fields = fields(only);
+            let Some(list) = LISTS.iter().find_map(|it| elements(fields.get(*it)?.get())) else {
                 return Ok(None);
             };
-            (list, only.get("auth_chain").is_some())
+            (list, fields.contains_key("auth_chain"))
         }
-        _ => (&documents, false),
+        _ => (documents, false),
     };
-    let create = list.iter().find(|it| it["type"] == "m.room.create").filter(|_| may_have_pdus);
-    let version =
-        create.and_then(|it| RoomVersion::of_create_event(it.to_string().as_bytes()).ok());
+    let is_create =
+        |event: &&&str| string(&fields(event), "type").is_some_and(|it| it == "m.room.create");
+    let create = list.iter().find(is_create).filter(|_| may_have_pdus);
+    let version = create.and_then(|it| RoomVersion::of_create_event(it.as_bytes()).ok());
     let entries = list.iter().map(|listed| entry(listed, version)).collect::<Option<Vec<_>>>();
     Ok(entries.filter(|entries| !entries.is_empty()))
 }
@@ -61,21 +63,32 @@ fn one_id_a_line(mut file: fs::File) -> Option<Vec<ListedEntry>> {
 }
 
 /// A PDU counts only if the room's `version` is given.
-fn entry(listed: &Value, version: Option<RoomVersion>) -> Option<ListedEntry> {
-    let id = |value: &Value| value.as_str()?.parse().ok();
-    let key = |event_type: &Value, state_key: &Value| {
-        Some((event_type.as_str()?.to_owned(), state_key.as_str()?.to_owned()))
+fn entry(listed: &str, version: Option<RoomVersion>) -> Option<ListedEntry> {
+    if let Ok(event_id) = json::from_str(listed) {
+        return Some(ListedEntry { event_id, key: None });
+    }
+    if let Some([event_type, state_key, id, ..]) = elements(listed).as_deref() {
+        let key = (json::from_str(event_type).ok()?, json::from_str(state_key).ok()?);
+        return Some(ListedEntry { event_id: json::from_str(id).ok()?, key: Some(key) });
+    }
+    let fields = fields(listed);
+    let event_id = match fields.contains_key("prev_events") {
+        true => parse_exported(listed.as_bytes(), version?).ok()?.id(),
+        false => string(&fields, "event_id")?.parse().ok()?,
     };
-    let (event_id, key) = match listed {
-        Value::String(_) => (id(listed)?, None),
-        Value::Array(_) => (id(&listed[2])?, Some(key(&listed[0], &listed[1])?)),
-        _ => {
-            let event_id = match listed.get("prev_events") {
-                Some(_) => parse_exported(listed.to_string().as_bytes(), version?).ok()?.id(),
-                None => id(&listed["event_id"])?,
-            };
-            (event_id, Some(key(&listed["type"], &listed["state_key"])?))
-        }
-    };
-    Some(ListedEntry { event_id, key })
+    let key = (string(&fields, "type")?, string(&fields, "state_key")?);
+    Some(ListedEntry { event_id, key: Some(key) })
+}
+
+fn elements(array: &str) -> Option<Vec<&str>> {
+    Some(json::from_str::<Vec<RawRef>>(array).ok()?.iter().map(RawRef::get).collect())
+}
+
+/// Any other value than an object has none.
+fn fields(object: &str) -> BTreeMap<String, RawRef<'_>> {
+    json::from_str(object).unwrap_or_default()
+}
+
+fn string(fields: &BTreeMap<String, RawRef>, key: &str) -> Option<String> {
+    json::from_str(fields.get(key)?.get()).ok()
 }

@@ -2,9 +2,9 @@
 
 use roomstate_certificate::{Seals, SealsSignature, StatementSignature, frame};
 use roomstate_event::codec::{DecodeError, Reader, Write};
+use roomstate_event::json::Raw;
 use roomstate_event::{EventId, MAX_PREV_EVENTS, ServerName};
 use serde::{Deserialize, Serialize};
-use serde_json::value::RawValue;
 
 /// The most heads that a feed has. A member's event cites them and its own last event.
 pub const MAX_HEADS: usize = MAX_PREV_EVENTS - 1;
@@ -144,7 +144,7 @@ pub enum Place {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Delivery {
     /// The PDUs, ancestors first.
-    pub events: Vec<Box<RawValue>>,
+    pub events: Vec<Raw>,
     /// How many of them, from the first on, the member cannot take back, because it has acknowledged
     /// or built on them. While it is in the room, those are stored even if they soft-fail.
     #[serde(default)]

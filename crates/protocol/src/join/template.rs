@@ -1,11 +1,11 @@
 //! `make_join` with roomstate's additions, and the event that is made of its answer.
 
 use roomstate_certificate::{At, Signed};
+use roomstate_event::json::{self, Raw};
 use roomstate_event::{
-    EventId, Pdu, RoomId, RoomVersion, ServerName, SigningKey, Template, base64, server_of,
+    EventId, Pdu, RoomId, RoomVersion, ServerName, SigningKey, Template, base64, is_user_of,
 };
 use serde::{Deserialize, Serialize};
-use serde_json::{Map, Value};
 
 use super::Failure;
 
@@ -17,6 +17,7 @@ pub const MAX_REFERRALS: usize = 3;
 pub const MAX_WITNESSES_NAMED: usize = 16;
 /// The size of the largest [`TemplateResponse`].
 pub const MAX_TEMPLATE_BYTES: usize = 256 << 10;
+const MAX_USER_ID_BYTES: usize = 255;
 
 /// What a newcomer adds to the query of `make_join`.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -35,7 +36,7 @@ pub struct TemplateResponse {
     /// The room's version.
     pub room_version: RoomVersion,
     /// The event, without hashes and signatures.
-    pub event: Value,
+    pub event: Raw,
     /// About how many events the room has. A server that does not run roomstate leaves it out.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub events: Option<usize>,
@@ -72,10 +73,16 @@ struct Offered {
     #[serde(rename = "type")]
     event_type: String,
     state_key: String,
-    content: Map<String, Value>,
+    content: OfferedContent,
     prev_events: Vec<EventId>,
     auth_events: Vec<EventId>,
     depth: u64,
+}
+
+#[derive(Deserialize)]
+struct OfferedContent {
+    membership: String,
+    join_authorised_via_users_server: Option<Raw>,
 }
 
 impl TemplateQuery {
@@ -104,33 +111,43 @@ impl TemplateQuery {
 }
 
 impl TemplateResponse {
-    /// The event that `user` would sign on this template from `proposer`. `content` has the
-    /// `membership` that was asked for, and whatever else the user wants to say.
+    /// The event that `user` would sign on this template from `proposer`. `content` is canonical
+    /// JSON with the `membership` that was asked for, and whatever else the user wants to say.
     pub fn template_for(
         &self,
         proposer: &str,
         (room_id, user): (&str, &str),
-        mut content: Map<String, Value>,
+        content: &str,
     ) -> Result<JoinTemplate, Failure> {
         let invalid = |why: &str| Failure::Invalid(format!("the template {why}"));
-        let offered = Offered::deserialize(&self.event).map_err(|_| invalid("is no event"))?;
+        let offered: Offered =
+            json::from_str(self.event.get()).map_err(|_| invalid("is no event"))?;
+        let membership = json::get(content, "membership").and_then(json::string);
         let is_asked = (&*offered.room_id, &*offered.sender, &*offered.state_key)
             == (room_id, user, user)
             && offered.event_type == "m.room.member"
-            && offered.content.get("membership") == content.get("membership");
+            && Some(&*offered.content.membership) == membership.as_deref();
         if !is_asked || offered.prev_events.is_empty() {
             return Err(invalid("is not the membership that was asked for"));
         }
-        let authoriser = offered.content.get(AUTHORISER).and_then(Value::as_str);
-        if let Some(authoriser) = authoriser.filter(|user| server_of(user) == Some(proposer)) {
-            content.insert(AUTHORISER.into(), authoriser.into());
-        }
+        let may_have_authoriser =
+            offered.content.membership == "join" && self.room_version.restricted_joins();
+        let named =
+            offered.content.join_authorised_via_users_server.filter(|_| may_have_authoriser);
+        let is_proposers =
+            |user: &str| user.len() <= MAX_USER_ID_BYTES && is_user_of(proposer, user);
+        let content = match named.as_ref().and_then(|user| json::string(user.get())) {
+            Some(user) if is_proposers(&user) => {
+                json::with_member(content, AUTHORISER, &json::quoted(&user))
+            }
+            _ => content.into(),
+        };
         let event = Template {
             room_id: offered.room_id.to_string(),
             sender: offered.sender,
             event_type: offered.event_type,
             state_key: Some(offered.state_key),
-            content: Value::Object(content).to_string(),
+            content,
             prev_events: offered.prev_events,
             auth_events: offered.auth_events,
             depth: offered.depth,
@@ -163,7 +180,7 @@ impl JoinTemplate {
             origin_server_ts: unix_ms,
         };
         let event = template.build(event.version());
-        Ok(event.map_err(|error| Failure::Invalid(error.to_string()))?.sign(key))
+        event.and_then(|it| it.try_sign(key)).map_err(|error| Failure::Invalid(error.to_string()))
     }
 
     pub(super) fn parents(&self) -> At {
@@ -206,15 +223,15 @@ mod tests {
     const USER: &str = "@ada:newcomer";
 
     /// What a newcomer makes of an honest template in which one field has been replaced.
-    fn with(field: &str, value: Value) -> Result<JoinTemplate, Failure> {
+    fn with(field: &str, value: serde_json::Value) -> Result<JoinTemplate, Failure> {
         let mut event = json!({
             "room_id": "!room:a", "sender": USER, "state_key": USER, "type": "m.room.member",
             "content": {"membership": "join"}, "prev_events": [id(1)], "auth_events": [id(2)], "depth": 1,
         });
         event[field] = value;
         let response = json!({"room_version": "11", "event": event});
-        let response: TemplateResponse = serde_json::from_value(response).unwrap();
-        let content = Map::from_iter([("membership".into(), "join".into())]);
+        let response: TemplateResponse = json::from_str(&response.to_string()).unwrap();
+        let content = r#"{"membership":"join"}"#;
         response.template_for("contact", ("!room:a", USER), content)
     }
 

@@ -250,8 +250,9 @@ impl Script {
             "room_version": RoomVersion::V11, "event": event,
             "events": self.events, "residents": self.names,
         });
-        let response: TemplateResponse = serde_json::from_value(response).unwrap();
-        let content = content.as_object().unwrap().clone();
+        let response: TemplateResponse =
+            roomstate_event::json::from_str(&response.to_string()).unwrap();
+        let content = &content.to_string();
         Box::new(response.template_for(proposer, ("!room:a", USER), content).unwrap())
     }
 

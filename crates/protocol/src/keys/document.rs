@@ -4,15 +4,18 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use roomstate_event::{
-    Keys, Signature, SigningKey, VerifyingKey, base64,
+    Keys, Pdu, Signature, SigningKey, VerifyingKey, base64,
     json::{self, canonical},
-    sign_json, signable_json,
+    signable_json,
 };
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-/// The size of the largest key document that is read.
-pub const MAX_DOCUMENT_BYTES: usize = 16 << 10;
+/// The size of the largest key document that is fetched from its own server.
+pub const MAX_PUBLISHED_BYTES: usize = 16 << 10;
+/// The size of the largest key document that is read or signed. It has room for notaries'
+/// signatures.
+pub const MAX_DOCUMENT_BYTES: usize = MAX_PUBLISHED_BYTES + 1024;
 
 /// A key document of the right shape. Holding one says nothing about who signed it.
 #[derive(Clone, Debug)]
@@ -49,10 +52,15 @@ pub struct RetiredKey {
 }
 
 impl KeyDocument {
-    /// Reads a document. Keys of other algorithms than Ed25519 are left out.
+    /// Reads a document. Keys of other algorithms than Ed25519 are left out, and so is `unsigned`.
+    ///
+    /// Every document is made here, so [`json`](Self::json) always reads back as the same one.
     pub fn parse(json: &str) -> Option<Self> {
         (json.len() <= MAX_DOCUMENT_BYTES).then_some(())?;
-        Self::from_value(serde_json::from_str(json).ok()?)
+        Self::from_canonical(json::without_members(
+            &canonical(json.as_bytes()).ok()?,
+            &["unsigned"],
+        ))
     }
 
     /// The document that publishes `key` and its forerunners, signed with it.
@@ -72,7 +80,7 @@ impl KeyDocument {
             "old_verify_keys": retired,
             "signatures": {},
         });
-        Self::from_value(unsigned)?.countersigned(key)
+        Self::parse(&unsigned.to_string())?.countersigned(key)
     }
 
     /// A notary's word for a key that its operator has pinned or approved, for which it has no
@@ -89,7 +97,7 @@ impl KeyDocument {
             "verify_keys": { key_id: { "key": key } },
             "signatures": {},
         });
-        Self::from_value(unsigned)?.countersigned(notary)
+        Self::parse(&unsigned.to_string())?.countersigned(notary)
     }
 
     /// The server whose keys these are.
@@ -108,11 +116,16 @@ impl KeyDocument {
         self.json().len() + 1024 * self.keys().len().saturating_sub(1)
     }
 
-    /// The same document with one more signature, as a notary hands it out.
+    /// The same document with one more signature, as a notary hands it out. `None` if that would be
+    /// too large for others to read.
     pub fn countersigned(&self, key: &SigningKey) -> Option<Self> {
-        let mut value = serde_json::from_str(self.json()).ok()?;
-        sign_json(&mut value, key).ok()?;
-        Self::from_value(value)
+        let signature = key.sign(signable_json(self.json().as_bytes()).ok()?.as_bytes());
+        let all = json::get(self.json(), "signatures")?;
+        let by_id = json::get(all, key.server()).unwrap_or("{}");
+        let by_id =
+            json::with_member(by_id, key.key_id(), &json::quoted(&base64::encode(signature)));
+        let all = json::with_member(all, key.server(), &by_id);
+        Self::parse(&json::with_member(self.json(), "signatures", &all))
     }
 
     /// When the document expires.
@@ -128,6 +141,18 @@ impl KeyDocument {
     /// The key with this ID.
     pub fn key(&self, id: &str) -> Option<&ListedKey> {
         self.keys().iter().find(|listed| listed.id == id)
+    }
+
+    /// The keys that may have made one of the signatures that an event needs.
+    pub fn keys_for(&self, event: &Pdu) -> impl Iterator<Item = &ListedKey> {
+        let is_needed = event.required_signers().any(|signer| signer == self.server());
+        let signatures =
+            event.signatures().filter(move |it| is_needed && it.server == self.server());
+        signatures.flat_map(|signature| {
+            self.keys()
+                .iter()
+                .filter(move |it| it.id == signature.key_id && signature.hint.fits(&it.key))
+        })
     }
 
     /// The key with this ID, if it may sign requests now: it is not retired, and has not expired.
@@ -170,7 +195,7 @@ impl KeyDocument {
         by_id.filter_map(|(id, text)| Some((id.into(), json::string(text)?.into()))).collect()
     }
 
-    fn from_value(value: Value) -> Option<Self> {
+    fn from_canonical(json: String) -> Option<Self> {
         #[derive(Deserialize)]
         struct Shape {
             server_name: String,
@@ -186,7 +211,7 @@ impl KeyDocument {
             key: String,
         }
 
-        let shape = Shape::deserialize(value.as_object()?).ok()?;
+        let shape = json::from_str::<Shape>(&json).ok()?;
         let current = shape.verify_keys.into_iter().map(|entry| (entry, false));
         let retired = shape.old_verify_keys.into_iter().map(|entry| (entry, true));
         let keys = current.chain(retired).filter_map(|((id, entry), retired)| {
@@ -197,7 +222,7 @@ impl KeyDocument {
             keys: keys.collect(),
             server: shape.server_name,
             valid_until_ms: shape.valid_until_ts,
-            json: canonical(value.to_string().as_bytes()).ok()?,
+            json,
         })))
     }
 }
@@ -234,9 +259,22 @@ mod tests {
         unsigned["signatures"] = json!({});
         for signer in [key("a", "old"), key("notary", "new")] {
             let signed =
-                KeyDocument::from_value(unsigned.clone()).unwrap().countersigned(&signer).unwrap();
+                KeyDocument::parse(&unsigned.to_string()).unwrap().countersigned(&signer).unwrap();
             assert_eq!(signed.signature_ids(signer.server()), [signer.key_id()]);
             assert!(!signed.is_self_signed());
         }
+    }
+
+    #[test]
+    fn a_notary_signs_only_what_others_can_read() {
+        let padded = |bytes: usize| {
+            let with =
+                |padding: &str| json::with_member(document(1).json(), "x", &json::quoted(padding));
+            KeyDocument::parse(&with(&"x".repeat(bytes - with("").len()))).unwrap()
+        };
+        let notary = key("notary", "new");
+        let signed = padded(MAX_PUBLISHED_BYTES).countersigned(&notary).unwrap();
+        assert_eq!(KeyDocument::parse(signed.json()).unwrap().json(), signed.json());
+        assert!(padded(MAX_DOCUMENT_BYTES).countersigned(&notary).is_none());
     }
 }

@@ -13,7 +13,7 @@ mod searches;
 mod slots;
 
 pub use appointment::Appointment;
-pub use document::{KeyDocument, ListedKey, MAX_DOCUMENT_BYTES, RetiredKey};
+pub use document::{KeyDocument, ListedKey, MAX_DOCUMENT_BYTES, MAX_PUBLISHED_BYTES, RetiredKey};
 pub use missing::{MissingKey, MissingKeys};
 pub use notarised::{NOTARIES_FIELD, NotarisedKeys, notaries_of};
 pub use searches::Searches;

@@ -123,13 +123,18 @@ impl NotarisedKeys {
         needed
     }
 
+    /// Whether documents have been dropped for want of room, or soon will be.
+    pub fn is_crowded(&self) -> bool {
+        self.spare_bytes > MAX_SPARE_BYTES / 2
+    }
+
     /// The documents of a server that are not yet kept.
     pub fn spare_documents_of(&self, server: &str) -> impl Iterator<Item = &KeyDocument> {
         self.spare.get(server).into_iter().flatten()
     }
 
-    /// Keeps a document for good, and says whether it was not kept before. It must have been
-    /// accepted by [`offer_document`](Self::offer_document), and may have been dropped since.
+    /// Keeps a document for good, and says whether it was not kept before. It must be
+    /// [signed by a notary](Self::is_signed_by_a_notary).
     pub fn keep(&mut self, document: &KeyDocument) -> bool {
         let (server, is_same) =
             (document.server(), |it: &KeyDocument| it.json() == document.json());
@@ -202,7 +207,8 @@ impl NotarisedKeys {
         true
     }
 
-    fn is_signed_by_a_notary(&self, document: &KeyDocument) -> bool {
+    /// Whether a document's keys count in the room.
+    pub fn is_signed_by_a_notary(&self, document: &KeyDocument) -> bool {
         self.notaries.servers().any(|notary| document.is_signed_by(notary, &self.notaries))
     }
 

@@ -6,12 +6,12 @@ use axum::Json;
 use axum::body::Body;
 use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
+use roomstate_event::json::Raw;
 use roomstate_event::{EventId, RoomId, ServerName};
 use roomstate_federation::{MatrixError, read_body};
 use roomstate_node::{JobError, LiveRoom, Priority};
 use roomstate_room::assumed::{Assumed, Place, Standing, Subject};
 use serde::{Deserialize, Serialize};
-use serde_json::value::RawValue;
 use serde_json::{Value, json};
 use utoipa::{IntoParams, ToSchema};
 
@@ -35,7 +35,7 @@ pub(super) struct Assume {
     state: Option<Vec<EventId>>,
     /// The redacted copy.
     #[schema(value_type = Option<Object>)]
-    event: Option<Box<RawValue>>,
+    event: Option<Raw>,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -187,7 +187,7 @@ pub(super) async fn make(
     let (room, subject) = (server.room(&room_id)?, parse_subject(&kind, &event_id)?);
     let body = read_body(body, MAX_CLAIM_BYTES).await?;
     let Assume { from, state, event } =
-        serde_json::from_slice(&body).map_err(MatrixError::bad_json)?;
+        roomstate_event::json::from_slice(&body).map_err(MatrixError::bad_json)?;
     let claim = match (from, state, event) {
         (Some(holder), None, None) => Proposed::From(holder),
         (None, Some(state), None) => Proposed::State(state),

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::{Path, Query, State};
+use roomstate_event::json::Raw;
 use roomstate_event::{EventId, Pdu, RoomId};
 use roomstate_federation::MatrixError;
 use roomstate_node::keys::RoomKeys;
@@ -13,7 +14,6 @@ use roomstate_resolve::{Event, World};
 use roomstate_room::browse::{self, Filter, Landmark, Search, Seek, Spot, Vicinity};
 use roomstate_room::{Footing, Membership, Position, RoomError, RoomView, StateId};
 use serde::{Deserialize, Serialize};
-use serde_json::value::RawValue;
 use utoipa::{IntoParams, ToSchema};
 
 use super::place::{Located, Place, Present};
@@ -127,7 +127,7 @@ struct Outline {
     origin_server_ts: i64,
     /// Null if it has more than 1 KiB.
     #[schema(value_type = Option<Object>)]
-    content: Option<Box<RawValue>>,
+    content: Option<Raw>,
     /// Present if a notary of the room has signed its key, and our own sources contradict that key.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     #[schema(required = false)]
@@ -362,7 +362,7 @@ impl Outline {
             state_key: event.state_key().map(Into::into),
             sender: event.sender().into(),
             origin_server_ts: event.origin_server_ts(),
-            content: content.and_then(|it| RawValue::from_string(it.into()).ok()),
+            content: content.and_then(|it| it.parse().ok()),
         }
     }
 }

@@ -39,7 +39,9 @@ pub(super) async fn delete_room(
             forgotten => forgotten.map(|()| true)?,
         };
         let was_deleted = server.rooms.require_not_deleted(&room_id).is_err();
-        if !has_join && !was_deleted && server.intake().parked.of_room(&room_id).is_empty() {
+        let is_unreadable = server.losses().unreadable(&room_id).is_some();
+        let is_known = has_join || was_deleted || is_unreadable;
+        if !is_known && server.intake().parked.of_room(&room_id).is_empty() {
             server.room(&room_id)?;
         }
         errors::blocking(move || {

@@ -6,18 +6,17 @@ use axum::Json;
 use axum::extract::{Path, Query, State};
 use roomstate_certificate::RoomRef;
 use roomstate_certificate::chunk::{self, Range};
+use roomstate_event::json::Raw;
 use roomstate_event::{EventId, Pdu, RoomId};
 use roomstate_federation::MatrixError;
 use roomstate_node::member::Chunk;
 use roomstate_node::{JobError, LiveRoom, Priority, errors};
 use roomstate_room::StateId;
 use serde::{Deserialize, Serialize};
-use serde_json::value::RawValue;
 use utoipa::{IntoParams, ToSchema};
 
 use super::answer::{AnswerQuery, Resolved, padded_base64};
 use super::place::Place;
-use super::raw_json;
 use super::unresolvable::NotYetResolvable;
 use crate::Server;
 
@@ -41,7 +40,7 @@ pub(super) struct Entry {
     entry: Option<EventId>,
     /// That event.
     #[schema(value_type = Option<Object>)]
-    event: Option<Box<RawValue>>,
+    event: Option<Raw>,
     /// Present and true if that is a redacted copy, whose content says nothing about the room.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     #[schema(value_type = Option<bool>)]
@@ -70,7 +69,7 @@ pub(super) struct Page {
     state: Vec<(String, String, EventId)>,
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Vec<Object>>)]
-    events: Option<Vec<Box<RawValue>>>,
+    events: Option<Vec<Raw>>,
     /// Those of the page's events whose key a notary has signed and our own sources contradict.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     #[schema(value_type = Option<Vec<String>>)]
@@ -136,7 +135,7 @@ impl Entry {
     ) -> Result<Json<Self>, MatrixError> {
         let (json, pdu) = event.unzip();
         let (entry, redacted) = (pdu.as_ref().map(Pdu::id), pdu.is_some_and(|it| !it.is_whole()));
-        let event = json.map(RawValue::from_string).transpose().map_err(MatrixError::internal)?;
+        let event = json.as_deref().map(str::parse).transpose().map_err(MatrixError::internal)?;
         Ok(Json(Self {
             answer,
             r#type,
@@ -234,7 +233,7 @@ impl PageWishes {
             redacted_events: redacted.map(Pdu::id).collect(),
             contradicted_events: Vec::new(),
             state: events.iter().map(entry).collect(),
-            events: with_events.then(|| events.iter().map(raw_json).collect()).transpose()?,
+            events: with_events.then(|| events.iter().map(Raw::from).collect()),
             range: range.to_string(),
             proof: with_proof.then(|| padded_base64(&proof)),
             next: following(range).map(next),

@@ -11,12 +11,12 @@ use axum::response::{IntoResponse, Response};
 use futures::StreamExt;
 use roomstate_api::overview::Convicted;
 use roomstate_certificate::chunk::Range;
+use roomstate_event::json::Raw;
 use roomstate_event::{EventId, RoomId, ServerName};
 use roomstate_federation::MatrixError;
 use roomstate_node::errors;
 use roomstate_node::join::{JoinError, JoinRequest, JoinStatus, Stage};
 use serde::{Deserialize, Serialize};
-use serde_json::value::RawValue;
 use utoipa::{IntoParams, ToSchema};
 
 use super::{Error, json_body};
@@ -158,7 +158,7 @@ struct Entry {
     /// Whether only a redacted copy has come so far.
     redacted: bool,
     #[schema(value_type = Option<Object>)]
-    event: Option<Box<RawValue>>,
+    event: Option<Raw>,
 }
 
 /// The state at the join, in pages or one entry, between stages 2 and 3
@@ -199,7 +199,7 @@ pub(super) async fn state(
         let entry = |event: roomstate_event::Pdu| Entry {
             event_id: event.id(),
             redacted: !event.is_whole(),
-            event: RawValue::from_string(event.to_json()).ok(),
+            event: Some(Raw::from(&event)),
         };
         Ok(Json(Page { entries: events.into_iter().map(entry).collect(), next }))
     })

@@ -7,13 +7,13 @@ use axum::body::Body;
 use axum::extract::{Path, Query, State};
 use axum::http::header;
 use axum::response::IntoResponse;
+use roomstate_event::json::Raw;
 use roomstate_event::{Keys, RoomId, ServerName, VerifyingKey};
 use roomstate_federation::{MatrixError, read_body};
 use roomstate_node::Priority;
 use roomstate_node::keys::{KeyStore, MissingKey};
 use roomstate_protocol::keys::{Appointment, KeyDocument};
 use serde::{Deserialize, Serialize};
-use serde_json::Value;
 use utoipa::{IntoParams, ToSchema};
 
 use super::{Error, json_body};
@@ -103,9 +103,9 @@ pub(super) async fn known_keys(
 pub(super) async fn approve_key(
     State(server): State<Arc<Server>>,
     body: Body,
-) -> Result<Json<Value>, MatrixError> {
+) -> Result<Json<Raw>, MatrixError> {
     let keys = json_body::<KeyChoice>(body).await?.keys(server.keys()).await?;
-    let approved = serde_json::from_str(&keys.to_json()).map_err(MatrixError::internal)?;
+    let approved = keys.to_json().parse().map_err(MatrixError::internal)?;
     server.keys().approve(keys).await?;
     Ok(Json(approved))
 }

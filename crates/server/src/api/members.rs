@@ -74,6 +74,7 @@ pub(super) async fn change(
         [("membership", Some(membership)), ("reason", reason), ("displayname", displayname)];
     let content: Map<_, _> =
         fields.into_iter().filter_map(|(name, it)| Some((name.into(), it?.into()))).collect();
+    let content = Value::Object(content).to_string();
     if via.is_empty() && own_change == Some(Change::Leave) {
         via = server.matrix.inviters(&room_id, &user_id);
         // Anybody can claim to invite. A member's leave must not be theirs to drop.
@@ -82,8 +83,7 @@ pub(super) async fn change(
         }
     }
     if via.is_empty() {
-        let (event_type, content) = (MEMBER.into(), Value::Object(content).to_string());
-        let draft = Draft { sender, event_type, state_key: Some(user_id), content };
+        let draft = Draft { sender, event_type: MEMBER.into(), state_key: Some(user_id), content };
         return send_draft(&server, &room_id, draft, txn_id.as_deref()).await;
     }
     let change = own_change.ok_or_else(|| {
@@ -91,9 +91,15 @@ pub(super) async fn change(
             "only a user's own join, knock or leave can go `via` another server",
         )
     })?;
-    let (event, room_state) =
-        roomstate_matrix::change_through(&server.matrix, &via, &room_id, &user_id, change, content)
-            .await?;
+    let (event, room_state) = roomstate_matrix::change_through(
+        &server.matrix,
+        &via,
+        &room_id,
+        &user_id,
+        change,
+        &content,
+    )
+    .await?;
     let copied = server.replicas().save_copies(&[event.to_json().into()]).await;
     let copies = copied.map_err(|cause| AuthorError::EventLeft { cause, event_id: event.id() })?;
     Sent::of(&event, copies, room_state)

@@ -36,10 +36,9 @@ use axum::body::Body;
 use axum::middleware;
 use axum::routing::get;
 use axum::{Json, Router};
-use roomstate_event::Pdu;
+use roomstate_event::json;
 use roomstate_federation::{MatrixError, read_body};
 use serde::de::DeserializeOwned;
-use serde_json::value::RawValue;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
@@ -105,11 +104,7 @@ pub(crate) fn routes(server: &Arc<Server>) -> Router<AppState> {
         ))
 }
 
-fn raw_json(event: &Pdu) -> Result<Box<RawValue>, MatrixError> {
-    RawValue::from_string(event.to_json()).map_err(MatrixError::internal)
-}
-
 /// A JSON body, whatever its content type says, so that a plain `curl -d` works.
 pub(crate) async fn json_body<T: DeserializeOwned>(body: Body) -> Result<T, MatrixError> {
-    serde_json::from_slice(&read_body(body, MAX_JSON_BYTES).await?).map_err(MatrixError::bad_json)
+    json::from_slice(&read_body(body, MAX_JSON_BYTES).await?).map_err(MatrixError::bad_json)
 }

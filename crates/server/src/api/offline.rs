@@ -11,6 +11,7 @@ use axum::routing::get;
 use axum::{Json, Router, middleware};
 use parking_lot::Mutex;
 use roomstate_certificate::At;
+use roomstate_event::json::Raw;
 use roomstate_explain::{Explanation, resets, room_name};
 use roomstate_federation::MatrixError;
 use roomstate_node::JobError;
@@ -19,13 +20,12 @@ use roomstate_room::reconstruction::Reconstruction;
 use roomstate_room::{Answer, Footing, RoomView};
 use roomstate_store::FileLog;
 use serde::Deserialize;
-use serde_json::value::RawValue;
 use serde_json::{Value, json};
 
 use super::explain::{Resets, job_error};
 use super::place::parse_event_id;
 use super::reader::RoomReader;
-use super::{browse, explain, guard, inspector, raw_json};
+use super::{browse, explain, guard, inspector};
 
 /// So many of a database's rooms stay in memory.
 const ROOMS_KEPT: usize = 4;
@@ -231,13 +231,10 @@ async fn answer(
     look.await.map(Json)
 }
 
-async fn event(
-    State(archive): Shared,
-    Path((room_id, id)): Path<(String, String)>,
-) -> Reply<Box<RawValue>> {
+async fn event(State(archive): Shared, Path((room_id, id)): Path<(String, String)>) -> Reply<Raw> {
     let (reader, id) = (archive.reader(room_id).await?, parse_event_id(&id)?);
     match reader.run(move |room| Ok(room.copy_of(&id)?)).await? {
-        Some(event) => raw_json(&event).map(Json),
+        Some(event) => Ok(Json(Raw::from(&event))),
         None => Err(reader.unknown_event().await),
     }
 }

@@ -1,23 +1,23 @@
 //! Rooms, and what this server's users do in them.
 
+use std::collections::BTreeMap;
 use std::collections::HashMap;
 use std::sync::Arc;
 
 use axum::Json;
 use axum::body::Body;
 use axum::extract::{Path, Query, State};
+use roomstate_event::json::Raw;
 use roomstate_event::{EventId, Pdu, RoomId, RoomVersion, ServerName};
 use roomstate_federation::MatrixError;
 use roomstate_matrix::{MEMBER, Stripped, change_as_member};
 use roomstate_node::member::MemberError;
 use roomstate_node::{Draft, NewRoom, RoomHandle, Standing};
 use serde::{Deserialize, Serialize};
-use serde_json::value::RawValue;
-use serde_json::{Map, Value};
 use utoipa::ToSchema;
 
 use super::partial::Partial;
-use super::{Error, json_body, raw_json};
+use super::{Error, json_body};
 use crate::Server;
 
 #[derive(Serialize, ToSchema)]
@@ -68,7 +68,7 @@ pub(super) struct CreateRoom {
     /// More content for the create event.
     #[serde(default)]
     #[schema(value_type = Object)]
-    creation_content: Map<String, Value>,
+    creation_content: BTreeMap<String, Raw>,
     /// Makes the request safe to retry: with an ID that this creator has used, it returns the earlier room.
     #[serde(alias = "transaction_id")]
     #[schema(min_length = 1, max_length = 255)]
@@ -103,7 +103,7 @@ pub(super) struct SendEvent {
     /// Often "". Without one, the event is not a state event.
     state_key: Option<String>,
     #[schema(value_type = Object)]
-    content: Box<RawValue>,
+    content: Raw,
     /// Makes the request safe to retry: with an ID that this sender has used for this type in
     /// this room, it returns the earlier event.
     #[serde(alias = "transaction_id")]
@@ -117,7 +117,7 @@ pub(super) struct Sent {
     event_id: EventId,
     /// The signed PDU.
     #[schema(value_type = Object)]
-    event: Box<RawValue>,
+    event: Raw,
     /// How many replicas have saved it too. It survives the loss of that many disks.
     copies: usize,
     /// After a knock through another server, what that says about the room. It is not verified.
@@ -269,6 +269,6 @@ impl Sent {
         copies: usize,
         room_state: Vec<Stripped>,
     ) -> Result<Json<Self>, MatrixError> {
-        Ok(Json(Self { event_id: event.id(), event: raw_json(event)?, copies, room_state }))
+        Ok(Json(Self { event_id: event.id(), event: event.into(), copies, room_state }))
     }
 }

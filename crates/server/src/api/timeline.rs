@@ -6,17 +6,17 @@ use std::time::Duration;
 use axum::Json;
 use axum::extract::{Path, Query, State};
 use roomstate_certificate::frame::SealedEvent;
+use roomstate_event::json::Raw;
 use roomstate_event::{EventId, RoomId};
 use roomstate_federation::MatrixError;
 use roomstate_node::member::MemberStatus;
 use roomstate_node::timeline::{Batch, Timeline, Token};
 use serde::{Deserialize, Serialize};
-use serde_json::value::RawValue;
 use tokio::time::{Instant, timeout_at};
 use utoipa::{IntoParams, ToSchema};
 
+use super::Error;
 use super::place::waiting_in;
-use super::{Error, raw_json};
 use crate::Server;
 
 const DEFAULT_LIMIT: usize = 50;
@@ -74,7 +74,7 @@ struct TimelineEvent {
     redacted: bool,
     /// The PDU. A member has it without signatures.
     #[schema(value_type = Object)]
-    event: Box<RawValue>,
+    event: Raw,
 }
 
 /// Follow a room
@@ -174,7 +174,7 @@ impl Wanted {
                 state_hash: record.before.state.to_string(),
                 hidden: !is_shown,
                 redacted: !pdu.is_whole(),
-                event: raw_json(pdu)?,
+                event: Raw::from(pdu),
             })
         };
         let events = batch.events.iter().filter(|event| event.is_shown || self.all);

@@ -1,6 +1,6 @@
 //! Events as exporters write them, with fields that their servers never signed.
 
-use roomstate_event::{EventError, Pdu, RoomVersion, json};
+use roomstate_event::{EventError, EventId, Pdu, RoomVersion, json};
 
 /// The fields of every PDU, and those that [`Pdu::parse`] drops by itself.
 const USUAL: [&str; 13] = [
@@ -28,7 +28,26 @@ const MOST_COMBINED: usize = 5;
 /// An exporter may have added a field such as `__shortstatehash`, or a `room_id` to a version 12
 /// create event. But a sender may put any field into an event too, and then the hash covers it. So
 /// fields are dropped only if that makes the hash match.
+///
+/// Before version 11 some such fields survive redaction, and the line is another event without them.
+/// If it is a usable copy as it stands, it is taken so, unless its `event_id` names that other one.
 pub fn parse_exported(line: &[u8], version: RoomVersion) -> Result<Pdu, EventError> {
+    let as_it_is = match Pdu::parse(line, version) {
+        Ok(whole) if whole.is_whole() => return Ok(whole),
+        other => other.ok().filter(|it| !it.is_too_redacted()),
+    };
+    let shortened = parse_shortened(line, version)?;
+    let Some(as_it_is) = as_it_is.filter(|it| it.id() != shortened.id()) else {
+        return Ok(shortened);
+    };
+    let canonical = json::canonical_with_any_numbers(line)?;
+    let named = json::get(&canonical, "event_id").and_then(json::string);
+    let is_named = named.is_some_and(|id| id.parse().is_ok_and(|id: EventId| id == shortened.id()));
+    Ok(if is_named { shortened } else { as_it_is })
+}
+
+/// Reads an event without whichever fields keep its content hash from matching.
+pub(super) fn parse_shortened(line: &[u8], version: RoomVersion) -> Result<Pdu, EventError> {
     let as_it_is = Pdu::parse(line, version);
     if matches!(&as_it_is, Err(EventError::TooLong)) || as_it_is.as_ref().is_ok_and(Pdu::is_whole) {
         return as_it_is;

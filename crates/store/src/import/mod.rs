@@ -334,7 +334,16 @@ impl Subject {
         version: RoomVersion,
         import: &Import,
     ) -> Result<Checked, LineError> {
-        let pdu = parse_exported(line, version)?;
+        let checked = self.check_event(parse_exported(line, version)?, import);
+        let Err(LineError::Lacking(_, Lack::Signature(SignatureError::Bad { .. }))) = checked
+        else {
+            return checked;
+        };
+        // The signature may hold without a field that an exporter has added.
+        self.check_event(exported::parse_shortened(line, version)?, import).or(checked)
+    }
+
+    fn check_event(&self, pdu: Pdu, import: &Import) -> Result<Checked, LineError> {
         if pdu.room_id() != self.room_id {
             return Err(HistoryError::OtherRoom(pdu.room_id().into()).into());
         }

@@ -83,6 +83,38 @@ fn impure_paths(modules: &Modules) -> Vec<String> {
     modules.paths().filter(is_impure).collect()
 }
 
+/// These make up their own events, or hand them to ruma's resolver.
+const MAY_USE_SERDE_JSON_FOR_EVENTS: &str = "testkit lab";
+
+/// The paths that would have `serde_json` look into an event, or sign what it has made of one.
+fn other_readers(modules: &Modules) -> Vec<String> {
+    let names = ["RawValue", "to_raw_value", "sign_json", "verify_json"];
+    let is_other = |path: &String| {
+        !path.contains("signed_json") && path.split("::").any(|name| names.contains(&name))
+    };
+    modules.paths().filter(is_other).collect()
+}
+
+/// The statements that hand the text of an event or of a key document to `serde_json`.
+fn reparsed(source: &str) -> Vec<String> {
+    let texts = [".to_json()", ".content", ".json()"];
+    let code = source.split("#[cfg(test)]\nmod tests {").next().unwrap_or_default();
+    let calls = code.split("serde_json::from_").skip(1).filter_map(|it| it.split(';').next());
+    calls.filter(|call| texts.iter().any(|it| call.contains(it))).map(Into::into).collect()
+}
+
+/// The Rust files below a folder, but for those of tests.
+fn sources_in(folder: &Path) -> Vec<String> {
+    let paths = fs::read_dir(folder).unwrap().map(|it| it.unwrap().path());
+    let read = |path: PathBuf| match path.is_dir() {
+        true => sources_in(&path),
+        false => Vec::from_iter(fs::read_to_string(path).ok()),
+    };
+    let is_code =
+        |it: &PathBuf| it.extension().is_none_or(|it| it == "rs") && !it.ends_with("tests.rs");
+    paths.filter(is_code).flat_map(read).collect()
+}
+
 /// Fails with the violations of a rule, which is given each crate's name and folder.
 #[track_caller]
 fn assert_holds(rule: impl Fn(&str, &Path) -> Vec<String>) {
@@ -106,6 +138,22 @@ fn the_pure_crates_have_no_io_and_no_clock_and_no_global_randomness() {
         true => impure_paths(&Modules::read(&folder.join("src"))),
         false => Vec::new(),
     });
+}
+
+#[test]
+fn events_and_key_documents_have_one_reader() {
+    assert_holds(|name, folder| match lists(MAY_USE_SERDE_JSON_FOR_EVENTS, name) {
+        true => Vec::new(),
+        false => {
+            let (src, mut found) = (folder.join("src"), Vec::new());
+            found.extend(other_readers(&Modules::read(&src)));
+            found.extend(sources_in(&src).iter().flat_map(|source| reparsed(source)));
+            found
+        }
+    });
+    assert_eq!(reparsed("let it: Value = serde_json::from_str(event.content())?;").len(), 1);
+    let carrier = "use serde_json::value::RawValue; struct Page(Vec<Box<RawValue>>);";
+    assert!(!other_readers(&Modules::parse([("lib.rs", carrier)])).is_empty());
 }
 
 #[test]

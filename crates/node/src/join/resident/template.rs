@@ -2,13 +2,13 @@
 
 use futures::StreamExt;
 use roomstate_certificate::{At, Signed};
+use roomstate_event::json::{self, Raw};
 use roomstate_event::{Pdu, ServerName, base64};
 use roomstate_federation::now;
 use roomstate_protocol::Timers;
 use roomstate_protocol::admission::Sender;
 use roomstate_protocol::join::{KeptStatements, SignedParents, TemplateQuery, TemplateResponse};
 use roomstate_protocol::witness::present;
-use serde_json::Value;
 use tokio::time::{Instant, sleep_until};
 
 use super::membership::{Change, require_user_of};
@@ -98,11 +98,9 @@ async fn authorised(
 }
 
 /// An event as a template has it.
-pub fn unhashed(template: &Pdu) -> Result<Value, JobError> {
-    let mut event: serde_json::Map<_, _> =
-        serde_json::from_str(&template.to_json()).map_err(JobError::internal)?;
-    event.retain(|field, _| field != "hashes" && field != "signatures");
-    Ok(event.into())
+pub fn unhashed(template: &Pdu) -> Result<Raw, JobError> {
+    let event = json::without_members(&template.to_json(), &["hashes", "signatures"]);
+    event.parse().map_err(JobError::internal)
 }
 
 /// A template on kept statements, if the newcomer needs one and they lack no restriction.

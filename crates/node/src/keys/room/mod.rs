@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use parking_lot::{Mutex, RwLock};
-use roomstate_event::{EventId, Keys, Pdu, RoomId, ServerName, SignatureError};
+use roomstate_event::{EventId, Keys, Pdu, RoomId, ServerName, Signature, SignatureError};
 use roomstate_federation::{KeyDocument, now};
 use roomstate_protocol::keys::{Appointment, MissingKeys, NotarisedKeys};
 use roomstate_store::Database;
@@ -313,6 +313,48 @@ impl RoomKeys {
         self.shared.as_ref().map_or(&self.store.0.missing, |shared| &shared.missing)
     }
 
+    /// The documents that must be stored with an event which `keys` have verified. If one of them
+    /// has been dropped since, its key is lacking again: nobody else could check the event.
+    fn spare_documents_for(
+        &self,
+        event: &Pdu,
+        keys: &Keys,
+    ) -> Result<Vec<KeyDocument>, Unverified> {
+        let Some(room) = self.notarised().map(RwLock::read) else { return Ok(Vec::new()) };
+        let is_gone = |it: &Signature| {
+            let is_in =
+                |keys: &Keys| keys.with_id(it.server, it.key_id).any(|key| it.hint.fits(key));
+            is_in(keys) && !is_in(room.event_keys())
+        };
+        match event.signatures().find(is_gone) {
+            Some(it) => Err(Unverified::Lacking(MissingKey::beside(
+                room.event_keys(),
+                it.server,
+                it.key_id,
+            ))),
+            None => Ok(room.spare_documents_for(event)),
+        }
+    }
+
+    /// Checks an event under the room's keys and those of some documents that a notary has signed,
+    /// which the room need not hold. It blocks.
+    pub(super) fn verify_with(&self, event: &Pdu, documents: &[KeyDocument]) -> Option<Verified> {
+        let room = self.notarised().filter(|_| !self.needs_own_sources(event))?.read();
+        let mut keys = room.event_keys().only_of(event.required_signers());
+        let mut needed = room.spare_documents_for(event);
+        drop(room);
+        for document in documents {
+            for listed in document.keys_for(event) {
+                keys.insert(document.server(), &listed.id, listed.key);
+            }
+        }
+        event.verify(&keys).ok()?;
+        let event = event.clone().verified_copy(&keys);
+        needed.extend_from_slice(documents);
+        needed.retain(|document| document.keys_for(&event).next().is_some());
+        Some(Verified { event, documents: Some((self.clone(), needed)) })
+    }
+
     fn judge(&self, event: &Pdu, has_passed: bool, keys: &Keys) -> Result<Verified, Unverified> {
         // Our own sources always do for a create event, since nothing can come before it.
         if self.is_create(event) && self.has_notaries() {
@@ -324,8 +366,9 @@ impl RoomKeys {
         match if has_passed { Ok(()) } else { event.verify(keys) } {
             Ok(()) => {
                 let event = event.clone().verified_copy(keys);
-                let spare = self.notarised().map(|it| it.read().spare_documents_for(&event));
-                let documents = spare.filter(|it| !it.is_empty()).map(|it| (self.clone(), it));
+                let spare = self.spare_documents_for(&event, keys)?;
+                let documents =
+                    Some(spare).filter(|it| !it.is_empty()).map(|it| (self.clone(), it));
                 Ok(Verified { event, documents })
             }
             Err(SignatureError::UnknownKey { server, key_id }) => {

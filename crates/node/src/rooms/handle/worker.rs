@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use roomstate_federation::now;
 use roomstate_room::{FalseTop, RoomError};
-use roomstate_store::is_damage;
+use roomstate_store::{is_damage, is_unreadable};
 
 use super::{Job, Reply, Shared};
 use crate::pace::Pace;
@@ -175,14 +175,19 @@ fn judge_redactions(room: &mut LiveRoom) {
     }
 }
 
-/// Sets a damaged file aside, or stops the server after any other storage error. `None` stands for
-/// a panic.
+/// Sets a damaged file aside, closes a room that cannot be read, or stops the server after any other
+/// storage error. `None` stands for a panic.
 fn recover(shared: &Shared, error: Option<io::Error>) {
     let room = &shared.room_id;
     let result = match error {
         Some(error) if is_damage(&error) => {
             fall_behind(shared);
             shared.context.room_files.set_aside(room, &error)
+        }
+        Some(error) if is_unreadable(&error) => {
+            shared.is_removed.store(true, Ordering::Release);
+            shared.closed.cancel();
+            Ok(())
         }
         Some(error) => Err(error),
         None => {

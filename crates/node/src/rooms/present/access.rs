@@ -298,13 +298,13 @@ impl Present<'_> {
 
     /// The copy of an event that a server gets, if it may read it. A message from while it was not
     /// in the room is redacted, if the room's history visibility says so. State is needed to
-    /// resolve.
+    /// resolve, and so is any event that counts only as a whole copy.
     pub fn event_for(&mut self, server: &str, id: &EventId) -> Result<Option<Pdu>, JobError> {
         if !self.may_read(server, id)? {
             return Ok(None);
         }
         let Some(event) = self.room.event(id)? else { return Ok(None) };
-        if event.state_key().is_some() || self.sees_all_messages(server)? {
+        if event.state_key().is_some() || event.needs_whole() || self.sees_all_messages(server)? {
             return Ok(Some(event));
         }
         // Who may see a waiting message is not known yet, and a redacted copy would be kept.

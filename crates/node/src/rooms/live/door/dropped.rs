@@ -10,6 +10,9 @@ use crate::keys::Verified;
 
 /// Past this, the copies are forgotten, and have to be fetched again if something cites them.
 const MAX_BYTES: usize = 8 << 20;
+/// A pull sets this many events aside. They fit in [`MAX_BYTES`], so none is forgotten, and they are
+/// fewer than one chunk, so even the shortest pull gets further.
+const MAX_IN_A_PULL: usize = 64;
 /// About what an event takes in memory beside its content.
 const EVENT_OVERHEAD_BYTES: usize = 1024;
 /// A stranger's membership is checked given this many of the events behind it at most.
@@ -28,9 +31,14 @@ impl Dropped {
         if self.bytes > MAX_BYTES {
             (self.copies, self.bytes) = (HashMap::new(), 0);
         }
-        self.bytes += event.content().len() + EVENT_OVERHEAD_BYTES;
+        self.bytes += weight_of(&event);
         self.seen.insert(event.id(), refusal == Refusal::FailsAuthEvents);
-        self.copies.insert(event.id(), event);
+        let replaced = self.copies.insert(event.id(), event);
+        self.bytes -= replaced.as_deref().map_or(0, weight_of);
+    }
+
+    pub fn is_full_for_a_pull(&self) -> bool {
+        self.copies.len() >= MAX_IN_A_PULL
     }
 
     pub fn note_waiting(&mut self, id: EventId) {
@@ -64,7 +72,7 @@ impl Dropped {
     pub fn take_memberships_behind(&mut self, event: &Pdu) -> Vec<Verified> {
         let mut chain = self.auth_chain_of(event);
         chain.retain(|it| it.event_type() == "m.room.member");
-        chain.iter().rev().filter_map(|it| self.copies.remove(&it.id())).collect()
+        chain.iter().rev().filter_map(|it| self.take(&it.id())).collect()
     }
 
     /// Takes out the dropped events that an event descends from, each after its own ancestors.
@@ -72,7 +80,7 @@ impl Dropped {
         let (mut ancestors, mut path) = (Vec::new(), Vec::<Verified>::new());
         while !self.copies.is_empty() || !path.is_empty() {
             let child = path.last().map_or(event, |child| child);
-            let parent = cited(child).find_map(|id| self.copies.remove(id));
+            let parent = cited(child).find_map(|id| self.take(id));
             match parent {
                 Some(parent) => path.push(parent),
                 None if path.is_empty() => break,
@@ -81,4 +89,12 @@ impl Dropped {
         }
         ancestors
     }
+
+    fn take(&mut self, id: &EventId) -> Option<Verified> {
+        self.copies.remove(id).inspect(|event| self.bytes -= weight_of(event))
+    }
+}
+
+fn weight_of(event: &Pdu) -> usize {
+    event.content().len() + EVENT_OVERHEAD_BYTES
 }

@@ -276,7 +276,9 @@ impl Delivery {
         role: Role,
         event: Verified,
     ) -> Result<Inserted, JobError> {
-        if let Err(refusal) = self.decide(room, role, &event)? {
+        if let Err(refusal) = self.decide(room, role, &event)?
+            && !self.takes_rejected(room, refusal)?
+        {
             room.context.metrics.dropped_events.inc();
             self.dropped.keep(event, refusal);
             return Err(refusal.into());
@@ -297,6 +299,18 @@ impl Delivery {
             }
             _ => Ok(inserted),
         }
+    }
+
+    /// Whether a pull stores an event that fails against its `auth_events`, because it has set
+    /// enough of those aside. An honest server lists them only if something is built on them, and
+    /// that may come after any number of them, in a later pull. A hostile server in the room gains
+    /// nothing, since it could have them stored by citing them.
+    fn takes_rejected(&self, room: &mut LiveRoom, refusal: Refusal) -> Result<bool, JobError> {
+        let Source::Fetched(leader) = &self.source else { return Ok(false) };
+        let is_due = self.kind == Kind::InOrder
+            && refusal == Refusal::FailsAuthEvents
+            && self.dropped.is_full_for_a_pull();
+        Ok(is_due && (room.standing() == Standing::Joining || is_in_room(room, &leader.name)?))
     }
 
     fn role(&self, room: &mut LiveRoom) -> Result<Role, JobError> {
@@ -369,6 +383,8 @@ impl Delivery {
         must_be_accepted: bool,
     ) -> Result<Inserted, JobError> {
         let id = event.id();
+        // Nothing may be built on a copy that other servers cannot read.
+        event.check_size()?;
         let sender = self.source.sender().filter(|_| role.is_metered()).cloned();
         if sender.is_some() && room.room.is_better_copy(event)? {
             self.bytes_stored += event.to_json().len();

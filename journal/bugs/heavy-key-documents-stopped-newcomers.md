@@ -1,0 +1,14 @@
+# Heavy key documents kept every later newcomer from becoming a resident
+
+**How it showed.** 310 events each needed a document of 230 keys. A newcomer stayed at `whole_state`, and named keys as missing that its
+contact had.
+
+**Cause.** All documents for a chunk went into the room's 32 MiB of spare ones before any event was checked, so the first were dropped
+before they were used, at every try.
+
+**Fix.** Once that pool is crowded, events that have failed are checked under each page of their deliverer's documents, which are held
+beside the pool. An event whose document is dropped just after its check no longer counts as verified.
+
+**Test.** `odd_inputs::a_newcomer_gets_past_events_that_need_more_documents_than_a_room_holds_spare`.
+
+**Cost.** In such a room a chunk's documents are fetched twice.
