@@ -9,7 +9,7 @@ use std::str::FromStr;
 
 use roomstate_certificate::frame::{Age, SealedEvent};
 use roomstate_certificate::{Hash, Link};
-use roomstate_event::{EventId, base64};
+use roomstate_event::{EventId, Pdu, base64};
 use roomstate_protocol::sync::wire;
 use roomstate_room::Position;
 
@@ -29,8 +29,9 @@ pub enum Token {
     /// A position in a member's timeline.
     Member(Cursor),
     /// Just after this event in a resident's log, with the log's fingerprint there. A log that was
-    /// refilled has its events in another order, and so another fingerprint.
-    After(EventId, u32),
+    /// refilled has its events in another order, and so another fingerprint. The last number says how
+    /// many of the events that got their content late the client has been given.
+    After(EventId, u32, usize),
     /// These events and their ancestors, going backwards.
     Below(Vec<Link>),
 }
@@ -74,8 +75,10 @@ impl Timeline {
                     .await?)
             }
             (Self::Resident(room, _), from) => {
-                let after =
-                    if let Some(Token::After(id, print)) = from { Some((id, print)) } else { None };
+                let after = match from {
+                    Some(Token::After(id, print, made_whole)) => Some((id, print, made_whole)),
+                    _ => None,
+                };
                 Ok(room.run(Priority::Live, move |room| after_event(room, after, limit)).await?)
             }
         }
@@ -97,6 +100,22 @@ impl Timeline {
         let is_limited = below.len() > MAX_LINKS;
         below.truncate(MAX_LINKS);
         Ok(Batch { events, next: (!below.is_empty()).then_some(Token::Below(below)), is_limited })
+    }
+
+    /// Those of the events that are redacted copies, although no obeyed redaction covers them.
+    pub async fn lacking_content(&self, batch: &Batch) -> Result<HashSet<EventId>, JobError> {
+        let blanks = batch.events.iter().map(|event| &event.pdu).filter(|pdu| !pdu.is_whole());
+        let blanks = Vec::from_iter(blanks.cloned());
+        match self {
+            _ if blanks.is_empty() => Ok(HashSet::new()),
+            Self::Member(member) => Ok(member.not_redacted(blanks).await?),
+            Self::Resident(room, _) => {
+                let sort = move |room: &mut LiveRoom| {
+                    Ok(blanks.iter().filter(|it| !room.is_erased(it)).map(Pdu::id).collect())
+                };
+                room.run_admitted(Priority::Live, sort).await
+            }
+        }
     }
 
     /// Begins to watch for new events. Call it before reading a batch.
@@ -129,11 +148,19 @@ impl Watch {
 
 fn after_event(
     room: &mut LiveRoom,
-    after: Option<(EventId, u32)>,
+    after: Option<(EventId, u32, usize)>,
     limit: usize,
 ) -> Result<Batch, JobError> {
     room.require_serving()?;
-    let wanted = after.and_then(|(id, _)| room.position(&id)).map(|position| position + 1);
+    let wanted = after.and_then(|(id, ..)| room.position(&id)).map(|position| position + 1);
+    let made_whole = room.made_whole(0).len();
+    let is_limited = after.map(|(_, print, _)| print) != wanted.map(|end| fingerprint(room, end))
+        || after.is_some_and(|(.., given)| given > made_whole);
+    if let Some(after) = after.filter(|_| !is_limited)
+        && let Some(batch) = with_late_content(room, after, limit)?
+    {
+        return Ok(batch);
+    }
     let start = wanted.unwrap_or(room.end().back(limit));
     let end = room.end().min(start + limit);
     // A user's last message is shown only because of the leave that follows it, so all events up to
@@ -142,9 +169,23 @@ fn after_event(
         if room.end() - start <= RECENT { (Age::New, room.end()) } else { (Age::Old, end) };
     let mut events = judge(room, start.until(judged_to), age)?;
     events.truncate(end - start);
-    let next = Some(Token::After(room.id_at(end.back(1)), fingerprint(room, end)));
-    let is_limited = after.map(|(_, print)| print) != wanted.map(|end| fingerprint(room, end));
+    let next = Some(Token::After(room.id_at(end.back(1)), fingerprint(room, end), made_whole));
     Ok(Batch { events, next, is_limited })
+}
+
+/// The events that a client has passed, and that have got their content since, if there are any.
+fn with_late_content(
+    room: &mut LiveRoom,
+    (last, print, given): (EventId, u32, usize),
+    limit: usize,
+) -> Result<Option<Batch>, JobError> {
+    let passed = room.position(&last);
+    let late = room.made_whole(given).zip(given + 1..);
+    let late = late.filter(|(event, _)| Some(*event) <= passed && !room.is_redacted_at(*event));
+    let (positions, counts): (Vec<_>, Vec<_>) = late.take(limit).unzip();
+    let Some(&given) = counts.last() else { return Ok(None) };
+    let events = judge(room, positions, Age::Old)?;
+    Ok(Some(Batch { events, next: Some(Token::After(last, print, given)), is_limited: false }))
 }
 
 /// The fingerprint of the log up to `end`.
@@ -174,7 +215,8 @@ fn handed_over(
         }
         true => {
             let length = room.position(&handover.newest).map_or(0, |position| position.index() + 1);
-            Token::After(handover.newest, fingerprint(room, Position::new(length)))
+            let print = fingerprint(room, Position::new(length));
+            Token::After(handover.newest, print, room.made_whole(0).len())
         }
     };
     let events = judge(room, positions, Age::Old)?;
@@ -221,6 +263,10 @@ fn judge(
                 outcome => outcome.map(|()| true)?,
             };
     }
+    // A frame knows neither the restrictions nor the ancestors of what is not in it.
+    let evading =
+        room.present().evading(events.iter().filter(|it| it.is_shown).map(|it| &it.pdu))?;
+    events.iter_mut().for_each(|event| event.is_shown &= !evading.contains(&event.pdu.id()));
     Ok(events)
 }
 
@@ -232,7 +278,8 @@ impl fmt::Display for Token {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Member(Cursor { epoch, position }) => write!(f, "m{epoch}.{position}"),
-            Self::After(id, print) => write!(f, "r{}.{print:x}", &id.to_string()[1..]),
+            Self::After(id, print, 0) => write!(f, "r{}.{print:x}", &id.to_string()[1..]),
+            Self::After(id, print, given) => write!(f, "{}.{given}", Self::After(*id, *print, 0)),
             Self::Below(links) => {
                 let bytes = links.iter().flat_map(|link| [*link.id.as_bytes(), link.seal.0]);
                 let text = base64::encode(Vec::from_iter(bytes.flatten()));
@@ -256,8 +303,9 @@ impl FromStr for Token {
             }
             ("r", rest) => {
                 let (id, print) = rest.split_once('.')?;
+                let (print, given) = print.split_once('.').unwrap_or((print, "0"));
                 let print = u32::from_str_radix(print, 16).ok()?;
-                Some(Self::After(format!("${id}").parse().ok()?, print))
+                Some(Self::After(format!("${id}").parse().ok()?, print, given.parse().ok()?))
             }
             ("b", rest) => {
                 let bytes = base64::decode(&rest.replace('-', "+").replace('_', "/"))?;

@@ -186,6 +186,8 @@ timers! {
     missing_ancestors: RangeInclusive<Duration> = millis(500)..=secs(8),
     /// Whole copies of events that came redacted are asked for after these pauses.
     whole_copies: RangeInclusive<Duration> = secs(15)..=secs(60),
+    /// Replicas are asked after these pauses whether they obey a redaction that we ignore.
+    replica_redactions: RangeInclusive<Duration> = secs(1)..=secs(15),
     /// Gossip goes out at most this often, so that a busy room sends large messages, not many.
     gossip_batch: Duration = millis(10),
     /// A gossiped event waits this long for a parent that it has overtaken, and as long again for a pull.

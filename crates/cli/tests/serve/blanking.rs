@@ -125,3 +125,29 @@ fn hidden_history_does_not_keep_a_blank_message_from_being_fetched() {
     scene.residents[0].save(&events);
     eventually(|| ids.iter().all(|id| is_whole(&scene.residents[1], &scene, *id)));
 }
+
+#[test]
+fn a_resident_s_timeline_marks_a_message_without_content_and_gives_it_again() {
+    let mut scene = Scene::new(1);
+    let player = scene.add_player();
+    let mut sketch = scene.sketch(0);
+    let mut from = scene.residents[0].get(&scene.path("timeline")).json["next"].take();
+    let mut next_events = |scene: &Scene| {
+        let path = scene.path(&format!("timeline?from={}", from.as_str().unwrap()));
+        let mut page = scene.residents[0].get(&path).json;
+        assert_eq!(page["limited"], false);
+        from = page["next"].take();
+        let brief = |it: &Value| json!([it["event"]["content"], it["lacks_content"]]);
+        Vec::from_iter(page["events"].as_array().unwrap().iter().map(brief))
+    };
+    sketch.write(&player, &[sketch.head()], ("m.room.message", None), json!({"body": "Hi"}));
+    let whole = sketch.take_unsent();
+    import(&scene.residents[0], &[whole[0].redacted()]);
+    let blank = next_events(&scene);
+    import(&scene.residents[0], &whole);
+    scene.restart_all();
+    assert_eq!(next_events(&scene), [json!([{"body": "Hi"}, false])]);
+    assert_eq!(blank, [json!([{}, true])]);
+    scene.restart_all();
+    assert!(next_events(&scene).is_empty());
+}

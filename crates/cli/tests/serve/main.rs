@@ -14,6 +14,7 @@ mod catching_up;
 mod damage;
 mod deceiving;
 mod deleting;
+mod evading;
 mod exhausting;
 mod explaining;
 mod extremities;

@@ -299,3 +299,26 @@ fn events_that_must_stay_whole_do_and_an_imported_room_is_erased_when_it_loads()
     assert!(kept.iter().all(|event| serves_whole(&node, event)));
     node.assert_resolves(&scene.events);
 }
+
+#[test]
+fn an_older_file_under_a_newer_write_ahead_log_brings_no_content_back() {
+    let (mut scene, mut node) = (Scene::new(RoomVersion::V12), node());
+    let target = scene.say(CAROL, SECRET);
+    let last = (0..100).map(|_| scene.say(CAROL, "more")).last().unwrap();
+    node.save(&scene.events);
+    node.signal("TERM");
+    node.exit_status();
+    let older = fs::read(node.room_file()).unwrap();
+    node.start();
+    node.wait_until_ready();
+    node.save(&[scene.redact_after(&last, CAROL, &target)]);
+    eventually(|| !disk_has_secret(&node));
+    node.save(&[scene.say(CAROL, "later")]);
+    node.kill();
+    fs::write(node.room_file(), older).unwrap();
+    node.start();
+    let path = room_path(target.room_id(), &format!("events/{}", target.id()));
+    let has_lost = || node.get("/_roomstate/v1/status").json["losses"] != json!([]);
+    eventually(|| node.get(&path).status == 200 || has_lost());
+    assert!(has_lost() || !has_secret(&node.get(&path).bytes));
+}

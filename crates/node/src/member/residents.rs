@@ -231,6 +231,14 @@ impl Member {
     async fn unexplained_blanks(&self, events: &[Pdu]) -> Result<HashSet<EventId>, MemberError> {
         let mut blanks = Vec::from_iter(events.iter().filter(|it| !it.is_whole()).cloned());
         blanks.retain(|event| !self.blank_entries.lock().contains(&event.id()));
+        self.not_redacted(blanks).await
+    }
+
+    /// Those of the events that no redaction in the timeline covers.
+    pub(crate) async fn not_redacted(
+        &self,
+        blanks: Vec<Pdu>,
+    ) -> Result<HashSet<EventId>, MemberError> {
         if blanks.is_empty() {
             return Ok(HashSet::new());
         }

@@ -80,7 +80,11 @@ pub(super) fn judge_new(room: &mut LiveRoom) -> Result<(), JobError> {
             let keys = [(MEMBER, redaction.sender()), (POWER_LEVELS, "")];
             let entries = keys.map(|(kind, state_key)| room.get(state, kind, state_key));
             let in_force = Vec::from_iter(entries.iter().flatten().chain(&restrictions).copied());
-            let reach = reach_of(room, &redaction, position, &in_force, &order)?;
+            // It passed where one of our operator's servers made it, and was acknowledged there.
+            let (settings, origin) = (&room.context.settings, redaction.origin());
+            let is_ours = settings.name == origin || settings.is_replica(origin);
+            let in_force = if is_ours { &[][..] } else { &in_force };
+            let reach = reach_of(room, &redaction, position, in_force, &order)?;
             room.judge(position, reach)?;
         }
     }

@@ -60,6 +60,8 @@ pub struct Summary {
     pub waiting: usize,
     /// Those of them that only wait for their turn, as a costly merge or in their sender's budget.
     pub postponed: usize,
+    /// How many events have got their content after their redacted copy.
+    pub made_whole: usize,
     /// How many large merges have been worked out beside the room since it was read.
     pub merges_adopted: u64,
     /// While it has ancient branches to merge, a number that changes with each costly merge.

@@ -12,6 +12,7 @@ mod log;
 mod missing;
 mod offer;
 mod pull;
+mod redactions;
 mod room;
 mod routes;
 mod sources;
@@ -172,6 +173,7 @@ impl Syncing {
             room.spawn(gossip::keep_publishing(syncing.clone(), sync.clone()));
             room.spawn(missing::keep_fetching_ancestors(syncing.clone(), sync.clone()));
             room.spawn(whole_copies::keep_fetching(syncing.clone(), sync.clone()));
+            room.spawn(redactions::keep_comparing(syncing.clone(), room.clone()));
             driver::Driver::new(syncing, sync).run()
         });
     }

@@ -18,7 +18,7 @@ use serde::Deserialize;
 
 use super::client::priority;
 use super::log::{self, Reader};
-use super::{Syncing, TIMERS, offer};
+use super::{Syncing, TIMERS, offer, redactions};
 use crate::errors::blocking;
 use crate::{JobError, LiveRoom, Priority, RoomHandle};
 
@@ -43,6 +43,7 @@ impl Syncing {
             .route("/_roomstate/v1/rooms/{room_id}/log", get(serve_log))
             .route("/_roomstate/v1/rooms/{room_id}/waiting", get(serve_waiting))
             .route("/_roomstate/v1/rooms/{room_id}/packed", post(serve_packed))
+            .route("/_roomstate/v1/rooms/{room_id}/redactions", post(redactions::serve))
             .route("/_roomstate/v1/rooms/{room_id}/offer", post(offer::take))
             .route("/_roomstate/v1/rooms/{room_id}/gossip", get(serve_gossip))
             .with_state(self.clone())

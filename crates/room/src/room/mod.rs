@@ -3,6 +3,7 @@
 mod ancient;
 mod checkpoints;
 pub(crate) mod copying;
+mod evasion;
 pub(crate) mod proving;
 pub(crate) mod queries;
 mod recent;
@@ -261,6 +262,7 @@ impl Dag {
     pub fn note_copy(&mut self, event: Event, place: u64, pdu: &Pdu) {
         self.places.set(event, place);
         let is_first_copy = !self.redacted.remove(&event);
+        self.redactions.made_whole.extend((!is_first_copy).then_some(event));
         if !pdu.is_whole() && !self.is_erased(pdu) {
             self.redacted.insert(event);
         }

@@ -21,6 +21,10 @@ pub(crate) struct Redactions {
     pub unjudged: BTreeSet<Event>,
     /// The obeyed redactions by their target, which need not have arrived.
     obeyed: HashMap<EventId, SmallVec<[(Event, Reach); 1]>>,
+    /// The redactions that were judged not to reach everybody, with their targets, in that order.
+    limited: Vec<(Event, EventId)>,
+    /// The events whose content has followed their redacted copy, in that order.
+    pub made_whole: Vec<Event>,
     erasures: u64,
     pub acls_made_whole: u64,
 }
@@ -36,8 +40,8 @@ impl<L: Log> Room<L> {
         self.dag.redactions.unjudged.iter().map(|&event| Position::of(event))
     }
 
-    /// Settles for good how far the redaction at a position reaches. If its target is within reach,
-    /// that is erased now, or else when it arrives.
+    /// Settles how far the redaction at a position reaches. If its target is within reach, that is
+    /// erased now, or else when it arrives. A later judgement can only make it reach further.
     pub fn judge(&mut self, position: Position, reach: Reach) -> Result<(), RoomError> {
         let redaction = position.event();
         let Some(target) = self.read_pdu(redaction)?.redacts() else {
@@ -48,7 +52,43 @@ impl<L: Log> Room<L> {
         entry::write_judgement(&mut self.buffer, &judgement);
         self.log.append(&self.buffer)?;
         self.dag.note_judgement(judgement);
+        self.erase(target)
+    }
 
+    /// How far the redaction at a position was judged to reach, if it has been judged.
+    pub fn reach_at(&mut self, position: Position) -> Result<Option<Reach>, RoomError> {
+        let redaction = position.event();
+        let (target, redactions) = (self.read_pdu(redaction)?.redacts(), &self.dag.redactions);
+        let Some(target) = target.filter(|_| !redactions.unjudged.contains(&redaction)) else {
+            return Ok(None);
+        };
+        let obeyed = redactions.obeyed.get(&target).into_iter().flatten();
+        let reach = obeyed.filter(|(it, _)| *it == redaction).map(|(_, reach)| *reach).max();
+        Ok(Some(reach.unwrap_or(Reach::Nobody)))
+    }
+
+    /// The judged redactions that are not known to reach their targets. `searched` is 0 at first, and
+    /// then leaves out those of earlier calls.
+    pub fn ignored_redactions(&self, searched: &mut usize) -> Vec<Position> {
+        let (dag, limited) = (&self.dag, &self.dag.redactions.limited);
+        let is_reached = |target| {
+            dag.history
+                .find(target)
+                .is_some_and(|it| dag.is_within_reach(target, dag.origin_of(it)))
+        };
+        let new = limited.iter().skip(std::mem::replace(searched, limited.len()));
+        new.filter(|(_, target)| !is_reached(target)).map(|(it, _)| Position::of(*it)).collect()
+    }
+
+    /// Erases whatever the stored judgements cover. An older file under a newer write-ahead log can
+    /// have a judgement together with its target's content.
+    pub(super) fn erase_again(&mut self) -> Result<(), RoomError> {
+        let targets = BTreeSet::from_iter(self.dag.redactions.obeyed.keys().copied());
+        targets.into_iter().try_for_each(|target| self.erase(target))
+    }
+
+    /// Replaces an event with its redacted copy, if an obeyed redaction covers it.
+    fn erase(&mut self, target: EventId) -> Result<(), RoomError> {
         let Some(copy) = self.event(&target)?.and_then(|it| self.erased_copy(&it)) else {
             return Ok(());
         };
@@ -110,6 +150,12 @@ impl<L: Log> Room<L> {
         Ok(lacks_content && pdu.is_whole() && !self.is_erased(pdu))
     }
 
+    /// The events that have got their content only later, in that order, but for the first `skipped`.
+    /// The list survives a restore.
+    pub fn made_whole(&self, skipped: usize) -> impl ExactSizeIterator<Item = Position> {
+        self.dag.redactions.made_whole.iter().skip(skipped).map(|&event| Position::of(event))
+    }
+
     /// How many ACLs have got their content only later, since the room was opened.
     pub fn acls_made_whole(&self) -> u64 {
         self.dag.redactions.acls_made_whole
@@ -131,6 +177,7 @@ impl Dag {
 
     pub fn note_judgement(&mut self, Judgement { redaction, target, reach }: Judgement) {
         self.redactions.unjudged.remove(&redaction);
+        self.redactions.limited.extend((reach != Reach::Anybody).then_some((redaction, target)));
         if reach == Reach::Nobody {
             return;
         }

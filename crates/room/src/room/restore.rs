@@ -44,6 +44,7 @@ impl<L: Log> Room<L> {
                 Err(missing) => room.dag.begin_waiting(&pdu, place, missing),
             }
         }
+        room.erase_again()?;
         Ok(room)
     }
 }

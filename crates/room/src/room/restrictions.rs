@@ -44,7 +44,7 @@ impl Restrictions {
         &self.passed
     }
 
-    fn entry(&self, history: &History, state: Snapshot, key: Key) -> Option<Event> {
+    pub(super) fn entry(&self, history: &History, state: Snapshot, key: Key) -> Option<Event> {
         self.entries.get(&key).copied().or_else(|| history.get(state, key))
     }
 
@@ -231,7 +231,7 @@ fn is_ban(history: &History, event: Event) -> bool {
 }
 
 /// The auth event with this key that an event cites.
-fn cited(history: &History, event: Event, key: Key) -> Option<Event> {
+pub(super) fn cited(history: &History, event: Event, key: Key) -> Option<Event> {
     history.auth_of(event).iter().copied().find(|&it| history.key_at(it) == Some(key))
 }
 

@@ -68,10 +68,13 @@ struct TimelineEvent {
     status: &'static str,
     /// The hash of the state before it.
     state_hash: String,
-    /// Whether a user should not see it, because it is rejected or its sender is banned.
+    /// Whether a user should not see it, because it is rejected or evades a ban, a kick or a mute.
     hidden: bool,
     /// Whether its content is absent.
     redacted: bool,
+    /// Whether that is so although this server has obeyed no redaction of it. A relay or the history
+    /// visibility has removed the content. If that turns up, `timeline` gives the event again.
+    lacks_content: bool,
     /// The PDU. A member has it without signatures.
     #[schema(value_type = Object)]
     event: Raw,
@@ -104,7 +107,7 @@ pub(super) async fn follow(
         let watch = timeline.watch();
         let batch = timeline.forward(from.clone(), wanted.limit()).await?;
         let (next, has_looked) = (batch.next.clone(), !batch.events.is_empty());
-        let answer = wanted.answer(batch, &server, &timeline)?;
+        let answer = wanted.answer(batch, &server, &timeline).await?;
         let is_final = answer.member.as_ref().is_some_and(|member| member.removed);
         if !answer.events.is_empty() || answer.limited || is_final || Instant::now() >= deadline {
             return Ok(Json(answer));
@@ -142,7 +145,7 @@ pub(super) async fn scroll_back(
 ) -> Result<Json<Events>, MatrixError> {
     let timeline = timeline_of(&server, &room_id)?;
     let batch = timeline.backward(wanted.token()?, wanted.limit()).await?;
-    wanted.answer(batch, &server, &timeline).map(Json)
+    wanted.answer(batch, &server, &timeline).await.map(Json)
 }
 
 fn timeline_of(server: &Server, room_id: &RoomId) -> Result<Timeline, MatrixError> {
@@ -161,12 +164,13 @@ impl Wanted {
         self.limit.unwrap_or(DEFAULT_LIMIT).clamp(1, MAX_LIMIT)
     }
 
-    fn answer(
+    async fn answer(
         &self,
         batch: Batch,
         server: &Server,
         timeline: &Timeline,
     ) -> Result<Events, MatrixError> {
+        let lacking = timeline.lacking_content(&batch).await?;
         let describe = |SealedEvent { pdu, record, is_shown }: &SealedEvent| {
             Ok(TimelineEvent {
                 event_id: pdu.id(),
@@ -174,6 +178,7 @@ impl Wanted {
                 state_hash: record.before.state.to_string(),
                 hidden: !is_shown,
                 redacted: !pdu.is_whole(),
+                lacks_content: lacking.contains(&pdu.id()),
                 event: Raw::from(pdu),
             })
         };

@@ -182,6 +182,7 @@ impl LiveRoom {
             resolved,
             waiting,
             postponed: self.postponed().len(),
+            made_whole: self.made_whole(0).len(),
             merges_adopted: self.door.merges_adopted,
             ancient_round: self.present.ancient_round(),
             wants_dummy_event: self.present.wants_dummy_event(),

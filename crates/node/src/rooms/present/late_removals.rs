@@ -23,7 +23,7 @@ const MAX_LATE: usize = 4;
 
 /// What was found of the removals that were asked about, by server.
 #[derive(Default)]
-pub(super) struct LateRemovals(HashMap<(String, Position), Option<Position>>);
+pub(super) struct LateRemovals(HashMap<(String, Option<Position>, Position), Option<Position>>);
 
 impl LateRemovals {
     /// The `removal` of a server, unless it is late. Then it is the removal that it has passed over,
@@ -38,7 +38,7 @@ impl LateRemovals {
         if self.0.len() >= MAX_REMEMBERED {
             self.0.clear();
         }
-        *self.0.entry((server.into(), removal)).or_insert_with(|| {
+        *self.0.entry((server.into(), first_merge, removal)).or_insert_with(|| {
             let mut all = room.memberships_among(server, Position::FIRST.until(removal));
             all.retain(|&it| room.verdict_at(it).is_ok() && ended_join(room, it).is_some());
             all.extend(first_merge);

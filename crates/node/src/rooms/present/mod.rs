@@ -6,6 +6,7 @@
 mod access;
 mod acl;
 mod draft;
+mod evasion;
 mod graph;
 mod late_removals;
 mod leaves;

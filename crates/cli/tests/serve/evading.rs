@@ -1,0 +1,105 @@
+//! No timeline shows a message that evades a ban, a kick or a mute, and replicas obey the same
+//! redactions.
+
+use roomstate_event::EventId;
+use serde_json::{Value, json};
+
+use crate::abusing::export;
+use crate::harness::{Node, eventually};
+use crate::scene::{MEMBER, POWER_LEVELS, Player, Scene};
+
+/// More messages than a resident judges as new, or than make a branch far.
+const MANY: usize = 1100;
+
+fn newest_token(scene: &Scene, node: &Node) -> String {
+    node.get(&scene.path("timeline")).json["next"].as_str().unwrap().into()
+}
+
+/// How many of a player's messages are shown, from the first page of an endpoint to its last.
+fn shown(scene: &Scene, node: &Node, player: &Player, (endpoint, from): (&str, &str)) -> usize {
+    let (mut from, mut count) = (from.to_owned(), 0);
+    loop {
+        let query = if from.is_empty() { String::new() } else { format!("&from={from}") };
+        let page = node.get(&scene.path(&format!("{endpoint}?limit=100{query}"))).json;
+        let is_theirs = |it: &&Value| {
+            it["event"]["sender"] == player.user && it["event"]["type"] == "m.room.message"
+        };
+        count += page["events"].as_array().unwrap().iter().filter(is_theirs).count();
+        match page["next"].as_str() {
+            Some(next) if next != from => from = next.into(),
+            _ => return count,
+        }
+    }
+}
+
+/// Takes a player's right to talk away in one of two ways.
+fn silence(scene: &Scene, player: &Player, kicks: bool) -> EventId {
+    match kicks {
+        true => scene.set_membership(0, &player.user, "leave"),
+        false => scene.set_power(0, json!({&player.user: -1})),
+    }
+}
+
+#[test]
+fn a_resident_hides_a_burst_of_backdated_messages_and_shows_what_was_said_before() {
+    for kicks in [true, false] {
+        let scene = Scene::new(1);
+        let (node, player) = (&scene.residents[0], scene.add_player());
+        let (token, mut sketch) = (newest_token(&scene, node), scene.sketch(0));
+        let said = sketch.messages(&player, sketch.head(), 150);
+        scene.deliver(0, &mut sketch);
+        silence(&scene, &player, kicks);
+        sketch.messages(&player, said, 700);
+        scene.deliver(0, &mut sketch);
+        // These descend from the burst, and forbid it too.
+        scene.send(0, MEMBER, Some(&player.user), json!({"membership": "leave", "reason": "spam"}));
+        scene.send(0, POWER_LEVELS, Some(""), json!({"users": {&player.user: -2}}));
+        for pages in [("timeline", token.as_str()), ("messages", "")] {
+            assert_eq!(shown(&scene, node, &player, pages), 150, "{pages:?} {kicks}");
+        }
+    }
+}
+
+#[test]
+fn a_ban_on_a_far_branch_hides_the_messages_that_it_does_not_descend_from() {
+    let scene = Scene::new(1);
+    let (node, [moderator, troll]) = (&scene.residents[0], [(); 2].map(|()| scene.add_player()));
+    let fork = scene.set_power(0, json!({&moderator.user: 50}));
+    let (token, mut sketch) = (newest_token(&scene, node), scene.sketch(0));
+    sketch.messages(&troll, fork, MANY);
+    scene.deliver(0, &mut sketch);
+    let ban = sketch.set_membership(&moderator, fork, &troll.user, "ban");
+    scene.deliver(0, &mut sketch);
+    assert_eq!(scene.detail(0)["restrictions"], json!([ban]));
+    for pages in [("timeline", token.as_str()), ("messages", "")] {
+        assert_eq!(shown(&scene, node, &troll, pages), 0, "{pages:?}");
+    }
+}
+
+#[test]
+fn a_replica_that_had_the_kick_first_obeys_a_redaction_that_the_other_has_obeyed() {
+    let network = roomstate_lab::loopback::Network::new(|_, _| std::time::Duration::ZERO).unwrap();
+    let [first, second] = [(); 2].map(|()| crate::federating::through(&network, Node::new()));
+    let first = first.with("--replica", &second.name).with("--set", "copies=0").started();
+    let second = second.with("--replica", &first.name).with("--set", "copies=0").started();
+    [&first, &second].into_iter().for_each(Node::wait_until_ready);
+    let room_id = first.create_room(json!({"creator": first.user("admin")}));
+    let mut scene = Scene::around(first, &room_id);
+    scene.residents.push(second);
+    let player = scene.add_player();
+    let mut sketch = scene.sketch(0);
+    let said =
+        sketch.write(&player, &[sketch.head()], ("m.room.message", None), json!({"body": "a"}));
+    scene.deliver(0, &mut sketch);
+    scene.converge();
+
+    network.split([scene.residents[1].name.as_str()]);
+    scene.set_membership(0, &player.user, "leave");
+    sketch.write(&player, &[said], ("m.room.redaction", None), json!({"redacts": said}));
+    scene.deliver(1, &mut sketch);
+    network.split([]);
+    scene.converge();
+    let is_erased =
+        |node| export(node, &room_id).iter().any(|it| it.id() == said && !it.is_whole());
+    eventually(|| scene.residents.iter().all(is_erased));
+}

@@ -1,0 +1,50 @@
+//! Which accepted events a user is not shown, however long ago they came.
+
+use std::collections::HashSet;
+
+use roomstate_event::{EventId, Pdu, server_of};
+use roomstate_protocol::parents::Position;
+
+use super::Present;
+use crate::JobError;
+
+impl Present<'_> {
+    /// Those of the accepted events that the present forbids, and that are no ancestors of what
+    /// forbids them.
+    pub fn evading<'e>(
+        &mut self,
+        events: impl Iterator<Item = &'e Pdu>,
+    ) -> Result<HashSet<EventId>, JobError> {
+        let mut pairs = Vec::new();
+        for event in events {
+            let (view, room) = self.view()?;
+            let Some(position) = room.position(&event.id()) else { continue };
+            let forbidding = room.forbidding(view.state, &view.restrictions, position);
+            // A message may rest on a join that is not merged yet.
+            if forbidding.is_empty() || event.state_key().is_none() && self.check(event).is_ok() {
+                continue;
+            }
+            for entry in forbidding {
+                pairs.push([position, self.true_removal(entry)?]);
+            }
+        }
+        let evading = pairs.iter().zip(self.room.precede(&pairs)).filter(|(_, is)| !is);
+        Ok(evading.map(|([event, _], _)| self.room.id_at(*event)).collect())
+    }
+
+    /// The kick that a user's own leave has passed over, or else the event itself. A leave that cites
+    /// a join loses to a kick, so it is no such thing if it is the user's entry.
+    fn true_removal(&mut self, event: Position) -> Result<Position, JobError> {
+        let (view, room) = self.view()?;
+        let user = room.sender_at(event).to_owned();
+        let is_own = room.key_at(event) == Some(("m.room.member", &user));
+        let cites_replaced =
+            room.auth_events_at(event).any(|it| Some(it) == room.replaced_at(event));
+        if !is_own || cites_replaced && room.is_entry_of(view.state, event) {
+            return Ok(event);
+        }
+        let server = server_of(&user).unwrap_or_default();
+        let stand_in = self.memory.late_removals.stand_in(self.room, server, None, event);
+        Ok(stand_in.filter(|&it| self.room.key_at(it) == self.room.key_at(event)).unwrap_or(event))
+    }
+}
