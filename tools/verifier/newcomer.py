@@ -122,6 +122,8 @@ def verify_update(message, room, feeder, trust):
     require(r.byte() == 0, "this message is not an update")
     vouches, certificate = r.list(lambda: Vouch.read(r)), Certificate.verify_sender(r.bytes(), trust.keys)
     frame, finding, claim = r.bytes(), certificate.finding, certificate.claim
+    if r.at < len(r.data):
+        r.uint()  # how many forward extremities the heads leave out, which nothing proves
     r.end()
     require(finding.room == room and certificate.sender.server == feeder, "the update has another room or sender")
     require(finding.verdict == AFTER_HEADS and len(finding.events) <= 19, "the update is not about 19 heads at most")

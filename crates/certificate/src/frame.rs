@@ -79,7 +79,7 @@ pub struct Frame {
 impl Age {
     /// Roughly how many bytes this event adds to a frame.
     pub fn cost(self, pdu: &Pdu) -> usize {
-        let needs_entry = self != Self::Old || pdu.state_key().is_none();
+        let needs_entry = self != Self::Old || is_message(pdu);
         pdu.content().len() + BYTES_PER_EVENT + if needs_entry { BYTES_PER_ENTRY } else { 0 }
     }
 }
@@ -100,6 +100,11 @@ impl SealedEvent {
         input.input.finish()?;
         Ok(Self { pdu, record, is_shown })
     }
+}
+
+/// Whether an event is judged as a message. A redaction erases whether or not it has a state key.
+pub fn is_message(pdu: &Pdu) -> bool {
+    pdu.state_key().is_none() || pdu.redacts().is_some()
 }
 
 /// Packs `events`, which are in order with ancestors first. The `source` has their records and the
@@ -207,10 +212,10 @@ impl<'a> CurrentState<'a> {
         if !record.accepted {
             return Ok(false);
         }
-        let forbidding = match (self.context.age, pdu.state_key()) {
-            (Age::Old, Some(_)) => None,
-            (Age::Old, None) | (_, Some(_)) => self.ban_of_sender(pdu)?,
-            (_, None) => match self.check_message(pdu)? {
+        let forbidding = match (self.context.age, is_message(pdu)) {
+            (Age::Old, false) => None,
+            (Age::Old, true) | (_, false) => self.ban_of_sender(pdu)?,
+            (_, true) => match self.check_message(pdu)? {
                 Ok(()) => None,
                 Err(None) => return Ok(false),
                 Err(entry) => entry,

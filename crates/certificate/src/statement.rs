@@ -1,7 +1,7 @@
 //! What servers sign.
 
 use roomstate_event::codec::{DecodeError, Reader, Write};
-use roomstate_event::{EventId, Keys, SignatureError, SigningKey};
+use roomstate_event::{EventId, Keys, SignatureError, SigningKey, VerifyingKey};
 use roomstate_resolve::{Link, RULE_SET, Record, Roots};
 use roomstate_trie::Hash;
 
@@ -112,6 +112,12 @@ impl Statement {
     /// Checks one signature on it.
     pub fn check(&self, signature: &StatementSignature, keys: &Keys) -> Result<(), SignatureError> {
         signature.bare().check(keys, Purpose::Statement, self.digest(signature.freshness))
+    }
+
+    /// The key under which a signature on it holds. A server may publish further keys under the same
+    /// ID, and those may be anybody's.
+    pub fn signer(&self, signature: &StatementSignature, keys: &Keys) -> Option<VerifyingKey> {
+        signature.bare().signer(keys, Purpose::Statement, self.digest(signature.freshness)).ok()
     }
 
     fn digest(&self, freshness: Freshness) -> Hash {
@@ -277,8 +283,18 @@ impl Signature {
         purpose: Purpose,
         digest: Hash,
     ) -> Result<(), SignatureError> {
+        self.signer(keys, purpose, digest).map(drop)
+    }
+
+    /// The key under which it holds.
+    pub(crate) fn signer(
+        &self,
+        keys: &Keys,
+        purpose: Purpose,
+        digest: Hash,
+    ) -> Result<VerifyingKey, SignatureError> {
         let signature = roomstate_event::Signature::new(&self.server, &self.key_id, &self.bytes);
-        keys.signer(signature, &message(purpose, &self.server, &self.key_id, digest)).map(drop)
+        keys.signer(signature, &message(purpose, &self.server, &self.key_id, digest)).copied()
     }
 
     pub(crate) fn write(&self, out: &mut Vec<u8>) {

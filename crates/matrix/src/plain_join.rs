@@ -6,6 +6,7 @@
 
 use std::collections::HashSet;
 
+use axum::http::StatusCode;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
@@ -81,7 +82,16 @@ async fn begin(
             Err(error) => failures.push((handshake.resident, error)),
         }
     }
-    Err(all_failed("the join", &failures))
+    let mut error = all_failed("the join", &failures);
+    // Any contact can pose as a Matrix server, and our user takes a refusal as final.
+    let agrees =
+        |it: &ClientError| matches!(it, ClientError::Refused(it) if it.status == error.status);
+    let agreeing = failures.iter().filter(|(_, failure)| agrees(failure)).count();
+    if 2 * agreeing <= contacts.len() || !matches!(error.status.as_u16(), 400 | 403 | 404) {
+        error =
+            MatrixError::new(StatusCode::BAD_GATEWAY, "M_UNABLE_TO_AUTHORISE_JOIN", error.message);
+    }
+    Err(error)
 }
 
 async fn join_through(handshake: &Handshake<'_>, join: Pdu) -> Result<SavedJoin, ClientError> {

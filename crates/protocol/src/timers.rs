@@ -96,6 +96,11 @@ timers! {
     /// Lagging branches are merged once none has grown or been merged for this long, so that one
     /// merge takes in many. Each server draws its own length from the range.
     merge_quiet_period: RangeInclusive<Duration> = secs(3)..=secs(9),
+    /// In a room that is never quiet, a resident begins to merge the forward extremities that do not
+    /// fit into a feed after this long.
+    crowded_feed: RangeInclusive<Duration> = secs(30)..=secs(60),
+    /// It then sends its dummy events this far apart.
+    dummy_event_pause: Duration = millis(200),
     /// A far branch or a restriction waits at most this long and one quiet period. With
     /// `merge_overdue` that stays under the 30 seconds in which templates must descend from a ban.
     longest_deferral: Duration = secs(15),

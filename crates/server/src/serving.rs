@@ -131,6 +131,8 @@ fn start_tasks(server: &Arc<Server>) {
     rooms.for_each_room(move |room| author.clone().keep_merging_ancient_branches(room));
     let author = server.author().clone();
     rooms.for_each_room(move |room| author.clone().keep_merging_far_branches(room));
+    let author = server.author().clone();
+    rooms.for_each_room(move |room| author.clone().keep_merging_crowds(room));
     rooms.for_each_room(keep_warming_up);
 
     server.sync.start(SyncHost(Arc::downgrade(server)));

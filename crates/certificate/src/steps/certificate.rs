@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 
 use roomstate_event::codec::Reader;
-use roomstate_event::{Keys, Pdu, ServerName, SigningKey};
+use roomstate_event::{Keys, Pdu, ServerName, SigningKey, VerifyingKey};
 use roomstate_resolve::Link;
 use roomstate_trie::Hash;
 
@@ -24,6 +24,7 @@ use crate::{
 pub struct Conditional {
     draft: Draft,
     sender: Signature,
+    sender_key: VerifyingKey,
 }
 
 /// Makes a certificate of `kind`, which is [`Kind::Checkpoint`] or [`Kind::Witnesses`].
@@ -56,8 +57,8 @@ impl Conditional {
         trust.check_subject(&draft.finding)?;
         let signed = &certificate[..certificate.len() - signature.len()];
         let sender = Signature::read_last(&mut Reader::new(signature))?;
-        sender.check(trust.keys, Purpose::Certificate, Hash::of(&[signed]))?;
-        Ok(Self { draft, sender })
+        let sender_key = sender.signer(trust.keys, Purpose::Certificate, Hash::of(&[signed]))?;
+        Ok(Self { draft, sender, sender_key })
     }
 
     /// The answer that the sender claims. Nothing stands behind it yet.
@@ -176,19 +177,18 @@ impl Conditional {
         let stapled = stapled.iter().filter(|it| keys_of(it).len() > 0 && tried.insert(&it.server));
         let fetched = trust.statements.iter().filter(|signed| signed.statement == *statement);
         // One operator may run several names on one key, the sender's among them.
-        let sender_keys = trust.keys.with_id(&self.sender.server, &self.sender.key_id);
-        let (mut names, mut keys) = (BTreeSet::new(), Vec::from_iter(sender_keys));
+        let (mut names, mut keys) = (BTreeSet::new(), vec![self.sender_key]);
         for signature in stapled.chain(fetched.map(|signed| &signed.signature)) {
             let server = &signature.server;
             if names.len() < policy.threshold()
                 && policy.witnesses().contains(server.as_str())
                 && *server != self.sender.server
-                && !keys_of(signature).any(|key| keys.contains(&key))
                 && !trust.convictions.iter().any(|conviction| conviction.server() == server)
-                && statement.check(signature, trust.keys).is_ok()
+                && let Some(key) = statement.signer(signature, trust.keys)
+                && !keys.contains(&key)
             {
                 names.insert(server.into());
-                keys.extend(keys_of(signature));
+                keys.push(key);
             }
         }
         names

@@ -106,6 +106,16 @@ fn one_witness_counts_once() {
 }
 
 #[test]
+fn publishing_the_keys_of_others_takes_nothing_from_them() {
+    for claimant in [W1, SENDER] {
+        let mut lie = Lie::new();
+        let key_id = signing_key(claimant).key_id().to_owned();
+        lie.fixture.keys.insert(claimant, &key_id, signing_key(W2).verifying_key());
+        assert_eq!(lie.found(&[W1, W2].map(signing_key)), 2);
+    }
+}
+
+#[test]
 fn the_sender_is_no_witness_under_any_name_or_key() {
     let mut lie = Lie::new();
     lie.fixture.sender = lie.publish(W3, "ed25519:2", 1);

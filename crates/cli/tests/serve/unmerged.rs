@@ -38,7 +38,7 @@ fn a_resident_shows_the_messages_of_users_whose_joins_it_has_not_merged() {
 }
 
 /// A member whose witnesses are all residents but the first.
-fn join_as_member(scene: &Scene) -> Node {
+pub fn join_as_member(scene: &Scene) -> Node {
     let witnesses = scene.residents[1..].iter();
     let member = witnesses.fold(Node::new(), |node, it| node.with("--witness", &it.name));
     let member = through(&scene.network, member).started();

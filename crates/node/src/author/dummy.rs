@@ -1,15 +1,18 @@
 //! Dummy events, which merge far branches where no user's event does.
 //!
-//! Synapse sends them too, when a room has too many forward extremities. Here they have two uses.
+//! Synapse sends them too, when a room has too many forward extremities. Here they have three uses.
 //! Merging an ancient branch costs every server about as much as the whole room, so no user's event
 //! does that. And in a large room, feeds and templates leave all far branches to events, and users'
 //! events leave the other side of a partition, so that it can be merged beside the room.
+//! Last, a feed has only so many heads, and in a quiet room nothing else would merge the rest.
 
 use std::time::Duration;
 
-use roomstate_event::{EventId, Pdu, SigningKey};
+use rand::Rng;
+use roomstate_event::{EventId, MAX_PREV_EVENTS, Pdu, SigningKey};
 use roomstate_federation::now;
 use roomstate_protocol::Timers;
+use roomstate_protocol::feed::wire::MAX_HEADS;
 use roomstate_protocol::merges::ancient_merge_delay;
 use tokio::time::{sleep, timeout};
 
@@ -69,6 +72,48 @@ impl Author {
         }
     }
 
+    /// Sends dummy events while the room has more forward extremities than a feed has heads. Each
+    /// resident waits for a time of its own, so that one goes first and the others stand back.
+    pub async fn keep_merging_crowds(self, room: RoomHandle) {
+        let mut summary = room.watch();
+        while summary.wait_for(|it| it.has_crowded_feed).await.is_ok() {
+            let longest = rand::rng().random_range(Timers::DEFAULT.crowded_feed);
+            let _ = timeout(longest, until_quiet(&room)).await;
+            if let Err(error) = self.merge_crowd(&room).await {
+                tracing::info!(room = %room.room_id(), %error, "cannot merge forward extremities");
+                sleep(error.retry_after().unwrap_or(*Timers::DEFAULT.retry.end())).await;
+            }
+        }
+    }
+
+    /// Goes on for as long as that helps. It does not if many residents merge at once, or if
+    /// extremities come as fast as they go.
+    async fn merge_crowd(&self, room: &RoomHandle) -> Result<(), JobError> {
+        room.keys().certify_own_key().await.map_err(uncertified)?;
+        let mut most = usize::MAX;
+        loop {
+            let key = self.key.clone();
+            let merge = move |room: &mut LiveRoom| {
+                let extremities = room.present().note_feed();
+                if extremities <= MAX_HEADS || extremities > most {
+                    return Ok(None);
+                }
+                let (senders, parents) = (senders(room)?, room.present().parents_for_crowd()?);
+                if parents.len() < 2 {
+                    return Ok(None);
+                }
+                room.require_merged(&parents, key.server().into())?;
+                let unsigned = draft_dummy(room, senders, parents)?;
+                sign_and_admit(room, unsigned, &key).map(|_| Some(extremities))
+            };
+            let Some(before) = room.run_admitted(Priority::Live, merge).await? else {
+                return Ok(());
+            };
+            most = before - MAX_PREV_EVENTS / 2;
+            sleep(Timers::DEFAULT.dummy_event_pause).await;
+        }
+    }
+
     /// Merges a room's ancient branches after a random delay. It begins again whenever a costly
     /// merge resolves, since that may be another resident's.
     pub async fn keep_merging_ancient_branches(self, room: RoomHandle) {
@@ -111,6 +156,14 @@ impl Author {
             }
         }
         Ok(())
+    }
+}
+
+async fn until_quiet(room: &RoomHandle) {
+    let period = rand::rng().random_range(Timers::DEFAULT.merge_quiet_period);
+    let (mut summary, mut resolved) = (room.watch(), room.summary().resolved);
+    while let Ok(Ok(now)) = timeout(period, summary.wait_for(|it| it.resolved != resolved)).await {
+        resolved = now.resolved;
     }
 }
 

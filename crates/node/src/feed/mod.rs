@@ -62,6 +62,8 @@ impl Feeds {
             .route("/_roomstate/v1/rooms/{room_id}/chunks", post(requests::chunks))
             .route("/_roomstate/v1/rooms/{room_id}/changes", post(requests::changes))
             .route("/_roomstate/v1/rooms/{room_id}/history", post(requests::history))
+            .route("/_roomstate/v1/rooms/{room_id}/ancestry", post(requests::ancestry))
+            .route("/_roomstate/v1/rooms/{room_id}/joined", post(requests::joined))
             .route("/_roomstate/v1/rooms/{room_id}/place", post(requests::place))
             .route(
                 "/_roomstate/v1/rooms/{room_id}/deliver",

@@ -37,6 +37,8 @@ pub(super) struct Round {
     pub unmerged: Seals,
     /// The `origin_server_ts` of each of those.
     unmerged_ms: Vec<i64>,
+    /// How many forward extremities the heads leave out.
+    left_out: usize,
     /// Whether the heads leave events out only to spare the witnesses, so that the next round is due.
     pub lags: bool,
     /// What was packed last. Members are served in several groups, as their witnesses answer.
@@ -62,6 +64,7 @@ pub(super) struct Body {
 
 impl Round {
     pub fn choose(room: &mut LiveRoom) -> Result<Self, JobError> {
+        room.present().note_feed();
         let (heads, lags) = room.present().parents_for_feed()?;
         let at = At::heads(heads);
         let tips = room.present().unmerged_for_feed(at.events())?;
@@ -73,6 +76,7 @@ impl Round {
         let newest = &others[others.len().saturating_sub(MAX_SEALS)..];
         let links = newest.iter().filter_map(|&it| room.link(&room.id_at(it))).collect();
         let unmerged_ms = newest.iter().map(|&position| room.timestamp_at(position)).collect();
+        let left_out = room.heads().iter().filter(|id| !at.events().contains(id)).count();
         let statement = room.statement(&at)?;
         let unmerged = Seals { create: statement.create, links };
         Ok(Self {
@@ -80,6 +84,7 @@ impl Round {
             statement,
             unmerged,
             unmerged_ms,
+            left_out,
             lags,
             bodies: Mutex::default(),
         })
@@ -131,7 +136,7 @@ impl Round {
         let events = copies_for(room, reader, positions, Age::New)?;
         let frame = room.pack_frame(&self.heads, events, Age::New)?;
         Ok(Body {
-            bytes: Update { certificate, frame }.to_bytes().into(),
+            bytes: Update { certificate, frame, unmerged: self.left_out }.to_bytes().into(),
             tips: self.heads.clone(),
         })
     }

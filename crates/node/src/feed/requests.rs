@@ -21,8 +21,9 @@ use roomstate_protocol::admission::{Sender, Source};
 use roomstate_protocol::budget::Cost;
 use roomstate_protocol::feed::publisher::Subscriber;
 use roomstate_protocol::feed::wire::{
-    self, Changes, ChangesRequest, ChunksRequest, MAX_CHANGES, MAX_CHUNKS, MAX_DELIVERED,
-    MAX_PAGE_STARTS, MAX_WITNESSES, PageRequest, Place, PlaceRequest, Receipt, Subscription,
+    self, AncestryRequest, Changes, ChangesRequest, ChunksRequest, MAX_CHANGES, MAX_CHUNKS,
+    MAX_DELIVERED, MAX_PAGE_STARTS, MAX_WITNESSES, PageRequest, Place, PlaceRequest, Receipt,
+    Subscription,
 };
 use roomstate_protocol::witness::{MAX_QUESTION_HEADS, Question};
 use tokio::sync::oneshot;
@@ -30,6 +31,7 @@ use tokio::time::timeout;
 
 use super::publishing::Application;
 use super::{Feeds, packing};
+use crate::join::loss_of_membership;
 use crate::join::resident::MatrixRelay;
 use crate::keys::{Unverified, Verified};
 use crate::proving::Reader;
@@ -197,6 +199,49 @@ pub(super) async fn place(
         Access::UpTo(last) => Place::Removed(last),
         Access::None => Place::Removed(Vec::new()),
     }))
+}
+
+/// Tells a member whether the user of its join is in the room.
+pub(super) async fn joined(
+    State(feeds): State<Feeds>,
+    Path(room_id): Path<RoomId>,
+    request: Signed,
+) -> Result<Json<bool>, MatrixError> {
+    let (PlaceRequest { join }, room) = (request.json()?, feeds.room(&room_id)?);
+    until_resolved(&room, vec![join]).await?;
+    let sender = request.sender();
+    let job = move |room: &mut LiveRoom| {
+        room.require_may_witness()?;
+        let join = room.held(&join)?;
+        if sender.name != *join.origin() {
+            return Err(JobError::forbidden("that is no join of your server"));
+        }
+        Ok(loss_of_membership(room, &join)?.is_none()
+            && room.present().check_acl(&sender.name).is_ok())
+    };
+    Ok(Json(room.run_as(request.sender(), Priority::Live, job).await?))
+}
+
+/// Tells a member which of some events are ancestors of others.
+pub(super) async fn ancestry(
+    State(feeds): State<Feeds>,
+    Path(room_id): Path<RoomId>,
+    request: Signed,
+) -> Result<Json<Vec<bool>>, MatrixError> {
+    let (AncestryRequest { events, of }, room) = (request.json()?, feeds.room(&room_id)?);
+    require_at_most(events.len(), MAX_PAGE_STARTS, "events")?;
+    require_at_most(of.len(), MAX_QUESTION_HEADS, "heads")?;
+    // An event that is not resolved here is no ancestor of one that is.
+    until_resolved(&room, of.clone()).await?;
+    let sender = request.sender();
+    let job = move |room: &mut LiveRoom| {
+        room.require_may_witness()?;
+        match room.present().access(&sender.name)? {
+            Access::None => Err(JobError::forbidden("your server may not read that room")),
+            _ => Ok(room.are_ancestors(&events, &of)),
+        }
+    };
+    Ok(Json(room.run_as(request.sender(), Priority::Live, job).await?))
 }
 
 /// Saves a member's own events, as far as the rules allow them now, and passes them on to the

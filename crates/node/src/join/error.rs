@@ -45,7 +45,7 @@ pub enum JoinError {
         /// The user who was to join.
         user: String,
         /// What became of each contact, and of the join events.
-        outcome: NotJoined,
+        outcome: Box<NotJoined>,
     },
     /// This server's own work has failed, or a join through a server that speaks only Matrix.
     #[error(transparent)]
@@ -80,13 +80,13 @@ fn describe(outcome: &NotJoined, user: &str) -> String {
     message
 }
 
-/// The response has a contact's own status and `errcode`, if one has refused the user.
+/// The response has a contact's own status and `errcode`, if most have refused the user alike.
 fn response_for(outcome: &NotJoined, message: String) -> MatrixError {
     let mut error =
         MatrixError::new(StatusCode::BAD_GATEWAY, "M_UNABLE_TO_AUTHORISE_JOIN", message);
-    if outcome.has_plain_contact() {
+    if outcome.are_most_plain {
         (error.status, error.errcode) = (StatusCode::NOT_FOUND, "M_UNRECOGNIZED".into());
-    } else if let Some(refusal) = outcome.refusal() {
+    } else if let Some(refusal) = &outcome.refusal {
         error.status = StatusCode::from_u16(refusal.status).unwrap_or(error.status);
         error.errcode = refusal.errcode.clone().into();
     }

@@ -47,10 +47,11 @@ pub use self::saved::{SavedJoin, unfinished_rooms};
 pub use self::stages::PlainJoins;
 pub(crate) use self::state_file::StateFile;
 pub use self::status::{JoinRequest, JoinStatus, Stage, Withdrawal};
+pub(crate) use self::upkeep::loss_of_membership;
 pub use self::verified::{SealedJoin, VerifiedJoin};
 use crate::member::{Member, Members};
 use crate::rooms::{Rooms, has_lost_its_place};
-use crate::{JobError, Priority, Standing, errors};
+use crate::{JobError, LiveRoom, Priority, Standing, errors};
 
 const MAX_CONTACTS: usize = 16;
 /// How many joins may be in stage 1 at once.
@@ -112,16 +113,60 @@ impl Joins {
     ) -> Result<impl Stream<Item = JoinStatus> + use<>, JoinError> {
         let wish = request.until;
         let user = request.user.clone().unwrap_or_else(|| format!("@roomstate:{}", self.name()));
-        let join = self.find_or_begin(plain, room_id, &user, request)?;
+        let lapsed = self.lapsed_join(room_id, &user).await?;
+        let join = self.find_or_begin(plain, room_id, &user, request, lapsed)?;
         let saved = join.stage_1().await?;
         if saved.status.user != user {
             return Err(JoinError::OtherUser { first: saved.status.user, further: user });
         }
+        Self::take_further(join, saved, wish).await
+    }
+
+    /// Takes a room's join further on behalf of another user, whatever has become of the first.
+    pub async fn go_on(
+        &self,
+        room_id: &RoomId,
+        until: Stage,
+    ) -> Result<impl Stream<Item = JoinStatus> + use<>, JoinError> {
+        let join = self.get(room_id)?;
+        let saved = join.stage_1().await?;
+        Self::take_further(join, saved, Some(until)).await
+    }
+
+    async fn take_further(
+        join: Arc<Join>,
+        saved: SavedJoin,
+        wish: Option<Stage>,
+    ) -> Result<impl Stream<Item = JoinStatus> + use<>, JoinError> {
         let until = wish.unwrap_or(stages::last_stage(&saved.status, None).max(saved.until));
         if saved.until < until {
             join.save(|saved| saved.until = until).await?;
         }
         Ok(join.statuses(saved.status, until))
+    }
+
+    /// The user's stored join of a room, if that user is no longer in the room. The join's status
+    /// says so only later, and on a member only when the whole server is out.
+    async fn lapsed_join(
+        &self,
+        room_id: &RoomId,
+        user: &str,
+    ) -> Result<Option<Arc<Join>>, JobError> {
+        let Ok(join) = self.get(room_id) else { return Ok(None) };
+        let saved =
+            join.saved().filter(|it| it.status.user == user && it.status.withdrawn.is_none());
+        let Some(saved) = saved else { return Ok(None) };
+        let is_in = match (self.members.in_charge(room_id), self.rooms.get(room_id)) {
+            (Some(member), _) => member.is_joined(user).await?,
+            (None, Some(room)) if saved.status.stage == Stage::Resident => {
+                let (event, _) = saved.events()?;
+                let look = move |room: &mut LiveRoom| loss_of_membership(room, &event);
+                room.run(Priority::Join, look).await?.is_none()
+            }
+            // Its user can do nothing yet, and the end of stage 3 looks the membership up.
+            (None, _) => true,
+        };
+        Ok((!is_in).then_some(join))
     }
 
     /// Takes up the joins that a restart has interrupted, and begins those of `auto_join`.
@@ -213,6 +258,7 @@ impl Joins {
         room_id: &RoomId,
         user: &str,
         request: JoinRequest,
+        lapsed: Option<Arc<Join>>,
     ) -> Result<Arc<Join>, JoinError> {
         if room_id.starts_with('#') {
             return Err(JoinError::Alias);
@@ -223,7 +269,10 @@ impl Joins {
         self.rooms.require_not_deleted(room_id)?;
         let mut joins = self.by_room.lock();
         let earlier = joins.get(room_id).cloned();
-        let stands = |join: &&Arc<Join>| join.status().is_none_or(|it| !it.gives_way_to(&request));
+        let stands = |join: &&Arc<Join>| {
+            !lapsed.as_ref().is_some_and(|lapsed| Arc::ptr_eq(lapsed, join))
+                && join.status().is_none_or(|it| !it.gives_way_to(&request))
+        };
         if let Some(join) = earlier.as_ref().filter(stands) {
             return Ok(join.clone());
         }

@@ -106,7 +106,12 @@ impl NewJoin {
                 saved.until = last_stage(&saved.status, request.until);
                 saved
             }
-            Err(outcome) => return Err(JoinError::Unverifiable { user: user.clone(), outcome }),
+            Err(outcome) => {
+                return Err(JoinError::Unverifiable {
+                    user: user.clone(),
+                    outcome: outcome.into(),
+                });
+            }
         };
         saved.status.elapsed_ms = join.elapsed_ms();
         plain.note_joined(&join.room_id, user).await.map_err(JobError::from)?;
@@ -190,7 +195,7 @@ pub(super) async fn carry_on(joins: Arc<Joins>, plain: Arc<dyn PlainJoins>, join
     let upkeep = async {
         if let Ok(verified) = saved.verified_join() {
             let fraud = upkeep::watch_for_fraud(parts.disputes.convictions(), &join, &verified);
-            tokio::join!(upkeep::spread(parts, &join, &verified), fraud);
+            tokio::join!(upkeep::spread(parts, &joins.members, &join, &verified), fraud);
         }
     };
     let membership = async {

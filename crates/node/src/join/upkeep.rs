@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use roomstate_certificate::Conviction;
-use roomstate_event::{Pdu, ServerName};
+use roomstate_event::{EventId, Pdu, ServerName};
 use roomstate_protocol::Timers;
 use roomstate_protocol::join::Failure;
 use roomstate_protocol::join::spreading::{HOLDERS_WANTED, Spreading};
@@ -13,19 +13,21 @@ use tokio::time::sleep;
 use super::newcomer::holders_of;
 use super::parts::Parts;
 use super::{Join, JoinStatus, SavedJoin, Stage, VerifiedJoin, Withdrawal, client};
+use crate::member::Members;
 use crate::rooms::membership_of;
 use crate::witness::Convictions;
 use crate::{JobError, LiveRoom, Priority, RoomHandle};
 
 /// Offers the join to other residents until a second one has it, or this server is one itself.
-pub(super) async fn spread(parts: &Parts, join: &Join, verified: &VerifiedJoin) {
+/// If the witnesses refuse it instead, the membership ends, and that withdraws the join.
+pub(super) async fn spread(parts: &Parts, members: &Members, join: &Join, verified: &VerifiedJoin) {
     let mut spreading = Spreading::new(&verified.residents, &Timers::DEFAULT);
     let mut refusals = BTreeMap::new();
     let is_convicted = |name: &ServerName| parts.disputes.convictions().is_convicted(name);
     let is_needed = |status: JoinStatus| {
         status.held_by.len() < HOLDERS_WANTED
             && status.stage < Stage::Resident
-            && status.error.is_none()
+            && (status.error.is_none() || status.withdrawn == Some(Withdrawal::ResolvedAway))
     };
     while join.status().is_some_and(is_needed) {
         let pause = spreading.begin_round(&mut rand::rng());
@@ -44,6 +46,12 @@ pub(super) async fn spread(parts: &Parts, join: &Join, verified: &VerifiedJoin) 
         refusals.retain(|resident, _| !holders.contains(resident));
         let held_by = Vec::from_iter(holders.iter().cloned());
         report(join, held_by, refusals.values().cloned().collect()).await;
+        if let (Some(policy), Some(member)) = (&parts.policy, members.get(&join.room_id)) {
+            let witnesses = policy.witnesses().iter().filter(|it| refusals.contains_key(*it));
+            if witnesses.count() >= policy.threshold() && member.join() == verified.join.id() {
+                member.end_if_never_in().await;
+            }
+        }
     }
 }
 
@@ -112,18 +120,26 @@ pub(super) async fn watch_membership(room: &RoomHandle, join: &Join, event: &Pdu
     }
 }
 
-fn loss_of_membership(
+/// How the user of a join has come to be out of the room, unless that user is in it.
+pub(crate) fn loss_of_membership(
     room: &mut LiveRoom,
     join: &Pdu,
 ) -> Result<Option<(Withdrawal, String)>, JobError> {
     room.require_serving()?;
     let (state, user) = (room.present().state()?, join.sender());
-    let entry = room.get(state, "m.room.member", user).map(|id| room.held(&id)).transpose()?;
+    let restrictions = room.present().restrictions()?;
+    let is_users = |id: &EventId| {
+        room.position(id).and_then(|it| room.key_at(it)) == Some(("m.room.member", user))
+    };
+    let removal = restrictions.into_iter().rfind(is_users);
+    let entry = removal.or_else(|| room.get(state, "m.room.member", user));
+    let entry = entry.map(|id| room.held(&id)).transpose()?;
     let is_join = |event: &Pdu| {
         event.state_key() == Some(user) && membership_of(event).as_deref() == Some("join")
     };
-    let is_on_its_way =
-        !room.present().has_merged(&join.id())? && room.present().check(join).is_ok();
+    let is_on_its_way = removal.is_none()
+        && !room.present().has_merged(&join.id())?
+        && room.present().check(join).is_ok();
     if is_on_its_way || entry.as_ref().is_some_and(is_join) {
         return Ok(None);
     }

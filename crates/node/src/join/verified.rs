@@ -96,7 +96,7 @@ impl VerifiedJoin {
         let create = create_event_in(welcome, &finding.room);
         Ok(Self {
             create: create.ok_or_else(|| invalid("the create event is not the room's"))?,
-            join,
+            join: countersigned(join, welcome),
             finding,
             basis,
             sealed: None,
@@ -105,6 +105,17 @@ impl VerifiedJoin {
             residents: welcome.residents.to_vec(),
         })
     }
+}
+
+/// The join with its authoriser's signature, which the certificate's one step has. No other resident
+/// takes a restricted join without that.
+fn countersigned(join: Pdu, welcome: &Welcome) -> Pdu {
+    let Ok((draft, _)) = Draft::from_bytes(&welcome.certificate) else { return join };
+    let copies = draft.plan.steps.iter().filter(|step| step.id() == join.id());
+    let signatures = copies.flat_map(Pdu::signatures).filter(|it| {
+        it.server != join.origin() && join.required_signers().any(|server| server == it.server)
+    });
+    signatures.fold(join.clone(), |copy, it| copy.with_signature(it.server, it.key_id, *it.bytes))
 }
 
 /// The welcome's copy of the room's create event. Before version 11 a redacted copy has the same ID

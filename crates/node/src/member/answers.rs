@@ -44,7 +44,7 @@ impl Member {
     pub async fn current(&self) -> Result<Proven, MemberError> {
         let certificate =
             self.current_progress().await?.certificate.as_deref().and_then(base64::decode);
-        let age = self.view.borrow().recency.age(now().time).complete;
+        let age = self.view.borrow().recency.age(now().time).longest();
         Ok(Proven { age: known(age), ..self.read_certificate(certificate.unwrap_or_default())? })
     }
 
@@ -198,7 +198,7 @@ impl Member {
             (kind == Kind::Checkpoint).then_some(Checkpoint { create: self.create.id(), seals });
         let signatures = plan.anchors.iter().flat_map(|anchor| &anchor.signatures);
         let age = self.services.witnesses.clocks().age(signatures, self.policy.threshold(), now());
-        Ok(Proven { finding, seal: None, certificate, checkpoint, age: known(age.complete) })
+        Ok(Proven { finding, seal: None, certificate, checkpoint, age: known(age.longest()) })
     }
 }
 

@@ -29,6 +29,7 @@ use tokio::sync::mpsc;
 use tokio::time::sleep;
 
 use super::entries::Row;
+use super::redactions::Reaches;
 use super::residents::Miss;
 use super::unmerged::LastUpdate;
 use super::{Inner, Member, TIMERS, View, paging, timeline};
@@ -52,6 +53,8 @@ struct Checked {
     /// seconds later.
     signatures: Vec<StatementSignature>,
     frame: Frame,
+    /// How many forward extremities the heads leave out, in the feeder's word.
+    unmerged: usize,
 }
 
 /// What has come of a request beside the follower.
@@ -92,7 +95,8 @@ pub(super) async fn keep_following(member: &Member) {
                 Action::AskWitnesses(witnesses) => {
                     for witness in witnesses {
                         let learnt_at = clocks_learnt_at.entry(witness.clone()).or_insert(began);
-                        if now().since(*learnt_at) >= TIMERS.member_clocks {
+                        let is_known = member.services.witnesses.clocks().knows(&witness);
+                        if !is_known || now().since(*learnt_at) >= TIMERS.member_clocks {
                             *learnt_at = now().time;
                             requests.push(Box::pin(learn_clock(member, witness.clone())));
                         }
@@ -139,14 +143,17 @@ impl Member {
 }
 
 impl Inner {
-    fn subscription(&self) -> Subscription {
+    fn subscription(&self, feeder: &ServerName) -> Subscription {
+        let trusted = self.witnesses().filter(|it| !self.services.convictions.is_convicted(it));
+        let (trusted, threshold) = (trusted.take(MAX_WITNESSES).collect(), self.policy.threshold());
+        let witnesses = self.contacts.lock().usable(feeder, trusted, threshold);
         let fed_until_ms = self.contacts.lock().fed_until_ms;
         let progress = &self.view.borrow().progress;
         Subscription {
             join: progress.join,
             held: progress.head_ids(),
-            witnesses: self.witnesses().take(MAX_WITNESSES).collect(),
-            threshold: self.policy.threshold(),
+            witnesses,
+            threshold,
             since_ms: fed_until_ms.filter(|until_ms| *until_ms > progress.joined_ms),
         }
     }
@@ -188,7 +195,8 @@ async fn follow(
 ) -> Outcome {
     let mut most_refusals = FIRST_REFUSALS;
     let (reason, referrals) = loop {
-        let request = member.post(&feeder, "feed", &member.subscription()).lane(Lane::Interactive);
+        let request =
+            member.post(&feeder, "feed", &member.subscription(&feeder)).lane(Lane::Interactive);
         match request.max_response_bytes(usize::MAX).send().await {
             Ok(response) => match read_feed(member, &feeder, response, most_refusals, news).await {
                 Ok(refusals) => {
@@ -317,7 +325,15 @@ impl Inner {
             convictions: &convictions,
             ..Trust::new(&at, &keys)
         };
-        let verified = verify(&update.certificate, trust)?;
+        let verified = verify(&update.certificate, trust).inspect_err(|_| {
+            let mut used = Vec::new();
+            for signature in &signatures {
+                match statement.signer(signature, &keys).filter(|key| !used.contains(key)) {
+                    Some(key) => used.push(key),
+                    None => self.note_unusable(feeder, &signature.server),
+                }
+            }
+        })?;
         if verified.sender.as_deref() != Some(feeder) {
             return Err(DecodeError("the certificate is not the feeder's own").into());
         }
@@ -331,7 +347,14 @@ impl Inner {
         signatures.retain(|signature| witnesses.contains(&signature.server.as_str().into()));
         draft.plan.anchors[0].signatures.clone_from(&signatures);
         let certificate = draft.sign(self.services.client.signing_key());
-        Ok(Checked { verified, certificate, signatures, frame })
+        Ok(Checked { verified, certificate, signatures, frame, unmerged: update.unmerged })
+    }
+
+    /// A witness can show us another key than it shows the feeder, which would go on choosing it.
+    pub(super) fn note_unusable(&self, feeder: &ServerName, signer: &str) {
+        if let Some(witness) = self.policy.witnesses().get(signer) {
+            self.contacts.lock().note_unusable(feeder, witness.clone());
+        }
     }
 
     fn others(&self, mut names: Vec<ServerName>) -> Vec<ServerName> {
@@ -349,9 +372,12 @@ async fn try_to_take(
     news: &mpsc::UnboundedSender<Input>,
 ) -> Result<bool, Miss> {
     let (finding, frame) = (&checked.verified.finding, &checked.frame);
-    member.prepare_for_redactions(&finding.at, finding.state_hash, frame).await?;
+    let reaches = member.reaches_in(&finding.at, finding.state_hash, frame, FrameAge::New).await?;
     let events = frame.events.len();
-    let age = member.write(|member, database, view| take(member, database, view, checked)).await?;
+    let take = move |member: &Inner, database: &mut Database, view: &mut View| {
+        take(member, database, view, checked, &reaches)
+    };
+    let age = member.write(take).await?;
     tracing::debug!(%feeder, events, ?age, "an update has been checked");
     if let Some(age) = age {
         let _ = news.send(Input::Proven(feeder.clone(), age.complete));
@@ -390,9 +416,10 @@ fn take(
     database: &mut Database,
     view: &mut View,
     checked: Checked,
+    reaches: &Reaches,
 ) -> io::Result<Option<Age>> {
-    let Checked { verified: Verified { finding, seals, .. }, certificate, signatures, frame } =
-        checked;
+    let Checked { verified, certificate, signatures, frame, unmerged } = checked;
+    let Verified { finding, seals, .. } = verified;
     let (held, events) = (view.progress.head_ids(), frame.events);
     let cited = events.iter().flat_map(|event| event.pdu.prev_events());
     let below: HashSet<_> = cited.chain(finding.at.events()).copied().collect();
@@ -403,9 +430,14 @@ fn take(
         false => Move::Jump,
     };
     let now = now();
-    let age = member.services.witnesses.clocks().age(&signatures, member.policy.threshold(), now);
+    let mut clocks = member.services.witnesses.clocks();
+    let knows_the_time = clocks.assume_the_worst_of(member.policy.witnesses());
+    let age = clocks.age(&signatures, member.policy.threshold(), now);
     if view.progress.ending.is_some() || !view.recency.try_move(now.time, age, how, &TIMERS) {
         return Ok(None);
+    }
+    if !knows_the_time {
+        view.recency.doubt_age();
     }
 
     if how == Move::Jump {
@@ -416,7 +448,8 @@ fn take(
     let blank = events.iter().filter(|event| event.is_shown && !event.pdu.is_whole());
     let blank = Vec::from_iter(blank.map(|event| event.record.link()));
     let old = view.progress.cited_only_before_join(&events);
-    let mut lacking = timeline::append(member, database, view, events, Some(&certificate))?;
+    let mut lacking =
+        timeline::append(member, database, view, (events, reaches), Some(&certificate))?;
     lacking.extend(timeline::unknown_among(member, database, seals.iter().copied())?);
     lacking.retain(|link: &Link| !held.contains(&link.id));
     for link in blank {
@@ -429,7 +462,8 @@ fn take(
     (progress.heads.seals, progress.depth, progress.power_levels) =
         (seals, depth, frame.power_levels);
     (progress.state_hash, progress.entries) = (finding.state_hash.to_string(), finding.entries);
+    progress.unmerged = unmerged;
     progress.certificate = Some(base64::encode(certificate));
     progress.residents = member.contacts.lock().in_order(&[]);
-    Ok(Some(age))
+    Ok(Some(if knows_the_time { age } else { Age::UNKNOWN }))
 }

@@ -5,6 +5,7 @@
 //! makes its users' events (`sending`, `delivery`), and answers for states (`answers`). `docs/protocol/members.md` has
 //! the whole picture, and `feed` is the resident's side.
 
+mod ancestry;
 mod answers;
 mod delivery;
 mod discretion;
@@ -17,6 +18,7 @@ mod invites;
 mod outgoing;
 mod paging;
 mod progress;
+mod reach;
 mod redactions;
 mod relay;
 mod residents;
@@ -129,6 +131,8 @@ pub struct Inner {
     /// Our users' joins from before the heads last moved to another branch, which may lack them.
     doubted_joins: Mutex<BTreeMap<String, Pdu>>,
     blank_entries: Mutex<residents::BlankEntries>,
+    /// The power levels that redactions have cited lately, newest first.
+    cited_levels: Mutex<VecDeque<Pdu>>,
     contacts: Mutex<residents::Contacts>,
     refusals: Refusals,
     /// The copy of the whole state, while one is kept.
@@ -165,6 +169,9 @@ pub struct MemberStatus {
     pub has_gap: bool,
     /// How many of its events its witnesses may not have yet.
     pub unconfirmed: usize,
+    /// How many forward extremities its heads leave out, as its feeder has last said.
+    #[serde(default)]
+    pub unmerged: usize,
     /// How many residents it knows.
     pub residents: usize,
     /// What the operator should know, in words.
@@ -300,6 +307,7 @@ impl Member {
             known_entries: Mutex::default(),
             blank_entries: Mutex::default(),
             doubted_joins: Mutex::default(),
+            cited_levels: Mutex::default(),
             refusals: Refusals::default(),
             whole_state: Mutex::default(),
             erased: tokio::sync::Notify::new(),
@@ -369,6 +377,17 @@ impl Member {
         let _ = self.write(end).await;
     }
 
+    /// Ends a membership whose join the witnesses refuse, unless a feed has brought that join.
+    pub async fn end_if_never_in(&self) {
+        let end = |_: &Inner, _: &mut Database, view: &mut View| {
+            if view.outgoing(&view.progress.join).is_some() {
+                view.progress.ending.get_or_insert(Ending::Removed(None));
+            }
+            Ok(())
+        };
+        let _ = self.write(end).await;
+    }
+
     /// How this server stands in the room.
     pub fn status(&self) -> MemberStatus {
         let (view, contacts, now) = (self.view.borrow(), self.contacts.lock(), now().time);
@@ -387,11 +406,12 @@ impl Member {
         ];
         MemberStatus {
             feeder: contacts.feeder.clone(),
-            age_ms: view.recency.age(now).complete.as_millis().try_into().ok(),
+            age_ms: view.recency.age(now).longest().as_millis().try_into().ok(),
             stale,
             read_only: read_only || removed,
             removed,
             has_gap: view.progress.gaps.iter().any(Option::is_some),
+            unmerged: view.progress.unmerged,
             unconfirmed: view.outbox.len(),
             residents,
             warnings: warnings.into_iter().filter(|it| it.0).map(|it| it.1.into()).collect(),

@@ -12,16 +12,15 @@ use roomstate_federation::now;
 use roomstate_protocol::Random;
 use roomstate_protocol::feed::wire::{MAX_PAGE_STARTS, PageRequest};
 use roomstate_protocol::witness::MAX_QUESTION_HEADS;
-use roomstate_room::Reach;
 use roomstate_store::Database;
 use tokio::time::{sleep, timeout};
 
 use super::ending::Ending;
 use super::extent::LARGEST_GAP;
 use super::progress::{Gap, Part, Progress, ids_of};
+use super::redactions::Reaches;
 use super::residents::Miss;
 use super::{Inner, Member, MemberError, TIMERS, View, timeline};
-use crate::rooms::{membership_of, reach_under};
 
 /// Gaps are filled no faster than this. After a heal all members have one at the same moment, and
 /// the residents' uplinks must stay free for joins.
@@ -122,52 +121,6 @@ impl Member {
         }
         Ok((page, bytes.len()))
     }
-
-    /// Makes sure that the power levels are at hand, if a frame has redactions to be judged.
-    pub(super) async fn prepare_for_redactions(
-        &self,
-        at: &At,
-        state_hash: Hash,
-        frame: &Frame,
-    ) -> Result<(), MemberError> {
-        let mut events = frame.events.iter();
-        if let Some(levels) = events.clone().find(|it| Some(it.pdu.id()) == frame.power_levels) {
-            self.remember_entry(levels.pdu.clone());
-        }
-        let known = self.known_entry("m.room.power_levels", "").map(|levels| levels.id());
-        if known != frame.power_levels && events.any(|it| it.is_shown && it.pdu.redacts().is_some())
-        {
-            self.fetch_entries(at, state_hash, &[("m.room.power_levels".into(), String::new())])
-                .await?;
-        }
-        Ok(())
-    }
-
-    /// A page hides only what banned users have sent, and a kick leaves a moderator's power level
-    /// as it was. So such a user could backdate redactions, and have them arrive in a gap.
-    async fn hide_redactions_of_former_moderators(
-        &self,
-        at: &At,
-        state_hash: Hash,
-        page: &mut Frame,
-    ) -> Result<(), MemberError> {
-        let levels = self.known_entry("m.room.power_levels", "");
-        let is_moderation = |SealedEvent { pdu, is_shown, .. }: &SealedEvent| {
-            *is_shown
-                && pdu.redacts().is_some()
-                && reach_under(levels.as_ref(), &self.create, pdu.sender()) == Reach::Anybody
-        };
-        let senders = page.events.iter().filter(|it| is_moderation(it)).map(|it| it.pdu.sender());
-        for sender in BTreeSet::from_iter(senders.map(String::from)) {
-            let key = [("m.room.member".into(), sender.clone())];
-            let entry = self.fetch_entries(at, state_hash, &key).await?.pop();
-            if entry.as_ref().and_then(membership_of).as_deref() != Some("join") {
-                let theirs = page.events.iter_mut().filter(|it| it.pdu.sender() == sender);
-                theirs.filter(|it| is_moderation(it)).for_each(|it| it.is_shown = false);
-            }
-        }
-        Ok(())
-    }
 }
 
 /// The events of a page that began at `from`, newest first, and where the next page begins.
@@ -236,14 +189,24 @@ async fn fill_some(member: &Member, part: Part, source: &mut Option<ServerName>)
         }
     };
     tracing::debug!(%resident, ?part, events = page.events.len(), "a page of a gap has come");
-    member.prepare_for_redactions(at, state_hash, &page).await.ok()?;
-    member.hide_redactions_of_former_moderators(at, state_hash, &mut page).await.ok()?;
+    let reaches = judge_page(member, at, state_hash, &mut page).await.ok()?;
     let asked = Vec::from_iter(from.iter().take(MAX_PAGE_STARTS).copied());
     let is_last = page.events.is_empty();
     let narrow = move |member: &Inner, database: &mut Database, view: &mut View| {
-        narrow_gap(member, database, view, part, &asked, page.events)
+        narrow_gap(member, database, view, part, &asked, (page.events, &reaches))
     };
     member.write(narrow).await.ok().filter(|()| !is_last).map(|()| bytes)
+}
+
+/// Decides what a page may do to the timeline, beyond what its frame has proven.
+async fn judge_page(
+    member: &Member,
+    at: &At,
+    state_hash: Hash,
+    page: &mut Frame,
+) -> Result<Reaches, MemberError> {
+    member.hide_backdated_redactions(at, state_hash, page).await?;
+    member.reaches_in(at, state_hash, page, Age::Old).await
 }
 
 fn narrow_gap(
@@ -252,7 +215,7 @@ fn narrow_gap(
     view: &mut View,
     part: Part,
     asked: &[Link],
-    events: Vec<SealedEvent>,
+    (events, reaches): (Vec<SealedEvent>, &Reaches),
 ) -> io::Result<()> {
     let Some(mut gap) = view.progress.gaps[part as usize].take() else { return Ok(()) };
     // An empty page says that all of those are older than the gap.
@@ -261,7 +224,7 @@ fn narrow_gap(
     gap.from.seals.retain(|link| !settled.contains(link));
     gap.fetched += events.len();
     let old = view.progress.cited_only_before_join(&events);
-    let mut lacking = timeline::append(member, database, view, events, None)?;
+    let mut lacking = timeline::append(member, database, view, (events, reaches), None)?;
     lacking.retain(|link| !gap.held.contains(&link.id) && !gap.from.seals.contains(link));
     if part == Part::Recent {
         view.progress.widen_gaps(&lacking & &old, &old, &gap.held);
@@ -293,11 +256,11 @@ pub(super) async fn read_to_the_end(member: &Member, mut last_readable: Vec<Vec<
     );
     last_readable.retain(|last| (1..=MAX_QUESTION_HEADS).contains(&last.len()));
     last_readable.dedup();
-    let mut events = Vec::new();
+    let (mut events, mut reaches) = (Vec::new(), Reaches::new());
     while events.is_empty()
         && let Some(last) = last_readable.pop()
     {
-        events = last_events(member, &At::heads(last)).await.unwrap_or_default();
+        (events, reaches) = last_events(member, &At::heads(last)).await.unwrap_or_default();
     }
     let own_name = member.services.client.signing_key().server();
     let is_removal = |pdu: &&roomstate_event::Pdu| {
@@ -306,8 +269,8 @@ pub(super) async fn read_to_the_end(member: &Member, mut last_readable: Vec<Vec<
     };
     let removed_by =
         events.last().map(|event| &event.pdu).filter(is_removal).map(|pdu| pdu.sender().to_owned());
-    let end = |member: &Inner, database: &mut Database, view: &mut View| {
-        timeline::append(member, database, view, events, None)?;
+    let end = move |member: &Inner, database: &mut Database, view: &mut View| {
+        timeline::append(member, database, view, (events, &reaches), None)?;
         view.progress.ending.get_or_insert(Ending::Removed(removed_by));
         view.progress.gaps = Default::default();
         Ok(())
@@ -315,11 +278,13 @@ pub(super) async fn read_to_the_end(member: &Member, mut last_readable: Vec<Vec<
     let _ = member.write(end).await;
 }
 
-async fn last_events(member: &Member, at: &At) -> Option<Vec<SealedEvent>> {
+async fn last_events(member: &Member, at: &At) -> Option<(Vec<SealedEvent>, Reaches)> {
     let anchor = member.ask_witnesses(at).await.ok()?;
     let Claim::Resolution { parents, roots } = anchor.claim else { return None };
     let held = &member.view.borrow().progress.head_ids();
     let wanted =
         Wanted { from: &parents, held, limit: frame::MAX_EVENTS, at, state_hash: roots.state };
-    Some(member.page(wanted).await.ok()?.events)
+    let mut page = member.page(wanted).await.ok()?;
+    let reaches = judge_page(member, at, roots.state, &mut page).await.ok()?;
+    Some((page.events, reaches))
 }

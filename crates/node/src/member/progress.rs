@@ -57,6 +57,9 @@ pub(super) struct Progress {
     pub power_levels: Option<EventId>,
     /// The greatest `depth` among the heads, as far as their events have come.
     pub depth: u64,
+    /// How many forward extremities the heads leave out, in the feeder's word.
+    #[serde(default)]
+    pub unmerged: usize,
     pub timeline: Extent,
     /// The `origin_server_ts` of the join.
     pub joined_ms: i64,
@@ -104,6 +107,7 @@ impl Progress {
             certificate: None,
             power_levels: power_levels.as_ref().map(Pdu::id),
             depth: join.depth(),
+            unmerged: 0,
             timeline: Extent::new(),
             joined_ms: join.origin_server_ts(),
             gaps: Default::default(),

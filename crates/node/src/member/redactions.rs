@@ -1,7 +1,7 @@
 //! The redactions in a member's timeline. Each erases its target, whenever and from whomever that
 //! comes.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::io;
 
 use roomstate_certificate::frame::SealedEvent;
@@ -12,11 +12,13 @@ use roomstate_store::Database;
 use super::entries::{Entry, entry_of, store};
 use super::progress::REDACTED;
 use super::{Cursor, Inner, Member, MemberError};
-use crate::rooms::reach_under;
 
 /// Stands for the target's server in the key of a moderator's redaction, which holds for any.
 const ANY_ORIGIN: &str = "";
 const TIMELINE_STEP: u64 = 1000;
+
+/// How far each redaction of a frame reaches. One that is not named reaches nobody.
+pub(super) type Reaches = HashMap<EventId, Reach>;
 
 impl Member {
     /// Whether a redaction in the timeline covers an event. It blocks.
@@ -82,11 +84,11 @@ pub(super) fn obey(
     member: &Inner,
     database: &mut Database,
     redaction: &Pdu,
+    reach: Reach,
     position: u64,
 ) -> io::Result<()> {
     let Some(target) = redaction.redacts() else { return Ok(()) };
-    let power_levels = member.known_entry("m.room.power_levels", "");
-    let origin = match reach_under(power_levels.as_ref(), &member.create, redaction.sender()) {
+    let origin = match reach {
         Reach::Nobody => return Ok(()),
         Reach::OwnServer => redaction.origin(),
         Reach::Anybody => ANY_ORIGIN,

@@ -1,6 +1,6 @@
 //! Asking residents, none of which is trusted or sure to answer.
 
-use std::collections::HashSet;
+use std::collections::{HashSet, VecDeque};
 use std::fmt::Display;
 use std::time::Duration;
 
@@ -22,8 +22,11 @@ use crate::{blocking, room_path};
 /// The most residents that one request is put to.
 const MOST_ASKED: usize = 8;
 const MOST_BLANK_ENTRIES: usize = 1 << 16;
+/// How many unusable signatures are remembered.
+const MOST_UNUSABLE: usize = 128;
 
 /// The residents that a member can turn to.
+#[derive(Default)]
 pub(super) struct Contacts {
     /// The most promising first.
     pub residents: Vec<ServerName>,
@@ -36,6 +39,9 @@ pub(super) struct Contacts {
     pub helper: Option<ServerName>,
     /// Up to when a feed has surely brought the unmerged events, in milliseconds since 1970.
     pub fed_until_ms: Option<i64>,
+    /// Feeders, each with a witness whose signature it has sent and we could not use, newest first.
+    /// Either of the two may be to blame, so it counts for that feeder alone.
+    unusable: VecDeque<(ServerName, ServerName)>,
 }
 
 /// Why a resident's answer is of no use.
@@ -57,14 +63,29 @@ impl<E: Display> From<E> for Miss {
 
 impl Contacts {
     pub fn new(residents: Vec<ServerName>) -> Self {
-        Self {
-            residents,
-            feeder: None,
-            proven_feeder: None,
-            recipient: None,
-            helper: None,
-            fed_until_ms: None,
+        Self { residents, ..Self::default() }
+    }
+
+    /// Notes that a feeder has sent a witness's signature that does not count here.
+    pub fn note_unusable(&mut self, feeder: &ServerName, witness: ServerName) {
+        self.unusable.truncate(MOST_UNUSABLE - 1);
+        self.unusable.push_front((feeder.clone(), witness));
+    }
+
+    /// Those of the witnesses that a feeder should ask. If too few are left, all get another try.
+    pub fn usable(
+        &mut self,
+        feeder: &ServerName,
+        witnesses: Vec<ServerName>,
+        threshold: usize,
+    ) -> Vec<ServerName> {
+        let mut usable = witnesses.clone();
+        usable.retain(|it| !self.unusable.contains(&(feeder.clone(), it.clone())));
+        if usable.iter().filter(|it| *it != feeder).count() >= threshold {
+            return usable;
         }
+        self.unusable.retain(|(it, _)| it != feeder);
+        witnesses
     }
 
     /// Whom to ask, in order. Those that are `doubted` come last.
@@ -297,3 +318,19 @@ impl BlankEntries {
 
 /// A resident that calls a range this narrow too large is lying.
 const MOST_HALVED: usize = 32;
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_feeder_is_not_told_of_a_witness_whose_signature_was_unusable_while_others_are_left() {
+        let (mut contacts, all) = (Contacts::default(), ["a", "b", "c"].map(ServerName::from));
+        let (feeder, other) = ("feeder".into(), "other".into());
+        contacts.note_unusable(&feeder, all[0].clone());
+        assert_eq!(contacts.usable(&feeder, all.to_vec(), 2), all[1..]);
+        assert_eq!(contacts.usable(&other, all.to_vec(), 2), all);
+        contacts.note_unusable(&feeder, all[1].clone());
+        assert_eq!(contacts.usable(&feeder, all.to_vec(), 2), all);
+    }
+}

@@ -12,6 +12,7 @@ use super::ending::{Ending, Handover};
 use super::entries::{Entry, Row, entry_at, position_of, store};
 use super::extent::{Cursor, Extent, LARGEST_GAP};
 use super::progress::{ANCHORS, POSITIONS, Progress, TIMELINE, ids_of};
+use super::redactions::Reaches;
 use super::{Inner, Member, MemberError, View, outgoing, redactions, transactions};
 use crate::keys::Verified;
 use crate::{Delivery, JobError, LiveRoom, Priority, RoomHandle, Source};
@@ -172,7 +173,7 @@ pub(super) fn append(
     member: &Inner,
     database: &mut Database,
     view: &mut View,
-    events: Vec<SealedEvent>,
+    (events, reaches): (Vec<SealedEvent>, &Reaches),
     certificate: Option<&[u8]>,
 ) -> io::Result<BTreeSet<Link>> {
     let (mut new, mut merged) = (Vec::new(), Vec::new());
@@ -205,7 +206,7 @@ pub(super) fn append(
     }
     merged.into_iter().try_for_each(|(row, _)| row.mark_merged(member, database, anchor))?;
     let entry = |event| Entry { event, anchor, is_redacted: false, is_unmerged: false };
-    push(member, database, view, new.into_iter().map(entry))?;
+    push(member, database, view, new.into_iter().map(entry), reaches)?;
     unknown_among(member, database, cited)
 }
 
@@ -215,6 +216,7 @@ pub(super) fn append_unmerged(
     database: &mut Database,
     view: &mut View,
     events: Vec<SealedEvent>,
+    reaches: &Reaches,
 ) -> io::Result<()> {
     let (anchor, mut new) = (view.progress.timeline.next, Vec::new());
     for event in events {
@@ -222,7 +224,7 @@ pub(super) fn append_unmerged(
             new.push(Entry { event, anchor, is_redacted: false, is_unmerged: true });
         }
     }
-    push(member, database, view, new)
+    push(member, database, view, new, reaches)
 }
 
 fn push(
@@ -230,13 +232,14 @@ fn push(
     database: &mut Database,
     view: &mut View,
     entries: impl IntoIterator<Item = Entry>,
+    reaches: &Reaches,
 ) -> io::Result<()> {
     let Progress { timeline: extent, discretion, .. } = &mut view.progress;
     for mut entry in entries {
         discretion.note(&entry.event);
         transactions::note_returned(member, database, &entry.event)?;
-        if entry.event.is_shown {
-            redactions::obey(member, database, &entry.event.pdu, extent.next)?;
+        if let Some(&reach) = reaches.get(&entry.event.pdu.id()).filter(|_| entry.event.is_shown) {
+            redactions::obey(member, database, &entry.event.pdu, reach, extent.next)?;
         }
         entry.is_redacted = redactions::erase_if_covered(member, database, &mut entry.event)?;
         let key = member.tables.key(entry.event.pdu.id().as_bytes());

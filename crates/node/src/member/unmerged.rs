@@ -95,13 +95,13 @@ impl Member {
         tracing::debug!(events = frame.events.len(), "unmerged events have been checked");
         // The others are judged when they are merged, in a state that has their own ancestors.
         frame.events.retain(|event| event.is_shown && event.pdu.is_whole());
-        self.prepare_for_redactions(&at, state_hash, &frame).await?;
+        let reaches = self.reaches_in(&at, state_hash, &frame, Age::Unmerged).await?;
         let append = move |member: &Inner, database: &mut Database, view: &mut View| {
             // Another feed may have brought a ban since.
             if view.progress.at() != at || view.progress.ending.is_some() {
                 return Ok(false);
             }
-            timeline::append_unmerged(member, database, view, frame.events).map(|()| true)
+            timeline::append_unmerged(member, database, view, frame.events, &reaches).map(|()| true)
         };
         Ok((self.write(append).await?, took))
     }
@@ -119,6 +119,9 @@ impl Member {
         let keys = self.services.context.keys.keyring().keys();
         let is_excluded =
             |name: &str| *feeder == *name || self.services.convictions.is_convicted(name);
+        for signed in signatures.iter().filter(|it| seals.check(it, &keys).is_err()) {
+            self.note_unusable(feeder, &signed.signature.server);
+        }
         let vouched = seals.vouched(signatures, (&self.policy, &keys), is_excluded);
         let (create, state_hash) = (&self.create, heads.state_hash);
         frame::verify(frame, frame::Context { create, state_hash, age: Age::Unmerged }, &vouched)

@@ -68,6 +68,8 @@ pub struct Summary {
     pub ancient_round: Option<u64>,
     /// Whether a feed or a template has left a merge to a dummy event.
     pub wants_dummy_event: bool,
+    /// Whether a feed has lately had too few heads for all forward extremities.
+    pub has_crowded_feed: bool,
     /// Whether its files may still hold remains of content that a redaction has erased.
     pub needs_scrub: bool,
     /// Whether work is left from its last load: unfolding its tries, or checking its log for damage.

@@ -210,6 +210,8 @@ fn try_to_observe_for_feed(
     at: &At,
     priority: Priority,
 ) -> Result<Outcome, JobError> {
+    // The feeder may have no user who can send dummy events.
+    room.present().note_feed();
     let began = now().time;
     let is_large = matches!(at, At::Heads(heads) if heads.iter().all(|id| room.position(id).is_some())
         && !room.is_costly(heads)?

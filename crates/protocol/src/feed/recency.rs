@@ -7,8 +7,6 @@ use roomstate_event::{Pdu, json};
 use crate::witness::Age;
 use crate::{Time, Timers};
 
-const UNKNOWN: Age = Age { complete: Duration::MAX, restrictions: Duration::MAX };
-
 /// When a member's heads were last proven, and how fresh its witnesses found them.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Recency {
@@ -16,6 +14,9 @@ pub struct Recency {
     dated: Option<(Time, Age)>,
     /// Whether they were proven at that moment, and not only read from disk.
     is_proven: bool,
+    /// Whether that age was read without the witnesses' clocks. It may then be far too low, so it only
+    /// serves to refuse other heads.
+    is_doubted: bool,
     /// When the member last got other heads.
     moved_at: Time,
     /// When it last got heads that may have brought a ban. That ban may be no older than this.
@@ -54,24 +55,33 @@ impl Recency {
     /// Heads that have just been proven.
     pub fn proven(now: Time, age: Age) -> Self {
         let dated = Some((now, age));
-        Self { dated, is_proven: true, moved_at: now, restricted_at: now, contested_at: None }
+        Self { dated, is_proven: true, moved_at: now, restricted_at: now, ..Self::default() }
     }
 
     /// Heads that were read from disk. Nothing is sent on them until a feed has confirmed them.
     pub fn restored(now: Time, age: Age) -> Self {
-        Self { is_proven: false, ..Self::proven(now, age) }
+        Self { is_proven: false, is_doubted: true, ..Self::proven(now, age) }
+    }
+
+    /// Says that the age in the last move was read without the witnesses' clocks.
+    pub fn doubt_age(&mut self) {
+        self.is_doubted = true;
     }
 
     /// The age of the heads.
     pub fn age(&self, now: Time) -> Age {
-        let Some((proven_at, age)) = self.dated else { return UNKNOWN };
+        if self.is_doubted { Age::UNKNOWN } else { self.least_age(now) }
+    }
+
+    fn least_age(&self, now: Time) -> Age {
+        let Some((proven_at, age)) = self.dated else { return Age::UNKNOWN };
         let older = |span: Duration| span.saturating_add(now.since(proven_at));
         Age { complete: older(age.complete), restrictions: older(age.restrictions) }
     }
 
     /// Whether the member must say that it may lack events.
     pub fn is_stale(&self, now: Time, timers: &Timers) -> bool {
-        self.age(now).complete >= timers.member_stale
+        self.age(now).longest() >= timers.member_stale
     }
 
     /// Whether the member can send nothing at all.
@@ -90,7 +100,7 @@ impl Recency {
     /// In a heal the witnesses hold the other side's bans long before any heads do. Heads that are more
     /// complete than the member's therefore only need the bans that the member can have got.
     pub fn try_move(&mut self, now: Time, mut theirs: Age, how: Move, timers: &Timers) -> bool {
-        let ours = self.age(now);
+        let ours = self.least_age(now);
         let is_as_fresh =
             theirs.restrictions <= ours.restrictions && theirs.restrictions < Duration::MAX;
         let has_our_bans = is_as_fresh && theirs.restrictions <= now.since(self.moved_at);
@@ -106,11 +116,12 @@ impl Recency {
             Move::Descend if is_contested && !has_our_bans => return false,
             Move::Jump => {}
             Move::Stay | Move::Extend | Move::Descend => {
+                let ours = self.age(now);
                 theirs.complete = ours.complete.min(theirs.complete);
                 theirs.restrictions = ours.restrictions.min(theirs.restrictions);
             }
         }
-        (self.dated, self.is_proven) = (Some((now, theirs)), true);
+        (self.dated, self.is_proven, self.is_doubted) = (Some((now, theirs)), true, false);
         match how {
             Move::Stay => {}
             Move::Extend => self.moved_at = now,
@@ -145,6 +156,8 @@ mod tests {
     use roomstate_event::{RoomVersion, Template};
 
     use super::*;
+
+    const UNKNOWN: Age = Age::UNKNOWN;
 
     fn at(seconds: u64) -> Time {
         Time::ZERO + Duration::from_secs(seconds)
@@ -238,17 +251,26 @@ mod tests {
     }
 
     #[test]
-    fn heads_become_stale_with_time_and_restored_ones_keep_their_age() {
-        let (timers, young) = (
-            &Timers::DEFAULT,
-            Age { complete: Duration::from_secs(1), restrictions: Duration::ZERO },
-        );
-        let stale_at = at(100) + (timers.member_stale - young.complete);
-        for recency in [Recency::proven(at(100), young), Recency::restored(at(100), young)] {
+    fn heads_become_stale_with_the_older_of_their_two_ages() {
+        let (timers, second) = (&Timers::DEFAULT, Duration::from_secs(1));
+        let stale_at = at(100) + (timers.member_stale - second);
+        for age in [Age { complete: second, ..aged(0) }, Age { restrictions: second, ..aged(0) }] {
+            let recency = Recency::proven(at(100), age);
             assert!(!recency.is_stale(stale_at - Duration::from_millis(1), timers));
             assert!(recency.is_stale(stale_at, timers));
         }
         assert!(Recency::default().is_stale(at(0), timers));
+    }
+
+    #[test]
+    fn restored_heads_are_stale_until_they_are_proven_and_give_way_to_no_older_ones() {
+        let (timers, mut recency) = (&Timers::DEFAULT, Recency::restored(at(100), aged(0)));
+        assert!(recency.is_stale(at(100), timers));
+        assert!(!recency.try_move(at(101), aged(20), Move::Jump, timers));
+        assert!(recency.try_move(at(101), aged(20), Move::Stay, timers));
+        assert!(recency.is_stale(at(101), timers));
+        assert!(recency.try_move(at(102), aged(0), Move::Stay, timers));
+        assert!(!recency.is_stale(at(102), timers));
     }
 
     #[test]

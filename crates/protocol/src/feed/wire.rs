@@ -48,7 +48,7 @@ pub struct Subscription {
 ///
 /// ```text
 /// message  = length[4]  (0 list(signature) update | 1 list(signature) unmerged)?
-/// update   = bytes(certificate)  bytes(frame)
+/// update   = bytes(certificate)  bytes(frame)  varint(unmerged)?     absent if 0
 /// unmerged = seals  bytes(frame)
 /// ```
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -68,6 +68,8 @@ pub struct Update {
     pub certificate: Vec<u8>,
     /// The events that the new heads lead to and the old ones did not, or the newest of them.
     pub frame: Vec<u8>,
+    /// How many of the feeder's forward extremities the heads leave out. Nothing proves it.
+    pub unmerged: usize,
 }
 
 /// New events that nobody has merged yet. They come again when the heads lead to them.
@@ -98,6 +100,16 @@ pub struct PageRequest {
     pub limit: usize,
 }
 
+/// The body of `POST …/ancestry`, which a member asks its witnesses. The response is a list with one
+/// boolean for each of `events`: whether it is one of `of`, or an ancestor of one by `prev_events`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AncestryRequest {
+    /// Up to [`MAX_PAGE_STARTS`] events.
+    pub events: Vec<EventId>,
+    /// The events that may descend from them.
+    pub of: Vec<EventId>,
+}
+
 /// The body of `POST …/chunks`. The response is a list of chunks, each with its length before it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ChunksRequest {
@@ -123,7 +135,8 @@ pub struct Changes {
     pub entries: Option<Vec<(String, String)>>,
 }
 
-/// The body of `POST …/place`, by which a member asks a witness how it stands in the room.
+/// The body of `POST …/place`, by which a member asks a witness how it stands in the room. It is also
+/// that of `POST …/joined`, whose response is a boolean: whether the join's user is in the room.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PlaceRequest {
     /// The member's latest join. A witness that lacks it does not answer.
@@ -204,7 +217,11 @@ impl Message {
         let message = match *kind {
             UPDATE => Self::Update(
                 read_signatures(input, StatementSignature::read)?,
-                Update { certificate: input.bytes()?.into(), frame: input.bytes()?.into() },
+                Update {
+                    certificate: input.bytes()?.into(),
+                    frame: input.bytes()?.into(),
+                    unmerged: if input.is_empty() { 0 } else { input.varint()? as usize },
+                },
             ),
             UNMERGED => Self::Unmerged(
                 read_signatures(input, SealsSignature::read)?,
@@ -253,6 +270,9 @@ impl Update {
         let mut out = Vec::new();
         out.put_bytes(&self.certificate);
         out.put_bytes(&self.frame);
+        if self.unmerged > 0 {
+            out.put_varint(self.unmerged as u64);
+        }
         out
     }
 }
@@ -283,7 +303,7 @@ mod tests {
 
     #[test]
     fn messages_come_out_whole_however_the_stream_is_cut() {
-        let update = Update { certificate: vec![1; 300], frame: vec![2; 9] };
+        let update = Update { certificate: vec![1; 300], frame: vec![2; 9], unmerged: 0 };
         let body = update.to_bytes();
         let stream = [Message::header([].iter(), body.len()), body, Message::HEARTBEAT.into()];
         for size in [1, 3, 100, 1000] {
@@ -313,7 +333,7 @@ mod tests {
             seals: Seals { create: EventId::from_bytes([3; 32]), links: vec![link] },
             frame: vec![4; 9],
         };
-        let update = Update { certificate: vec![5; 300], frame: vec![6; 9] };
+        let update = Update { certificate: vec![5; 300], frame: vec![6; 9], unmerged: 700 };
         for message in [
             Message::Heartbeat,
             Message::Update(Vec::new(), update),

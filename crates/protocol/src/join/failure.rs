@@ -81,6 +81,16 @@ impl Failure {
         }
     }
 
+    /// Whether the server does not seem to run roomstate.
+    pub fn shows_only_matrix(&self) -> bool {
+        match self {
+            Self::Refused(Refusal { status, errcode, .. }) => {
+                errcode == "M_UNRECOGNIZED" || matches!(status, 404 | 405) && errcode == "M_UNKNOWN"
+            }
+            other => *other == Self::OnlyMatrix,
+        }
+    }
+
     /// Whether a server that was sent a join says that it has not taken it.
     pub fn turns_down(&self) -> bool {
         matches!(self, Self::LacksParents(_) | Self::Referred(_) | Self::Refused(_))

@@ -146,27 +146,17 @@ pub struct NotJoined {
     pub contacts: Vec<(ServerName, Failure)>,
     /// The join events that a resident may have saved, whatever it has answered.
     pub maybe_saved: Vec<Pdu>,
+    /// The refusal that most of the named contacts agree on. Only that is passed on to our user,
+    /// who takes it as final.
+    pub refusal: Option<Refusal>,
+    /// Whether most of the named contacts speak only Matrix.
+    pub are_most_plain: bool,
 }
 
 impl NotJoined {
     /// Whether a contact speaks only Matrix, so that a plain join through it may work.
     pub fn has_plain_contact(&self) -> bool {
-        self.contacts.iter().any(|(_, failure)| match failure {
-            Failure::Refused(Refusal { status, errcode, .. }) => {
-                errcode == "M_UNRECOGNIZED" || matches!(status, 404 | 405) && errcode == "M_UNKNOWN"
-            }
-            other => *other == Failure::OnlyMatrix,
-        })
-    }
-
-    /// The contact's refusal that says most to our user. A 401 would say that our user's token is
-    /// wrong, so it is never passed on.
-    pub fn refusal(&self) -> Option<&Refusal> {
-        let refusals = self.contacts.iter().filter_map(|(_, failure)| match failure {
-            Failure::Refused(refusal) => Some(refusal),
-            _ => None,
-        });
-        refusals.filter(|it| it.status != 401 && it.status < 500).min_by_key(|it| it.status != 403)
+        self.contacts.iter().any(|(_, failure)| failure.shows_only_matrix())
     }
 }
 

@@ -1,12 +1,18 @@
 //! When stage 1 is over, and what it reports.
 
+use std::collections::BTreeSet;
+
 use roomstate_certificate::Statement;
 use roomstate_event::{Pdu, ServerName};
 
 use super::attempt::{Attempt, Basis, Sender};
 use super::newcomer::Remote;
 use super::quorum::Quorum;
-use super::{Failure, JoinTemplate, Joined, Newcomer, NotJoined};
+use super::{Failure, JoinTemplate, Joined, Newcomer, NotJoined, Refusal};
+
+/// The statuses of a refusal that are about the user or the room. A 401 would say that our user's
+/// token is wrong.
+const PASSED_ON: [u16; 3] = [403, 404, 400];
 
 impl Newcomer {
     /// The best verified join. A stale one is held back while a fresher one is in sight.
@@ -64,7 +70,32 @@ impl Newcomer {
         }
         let kept = self.attempts.iter().filter(|it| it.may_be_saved() || it.proposer.is_none());
         let maybe_saved: Vec<Pdu> = kept.map(|attempt| attempt.join.clone()).collect();
-        Some(NotJoined { contacts: self.failures(|_| true), maybe_saved })
+        let contacts = self.failures(|_| true);
+        let refusal = PASSED_ON.iter().find_map(|status| self.agreed_refusal(&contacts, *status));
+        let plain = contacts.iter().filter(|(_, failure)| failure.shows_only_matrix());
+        let are_most_plain = self.are_most(plain.map(|(name, _)| name));
+        Some(NotJoined { contacts, maybe_saved, refusal, are_most_plain })
+    }
+
+    /// A refusal with this status, if most contacts have given one and no other has offered a join.
+    fn agreed_refusal(&self, contacts: &[(ServerName, Failure)], status: u16) -> Option<Refusal> {
+        let mut refusals = Vec::new();
+        for (name, failure) in contacts {
+            match failure {
+                Failure::Refused(it) if it.status == status => refusals.push((name, it)),
+                _ if self.template_of(name).is_some() => return None,
+                _ => {}
+            }
+        }
+        let (_, first) = refusals.first()?;
+        self.are_most(refusals.iter().map(|(name, _)| *name)).then(|| Refusal::clone(first))
+    }
+
+    /// Whether these servers are most of the named contacts. A resident stands for the member that
+    /// has referred us to it.
+    fn are_most<'a>(&self, servers: impl Iterator<Item = &'a ServerName>) -> bool {
+        let named = servers.filter_map(|name| self.servers[name].contact_of.as_ref());
+        2 * BTreeSet::from_iter(named).len() > BTreeSet::from_iter(&self.config.contacts).len()
     }
 
     /// Whether a contact has refused every join, and none on its own template can follow.

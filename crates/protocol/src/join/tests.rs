@@ -163,8 +163,8 @@ impl World {
                 }
                 coming.extend(self.react(action, ms).into_iter().map(|(wait, it)| (ms + wait, it)));
             }
-            let timeout = newcomer.poll_timeout().map(|it| it.since(Time::ZERO).as_micros() as u64);
-            let timeout = timeout.map(|micros| micros.div_ceil(1000));
+            let timeout = newcomer.poll_timeout().map(|it| it.since(Time::ZERO).as_nanos() as u64);
+            let timeout = timeout.map(|nanos| nanos.div_ceil(1_000_000));
             let next = (0..coming.len()).min_by_key(|&index| coming[index].0);
             let input;
             (ms, input) = match next.filter(|&it| timeout.is_none_or(|at| coming[it].0 <= at)) {
@@ -317,13 +317,9 @@ fn whatever_hostile_contacts_do_one_honest_one_gives_a_join_of_two_events_within
 }
 
 #[test]
-fn without_witnesses_no_number_of_liars_holds_up_the_history_for_3_seconds() {
-    let mut world = World::default().contact("honest", honest(150));
-    for number in 0..3 {
-        let script = Script { lies: true, ..offering(50 + number, AUTH, honest(5)) };
-        world = world.contact(&format!("hostile{number}"), script);
-    }
-    let run = world.run();
+fn without_witnesses_liars_that_cost_no_third_event_hold_up_no_history_for_3_seconds() {
+    let hostile = Script { lies: true, ..offering(50, AUTH, honest(5)) };
+    let run = World::default().contact("honest", honest(150)).contact("hostile", hostile).run();
     assert!(run.sender() == "honest" && run.ms < 3000, "{}", run.ms);
 
     let mut world = World::default().contact("honest", honest(150));
@@ -332,6 +328,35 @@ fn without_witnesses_no_number_of_liars_holds_up_the_history_for_3_seconds() {
     }
     let run = world.run();
     assert!(run.sender() == "honest" && run.ms < 3000 && run.joins.len() == 1, "{}", run.ms);
+}
+
+#[test]
+fn one_request_signs_two_joins_at_most() {
+    for is_silent in [false, true] {
+        let mut world = World::default().contact("remote", honest(150));
+        for number in 0..3 {
+            let mut script = Script { lies: !is_silent, ..offering(50 + number, AUTH, honest(5)) };
+            script.fails[1] = is_silent.then_some(Failure::TimedOut);
+            world = world.contact(&format!("near{number}"), script);
+        }
+        let run = world.run();
+        assert_eq!((run.joins.len(), run.outcome.unwrap_err().maybe_saved.len()), (2, 2));
+    }
+}
+
+#[test]
+fn only_a_refusal_that_most_contacts_agree_on_is_passed_on() {
+    let passed_on = |failures: &[Failure]| {
+        let mut world = World::default();
+        for (number, failure) in failures.iter().enumerate() {
+            world = world.contact(&format!("c{number}"), failing(failure.clone(), honest(50)));
+        }
+        world.run().outcome.unwrap_err().refusal.map(|refusal| refusal.status)
+    };
+    assert_eq!(passed_on(&[refusal(403), refusal(403), Failure::TimedOut]), Some(403));
+    assert_eq!(passed_on(&[refusal(404), Failure::TimedOut]), None);
+    assert_eq!(passed_on(&[refusal(403), refusal(404)]), None);
+    assert_eq!(passed_on(&[refusal(418)]), None);
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! How fresh a state is, by the times that its witnesses have signed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use roomstate_certificate::{Freshness, StatementSignature};
@@ -21,13 +21,40 @@ pub struct Clocks {
 /// How long ago a state was last known to be up to date. [`Duration::MAX`] means "not known".
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Age {
-    /// How long the state has lacked an event of any kind.
+    /// How long the state has lacked an event that the witness's chosen parents lead to.
     pub complete: Duration,
     /// How long it has lacked a ban, a kick, an ACL, a join rule or power levels.
     pub restrictions: Duration,
 }
 
+impl Age {
+    /// No witness has given a time that can be read.
+    pub const UNKNOWN: Self = Self { complete: Duration::MAX, restrictions: Duration::MAX };
+
+    /// How long the state has lacked anything. A witness calls a state complete if it has the
+    /// witness's chosen parents, and those may lack a ban.
+    pub fn longest(self) -> Duration {
+        self.complete.max(self.restrictions)
+    }
+}
+
 impl Clocks {
+    /// Whether a witness has been asked.
+    pub fn knows(&self, witness: &str) -> bool {
+        self.ahead_ms.contains_key(witness)
+    }
+
+    /// Takes each of these witnesses that has not been asked to be as far ahead as any that has,
+    /// since it may be our own clock that is slow. Returns false if none has been asked.
+    pub fn assume_the_worst_of(&mut self, witnesses: &BTreeSet<ServerName>) -> bool {
+        let known = witnesses.iter().filter_map(|name| self.ahead_ms.get(name));
+        let Some(&most_ms) = known.max() else { return false };
+        for name in witnesses {
+            self.ahead_ms.entry(name.clone()).or_insert(most_ms);
+        }
+        true
+    }
+
     /// Notes the time that a witness has given in a reply to our own question, which was sent at
     /// `asked` and answered `now`.
     ///

@@ -60,14 +60,14 @@ pub(super) async fn join(
 ) -> Result<Response, MatrixError> {
     super::deletion::undelete(&server, &room_id).await?;
     let request: JoinRequest = json_body(body).await?;
-    let join = |request| server.joins.join(Arc::new(server.matrix.clone()), &room_id, request);
-    let (statuses, further) = match join(request.clone()).await {
-        Err(JoinError::OtherUser { first, further }) => {
+    let until = request.until.unwrap_or(Stage::Verified);
+    let joining = server.joins.join(Arc::new(server.matrix.clone()), &room_id, request);
+    let (statuses, further) = match joining.await {
+        Err(JoinError::OtherUser { further, .. }) => {
             let further = super::further_users::join(&server, &room_id, &further).await?;
-            let until = request.until.or(Some(Stage::Verified));
-            (join(JoinRequest { user: Some(first), until, ..request }).await?, Some(further))
+            (server.joins.go_on(&room_id, until).await?.boxed(), Some(further))
         }
-        statuses => (statuses?, None),
+        statuses => (statuses?.boxed(), None),
     };
     let statuses = statuses.take_until(server.stop().requested()).map(move |status| {
         further.clone().map_or(status.clone(), |it| it.with_progress_of(status))

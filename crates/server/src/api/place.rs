@@ -68,7 +68,7 @@ pub(super) struct Present {
 impl Present {
     /// A member saves no event that it cannot resolve, and has caught up unless it is stale.
     pub fn of_member(status: &MemberStatus) -> Self {
-        Self { caught_up: !status.stale, ..Self::default() }
+        Self { caught_up: !status.stale, unmerged: status.unmerged, ..Self::default() }
     }
 }
 

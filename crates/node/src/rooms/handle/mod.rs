@@ -100,6 +100,7 @@ impl RoomHandle {
             merges_adopted: 0,
             ancient_round: None,
             wants_dummy_event: false,
+            has_crowded_feed: false,
             needs_scrub: false,
             is_warming_up: false,
         };

@@ -186,6 +186,7 @@ impl LiveRoom {
             merges_adopted: self.door.merges_adopted,
             ancient_round: self.present.ancient_round(),
             wants_dummy_event: self.present.wants_dummy_event(),
+            has_crowded_feed: self.present.has_crowded_feed(),
             needs_scrub: self.room.log().needs_scrub(),
             is_warming_up: self.is_folded() || self.room.log().has_unchecked_records(),
         }

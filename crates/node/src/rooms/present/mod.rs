@@ -19,6 +19,7 @@ use std::sync::Arc;
 use rand::SeedableRng;
 use roomstate_event::{EventId, Pdu, ServerName};
 use roomstate_federation::now;
+use roomstate_protocol::feed::wire::MAX_HEADS;
 pub use roomstate_protocol::parents::Joiner;
 use roomstate_protocol::parents::{Ancestors, NEAR, Parents, Position};
 use roomstate_protocol::witness::COSTLY_FEED_MERGE;
@@ -56,6 +57,8 @@ pub(super) struct PresentMemory {
     parents: Parents,
     last_replay: LastReplay,
     lacks_dummy_sender: bool,
+    /// Whether a feed has lately had too few heads for all forward extremities.
+    has_crowded_feed: bool,
     view: Option<View>,
     /// When the parents were last stored, and how many events the room had then.
     stored: Option<(Time, Position)>,
@@ -94,6 +97,10 @@ impl PresentMemory {
         self.parents.wants_dummy_event()
     }
 
+    pub(super) fn has_crowded_feed(&self) -> bool {
+        self.has_crowded_feed
+    }
+
     pub(super) fn ancient_round(&self) -> Option<u64> {
         self.parents.ancient_round()
     }
@@ -117,6 +124,7 @@ impl PresentMemory {
             last_replay,
             view: view.flatten(),
             lacks_dummy_sender: false,
+            has_crowded_feed: false,
             stored: None,
             revisions: 0,
             acls_made_whole: 0,
@@ -172,6 +180,25 @@ impl Present<'_> {
         let parents =
             self.derive(|it, graph| it.for_dummy_event(now().time, graph).unwrap_or_default())?;
         Ok((!parents.is_empty()).then_some(parents))
+    }
+
+    /// Says that a member depends on a feed of this room. Returns how many forward extremities that
+    /// should have as its heads.
+    pub fn note_feed(&mut self) -> usize {
+        let (parents, graph) = self.parts();
+        let extremities = parents.unmerged(&graph, &[]).len();
+        self.memory.has_crowded_feed = extremities > MAX_HEADS;
+        extremities
+    }
+
+    /// The `prev_events` for a dummy event that makes the forward extremities fewer.
+    pub fn parents_for_crowd(&mut self) -> Result<Vec<EventId>, JobError> {
+        // A heal has its own time for merging.
+        let is_healing = self.is_amid_backlog() || self.has_other_side();
+        self.derive(|parents, graph| match is_healing {
+            true => parents.for_event(now().time, graph),
+            false => parents.for_merge(now().time, graph),
+        })
     }
 
     /// Says whether one of our users can send dummy events. If not, feeds and templates merge.

@@ -96,7 +96,7 @@ impl Newcomer {
 
     /// Whether another join event could be signed now or later.
     pub(crate) fn may_sign_another(&self) -> bool {
-        self.attempts.len() < MAX_JOIN_EVENTS || self.are_all_dead() || self.needs_history()
+        self.attempts.len() < MAX_JOIN_EVENTS || self.are_all_dead()
     }
 
     /// Whether another join event may be signed now. Two events of an earlier request that no
@@ -255,22 +255,13 @@ impl Newcomer {
 
     /// Without witnesses, nothing tells a good template from a bad one beforehand. A contact that
     /// has turned down every join so far then gets one on its own template.
-    ///
-    /// So several liars can take the number of events beyond two. Honest contacts that are slow or
-    /// cut off from each other should not, so a join that nobody has welcomed is long waited for.
     fn sign_for_a_contact_that_took_none(&mut self) -> bool {
         let (Some(first), Some(last)) = (self.attempts.first(), self.attempts.last()) else {
             return false;
         };
         let timers = &self.config.timers;
         let has_waited = |attempt: &Attempt, wait| self.clock.has_reached(attempt.began + wait);
-        let may_sign = match last.proposer {
-            Some(_) if self.attempts.len() >= MAX_JOIN_EVENTS => {
-                last.is_welcomed() || has_waited(last, timers.third_join_patience)
-            }
-            _ => self.has_an_event_to_spare(),
-        };
-        if !may_sign {
+        if !self.has_an_event_to_spare() {
             return false;
         }
         let is_awaited = self.attempts.iter().any(Attempt::is_awaited);

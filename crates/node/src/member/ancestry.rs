@@ -1,0 +1,70 @@
+//! Questions whose answers no proof of bounded size could carry. A member believes `threshold` of its
+//! witnesses about them, as it does about states.
+
+use std::collections::BTreeSet;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use roomstate_event::{EventId, Pdu};
+use roomstate_protocol::feed::wire::{AncestryRequest, MAX_PAGE_STARTS, PlaceRequest};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use super::{Inner, Member, MemberError, TIMERS};
+use crate::rooms::membership_of;
+
+const MEMBER: &str = "m.room.member";
+const MAX_ANSWER_BYTES: usize = 16 << 10;
+
+impl Member {
+    /// Whether `user`, whose join this member began with, is in the room now. The member's own state is
+    /// always a little behind, and never shows a removal that has ended its feed.
+    pub(crate) async fn is_joined(&self, user: &str) -> Result<bool, MemberError> {
+        let is_join = |event: &Pdu| membership_of(event).as_deref() == Some("join");
+        let is_users = |it: &&Pdu| it.event_type() == MEMBER && it.state_key() == Some(user);
+        let unconfirmed = self.view.borrow().beyond_heads().rfind(is_users).cloned();
+        if self.ending().is_some() || unconfirmed.is_some_and(|event| !is_join(&event)) {
+            return Ok(false);
+        }
+        self.agreed_answer("joined", &PlaceRequest { join: self.join() }).await
+    }
+}
+
+impl Inner {
+    /// Those of `events` that are among `of`, or ancestors of those by `prev_events`.
+    pub(super) async fn ancestors_among(
+        &self,
+        events: &[EventId],
+        of: &[EventId],
+    ) -> Result<BTreeSet<EventId>, MemberError> {
+        let mut ancestors = BTreeSet::new();
+        for events in events.chunks(MAX_PAGE_STARTS) {
+            let request = AncestryRequest { events: events.into(), of: of.into() };
+            let answers: Vec<bool> = self.agreed_answer("ancestry", &request).await?;
+            ancestors.extend(events.iter().zip(answers).filter(|it| it.1).map(|it| *it.0));
+        }
+        Ok(ancestors)
+    }
+
+    /// The first answer that `threshold` witnesses give alike.
+    async fn agreed_answer<T: DeserializeOwned + PartialEq>(
+        &self,
+        endpoint: &str,
+        body: &impl Serialize,
+    ) -> Result<T, MemberError> {
+        let trusted = self.witnesses().filter(|it| !self.services.convictions.is_convicted(it));
+        let mut asking = FuturesUnordered::from_iter(trusted.map(|witness| {
+            let request = self.post(&witness, endpoint, body).timeout(TIMERS.member_stale);
+            async { request.max_response_bytes(MAX_ANSWER_BYTES).send().await?.json::<T>().await }
+        }));
+        let mut answers = Vec::new();
+        while let Some(answer) = asking.next().await {
+            let Ok(answer) = answer else { continue };
+            if answers.iter().filter(|it| **it == answer).count() + 1 >= self.policy.threshold() {
+                return Ok(answer);
+            }
+            answers.push(answer);
+        }
+        Err(MemberError::unanswered("too few of this server's witnesses have answered alike"))
+    }
+}

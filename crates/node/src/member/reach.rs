@@ -1,0 +1,120 @@
+//! How far a redaction reaches on a member. The rule is that of `rooms/redactions.rs`: as far as the
+//! power levels that it cites allow, unless it evades a demotion or a removal of its sender.
+
+use std::collections::BTreeSet;
+
+use roomstate_certificate::frame::{Age, Frame, SealedEvent};
+use roomstate_certificate::{At, Hash};
+use roomstate_event::Pdu;
+
+use super::paging::Wanted;
+use super::redactions::Reaches;
+use super::{Member, MemberError};
+use crate::rooms::{membership_of, reach_under};
+
+const POWER_LEVELS: &str = "m.room.power_levels";
+/// How many of the power levels that redactions have cited are kept at hand.
+const MOST_CITED: usize = 16;
+
+impl Member {
+    /// The reach of each redaction that a frame shows, under the state after the heads `at`.
+    pub(super) async fn reaches_in(
+        &self,
+        at: &At,
+        state_hash: Hash,
+        frame: &Frame,
+        age: Age,
+    ) -> Result<Reaches, MemberError> {
+        if let Some(it) = frame.events.iter().find(|it| Some(it.pdu.id()) == frame.power_levels) {
+            self.remember_entry(it.pdu.clone());
+        }
+        let redactions = frame.events.iter().filter(|it| it.is_shown && it.pdu.redacts().is_some());
+        let (redactions, mut reaches) = (Vec::from_iter(redactions), Reaches::new());
+        if redactions.is_empty() {
+            return Ok(reaches);
+        }
+        let (levels, mut demoted) =
+            (self.power_levels_of(at, state_hash, frame).await?, Vec::new());
+        for redaction in redactions {
+            let (id, sender) = (redaction.pdu.id(), redaction.pdu.sender());
+            let cited = self.cited_levels(at, state_hash, redaction, levels.as_ref()).await?;
+            let [then, now] =
+                [&cited, &levels].map(|it| reach_under(it.as_ref(), &self.create, sender));
+            reaches.insert(id, then.min(now));
+            demoted.extend((now < then).then_some((id, then)));
+        }
+        // What is new to heads that had these power levels already is no ancestor of them.
+        let had_levels = self.view.borrow().progress.power_levels == frame.power_levels;
+        if age == Age::Old || age == Age::New && !had_levels {
+            let ids = Vec::from_iter(demoted.iter().map(|(id, _)| *id));
+            let earlier = self.ancestors_among(&ids, frame.power_levels.as_slice()).await?;
+            reaches.extend(demoted.into_iter().filter(|(id, _)| earlier.contains(id)));
+        }
+        Ok(reaches)
+    }
+
+    /// A page hides only what banned users have sent, and a kick leaves a moderator's power level
+    /// as it was. So such a user could backdate redactions, and have them arrive in a gap.
+    pub(super) async fn hide_backdated_redactions(
+        &self,
+        at: &At,
+        state_hash: Hash,
+        page: &mut Frame,
+    ) -> Result<(), MemberError> {
+        let redactions =
+            page.events.iter_mut().filter(|it| it.is_shown && it.pdu.redacts().is_some());
+        let mut redactions = Vec::from_iter(redactions);
+        for sender in BTreeSet::from_iter(redactions.iter().map(|it| it.pdu.sender().to_owned())) {
+            let key = [("m.room.member".into(), sender.clone())];
+            let entry = self.fetch_entries(at, state_hash, &key).await?.pop();
+            if entry.as_ref().and_then(membership_of).as_deref() == Some("join") {
+                continue;
+            }
+            let theirs =
+                Vec::from_iter(redactions.iter_mut().filter(|it| it.pdu.sender() == sender));
+            let ids = Vec::from_iter(theirs.iter().map(|it| it.pdu.id()));
+            let earlier = self.ancestors_among(&ids, entry.map(|it| it.id()).as_slice()).await?;
+            theirs.into_iter().for_each(|it| it.is_shown = earlier.contains(&it.pdu.id()));
+        }
+        Ok(())
+    }
+
+    async fn power_levels_of(
+        &self,
+        at: &At,
+        state_hash: Hash,
+        frame: &Frame,
+    ) -> Result<Option<Pdu>, MemberError> {
+        let known = self.known_entry(POWER_LEVELS, "");
+        if known.as_ref().map(Pdu::id) == frame.power_levels {
+            return Ok(known);
+        }
+        Ok(self.fetch_entries(at, state_hash, &[(POWER_LEVELS.into(), String::new())]).await?.pop())
+    }
+
+    /// The power levels among a redaction's `auth_events`. Mostly they are the `current` ones.
+    async fn cited_levels(
+        &self,
+        at: &At,
+        state_hash: Hash,
+        SealedEvent { pdu, record, .. }: &SealedEvent,
+        current: Option<&Pdu>,
+    ) -> Result<Option<Pdu>, MemberError> {
+        let is_cited = |levels: &&Pdu| pdu.auth_events().contains(&levels.id());
+        let at_hand = current.into_iter().chain(&*self.cited_levels.lock()).find(is_cited).cloned();
+        if at_hand.is_some() {
+            return Ok(at_hand);
+        }
+        for link in record.auth.iter().filter(|link| link.id != self.create.id()) {
+            let wanted = Wanted { from: &[*link], held: &[], limit: 1, at, state_hash };
+            let cited = self.page(wanted).await?.events.pop().map(|event| event.pdu);
+            if let Some(levels) = cited.filter(|it| it.event_type() == POWER_LEVELS) {
+                let mut kept = self.cited_levels.lock();
+                kept.truncate(MOST_CITED - 1);
+                kept.push_front(levels.clone());
+                return Ok(Some(levels));
+            }
+        }
+        Ok(None)
+    }
+}
