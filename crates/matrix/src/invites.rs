@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use roomstate_event::json::Raw;
 use roomstate_event::{EventId, Pdu, RoomId, RoomVersion, ServerName, is_user_of, json, server_of};
 use roomstate_federation::{ClientError, MatrixError, Signed, escape, now_ms};
+use roomstate_node::author::Transaction;
 use roomstate_node::rooms::Context;
 use roomstate_node::{
     Draft, JobError, LiveRoom, Memberships, Priority, RoomHandle, Source, errors,
@@ -236,6 +237,7 @@ pub(crate) async fn invite(
     matrix: &Matrix,
     room: &RoomHandle,
     draft: Draft,
+    transaction: Option<Transaction>,
     invited: &str,
 ) -> Result<Pdu, MatrixError> {
     let key = matrix.signing_key().clone();
@@ -243,7 +245,9 @@ pub(crate) async fn invite(
         if let Some(event) = roomstate_node::author::already_sent(room, &draft)? {
             return Ok((event, None));
         }
-        let event = room.present().draft(draft)?.try_sign(&key)?;
+        let unsigned = room.present().draft(draft)?;
+        let event =
+            transaction.map_or(Ok(unsigned.clone()), |it| it.mark(&unsigned))?.try_sign(&key)?;
         let before = room.state_after(event.prev_events())?;
         let preview = super::membership::preview(room, before, Some(event.sender()))?;
         Ok((event, Some(preview)))
@@ -328,9 +332,10 @@ impl Memberships for Matrix {
         &self,
         room: &RoomHandle,
         draft: &Draft,
+        transaction: Option<Transaction>,
     ) -> Result<Option<Pdu>, JobError> {
         let Some(invited) = invited_server(draft, self.name()) else { return Ok(None) };
-        Ok(Some(invite(self, room, draft.clone(), invited).await?))
+        Ok(Some(invite(self, room, draft.clone(), transaction, invited).await?))
     }
 
     async fn authorised_join(

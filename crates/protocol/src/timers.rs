@@ -405,8 +405,6 @@ timers! {
     relayed_change: Duration = secs(30),
 
     // Our own users' requests.
-    /// A transaction ID holds this long even if the disk is lost. Otherwise it holds for good.
-    transaction_search: Duration = secs(24 * 3600),
     /// For this long after a refusal that left an event or a room behind, an equal request without
     /// a transaction ID is taken for a retry.
     refusal_memory: Duration = secs(600),

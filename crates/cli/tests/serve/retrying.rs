@@ -81,14 +81,7 @@ fn a_transaction_id_holds_across_a_crash_and_a_lost_disk() {
         node.wait_until_ready();
         assert_eq!(requests(&node), first);
 
-        node.kill();
-        let key = fs::read(node.path("data/signing.key")).unwrap();
-        fs::remove_dir_all(node.path("data"))
-            .and_then(|()| fs::create_dir(node.path("data")))
-            .unwrap();
-        fs::write(node.path("data/signing.key"), key).unwrap();
-        node.start();
-        node.wait_until_ready();
+        wipe(&mut node);
         assert_eq!(requests(&node), first);
     }
 }
@@ -126,4 +119,54 @@ fn requests_at_once_make_one_event_and_a_late_retry_undoes_nothing() {
     assert_eq!(&id_in(&say(&node, room_id, "once", Some("a")), "event_id"), message);
     assert_eq!(&node.create_room(new_room), room_id);
     assert_eq!(node.get(&room_path(room_id, "export")).bytes.len(), length);
+}
+
+fn wipe(node: &mut Node) {
+    node.kill();
+    let key = fs::read(node.path("data/signing.key")).unwrap();
+    fs::remove_dir_all(node.path("data")).and_then(|()| fs::create_dir(node.path("data"))).unwrap();
+    fs::write(node.path("data/signing.key"), key).unwrap();
+    node.start();
+    node.wait_until_ready();
+}
+
+#[test]
+fn the_transaction_ids_of_a_redacted_message_and_of_a_remote_invite_hold_across_a_lost_disk() {
+    let ([mut node, _replica], other) = (Node::replicas(), Node::new().started());
+    let (alice, bob) = (node.user("alice"), other.user("bob"));
+    let room_id = node.create_room(json!({"creator": alice}));
+    let set_bob = |node: &Node, membership: &str| {
+        let change = json!({"sender": alice, "user_id": bob, "membership": membership, "txn_id": membership});
+        id_in(&node.in_room(&room_id, "membership", change), "event_id")
+    };
+    let message = id_in(&say(&node, &room_id, "secret", Some("a")), "event_id");
+    let invite = set_bob(&node, "invite");
+    set_bob(&node, "leave");
+    let redaction =
+        json!({"sender": alice, "type": "m.room.redaction", "content": {"redacts": message}});
+    assert_eq!(node.in_room(&room_id, "send", redaction).status, 200);
+
+    wipe(&mut node);
+    assert_eq!(id_in(&say(&node, &room_id, "secret", Some("a")), "event_id"), message);
+    assert_eq!(set_bob(&node, "invite"), invite);
+    assert_eq!(copies_of(&node, &room_id, "secret"), 0);
+}
+
+#[test]
+fn requests_at_once_make_one_invite_of_a_remote_user() {
+    let (node, other) = (Node::new().started(), Node::new().started());
+    let room_id = node.create_room(json!({"creator": node.user("alice")}));
+    let invite = json!({"sender": node.user("alice"), "user_id": other.user("bob"), "membership": "invite", "txn_id": "a"});
+    other.signal("STOP");
+    let ids = std::thread::scope(|scope| {
+        let request = || id_in(&node.in_room(&room_id, "membership", invite.clone()), "event_id");
+        // Events of one millisecond would be the same.
+        let requests = [(); 4].map(|()| {
+            std::thread::sleep(std::time::Duration::from_millis(50));
+            scope.spawn(request)
+        });
+        other.signal("CONT");
+        requests.map(|thread| thread.join().unwrap())
+    });
+    assert!(ids.iter().all(|it| *it == ids[0]), "{ids:?}");
 }

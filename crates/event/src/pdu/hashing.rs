@@ -43,6 +43,26 @@ impl Pdu {
         self.with_hashes(self.outline(self.strip().as_ref()))
     }
 
+    /// A member of `hashes` beside the content hash, as JSON.
+    pub fn extra_hash(&self, name: &str) -> Option<&str> {
+        let Hashes::Odd(hashes) = self.hashes else { return None };
+        json::get(self.str(hashes), name)
+    }
+
+    /// This whole event, unsigned, with a further member in `hashes`. A redaction keeps it, and the
+    /// event's ID covers it.
+    pub fn with_extra_hash(&self, name: &str, value: &str) -> Result<Pdu, EventError> {
+        let Outline { mut json, hashes_at, .. } = self.outline(None);
+        let hashes =
+            serde_json::json!({name: value, "sha256": base64::encode(self.content_hash())});
+        insert(
+            &mut json,
+            hashes_at,
+            &[br#""hashes":"#, hashes.to_string().as_bytes(), br#","signatures":{},"#],
+        );
+        Pdu::parse(&json, self.version())
+    }
+
     /// Takes in the `hashes` that the event came with, as canonical JSON.
     pub(super) fn set_hashes(&mut self, hashes: &str) -> Result<(), EventError> {
         let (before, after) = USUAL_HASHES;

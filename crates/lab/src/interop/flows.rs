@@ -151,11 +151,11 @@ fn marked_event(
     let message =
         json!({"sender": ada.id(), "type": "m.room.message", "content": content, "txn_id": "1"});
     let sent = resident.post(&format!("/{room}/send"), message)?;
-    let (id, mark) = (&text(&sent, "event_id")?, &sent["event"]["roomstate_txn"]);
+    let (id, mark) = (&text(&sent, "event_id")?, &sent["event"]["hashes"]["roomstate_txn"]);
     ensure!(mark.is_string(), "{sent} has no mark");
     ensure!(arrives(sam, room, id)?["content"] == content, "Synapse has redacted it");
     let copy = lab.event(&resident.key, lab.synapse.name(), id)?;
-    ensure!(copy["roomstate_txn"] == *mark, "Synapse hands out {copy}");
+    ensure!(copy["hashes"]["roomstate_txn"] == *mark, "Synapse hands out {copy}");
     Ok("Synapse keeps it whole".into())
 }
 

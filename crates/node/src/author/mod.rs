@@ -11,7 +11,8 @@ use roomstate_federation::{MatrixError, now};
 use roomstate_protocol::Timers;
 
 pub use self::create::NewRoom;
-use self::retries::{Refusals, Transaction};
+pub use self::retries::Transaction;
+use self::retries::{Refusals, Turns};
 use crate::keys::Verified;
 use crate::replicas::Replicas;
 use crate::rooms::Rooms;
@@ -24,6 +25,7 @@ pub struct Author {
     replicas: Replicas,
     key: Arc<SigningKey>,
     refusals: Arc<Refusals>,
+    turns: Arc<Turns>,
     /// Held while a room is created, so that two requests of one transaction make one room.
     creating: Arc<tokio::sync::Mutex<()>>,
 }
@@ -96,6 +98,7 @@ pub trait Memberships: Sync {
         &self,
         room: &RoomHandle,
         draft: &Draft,
+        transaction: Option<Transaction>,
     ) -> impl Future<Output = Result<Option<Pdu>, JobError>> + Send;
 
     /// If the draft is a join that was `refused` for want of an authoriser: the draft with one.
@@ -122,6 +125,7 @@ impl Author {
             replicas,
             key: key.into(),
             refusals: Arc::default(),
+            turns: Arc::default(),
             creating: Arc::default(),
         }
     }
@@ -188,11 +192,12 @@ impl Author {
         let is_own = is_member_event && draft.state_key.as_ref() == Some(&draft.sender);
         let priority = if is_own { Priority::Join } else { Priority::Live };
         if is_member_event && !is_own {
+            let _turn = self.turns.take(transaction).await;
             let find = move |room: &mut LiveRoom| retries::event_of(room, transaction);
             if let Some(event) = room.run(priority, find).await? {
                 return Ok(event);
             }
-            if let Some(invite) = memberships.remote_invite(room, &draft).await? {
+            if let Some(invite) = memberships.remote_invite(room, &draft, transaction).await? {
                 let id = invite.id();
                 let note = move |room: &mut LiveRoom| retries::note(room, transaction, id);
                 return room.run_admitted(priority, note).await.map(|()| invite);

@@ -8,6 +8,7 @@
 //! event or room had been made.
 
 use std::collections::{HashMap, VecDeque};
+use std::sync::{Arc, Weak};
 
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
@@ -15,15 +16,18 @@ use parking_lot::Mutex;
 use roomstate_event::{EventError, EventId, Pdu, RoomId, server_of};
 use roomstate_federation::now;
 use roomstate_protocol::{Time, Timers};
-use roomstate_room::Position;
 use serde::Serialize;
 use sha2::{Digest as _, Sha256};
+use tokio::sync::OwnedMutexGuard;
 
 use crate::{Draft, JobError, LiveRoom};
 
 /// The ID of each transaction's event, by the transaction's hash.
 const TABLE: &str = "transactions";
-/// The top-level field of a PDU that holds the hash. Other servers pass it on, and ignore it.
+/// Under this key, that table also has the last event that has been searched for a transaction.
+const SEARCHED: &[u8] = b"searched";
+/// The member of a PDU's `hashes` that holds the hash. Other servers pass it on, and ignore it.
+/// Earlier versions wrote a top-level field of that name, which a redaction strips.
 const FIELD: &str = "roomstate_txn";
 const MAX_ID_BYTES: usize = 255;
 
@@ -36,32 +40,32 @@ pub(crate) fn digest(value: &impl Serialize) -> Digest {
 
 /// The hash of a transaction ID and its scope.
 #[derive(Clone, Copy)]
-pub(crate) struct Transaction(Digest);
+pub struct Transaction(Digest);
 
 impl Transaction {
-    pub fn named(scope: &[&str], txn_id: &str) -> Result<Self, JobError> {
+    pub(crate) fn named(scope: &[&str], txn_id: &str) -> Result<Self, JobError> {
         if !(1..=MAX_ID_BYTES).contains(&txn_id.len()) {
             return Err(JobError::invalid(format!("a txn_id has 1 to {MAX_ID_BYTES} bytes")));
         }
         Ok(Self(digest(&(scope, txn_id))))
     }
 
-    pub fn digest(self) -> Digest {
+    pub(crate) fn digest(self) -> Digest {
         self.0
     }
 
-    pub fn text(self) -> String {
+    pub(crate) fn text(self) -> String {
         URL_SAFE_NO_PAD.encode(self.0)
     }
 
     /// The unsigned event with this transaction's hash in it.
     pub fn mark(self, unsigned: &Pdu) -> Result<Pdu, EventError> {
-        let json = format!(r#"{{"{FIELD}":"{}",{}"#, self.text(), &unsigned.to_json()[1..]);
-        Pdu::from_unhashed_json(json.as_bytes(), unsigned.version())
+        unsigned.with_extra_hash(FIELD, &self.text())
     }
 
-    pub fn of(event: &Pdu) -> Option<Self> {
-        let text = roomstate_event::json::string(event.extra_field(FIELD)?)?;
+    pub(crate) fn of(event: &Pdu) -> Option<Self> {
+        let json = event.extra_hash(FIELD).or_else(|| event.extra_field(FIELD))?;
+        let text = roomstate_event::json::string(json)?;
         Some(Self(URL_SAFE_NO_PAD.decode(&*text).ok()?.try_into().ok()?))
     }
 }
@@ -123,17 +127,17 @@ pub(super) fn note(
     Ok(())
 }
 
-/// The events before this position have been searched for transactions in this run.
-#[derive(Default)]
-struct Searched(Position);
-
-/// Lists the transactions of our recent events, which may have come from another disk.
+/// Lists the transactions of our events that are new to the room's file. They may have come from
+/// another disk.
 fn list_returned_events(room: &mut LiveRoom) -> Result<(), JobError> {
-    let oldest_ms = now().unix_ms - Timers::DEFAULT.transaction_search.as_millis() as i64;
-    for position in room.slot::<Searched>().0.0.until(room.end()) {
-        if room.timestamp_at(position) >= oldest_ms
-            && server_of(room.sender_at(position)) == Some(&room.context.settings.name)
-        {
+    let last = room.log_mut().get(TABLE, SEARCHED)?.and_then(|id| id.try_into().ok());
+    let searched = last.and_then(|id| room.position(&EventId::from_bytes(id)));
+    let newest = room.end().back(1);
+    if searched == Some(newest) {
+        return Ok(());
+    }
+    for position in searched.unwrap_or_default().until(room.end()) {
+        if server_of(room.sender_at(position)) == Some(&room.context.settings.name) {
             let event = room.event_at(position)?;
             let transaction = Transaction::of(&event);
             let is_news = listed_event(room, transaction)? != Some(event.id());
@@ -142,8 +146,26 @@ fn list_returned_events(room: &mut LiveRoom) -> Result<(), JobError> {
             }
         }
     }
-    room.slot::<Searched>().0.0 = room.end();
-    Ok(())
+    let newest = room.id_at(newest);
+    Ok(room.log_mut().put(TABLE, SEARCHED, newest.as_bytes())?)
+}
+
+/// Lets the requests of one transaction take turns, where making its event takes several jobs.
+#[derive(Default)]
+pub(super) struct Turns(Mutex<HashMap<Digest, Weak<tokio::sync::Mutex<()>>>>);
+
+impl Turns {
+    pub async fn take(&self, transaction: Option<Transaction>) -> Option<OwnedMutexGuard<()>> {
+        let lock = {
+            let mut locks = self.0.lock();
+            locks.retain(|_, lock| lock.strong_count() > 0);
+            let shared = locks.entry(transaction?.0).or_default();
+            let lock = shared.upgrade().unwrap_or_default();
+            *shared = Arc::downgrade(&lock);
+            lock
+        };
+        Some(lock.lock_owned().await)
+    }
 }
 
 /// What recently refused requests without a transaction ID have left behind: an event, or the
