@@ -69,13 +69,11 @@ pub fn followers_digest(room: &mut LiveRoom) -> Result<u32, JobError> {
     Ok(roster(room)?.digest)
 }
 
-/// Notes that it is up to us to pass on this event of another server's user.
+/// Notes that it is up to us to pass on this event of another server's user. There may be a
+/// follower that we have yet to hear of.
 pub(super) fn note_taken(room: &mut LiveRoom, id: EventId) -> Result<(), JobError> {
     let Some(position) = room.position(&id) else { return Ok(()) };
-    let Roster { followers, taken, .. } = roster(room)?;
-    if followers.is_empty() {
-        return Ok(());
-    }
+    let taken = &mut roster(room)?.taken;
     taken.insert(position, id);
     if let Some((_, oldest)) = (taken.len() > MAX_TAKEN).then(|| taken.pop_first()).flatten() {
         room.log_mut().delete(TAKEN_TABLE, oldest.as_bytes())?;
