@@ -2,6 +2,7 @@
 //! since it may know nothing else of the room.
 
 use std::collections::BTreeMap;
+use std::net::IpAddr;
 
 use axum::Json;
 use axum::extract::{Path, State};
@@ -11,6 +12,7 @@ use roomstate_event::json::Raw;
 use roomstate_event::{EventId, Pdu, RoomId, RoomVersion, ServerName, is_user_of, json, server_of};
 use roomstate_federation::{ClientError, MatrixError, Signed, escape, now_ms};
 use roomstate_node::author::Transaction;
+use roomstate_node::copied::{self, INVITES};
 use roomstate_node::rooms::Context;
 use roomstate_node::{
     Draft, JobError, LiveRoom, Memberships, Priority, RoomHandle, Source, errors,
@@ -24,11 +26,14 @@ use super::answers::{all_failed, countersigned};
 use super::outbox::send_transaction;
 use super::{MEMBER, membership_of};
 
-const TABLE: &str = "invites";
-/// Beyond this many open invites, the oldest is forgotten.
-const MAX_INVITES: usize = 4096;
-/// Beyond this many open invites from one server, its invites are refused.
+/// An invite that we have signed is never forgotten, so beyond these limits the next is refused.
+const MAX_INVITES: usize = 8192;
 const MAX_FROM_ONE_SERVER: usize = 256;
+const MAX_FROM_ONE_ADDRESS: usize = 512;
+/// Once this many are open, a server or an address may have only a few. So it takes a thousand
+/// addresses to leave no room for anybody else.
+const CROWDED: usize = 4096;
+const MAX_FROM_ONE_WHEN_CROWDED: usize = 4;
 const MAX_PREVIEW_BYTES: usize = 8 << 10;
 
 /// An invite of one of this server's users that has not been answered.
@@ -46,6 +51,10 @@ pub struct Invite {
     received_ts: i64,
     /// What the sender's server says about the room. None of it is verified.
     room_state: Vec<Stripped>,
+    /// The IP address that it came from, if that is known. An IPv6 address stands for its /64.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    address: Option<IpAddr>,
 }
 
 /// A state event without its place in the room.
@@ -91,12 +100,41 @@ impl Invite {
 impl Invites {
     pub fn load(context: &Context) -> Result<Self, MatrixError> {
         let stored: Vec<Invite> =
-            context.losses.readable_rows(TABLE).map_err(errors::unavailable)?;
+            context.losses.readable_rows(INVITES).map_err(errors::unavailable)?;
         Ok(Self(Mutex::new(stored.into_iter().map(|it| (it.key(), it)).collect())))
     }
 
     pub fn all(&self) -> Vec<Invite> {
         self.0.lock().values().cloned().collect()
+    }
+
+    /// Takes up an invite, or the end of one, that a replica has handed back.
+    pub fn restore(&self, row: &copied::Row) {
+        let mut invites = self.0.lock();
+        match json::from_slice::<Invite>(&row.value) {
+            Ok(invite) => drop(invites.insert(invite.key(), invite)),
+            Err(_) => invites.retain(|key, _| key.join("\n").as_bytes() != row.key),
+        }
+    }
+
+    /// Adds an invite, unless its server or its address has had its share.
+    fn add(&self, invite: Invite) -> Result<(), MatrixError> {
+        let (mut invites, key) = (self.0.lock(), invite.key());
+        let (most_by_name, most_by_address) = match invites.len() {
+            ..CROWDED => (MAX_FROM_ONE_SERVER, MAX_FROM_ONE_ADDRESS),
+            CROWDED..MAX_INVITES => (MAX_FROM_ONE_WHEN_CROWDED, MAX_FROM_ONE_WHEN_CROWDED),
+            _ => (0, 0),
+        };
+        let by_name = invites.keys().filter(|other| other[2] == key[2]).count();
+        let by_address =
+            invites.values().filter(|it| it.address.is_some() && it.address == invite.address);
+        if !invites.contains_key(&key)
+            && (by_name >= most_by_name || by_address.count() >= most_by_address)
+        {
+            return Err(errors::overloaded("too many invites are unanswered"));
+        }
+        invites.insert(key, invite);
+        Ok(())
     }
 
     /// The servers that have invited a user to a room.
@@ -146,6 +184,7 @@ pub(super) async fn receive(
         event_id: id,
         received_ts: now_ms(),
         room_state: stripped(&invite_room_state),
+        address: request.sender().address,
     };
     keep_invite(&matrix, invite).await?;
     Ok(Json(Countersigned { event: Raw::from(&signed) }))
@@ -165,25 +204,14 @@ pub(crate) fn stripped(events: &[Raw]) -> Vec<Stripped> {
     events.iter().filter_map(read).filter(fits).collect()
 }
 
+/// Saves an invite here and on the replicas.
 async fn keep_invite(matrix: &Matrix, invite: Invite) -> Result<(), MatrixError> {
-    let (key, json) = (invite.key(), serde_json::to_vec(&invite).map_err(MatrixError::internal)?);
-    let oldest = {
-        let mut invites = matrix.invites.0.lock();
-        let others = invites.keys().filter(|other| other[2] == key[2] && **other != key);
-        if others.count() >= MAX_FROM_ONE_SERVER {
-            return Err(errors::overloaded("too many of your server's invites are unanswered"));
-        }
-        invites.insert(key.clone(), invite);
-        let all = invites.values().filter(|_| invites.len() > MAX_INVITES);
-        all.min_by_key(|it| it.received_ts).map(Invite::key)
-    };
-    matrix
-        .rooms
-        .context()
-        .records
-        .run(move |it| it.put(TABLE, key.join("\n").as_bytes(), &json))
-        .await?;
-    forget(matrix, Vec::from_iter(oldest)).await
+    let key = invite.key().join("\n");
+    let json = serde_json::to_vec(&invite).map_err(MatrixError::internal)?;
+    matrix.invites.add(invite)?;
+    let records = &matrix.rooms.context().records;
+    records.run(move |it| copied::put(it, INVITES, key.as_bytes(), &json)).await?;
+    Ok(matrix.replicas.save_records(None).await.map(drop)?)
 }
 
 /// Says that a user has answered all invites to a room.
@@ -226,7 +254,7 @@ async fn forget(matrix: &Matrix, keys: Vec<Key>) -> Result<(), MatrixError> {
             .rooms
             .context()
             .records
-            .run(move |it| it.delete(TABLE, key.join("\n").as_bytes()))
+            .run(move |it| copied::delete(it, INVITES, key.join("\n").as_bytes()))
             .await?;
     }
     Ok(())

@@ -137,6 +137,11 @@ impl Matrix {
         self.invites.all()
     }
 
+    /// Takes up an invite, or the end of one, that a replica has handed back.
+    pub fn restore_invite(&self, row: &roomstate_node::copied::Row) {
+        self.invites.restore(row);
+    }
+
     /// The servers that have invited a user to a room.
     pub fn inviters(&self, room_id: &RoomId, user: &str) -> Vec<ServerName> {
         self.invites.inviters(room_id, user)

@@ -54,3 +54,4 @@ pub use stop::{DiskFailure, Stop};
 #[cfg(doctest)]
 #[doc = include_str!("../README.md")]
 struct Readme;
+pub use roomstate_store::copied;

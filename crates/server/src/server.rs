@@ -17,8 +17,8 @@ use roomstate_node::replicas::Replicas;
 use roomstate_node::rooms::{Context, Rooms};
 use roomstate_node::write_batch::WriteBatches;
 use roomstate_node::{Draft, Records, RoomHandle, Settings, Standing, Stop};
-use roomstate_node::{join, keys, proving, sync, witness};
-use roomstate_store::{Folder, Losses};
+use roomstate_node::{errors, join, keys, proving, sync, witness};
+use roomstate_store::{Database, Folder, Losses};
 use tokio::sync::{Semaphore, SetOnce};
 
 use crate::assumed::AssumedGaps;
@@ -192,9 +192,9 @@ impl Server {
     /// whose join is about to fetch the room.
     pub fn room(&self, room_id: &RoomId) -> Result<RoomHandle, MatrixError> {
         self.directory.room(room_id).map_err(|error| match self.joins.is_fetching(room_id) {
-            true => roomstate_node::errors::unavailable(
-                "this server has joined that room, and is still fetching it",
-            ),
+            true => {
+                errors::unavailable("this server has joined that room, and is still fetching it")
+            }
             false => error.into(),
         })
     }
@@ -231,6 +231,35 @@ impl Server {
     /// its join without it.
     pub async fn leave_key_behind(&self, room_id: &RoomId) {
         self.joins.leave_key_behind(room_id).await;
+    }
+
+    /// Deletes a room, its parked events and its join, and refuses the room from now on.
+    pub(crate) async fn delete_room(self: &Arc<Self>, room_id: &RoomId) -> Result<(), MatrixError> {
+        let _no_join = self.joins.pause_for_deletion().await;
+        match self.joins.forget(room_id).await {
+            Err(join::JoinError::NotFound) => {}
+            forgotten => forgotten?,
+        }
+        let (server, room_id) = (self.clone(), room_id.clone());
+        errors::blocking(move || {
+            server.rooms.delete(&room_id)?;
+            server.matrix.forget(&room_id);
+            server.intake.parked.remove(&server.intake.parked.of_room(&room_id))?;
+            server.records().transact(Database::scrub)?;
+            Ok(())
+        })
+        .await
+    }
+
+    /// Forgets that a room was deleted, so that a replica may hand it over. Says whether it was.
+    pub(crate) async fn undelete_room(&self, room_id: &RoomId) -> Result<bool, MatrixError> {
+        let (files, room_id) = (self.context.room_files.clone(), room_id.clone());
+        let undelete = move || files.undelete(&room_id).map_err(errors::unavailable);
+        let was_deleted = errors::blocking(undelete).await?;
+        if was_deleted {
+            self.replicas.reread_room_lists();
+        }
+        Ok(was_deleted)
     }
 
     /// Whether every room is loaded and caught up, but for those that are still being joined.

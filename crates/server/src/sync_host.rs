@@ -5,12 +5,13 @@ use std::sync::{Arc, Weak};
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{BoxFuture, join_all};
-use roomstate_event::{EventId, Pdu, ServerName, base64};
+use roomstate_event::{EventId, Pdu, RoomId, ServerName, base64};
 use roomstate_node::member::Member;
 use roomstate_node::sync::Host;
 use roomstate_node::{
     JobError, LiveRoom, Outcomes, Priority, RoomHandle, Source, Standing, replicas,
 };
+use roomstate_store::copied::{self, Row};
 
 use crate::Server;
 
@@ -154,6 +155,11 @@ impl replicas::Host for SyncHost {
         async move { join_all(members.iter().map(Member::until_up_to_date)).await.len() }.boxed()
     }
 
+    fn restore_row(&self, row: Row) -> BoxFuture<'static, Result<(), JobError>> {
+        let server = self.server();
+        async move { restore_row(server?, row).await }.boxed()
+    }
+
     fn acknowledged_parked(&self, after: &str) -> Result<replicas::copies::Page, JobError> {
         let is_acknowledged =
             |source: &Source| !matches!(source, Source::Gossiped(_) | Source::Fetched(_));
@@ -166,4 +172,22 @@ impl replicas::Host for SyncHost {
         let next = names.last().filter(|_| names.len() == PARKED_PER_PAGE).map(base64::encode);
         Ok(replicas::copies::Page { events, next })
     }
+}
+
+async fn restore_row(server: Arc<Server>, row: Row) -> Result<(), JobError> {
+    match &*row.table {
+        copied::APPOINTMENTS => server.keys().restore_appointment(&row.key),
+        copied::APPROVALS => server.keys().restore_approval(&row.value),
+        copied::CONVICTIONS => server.witness.convictions().restore(&row.value),
+        copied::INVITES => server.matrix.restore_invite(&row),
+        copied::DELETED_ROOMS => {
+            let room_id = RoomId::from(&*String::from_utf8_lossy(&row.key));
+            match row.is_deleted {
+                true => drop(server.undelete_room(&room_id).await?),
+                false => server.delete_room(&room_id).await?,
+            }
+        }
+        _ => {}
+    }
+    Ok(())
 }

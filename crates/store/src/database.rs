@@ -69,6 +69,8 @@ pub struct Database {
     /// SQLite's `wal_autocheckpoint`, if it has been set.
     journal_pages: Option<u64>,
     needs_scrub: bool,
+    /// Whether one of our own [copied](crate::copied) rows has changed, and nobody has been told.
+    pub(crate) has_rows_to_copy: bool,
     dirty: bool,
     /// The first error. SQLite may have rolled back by then, so nothing is committed after it.
     failure: Option<io::Error>,
@@ -120,6 +122,7 @@ impl Database {
             unchecked: None,
             journal_pages: None,
             needs_scrub: false,
+            has_rows_to_copy: false,
             dirty: false,
             failure: None,
         };

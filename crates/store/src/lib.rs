@@ -9,6 +9,7 @@
 
 mod checksum;
 mod commit_count;
+pub mod copied;
 mod database;
 mod error;
 mod file_log;

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use parking_lot::Mutex;
+use tokio::sync::watch;
 
 use crate::Database;
 
@@ -21,6 +22,7 @@ struct Shared {
     pending: Mutex<Vec<Row>>,
     /// How many rows have been put soon, and are not durable yet.
     unsaved: AtomicUsize,
+    rows_to_copy: watch::Sender<()>,
     on_failure: Box<dyn Fn(&io::Error) + Send + Sync>,
 }
 
@@ -30,8 +32,8 @@ impl Records {
         on_failure: impl Fn(&io::Error) + Send + Sync + 'static,
     ) -> Self {
         let (database, on_failure) = (Mutex::new(database), Box::new(on_failure));
-        let (pending, unsaved) = Default::default();
-        Self(Arc::new(Shared { database, pending, unsaved, on_failure }))
+        let (pending, unsaved, rows_to_copy) = Default::default();
+        Self(Arc::new(Shared { database, pending, unsaved, rows_to_copy, on_failure }))
     }
 
     /// Reads and writes in one transaction, which is durable once this returns. It blocks.
@@ -42,10 +44,18 @@ impl Records {
         let pending = std::mem::take(&mut *self.0.pending.lock());
         let put =
             pending.iter().try_for_each(|(table, key, value)| database.put(table, key, value));
-        put.and_then(|()| work(&mut database))
+        let value = put
+            .and_then(|()| work(&mut database))
             .and_then(|value| database.commit().map(|()| value))
-            .inspect(|_| _ = self.0.unsaved.fetch_sub(pending.len(), Ordering::AcqRel))
-            .inspect_err(|error| (self.0.on_failure)(error))
+            .inspect_err(|error| (self.0.on_failure)(error))?;
+        self.0.unsaved.fetch_sub(pending.len(), Ordering::AcqRel);
+        self.0.rows_to_copy.send_if_modified(|()| std::mem::take(&mut database.has_rows_to_copy));
+        Ok(value)
+    }
+
+    /// Changes whenever one of our own [copied](crate::copied) rows has.
+    pub fn rows_to_copy(&self) -> watch::Receiver<()> {
+        self.0.rows_to_copy.subscribe()
     }
 
     /// Writes a row that becomes durable with the next transaction, which also reports any error.

@@ -12,6 +12,7 @@ use roomstate_event::{EventError, Pdu, RoomId, RoomVersion};
 use roomstate_room::{FalseTop, Log, Room, RoomError, is_derived};
 
 use crate::commit_count::CommitCount;
+use crate::copied::{self, DELETED_ROOMS};
 use crate::files::{remove_database, remove_if_there, sync_folder_of};
 use crate::repair::repair;
 use crate::{Cause, Database, Folder, Losses, Records, is_damage};
@@ -20,8 +21,6 @@ use crate::{Cause, Database, Folder, Losses, Records, is_damage};
 /// a room whose file is lost is then still known and fetched again, and a room's file that was
 /// copied into the folder is picked up.
 const CREATE_TABLE: &str = "create";
-/// The rooms that the operator has deleted, by room ID.
-const DELETED_TABLE: &str = "deleted rooms";
 /// A deleted room has this value until its files are gone, so that a crash leaves none behind.
 const FILES_REMAIN: &[u8] = b"files remain";
 
@@ -42,7 +41,7 @@ impl RoomFiles {
     pub(crate) fn open(folder: Folder, records: Records, losses: Losses) -> io::Result<Self> {
         let mut deleted = Vec::new();
         records.transact(|records| {
-            records.each(DELETED_TABLE, |room_id, value| {
+            records.each(DELETED_ROOMS, |room_id, value| {
                 deleted.push((
                     RoomId::from(&*String::from_utf8_lossy(room_id)),
                     value == FILES_REMAIN,
@@ -51,8 +50,10 @@ impl RoomFiles {
         })?;
         let files = Self { folder, records, losses, deleted: Arc::default() };
         for (room_id, files_remain) in deleted {
-            if files_remain {
-                files.remove_files(&room_id)?;
+            // A deletion that has come back from a replica may not have been carried out yet.
+            let listed = files.records.transact(|it| it.get(CREATE_TABLE, room_id.as_bytes()))?;
+            if files_remain || listed.is_some() {
+                files.delete(&room_id)?;
             }
             files.deleted.write().insert(room_id);
         }
@@ -70,7 +71,7 @@ impl RoomFiles {
             if let Some((room_id, create)) = self.create_in(file).map_err(in_file)?
                 && self.folder.room_file(&room_id) == *file
             {
-                create.iter().try_for_each(|create| self.add(create))?;
+                create.iter().try_for_each(|create| self.add_brought(create))?;
                 stored.push((room_id, create));
             }
         }
@@ -97,7 +98,10 @@ impl RoomFiles {
     pub fn delete(&self, room_id: &RoomId) -> io::Result<()> {
         self.records.transact(|records| {
             records.delete(CREATE_TABLE, room_id.as_bytes())?;
-            records.put(DELETED_TABLE, room_id.as_bytes(), FILES_REMAIN)
+            if records.get(DELETED_ROOMS, room_id.as_bytes())?.is_none() {
+                copied::put(records, DELETED_ROOMS, room_id.as_bytes(), b"")?;
+            }
+            records.put(DELETED_ROOMS, room_id.as_bytes(), FILES_REMAIN)
         })?;
         self.deleted.write().insert(room_id.into());
         self.remove_files(room_id)
@@ -113,8 +117,21 @@ impl RoomFiles {
         if !self.is_deleted(room_id) {
             return Ok(false);
         }
-        self.records.transact(|records| records.delete(DELETED_TABLE, room_id.as_bytes()))?;
+        self.records.transact(|records| {
+            match records.get(DELETED_ROOMS, room_id.as_bytes())? {
+                Some(_) => copied::delete(records, DELETED_ROOMS, room_id.as_bytes()),
+                None => Ok(()),
+            }
+        })?;
         Ok(self.deleted.write().remove(room_id))
+    }
+
+    /// Lists a room whose file the operator has brought. That also overrules an earlier deletion
+    /// which only the replicas remember.
+    fn add_brought(&self, create: &Pdu) -> io::Result<()> {
+        self.records
+            .transact(|it| copied::delete(it, DELETED_ROOMS, create.room_id().as_bytes()))?;
+        self.add(create)
     }
 
     fn remove_files(&self, room_id: &RoomId) -> io::Result<()> {
@@ -125,7 +142,7 @@ impl RoomFiles {
         remove_if_there(&self.folder.damaged_copy_of(&file))?;
         sync_folder_of(&file)?;
         self.losses.accept(|loss| loss.room_id.as_deref() == Some(room_id))?;
-        self.records.transact(|records| records.put(DELETED_TABLE, room_id.as_bytes(), b""))
+        self.records.transact(|records| records.put(DELETED_ROOMS, room_id.as_bytes(), b""))
     }
 
     /// Adds the room that `build` makes in the database that it is given: all of it, or nothing.
@@ -151,7 +168,7 @@ impl RoomFiles {
                 fs::rename(&unfinished, &file)?;
                 sync_folder_of(&file)?;
                 CommitCount::open(&file)?.write(commits)?;
-                Ok(self.add(&create)?)
+                Ok(self.add_brought(&create)?)
             });
         remove_if_there(&unfinished)?;
         result

@@ -55,6 +55,7 @@ impl Store {
             )?;
         }
         format::stamp(&mut database, server_name)?;
+        crate::copied::reconcile(&mut database)?;
         database.count_commits_in(count)?;
         files::create_private_folder(&folder.joins())?;
         files::create_private_folder(&folder.states())?;

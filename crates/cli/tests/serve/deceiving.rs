@@ -261,6 +261,22 @@ fn a_contact_that_stalls_gets_the_same_join_as_the_others() {
 }
 
 #[test]
+fn a_fraud_proof_outlasts_a_disk() {
+    let cast = Cast::new(room_of(20), 3, &[Some(Lie)]);
+    let (liar, honest) = (&cast.rogues[0], honest_names(&cast));
+    let mut node = cast.newcomer(&[&liar.name, honest[1], honest[2]], 2);
+    cast.join(&node, &[honest[0]], "verified");
+    assert_keeps_a_proof_against(&node, liar);
+    node.kill();
+    let replica = Node::new().with("--replica", &node.name).started();
+    let mut node = node.with("--replica", &replica.name).started();
+    [&node, &replica].into_iter().for_each(Node::wait_until_ready);
+    crate::keeping::replace_disk(&mut node);
+    assert!(has_convicted(&node, liar));
+    assert_keeps_a_proof_against(&node, liar);
+}
+
+#[test]
 fn a_lying_witness_is_outvoted_and_convicted() {
     let cast = Cast::new(room_of(20), 3, &[Some(Lie)]);
     let (liar, honest) = (&cast.rogues[0], honest_names(&cast));

@@ -39,6 +39,7 @@ mod prying;
 mod reading;
 mod rebuilding;
 mod redacting;
+mod refilling;
 mod refusing;
 mod rejoining;
 mod relaying;

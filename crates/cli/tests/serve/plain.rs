@@ -162,8 +162,11 @@ fn a_join_is_unverified_until_all_its_history_has_come_also_across_a_restart() {
     home.line.lock().unwrap().withheld.insert(withheld);
     assert_eq!(last_status(&home.join(&node, "unverified"))["stage"], "unverified");
     let status = |node: &Node| node.get(&room_path(&home.room_id, "join")).json;
+    // The auth events lie behind the gap too, and this server gives no event by its ID.
+    let mut missing = [withheld, home.events()[1].id(), home.events()[2].id()];
+    missing.sort_unstable();
     for _ in 0..2 {
-        eventually(|| status(&node)["missing"] == json!([withheld]));
+        eventually(|| status(&node)["missing"] == json!(missing));
         let status = status(&node);
         let claims = json!([status["stage"], status["basis"], status["state_hash"]]);
         assert_eq!(claims, json!(["unverified", "none", null]));

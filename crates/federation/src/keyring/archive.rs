@@ -2,6 +2,7 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::ops::Bound;
 use std::sync::{Arc, OnceLock};
 
 use roomstate_event::ServerName;
@@ -91,6 +92,40 @@ impl Keyring {
     /// The names under which a server's documents were saved.
     pub fn document_names(&self, server: &str) -> Vec<String> {
         self.0.archive.lock().of(server).iter().map(|filed| filed.name.clone()).collect()
+    }
+
+    /// The saved documents of the servers after `after`, each with the name that it was saved
+    /// under, until they have `enough_bytes`. A server's documents are never split.
+    pub fn saved_documents(&self, after: &str, enough_bytes: usize) -> Vec<(String, String)> {
+        let (archive, mut documents, mut bytes) = (self.0.archive.lock(), Vec::new(), 0);
+        let later = archive.by_server.range::<str, _>((Bound::Excluded(after), Bound::Unbounded));
+        for (_, held) in later {
+            documents.extend(held.documents.iter().map(Filed::as_saved));
+            bytes += held.documents.iter().map(|it| it.document.json().len()).sum::<usize>();
+            if bytes >= enough_bytes {
+                break;
+            }
+        }
+        documents
+    }
+
+    /// The same of one server.
+    pub fn saved_documents_of(&self, server: &str) -> Vec<(String, String)> {
+        self.0.archive.lock().of(server).iter().map(Filed::as_saved).collect()
+    }
+
+    /// Takes a document that a replica has [saved](Self::saved_documents), and believes it for the
+    /// same reason. It is not refused for lack of room, since an event may need it.
+    pub fn adopt(&self, name: &str, document: KeyDocument) {
+        let is_held = |it: &Filed| {
+            it.name == name && it.document.valid_until_ms() >= document.valid_until_ms()
+        };
+        let is_held = self.0.archive.lock().of(document.server()).iter().any(is_held);
+        // Which earlier keys we publish as our own is not for a replica to say.
+        if !is_held && document.server() != self.own_name() {
+            (self.0.save)(name, document.json());
+            self.file(name.into(), document, true);
+        }
     }
 
     /// Drops all keys of a server that is not needed. They can be learnt again.
@@ -191,6 +226,10 @@ impl Source {
 }
 
 impl Filed {
+    fn as_saved(&self) -> (String, String) {
+        (self.name.clone(), self.document.json().into())
+    }
+
     pub fn source(&self) -> Source {
         let named = [Source::Notarised, Source::Borrowed];
         named.into_iter().find(|it| self.name.ends_with(it.suffix())).unwrap_or(Source::Direct)

@@ -33,6 +33,7 @@ async fn attempt(
     if joins.get(&room_id).is_ok_and(|join| join.saved().is_some()) {
         return Ok(());
     }
+    joins.rooms.require_not_deleted(&room_id)?;
     via.retain(|name| name != joins.name() && HostPort::parse(name).is_some());
     via.truncate(MAX_CONTACTS);
     let request = JoinRequest { user: None, via, until: Some(Stage::Resident) };

@@ -65,14 +65,25 @@ pub struct Joins {
     residency: Residency,
     by_room: Mutex<BTreeMap<RoomId, Arc<Join>>>,
     history_turn: tokio::sync::Mutex<()>,
+    /// A join is begun and is saved either before a deletion, or after it.
+    deleting: tokio::sync::RwLock<()>,
     failed_auto_joins: Mutex<BTreeMap<String, String>>,
 }
 
 impl Joins {
     /// No join is known before [`resume`](Self::resume).
     pub fn new(parts: Parts, rooms: Rooms, members: Members, residency: Residency) -> Self {
-        let (by_room, history_turn, failed_auto_joins) = Default::default();
-        Self { parts, rooms, members, residency, by_room, history_turn, failed_auto_joins }
+        let (by_room, history_turn, deleting, failed_auto_joins) = Default::default();
+        Self {
+            parts,
+            rooms,
+            members,
+            residency,
+            by_room,
+            history_turn,
+            deleting,
+            failed_auto_joins,
+        }
     }
 
     /// The join of a room.
@@ -114,7 +125,9 @@ impl Joins {
         let wish = request.until;
         let user = request.user.clone().unwrap_or_else(|| format!("@roomstate:{}", self.name()));
         let lapsed = self.lapsed_join(room_id, &user).await?;
+        let no_deletion = self.deleting.read().await;
         let join = self.find_or_begin(plain, room_id, &user, request, lapsed)?;
+        drop(no_deletion);
         let saved = join.stage_1().await?;
         if saved.status.user != user {
             return Err(JoinError::OtherUser { first: saved.status.user, further: user });
@@ -181,6 +194,31 @@ impl Joins {
             self.parts.stop.spawn(automatic::join(self.clone(), plain.clone(), entry.clone()));
         }
         Ok(())
+    }
+
+    /// Keeps joins from beginning and from being saved, for as long as the result is held.
+    pub async fn pause_for_deletion(&self) -> impl Send + use<'_> {
+        self.deleting.write().await
+    }
+
+    /// Ends the refusal of a deleted room, for a join that a contact has taken.
+    pub async fn undelete(&self, room_id: &RoomId) -> Result<(), JobError> {
+        if self.rooms.require_not_deleted(room_id).is_ok() {
+            return Ok(());
+        }
+        let (files, room_id) = (self.rooms.context().room_files.clone(), room_id.clone());
+        errors::blocking_job(move || files.undelete(&room_id).map_err(JobError::unavailable))
+            .await?;
+        // A join goes ahead without copies. The replicas are told again until they have heard.
+        let _ = self.residency.replicas.save_records(None).await;
+        Ok(())
+    }
+
+    /// Whether [`forget`](Self::forget) would find something.
+    pub async fn is_stored(&self, room_id: &RoomId) -> Result<bool, JobError> {
+        let key = room_id.clone();
+        let is_stored = self.parts.records.run(move |records| saved::is_stored(records, &key));
+        Ok(is_stored.await? || self.get(room_id).is_ok())
     }
 
     /// Stops a join and deletes what is stored of it, so that the next request starts afresh. The
@@ -266,12 +304,12 @@ impl Joins {
         if !is_user_of(self.name(), user) {
             return Err(JoinError::ForeignUser(self.name().into()));
         }
-        self.rooms.require_not_deleted(room_id)?;
+        let is_deleted = self.rooms.require_not_deleted(room_id).is_err();
         let mut joins = self.by_room.lock();
         let earlier = joins.get(room_id).cloned();
         let stands = |join: &&Arc<Join>| {
             !lapsed.as_ref().is_some_and(|lapsed| Arc::ptr_eq(lapsed, join))
-                && join.status().is_none_or(|it| !it.gives_way_to(&request))
+                && join.status().is_none_or(|it| !is_deleted && !it.gives_way_to(&request))
         };
         if let Some(join) = earlier.as_ref().filter(stands) {
             return Ok(join.clone());

@@ -157,6 +157,11 @@ pub fn unfinished_rooms(losses: &Losses) -> Result<HashSet<RoomId>, JobError> {
     Ok(joins.into_iter().map(|it| it.status.room_id).collect())
 }
 
+pub(super) fn is_stored(records: &mut Database, room_id: &RoomId) -> io::Result<bool> {
+    let key = room_id.as_bytes();
+    Ok(records.get(JOINS_TABLE, key)?.is_some() || records.get(SIGNED_TABLE, key)?.is_some())
+}
+
 /// Deletes all that is stored of a room's joins. Says whether there was anything.
 pub(super) fn delete(records: &mut Database, room_id: &RoomId) -> io::Result<bool> {
     let mut was_there = false;

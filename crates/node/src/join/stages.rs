@@ -114,6 +114,8 @@ impl NewJoin {
             }
         };
         saved.status.elapsed_ms = join.elapsed_ms();
+        let _no_deletion = joins.deleting.read().await;
+        joins.undelete(&join.room_id).await?;
         plain.note_joined(&join.room_id, user).await.map_err(JobError::from)?;
         if let Some(earlier) = earlier {
             earlier.update(|it| it.status.error = Some("the join has been made anew".into()));

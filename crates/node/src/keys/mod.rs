@@ -240,6 +240,13 @@ impl KeyStore {
     }
 }
 
+/// The servers that have a signature on an event, which is given as JSON.
+pub(crate) fn signers_in(event: &[u8]) -> Vec<String> {
+    let event = json::canonical_with_any_numbers(event).unwrap_or_default();
+    let signatures = json::get(&event, "signatures").into_iter().flat_map(json::members);
+    signatures.map(|(name, _)| name.into()).collect()
+}
+
 impl KeyChanges {
     /// Waits for a change since the last call, or since this was made.
     pub async fn next(&mut self) {

@@ -10,7 +10,7 @@ use roomstate_protocol::Timers;
 use roomstate_protocol::keys::{Appointment, NOTARIES_FIELD};
 use tokio::time::timeout;
 
-use super::stored::{APPROVED_TABLE, keep_appointments, stored_keys};
+use super::stored::{keep_appointments, keep_approval, restore_appointment, restore_approval};
 use super::{KeyStore, MissingKey};
 
 /// Why an operator's request about keys cannot be met.
@@ -92,18 +92,24 @@ impl KeyStore {
 
     /// Pins more keys for good. As a notary we sign them from now on.
     pub async fn approve(&self, keys: Keys) -> Result<(), OperatorError> {
-        let more = keys.clone();
-        let save = move |records: &mut roomstate_store::Database| {
-            let mut approved = stored_keys(records, APPROVED_TABLE)?;
-            approved.extend(&more);
-            records.put(APPROVED_TABLE, b"", approved.to_json().as_bytes())
-        };
+        let json = keys.to_json();
+        let save = move |records: &mut _| keep_approval(records, json.as_bytes());
         self.0.records.run(save).await.map_err(|_| OperatorError::Stopping)?;
         for (server, key_id, key) in keys.iter() {
             tracing::info!(server, key_id, %key, "approved a key");
             self.keyring().approve(server, key_id, *key);
         }
         Ok(())
+    }
+
+    /// Takes up an approval, as it was stored, that a replica has handed back.
+    pub fn restore_approval(&self, json: &[u8]) {
+        restore_approval(self.keyring(), json);
+    }
+
+    /// The same for an appointment.
+    pub fn restore_appointment(&self, json: &[u8]) {
+        restore_appointment(self.keyring(), json);
     }
 
     /// Makes keys notary keys, in one room or wherever our own key is one. That cannot be undone.

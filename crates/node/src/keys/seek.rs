@@ -219,8 +219,18 @@ impl RoomKeys {
     pub async fn fetch_all_from(&self, resident: &str) -> Result<Keys, ClientError> {
         // A room can have more documents than we hold on to while no event needs them.
         let mut all = Keys::default();
-        self.fetch_pages(resident, None, || all.extend(&self.event_keys())).await?;
+        self.fetch_pages(resident, None, |_| all.extend(&self.event_keys())).await?;
         Ok(all)
+    }
+
+    /// Keeps all the appointments and key documents that a replica keeps. They are saved with the
+    /// room's next commit.
+    pub(crate) async fn take_kept_from(&self, replica: &str) -> Result<(), ClientError> {
+        let keep = |documents: &[String]| {
+            let documents = documents.iter().filter_map(|json| KeyDocument::parse(json));
+            documents.for_each(|document| self.keep_documents_of(document.server()));
+        };
+        if self.has_notaries() { self.fetch_pages(replica, None, keep).await } else { Ok(()) }
     }
 
     /// Hands the room's appointments to a resident, and takes those that it has.
@@ -310,7 +320,7 @@ impl RoomKeys {
             let from_deliverer = async {
                 let servers = Vec::from_iter(lacking().into_iter().map(|key| key.server));
                 if let Some(deliverer) = deliverer.filter(|_| !servers.is_empty()) {
-                    let _ = self.fetch_pages(deliverer, Some(servers), || ()).await;
+                    let _ = self.fetch_pages(deliverer, Some(servers), |_| ()).await;
                 }
             };
             let from_deliverer = from_deliverer.shared();
@@ -373,13 +383,13 @@ impl RoomKeys {
         &self,
         resident: &str,
         servers: Option<Vec<ServerName>>,
-        mut after_page: impl FnMut(),
+        mut after_page: impl FnMut(&[String]),
     ) -> Result<(), ClientError> {
         let mut query = DocumentQuery { servers, ..DocumentQuery::default() };
         for _ in 0..MAX_PAGES {
             let page = self.ask(resident, &query).await?;
             self.offer(&page.documents).await;
-            after_page();
+            after_page(&page.documents);
             query.skip += page.documents.len();
             if page.is_last || page.documents.is_empty() {
                 break;

@@ -10,12 +10,14 @@ use roomstate_federation::{Client, KeySources, Keyring, now_ms};
 use roomstate_protocol::keys::Appointment;
 use roomstate_store::Database;
 use roomstate_store::Folder;
+use roomstate_store::copied::{self, APPOINTMENTS, APPROVALS};
+use sha2::{Digest, Sha256};
 
 use crate::{Records, Settings};
 
 pub(super) const DOCUMENTS_TABLE: &str = "keys";
-pub(super) const APPROVED_TABLE: &str = "approved";
-const APPOINTMENTS_TABLE: &str = "appointments";
+/// Earlier versions kept all approved keys in one row, which replicas could not merge.
+const APPROVED_TABLE: &str = "approved";
 const PINNED_TABLE: &str = "pinned";
 const RETIRED_TABLE: &str = "retired";
 /// The pinned keys are stored in pieces. SQLite copies a whole row whenever a search passes it, so
@@ -55,13 +57,11 @@ pub(super) fn open_keyring(
     keyring.limit_spare_documents(settings.limits.stranger_keys_mib << 20);
     keyring.borrow_from(lenders(settings, own_key_is_new)?);
     records.transact(|records| {
-        for (server, key_id, key) in stored_keys(records, APPROVED_TABLE)?.iter() {
-            keyring.approve(server, key_id, *key);
+        if let Some(json) = records.get(APPROVED_TABLE, b"")? {
+            keep_approval(records, &json)?;
         }
-        records.each(APPOINTMENTS_TABLE, |json, _| {
-            let appointment = Appointment::parse(&String::from_utf8_lossy(json));
-            appointment.into_iter().for_each(|it| keyring.publish_appointment(it));
-        })?;
+        records.each(APPROVALS, |_, json| restore_approval(&keyring, json))?;
+        records.each(APPOINTMENTS, |json, _| restore_appointment(&keyring, json))?;
         records.each(DOCUMENTS_TABLE, |name, json| {
             keyring.restore(&String::from_utf8_lossy(name), &String::from_utf8_lossy(json));
         })
@@ -129,12 +129,23 @@ fn retire(records: &mut Database, keys: &Keys, own: &SigningKey) -> io::Result<V
 
 /// Stores appointments that this server is to publish.
 pub(super) fn keep_appointments(records: &mut Database, all: &[Appointment]) -> io::Result<()> {
-    all.iter().try_for_each(|it| records.put(APPOINTMENTS_TABLE, it.to_json().as_bytes(), b""))
+    all.iter().try_for_each(|it| copied::put(records, APPOINTMENTS, it.to_json().as_bytes(), b""))
 }
 
-pub(super) fn stored_keys(records: &mut Database, table: &str) -> io::Result<Keys> {
-    let stored = records.get(table, b"")?.unwrap_or_else(|| b"{}".into());
-    Ok(read_stored(table, &stored))
+/// Stores keys, given as JSON, that the operator has approved.
+pub(super) fn keep_approval(records: &mut Database, json: &[u8]) -> io::Result<()> {
+    copied::put(records, APPROVALS, &Sha256::digest(json), json)
+}
+
+pub(super) fn restore_approval(keyring: &Keyring, json: &[u8]) {
+    for (server, key_id, key) in read_stored(APPROVALS, json).iter() {
+        keyring.approve(server, key_id, *key);
+    }
+}
+
+pub(super) fn restore_appointment(keyring: &Keyring, json: &[u8]) {
+    let appointment = Appointment::parse(&String::from_utf8_lossy(json));
+    appointment.into_iter().for_each(|it| keyring.publish_appointment(it));
 }
 
 /// A stored key that cannot be read costs only itself. Events that need it wait, and name it.

@@ -17,7 +17,7 @@ use roomstate_room::Inserted;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
-use super::Replicas;
+use super::{Replicas, not_listed};
 use crate::{JobError, Priority, RoomHandle, Source, errors, sync};
 
 const PATH: &str = "/_roomstate/v1/copies";
@@ -45,13 +45,18 @@ impl Replicas {
     }
 
     async fn place(&self, events: &[Bytes], path: String) -> Result<usize, JobError> {
-        let (context, began) = (&self.0.context, now());
         self.note_disk_change();
         if events.is_empty() || self.required_copies() == 0 {
             return Ok(0);
         }
+        self.place_request(&path, self.body_for(events)).await
+    }
+
+    /// Posts a request to the replicas until enough of them have granted it.
+    pub(super) async fn place_request(&self, path: &str, body: Bytes) -> Result<usize, JobError> {
+        let (context, began) = (&self.0.context, now());
         let limit = Duration::from_millis(context.settings.limits.copy_timeout_ms);
-        let placed = timeout(limit, self.ask_until_placed(self.body_for(events), &path)).await;
+        let placed = timeout(limit, self.ask_until_placed(body, path)).await;
         let reason = match placed {
             Ok(Ok(copies)) => {
                 context.metrics.copy_seconds.observe(now().since(began.time).as_secs_f64());
@@ -196,12 +201,19 @@ async fn save(
         }
     }
     let (source, first) = (Source::Pushed(request.sender()), events[0].clone());
-    let mut unresolved = Vec::new();
-    for outcome in replicas.host().submit_json(source, Priority::Live, events).await? {
+    let (mut unresolved, mut parked) = (Vec::new(), Vec::new());
+    let outcomes = replicas.host().submit_json(source, Priority::Live, events.clone()).await?;
+    for (event, outcome) in events.into_iter().zip(outcomes) {
         let saved = outcome?;
+        parked.extend(saved.inserted.is_none().then_some(event));
         unresolved.extend((saved.inserted != Some(Inserted::Resolved)).then_some(saved.id));
     }
     replicas.note_disk_change();
+    // A copy is of no use without its key, and the sender may be the last server that has it.
+    if is_replica && !parked.is_empty() {
+        let taking = super::records::take_keys_of_signers(&replicas, &request.origin, &parked);
+        taking.await.map_err(errors::unavailable)?;
+    }
     if unresolved.is_empty() || (is_replica && !with_past) {
         return Ok("{}");
     }
@@ -216,10 +228,6 @@ async fn save(
     }
     pull_until_resolved(&replicas, &room, &request.origin, unresolved).await?;
     Ok("{}")
-}
-
-fn not_listed() -> MatrixError {
-    MatrixError::forbidden("this server does not list yours among its `replicas`")
 }
 
 /// The room that an event names, without parsing all of it.

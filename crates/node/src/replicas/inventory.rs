@@ -201,6 +201,10 @@ async fn hold_rooms_of(
     seen: u64,
     standing: Standing,
 ) -> Result<Page, ClientError> {
+    // The keys of the rooms' create events come first, and so does which rooms were deleted.
+    if seen == UNSEEN {
+        super::records::take_all(replicas, replica).await?;
+    }
     let (mut after, mut version, mut is_whole) = (String::new(), None, true);
     for _ in 0..=replicas.0.context.settings.limits.rooms / ROOMS_PER_PAGE + 1 {
         let mut page = read_page(replicas, replica, seen, &after).await?;

@@ -1,11 +1,12 @@
 //! This server's replicas: the servers that its operator trusts with everything.
 //!
 //! They hold the [`copies`] that an acknowledgement requires, keep the list of rooms
-//! (`inventory`), and remember how far this server's disk had got (`generations`).
+//! (`inventory`) and what is stored beside the rooms (`records`), and remember how far this server's disk had got (`generations`).
 
 pub mod copies;
 mod generations;
 mod inventory;
+mod records;
 
 use std::collections::{BTreeSet, HashSet};
 use std::sync::{Arc, OnceLock};
@@ -17,10 +18,11 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use rand::SeedableRng;
 use roomstate_event::{Pdu, ServerName};
-use roomstate_federation::{Client, HostPort, Keyring, now};
+use roomstate_federation::{Client, HostPort, Keyring, MatrixError, now};
 use roomstate_protocol::readiness::Need;
 use roomstate_protocol::replicas::{Inventory, InventoryInput, Replica};
 use roomstate_protocol::{Random, Timers};
+use roomstate_store::copied::Row;
 use tokio::sync::{Notify, watch};
 
 use self::generations::Generations;
@@ -47,6 +49,7 @@ struct Shared {
     /// last known loss. Without replicas it is always true.
     are_heard: watch::Sender<bool>,
     generations: Generations,
+    taken: records::Taken,
     /// The replicas whose lists of rooms are to be read again, although they have not changed.
     to_reread: Mutex<HashSet<ServerName>>,
 }
@@ -71,6 +74,9 @@ pub trait Host: Send + Sync + 'static {
 
     /// Waits until a feed has confirmed each of the server's memberships, and returns their number.
     fn until_memberships_are_confirmed(&self) -> BoxFuture<'static, usize>;
+
+    /// Puts into effect one of our own rows that has come back from a replica, and is stored.
+    fn restore_row(&self, row: Row) -> BoxFuture<'static, Result<(), JobError>>;
 
     /// A page of the parked events whose deliverers were told that they are saved. It blocks.
     fn acknowledged_parked(&self, after: &str) -> Result<copies::Page, JobError>;
@@ -104,6 +110,7 @@ impl Replicas {
             wake: Notify::new(),
             to_reread: Mutex::default(),
             are_heard,
+            taken: records::Taken::new(&names),
             generations: Generations::new(context.clone()),
             context,
         }))
@@ -116,13 +123,19 @@ impl Replicas {
 
     /// The endpoints by which replicas save copies and list their rooms.
     pub fn routes<S>(&self) -> Router<S> {
-        copies::routes().merge(inventory::routes()).with_state(self.clone())
+        copies::routes()
+            .merge(inventory::routes())
+            .merge(records::routes())
+            .with_state(self.clone())
     }
 
     /// Begins to ask the replicas for their rooms, and to tell them of our disk's generations.
     pub fn start(&self, host: impl Host) {
         self.0.host.get_or_init(|| Box::new(host));
         self.0.context.stop.spawn(inventory::Driver::new(self.clone()).run());
+        for Replica { name, .. } in self.all() {
+            self.0.context.stop.spawn(records::keep_telling(self.clone(), name));
+        }
         let replicas = self.clone();
         self.0.rooms.for_each_room(move |room| {
             let (replicas, mut summary) = (replicas.clone(), room.watch());
@@ -195,6 +208,10 @@ impl Replicas {
     fn update(&self, name: &ServerName, change: impl FnOnce(&mut Replica)) {
         self.0.list.lock().iter_mut().find(|replica| replica.name == *name).map(change);
     }
+}
+
+fn not_listed() -> MatrixError {
+    MatrixError::forbidden("this server does not list yours among its `replicas`")
 }
 
 /// A server name without its port. Every loopback address is the same machine.

@@ -224,6 +224,10 @@ impl<'a> Driver<'a> {
     }
 
     async fn take_all(&mut self) -> Result<Ending, StepError> {
+        let (room, request) = (&self.sync.room, self.request);
+        if request.is_replica && (request.is_after_loss || !room.summary().standing.is_serving()) {
+            room.keys().take_kept_from(self.leader.name).await?;
+        }
         let ending = self.take_steps().await?;
         if ending != Ending::UpToDate || !self.request.is_replica {
             return Ok(ending);

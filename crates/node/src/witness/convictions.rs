@@ -5,15 +5,12 @@ use std::sync::Arc;
 use roomstate_certificate::Conviction;
 use roomstate_event::ServerName;
 use roomstate_store::Database;
+use roomstate_store::copied::{self, CONVICTIONS, FRAUD_PROOFS};
 use tokio::sync::watch;
 
 use crate::JobError;
 use crate::Records;
 
-/// Fraud proofs, by the server that they convict. One for each is enough.
-const PROOFS_TABLE: &str = "fraud";
-/// What each of those proofs shows, so that a start need not check or even read them again.
-const CONVICTIONS_TABLE: &str = "convictions";
 /// Server names cost nothing, and an attacker can have any number of its own convicted. Past these
 /// bounds a proof still counts, but only for as long as the server runs.
 const MAX_STORED_BYTES: usize = 64 << 20;
@@ -34,17 +31,29 @@ struct Known {
     stored_bytes: usize,
 }
 
+impl Known {
+    /// A row has the size of a proof and what it shows, so that a start need not check it again.
+    fn restore(&mut self, row: &[u8]) {
+        let Some((bytes, conviction)) = row.split_first_chunk() else { return };
+        let conviction = Conviction::from_own_record(conviction).into_iter();
+        for conviction in Vec::from_iter(conviction.filter(|it| !self.convictions.contains(it))) {
+            self.stored_bytes += u32::from_le_bytes(*bytes) as usize;
+            Arc::make_mut(&mut self.convictions).push(conviction);
+        }
+    }
+}
+
 impl Convictions {
     /// Reads the stored convictions. `witnesses` are those that the operator has named.
     pub fn load(records: Records, witnesses: &[ServerName]) -> Result<Self, JobError> {
         let mut known = Known::default();
-        let add = &mut |_: &[u8], row: &[u8]| {
-            let Some((bytes, conviction)) = row.split_first_chunk() else { return };
-            known.stored_bytes += u32::from_le_bytes(*bytes) as usize;
-            Arc::make_mut(&mut known.convictions).extend(Conviction::from_own_record(conviction));
-        };
-        records.transact(|records| records.each(CONVICTIONS_TABLE, add))?;
+        records.transact(|records| records.each(CONVICTIONS, |_, row| known.restore(row)))?;
         Ok(Self { known: watch::Sender::new(known), records, witnesses: witnesses.into() })
+    }
+
+    /// Takes up a conviction, as it was stored, that a replica has handed back.
+    pub fn restore(&self, row: &[u8]) {
+        self.known.send_modify(|known| known.restore(row));
     }
 
     /// Every conviction.
@@ -60,7 +69,7 @@ impl Convictions {
     /// The stored proof that a server has lied.
     pub async fn proof_against(&self, server: &str) -> Result<Option<Vec<u8>>, JobError> {
         let server = server.to_owned();
-        self.records.run(move |records| records.get(PROOFS_TABLE, server.as_bytes())).await
+        self.records.run(move |records| records.get(FRAUD_PROOFS, server.as_bytes())).await
     }
 
     /// Waits until `find` finds something among the convictions.
@@ -104,8 +113,8 @@ impl Convictions {
         tracing::warn!(server, %event, "convicted of fraud; the proof is kept");
         let row = [&(proof.len() as u32).to_le_bytes()[..], &conviction.to_own_record()].concat();
         self.records.transact(|records: &mut Database| {
-            records.put(PROOFS_TABLE, server.as_bytes(), proof)?;
-            records.put(CONVICTIONS_TABLE, server.as_bytes(), &row)
+            copied::put(records, FRAUD_PROOFS, server.as_bytes(), proof)?;
+            copied::put(records, CONVICTIONS, server.as_bytes(), &row)
         })
     }
 }

@@ -62,8 +62,13 @@ impl Waiting {
         self.slots.iter().filter(|slot| slot.place != ABSENT).map(|slot| slot.id)
     }
 
+    /// Those that an event hangs on come first. Many of the others lie behind them.
     pub fn absent(&self) -> impl Iterator<Item = EventId> {
-        self.absent.iter().map(|&slot| self.slots[slot as usize].id)
+        let slots = |has_waiter| {
+            let slots = self.absent.iter().map(|&slot| &self.slots[slot as usize]);
+            slots.filter(move |slot| (slot.first_waiter != END) == has_waiter)
+        };
+        slots(true).chain(slots(false)).map(|slot| slot.id)
     }
 
     /// Whether one of the `chosen` events waits for the one in a slot, directly or through others.

@@ -7,8 +7,6 @@ use axum::extract::{Path, State};
 use roomstate_event::RoomId;
 use roomstate_federation::MatrixError;
 use roomstate_node::errors;
-use roomstate_node::join::JoinError;
-use roomstate_store::Database;
 use serde_json::{Value, json};
 
 use super::Error;
@@ -18,7 +16,8 @@ use crate::Server;
 ///
 /// The room's events, its parked events and its join go from this server's disk. From then on the
 /// server refuses the room, also from its replicas, until it is joined, imported offline or
-/// undeleted. No other server is told, and no user leaves the room by this.
+/// undeleted. Its replicas remember that for it, but keep their own copies of the room. No other server is told, and
+/// no user leaves the room by this.
 #[utoipa::path(
     delete,
     path = "/_roomstate/v1/rooms/{room_id}",
@@ -34,24 +33,16 @@ pub(super) async fn delete_room(
     Path(room_id): Path<RoomId>,
 ) -> Result<Json<Value>, MatrixError> {
     errors::detached(async move {
-        let has_join = match server.joins.forget(&room_id).await {
-            Err(JoinError::NotFound) => false,
-            forgotten => forgotten.map(|()| true)?,
-        };
-        let was_deleted = server.rooms.require_not_deleted(&room_id).is_err();
-        let is_unreadable = server.losses().unreadable(&room_id).is_some();
-        let is_known = has_join || was_deleted || is_unreadable;
-        if !is_known && server.intake().parked.of_room(&room_id).is_empty() {
+        let has_something = server.joins.is_stored(&room_id).await?
+            || server.rooms.require_not_deleted(&room_id).is_err()
+            || server.losses().unreadable(&room_id).is_some()
+            || !server.intake().parked.of_room(&room_id).is_empty();
+        if !has_something {
             server.room(&room_id)?;
         }
-        errors::blocking(move || {
-            server.rooms.delete(&room_id)?;
-            server.matrix.forget(&room_id);
-            server.intake().parked.remove(&server.intake().parked.of_room(&room_id))?;
-            server.records().transact(Database::scrub)?;
-            Ok(Json(json!({})))
-        })
-        .await
+        server.delete_room(&room_id).await?;
+        super::copy_decision(&server, None).await?;
+        Ok(Json(json!({})))
     })
     .await
 }
@@ -74,18 +65,11 @@ pub(super) async fn undelete_room(
     State(server): State<Arc<Server>>,
     Path(room_id): Path<RoomId>,
 ) -> Result<Json<Value>, MatrixError> {
-    if !undelete(&server, &room_id).await? {
-        return Err(MatrixError::not_found("that room is not deleted"));
+    let was_deleted = server.undelete_room(&room_id).await?;
+    // An earlier request may have been refused for want of a copy.
+    super::copy_decision(&server, None).await?;
+    match was_deleted {
+        true => Ok(Json(json!({}))),
+        false => Err(MatrixError::not_found("that room is not deleted")),
     }
-    server.replicas().reread_room_lists();
-    Ok(Json(json!({})))
-}
-
-/// Forgets that a room was deleted, and says whether it was.
-pub(super) async fn undelete(server: &Server, room_id: &RoomId) -> Result<bool, MatrixError> {
-    let (files, room_id) = (server.rooms.context().room_files.clone(), room_id.to_owned());
-    if !files.is_deleted(&room_id) {
-        return Ok(false);
-    }
-    errors::blocking(move || files.undelete(&room_id).map_err(errors::unavailable)).await
 }

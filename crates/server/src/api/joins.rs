@@ -58,7 +58,6 @@ pub(super) async fn join(
     Query(StreamQuery { stream }): Query<StreamQuery>,
     body: Body,
 ) -> Result<Response, MatrixError> {
-    super::deletion::undelete(&server, &room_id).await?;
     let request: JoinRequest = json_body(body).await?;
     let until = request.until.unwrap_or(Stage::Verified);
     let joining = server.joins.join(Arc::new(server.matrix.clone()), &room_id, request);

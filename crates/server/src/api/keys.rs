@@ -107,6 +107,7 @@ pub(super) async fn approve_key(
     let keys = json_body::<KeyChoice>(body).await?.keys(server.keys()).await?;
     let approved = keys.to_json().parse().map_err(MatrixError::internal)?;
     server.keys().approve(keys).await?;
+    super::copy_decision(&server, None).await?;
     Ok(Json(approved))
 }
 
@@ -136,6 +137,12 @@ pub(super) async fn appoint_notary(
         let room = loaded(&server, room.room_id()).await?;
         if server.key_exchange.offer(&room, &lines).await? > 0 {
             rooms.push(room.room_id().into());
+        }
+    }
+    super::copy_decision(&server, None).await?;
+    for room in server.rooms() {
+        if room.keys().appointments().iter().any(|it| lines.contains(it)) {
+            super::copy_decision(&server, Some(room.room_id())).await?;
         }
     }
     Ok(Json(Appointed { appointments, rooms }))
@@ -188,6 +195,7 @@ pub(super) async fn add_key_documents(
         room.keys().keep_documents_of(document.server());
     }
     room.run(Priority::Live, |_| Ok(())).await?;
+    super::copy_decision(&server, Some(&room_id)).await?;
     Ok(Json(Added { new }))
 }
 

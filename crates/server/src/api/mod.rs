@@ -36,7 +36,7 @@ use axum::body::Body;
 use axum::middleware;
 use axum::routing::get;
 use axum::{Json, Router};
-use roomstate_event::json;
+use roomstate_event::{RoomId, json};
 use roomstate_federation::{MatrixError, read_body};
 use serde::de::DeserializeOwned;
 use utoipa_axum::router::OpenApiRouter;
@@ -107,4 +107,13 @@ pub(crate) fn routes(server: &Arc<Server>) -> Router<AppState> {
 /// A JSON body, whatever its content type says, so that a plain `curl -d` works.
 pub(crate) async fn json_body<T: DeserializeOwned>(body: Body) -> Result<T, MatrixError> {
     json::from_slice(&read_body(body, MAX_JSON_BYTES).await?).map_err(MatrixError::bad_json)
+}
+
+/// Has the replicas save what the operator has just decided, and a room's key documents with it.
+async fn copy_decision(server: &Server, room_id: Option<&RoomId>) -> Result<(), MatrixError> {
+    server.replicas().save_records(room_id).await.map(drop).map_err(|error| {
+        let mut error = MatrixError::from(error);
+        error.message += ". It is in force here. Repeat the request to have it acknowledged";
+        error
+    })
 }

@@ -171,7 +171,7 @@ impl RoomKeys {
     }
 
     /// The appointments of further notaries, as JSON.
-    pub(crate) fn appointments(&self) -> Vec<String> {
+    pub fn appointments(&self) -> Vec<String> {
         self.documents(Some(&[]), 0, usize::MAX)
     }
 

@@ -1,0 +1,212 @@
+//! What is stored beside the events is copied to the replicas too, and comes back from them.
+
+use std::fs;
+
+use roomstate_event::{EventId, SigningKey, Template};
+use roomstate_federation::escape;
+use serde_json::{Value, json};
+
+use crate::abusing::export;
+use crate::attacker::Attacker;
+use crate::federating::through;
+use crate::harness::{Node, eventually, room_path};
+use crate::keeping::{API, pair, replace_disk, wipe, without_notaries};
+use crate::replicating::{create, join, restart};
+
+fn invites(node: &Node) -> Vec<Value> {
+    serde_json::from_value(node.get(&format!("{API}/invites")).json["invites"].take()).unwrap()
+}
+
+fn invite(host: &Node, room_id: &str, user: &str) -> u16 {
+    let change = json!({"sender": host.user("ada"), "user_id": user, "membership": "invite"});
+    host.in_room(room_id, "membership", change).status
+}
+
+fn delete(node: &Node, room_id: &str) -> u16 {
+    node.try_request("DELETE", &format!("{API}/rooms/{room_id}"), &[], "").unwrap().status
+}
+
+fn holds_room(node: &Node, room_id: &str) -> bool {
+    node.get(&room_path(room_id, "export")).status == 200
+}
+
+fn text(node: &Node, path: &str) -> String {
+    String::from_utf8(node.get(path).bytes).unwrap()
+}
+
+/// Flips a bit wherever one of a server's databases has this text, and starts the server again.
+fn damage(node: &mut Node, file: &std::path::Path, text: &str) {
+    node.signal("TERM");
+    node.exit_status();
+    // Opening a database moves all that its write-ahead log has into the file.
+    roomstate_store::Database::open(file).unwrap().close().unwrap();
+    let mut bytes = fs::read(file).unwrap();
+    let places =
+        Vec::from_iter((0..bytes.len()).filter(|&at| bytes[at..].starts_with(text.as_bytes())));
+    assert!(!places.is_empty());
+    places.into_iter().for_each(|at| bytes[at + 3] ^= 1);
+    fs::write(file, bytes).unwrap();
+    node.start();
+    node.wait_until_ready();
+}
+
+fn public_key(of: &Attacker) -> String {
+    of.server.client.signing_key().verifying_key().to_string()
+}
+
+#[test]
+fn a_repaired_server_takes_back_the_key_of_a_server_that_has_gone() {
+    let [mut node, mut replica] = Node::replicas();
+    let room_id = without_notaries(&node);
+    let gone = Attacker::new(&room_id);
+    let (key, file) = (public_key(&gone), node.path("data/server.db"));
+    gone.join(&node);
+    drop(gone);
+    damage(&mut node, &file, &key);
+    assert!(text(&node, &format!("{API}/keys")).contains(&key));
+    replace_disk(&mut replica);
+    assert_eq!(export(&replica, &room_id), export(&node, &room_id));
+}
+
+#[test]
+fn a_repaired_room_takes_back_a_key_document_whose_notary_has_gone() {
+    let ([mut node, mut replica], notary) = (Node::replicas(), Node::new().started());
+    let room_id = create(&notary, "public");
+    let gone = Attacker::new(&room_id);
+    let key = public_key(&gone);
+    gone.join(&notary);
+    drop(gone);
+    join(&node, &room_id, &notary);
+    eventually(|| holds_room(&replica, &room_id));
+    drop(notary);
+    let file = node.room_file();
+    damage(&mut node, &file, &key);
+    assert!(text(&node, &room_path(&room_id, "keys")).contains(&key));
+    replace_disk(&mut replica);
+    assert_eq!(export(&replica, &room_id).len(), export(&node, &room_id).len());
+}
+
+#[test]
+fn the_copy_of_an_event_takes_its_key_along() {
+    let [mut node, replica] = Node::replicas();
+    let room_id = without_notaries(&node);
+    let gone = Attacker::new(&room_id);
+    let (join, key) = (gone.make_join(&node), public_key(&gone));
+    drop(gone);
+    node.save(&[join]);
+    node.kill();
+    assert!(text(&replica, &format!("{API}/keys")).contains(&key));
+}
+
+#[test]
+fn invites_appointments_and_approvals_outlast_one_disk_after_another() {
+    let ([mut node, mut replica], host) = (Node::replicas(), Node::new().started());
+    let (room_id, [open, declined]) =
+        (create(&node, "public"), [(); 2].map(|()| create(&host, "invite")));
+    let user = node.user("bo");
+    assert_eq!([&open, &declined].map(|room_id| invite(&host, room_id, &user)), [200; 2]);
+    let leave = json!({"user_id": user, "membership": "leave"});
+    assert_eq!(node.in_room(&declined, "membership", leave).status, 200);
+    let [appointed, approved] = ["appoint", "approve"].map(|action| {
+        let key = SigningKey::from_seed("gone.invalid", action, rand::random());
+        let public = key.verifying_key().to_string();
+        let choice = json!({"server": key.server(), "key_id": key.key_id(), "key": public});
+        assert_eq!(node.post(&format!("{API}/keys/{action}"), &choice.to_string()).status, 200);
+        public
+    });
+    replace_disk(&mut node);
+    replace_disk(&mut replica);
+    replace_disk(&mut node);
+    assert_eq!(Vec::from_iter(invites(&node).iter().map(|it| &it["room_id"])), [&open]);
+    assert!(invites(&replica).is_empty());
+    assert!(text(&node, &format!("{API}/keys")).contains(&approved));
+    assert!(text(&node, &room_path(&room_id, "keys")).contains(&appointed));
+}
+
+#[test]
+fn an_invite_is_not_signed_until_it_is_copied() {
+    let (network, node, replica) = pair();
+    let host = through(&network, Node::new()).started();
+    let room_id = create(&host, "invite");
+    network.split([replica.name.as_str()]);
+    assert_ne!(invite(&host, &room_id, &node.user("bo")), 200);
+    network.split([]);
+    eventually(|| invite(&host, &room_id, &node.user("bo")) == 200);
+}
+
+#[test]
+fn a_flood_of_invites_is_refused_and_pushes_out_none() {
+    let (host, node) = (Node::new().started(), Node::new());
+    let node = node.with("--set", "limits.sender_cpu_percent=100000");
+    // A trial otherwise takes the loopback address for a proxy's.
+    let node = node.with("--set", "limits.proxies=192.0.2.1").started();
+    let room_id = create(&host, "invite");
+    assert_eq!(invite(&host, &room_id, &node.user("bo")), 200);
+    let made_up = format!("!{}", "A".repeat(43));
+    let flood = |_| {
+        let eve = Attacker::new(&made_up);
+        let is_taken = |number: &usize| {
+            let event = eve.sign(Template {
+                event_type: "m.room.member".into(),
+                state_key: Some(node.user(&number.to_string())),
+                content: json!({"membership": "invite"}).to_string(),
+                ..eve.draft(&[EventId::from_bytes([1; 32])], &[], 0)
+            });
+            let path = format!("/_matrix/federation/v2/invite/{}/{}", escape(&made_up), event.id());
+            let event: Value = serde_json::from_str(&event.to_json()).unwrap();
+            let body = json!({"room_version": "12", "event": event, "invite_room_state": []});
+            eve.server.is_answered(eve.server.client.put(&node.name, path).json(&body))
+        };
+        (0..256).take_while(is_taken).count()
+    };
+    let taken: usize = (0..17).map(flood).sum();
+    let open = invites(&node);
+    assert!(open.iter().any(|it| it["room_id"] == room_id));
+    assert_eq!((open.len(), open.len() <= 512), (taken + 1, true));
+}
+
+#[test]
+fn a_deletion_and_its_undoing_outlast_a_disk() {
+    let [mut node, mut replica] = Node::replicas();
+    let [gone, back] = [(); 2].map(|()| create(&node, "public"));
+    let backup = node.get(&format!("{API}/backup")).bytes;
+    assert_eq!([&gone, &back].map(|room_id| delete(&node, room_id)), [200; 2]);
+    assert_eq!(node.post(&room_path(&back, "undelete"), "").status, 200);
+    eventually(|| holds_room(&node, &back));
+    replace_disk(&mut replica);
+
+    wipe(&mut node);
+    tar::Archive::new(&backup[..]).unpack(node.path("data")).unwrap();
+    node.start();
+    node.wait_until_ready();
+    assert_eq!([&gone, &back].map(|room_id| holds_room(&node, room_id)), [false, true]);
+}
+
+#[test]
+fn a_refused_join_does_not_bring_a_deleted_room_back() {
+    let [mut node, _replica] = Node::replicas();
+    let room_id = create(&node, "public");
+    assert_eq!(delete(&node, &room_id), 200);
+    assert_eq!(node.post(&room_path(&room_id, "join"), "nonsense").status, 400);
+    assert_eq!(node.in_room(&room_id, "join", json!({"via": [Node::new().name]})).status, 502);
+    restart(&mut node);
+    node.wait_until_ready();
+    assert!(!holds_room(&node, &room_id));
+}
+
+#[test]
+fn a_join_beside_a_deletion_can_be_finished() {
+    let [host, node] =
+        [(); 2].map(|()| Node::new().with("--set", "limits.sender_cpu_percent=100000").started());
+    let room_id = create(&host, "public");
+    let request = json!({"user": node.user("ada"), "via": [host.name], "until": "resident"});
+    for round in 0..20 {
+        join(&node, &room_id, &host);
+        std::thread::scope(|scope| {
+            scope.spawn(|| delete(&node, &room_id));
+            std::thread::sleep(std::time::Duration::from_micros(200 * round));
+            node.in_room(&room_id, "join", request.clone());
+        });
+    }
+    join(&node, &room_id, &host);
+}

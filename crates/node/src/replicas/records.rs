@@ -1,0 +1,271 @@
+//! Replicas keep each other's key documents, and the [rows](copied) that cannot be had again.
+//!
+//! These are only ever pulled. A server that has changed a row asks its replicas to come and take
+//! it, and after a start it takes all that each of them has: its own rows, and those of the others.
+
+use std::collections::HashMap;
+
+use axum::extract::State;
+use axum::routing::post;
+use axum::{Json, Router};
+use bytes::Bytes;
+use roomstate_event::{RoomId, ServerName, base64};
+use roomstate_federation::{ClientError, KeyDocument, MatrixError, Signed};
+use roomstate_protocol::{Backoff, Timers};
+use roomstate_store::Database;
+use roomstate_store::copied::{self, Row};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tokio::sync::Mutex;
+
+use super::Replicas;
+use crate::{JobError, Priority, errors};
+
+const ROWS_PATH: &str = "/_roomstate/v1/records/rows";
+const KEYS_PATH: &str = "/_roomstate/v1/records/keys";
+const CHANGED_PATH: &str = "/_roomstate/v1/records/changed";
+const PAGE_BYTES: usize = 1 << 20;
+/// A page ends with the row that fills it, which may be a large fraud proof.
+const MAX_PAGE_BYTES: usize = 128 << 20;
+
+/// How far each replica's rows have been taken since our start.
+pub(super) struct Taken {
+    /// Tells the replicas that we have restarted, perhaps with another disk.
+    run: u32,
+    by_replica: HashMap<ServerName, Mutex<Option<Progress>>>,
+}
+
+/// A replica's run, and the last version of its own rows.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Progress {
+    run: u32,
+    version: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+struct RowQuery {
+    /// The name of the last row of the previous page, in base64.
+    after: String,
+    /// While its run lasts, only the answering server's own later changes are wanted.
+    taken: Option<Progress>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct RowPage {
+    /// A row without an owner is the answering server's. A page that is not full is the last.
+    rows: Vec<Row>,
+    progress: Progress,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum KeyQuery {
+    /// The documents of the servers whose names come after this one.
+    After(String),
+    Of(Vec<String>),
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Changed {
+    /// A room whose appointments or key documents have changed as well.
+    room_id: Option<RoomId>,
+}
+
+impl Taken {
+    pub fn new(replicas: &[ServerName]) -> Self {
+        let by_replica = replicas.iter().map(|name| (name.clone(), Mutex::default())).collect();
+        Self { run: rand::random(), by_replica }
+    }
+}
+
+impl Replicas {
+    /// Has as many replicas as the settings require save our [copied rows](copied) as they are now,
+    /// and the appointments and key documents of a room. Otherwise it refuses with a retry hint.
+    pub async fn save_records(&self, room_id: Option<&RoomId>) -> Result<usize, JobError> {
+        let body = serde_json::to_vec(&Changed { room_id: room_id.cloned() });
+        self.place_request(CHANGED_PATH, body.map_err(JobError::internal)?.into()).await
+    }
+}
+
+/// Tells a replica of every change, also of those that no acknowledgement waits for.
+pub(super) async fn keep_telling(replicas: Replicas, replica: ServerName) {
+    let mut changes = replicas.0.context.records.0.rows_to_copy();
+    let mut backoff = Backoff::new(&Timers::DEFAULT.retry);
+    // Our last run may have ended before it had told of a change.
+    changes.mark_changed();
+    while changes.changed().await.is_ok() {
+        let request = || replicas.0.client.post(&replica, CHANGED_PATH).json(&Changed::default());
+        while request().send().await.is_err() {
+            let pause = backoff.fail(&mut rand::rng());
+            tokio::time::sleep(pause).await;
+        }
+        backoff.reset();
+    }
+}
+
+/// Takes all rows and key documents that a replica has. They are durable when this returns.
+pub(super) async fn take_all(replicas: &Replicas, replica: &ServerName) -> Result<(), ClientError> {
+    let taking = async {
+        let mut after = String::new();
+        while let Some(last) = take_keys(replicas, replica, &KeyQuery::After(after)).await? {
+            after = last;
+        }
+        take_rows(replicas, replica, false).await
+    };
+    or_nothing_if_older(taking.await)
+}
+
+/// A replica of an earlier version has none of these endpoints, and keeps none of our rows.
+fn or_nothing_if_older(outcome: Result<(), ClientError>) -> Result<(), ClientError> {
+    match outcome {
+        Err(ClientError::Refused(error)) if error.status == 404 => Ok(()),
+        outcome => outcome,
+    }
+}
+
+/// Takes a replica's documents for the keys that have signed these events, given as JSON.
+pub(super) async fn take_keys_of_signers(
+    replicas: &Replicas,
+    replica: &ServerName,
+    events: &[Bytes],
+) -> Result<(), ClientError> {
+    let mut signers = Vec::from_iter(events.iter().flat_map(|it| crate::keys::signers_in(it)));
+    signers.sort_unstable();
+    signers.dedup();
+    or_nothing_if_older(take_keys(replicas, replica, &KeyQuery::Of(signers)).await.map(drop))
+}
+
+/// Returns the last server of which there was a document.
+async fn take_keys(
+    replicas: &Replicas,
+    replica: &ServerName,
+    query: &KeyQuery,
+) -> Result<Option<String>, ClientError> {
+    let (context, mut last) = (&replicas.0.context, None);
+    if !context.settings.federation.borrow_keys {
+        return Ok(None);
+    }
+    for (name, json) in ask::<Vec<(String, String)>>(replicas, replica, KEYS_PATH, query).await? {
+        if let Some(document) = KeyDocument::parse(&json) {
+            last = Some(document.server().to_owned());
+            context.keys.keyring().adopt(&name, document);
+        }
+        tokio::task::coop::consume_budget().await;
+    }
+    context.records.run(|_| Ok(())).await?;
+    Ok(last)
+}
+
+async fn take_rows(
+    replicas: &Replicas,
+    replica: &ServerName,
+    only_changes: bool,
+) -> Result<(), ClientError> {
+    let Some(taken) = replicas.0.taken.by_replica.get(replica) else { return Ok(()) };
+    let mut taken = taken.lock().await;
+    let mut query = RowQuery { after: String::new(), taken: taken.filter(|_| only_changes) };
+    let mut at_first_page = None;
+    loop {
+        let RowPage { rows, progress } = ask(replicas, replica, ROWS_PATH, &query).await?;
+        if at_first_page.get_or_insert(progress).run != progress.run {
+            return Err(ClientError::BadResponse("it has restarted meanwhile".into()));
+        }
+        let Some(last) = rows.last() else { break };
+        query.after = base64::encode(last.name());
+        let is_full = rows.iter().map(Row::bytes).sum::<usize>() >= PAGE_BYTES;
+        // A row that is stored must also take effect, even if whoever asked has hung up.
+        let merging = tokio::spawn(merge(replicas.clone(), replica.clone(), rows));
+        merging.await.map_err(JobError::internal)??;
+        if !is_full {
+            break;
+        }
+    }
+    *taken = at_first_page;
+    Ok(())
+}
+
+async fn merge(replicas: Replicas, from: ServerName, rows: Vec<Row>) -> Result<(), JobError> {
+    let own_name = replicas.0.context.settings.name.clone();
+    let merge = move |records: &mut Database| {
+        let mut returned = Vec::new();
+        for row in rows {
+            let owner = row.owner.clone().unwrap_or_else(|| from.to_string());
+            let row = Row { owner: Some(owner).filter(|it| *it != *own_name), ..row };
+            if copied::merge(records, &row)? && row.owner.is_none() {
+                returned.push(row);
+            }
+        }
+        Ok(returned)
+    };
+    for row in replicas.0.context.records.run(merge).await? {
+        replicas.host().restore_row(row).await?;
+    }
+    Ok(())
+}
+
+async fn ask<T: DeserializeOwned>(
+    replicas: &Replicas,
+    replica: &ServerName,
+    path: &str,
+    query: &impl Serialize,
+) -> Result<T, ClientError> {
+    let request = replicas.0.client.post(replica, path.to_owned()).json(query);
+    request.max_response_bytes(MAX_PAGE_BYTES).send().await?.json().await
+}
+
+pub(super) fn routes() -> Router<Replicas> {
+    Router::new()
+        .route(ROWS_PATH, post(serve_rows))
+        .route(KEYS_PATH, post(serve_keys))
+        .route(CHANGED_PATH, post(take_changes))
+}
+
+/// A server that is not our replica is told that there is nothing.
+async fn serve_rows(
+    State(replicas): State<Replicas>,
+    request: Signed,
+) -> Result<Json<RowPage>, MatrixError> {
+    let (RowQuery { after, taken }, run) = (request.json()?, replicas.0.taken.run);
+    if !replicas.0.context.is_replica(&request.origin) {
+        return Ok(Json(RowPage { rows: Vec::new(), progress: Progress { run: 0, version: 0 } }));
+    }
+    let after = base64::decode(&after).ok_or(MatrixError::invalid_param("`after` is no base64"))?;
+    let since = taken.filter(|it| it.run == run).map(|it| it.version);
+    let list = move |records: &mut Database| {
+        let progress = Progress { run, version: copied::last_version(records)? };
+        Ok(RowPage { rows: copied::list(records, &after, since, PAGE_BYTES)?, progress })
+    };
+    Ok(Json(replicas.0.context.records.run(list).await?))
+}
+
+async fn serve_keys(
+    State(replicas): State<Replicas>,
+    request: Signed,
+) -> Result<Json<Vec<(String, String)>>, MatrixError> {
+    let keyring = &replicas.0.keyring;
+    Ok(Json(match request.json()? {
+        _ if !replicas.0.context.is_replica(&request.origin) => Vec::new(),
+        KeyQuery::After(server) => keyring.saved_documents(&server, PAGE_BYTES),
+        KeyQuery::Of(servers) => {
+            servers.iter().flat_map(|it| keyring.saved_documents_of(it)).collect()
+        }
+    }))
+}
+
+/// Succeeds once all that the sender had changed before it asked is durable here.
+async fn take_changes(
+    State(replicas): State<Replicas>,
+    request: Signed,
+) -> Result<&'static str, MatrixError> {
+    if !replicas.0.context.is_replica(&request.origin) {
+        return Err(super::not_listed());
+    }
+    let Changed { room_id } = request.json()?;
+    take_rows(&replicas, &request.origin, true).await.map_err(errors::unavailable)?;
+    // A room that is not held yet takes its documents before it takes its events.
+    if let Some(room) = room_id.and_then(|room_id| replicas.0.rooms.get(&room_id)) {
+        room.keys().take_kept_from(&request.origin).await.map_err(errors::unavailable)?;
+        room.run_admitted(Priority::Live, |_| Ok(())).await?;
+    }
+    Ok("{}")
+}

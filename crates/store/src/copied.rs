@@ -1,0 +1,319 @@
+//! The rows of `server.db` that cannot be had again, and that the replicas therefore keep too.
+//!
+//! Only a row's own server changes it, and gives it a higher version each time. So wherever two
+//! copies meet the higher version wins, and a deleted row is remembered for a while.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::time::SystemTime;
+
+use serde::{Deserialize, Serialize};
+
+use crate::Database;
+
+/// The appointments of notaries that this server has made, as keys without values.
+pub const APPOINTMENTS: &str = "appointments";
+/// The keys that the operator has approved: each decision as JSON, under its hash.
+pub const APPROVALS: &str = "approvals";
+/// What each fraud proof shows, by the server that it convicts.
+pub const CONVICTIONS: &str = "convictions";
+/// The rooms that the operator has deleted, by room ID.
+pub const DELETED_ROOMS: &str = "deleted rooms";
+/// Fraud proofs, by the server that they convict.
+pub const FRAUD_PROOFS: &str = "fraud";
+/// The open invites of this server's users.
+pub const INVITES: &str = "invites";
+/// All those tables.
+pub const TABLES: [&str; 6] =
+    [APPOINTMENTS, APPROVALS, CONVICTIONS, DELETED_ROOMS, FRAUD_PROOFS, INVITES];
+
+/// The [`Stamp`] of each of our own rows, under its [name](Row::name).
+const VERSIONS_TABLE: &str = "row versions";
+/// The rows that we keep for the replicas, each a stamp and a value.
+const REPLICAS_TABLE: &str = "rows of replicas";
+const COUNTERS_TABLE: &str = "row counters";
+const LAST_VERSION: &[u8] = b"last version";
+const DELETIONS: &[u8] = b"deletions";
+/// Strangers can make and withdraw invites without end. So only this many deletions of one
+/// server's table are remembered, and the older ones are forgotten at every 256th.
+const MAX_REMEMBERED_DELETIONS: usize = 4096;
+const DELETIONS_BETWEEN_PRUNINGS: u64 = 256;
+
+/// One row, as replicas hand it to each other.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Row {
+    /// The server whose row it is, unless that is this one.
+    pub owner: Option<String>,
+    /// One of the [`TABLES`].
+    pub table: String,
+    /// Its key there.
+    #[serde(with = "as_base64")]
+    pub key: Vec<u8>,
+    /// Mostly the time of its last change, so that a server with an empty disk counts on.
+    pub version: u64,
+    /// Whether that change deleted it.
+    pub is_deleted: bool,
+    /// Its value.
+    #[serde(with = "as_base64")]
+    pub value: Vec<u8>,
+}
+
+/// Stores one of our own rows.
+pub fn put(records: &mut Database, table: &str, key: &[u8], value: &[u8]) -> io::Result<()> {
+    if records.get(table, key)?.as_deref() == Some(value) {
+        return Ok(());
+    }
+    let row = Row { version: next_version(records)?, value: value.into(), ..Row::own(table, key) };
+    row.store(records)
+}
+
+/// Deletes one of our own rows, also from the replicas if only they have it.
+pub fn delete(records: &mut Database, table: &str, key: &[u8]) -> io::Result<()> {
+    Row { version: next_version(records)?, is_deleted: true, ..Row::own(table, key) }.store(records)
+}
+
+/// Takes a row from a replica, and says whether it was newer than ours.
+pub fn merge(records: &mut Database, row: &Row) -> io::Result<bool> {
+    let held = records.get(row.stamp_table(), &row.name())?;
+    let held = held.as_deref().and_then(Stamp::read).map(|(stamp, _)| stamp.version);
+    let is_known_table = row.owner.is_some() || TABLES.contains(&&*row.table);
+    if held >= Some(row.version) || !is_known_table {
+        return Ok(false);
+    }
+    if row.owner.is_none() && row.version > last_version(records)? {
+        set_counter(records, LAST_VERSION, row.version)?;
+    }
+    row.store(records).map(|()| true)
+}
+
+/// The highest version that one of our own rows has had.
+pub fn last_version(records: &mut Database) -> io::Result<u64> {
+    counter(records, LAST_VERSION)
+}
+
+/// The rows whose names come after `after`, in that order, until they have `enough_bytes`. With
+/// `own_since`, only those of our own that have changed since that version.
+pub fn list(
+    records: &mut Database,
+    after: &[u8],
+    own_since: Option<u64>,
+    enough_bytes: usize,
+) -> io::Result<Vec<Row>> {
+    let mut stamped = stamped_rows(records, VERSIONS_TABLE)?;
+    if own_since.is_none() {
+        stamped.extend(stamped_rows(records, REPLICAS_TABLE)?);
+    }
+    stamped.retain(|row| Some(row.version) > own_since && *row.name() > *after);
+    let (mut rows, mut bytes) = (Vec::new(), 0);
+    for row in stamped {
+        let value = match row.owner {
+            None => records.get(&row.table, &row.key)?,
+            Some(_) => {
+                records.get(REPLICAS_TABLE, &row.name())?.map(|it| it[Stamp::BYTES..].into())
+            }
+        };
+        let row = Row { value: value.unwrap_or_default(), ..row };
+        bytes += row.bytes();
+        rows.push(row);
+        if bytes >= enough_bytes {
+            break;
+        }
+    }
+    Ok(rows)
+}
+
+/// Gives the rows of an older version of this program their first version. A row that damage has
+/// taken loses its version, so that a replica's copy is taken again.
+pub(crate) fn reconcile(records: &mut Database) -> io::Result<()> {
+    for row in stamped_rows(records, VERSIONS_TABLE)? {
+        if row.is_deleted == records.get(&row.table, &row.key)?.is_some() {
+            records.delete(VERSIONS_TABLE, &row.name())?;
+        }
+    }
+    for table in TABLES {
+        let mut names = Vec::new();
+        records.each(table, |key, _| names.push(Row::own(table, key).name()))?;
+        for name in names {
+            if records.get(VERSIONS_TABLE, &name)?.is_none() {
+                records.put(VERSIONS_TABLE, &name, &Stamp::default().to_bytes())?;
+            }
+        }
+    }
+    Ok(())
+}
+
+impl Row {
+    /// The owner, the table and the key, with a zero byte between them. Our own rows come first.
+    pub fn name(&self) -> Vec<u8> {
+        [self.owner.as_deref().unwrap_or_default().as_bytes(), self.table.as_bytes(), &self.key]
+            .join(&0)
+    }
+
+    /// How much it counts towards a full [list].
+    pub fn bytes(&self) -> usize {
+        self.name().len() + self.value.len()
+    }
+
+    fn own(table: &str, key: &[u8]) -> Self {
+        let (table, key) = (table.into(), key.into());
+        Self { owner: None, table, key, version: 0, is_deleted: false, value: Vec::new() }
+    }
+
+    fn without_value(name: &[u8], Stamp { version, is_deleted }: Stamp) -> Option<Self> {
+        let mut parts = name.splitn(3, |byte| *byte == 0);
+        let (owner, table) = (str::from_utf8(parts.next()?).ok()?, parts.next()?);
+        let owner = (!owner.is_empty()).then(|| owner.into());
+        Some(Self {
+            owner,
+            version,
+            is_deleted,
+            ..Self::own(str::from_utf8(table).ok()?, parts.next()?)
+        })
+    }
+
+    fn stamp_table(&self) -> &'static str {
+        if self.owner.is_none() { VERSIONS_TABLE } else { REPLICAS_TABLE }
+    }
+
+    fn store(&self, records: &mut Database) -> io::Result<()> {
+        let mut stamp = Stamp { version: self.version, is_deleted: self.is_deleted }.to_bytes();
+        match self.owner {
+            Some(_) => stamp.extend(&self.value),
+            None if self.is_deleted => records.delete(&self.table, &self.key)?,
+            None => records.put(&self.table, &self.key, &self.value)?,
+        }
+        records.put(self.stamp_table(), &self.name(), &stamp)?;
+        if self.is_deleted { count_deletion(records) } else { Ok(()) }
+    }
+}
+
+/// `version[8] is_deleted[1]`, little-endian.
+#[derive(Clone, Copy, Default)]
+struct Stamp {
+    version: u64,
+    is_deleted: bool,
+}
+
+impl Stamp {
+    const BYTES: usize = 9;
+
+    fn read(bytes: &[u8]) -> Option<(Self, &[u8])> {
+        let (version, rest) = bytes.split_first_chunk()?;
+        let (is_deleted, rest) = rest.split_first()?;
+        Some((Self { version: u64::from_le_bytes(*version), is_deleted: *is_deleted == 1 }, rest))
+    }
+
+    fn to_bytes(self) -> Vec<u8> {
+        [&self.version.to_le_bytes()[..], &[self.is_deleted.into()]].concat()
+    }
+}
+
+fn stamped_rows(records: &mut Database, table: &str) -> io::Result<Vec<Row>> {
+    let mut rows = Vec::new();
+    records.each(table, |name, stored| {
+        rows.extend(Stamp::read(stored).and_then(|(stamp, _)| Row::without_value(name, stamp)));
+    })?;
+    Ok(rows)
+}
+
+fn next_version(records: &mut Database) -> io::Result<u64> {
+    let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+    let version = now_ms.max(last_version(records)? + 1);
+    records.has_rows_to_copy = true;
+    set_counter(records, LAST_VERSION, version).map(|()| version)
+}
+
+fn count_deletion(records: &mut Database) -> io::Result<()> {
+    let deletions = counter(records, DELETIONS)? + 1;
+    set_counter(records, DELETIONS, deletions)?;
+    if !deletions.is_multiple_of(DELETIONS_BETWEEN_PRUNINGS) {
+        return Ok(());
+    }
+    let mut deleted = stamped_rows(records, VERSIONS_TABLE)?;
+    deleted.extend(stamped_rows(records, REPLICAS_TABLE)?);
+    deleted.retain(|row| row.is_deleted);
+    deleted.sort_by_key(|row| std::cmp::Reverse(row.version));
+    let mut counts = BTreeMap::<_, usize>::new();
+    for row in &deleted {
+        let newer = counts.entry((&row.owner, &row.table)).or_default();
+        *newer += 1;
+        if *newer > MAX_REMEMBERED_DELETIONS {
+            records.delete(row.stamp_table(), &row.name())?;
+        }
+    }
+    Ok(())
+}
+
+fn counter(records: &mut Database, key: &[u8]) -> io::Result<u64> {
+    let stored = records.get(COUNTERS_TABLE, key)?;
+    Ok(stored.and_then(|it| it.try_into().ok()).map_or(0, u64::from_le_bytes))
+}
+
+fn set_counter(records: &mut Database, key: &[u8], value: u64) -> io::Result<()> {
+    records.put(COUNTERS_TABLE, key, &value.to_le_bytes())
+}
+
+mod as_base64 {
+    use roomstate_event::base64;
+    use serde::de::Error;
+    use serde::{Deserialize, Deserializer, Serializer};
+
+    pub fn serialize<S: Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_str(&base64::encode(bytes))
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<u8>, D::Error> {
+        base64::decode(&String::deserialize(deserializer)?)
+            .ok_or_else(|| Error::custom("not base64"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn databases() -> (tempfile::TempDir, [Database; 2]) {
+        let folder = tempfile::tempdir().unwrap();
+        let open = |name| Database::open(&folder.path().join(name)).unwrap();
+        let both = ["a", "b"].map(open);
+        (folder, both)
+    }
+
+    fn all(records: &mut Database) -> Vec<Row> {
+        list(records, b"", None, usize::MAX).unwrap()
+    }
+
+    #[test]
+    fn the_last_change_wins_in_whichever_order_the_copies_come_back() {
+        let (_folder, [mut own, mut empty]) = databases();
+        put(&mut own, INVITES, b"key", b"value").unwrap();
+        let earlier = all(&mut own);
+        delete(&mut own, INVITES, b"key").unwrap();
+        assert!(merge(&mut empty, &all(&mut own)[0]).unwrap());
+        assert!(!merge(&mut empty, &earlier[0]).unwrap());
+        assert_eq!(empty.get(INVITES, b"key").unwrap(), None);
+        put(&mut empty, INVITES, b"key", b"again").unwrap();
+        assert!(merge(&mut own, &all(&mut empty)[0]).unwrap());
+        assert_eq!(own.get(INVITES, b"key").unwrap().unwrap(), b"again");
+    }
+
+    #[test]
+    fn a_row_without_a_version_is_copied_and_a_lost_row_is_no_deletion() {
+        let (_folder, [mut own, _]) = databases();
+        own.put(INVITES, b"old", b"value").unwrap();
+        reconcile(&mut own).unwrap();
+        let [copy] = &all(&mut own)[..] else { panic!() };
+        own.delete(INVITES, b"old").unwrap();
+        reconcile(&mut own).unwrap();
+        assert_eq!(all(&mut own), []);
+        assert!(merge(&mut own, copy).unwrap());
+        assert_eq!(own.get(INVITES, b"old").unwrap().unwrap(), b"value");
+    }
+
+    #[test]
+    fn only_so_many_deletions_are_remembered() {
+        let (_folder, [mut own, _]) = databases();
+        (0..5120_u32).for_each(|it| delete(&mut own, INVITES, &it.to_be_bytes()).unwrap());
+        assert_eq!(all(&mut own).len(), MAX_REMEMBERED_DELETIONS);
+    }
+}
