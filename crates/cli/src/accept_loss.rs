@@ -15,7 +15,8 @@ use crate::output::{Printable, Printer};
 const EXAMPLES: &str = "\
 `roomstate status` lists the known losses. If the server has caught up since, accepting one only
 takes it off that list. Otherwise it ends the server's wait, and events that it had acknowledged may
-be gone for good unless they are posted again.
+be gone for good unless they are posted again. A room's file in `damaged/` is then deleted as soon as
+that room has obeyed a redaction.
 
 Examples:
   roomstate accept-loss

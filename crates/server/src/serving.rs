@@ -9,7 +9,9 @@ use roomstate_federation::{Identity, Listener, Proxies};
 use roomstate_node::intake::keep_evicting;
 use roomstate_node::join::resident::Resident;
 use roomstate_node::key_exchange::{complete_documents, prepare_for_join};
-use roomstate_node::rooms::{keep_resuming, keep_scrubbing, keep_warming_up};
+use roomstate_node::rooms::{
+    keep_removing_damaged_copies, keep_resuming, keep_scrubbing, keep_warming_up,
+};
 use roomstate_node::{Priority, RoomHandle, Settings};
 use roomstate_protocol::budget::NAMES_PER_ADDRESS;
 
@@ -140,6 +142,8 @@ fn start_tasks(server: &Arc<Server>) {
     server.matrix.start();
     let records = server.records().clone();
     rooms.for_each_room(move |room| keep_scrubbing(room, records.clone()));
+    let context = rooms.context().clone();
+    rooms.for_each_room(move |room| keep_removing_damaged_copies(room, context.clone()));
 }
 
 /// Reads rooms from disk, which any job does. A thousand rooms must not be a thousand threads.

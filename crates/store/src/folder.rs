@@ -104,6 +104,14 @@ impl Folder {
         self.0.join("damaged").join(file.file_name().unwrap_or_default())
     }
 
+    /// The copies that are kept of a database and of its write-ahead log.
+    pub(crate) fn damaged_copies_of(&self, file: &Path) -> Vec<PathBuf> {
+        let name = file.file_name().unwrap_or_default().as_encoded_bytes();
+        let all = fs::read_dir(self.0.join("damaged")).into_iter().flatten().flatten();
+        let copies = all.filter(|it| it.file_name().as_encoded_bytes().starts_with(name));
+        copies.map(|it| it.path()).collect()
+    }
+
     /// Keeps a damaged file for the operator, before it is replaced. Only its latest version is
     /// kept, so that a failing disk does not also fill up.
     pub fn keep_damaged(&self, file: &Path) -> io::Result<()> {

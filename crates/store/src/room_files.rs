@@ -134,6 +134,27 @@ impl RoomFiles {
         self.add(create)
     }
 
+    /// Removes the damaged copies of a room's file, or without a room those of `server.db`, unless a
+    /// loss of that file has yet to be accepted. Nothing can erase single events in those.
+    pub fn remove_accepted_copies(&self, room_id: Option<&RoomId>) -> io::Result<()> {
+        if self.losses.all().iter().any(|loss| loss.room_id.as_ref() == room_id) {
+            return Ok(());
+        }
+        let file =
+            room_id.map_or_else(|| self.folder.server_file(), |it| self.folder.room_file(it));
+        for copy in self.folder.damaged_copies_of(&file) {
+            tracing::info!(file = %copy.display(), "removing a damaged file that may have redacted content");
+            remove_if_there(&copy)?;
+            sync_folder_of(&copy)?;
+        }
+        Ok(())
+    }
+
+    /// Whether a damaged copy of a room's file is kept.
+    pub fn has_damaged_copy(&self, room_id: &RoomId) -> bool {
+        !self.folder.damaged_copies_of(&self.folder.room_file(room_id)).is_empty()
+    }
+
     fn remove_files(&self, room_id: &RoomId) -> io::Result<()> {
         let file = self.folder.room_file(room_id);
         remove_database(&file)?;

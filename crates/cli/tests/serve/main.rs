@@ -46,6 +46,7 @@ mod relaying;
 mod replicating;
 mod retrying;
 mod rogue;
+mod routes;
 mod saving;
 mod scene;
 mod sending;

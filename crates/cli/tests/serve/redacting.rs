@@ -322,3 +322,24 @@ fn an_older_file_under_a_newer_write_ahead_log_brings_no_content_back() {
     eventually(|| node.get(&path).status == 200 || has_lost());
     assert!(has_lost() || !has_secret(&node.get(&path).bytes));
 }
+
+#[test]
+fn a_damaged_file_goes_once_its_loss_is_accepted_and_a_redaction_is_obeyed() {
+    let (mut scene, mut node) = (Scene::new(RoomVersion::V12), node());
+    let target = scene.say(CAROL, SECRET);
+    scene.say(CAROL, "a bit flips here");
+    node.save(&scene.events);
+    node.signal("TERM");
+    node.exit_status();
+    let mut bytes = fs::read(node.room_file()).unwrap();
+    let place = bytes.windows(9).position(|it| it == b"bit flips").unwrap();
+    bytes[place] ^= 1;
+    fs::write(node.room_file(), bytes).unwrap();
+    node.start();
+    eventually(|| node.get("/ready").json["losses"][0]["cause"] == "damaged");
+    node.post("/_roomstate/v1/losses/accept", "");
+    node.wait_until_ready();
+    assert!(!paths_in(&node.path("data/damaged")).is_empty());
+    node.save(&[scene.redact_after(&target, CAROL, &target)]);
+    eventually(|| !disk_has_secret(&node));
+}

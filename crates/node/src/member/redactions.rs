@@ -76,6 +76,8 @@ pub(super) async fn keep_scrubbing(member: Member) {
         if !member.services.context.records.run(Database::scrub).await.unwrap_or(true) {
             member.erased.notify_one();
         }
+        let files = member.services.context.room_files.clone();
+        let _ = crate::blocking::spawn(move || files.remove_accepted_copies(None)).await;
     }
 }
 

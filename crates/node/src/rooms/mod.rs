@@ -46,7 +46,7 @@ pub use self::present::{Access, Draft, Joiner, Present, StateReset, UndoneEntry}
 
 pub(crate) use self::redactions::{creators, reach_under};
 pub use self::resuming::keep_resuming;
-pub use self::scrubbing::keep_scrubbing;
+pub use self::scrubbing::{keep_removing_damaged_copies, keep_scrubbing};
 pub use self::standing::{Standing, Summary};
 pub use self::warming::keep_warming_up;
 use crate::JobError;

@@ -1,9 +1,11 @@
 //! Removes what was redacted from a room's file.
 
+use std::sync::Arc;
+
 use roomstate_protocol::Timers;
 use roomstate_store::Database;
 
-use super::{Priority, RoomHandle};
+use super::{Context, LiveRoom, Priority, RoomHandle};
 use crate::Records;
 
 /// Gets erased content out of a room's write-ahead log and file. `server.db` is covered too,
@@ -16,5 +18,28 @@ pub async fn keep_scrubbing(room: RoomHandle, records: Records) {
         if records.run(Database::scrub).await.unwrap_or(false) {
             let _ = room.run_admitted(Priority::Live, |room| Ok(room.log_mut().scrub()?)).await;
         }
+    }
+}
+
+/// Removes the damaged copies of a room's file, once their loss is accepted and the room has obeyed a
+/// redaction. Until then they may hold the only copy of an event.
+pub async fn keep_removing_damaged_copies(room: RoomHandle, context: Arc<Context>) {
+    let (mut summary, mut losses) = (room.watch(), context.losses.watch());
+    // A repair keeps the copy before it names the loss, so this must be a job of the room.
+    let remove = |room: &mut LiveRoom| {
+        let files = &room.context.room_files;
+        if room.has_obeyed_redaction() {
+            files.remove_accepted_copies(Some(room.room_id()))?;
+        }
+        Ok(files.has_damaged_copy(room.room_id()))
+    };
+    while summary.wait_for(|summary| summary.loaded).await.is_ok() {
+        losses.mark_unchanged();
+        let has_copy = room.run_admitted(Priority::Bulk, remove).await.unwrap_or(true);
+        tokio::select! {
+            _ = losses.changed() => {}
+            _ = summary.changed(), if has_copy => {}
+        }
+        tokio::time::sleep(Timers::DEFAULT.scrub_delay).await;
     }
 }

@@ -122,6 +122,11 @@ impl<L: Log> Room<L> {
         self.dag.is_within_reach(&self.id_at(position), origin)
     }
 
+    /// Whether any redaction has been obeyed, whether or not its target is here.
+    pub fn has_obeyed_redaction(&self) -> bool {
+        !self.dag.redactions.obeyed.is_empty()
+    }
+
     /// How many events have had their content erased since the room was opened. Copies of events
     /// that are kept outside the room are stale once this has changed.
     pub fn erasures(&self) -> u64 {
