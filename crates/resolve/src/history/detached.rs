@@ -1,12 +1,15 @@
 //! Working out a large merge, or listing a whole state, on another thread, so that the history stays free meanwhile.
 
-use roomstate_event::EventId;
+use std::cmp::Reverse;
+
+use roomstate_event::{EventId, MAX_PREV_EVENTS};
 use roomstate_rules::{Key, Names};
 use smallvec::SmallVec;
 
 use super::arrays::Arrays;
 use super::reuse::{Kept, Reuse};
 use super::{History, Snapshot, StateId};
+use crate::merge::{closest_parent, entries_in_turn};
 use crate::{Event, World, apply};
 
 /// What making one parent's state ready to read costs, in differing entries.
@@ -15,6 +18,8 @@ const WORK_PER_PARENT: usize = 32;
 const DEARER_SHIFT: usize = 2;
 /// How far back among the states that a state was made from to look for one that is ready to read.
 const LINEAGE: usize = 4096;
+/// How far back among those to look for the place where a branch left the others.
+const SHORT_BRANCH: usize = 64;
 
 /// A resolution that has yet to be worked out.
 #[derive(Debug)]
@@ -121,6 +126,25 @@ impl History {
         }
     }
 
+    /// Resolves more states than an event can merge. They may be spread over the room's whole past, so
+    /// it goes from each to the one that branched off next before it, and lets go of those behind.
+    fn merge_many(&mut self, states: &[StateId]) -> Snapshot {
+        let mut states = states.to_vec();
+        states.sort_by_cached_key(|&it| Reverse((self.lineage(it).take(SHORT_BRANCH).last(), it)));
+        (self.is_streamed, self.live_limit) = (true, 0);
+        let mut largest = (0, states[0]);
+        let Ok(entries) = entries_in_turn(self, states.len(), |history, at| {
+            history.tidy();
+            let pair = [states[at - 1], states[at]].map(|state| history.snapshot(state));
+            largest = largest.max((pair[1].entries(), pair[1].id()));
+            pair
+        });
+        let bases = [states[0], largest.1].map(|state| self.snapshot(state));
+        let Ok(base) = closest_parent(self, &bases, &entries);
+        let Ok(resolved) = apply(self, base, entries);
+        resolved
+    }
+
     /// Remembers a resolution that was [detached](Self::detach) from this very history.
     pub fn adopt(&mut self, resolution: Resolution) {
         let Resolution { parents, base, changes, mut kept, resolved: its_name } = resolution;
@@ -158,7 +182,10 @@ impl Detached {
     pub fn resolve(self) -> Resolution {
         let Self { mut history, parents } = self;
         let newest_shared = history.states.newest();
-        let resolved = history.resolution_of(&parents);
+        let resolved = match parents.len() > MAX_PREV_EVENTS {
+            true => history.merge_many(&parents),
+            false => history.resolution_of(&parents),
+        };
         let base = history.lineage(resolved.id()).find(|state| *state <= newest_shared);
         let base = history.snapshot(base.unwrap_or_default());
         let mut changes = Vec::new();

@@ -47,6 +47,8 @@ use crate::{Edges, Event, Outcome, Verdict, World, step};
 const RECENT_STATES: RangeInclusive<usize> = 128..=1024;
 /// How many of the newest heads keep their states ready, however long ago those were used.
 const PINNED_HEADS: usize = 8192;
+/// A state that lacks so many of the present's entries may take megabytes of its own.
+const FAR_ENTRIES: u64 = 32_768;
 
 /// A room's resolved events, ancestors first.
 #[derive(Debug)]
@@ -62,6 +64,8 @@ pub struct History {
     /// How many states may be ready to read before some are forgotten.
     live_limit: usize,
     is_streamed: bool,
+    /// The entries of the state that the owner builds on, once it has named one.
+    present_entries: Option<u64>,
     conflicts_met: u64,
 }
 
@@ -119,6 +123,7 @@ impl History {
             reuse: Some(Reuse::default()),
             live_limit: 2 * RECENT_STATES.start(),
             is_streamed: false,
+            present_entries: None,
             conflicts_met: 0,
         }
     }
@@ -260,7 +265,19 @@ impl History {
     fn pinned_states(&self) -> HashSet<StateId> {
         let heads = self.events.heads().iter().rev().take(PINNED_HEADS);
         let heads = heads.flat_map(|&head| [self.before(head), self.after(head)]);
+        let heads = heads.filter(|&state| !self.is_far_from_present(state));
         heads.chain(self.reuse.iter().flat_map(Reuse::states)).collect()
+    }
+
+    /// Says how many entries the state has that new events build on. Anybody can leave heads on states
+    /// that are far from it, and those are then not kept ready to read.
+    pub fn set_present(&mut self, entries: u64) {
+        self.present_entries = Some(entries);
+    }
+
+    fn is_far_from_present(&self, state: StateId) -> bool {
+        let sizes = self.live_entries(state).zip(self.present_entries);
+        sizes.is_some_and(|(entries, present)| entries + FAR_ENTRIES < present)
     }
 
     fn collect(&mut self) {

@@ -1,8 +1,9 @@
 //! Making an old state ready to read again.
 
-use hashbrown::HashMap;
+use hashbrown::{HashMap, HashSet};
 use roomstate_rules::Key;
 
+use super::reuse::Reuse;
 use super::states::Route;
 use super::{History, Snapshot, StateId};
 use crate::Event;
@@ -12,6 +13,11 @@ use crate::closure::recount;
 const SWEPT_FOR_EACH_CHANGE: usize = 16;
 /// Finding the nearest state that is ready to read costs about as much as following so many changes.
 const CHANGES_PER_ROUTE: usize = 32;
+/// A state that is so many changes from all others takes much memory of its own.
+const MANY_CHANGES: usize = 1024;
+/// How many states that are far from the present stay ready to read when another is recalled. One
+/// event can merge nearly as many.
+const FAR_STATES: usize = 24;
 
 impl History {
     /// Makes a state ready to read. That costs its distance from the nearest one that is, and at
@@ -22,7 +28,11 @@ impl History {
         }
         let route = self.states.route(state);
         let changes = route.undo.iter().chain(&route.redo).map(|&at| self.states.changes(at).len());
-        if changes.sum::<usize>() * SWEPT_FOR_EACH_CHANGE < self.len() {
+        let changes = changes.sum::<usize>();
+        if changes * SWEPT_FOR_EACH_CHANGE < self.len() {
+            if changes > MANY_CHANGES {
+                self.forget_far_states();
+            }
             self.follow(state, &route)
         } else {
             self.sweep(state, &route)
@@ -107,6 +117,15 @@ impl History {
     /// Lets go of all but a few of the old states that are ready to read.
     pub fn forget_old_states(&mut self) {
         self.states.forget_old(&self.pinned_states());
+        self.forget_far_states();
+    }
+
+    /// A state that was made a moment ago on an old one is as large as that.
+    fn forget_far_states(&mut self) {
+        let far = self.states.live().map(|it| it.id).filter(|&it| self.is_far_from_present(it));
+        let mut far: HashSet<_> = far.collect();
+        self.reuse.iter().flat_map(Reuse::states).for_each(|kept| _ = far.remove(&kept));
+        self.states.forget_among(FAR_STATES, |state| far.contains(state));
     }
 
     /// Keeps ready a state that may share little with any other. Other old states are dropped for

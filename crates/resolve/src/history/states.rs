@@ -233,9 +233,14 @@ impl States {
     pub fn forget_old(&mut self, pinned: &HashSet<StateId>) {
         let first_new = StateId(self.rows.len().saturating_sub(OLD_AFTER) as u32);
         let is_spare = |state: &StateId| *state < first_new && !pinned.contains(state);
+        self.forget_among(OLD_STATES, is_spare);
+    }
+
+    /// Forgets the snapshots of the spare states, but for the `kept` that were used last.
+    pub fn forget_among(&mut self, kept: usize, is_spare: impl Fn(&StateId) -> bool) {
         let spare = self.live.iter().filter(|(state, _)| is_spare(state));
         let mut uses: Vec<_> = spare.map(|(_, live)| live.last_used).collect();
-        let Some(surplus) = uses.len().checked_sub(OLD_STATES + 1) else { return };
+        let Some(surplus) = uses.len().checked_sub(kept + 1) else { return };
         let cutoff = *uses.select_nth_unstable(surplus).1;
         self.live.retain(|state, live| live.last_used > cutoff || !is_spare(state));
     }

@@ -56,6 +56,32 @@ fn asking_whether_a_merge_is_large_recalls_no_old_state() {
 }
 
 #[test]
+fn heads_on_old_parents_are_not_kept_in_memory_and_merge_alike_beside_the_room() {
+    let mut script = Script::new(RoomVersion::V11);
+    let joins = Vec::from_iter((0..40_000).map(|user| script.join(&format!("@{user}:b.test"))));
+    let mut heads = vec![script.head];
+    let present = script.fixture.room.state_after(&heads).unwrap();
+    script.fixture.room.set_present(present);
+    for number in 0..100 {
+        script.head = joins[number * 2473 % 7000];
+        let user = format!("@{}:b.test", number * 2473 % 7000);
+        heads.push(script.add(script.state(&user, MEMBER, &user, json!({"membership": "leave"}))));
+    }
+    let history = script.fixture.room.history();
+    history.forget_old_states();
+    let events = Vec::from_iter(heads.iter().map(|id| history.find(id).unwrap()));
+    assert!(events.iter().filter(|&&head| history.is_live(history.after(head))).count() < 30);
+
+    let mut plain = room_of(&script.fixture.pdus);
+    let room = &mut script.fixture.room;
+    let resolution = room.detach_merge(&heads).unwrap().resolve();
+    room.adopt_merge(resolution);
+    let (merged, expected) =
+        (room.state_after(&heads).unwrap(), plain.state_after(&heads).unwrap());
+    assert_eq!(room.state_hash(merged), plain.state_hash(expected));
+}
+
+#[test]
 fn small_partitions() {
     seeds(45).for_each(|seed| put_to_the_test(seed, &partition::room(seed, 40, 60)));
 }

@@ -34,7 +34,9 @@ impl<L: Log> Room<L> {
 
     /// Names the state that new events build on, so that no state near it counts as ancient.
     pub fn set_present(&mut self, state: StateId) {
-        self.dag.ancient.present = Some(self.entries(state));
+        let entries = self.entries(state);
+        self.dag.ancient.present = Some(entries);
+        self.dag.history.set_present(entries);
     }
 
     /// While this is on, an event whose last ancestor arrives is postponed too. One insertion then
