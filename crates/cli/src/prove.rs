@@ -7,7 +7,7 @@ use anyhow::{Context, Result};
 use roomstate_certificate::steps::Anchor;
 use roomstate_certificate::{At, Checkpoint, Claim, Kind, OriginNote};
 use roomstate_event::{Keys, SigningKey};
-use roomstate_room::Room;
+use roomstate_room::{Budget, Room};
 use roomstate_store::FileLog;
 use serde::Serialize;
 
@@ -114,6 +114,11 @@ impl Material {
     fn prove(self, room: &mut Room<FileLog>, at: &At, keys: &Keys, out: &Path) -> Result<usize> {
         match self {
             Self::Steps(kind, anchors, sender) => {
+                let links = anchors.iter().flat_map(|anchor| anchor.claim.links());
+                let since = Vec::from_iter(links.map(|link| link.id));
+                if kind == Kind::Checkpoint {
+                    room.check_budget(at, &since, Budget::UNLIMITED)?;
+                }
                 let certificate = room.prove_steps(kind, at, anchors, keys, &sender)?;
                 files::write(out, &certificate).map(|()| certificate.len())
             }

@@ -36,6 +36,10 @@ impl InviteKeys {
         InviteKeys { keys: keys.into() }
     }
 
+    pub(crate) fn only(key: [u8; 32]) -> InviteKeys {
+        InviteKeys { keys: [key].into() }
+    }
+
     pub(crate) fn count(&self) -> usize {
         self.keys.len()
     }

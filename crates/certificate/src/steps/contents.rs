@@ -68,6 +68,12 @@ impl Case {
         self.room.write(&mut out);
         self.transcript.write(&mut out);
         self.plan.write(&mut out);
+        if let Some(signers) = &self.transcript.signers {
+            out.list(signers, |out, (invite, key)| {
+                out.hash(invite.as_bytes());
+                out.hash(key);
+            });
+        }
         out.out
     }
 
@@ -80,7 +86,12 @@ impl Case {
         let input = &mut decoder(proof, Kind::Fraud)?;
         input.memory_left = memory_bytes;
         let room = RoomRef::read(input)?;
-        let (transcript, plan) = (Transcript::read(input, &room)?, Plan::read(input, &room)?);
+        let (mut transcript, plan) = (Transcript::read(input, &room)?, Plan::read(input, &room)?);
+        if !input.input.is_empty() {
+            let signers: Vec<_> = input.list(MAX_EVENTS, |it| Ok((it.id()?, it.hash()?.0)))?;
+            require(signers.is_sorted_by(|a, b| a.0 < b.0), "the invites are not in order")?;
+            transcript.signers = Some(signers.into_iter().collect());
+        }
         input.input.finish()?;
         Ok(Self { room, transcript, plan })
     }

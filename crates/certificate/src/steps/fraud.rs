@@ -9,7 +9,7 @@ use roomstate_event::{EventId, Keys, Pdu};
 use super::contents::{Case, within_limits};
 use super::partial::Partial;
 use super::transcript::{Recorder, Source, Transcript};
-use super::{Anchor, Plan, wrong_room};
+use super::{Anchor, MAX_INVITE_KEYS, Plan, wrong_room};
 use crate::invalid::require;
 use crate::{Claim, Conviction, Invalid, Kind, RoomRef, Signed, Statement, authorship};
 
@@ -39,8 +39,10 @@ pub fn prove_fraud(
         ancestor_path: accusation.ancestor_path,
         steps: accusation.step.iter().map(authorship::bare).collect(),
     };
-    let mut recorder = Recorder { source, transcript: Transcript::default() };
-    let (_, needed) = refute(room, &plan, &mut recorder)?;
+    let transcript = Transcript { signers: Some(Default::default()), ..Transcript::default() };
+    let mut recorder = Recorder { source, transcript };
+    let Refutation { needed, needs_signers, .. } = refute(room, &plan, &mut recorder, true)?;
+    recorder.transcript.signers.take_if(|_| !needs_signers);
     let case = Case { room: room.clone(), transcript: recorder.transcript, plan: needed };
     within_limits(case.to_bytes(), &case.transcript, &case.plan)
 }
@@ -82,10 +84,12 @@ pub fn check_fraud_within(
         statements.push(statement);
     }
     let server = accused.ok_or(Invalid::NoFraud)?.clone();
-    let (event, needed) = refute(&room, &plan, &mut transcript)?;
+    let names_signers = transcript.signers.is_some();
+    let Refutation { event, needed, needs_signers } =
+        refute(&room, &plan, &mut transcript, names_signers)?;
     transcript.check_all_read()?;
-    if (needed.ancestor_path.len(), needed.steps.len())
-        != (plan.ancestor_path.len(), plan.steps.len())
+    if (needed.ancestor_path.len(), needed.steps.len(), needs_signers)
+        != (plan.ancestor_path.len(), plan.steps.len(), names_signers)
     {
         return Err(Invalid::Surplus);
     }
@@ -98,15 +102,28 @@ pub fn room_of_fraud(proof: &[u8]) -> Result<RoomRef, Invalid> {
     Ok(RoomRef::read(&mut super::contents::decoder(proof, kind)?)?)
 }
 
-/// The event at which the plan meets a contradiction, and as much of the plan as that takes.
+/// Where a plan meets a contradiction.
+struct Refutation {
+    event: EventId,
+    /// As much of the plan as that takes.
+    needed: Plan,
+    /// Whether it would be too costly without the signers of its invites.
+    needs_signers: bool,
+}
+
 fn refute(
     room: &RoomRef,
     plan: &Plan,
     source: &mut dyn Source,
-) -> Result<(EventId, Plan), Invalid> {
+    names_signers: bool,
+) -> Result<Refutation, Invalid> {
     let mut needed = Plan { anchors: plan.anchors.clone(), ..Plan::default() };
-    match run(&mut Partial::new(room, source)?, plan, &mut needed) {
-        Err(Invalid::Contradiction(event)) => Ok((event, needed)),
+    let mut world = Partial::new(room, source)?;
+    world.unnamed_invites = names_signers.then_some(0);
+    match run(&mut world, plan, &mut needed) {
+        Err(Invalid::Contradiction(event)) => {
+            Ok(Refutation { event, needed, needs_signers: world.invite_keys > MAX_INVITE_KEYS })
+        }
         Err(other) => Err(other),
         Ok(()) => Err(Invalid::NoFraud),
     }

@@ -24,6 +24,11 @@ pub trait Source {
     /// All events in one closure that have the cited event in their auth chain, in order, if none
     /// of them is a room setting. The list only saves a walk, so it may always be left out.
     fn citers(&mut self, cited: Cited) -> Option<Vec<EventId>>;
+    /// The key that has signed a third-party invite's token. It only saves trying all that are
+    /// offered, so it may always be left out.
+    fn invite_signer(&mut self, _invite: &EventId) -> Option<[u8; 32]> {
+        None
+    }
 }
 
 /// A node of either trie.
@@ -50,6 +55,9 @@ pub struct Transcript {
     pub records: HashMap<EventId, Record>,
     /// Lists of [citers](Source::citers).
     pub citers: BTreeMap<Cited, Vec<EventId>>,
+    /// The [signers](Source::invite_signer) of invites. Only a fraud proof has this list, and only if
+    /// its offers have too many keys to try.
+    pub signers: Option<BTreeMap<EventId, [u8; 32]>>,
 }
 
 /// Notes what is read from a source that has everything.
@@ -79,7 +87,8 @@ pub(super) fn hash_of(node: &TrieNode) -> Hash {
 impl Transcript {
     pub(crate) fn check_all_read(&self) -> Result<(), Invalid> {
         let all_read = self.events.is_empty() && self.nodes.is_empty() && self.records.is_empty();
-        if all_read && self.citers.is_empty() { Ok(()) } else { Err(Invalid::Surplus) }
+        let all_used = self.citers.is_empty() && self.signers.iter().all(BTreeMap::is_empty);
+        if all_read && all_used { Ok(()) } else { Err(Invalid::Surplus) }
     }
 
     /// Events and records go by ID. Nodes go by height and then by hash, so that children come
@@ -122,6 +131,7 @@ impl Transcript {
             nodes: nodes.iter().copied().collect(),
             records: records.into_iter().map(|record| (record.id, record)).collect(),
             citers: read_citers(input)?,
+            signers: None,
         };
         let (mut heights, mut last) = (HashMap::with_capacity(nodes.len()), None);
         for (hash, node) in nodes {
@@ -233,6 +243,10 @@ impl Source for Transcript {
     fn citers(&mut self, cited: Cited) -> Option<Vec<EventId>> {
         self.citers.remove(&cited)
     }
+
+    fn invite_signer(&mut self, invite: &EventId) -> Option<[u8; 32]> {
+        self.signers.as_mut()?.remove(invite)
+    }
 }
 
 impl Source for Recorder<'_> {
@@ -251,5 +265,10 @@ impl Source for Recorder<'_> {
 
     fn citers(&mut self, cited: Cited) -> Option<Vec<EventId>> {
         Some(self.transcript.citers.entry(cited).or_insert(self.source.citers(cited)?).clone())
+    }
+
+    fn invite_signer(&mut self, invite: &EventId) -> Option<[u8; 32]> {
+        let signers = self.transcript.signers.as_mut()?;
+        Some(*signers.entry(*invite).or_insert(self.source.invite_signer(invite)?))
     }
 }

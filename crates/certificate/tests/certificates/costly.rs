@@ -12,6 +12,7 @@ use roomstate_certificate::{
 use roomstate_event::codec::Write;
 use roomstate_event::{EventId, Pdu, RoomVersion, Template};
 use roomstate_resolve::{ClosureLeaf, state_hash, state_path};
+use roomstate_room::{Budget, RoomError};
 use roomstate_testkit::tamper::Forgery;
 use roomstate_trie::{Path, Proof};
 use serde_json::json;
@@ -232,4 +233,13 @@ fn every_list_is_refused_by_its_length_alone() {
         with_count(&chunk::write(&Proof::default(), Contents::Events(chunk::pack(Vec::new()))), 1);
     let outcome = chunk::check(&chunk, &draft.finding.room, Hash::EMPTY, "".parse().unwrap());
     assert_eq!(outcome.unwrap_err().to_string(), TOO_LONG);
+}
+
+#[test]
+fn no_checkpoint_serves_from_so_far_back_that_resolving_the_room_would_be_cheaper() {
+    let mut script = Script::new(VERSION);
+    let joins = Vec::from_iter((0..1000).map(|user| script.join(&format!("@{user}:b.test"))));
+    let (at, budget) = (At::Event(script.head), Budget::of_steps(5000));
+    let mut check = |since: usize| script.fixture.room.check_budget(&at, &[joins[since]], budget);
+    assert!(matches!((check(900), check(0)), (Ok(()), Err(RoomError::TooFar))));
 }

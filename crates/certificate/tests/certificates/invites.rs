@@ -1,12 +1,15 @@
 //! Third-party invites against offers of very many keys cost nobody more than once.
 
+use std::collections::BTreeMap;
+
 use roomstate_certificate::history::{Hints, HistoryWriter};
 use roomstate_certificate::steps::{Anchor, Case, MAX_INVITE_KEYS, Plan};
-use roomstate_certificate::{At, Invalid, Kind, OriginNote, check_fraud, verify};
+use roomstate_certificate::{At, Claim, Invalid, Kind, OriginNote, Roots, check_fraud, verify};
 use roomstate_event::{EventId, RoomVersion, SigningKey, base64};
-use roomstate_room::{Room, RoomError};
+use roomstate_room::{Move, Room, RoomError};
 use roomstate_testkit::fixture::{WITNESSES, anchor, write_events};
 use roomstate_testkit::hostile::signing_key;
+use roomstate_testkit::liar::dispute;
 use roomstate_testkit::tamper::Forgery;
 use serde_json::json;
 
@@ -119,4 +122,38 @@ fn a_history_s_invites_are_judged_only_once_all_its_events_have_their_authors() 
     };
     assert!(matches!(refusal(&fixture.notes()), Invalid::Authorship(..)));
     assert_eq!(refusal(&[]), Invalid::WrongHint);
+}
+
+#[test]
+fn a_lie_about_a_merge_of_many_invites_is_convicted_by_a_proof_that_names_their_signers() {
+    let mut script = Script::new(RoomVersion::V11);
+    let fork = offer(&mut script, 0..KEYS);
+    let aside = script.add(script.message(&[fork]));
+    script.head = fork;
+    for user in 0..=MAX_INVITE_KEYS / KEYS {
+        invite(&mut script, user, &identity_server(user));
+    }
+    let Script { mut fixture, head } = script;
+    let mut lie = fixture.room.statement(&At::heads([aside, head])).unwrap();
+    let Claim::Resolution { roots, .. } = &mut lie.claim else { panic!() };
+    *roots = Roots::default();
+    let lie = lie.sign(&signing_key(WITNESSES[0]));
+    let trial = dispute(&mut fixture.room, lie, &fixture.keys, |_, _| Ok(Vec::new())).unwrap();
+    let Move::Convict(proof) = trial.outcome else { panic!("{trial:?}") };
+    assert_eq!(check_fraud(&proof, &fixture.keys).unwrap().server(), WITNESSES[0]);
+
+    // With false signers, the same proof could convict whoever has signed the truth.
+    let case = Case::from_bytes(&proof).unwrap();
+    let refusal = |change: fn(&mut BTreeMap<EventId, [u8; 32]>)| {
+        let mut case = case.clone();
+        change(case.transcript.signers.as_mut().unwrap());
+        check_fraud(&case.to_bytes(), &fixture.keys).unwrap_err()
+    };
+    let forged = refusal(|signers| *signers.values_mut().next().unwrap() = [9; 32]);
+    assert_eq!(forged.to_string(), "malformed: an invite has another signer");
+    assert_eq!(refusal(BTreeMap::clear), Invalid::TooCostly);
+    assert_eq!(
+        refusal(|it| _ = it.insert(EventId::from_bytes([1; 32]), [9; 32])),
+        Invalid::Surplus
+    );
 }

@@ -177,6 +177,12 @@ impl AuthFields {
         token.signer.get().copied()
     }
 
+    /// Whether this key has signed a third-party invite's token. If so, no check tries another.
+    pub fn try_invite_signer(&self, key: [u8; 32]) -> bool {
+        let Some(Detail::SignedToken(token)) = self.detail() else { return false };
+        token.is_by_one_of(&InviteKeys::only(key))
+    }
+
     /// Gives a third-party invite that was read again its [signer](Self::invite_signer) back.
     pub fn restore_invite_signer(&self, signer: [u8; 32]) {
         if let Some(Detail::SignedToken(token)) = self.detail() {

@@ -15,8 +15,12 @@ use roomstate_trie::{Hash, get};
 
 use self::reading::Tries;
 use super::transcript::{Source, TrieLeaf};
-use super::{Cited, MAX_NAMED};
+use super::{Cited, MAX_INVITE_KEYS, MAX_NAMED};
+use crate::invalid::require;
 use crate::{Invalid, RoomRef};
+
+/// With the largest offers, so many invites take about as many checks as [`MAX_INVITE_KEYS`].
+const MAX_UNNAMED_INVITES: usize = 12;
 
 pub(super) struct Partial<'a> {
     pub room: &'a RoomRef,
@@ -33,8 +37,10 @@ pub(super) struct Partial<'a> {
     /// The events in the lists of citers behind those answers. No others descend from what is
     /// clear.
     pub listed: HashSet<Event>,
-    /// How much of [`MAX_INVITE_KEYS`](super::MAX_INVITE_KEYS) is used up.
+    /// How much of [`MAX_INVITE_KEYS`] is used up.
     pub invite_keys: usize,
+    /// If the source names the signers of invites: how often one without a signer has been read.
+    pub unnamed_invites: Option<usize>,
 }
 
 /// What is known of one event.
@@ -74,6 +80,7 @@ impl<'a> Partial<'a> {
             cleared: HashMap::new(),
             listed: HashSet::new(),
             invite_keys: 0,
+            unnamed_invites: None,
         };
         world.take_body(&create)?;
         Ok(world)
@@ -166,6 +173,26 @@ impl<'a> Partial<'a> {
             .event(id)
             .ok_or_else(|| Invalid::Incomplete(format!("the event {id}")))?;
         Ok((self.take_body(&pdu)?.1, pdu.origin_server_ts()))
+    }
+
+    /// Counts the signature checks that reading an event may lead to, and refuses if they are too many.
+    ///
+    /// An invite whose signer is known costs none. Only the one step of a fraud proof is checked without
+    /// being read, so there it is enough to count the other invites.
+    pub fn count_invite_keys(&mut self, event: Event, read: &AuthFields) -> Result<(), Invalid> {
+        self.invite_keys = self.invite_keys.saturating_add(read.invite_keys_offered());
+        if let Some(unnamed) = &mut self.unnamed_invites
+            && read.redeems_invite()
+            && read.invite_signer().is_none()
+        {
+            match self.tries.source.invite_signer(&self.events[event.index()].id) {
+                Some(key) => require(read.try_invite_signer(key), "an invite has another signer")?,
+                None => *unnamed += 1,
+            }
+        }
+        let has_few_unnamed = self.unnamed_invites.is_some_and(|it| it <= MAX_UNNAMED_INVITES);
+        let is_affordable = self.invite_keys <= MAX_INVITE_KEYS || has_few_unnamed;
+        if is_affordable { Ok(()) } else { Err(Invalid::TooCostly) }
     }
 
     /// An event's record. Its seal vouches for it.

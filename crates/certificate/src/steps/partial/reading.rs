@@ -12,7 +12,7 @@ use super::Partial;
 use crate::Invalid;
 use crate::invalid::require;
 use crate::steps::transcript::{Source, TrieLeaf, TrieNode, hash_of};
-use crate::steps::{MAX_INVITE_KEYS, MAX_NODES, MAX_READS, USUAL_NODES};
+use crate::steps::{MAX_NODES, MAX_READS, USUAL_NODES};
 
 /// The trie nodes that have been opened or made, by their hashes.
 pub(crate) struct Tries<'a> {
@@ -118,8 +118,7 @@ impl World for Partial<'_> {
 
     fn auth_fields(&mut self, event: Event) -> Result<AuthFields, Invalid> {
         let auth_fields = self.body(event)?.0;
-        self.invite_keys += auth_fields.invite_keys_offered();
-        if self.invite_keys <= MAX_INVITE_KEYS { Ok(auth_fields) } else { Err(Invalid::TooCostly) }
+        self.count_invite_keys(event, &auth_fields).map(|()| auth_fields)
     }
 
     fn timestamp(&mut self, event: Event) -> Result<i64, Invalid> {

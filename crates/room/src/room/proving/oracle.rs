@@ -88,6 +88,11 @@ impl<L: Log> Source for Oracle<'_, L> {
         self.noting_failure(read)?
     }
 
+    fn invite_signer(&mut self, invite: &EventId) -> Option<[u8; 32]> {
+        let history = &self.room.dag.history;
+        history.auth_fields_at(history.find(invite)?).invite_signer()
+    }
+
     fn record(&mut self, id: &EventId) -> Option<Record> {
         if let Some(disputed) = self.disputed.take_if(|record| record.id == *id) {
             return Some(disputed);

@@ -12,6 +12,10 @@ use crate::{Log, Room, RoomError};
 
 /// Beyond this many events, a certificate would be too large, and `history` is cheaper anyway.
 const MAX_EVENTS: usize = 50_000;
+/// Checking a step costs about as much as resolving two events, and `history` a fifth of resolving all.
+const EVENTS_PER_FAIR_STEP: usize = 10;
+/// So many steps are checked in a moment, whatever the room's size.
+const FAIR_STEPS: usize = 500;
 
 /// How much work making a certificate of steps may take. It is estimated from the graph and the
 /// sizes of the conflicts, before anything is read from the log or hashed.
@@ -20,7 +24,7 @@ pub struct Budget(usize);
 
 impl Budget {
     /// A budget that has only the limits of the format.
-    const UNLIMITED: Self = Self(usize::MAX);
+    pub const UNLIMITED: Self = Self(usize::MAX);
 
     const STEP: usize = 100;
     const RECORD: usize = 20;
@@ -136,13 +140,16 @@ impl Route {
 
 impl<L: Log> Room<L> {
     /// Refuses with [`RoomError::TooFar`] if a certificate for `at` from the seals of the events
-    /// `since` would take more than `budget`. Finding that out takes a small part of the budget.
+    /// `since` would take more than `budget`, or its check would come near the cost of resolving the
+    /// room. Finding that out takes a small part of the budget.
     pub fn check_budget(
         &mut self,
         at: &At,
         since: &[EventId],
-        mut budget: Budget,
+        budget: Budget,
     ) -> Result<(), RoomError> {
+        let fair = Budget::of_steps(FAIR_STEPS.max(self.len() / EVENTS_PER_FAIR_STEP));
+        let mut budget = Budget(budget.0.min(fair.0));
         let anchors = self.all_resolved(since)?;
         let targets = self.events_at(at)?;
         self.recall_states_after(&anchors);
