@@ -84,7 +84,6 @@ pub(super) async fn send_join(
     }
     let key = matrix.signing_key();
     let join = restricted::countersign((&matrix.directory, key), &room, join).await?;
-    let turn = (!omit_members).then(|| matrix.large_replies.begin(request.sender())).transpose()?;
     take_membership(
         (&room, Arc::new(matrix.clone())),
         request.sender(),
@@ -98,6 +97,9 @@ pub(super) async fn send_join(
     let json = Bytes::from(join.to_json());
     matrix.replicas.save_copies_with_past(&join).await?;
 
+    // Only a server that has got in may take a place from another. Sending the join again is safe.
+    let begin = || matrix.large_replies.begin(request.sender(), &room);
+    let turn = (!omit_members).then(begin).transpose()?;
     let origin = format!(r#"{{"origin":{},"event":"#, Value::from(matrix.name()));
     let mut pieces = vec![Piece::text(origin), Piece::Text(json)];
     pieces.extend(match omit_members {

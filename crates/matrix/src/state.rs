@@ -45,10 +45,10 @@ async fn list(
     [state_field, chain_field]: [&str; 2],
     form: fn(Ids) -> Piece,
 ) -> Result<Response, MatrixError> {
-    let (room, turn) = (matrix.room(&room_id.into())?, matrix.large_replies.begin(reader.clone())?);
-    let name = reader.name.clone();
+    let (room, name) = (matrix.room(&room_id.into())?, reader.name.clone());
     let admit = move |room: &mut LiveRoom| room.present().require_access_to(&name, &event_id);
     room.run_as(reader.clone(), Priority::Bulk, admit).await?;
+    let turn = matrix.large_replies.begin(reader.clone(), &room)?;
     let (state, chain) = whole(matrix, &room, event_id, reader).await?;
     let pieces = vec![
         Piece::text(format!(r#"{{"{state_field}":["#)),
@@ -65,11 +65,7 @@ pub(super) async fn event_auth(
     Incoming(request, asker): Incoming<get_event_authorization::v1::Request>,
 ) -> Result<Response, MatrixError> {
     let event_id = event_id(&request.event_id)?;
-    let (room, turn) = (
-        matrix.room(&request.room_id.as_str().into())?,
-        matrix.large_replies.begin(asker.sender())?,
-    );
-    let origin = asker.origin;
+    let (room, origin) = (matrix.room(&request.room_id.as_str().into())?, asker.origin.clone());
     let walk = move |room: &mut LiveRoom| {
         room.present().require_access_to(&origin, &event_id)?;
         state_before(room, &event_id)?;
@@ -79,6 +75,7 @@ pub(super) async fn event_auth(
         Ok(room.auth_chain_of(&[event_id], is_message))
     };
     let chain = room.run(Priority::Bulk, walk).await?;
+    let turn = matrix.large_replies.begin(asker.sender(), &room)?;
     let pieces =
         vec![Piece::text(r#"{"auth_chain":["#), Piece::Events(chain.into()), Piece::text("]}")];
     Ok(reply::stream(room, pieces, Some(turn)))

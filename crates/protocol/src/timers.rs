@@ -71,6 +71,8 @@ timers! {
     large_merge: Duration = millis(300),
     /// The origin of a large merge waits at least this long for its next one.
     shortest_merge_rest: Duration = secs(1),
+    /// How long a reader of a whole state keeps its only place while others want one.
+    large_reply_stay: Duration = secs(600),
     /// When a server's events are held up behind a postponed one, that one is looked at again this
     /// much later. Held-up events come in bursts, which then share one look.
     sponsoring: Duration = millis(100),

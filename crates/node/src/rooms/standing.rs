@@ -78,7 +78,7 @@ pub struct Summary {
 
 impl Summary {
     /// Whether work on the whole room takes noticeable time and memory.
-    pub(crate) fn is_large(&self) -> bool {
+    pub fn is_large(&self) -> bool {
         self.resolved >= LARGE_ROOM_EVENTS
     }
 }
