@@ -1,14 +1,25 @@
 //! Servers that try to leave us more work, or make us hold more memory, than they have paid for.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use roomstate_event::{EventId, Pdu};
+use axum::Router;
+use futures::FutureExt;
+use parking_lot::Mutex;
+use roomstate_event::codec::Write;
+use roomstate_event::{EventId, Pdu, RoomVersion, SigningKey};
+use roomstate_federation::{Gossip, KeyDocument, Validation, escape};
+use roomstate_node::sync::chunk::Packer;
+use roomstate_protocol::keys::RetiredKey;
 use serde_json::json;
 
 use crate::abusing::{Member, export, room_with_an_ancient_member, send};
-use crate::harness::{Node, eventually};
+use crate::attacker::Attacker;
+use crate::federating::metric;
+use crate::harness::{Node, eventually, room_path};
 use crate::replicating::say;
 use crate::rogue::{Cast, room_of};
+use crate::strangers::Stranger;
 
 /// A line of merges with an ancient parent, each with a plain child.
 fn ancient_merges(eve: &Member, mut last: EventId, count: usize) -> Vec<Pdu> {
@@ -50,7 +61,7 @@ fn only_a_few_seconds_of_merges_can_be_left_waiting_and_the_others_get_in_later(
     assert_eq!(refusal.as_deref(), Some("429 M_LIMIT_EXCEEDED"));
 
     send(&eve.stranger, &node, &[trigger]).unwrap();
-    let present = || node.get(&crate::harness::room_path(&room_id, "state?inline=false")).json;
+    let present = || node.get(&room_path(&room_id, "state?inline=false")).json;
     eventually(|| present()["waiting"] == 0);
     for part in events.chunks(50) {
         eventually(|| send(&eve.stranger, &node, part).is_ok());
@@ -92,4 +103,112 @@ fn a_history_is_given_up_when_its_check_takes_too_much_memory() {
     let refusal = cast.ask_to_join(&small, &via, "verified").json;
     assert!(refusal["error"].as_str().unwrap().contains("history_check_mib"), "{refusal}");
     assert_eq!(cast.join(&enough, &via, "verified")["basis"], json!("history"));
+}
+
+/// At the price of one check each, these events would never use up the budget.
+#[test]
+fn a_stranger_pays_for_every_key_under_which_its_signatures_are_tried() {
+    let node = Node::new().with("--set", "limits.sender_cpu_percent=1").started();
+    let room_id = node.create_room(json!({"creator": node.user("ada"), "notaries": []}));
+    let stranger = Attacker::new(&room_id);
+    let name = &stranger.server.name;
+    let key = |id: u8, seed: u8| SigningKey::from_seed(name, &format!("k{id}"), [seed; 32]);
+    for key in (0..10).flat_map(|id| (0..10).map(move |seed| key(id, seed))) {
+        let choice = json!({"server": name, "key_id": key.key_id(), "key": key.verifying_key()});
+        assert_eq!(node.post("/_roomstate/v1/keys/approve", &choice.to_string()).status, 200);
+    }
+    let create = EventId::from_room_id(&room_id).unwrap();
+    let event = stranger.draft(&[create], &[], 0).build(RoomVersion::V12).unwrap();
+    let event = (0..10).fold(event, |event, id| event.sign(&key(id, 9)));
+    let outcome = send(&stranger.server, &node, &vec![event; 50]);
+    assert_eq!(outcome, Err("429 M_LIMIT_EXCEEDED".into()));
+}
+
+/// A message with key documents that nobody has signed, each with a hundred keys.
+fn with_junk_documents(count: usize, event: &Pdu) -> Vec<u8> {
+    let key = json!({"key": SigningKey::from_seed("junk.example", "a", [1; 32]).verifying_key()});
+    let keys =
+        serde_json::Map::from_iter((0..100).map(|id| (format!("ed25519:{id}"), key.clone())));
+    let name = format!("{}.example", rand::random::<u64>());
+    let junk =
+        json!({"server_name": name, "valid_until_ts": 1, "signatures": {}, "verify_keys": keys});
+    let (mut message, mut packer) = (vec![count as u8], Packer::default());
+    (0..count).for_each(|_| message.put_str(&junk.to_string()));
+    packer.push(event);
+    [message, packer.finish()].concat()
+}
+
+#[test]
+fn gossip_is_relayed_only_if_it_is_new_and_lean() {
+    let node = Node::new().started();
+    let room_id = node.create_room(json!({"creator": node.user("ada")}));
+    let [member, listener] = [(); 2].map(|()| Attacker::new(&room_id));
+    let (join, old) = (member.join(&node), listener.join(&node));
+    let heard = Arc::new(Mutex::new(Vec::new()));
+    let note = heard.clone();
+    let listening = listener.server.runtime.block_on(async {
+        Gossip::start(listener.server.client.clone(), listener.path("gossip"), move |message| {
+            note.lock().push(message.data);
+            async { Validation::Ignore }.boxed()
+        })
+    });
+    let (speaking, new) = (member.start_gossip(), || member.message(&[join.id()], &join, 0));
+    let (mut unwanted, mut wanted) = (Vec::new(), Vec::new());
+    eventually(|| {
+        [&speaking, &listening].iter().for_each(|mesh| mesh.dial(mesh.permit(&node.name)));
+        let again = old.sign(&SigningKey::from_seed("other.example", "a", rand::random()));
+        let messages =
+            [(0, again), (1, new()), (0, new())].map(|(count, it)| with_junk_documents(count, &it));
+        messages.iter().for_each(|message| speaking.publish(message.clone()));
+        let [again, padded, good] = messages;
+        unwanted.extend([again, padded]);
+        wanted.push(good);
+        heard.lock().iter().filter(|message| wanted.contains(message)).count() >= 5
+    });
+    assert!(!heard.lock().iter().any(|message| unwanted.contains(message)));
+}
+
+/// At the price of their one event, these messages would never use up the budget.
+#[test]
+fn a_neighbour_pays_for_the_key_documents_in_its_gossip() {
+    let node = Node::new().with("--set", "limits.sender_cpu_percent=2").started();
+    let room_id = node.create_room(json!({"creator": node.user("ada")}));
+    let member = Attacker::new(&room_id);
+    let (join, speaking) = (member.join(&node), member.start_gossip());
+    eventually(|| {
+        speaking.dial(speaking.permit(&node.name));
+        speaking.publish(with_junk_documents(16, &join));
+        metric(&node, "over_budget_total") > 0
+    });
+}
+
+#[test]
+fn stapled_key_documents_have_one_limit_over_all_rooms() {
+    let (node, notary) = (Node::new().started(), Stranger::serving(Router::new()));
+    let create = || json!({"creator": node.user("ada"), "notaries": [notary.name]});
+    let rooms = [(); 3].map(|()| node.create_room(create()));
+    let heavy = |number| {
+        let own = SigningKey::from_seed(&format!("{number}.example"), "a", [1; 32]);
+        let retire = |id| RetiredKey {
+            id: format!("ed25519:{id}"),
+            key: own.verifying_key(),
+            expired_ms: 1,
+        };
+        let document = KeyDocument::publishing(&own, &Vec::from_iter((0..150).map(retire)), 1);
+        document.unwrap().countersigned(notary.client.signing_key()).unwrap()
+    };
+    // They would just fit into each room by itself.
+    let documents = Vec::from_iter((0..180).map(heavy));
+    let stranger = notary.as_another(SigningKey::from_seed("127.0.0.1:1", "a", [2; 32]));
+    for document in &documents {
+        stranger.staple(document);
+        for room_id in &rooms {
+            let path = format!("/_matrix/federation/v1/make_join/{}/x", escape(room_id));
+            notary.is_answered(stranger.get(&node.name, path));
+        }
+    }
+    let new_in = |document: &KeyDocument| {
+        node.post(&room_path(&rooms[0], "keys"), document.json()).json["new"].clone()
+    };
+    assert_eq!([new_in(&documents[179]), new_in(&documents[0])], [0, 1]);
 }

@@ -265,7 +265,10 @@ impl Intake {
             let Some(room) = room else {
                 return Screened::Refused(JobError::overloaded("too many keys are unknown"));
             };
-            match room.keys().verify_seeking(&event, deliverer).await {
+            let outcome = room.keys().verify_seeking(&event, deliverer).await;
+            // The keys that it has been checked under were not known before.
+            let _ = self.charge_for_signatures(source, room.keys(), &event);
+            match outcome {
                 Ok(event) => Screened::Ready(room, event),
                 Err(error) => Screened::Refused(error.into()),
             }

@@ -3,15 +3,18 @@
 use std::sync::Arc;
 
 use roomstate_event::{EventError, Pdu, RoomVersion, json};
+use roomstate_protocol::budget::Cost;
 use roomstate_room::HistoryError;
 
 use super::parked::{Awaits, ParkedEvent};
-use super::{Incoming, Intake, Source};
-use crate::keys::{Unverified, Verified};
+use super::{Incoming, Intake, SCREENING_TIME, Source, weight_of};
+use crate::keys::{RoomKeys, Unverified, Verified};
 use crate::{JobError, Priority, RoomHandle, Standing, errors};
 
 /// Fewer events than this are not worth another thread.
 const EVENTS_PER_THREAD: usize = 128;
+/// A server that has changed its key may have signed with both.
+const FREE_CHECKS: usize = 1;
 
 pub(super) enum Screened {
     Ready(RoomHandle, Verified),
@@ -115,6 +118,9 @@ impl Intake {
             Some(room) => room.keys().clone(),
             None => self.rooms.context().keys.for_unheld_room(&event),
         };
+        if let Err(error) = self.charge_for_signatures(source, &keys, &event) {
+            return Ok(Screened::Refused(error));
+        }
         let awaits = match (keys.verify(&event), room) {
             (Ok(event), Some(room)) => return Ok(Screened::Ready(room, event)),
             (Ok(_), None) => Awaits::Room(event.room_id().into()),
@@ -127,6 +133,26 @@ impl Intake {
             },
         };
         Ok(Screened::Park(ParkedEvent { event, awaits }))
+    }
+
+    /// Charges for an event that takes more checks than most, before any is made. It refuses with a
+    /// retry hint if the deliverer is out of budget.
+    pub(super) fn charge_for_signatures(
+        &self,
+        source: &Source,
+        keys: &RoomKeys,
+        event: &Pdu,
+    ) -> Result<(), JobError> {
+        let Some(sender) = source.sender() else { return Ok(()) };
+        let checks = keys.further_checks(std::slice::from_ref(event));
+        if checks > FREE_CHECKS {
+            // Each check hashes the whole event, and is made again to note which key has signed.
+            let checks = 2 * checks * weight_of(event.signed_bytes().len());
+            let (context, time) = (self.rooms.context(), SCREENING_TIME * checks as u32);
+            context.check_budget(sender)?;
+            context.charge(sender, Cost { time, bytes: 0 });
+        }
+        Ok(())
     }
 
     /// Without its room, an event may be of any version from 6 to 11. For most events all give the

@@ -8,6 +8,7 @@
 
 use std::collections::HashSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::FutureExt;
 use roomstate_event::codec::{Reader, Write};
@@ -15,17 +16,26 @@ use roomstate_event::{EventId, MAX_EVENT_BYTES, Pdu, RoomId, RoomVersion, Server
 use roomstate_federation::{
     Gossip, GossipMessage, KeyDocument, MAX_MESSAGE_BYTES, Validation, now,
 };
+use roomstate_protocol::budget::Cost;
 use roomstate_protocol::sync::chunk::{self, Packer};
-use roomstate_room::Position;
+use roomstate_room::{Inserted, Position};
 use tokio::time::{sleep, timeout};
 
 use super::room::RoomSync;
 use super::{Syncing, TIMERS};
+use crate::intake::SCREENING_TIME;
 use crate::keys::RoomKeys;
 use crate::room_path;
 use crate::{JobError, LiveRoom, Priority, RoomHandle, Source, errors};
 
 const MAX_DOCUMENTS: usize = 32;
+/// A document of this [weight](KeyDocument::weight) has room for several retired keys. The events that
+/// come with a heavier one spread by comparing.
+const MAX_RELAYED_DOCUMENT_BYTES: usize = 8 << 10;
+/// What decrypting and hashing a message costs, whether or not it is read.
+const RECEIVING_TIME_PER_BYTE: Duration = Duration::from_nanos(10);
+/// Reading a document that lists so many bytes of keys takes as long as checking a signature.
+const KEY_BYTES_PER_CHECK: usize = 256;
 /// Leaves room for one more event and one more key document, both of the largest size.
 const FULL_MESSAGE_BYTES: usize = (MAX_MESSAGE_BYTES - MAX_EVENT_BYTES) / 2;
 /// More events than this at once are an import, which other servers had better pull.
@@ -130,12 +140,17 @@ pub fn read_message(
     version: RoomVersion,
     room_id: &RoomId,
 ) -> Option<(Vec<KeyDocument>, Vec<Pdu>)> {
+    let (documents, events) = split_message(message)?;
+    let documents = documents.into_iter().map(KeyDocument::parse).collect::<Option<_>>()?;
+    let events = chunk::unpack(events, version, room_id).ok()?;
+    (!events.is_empty()).then_some((documents, events))
+}
+
+fn split_message(message: &[u8]) -> Option<(Vec<&str>, &[u8])> {
     let mut input = Reader::new(message);
     let count = input.count(MAX_DOCUMENTS).ok()?;
-    let documents =
-        (0..count).map(|_| KeyDocument::parse(input.str().ok()?)).collect::<Option<_>>()?;
-    let events = chunk::unpack(input.rest(), version, room_id).ok()?;
-    (!events.is_empty()).then_some((documents, events))
+    let documents = (0..count).map(|_| input.str().ok()).collect::<Option<_>>()?;
+    Some((documents, input.rest()))
 }
 
 /// Counts a commit, and gives the room a mesh if it is now among the busiest.
@@ -164,9 +179,11 @@ async fn validate(
     GossipMessage { from, data }: GossipMessage,
 ) -> Result<Validation, JobError> {
     let room = sync.room.clone();
-    let (version, room_id) = (room.version(), room.room_id().to_owned());
-    let read = errors::blocking_job(move || Ok(read_message(&data, version, &room_id))).await?;
-    let Some((documents, events)) = read else { return Ok(Validation::Reject) };
+    let Some((documents, events)) = read_charged(&syncing, &sync, &from, data).await? else {
+        return Ok(Validation::Reject);
+    };
+    let is_lean = documents.len() <= events.len()
+        && documents.iter().all(|it| it.weight() <= MAX_RELAYED_DOCUMENT_BYTES);
     if sync.is_transferring() && (room.is_joining() || !have_parents(&room, &events).await?) {
         // These events would only wait. The pull that follows this one brings them.
         sync.heard_from(&from, true);
@@ -174,9 +191,13 @@ async fn validate(
     }
     room.keys().offer(&Vec::from_iter(documents.iter().map(KeyDocument::json))).await;
     let (source, mut ids) = (Source::Gossiped(from.as_str().into()), Vec::new());
+    let mut has_news = false;
     for outcome in syncing.host().submit(source, Priority::Live, events).await? {
         match outcome {
-            Ok(saved) => ids.push(saved.id),
+            Ok(saved) => {
+                has_news |= saved.inserted != Some(Inserted::Duplicate);
+                ids.push(saved.id);
+            }
             // A neighbour's room may let in what ours does not yet. A pull will bring it if it
             // counts.
             Err(error) if error.retry_after().is_some() || error.is_forbidden() => {
@@ -186,6 +207,13 @@ async fn validate(
             Err(_) => return Ok(Validation::Reject),
         }
     }
+    // A message is relayed as it came, and our neighbours charge us for it.
+    if !has_news {
+        return Ok(Validation::Ignore);
+    } else if !is_lean {
+        sync.tell_partners();
+        return Ok(Validation::Ignore);
+    }
     // Relaying what only waits would let one server fill everybody's room for waiting events.
     for _ in 0..2 {
         if let Ok(validation) = timeout(TIMERS.gossip_overtaken, when_resolved(&sync, &ids)).await {
@@ -194,6 +222,32 @@ async fn validate(
         sync.heard_from(&from, true);
     }
     Ok(Validation::Ignore)
+}
+
+/// Reads a message at its neighbour's expense. It gives `None` if the link is to be cut: the message is
+/// malformed, or the neighbour goes on sending faster than even taking the bytes in is paid for.
+async fn read_charged(
+    syncing: &Syncing,
+    sync: &RoomSync,
+    from: &ServerName,
+    message: Vec<u8>,
+) -> Result<Option<(Vec<KeyDocument>, Vec<Pdu>)>, JobError> {
+    let (context, neighbour) = (syncing.context(), from.as_str().into());
+    let charge = |time| context.charge(&neighbour, Cost { time, bytes: 0 });
+    charge(RECEIVING_TIME_PER_BYTE * message.len() as u32);
+    match context.check_budget(&neighbour) {
+        Err(error) if error.retry_after() > Some(TIMERS.budget_burst) => return Ok(None),
+        Err(error) => {
+            sync.heard_from(from, true);
+            return Err(error);
+        }
+        Ok(()) => {}
+    }
+    let Some((documents, _)) = split_message(&message) else { return Ok(None) };
+    let checks = documents.iter().map(|json| json.len().div_ceil(KEY_BYTES_PER_CHECK));
+    charge(SCREENING_TIME * checks.sum::<usize>() as u32);
+    let (version, room_id) = (sync.room.version(), sync.room.room_id().to_owned());
+    errors::blocking_job(move || Ok(read_message(&message, version, &room_id))).await
 }
 
 /// Waits until the events have resolved, and has them relayed if all are accepted. A message is

@@ -16,6 +16,19 @@ pub const NOTARIES_FIELD: &str = "org.roomstate.notaries";
 const MAX_NOTARY_KEYS: usize = 256;
 /// The most that a room holds of documents that no stored event needs. The oldest go first.
 const MAX_SPARE_BYTES: usize = 32 << 20;
+/// The same for all rooms together. The room that holds most gives way, so no other loses by it.
+const MAX_SPARE_BYTES_IN_ALL: usize = 2 * MAX_SPARE_BYTES;
+
+/// How many bytes of spare documents each room may keep, if the rooms hold these and that is too much.
+pub fn spare_limit(mut held: Vec<usize>) -> Option<usize> {
+    held.sort_unstable_by(|a, b| b.cmp(a));
+    let mut left = MAX_SPARE_BYTES_IN_ALL;
+    while let Some(least) = held.last().filter(|least| **least <= left / held.len()) {
+        left -= least;
+        held.pop();
+    }
+    left.checked_div(held.len())
+}
 
 /// The notary keys that a create event names. Malformed entries are passed over.
 pub fn notaries_of(create: &Pdu) -> Keys {
@@ -45,6 +58,7 @@ pub struct NotarisedKeys {
     /// The server and size of each document that was added to `spare`, oldest first.
     arrivals: VecDeque<(ServerName, usize)>,
     spare_bytes: usize,
+    has_dropped_spare: bool,
     unsaved: Vec<String>,
 }
 
@@ -61,6 +75,7 @@ impl NotarisedKeys {
             spare: BTreeMap::new(),
             arrivals: VecDeque::new(),
             spare_bytes: 0,
+            has_dropped_spare: false,
             unsaved: Vec::new(),
         })
     }
@@ -100,10 +115,21 @@ impl NotarisedKeys {
         self.spare.entry(server.into()).or_default().push_back(document.clone());
         self.arrivals.push_back((server.into(), document.weight()));
         self.spare_bytes += document.weight();
-        while self.spare_bytes > MAX_SPARE_BYTES {
+        self.limit_spare(MAX_SPARE_BYTES);
+        true
+    }
+
+    /// What the documents that no stored event needs count as.
+    pub fn spare_bytes(&self) -> usize {
+        self.spare_bytes
+    }
+
+    /// Drops the oldest of those, until they count as no more than `bytes`.
+    pub fn limit_spare(&mut self, bytes: usize) {
+        while self.spare_bytes > bytes {
+            self.has_dropped_spare = true;
             self.drop_oldest_spare();
         }
-        true
     }
 
     /// The documents, not yet kept, that give the keys of a verified event.
@@ -123,9 +149,9 @@ impl NotarisedKeys {
         needed
     }
 
-    /// Whether documents have been dropped for want of room, or soon will be.
+    /// Whether documents have been dropped for want of room.
     pub fn is_crowded(&self) -> bool {
-        self.spare_bytes > MAX_SPARE_BYTES / 2
+        self.has_dropped_spare
     }
 
     /// The documents of a server that are not yet kept.

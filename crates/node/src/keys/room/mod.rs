@@ -3,13 +3,13 @@
 pub(super) mod verified;
 
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
+use std::sync::{Arc, Weak};
 
 use parking_lot::{Mutex, RwLock};
 use roomstate_event::{EventId, Keys, Pdu, RoomId, ServerName, Signature, SignatureError};
 use roomstate_federation::{KeyDocument, now};
-use roomstate_protocol::keys::{Appointment, MissingKeys, NotarisedKeys};
+use roomstate_protocol::keys::{Appointment, MissingKeys, NotarisedKeys, spare_limit};
 use roomstate_store::Database;
 use sha2::{Digest, Sha256};
 
@@ -68,10 +68,11 @@ impl RoomKeys {
             self.with_keys(|keys| keys.only_of(events.iter().flat_map(Pdu::required_signers)));
         let secret = rand::random();
         // A batch has to try such keys one by one, and `judge` would then try them all again.
-        let passed = match events.iter().any(|event| further_candidates(event, &keys) > 0) {
-            true => vec![false; events.len()],
-            false => roomstate_event::verify_all(events, &keys, secret),
-        };
+        let passed =
+            match events.iter().any(|event| candidates(event, &keys).any(|count| count > 1)) {
+                true => vec![false; events.len()],
+                false => roomstate_event::verify_all(events, &keys, secret),
+            };
         events.iter().zip(passed).map(|(event, passed)| self.judge(event, passed, &keys)).collect()
     }
 
@@ -100,12 +101,14 @@ impl RoomKeys {
         events.iter().zip(outcomes).map(again).collect()
     }
 
-    /// How many signature checks these events may take beyond one for each signature, because
-    /// several keys have a signature's ID and no hint tells them apart.
+    /// How many signature checks these events may take beyond one for each signer. A server can sign
+    /// under many key IDs, and have many keys under each, which no hint may tell apart.
     pub fn further_checks(&self, events: &[Pdu]) -> usize {
-        let keys =
-            self.with_keys(|keys| keys.only_of(events.iter().flat_map(Pdu::required_signers)));
-        events.iter().map(|event| further_candidates(event, &keys)).sum()
+        let beyond_one_each = |event: &Pdu| {
+            let checks = self.with_keys(|keys| candidates(event, keys).sum::<usize>());
+            checks.saturating_sub(event.required_signers().count())
+        };
+        events.iter().map(beyond_one_each).sum()
     }
 
     /// The keys for which one of the events has no candidate. No signature is checked.
@@ -216,13 +219,17 @@ impl RoomKeys {
     pub async fn offer(&self, documents: &[impl AsRef<str>]) -> usize {
         let mut new = 0;
         for json in documents.iter().map(AsRef::as_ref) {
-            new += usize::from(match self.notarised() {
+            let is_new = match self.notarised() {
                 Some(notarised) => notarised.write().offer(json),
                 None => match KeyDocument::parse(json) {
                     Some(document) => self.store.keyring().offer(&document).await,
                     None => false,
                 },
-            });
+            };
+            if is_new && self.has_notaries() {
+                self.limit_spare_in_all_rooms();
+            }
+            new += usize::from(is_new);
             tokio::task::coop::consume_budget().await;
         }
         if new > 0 {
@@ -305,6 +312,16 @@ impl RoomKeys {
         self.is_create(event) && !event.version().room_id_is_create_id()
     }
 
+    /// Anybody who knows the IDs of rooms can bring each of them the same documents.
+    fn limit_spare_in_all_rooms(&self) {
+        let rooms = Vec::from_iter(self.store.0.rooms.lock().values().filter_map(Weak::upgrade));
+        let rooms = || rooms.iter().filter_map(|room| room.notarised.as_ref());
+        if let Some(bytes) = spare_limit(rooms().map(|it| it.read().spare_bytes()).collect()) {
+            let greedy = rooms().filter(|it| it.read().spare_bytes() > bytes);
+            greedy.for_each(|it| it.write().limit_spare(bytes));
+        }
+    }
+
     fn is_create(&self, event: &Pdu) -> bool {
         self.shared.as_ref().is_some_and(|shared| shared.create_id == event.id())
     }
@@ -379,13 +396,9 @@ impl RoomKeys {
     }
 }
 
-/// The number of keys that may have made the event's required signatures, less one for each.
-fn further_candidates(event: &Pdu, keys: &Keys) -> usize {
+/// For each of the event's required signatures, the number of keys that may have made it.
+fn candidates(event: &Pdu, keys: &Keys) -> impl Iterator<Item = usize> {
     let required =
         event.signatures().filter(|it| event.required_signers().any(|signer| signer == it.server));
-    required
-        .map(|it| {
-            keys.with_id(it.server, it.key_id).filter(|key| it.hint.fits(key)).skip(1).count()
-        })
-        .sum()
+    required.map(|it| keys.with_id(it.server, it.key_id).filter(|key| it.hint.fits(key)).count())
 }

@@ -163,3 +163,15 @@ fn a_flood_of_documents_displaces_none_that_an_event_needs() {
     room.keep(&carried);
     assert_eq!([&stored, &on_its_way, &unused].map(|it| admits(&room, it)), [true, true, false]);
 }
+
+#[test]
+fn rooms_share_one_limit_on_spare_documents_and_those_that_hold_little_lose_none() {
+    assert_eq!(spare_limit(vec![MAX_SPARE_BYTES, 0, MAX_SPARE_BYTES]), None);
+    let limit = spare_limit([vec![MAX_SPARE_BYTES; 30], vec![3000; 1000]].concat()).unwrap();
+    assert_eq!(limit, (MAX_SPARE_BYTES_IN_ALL - 3_000_000) / 30);
+
+    let (mut room, [old, new]) = (room(), [key("old", 2), key("new", 3)]);
+    [&old, &new].iter().for_each(|owner| assert!(room.offer(&signed(owner, &key("notary", 1)))));
+    room.limit_spare(room.spare_bytes() - 1);
+    assert_eq!([admits(&room, &old), admits(&room, &new), room.is_crowded()], [false, true, true]);
+}
