@@ -17,6 +17,7 @@ const EXAMPLES: &str = "\
 takes it off that list. Otherwise it ends the server's wait, and events that it had acknowledged may
 be gone for good unless they are posted again. A room's file in `damaged/` is then deleted as soon as
 that room has obeyed a redaction.
+A server that waits for a silent replica after a start gives that replica up, until its next start.
 
 Examples:
   roomstate accept-loss
@@ -38,6 +39,8 @@ pub struct Args {
 #[derive(Serialize, Deserialize)]
 struct Report {
     accepted: Vec<KnownLoss>,
+    #[serde(default)]
+    given_up: Vec<String>,
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
@@ -57,7 +60,10 @@ impl Display for Report {
             1 => write!(f, "Accepted 1 known loss:")?,
             count => write!(f, "Accepted {count} known losses:")?,
         }
-        self.accepted.iter().try_for_each(|it| describe(f, it))
+        self.accepted.iter().try_for_each(|it| describe(f, it))?;
+        let given_up =
+            |name: &String| write!(f, "\nGave up the replica {} for this run.", Printable(name));
+        self.given_up.iter().try_for_each(given_up)
     }
 }
 

@@ -103,7 +103,7 @@ impl Display for Report {
         write!(f, " (roomstate {}, key {})", Printable(version), Printable(key_id))?;
 
         let awaited = &self.server.awaited_peers;
-        list(f, "its disk has lost events, so it waits to hear from", awaited, awaited.len())?;
+        list(f, "until `roomstate accept-loss` it waits to hear from", awaited, awaited.len())?;
 
         if !self.server.losses.is_empty() {
             let title = "Known losses, listed until `roomstate accept-loss`";

@@ -14,10 +14,12 @@ use anyhow::{Context, Result, ensure};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use roomstate_event::SigningKey;
+use roomstate_node::rooms::preload_residents;
 use roomstate_testkit::generate::Manifest;
 use serde_json::{Value, json};
 
 use crate::loopback::{Network, Resident, eventually, free_port, roomstate_binary};
+use crate::storm::schedule::replica_group;
 
 /// The round trip inside a site, and what each step to the next of five sites adds: 25 to 229 ms.
 const ROUND_TRIP_MS: [u64; 2] = [25, 51];
@@ -101,12 +103,19 @@ impl<'a> Federation<'a> {
                 [names.len() - 1, 1].map(|step| &names[(index + step) % names.len()]);
             let keys = format!("keys={}", args.room.join("keys.json").display());
             let notaries = format!("federation.notaries={},{}", names[1], names[names.len() - 1]);
-            let settings =
-                [keys, notaries, format!("peers={left},{right}"), network.connect(name)?];
+            // No group of replicas lies across the partition.
+            let middle = names.len() / 2;
+            let half = Vec::from_iter(if index < middle { 0..middle } else { middle..names.len() });
+            let group = replica_group(&half, index).iter().map(|&it| names[it].as_str());
+            let replicas = format!("replicas={}", Vec::from_iter(group).join(","));
+            let settings = [keys, notaries, replicas, network.connect(name)?];
             let key = SigningKey::from_seed(name, "lab", random.random());
             let rooms = Resident::folder_of(folder, name).join("rooms");
             fs::create_dir_all(&rooms)?;
             fs::copy(&preloaded, rooms.join(preloaded.file_name().context("no name")?))?;
+            let (room_id, met) =
+                (manifest.room_id.as_str().into(), [left, right].map(|it| it.as_str().into()));
+            preload_residents(&Resident::folder_of(folder, name), &room_id, met.into())?;
             servers.push(Resident::start(
                 &binary,
                 folder,
@@ -116,9 +125,17 @@ impl<'a> Federation<'a> {
         }
         let events = common.len() + servers.len();
         let federation = Self { args, manifest, servers, network, random, events };
-        in_parallel(&federation.servers, |server| {
+        let room_id = &federation.manifest.room_id;
+        let joins = in_parallel(&federation.servers, |server| {
             let join = json!({"user_id": server.user("operator"), "membership": "join"});
-            server.post(&format!("/{}/membership", federation.manifest.room_id), join)
+            let sent = server.post(&format!("/{room_id}/membership"), join)?;
+            let id = sent["event_id"].as_str().context("no event ID")?;
+            server.text("GET", &format!("/_roomstate/v1/rooms/{room_id}/events/{id}"), "")
+        })?;
+        // Until it has the others' joins, a server takes all but its replicas for strangers.
+        in_parallel(&federation.servers, |server| {
+            let post = || server.text("POST", "/_roomstate/v1/events", &joins.join("\n"));
+            eventually("the joins are saved", post)
         })?;
         Ok(federation)
     }

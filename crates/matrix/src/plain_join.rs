@@ -210,10 +210,8 @@ async fn conclude(
     contact: &str,
 ) -> Result<(), MatrixError> {
     let id = event.id();
-    let look = move |room: &mut LiveRoom| {
-        room.mark_caught_up();
-        Ok(room.finding(&At::Event(id))?)
-    };
+    matrix.sync.declare_whole(room).await?;
+    let look = move |room: &mut LiveRoom| Ok(room.finding(&At::Event(id))?);
     let finding = room.run_admitted(Priority::Live, look).await?;
     super::followers::become_gateway(matrix, room, contact, id).await?;
     super::followers::add_all_servers(matrix, room).await?;

@@ -74,8 +74,25 @@ impl Directory {
     /// Starts to hold the room of a create event whose signature the caller has checked. If a room
     /// with that ID is held already it stays as it is, and must have the same create event.
     pub async fn hold(&self, create: Pdu, standing: Standing) -> Result<RoomHandle, JobError> {
+        self.hold_by(create, move |rooms, create| rooms.add(create, standing)).await
+    }
+
+    /// Like [`hold`](Self::hold), for a room that is to be [fetched from a replica](Rooms::add_for_replica).
+    pub async fn hold_for_replica(
+        &self,
+        create: Pdu,
+        standing: Standing,
+    ) -> Result<RoomHandle, JobError> {
+        self.hold_by(create, move |rooms, create| rooms.add_for_replica(create, standing)).await
+    }
+
+    async fn hold_by(
+        &self,
+        create: Pdu,
+        add: impl FnOnce(&Rooms, Pdu) -> Result<RoomHandle, JobError> + Send + 'static,
+    ) -> Result<RoomHandle, JobError> {
         let (rooms, id) = (self.rooms.clone(), create.id());
-        let adding = blocking::spawn(move || rooms.add(create, standing));
+        let adding = blocking::spawn(move || add(&rooms, create));
         let room = adding.await.map_err(JobError::internal)??;
         if room.create().id() != id {
             return Err(JobError::forbidden("the room held here has another create event"));

@@ -3,14 +3,12 @@
 use std::collections::BTreeSet;
 use std::fs;
 use std::net::SocketAddr;
-use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::path::{Path, PathBuf, absolute};
 
 use anyhow::{Context, Result, bail, ensure};
 use roomstate_certificate::Policy;
 use roomstate_event::{RoomId, ServerName};
 use roomstate_federation::HostPort;
-use roomstate_protocol::Timers;
 use roomstate_protocol::budget::Rates;
 use roomstate_protocol::join::RoomName;
 use serde::{Deserialize, Serialize};
@@ -36,6 +34,8 @@ pub struct Settings {
     pub data: PathBuf,
     /// The signing key's file, by default in `data`. It is made if it is not there.
     pub signing_key: Option<PathBuf>,
+    /// A folder outside `data`, in which its age is noted. By default that of `signing_key`.
+    pub age_notes: Option<PathBuf>,
     /// A `KEYS` file of pinned server keys.
     pub keys: Option<PathBuf>,
     /// Servers that are trusted with every room: they hold its copies, and it catches up with them.
@@ -144,8 +144,6 @@ pub struct Limits {
     pub ancient_merge_s: u64,
     /// How long an acknowledgement may wait for its copies.
     pub copy_timeout_ms: u64,
-    /// How long a server that has started waits for a majority of its `replicas`, before one will do.
-    pub rebuild_wait_s: u64,
 }
 
 /// The `[log]` table.
@@ -279,10 +277,11 @@ impl Settings {
         others.into_iter().cloned().collect()
     }
 
-    /// The protocol's timers, with those that are settings filled in.
-    pub fn timers(&self) -> Timers {
-        let replica_majority = Duration::from_secs(self.limits.rebuild_wait_s);
-        Timers { replica_majority, ..Timers::DEFAULT }
+    /// Where the data folder's age is noted, if there is a place outside it.
+    pub fn place_for_age_notes(&self) -> Option<PathBuf> {
+        let beside_key = || Some(absolute(self.signing_key.as_ref()?).ok()?.parent()?.into());
+        let place = absolute(self.age_notes.clone().or_else(beside_key)?).ok()?;
+        (!place.starts_with(absolute(&self.data).ok()?)).then_some(place)
     }
 
     /// `threads`, with 0 worked out.
@@ -347,6 +346,7 @@ impl Default for Settings {
             inspector_verifier: None,
             data: "data".into(),
             signing_key: None,
+            age_notes: None,
             keys: None,
             replicas: Vec::new(),
             auto_join: Vec::new(),
@@ -409,7 +409,6 @@ impl Default for Limits {
             ancient_entries: 32_768,
             ancient_merge_s: 3600,
             copy_timeout_ms: 5000,
-            rebuild_wait_s: 600,
         }
     }
 }

@@ -220,13 +220,11 @@ timers! {
     disk_generation: Duration = millis(500),
     /// An idle server asks each replica this often whether it has new rooms.
     room_list: Duration = secs(10),
-    /// Replicas that have all just restarted wait this long for a silent one before they go on.
-    replica_grace: Duration = secs(10),
-    /// After this long, one replica's answer ends a restart even if most of the others are silent.
-    replica_majority: Duration = secs(600),
-    /// A restarted server without replicas waits this long for an answer from a room's other
-    /// servers, before it witnesses there. They may all have vanished, so it cannot wait for ever.
-    consult_residents: Duration = secs(30),
+    /// A restarted server without replicas waits this long for a room's other servers, before it
+    /// serves there. Any of them may have vanished, so it cannot wait for ever.
+    consult_residents: Duration = secs(10),
+    /// A full list of the residents that have answered takes a new one at most this often.
+    known_residents: Duration = secs(600),
 
     // The verified join.
     /// A newcomer's failed request is repeated after these pauses, on top of any retry hint. The

@@ -64,12 +64,6 @@ impl FromRef<AppState> for Arc<Server> {
     }
 }
 
-impl FromRef<AppState> for Losses {
-    fn from_ref(state: &AppState) -> Self {
-        state.0.losses().clone()
-    }
-}
-
 impl FromRef<AppState> for Keyring {
     fn from_ref(state: &AppState) -> Self {
         state.0.keyring().clone()

@@ -88,6 +88,9 @@ pub async fn serve(
     let local = bind(settings.api_listen, None, Proxies::everybody())?;
     let (listen, api_listen) = (outside.local_addr()?, local.local_addr()?);
     tracing::info!(name = settings.name.as_str(), %listen, %api_listen, "listening");
+    if settings.place_for_age_notes().is_none() && settings.replica_names().is_empty() {
+        tracing::warn!("nothing could tell that the data folder was put back: set `age_notes`");
+    }
     listening();
 
     let routers = start(server, federation)?;

@@ -139,9 +139,10 @@ impl replicas::Host for SyncHost {
         async move {
             let Ok(server) = server else { return false };
             let signed = server.sync().keep_signed(creates, &replica).await;
-            let is_whole = signed.len() == listed;
+            let mut is_whole = signed.len() == listed;
             for create in signed {
-                if let Err(error) = server.directory.hold(create, standing).await {
+                if let Err(error) = server.directory.hold_for_replica(create, standing).await {
+                    is_whole &= error.retry_after().is_none();
                     tracing::warn!(replica = replica.as_str(), %error, "cannot hold a replica's room");
                 }
             }

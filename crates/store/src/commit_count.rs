@@ -11,13 +11,17 @@
 //! The count is written after the database's own fsync, so a crash never leaves it too high. It is
 //! synced before anybody hears of the commit, so it is never too low for what was acknowledged. A
 //! torn write or a flipped bit spoils only one of the two copies.
+//!
+//! A folder that is put back whole brings its old counts along. So each count is also noted outside
+//! the folder, if there is a place for that. A note is not synced: one that a power cut leaves too
+//! low, or that is missing, only fails to tell.
 
 use std::fs::File;
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 
-use crate::checksum;
 use crate::files::{private_file, sync_folder_of};
+use crate::{Folder, checksum};
 
 pub(crate) const EXTENSION: &str = "count";
 const COPY_BYTES: usize = 12;
@@ -29,6 +33,7 @@ pub(crate) struct CommitCount {
     file: File,
     /// `None` if the file was missing, or has no intact copy.
     recorded: Option<u64>,
+    note: Option<Box<Self>>,
 }
 
 impl CommitCount {
@@ -47,7 +52,19 @@ impl CommitCount {
         }
         let intact = |copy| checksum::unwrap(CHECKSUM_SEED, copy).ok()?.try_into().ok();
         let recorded = bytes.chunks(COPY_BYTES).filter_map(intact).map(u64::from_le_bytes).max();
-        Ok(Self { file, recorded })
+        Ok(Self { file, recorded, note: None })
+    }
+
+    /// Like [`open`](Self::open), with the note that the folder has for this database.
+    pub fn open_in(folder: &Folder, database: &Path) -> io::Result<Self> {
+        let note =
+            folder.age_note(database).and_then(|note| Self::open(&note).inspect_err(warn).ok());
+        Ok(Self { note: note.map(Box::new), ..Self::open(database)? })
+    }
+
+    /// Whether the note has seen a later database than one with this many commits.
+    pub fn is_older_than_noted(&self, commits: u64) -> bool {
+        self.note.as_ref().is_some_and(|note| note.recorded > Some(commits))
     }
 
     /// Starts the count of a database that had none.
@@ -67,16 +84,26 @@ impl CommitCount {
 
     /// Records the count durably.
     pub fn write(&mut self, commits: u64) -> io::Result<()> {
+        self.write_unsynced(commits)?;
+        self.file.sync_data()?;
+        self.note.take_if(|note| note.write_unsynced(commits).inspect_err(warn).is_err());
+        Ok(())
+    }
+
+    fn write_unsynced(&mut self, commits: u64) -> io::Result<()> {
         let bytes = checksum::wrap(CHECKSUM_SEED, &commits.to_le_bytes()).repeat(2);
         #[cfg(unix)]
         std::os::unix::fs::FileExt::write_all_at(&self.file, &bytes, 0)?;
         #[cfg(not(unix))]
         io::Seek::rewind(&mut self.file)
             .and_then(|()| io::Write::write_all(&mut self.file, &bytes))?;
-        self.file.sync_data()?;
         self.recorded = Some(commits);
         Ok(())
     }
+}
+
+pub(crate) fn warn(error: &io::Error) {
+    tracing::warn!(%error, "cannot note the data folder's age outside it: set `age_notes`");
 }
 
 #[cfg(test)]

@@ -24,52 +24,80 @@ use crate::files::{self, remove_if_there};
 
 /// The paths of a data folder.
 #[derive(Clone, Debug)]
-pub struct Folder(PathBuf);
+pub struct Folder {
+    path: PathBuf,
+    /// Outside the folder, where each `.count` file has a twin.
+    age_notes: Option<PathBuf>,
+}
 
 impl Folder {
     /// Makes the folder if it is not there, and closes it to other users.
     pub(crate) fn create(path: &Path) -> io::Result<Self> {
         files::create_private_folder(path)?;
         files::create_private_folder(&path.join("rooms"))?;
-        Ok(Self(path.into()))
+        Ok(Self { path: path.into(), age_notes: None })
+    }
+
+    /// Has the folder's age noted somewhere below `place`. Servers behind a load balancer share a
+    /// name and perhaps that place, so the notes are named after the folder's path too.
+    pub(crate) fn note_age_in(&mut self, place: &Path, server_name: &str) -> io::Result<()> {
+        let owner = format!("{server_name} {}", fs::canonicalize(&self.path)?.display());
+        let notes = place.join(format!("roomstate-age-{}", short_hash(&owner)));
+        files::create_private_folder(&notes)?;
+        self.age_notes = Some(notes);
+        Ok(())
+    }
+
+    /// The note that goes with one of the databases.
+    pub(crate) fn age_note(&self, database: &Path) -> Option<PathBuf> {
+        Some(self.age_notes.as_ref()?.join(database.file_name()?).with_extension("count"))
+    }
+
+    /// Removes the notes of all rooms, which are about another folder than this one.
+    pub(crate) fn remove_age_notes_of_rooms(&self) -> io::Result<()> {
+        let Some(notes) = &self.age_notes else { return Ok(()) };
+        for entry in fs::read_dir(notes)? {
+            let note = Some(entry?.path())
+                .filter(|it| self.age_note(&self.server_file()).as_ref() != Some(it));
+            note.iter().try_for_each(|it| remove_if_there(it))?;
+        }
+        Ok(())
     }
 
     /// The signing key, unless the settings name another file.
     pub fn signing_key(&self) -> PathBuf {
-        self.0.join("signing.key")
+        self.path.join("signing.key")
     }
 
     /// The database of the server's own records.
     pub fn server_file(&self) -> PathBuf {
-        self.0.join("server.db")
+        self.path.join("server.db")
     }
 
     /// The keys that come with a backup.
     pub fn restored_keys(&self) -> PathBuf {
-        self.0.join("backup-keys.json")
+        self.path.join("backup-keys.json")
     }
 
     /// The file that has the checksum of the [restored keys](Self::restored_keys), and what it
     /// holds for these keys.
     pub fn restored_keys_checksum(&self, keys: &[u8]) -> (PathBuf, Vec<u8>) {
-        (self.0.join("backup-keys.sum"), Sha256::digest(keys).to_vec())
+        (self.path.join("backup-keys.sum"), Sha256::digest(keys).to_vec())
     }
 
     /// The empty file that tells the next start that this folder was restored from a backup.
     pub fn restored_marker(&self) -> PathBuf {
-        self.0.join("rebuilding")
+        self.path.join("rebuilding")
     }
 
     /// The path of one of these files, relative to the folder.
     pub fn within<'a>(&self, file: &'a Path) -> &'a Path {
-        file.strip_prefix(&self.0).unwrap_or(file)
+        file.strip_prefix(&self.path).unwrap_or(file)
     }
 
     /// A room's database. A room ID can hold any character, so the file is named by its hash.
     pub fn room_file(&self, room_id: &RoomId) -> PathBuf {
-        let name: String =
-            Sha256::digest(room_id.as_str())[..16].iter().map(|it| format!("{it:02x}")).collect();
-        self.0.join("rooms").join(name + ".db")
+        self.path.join("rooms").join(short_hash(room_id) + ".db")
     }
 
     /// The state at this server's join of a room.
@@ -83,16 +111,16 @@ impl Folder {
     }
 
     pub(crate) fn states(&self) -> PathBuf {
-        self.0.join("states")
+        self.path.join("states")
     }
 
     pub(crate) fn joins(&self) -> PathBuf {
-        self.0.join("joins")
+        self.path.join("joins")
     }
 
     /// The files in `rooms/` that have this extension.
     pub(crate) fn room_files(&self, extension: &str) -> io::Result<Vec<PathBuf>> {
-        let entries = fs::read_dir(self.0.join("rooms"))?;
+        let entries = fs::read_dir(self.path.join("rooms"))?;
         let mut files = entries.map(|entry| Ok(entry?.path())).collect::<io::Result<Vec<_>>>()?;
         files.retain(|file| file.extension().is_some_and(|it| it == extension));
         files.sort();
@@ -101,13 +129,13 @@ impl Folder {
 
     /// Where a copy of `file` is kept once it is found damaged.
     pub(crate) fn damaged_copy_of(&self, file: &Path) -> PathBuf {
-        self.0.join("damaged").join(file.file_name().unwrap_or_default())
+        self.path.join("damaged").join(file.file_name().unwrap_or_default())
     }
 
     /// The copies that are kept of a database and of its write-ahead log.
     pub(crate) fn damaged_copies_of(&self, file: &Path) -> Vec<PathBuf> {
         let name = file.file_name().unwrap_or_default().as_encoded_bytes();
-        let all = fs::read_dir(self.0.join("damaged")).into_iter().flatten().flatten();
+        let all = fs::read_dir(self.path.join("damaged")).into_iter().flatten().flatten();
         let copies = all.filter(|it| it.file_name().as_encoded_bytes().starts_with(name));
         copies.map(|it| it.path()).collect()
     }
@@ -116,11 +144,15 @@ impl Folder {
     /// kept, so that a failing disk does not also fill up.
     pub fn keep_damaged(&self, file: &Path) -> io::Result<()> {
         let kept = self.damaged_copy_of(file);
-        files::create_private_folder(&self.0.join("damaged"))?;
+        files::create_private_folder(&self.path.join("damaged"))?;
         remove_if_there(&kept)?;
         if let Err(error) = fs::hard_link(file, &kept) {
             tracing::warn!(%error, "cannot keep the damaged file");
         }
         Ok(())
     }
+}
+
+fn short_hash(text: &str) -> String {
+    Sha256::digest(text)[..16].iter().map(|it| format!("{it:02x}")).collect()
 }

@@ -51,6 +51,11 @@ pub(crate) fn check(records: &mut Database, name: Option<&str>) -> Result<Format
     }
 }
 
+/// Whether a server has run on the folder.
+pub(crate) fn names_a_server(records: &mut Database) -> io::Result<bool> {
+    Ok(records.get(TABLE, SERVER_NAME)?.is_some())
+}
+
 /// Writes this program's stamp and the server's name, unless they are there.
 pub(crate) fn stamp(records: &mut Database, name: Option<&str>) -> io::Result<()> {
     for (key, value) in [(STAMP, Some(&*stamp_of(STORE_FORMAT))), (SERVER_NAME, name)] {

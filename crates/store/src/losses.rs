@@ -45,7 +45,7 @@ pub enum Cause {
     Damaged,
     /// A file has fewer commits than it once had, or their count is gone.
     CommitsMissing,
-    /// A replica has seen a later disk than this one.
+    /// A replica, or the note of its age, has seen a later disk than this one.
     OldDisk,
     /// The operator has restored a backup.
     Restored,
@@ -195,6 +195,11 @@ pub(crate) fn record_in(
     });
     write(records, LAST_SERIAL, &serial)?;
     write(records, LIST, &list)
+}
+
+/// Whether a loss of the whole server is outstanding, in a `server.db` that is still being opened.
+pub(crate) fn has_lost_everywhere(records: &mut Database) -> io::Result<bool> {
+    Ok(read::<Vec<Loss>>(records, LIST)?.iter().any(|it| it.room_id.is_none() && !it.recovered))
 }
 
 fn read<T: Default + for<'a> Deserialize<'a>>(records: &mut Database, key: &[u8]) -> io::Result<T> {

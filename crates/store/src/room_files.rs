@@ -160,6 +160,7 @@ impl RoomFiles {
         remove_database(&file)?;
         remove_database(&file.with_extension("rescued"))?;
         remove_if_there(&CommitCount::path(&file))?;
+        self.folder.age_note(&file).iter().try_for_each(|note| remove_if_there(note))?;
         remove_if_there(&self.folder.damaged_copy_of(&file))?;
         sync_folder_of(&file)?;
         self.losses.accept(|loss| loss.room_id.as_deref() == Some(room_id))?;
@@ -236,10 +237,14 @@ impl RoomFiles {
 
     fn restore(&self, create: &Pdu) -> io::Result<Room<Database>> {
         let file = self.folder.room_file(&create.room_id().into());
-        let (mut database, count) = (Database::open_checked(&file)?, CommitCount::open(&file)?);
+        let (mut database, count) =
+            (Database::open_checked(&file)?, CommitCount::open_in(&self.folder, &file)?);
         if let Some(shortfall) = count.shortfall(database.commits()) {
             let detail = format!("{} {shortfall}", self.folder.within(&file).display());
             self.losses.record(Some(&create.room_id().into()), Cause::CommitsMissing, detail)?;
+        }
+        if count.is_older_than_noted(database.commits()) {
+            self.note_old_file(&create.room_id().into(), &file)?;
         }
         // Store format 1 counted no commits, and left deleted content in the file's free space.
         if database.commits() == 0 && database.records() > 0 {
@@ -274,6 +279,15 @@ impl RoomFiles {
             Err(RoomError::Log(error)) => Err(error),
             Err(error) => Err(unreadable(error)),
         }
+    }
+
+    fn note_old_file(&self, room_id: &RoomId, file: &Path) -> io::Result<()> {
+        if !self.losses.outstanding_in(room_id).is_empty() {
+            return Ok(());
+        }
+        let file = self.folder.within(file).display();
+        let detail = format!("{file} is old: the note of its age has seen a later one");
+        self.losses.record(Some(room_id), Cause::OldDisk, detail)
     }
 
     /// The create event in a file that is not listed. If the file is too damaged to tell which room

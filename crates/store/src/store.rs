@@ -6,7 +6,7 @@ use std::{fs, io};
 use crate::commit_count::{self, CommitCount};
 use crate::files::{self, sync_folder_of};
 use crate::format::{self, Format};
-use crate::losses::record_in;
+use crate::losses::{has_lost_everywhere, record_in};
 use crate::repair::repair;
 use crate::{Cause, Database, Folder, Losses, Records, RoomFiles, StoreError, is_damage};
 
@@ -33,7 +33,21 @@ impl Store {
         server_name: Option<&str>,
         on_failure: impl Fn(&io::Error) + Send + Sync + 'static,
     ) -> Result<Self, StoreError> {
-        let folder = Folder::create(path)?;
+        Self::open_noting_age(path, server_name, None, on_failure)
+    }
+
+    /// Like [`open`](Self::open), and keeps the folder's age below `age_notes` too, which is outside
+    /// it. A folder that was emptied or put back is then a known loss.
+    pub fn open_noting_age(
+        path: &Path,
+        server_name: Option<&str>,
+        age_notes: Option<&Path>,
+        on_failure: impl Fn(&io::Error) + Send + Sync + 'static,
+    ) -> Result<Self, StoreError> {
+        let mut folder = Folder::create(path)?;
+        if let Some((place, name)) = age_notes.zip(server_name) {
+            let _ = folder.note_age_in(place, name).inspect_err(commit_count::warn);
+        }
         let mut database = open_or_repair(&folder)?;
         let format = format::check(&mut database, server_name)?;
         let is_restored = folder.restored_marker().exists();
@@ -45,7 +59,7 @@ impl Store {
             CommitCount::begin(&folder.server_file())?;
             folder.room_files("db")?.iter().try_for_each(|file| CommitCount::begin(file))?;
         }
-        let count = CommitCount::open(&folder.server_file())?;
+        let count = CommitCount::open_in(&folder, &folder.server_file())?;
         if let Some(shortfall) = count.shortfall(database.commits()) {
             record_in(
                 &mut database,
@@ -54,6 +68,7 @@ impl Store {
                 format!("server.db {shortfall}"),
             )?;
         }
+        check_age(&folder, &mut database, &count)?;
         format::stamp(&mut database, server_name)?;
         crate::copied::reconcile(&mut database)?;
         database.count_commits_in(count)?;
@@ -70,6 +85,22 @@ impl Store {
         let room_files = RoomFiles::open(folder.clone(), records.clone(), losses.clone())?;
         Ok(Self { folder, records, losses, room_files })
     }
+}
+
+/// Records a loss if the folder is older than its note, unless that is known already. Rooms in a
+/// folder on which no server has run were put there on purpose, and begin a new note.
+fn check_age(folder: &Folder, database: &mut Database, count: &CommitCount) -> io::Result<()> {
+    let is_imported = !format::names_a_server(database)? && !folder.room_files("db")?.is_empty();
+    let is_old = count.is_older_than_noted(database.commits());
+    if is_old && !is_imported && !has_lost_everywhere(database)? {
+        let detail = "the data folder is empty or old: the note of its age has seen a later one";
+        record_in(database, None, Cause::OldDisk, detail.into())?;
+    }
+    if is_old || is_imported {
+        database.commit()?;
+        let _ = folder.remove_age_notes_of_rooms().inspect_err(commit_count::warn);
+    }
+    Ok(())
 }
 
 /// Whether nothing shows that the folder has been opened before. Rooms' databases do not show it,

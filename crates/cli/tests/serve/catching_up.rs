@@ -1,9 +1,75 @@
 //! A server says what it lacks, and catches up before it answers.
 
-use roomstate_event::{Keys, RoomVersion};
-use roomstate_testkit::hostile;
+use std::fs;
+use std::time::{Duration, Instant};
 
-use crate::harness::{Node, room_path};
+use roomstate_event::{Keys, RoomVersion};
+use roomstate_lab::loopback::{Network, copy_folder};
+use roomstate_protocol::Timers;
+use roomstate_testkit::hostile;
+use serde_json::{Value, json};
+
+use crate::federating::{assert_converge, federation, resolved, start, through};
+use crate::harness::{Node, Reply, eventually, room_path};
+use crate::replicating::{create, has, join, restart, say};
+use crate::rogue::{Cast, room_of};
+use crate::settling::not_now;
+
+fn network() -> Network {
+    Network::new(|_, _| Duration::ZERO).unwrap()
+}
+
+/// A server whose signing key outlasts its data folder.
+fn with_key_outside(node: Node) -> Node {
+    let key = node.path("signing.key");
+    node.with("--signing-key", key.to_str().unwrap())
+}
+
+fn wipe(node: &mut Node) {
+    node.kill();
+    fs::remove_dir_all(node.path("data")).unwrap();
+}
+
+/// Copies a server's data folder, and starts the server again.
+fn take_snapshot(node: &mut Node) {
+    node.kill();
+    copy_folder(&node.path("data"), &node.path("snapshot")).unwrap();
+    node.start();
+    node.wait_until_ready();
+}
+
+fn put_back(node: &mut Node) {
+    wipe(node);
+    copy_folder(&node.path("snapshot"), &node.path("data")).unwrap();
+}
+
+fn lose_the_room_s_file(node: &mut Node) {
+    node.kill();
+    let file = node.room_file();
+    let _ = fs::remove_file(format!("{}-wal", file.display()));
+    fs::remove_file(file).unwrap();
+}
+
+fn accept_loss(node: &Node) -> Value {
+    node.post("/_roomstate/v1/losses/accept", "").json
+}
+
+fn losses(node: &Node) -> Value {
+    node.get("/_roomstate/v1/status").json["losses"].take()
+}
+
+fn present(node: &Node, room_id: &str) -> Reply {
+    node.get(&room_path(room_id, "state?inline=false"))
+}
+
+/// Repeats a check for longer than any timer that might end a wait.
+fn throughout_the_wait(mut check: impl FnMut()) {
+    let began = Instant::now();
+    eventually(|| {
+        check();
+        began.elapsed() > Timers::DEFAULT.consult_residents + Duration::from_secs(2)
+    });
+}
 
 #[test]
 fn no_endpoint_denies_a_parked_event() {
@@ -26,4 +92,178 @@ fn no_endpoint_denies_a_parked_event() {
             assert_eq!(reply.json, node.state_at(join).json, "{path}");
         }
     }
+}
+
+#[test]
+fn half_a_room_is_never_the_present_however_many_replicas_agree_on_it() {
+    let mut cast = Cast::new(room_of(20), 2, &[None]);
+    let (room_id, keys) = (cast.room.manifest.room_id.clone(), cast.room.servers.keys());
+    cast.rogues[0].on("packed", async |_| not_now());
+    cast.honest.iter_mut().for_each(wipe);
+    let mut nodes = Vec::from_iter(cast.honest.drain(..).map(|it| it.with_keys(&keys).started()));
+    for _ in 0..2 {
+        for node in &nodes {
+            eventually(|| resolved(node) == 1);
+        }
+        for node in &nodes {
+            eventually(|| accept_loss(node).is_object() && node.get("/ready").status == 200);
+            present(node, &room_id).assert_error(503, "M_UNKNOWN");
+        }
+        nodes.iter_mut().for_each(restart);
+    }
+    cast.rogues[0].script.start_over();
+    assert_converge(&nodes, &cast.room.events);
+}
+
+#[test]
+fn a_copy_counts_only_once_the_room_is_whole_at_its_holder() {
+    let mut cast = Cast::new(room_of(20), 1, &[None]);
+    let (source, keys) = (&cast.rogues[0], cast.room.servers.keys());
+    source.on("packed", async |_| not_now());
+    wipe(&mut cast.honest[0]);
+    let holder = cast.honest.remove(0).with_keys(&keys).started();
+    eventually(|| resolved(&holder) == 1);
+    let (runtime, copy) = (
+        tokio::runtime::Runtime::new().unwrap(),
+        cast.room.events.last().unwrap().to_json().into(),
+    );
+    let save =
+        || runtime.block_on(source.server().replicas().save_copies(std::slice::from_ref(&copy)));
+    assert!(save().is_err());
+    source.script.start_over();
+    eventually(|| save().is_ok());
+}
+
+#[test]
+fn two_empty_disks_do_not_vouch_for_each_other() {
+    let (network, nodes) = (network(), federation(3, &Keys::default(), |_, _| true));
+    let mut nodes =
+        start(nodes.into_iter().map(|it| through(&network, it).with("--set", "copies=2")));
+    let room_id = create(&nodes[0], "public");
+    let sent = say(&nodes[0], &room_id);
+    network.split([nodes[2].name.as_str()]);
+    nodes[..2].iter_mut().for_each(wipe);
+    nodes[..2].iter_mut().for_each(Node::start);
+    throughout_the_wait(|| {
+        nodes[0].get("/ready").assert_error(503, "M_UNKNOWN");
+        present(&nodes[0], &room_id).assert_error(503, "M_UNKNOWN");
+    });
+    network.split([]);
+    nodes[0].wait_until_ready();
+    assert!(has(&nodes[0], &room_id, &sent));
+}
+
+#[test]
+fn only_the_operator_gives_up_a_silent_replica_and_only_for_one_run() {
+    let mut nodes = start(federation(3, &Keys::default(), |_, _| true));
+    let room_id = create(&nodes[0], "public");
+    nodes[2].kill();
+    for is_first in [true, false] {
+        restart(&mut nodes[0]);
+        let refuses = || present(&nodes[0], &room_id).assert_error(503, "M_UNKNOWN");
+        if is_first {
+            throughout_the_wait(refuses);
+        }
+        eventually(|| nodes[0].get("/ready").json["awaited_peers"] == json!([nodes[2].name]));
+        assert!(nodes[0].get("/ready").json["error"].as_str().unwrap().contains("accept-loss"));
+        refuses();
+        assert!(
+            accept_loss(&nodes[0])["given_up"].as_array().unwrap().contains(&json!(nodes[2].name))
+        );
+        nodes[0].wait_until_ready();
+        eventually(|| say(&nodes[0], &room_id).json["copies"] == 1);
+    }
+}
+
+#[test]
+fn replicas_with_unequal_lists_neither_serve_nor_acknowledge() {
+    let room = hostile::room(3, RoomVersion::V12);
+    let nodes = federation(3, &room.keys, |own, other| own.abs_diff(other) == 1);
+    let nodes = Vec::from_iter(nodes.into_iter().map(Node::started));
+    let reason = || nodes[0].get("/ready").json["error"].to_string();
+    eventually(|| reason().contains(&format!("same list of `replicas`, and {}", nodes[1].name)));
+    nodes[0].try_save(&room.pdus).unwrap().assert_error(429, "M_LIMIT_EXCEEDED");
+}
+
+#[test]
+fn no_limit_on_rooms_keeps_a_refilled_server_from_what_it_acknowledged() {
+    let [mut node, _replica] = Node::replicas();
+    let rooms = [(); 3].map(|()| create(&node, "public"));
+    let sent = rooms.each_ref().map(|room_id| say(&node, room_id));
+    wipe(&mut node);
+    let node = node.with("--set", "limits.rooms=2").started();
+    node.wait_until_ready();
+    assert!(rooms.iter().zip(&sent).all(|(room_id, sent)| has(&node, room_id, sent)));
+}
+
+/// The resident that answers is as old as the folder, like a server that hides its own ban.
+#[test]
+fn without_replicas_the_first_answer_does_not_end_a_start() {
+    for is_known_loss in [false, true] {
+        let network = network();
+        let [mut node, stale, mut informed] =
+            [(); 3].map(|()| through(&network, Node::new()).started());
+        let room_id = create(&node, "public");
+        [&stale, &informed].into_iter().for_each(|it| join(it, &room_id, &node));
+        take_snapshot(&mut node);
+        network.split([stale.name.as_str()]);
+        let sent = say(&node, &room_id);
+        eventually(|| has(&informed, &room_id, &sent));
+        informed.kill();
+        put_back(&mut node);
+        if is_known_loss {
+            fs::write(node.path("data/rebuilding"), "").unwrap();
+        }
+        network.split([]);
+
+        let began = Instant::now();
+        node.launch();
+        eventually(|| present(&node, &room_id).status == 200 || say(&node, &room_id).status == 200);
+        assert!(began.elapsed() >= Timers::DEFAULT.consult_residents);
+        informed.start();
+        eventually(|| has(&node, &room_id, &sent));
+    }
+}
+
+#[test]
+fn a_folder_that_was_put_back_or_emptied_is_a_known_loss() {
+    let mut node = with_key_outside(Node::new()).started();
+    let room_id = create(&node, "public");
+    take_snapshot(&mut node);
+    assert_eq!((say(&node, &room_id).status, losses(&node)), (200, json!([])));
+    put_back(&mut node);
+    node.start();
+    eventually(|| losses(&node)[0]["cause"] == "old_disk");
+    present(&node, &room_id).assert_error(503, "M_UNKNOWN");
+    accept_loss(&node);
+    node.wait_until_ready();
+    restart(&mut node);
+    node.wait_until_ready();
+    assert_eq!(losses(&node), json!([]));
+
+    wipe(&mut node);
+    node.start();
+    node.wait_until_ready();
+    assert_eq!(losses(&node)[0]["cause"], "old_disk");
+}
+
+/// The source has no user in the room, so no part of the history names it.
+#[test]
+fn a_resident_finds_its_contact_again_after_losing_the_room_s_file() {
+    let cast = Cast::new(room_of(20), 0, &[]);
+    let source = cast.hermit(cast.room.events.len(), None);
+    let mut node = cast.newcomer(&[], 0);
+    cast.join(&node, &[&source.name], "resident");
+    let before = resolved(&node);
+    lose_the_room_s_file(&mut node);
+    // The source must not be the one that calls.
+    node.listen = "127.0.0.1:0".into();
+    source.on("packed", async |_| not_now());
+    node.start();
+    eventually(|| losses(&node)[0]["recovered"] == false);
+    cast.ask_to_join(&node, &[&node.name], "resident").assert_error(503, "M_UNKNOWN");
+    restart(&mut node);
+    source.script.start_over();
+    node.wait_until_ready();
+    assert_eq!(resolved(&node), before);
 }

@@ -180,14 +180,14 @@ fn after_such_a_loss_a_server_waits_for_the_replica_that_has_the_copies() {
     let room = hostile::room(6, RoomVersion::V12);
     let mut nodes = [(); 3].map(|()| Node::new().with_keys(&room.keys));
     let names = nodes.each_ref().map(|node| node.name.clone());
-    for (index, node) in nodes.iter_mut().enumerate() {
-        // The third server hears of nothing, since it does not run while the events are saved.
-        let replicas = if index == 0 { &names[1..] } else { &names[..1] };
-        replicas.iter().for_each(|it| node.arguments.extend(["--peer".into(), it.clone()]));
+    for node in &mut nodes {
+        names.iter().for_each(|it| node.arguments.extend(["--replica".into(), it.clone()]));
+        node.start();
     }
+    nodes.iter().for_each(Node::wait_until_ready);
     let [damaged, holder, other] = &mut nodes;
-    holder.start();
-    damaged.start();
+    // The third server hears of nothing, since it does not run while the events are saved.
+    other.kill();
     for events in room.pdus.chunks(5) {
         eventually(|| damaged.try_save(events).unwrap().status == 200);
     }

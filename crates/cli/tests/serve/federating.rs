@@ -4,7 +4,7 @@ use std::fs;
 use std::time::Duration;
 
 use roomstate_event::{Keys, Pdu, RoomVersion, SigningKey, Template};
-use roomstate_lab::loopback::Network;
+use roomstate_lab::loopback::{Fate, Network};
 use roomstate_testkit::generate::{Recipe, Shape, generate};
 use roomstate_testkit::hostile;
 use serde_json::{Value, json};
@@ -38,7 +38,7 @@ pub fn import(node: &Node, events: &[Pdu]) {
 }
 
 pub fn resolved(node: &Node) -> Value {
-    node.get("/_roomstate/v1/rooms").json["rooms"][0]["resolved"].clone()
+    node.get("/_roomstate/v1/rooms?partial=true").json["rooms"][0]["resolved"].clone()
 }
 
 /// Waits until the nodes hold exactly these events, and checks their current state offline.
@@ -64,7 +64,14 @@ pub fn metric(node: &Node, name: &str) -> u64 {
 #[test]
 fn gossip_crosses_a_chain_of_servers_and_rejected_events_get_there_too() {
     let room = hostile::room(11, RoomVersion::V12);
-    let nodes = start(federation(4, &room.keys, |own, other| own.abs_diff(other) == 1));
+    let network = Network::new(|_, _| Duration::ZERO).unwrap();
+    let nodes = federation(4, &room.keys, |_, _| true);
+    let nodes = start(nodes.into_iter().map(|node| through(&network, node)));
+    let names = Vec::from_iter(nodes.iter().map(|node| node.name.clone()));
+    network.impair(move |hop| {
+        let place = |name: &str| names.iter().position(|it| it == name).unwrap_or_default();
+        if place(hop.from).abs_diff(place(hop.to)) == 1 { Fate::Pass } else { Fate::Drop }
+    });
     nodes[0].save(&room.pdus);
     assert_converge(&nodes, &room.pdus);
     nodes[3].assert_resolves(&room.pdus);

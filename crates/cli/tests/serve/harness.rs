@@ -16,6 +16,8 @@ const PATIENCE: Duration = Duration::from_secs(90);
 
 pub struct Node {
     pub name: String,
+    /// The address for federation, which is the name unless a test changes it.
+    pub listen: String,
     pub api: String,
     pub folder: TempDir,
     pub arguments: Vec<String>,
@@ -40,7 +42,16 @@ fn free_address() -> String {
 impl Node {
     pub fn new() -> Self {
         let (name, api, folder) = (free_address(), free_address(), tempfile::tempdir().unwrap());
-        Self { name, api, folder, arguments: vec!["--trial".into()], prelude: "", child: None }
+        let listen = name.clone();
+        Self {
+            name,
+            listen,
+            api,
+            folder,
+            arguments: vec!["--trial".into()],
+            prelude: "",
+            child: None,
+        }
     }
 
     pub fn with(mut self, flag: &str, value: &str) -> Self {
@@ -81,12 +92,23 @@ impl Node {
     pub fn command(&self) -> Command {
         let mut command = Command::new("sh");
         command.args(["-c", &format!("{}\nexec \"$@\"", self.prelude), "sh", BINARY, "serve"]);
-        command.args(["--name", &self.name, "--listen", &self.name, "--api-listen", &self.api]);
+        command.args(["--name", &self.name, "--listen", &self.listen, "--api-listen", &self.api]);
         command.arg("--data").arg(self.path("data")).args(&self.arguments);
         command
     }
 
+    /// Starts the server, and waits while it consults its rooms' other servers, which is bounded.
     pub fn start(&mut self) {
+        self.launch();
+        eventually(|| {
+            let reply = self.try_request("GET", "/_roomstate/v1/rooms?partial=true", &[], "");
+            let rooms = reply.and_then(|it| it.json["rooms"].as_array().cloned());
+            rooms.into_iter().flatten().all(|room| room["standing"] != "consulting")
+        });
+    }
+
+    /// Starts the server, and waits only until it listens.
+    pub fn launch(&mut self) {
         let log = File::options().create(true).append(true).open(self.path("log")).unwrap();
         self.child = Some(self.command().stderr(log).spawn().unwrap());
         eventually(|| {

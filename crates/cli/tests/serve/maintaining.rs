@@ -76,6 +76,11 @@ fn a_backup_under_load_has_all_that_was_acknowledged_before_it() {
     assert!(node.path("data/rebuilding").exists(), "it would not know that it is old");
     fs::copy(node.path("lost/signing.key"), node.path("data/signing.key")).unwrap();
     node.start();
+    node.get("/ready").assert_error(503, "M_UNKNOWN");
+    assert_eq!(
+        node.post("/_roomstate/v1/losses/accept", "").json["accepted"][0]["cause"],
+        "restored"
+    );
     node.wait_until_ready();
     for id in before {
         assert_eq!(node.get(&room_path(&room_id, &format!("state/{id}"))).status, 200);

@@ -28,11 +28,9 @@ pub fn mirrors_with_nine_events(size: usize) -> (hostile::HostileRoom, Network, 
 fn lose_a_disk_while_its_copies_are_out_of_reach(lose: impl FnOnce(&Node, &Node)) {
     let (room, network, mut nodes) = mirrors_with_nine_events(3);
 
-    // With its disk intact, a server does not wait for a peer that is out of reach.
     let backup = Node::new();
     nodes[0].kill();
     copy_folder(&nodes[0].path("data"), &backup.path("data")).unwrap();
-    network.split([nodes[1].name.as_str()]);
     let marked = marks_given_to(&nodes[2]);
     nodes[0].start();
     nodes[0].wait_until_ready();
@@ -85,8 +83,7 @@ fn an_old_disk_waits_for_the_peer_that_has_the_only_copy() {
 
 #[test]
 fn after_a_loss_a_silent_replica_is_never_given_up() {
-    let nodes = federation(3, &Keys::default(), |_, _| true).into_iter();
-    let mut nodes = start(nodes.map(|node| node.with("--set", "limits.rebuild_wait_s=1")));
+    let mut nodes = start(federation(3, &Keys::default(), |_, _| true));
     nodes[0].kill();
     nodes[1].kill();
     fs::write(nodes[0].path("data/server.db"), [7; 8192]).unwrap();

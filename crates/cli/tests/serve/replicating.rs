@@ -1,10 +1,11 @@
 //! Only replicas hold required copies or delay readiness, whatever other servers do.
 
 use std::fs;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use roomstate_event::Keys;
 use roomstate_lab::loopback::Network;
+use roomstate_protocol::Timers;
 use serde_json::{Value, json};
 
 use crate::federating::{federation, start, through};
@@ -40,7 +41,7 @@ pub fn restart(node: &mut Node) {
 }
 
 fn is_caught_up(node: &Node, room_id: &str) -> bool {
-    let rooms = node.get("/_roomstate/v1/rooms").json["rooms"].take();
+    let rooms = node.get("/_roomstate/v1/rooms?partial=true").json["rooms"].take();
     let room = rooms.as_array().unwrap().iter().find(|room| room["room_id"] == room_id);
     room.unwrap()["caught_up"].as_bool().unwrap()
 }
@@ -105,24 +106,24 @@ fn a_lone_server_keeps_working_whoever_joins_leaves_or_vanishes() {
 }
 
 #[test]
-fn a_restarted_room_takes_events_at_once_and_witnesses_once_a_resident_has_answered() {
+fn a_restarted_room_gives_no_present_until_its_other_servers_have_answered_or_had_their_time() {
     let (mut node, mut other) = (Node::new().started(), Node::new().started());
     let [shared, private] = ["public", "invite"].map(|join_rule| create(&node, join_rule));
     join(&other, &shared, &node);
     node.kill();
     let missed = say(&other, &shared);
-    other.kill();
-
     node.start();
-    node.wait_until_ready();
-    eventually(|| is_caught_up(&node, &private));
-    let sent = say(&node, &shared);
-    assert!(!is_caught_up(&node, &shared));
-    assert_eq!(node.get(&room_path(&shared, "state")).json["caught_up"], false);
+    eventually(|| has(&node, &shared, &missed));
 
+    other.kill();
+    node.kill();
+    let began = Instant::now();
+    node.launch();
+    eventually(|| is_caught_up(&node, &private));
+    eventually(|| node.get("/ready").status == 200 || say(&node, &shared).status == 200);
+    assert!(began.elapsed() >= Timers::DEFAULT.consult_residents);
+    let sent = say(&node, &shared);
     other.start();
-    eventually(|| is_caught_up(&node, &shared));
-    assert!(has(&node, &shared, &missed));
     eventually(|| has(&other, &shared, &sent));
 }
 
@@ -149,9 +150,13 @@ fn after_a_loss_a_server_without_replicas_waits_for_a_resident() {
 fn a_replica_that_does_not_list_us_is_named_in_the_refusal() {
     let other = Node::new().started();
     let node = Node::new().with("--replica", &other.name).started();
-    node.wait_until_ready();
+    let refusal = format!("same list of `replicas`, and {} does not", other.name);
+    eventually(|| node.get("/ready").json["error"].to_string().contains(&refusal));
     let reply =
         node.post("/_roomstate/v1/rooms", &json!({"creator": node.user("ada")}).to_string());
+    reply.assert_error(503, "M_UNKNOWN");
+    let room = roomstate_testkit::hostile::room_of(0);
+    let reply = node.try_save(&room.pdus[..1]).unwrap();
     reply.assert_error(429, "M_LIMIT_EXCEEDED");
     assert!(reply.json["error"].as_str().unwrap().contains("does not list"), "{}", reply.json);
 }

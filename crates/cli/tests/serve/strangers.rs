@@ -2,21 +2,21 @@
 
 use std::sync::{Arc, Mutex};
 
-use axum::extract::{Path, Query};
-use axum::routing::{get, post};
+use axum::extract::Path;
+use axum::routing::get;
 use axum::{Json, Router};
-use roomstate_event::{EventId, Keys, Pdu, RoomVersion, SigningKey, Template};
+use roomstate_event::{EventId, Keys, Pdu, RoomId, RoomVersion, SigningKey, Template};
 use roomstate_federation::{
-    Client, ClientError, ClientSettings, Identity, Keyring, Limits, Listener, Request, Signed,
-    escape,
+    Client, ClientError, ClientSettings, Identity, Keyring, Limits, Listener, Request, escape,
 };
-use roomstate_node::sync::chunk::Packer;
+use roomstate_node::sync::chunk::{Packer, unpack};
 use roomstate_testkit::generate::{Recipe, Shape, generate};
 use serde_json::{Value, json};
 use tokio::runtime::Runtime;
 
-use crate::federating::{assert_converge, import};
+use crate::federating::assert_converge;
 use crate::harness::{Node, eventually, room_path};
+use crate::rogue::Cast;
 
 const V1: &str = "/_matrix/federation/v1";
 
@@ -326,58 +326,33 @@ fn a_join_gets_a_closed_auth_chain_or_matrix_s_error() {
     assert_eq!(make_join(&room_id, &user).map(drop), forbidden());
 }
 
-/// A peer that lists the room's events in its log, and has a way of not delivering them.
-fn liar(events: &[Pdu], deliver: fn(Pdu) -> Option<Pdu>, asked: Arc<Mutex<usize>>) -> Stranger {
-    let log: Arc<[Pdu]> = events.into();
-    let heads = json!({
-        "heads": [log.last().unwrap().id()], "caught_up": true, "contacts": [],
-        "epoch": 1, "length": log.len(), "digest": 0, "waiting": 0,
-    });
-    let create: Value = serde_json::from_str(&log[0].to_json()).unwrap();
-    let rooms = json!({"creates": [create], "next": null, "version": 0, "is_complete": true});
-    let listed = log.clone();
-    let list = async move |Query(query): Query<std::collections::HashMap<String, usize>>| {
-        let part = listed[query["from"]..query["to"]].iter().step_by(query["step"]);
-        part.flat_map(|event| *event.id().as_bytes()).collect::<Vec<u8>>()
-    };
-    let pack = async move |request: Signed| {
-        *asked.lock().unwrap() += 1;
-        let ids: Vec<_> =
-            request.body.as_chunks().0.iter().map(|id| EventId::from_bytes(*id)).collect();
-        let mut packer = Packer::default();
-        for event in log.iter().filter(|event| ids.contains(&event.id())) {
-            let Some(copy) = deliver(event.clone()) else { return std::future::pending().await };
-            packer.push(&copy);
-        }
-        packer.finish()
-    };
-    Stranger::serving(
-        Router::new()
-            .route("/_roomstate/v1/rooms", get(async move || Json(rooms)))
-            .route("/_roomstate/v1/copies", get(async || Json(json!({"events": []}))))
-            .route("/_roomstate/v1/rooms/{room}/heads", get(async move || Json(heads)))
-            .route("/_roomstate/v1/rooms/{room}/log", get(list))
-            .route("/_roomstate/v1/rooms/{room}/packed", post(pack)),
-    )
-}
-
 #[test]
-fn peers_that_stall_or_forge_cost_only_time() {
+fn replicas_that_stall_or_forge_cost_only_time() {
     let room = generate(&Recipe::new(Shape::Harbor, RoomVersion::V12, 0.003, 7)).unwrap();
-    let keys = room.servers.keys();
-    let ways: [fn(Pdu) -> Option<Pdu>; 2] = [|_| None, |event| Some(event.unsigned_copy())];
-    let asked = ways.map(|_| Arc::<Mutex<usize>>::default());
-    let liars = [0, 1].map(|index| liar(&room.events, ways[index], asked[index].clone()));
-    let (node, honest) = (Node::new().with_keys(&keys), Node::new().with_keys(&keys));
-    let node = liars.iter().fold(node, |node, liar| node.with("--replica", &liar.name));
-    let node = node.with("--replica", &honest.name).started();
-    eventually(|| asked.iter().all(|asked| *asked.lock().unwrap() > 0));
+    let mut cast = Cast::new(room, 2, &[None, None]);
+    let (room_id, keys) = (RoomId::from(&*cast.room.manifest.room_id), cast.room.servers.keys());
+    let [staller, forger] = &cast.rogues[..] else { panic!() };
+    cast.honest.iter_mut().for_each(Node::kill);
+    cast.rogues.iter().for_each(|rogue| rogue.script.start_over());
+    staller.on("packed", |_| std::future::pending());
+    forger.on("packed", move |exchange| {
+        let room_id = room_id.clone();
+        exchange.changed(async move |bytes| {
+            let (events, mut packer) =
+                (unpack(bytes, RoomVersion::V12, &room_id), Packer::default());
+            events.unwrap().iter().for_each(|event| packer.push(&event.unsigned_copy()));
+            *bytes = packer.finish();
+        })
+    });
+    let (mut honest, node) = (cast.honest.remove(1), cast.honest.remove(0));
+    std::fs::remove_dir_all(node.path("data")).unwrap();
+    let node = node.with_keys(&keys).started();
+    eventually(|| cast.rogues.iter().all(|rogue| !rogue.script.asked("packed").is_empty()));
     assert_eq!(crate::federating::resolved(&node), 1);
     assert_eq!(node.get("/ready").status, 503);
 
-    let honest = honest.with("--replica", &node.name).with("--set", "copies=0").started();
-    import(&honest, &room.events);
-    assert_converge(&[node], &room.events);
+    honest.start();
+    assert_converge(&[node], &cast.room.events);
 }
 
 #[test]

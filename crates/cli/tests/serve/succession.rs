@@ -46,6 +46,7 @@ fn outlives_its_data_folder(mut node: Node, change_key: impl Fn(&Node)) {
         fill(&node);
         key.into_iter().for_each(|key| fs::write(node.path("data/signing.key"), key).unwrap());
         node.start();
+        node.post("/_roomstate/v1/losses/accept", "");
         node.wait_until_ready();
         set_topic(&node, &room_id, "restored");
         assert_a_stranger_gets_in(&node, &room_id);

@@ -14,11 +14,10 @@ use crate::loopback::Resident;
 /// that its key can only come from a notary.
 pub fn synapse_joins_through_us(lab: &Lab) -> Result<()> {
     let [host, other, vanishing] = [lab.key()?, lab.key()?, lab.key()?];
-    let of_host = [format!("peers={}", host.server())];
-    let of_both = [format!("peers={},{}", other.server(), vanishing.server())];
-    let host = lab.resident_with(host, &of_both)?;
-    let other = lab.resident_with(other, &of_host)?;
-    let vanishing = lab.resident_with(vanishing, &of_host)?;
+    let all = [format!("replicas={},{},{}", host.server(), other.server(), vanishing.server())];
+    let host = lab.resident_with(host, &all)?;
+    let other = lab.resident_with(other, &all)?;
+    let vanishing = lab.resident_with(vanishing, &all)?;
     let (admin, guest) = (User::of(&host, "admin"), User::of(&other, "guest"));
     let room = &admin.create_room(lab.version, "public")?;
     populate(lab, room, &admin, [&other, &vanishing, &host])?;

@@ -93,7 +93,7 @@ impl Syncing {
         let mut pull = Pull::new(world.clock.now(), request, &theirs, world.timers.transfer_turn);
         let mut last_timestamp = None;
         let outcome = match self.take_steps(&mut pull, leader, &theirs, &mut last_timestamp).await {
-            Some(Ending::UpToDate) => Outcome::UpToDate { caught_up: true },
+            Some(Ending::UpToDate) => Outcome::UpToDate { is_whole: true },
             Some(Ending::Later) => Outcome::Ahead,
             Some(Ending::Failed(_)) | None => Outcome::Unhelpful,
         };

@@ -57,6 +57,12 @@ impl Yard<'_> {
 
         let mut fleet = Fleet::new();
         for &server in servers {
+            let met = self.cast.names(&schedule.servers[server].peers);
+            if !met.is_empty() {
+                let room_id = self.stock.manifest.room_id.as_str().into();
+                let met = met.into_iter().map(Into::into).collect();
+                roomstate_node::rooms::preload_residents(&self.data(server), &room_id, met)?;
+            }
             let mut command = self.program(server)?;
             if let Some(ms) = schedule.servers[server].fsync_ms {
                 command.env("LD_PRELOAD", self.slow_disk()?).env("SLOW_FSYNC_MS", ms.to_string());
@@ -180,7 +186,7 @@ impl Yard<'_> {
         settings.push("federation.allow_private_addresses=true".into());
         // Dozens of servers share each machine, and so its address.
         settings.push("limits.proxies=0.0.0.0/0".into());
-        settings.extend(list("peers", &schedule.servers[server].peers));
+        settings.extend(list("replicas", &schedule.replicas(server)));
         if self.newcomers_know_notaries || server < schedule.residents {
             settings.extend(list("federation.notaries", &schedule.notaries));
         }

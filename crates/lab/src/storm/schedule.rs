@@ -51,7 +51,7 @@ pub struct Server {
     /// How long each of its fsyncs takes on top.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub fsync_ms: Option<u32>,
-    /// A resident's `peers` setting.
+    /// The residents that a resident has met before the storm.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub peers: Vec<usize>,
 }
@@ -119,6 +119,14 @@ pub enum Blow {
     Pause,
 }
 
+/// The group that has `server`, if `servers` are split evenly into groups of five at most.
+pub fn replica_group(servers: &[usize], server: usize) -> &[usize] {
+    let groups = servers.len().div_ceil(5);
+    let group =
+        |it: usize| &servers[it * servers.len() / groups..(it + 1) * servers.len() / groups];
+    (0..groups).map(group).find(|it| it.contains(&server)).unwrap_or_default()
+}
+
 impl Schedule {
     /// Refuses a schedule that cannot be run. The other methods rely on this.
     pub fn check(&self) -> Result<()> {
@@ -171,6 +179,12 @@ impl Schedule {
 
     pub fn honest_residents(&self) -> impl Iterator<Item = usize> {
         (0..self.residents).filter(|&server| self.is_honest(server))
+    }
+
+    /// A server's replicas, with itself among them. The honest residents of each side form groups.
+    pub fn replicas(&self, server: usize) -> Vec<usize> {
+        let side = self.honest_residents().filter(|&it| self.side(it) == self.side(server));
+        replica_group(&Vec::from_iter(side), server).to_vec()
     }
 
     /// Whether the partition and the cuts let a request and its answer pass between two servers.

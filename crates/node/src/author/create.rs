@@ -77,6 +77,7 @@ impl Author {
         new: &NewRoom,
         transaction: Option<Transaction>,
     ) -> Result<RoomHandle, JobError> {
+        self.replicas.require_heard().await?;
         let nonce = transaction.map(Transaction::text);
         let create = self.create_event(new, nonce.clone())?;
         // The new room shares these keys only if they are still held when it is added.
@@ -90,6 +91,8 @@ impl Author {
                     .is_some_and(|it| it == nonce)
             };
             if let Some(room) = self.find_room(|it| it.sender() == new.creator && has_nonce(it)) {
+                let (rooms, room_id) = (self.rooms.clone(), room.room_id().clone());
+                crate::errors::blocking_job(move || rooms.note_posted(&room_id)).await?;
                 return Ok(room);
             }
             if !self.replicas.has_room_list() {

@@ -66,18 +66,24 @@ impl Intake {
     fn start_rooms(&self, source: &Source, candidates: &[Incoming]) -> Result<bool, JobError> {
         let mut opened = false;
         for candidate in candidates {
-            if let Screened::Park(ParkedEvent { event, awaits: Awaits::Room(_) }) =
-                self.screen_one(source, candidate, Priority::Bulk)?
-                && crate::rooms::can_start_room(&event)
-            {
-                let standing = match source {
-                    Source::Operator if (self.has_room_list)() => Standing::Current,
+            match self.screen_one(source, candidate, Priority::Bulk)? {
+                Screened::Park(ParkedEvent { event, awaits: Awaits::Room(_) })
+                    if crate::rooms::can_start_room(&event) =>
+                {
                     // The room may be one that this server has lost.
-                    _ if !(self.has_room_list)() => Standing::Behind,
-                    _ => Standing::Joining,
-                };
-                self.rooms.add(event, standing)?;
-                opened = true;
+                    let or_behind = |it| if (self.has_room_list)() { it } else { Standing::Behind };
+                    match source {
+                        Source::Operator => self.rooms.add(event, or_behind(Standing::Current))?,
+                        _ => self.rooms.add_for_replica(event, or_behind(Standing::Joining))?,
+                    };
+                    opened = true;
+                }
+                Screened::Ready(room, event)
+                    if *source == Source::Operator && event.id() == room.create().id() =>
+                {
+                    self.rooms.note_posted(room.room_id())?;
+                }
+                _ => {}
             }
         }
         Ok(opened)

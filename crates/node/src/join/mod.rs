@@ -36,6 +36,7 @@ use parking_lot::Mutex;
 use roomstate_certificate::At;
 use roomstate_event::{RoomId, ServerName, is_user_of};
 use roomstate_federation::HostPort;
+use roomstate_protocol::Timers;
 
 pub use self::error::JoinError;
 pub use self::history_memory::HistoryMemory;
@@ -124,11 +125,15 @@ impl Joins {
     ) -> Result<impl Stream<Item = JoinStatus> + use<>, JoinError> {
         let wish = request.until;
         let user = request.user.clone().unwrap_or_else(|| format!("@roomstate:{}", self.name()));
+        let via = request.via.clone();
         let lapsed = self.lapsed_join(room_id, &user).await?;
         let no_deletion = self.deleting.read().await;
         let join = self.find_or_begin(plain, room_id, &user, request, lapsed)?;
         drop(no_deletion);
         let saved = join.stage_1().await?;
+        if saved.status.stage == Stage::Resident {
+            self.require_caught_up(room_id, &via).await?;
+        }
         if saved.status.user != user {
             return Err(JoinError::OtherUser { first: saved.status.user, further: user });
         }
@@ -180,6 +185,26 @@ impl Joins {
             (None, _) => true,
         };
         Ok((!is_in).then_some(join))
+    }
+
+    /// A join that was done is no longer, while its room is behind. The servers that the new request
+    /// names may be the only ones that can bring the room back.
+    async fn require_caught_up(
+        &self,
+        room_id: &RoomId,
+        via: &[ServerName],
+    ) -> Result<(), JobError> {
+        let room = self.rooms.get(room_id).filter(|it| !it.summary().standing.is_serving());
+        let Some(room) = room else { return Ok(()) };
+        let is_contact =
+            |name: &&ServerName| HostPort::parse(name).is_some() && *name != self.name();
+        for name in via.iter().filter(is_contact).take(MAX_CONTACTS) {
+            self.residency.sync.room(&room).add_contact(name, None).await?;
+        }
+        let (mut summary, patience) = (room.watch(), 2 * Timers::DEFAULT.consult_residents);
+        let caught_up = summary.wait_for(|it| it.standing.is_serving());
+        let refusal = |_| JobError::unavailable("this server is catching up with the room");
+        tokio::time::timeout(patience, caught_up).await.map(drop).map_err(refusal)
     }
 
     /// Takes up the joins that a restart has interrupted, and begins those of `auto_join`.
@@ -314,9 +339,8 @@ impl Joins {
         if let Some(join) = earlier.as_ref().filter(stands) {
             return Ok(join.clone());
         }
-        let is_serving =
-            self.rooms.get(room_id).is_some_and(|it| it.summary().standing.is_serving());
-        if earlier.is_none() && is_serving {
+        let standing = self.rooms.get(room_id).map(|it| it.summary().standing);
+        if earlier.is_none() && matches!(standing, Some(Standing::Current | Standing::Consulting)) {
             return Err(JoinError::Held);
         }
         let is_contact = |name: &ServerName| HostPort::parse(name).is_some() && name != self.name();

@@ -41,8 +41,7 @@ pub(super) async fn run(
         .directory
         .hold(signed_create(parts, join, verified).await, Standing::Joining)
         .await?;
-    let is_behind = room.summary().standing == Standing::Joining;
-    room.set_in_background(is_behind && verified.finding.entries >= LARGE_STATE);
+    room.set_in_background(!room.is_whole() && verified.finding.entries >= LARGE_STATE);
     let sync = residency.sync.room(&room);
     let silent = add_contacts(&sync, parts, join, verified).await?;
     let late = silent.iter().map(|name| add_once_it_takes_the_join(&sync, parts, name, verified));

@@ -1,6 +1,6 @@
 //! An event is acknowledged only once enough replicas have saved it too.
 
-use std::time::Duration;
+use std::collections::BTreeSet;
 
 use axum::extract::{Query, State};
 use axum::routing::post;
@@ -31,14 +31,14 @@ impl Replicas {
     /// refuses with a retry hint. Returns the number of copies. Each event is one line of JSON,
     /// and together they are under 4 MiB.
     pub async fn save_copies(&self, events: &[Bytes]) -> Result<usize, JobError> {
-        self.place(events, PATH.into()).await
+        self.place(events, format!("{PATH}?with_past=false")).await
     }
 
     /// Like [`save_copies`](Self::save_copies), for an event whose parents this server chose. Some
     /// of its ancestors may be on this disk alone, and without those a copy would wait for ever. So
     /// the replica must have them too.
     pub async fn save_copies_with_past(&self, event: &Pdu) -> Result<usize, JobError> {
-        if self.required_copies() == 0 {
+        if self.all().is_empty() {
             return Ok(0);
         }
         self.place(&[event.to_json().into()], format!("{PATH}?with_past=true")).await
@@ -46,17 +46,30 @@ impl Replicas {
 
     async fn place(&self, events: &[Bytes], path: String) -> Result<usize, JobError> {
         self.note_disk_change();
-        if events.is_empty() || self.required_copies() == 0 {
+        if events.is_empty() {
             return Ok(0);
         }
-        self.place_request(&path, self.body_for(events)).await
+        self.place_request(&path, || self.body_for(events)).await
     }
 
     /// Posts a request to the replicas until enough of them have granted it.
-    pub(super) async fn place_request(&self, path: &str, body: Bytes) -> Result<usize, JobError> {
+    pub(super) async fn place_request(
+        &self,
+        path: &str,
+        body: impl FnOnce() -> Bytes,
+    ) -> Result<usize, JobError> {
         let (context, began) = (&self.0.context, now());
-        let limit = Duration::from_millis(context.settings.limits.copy_timeout_ms);
-        let placed = timeout(limit, self.ask_until_placed(body, path)).await;
+        let agreement = &self.0.agreement;
+        if agreement.refusal().is_some() && agreement.disagreeing().is_empty() {
+            let _ = timeout(self.copy_timeout(), agreement.until_reached()).await;
+        }
+        if let Some(reason) = agreement.refusal() {
+            return Err(JobError::overloaded(format!("no replica can save a copy yet: {reason}")));
+        } else if self.required_copies() == 0 {
+            return Ok(0);
+        }
+        let placing = self.ask_until_placed(body(), path);
+        let placed = timeout(self.copy_timeout(), placing).await;
         let reason = match placed {
             Ok(Ok(copies)) => {
                 context.metrics.copy_seconds.observe(now().since(began.time).as_secs_f64());
@@ -119,9 +132,23 @@ impl Replicas {
     ) -> (ServerName, Result<(), ClientError>) {
         let mut attempt =
             Attempt { replicas: self, name: name.clone(), began: now().time, is_saved: None };
-        let result = self.0.client.post(&name, path.to_owned()).bytes(body).send().await.map(drop);
+        let result = self.save_at(&name, path, body).await;
         attempt.is_saved = Some(result.is_ok());
         (name, result)
+    }
+
+    /// A copy of a room that is whole here counts only once the room is whole at its holder too.
+    /// Otherwise the room would be whole nowhere if we lost our disk.
+    async fn save_at(&self, name: &ServerName, path: &str, body: Bytes) -> Result<(), ClientError> {
+        let is_whole_here = |id: &RoomId| self.0.rooms.get(id).is_some_and(|it| it.is_whole());
+        for path in [path.to_owned(), format!("{path}&awaits_whole=true")] {
+            let request = self.0.client.post(name, path).bytes(body.clone());
+            let Receipt { partial } = request.send().await?.json().await?;
+            if !partial.iter().any(is_whole_here) {
+                return Ok(());
+            }
+        }
+        Err(ClientError::BadResponse("it is still fetching the room".into()))
     }
 }
 
@@ -171,63 +198,103 @@ struct CopyQuery {
     /// There is one event, and we must have its ancestors too.
     #[serde(default)]
     with_past: bool,
+    /// The answer is to wait a little for the events' rooms to be whole here.
+    #[serde(default)]
+    awaits_whole: bool,
+}
+
+/// Says that events are saved.
+#[derive(Default, Serialize, Deserialize)]
+struct Receipt {
+    /// Those of their rooms that are not held, or have never been whole.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    partial: BTreeSet<RoomId>,
 }
 
 /// Succeeds only if every event is durable here, and the sender could get it back.
 async fn save(
     State(replicas): State<Replicas>,
-    Query(CopyQuery { with_past }): Query<CopyQuery>,
+    Query(CopyQuery { with_past, awaits_whole }): Query<CopyQuery>,
     request: Signed,
-) -> Result<&'static str, MatrixError> {
+) -> Result<Json<Receipt>, MatrixError> {
+    if !replicas.0.context.settings.is_replica(&request.origin) {
+        return Err(not_listed());
+    }
     let mut lines = request.body.split(|byte| *byte == b'\n').peekable();
     let documents = lines.next_if(|line| line.starts_with(b"["));
     let events = Vec::from_iter(lines.take(MAX_EVENTS + 1).map(|it| request.body.slice_ref(it)));
     if !(1..=MAX_EVENTS).contains(&events.len()) {
         return Err(MatrixError::invalid_param("too many events, or none"));
     }
-    let is_replica = replicas.0.context.settings.is_replica(&request.origin);
-    let room = room_id_of(&events[0]).and_then(|room_id| replicas.0.rooms.get(&room_id));
-    if !is_replica {
-        // The sender lists us and we do not list it, so it gets back only what any member would.
-        let is_one_room = events.iter().all(|it| room_id_of(it) == room_id_of(&events[0]));
-        let room = room.as_ref().filter(|_| is_one_room).ok_or_else(not_listed)?;
-        room.require_full_access(&request.origin).await.map_err(|_| not_listed())?;
-    }
     let documents = documents.and_then(|line| serde_json::from_slice(line).ok());
     for (room_id, documents) in documents.unwrap_or_else(Vec::<(RoomId, Vec<String>)>::new) {
-        let is_allowed = is_replica || room.as_ref().is_some_and(|it| *it.room_id() == room_id);
-        if let Some(room) = replicas.0.rooms.get(&room_id).filter(|_| is_allowed) {
+        if let Some(room) = replicas.0.rooms.get(&room_id) {
             room.keys().offer(&documents).await;
         }
     }
-    let (source, first) = (Source::Pushed(request.sender()), events[0].clone());
-    let (mut unresolved, mut parked) = (Vec::new(), Vec::new());
+    let source = Source::Pushed(request.sender());
     let outcomes = replicas.host().submit_json(source, Priority::Live, events.clone()).await?;
-    for (event, outcome) in events.into_iter().zip(outcomes) {
-        let saved = outcome?;
-        parked.extend(saved.inserted.is_none().then_some(event));
-        unresolved.extend((saved.inserted != Some(Inserted::Resolved)).then_some(saved.id));
-    }
+    let saved = outcomes.into_iter().collect::<Result<Vec<_>, _>>()?;
     replicas.note_disk_change();
     // A copy is of no use without its key, and the sender may be the last server that has it.
-    if is_replica && !parked.is_empty() {
+    let parked = events.iter().zip(&saved).filter(|(_, it)| it.inserted.is_none());
+    let parked = Vec::from_iter(parked.map(|(event, _)| event.clone()));
+    if !parked.is_empty() {
         let taking = super::records::take_keys_of_signers(&replicas, &request.origin, &parked);
         taking.await.map_err(errors::unavailable)?;
     }
-    if unresolved.is_empty() || (is_replica && !with_past) {
-        return Ok("{}");
+    if with_past && saved.iter().any(|it| it.inserted != Some(Inserted::Resolved)) {
+        require_past(&replicas, &request.origin, &events[0]).await?;
     }
-    let Some(room) = room else {
-        replicas.room_mentioned_by(&request.origin);
+    let has_no_partial_room = replicas.0.context.partial_rooms.is_empty();
+    let doubtful =
+        events.iter().zip(saved).filter(|(_, it)| !has_no_partial_room || it.inserted.is_none());
+    // Only the create event of a room whose ID is that event's own names no room.
+    let rooms = doubtful.map(|(event, saved)| {
+        room_id_of(event).unwrap_or_else(|| saved.id.to_string().replacen('$', "!", 1).into())
+    });
+    let partial = keep_partial(&replicas, &request.origin, rooms.collect(), awaits_whole).await;
+    Ok(Json(Receipt { partial }))
+}
+
+/// Those of the rooms that are not whole here, if need be after a pull from the `sender` of a copy.
+async fn keep_partial(
+    replicas: &Replicas,
+    sender: &ServerName,
+    mut rooms: BTreeSet<RoomId>,
+    awaits_whole: bool,
+) -> BTreeSet<RoomId> {
+    let deadline = tokio::time::Instant::now() + Timers::DEFAULT.copy_pull;
+    for room_id in rooms.iter().filter(|_| awaits_whole) {
+        match replicas.0.rooms.get(room_id) {
+            None => replicas.room_mentioned_by(sender),
+            Some(room) if room.is_whole() => {}
+            Some(room) => {
+                replicas.0.syncing.room(&room).heard_from(sender, true);
+                let mut summary = room.watch();
+                let caught_up = summary.wait_for(|it| it.standing.is_caught_up());
+                let _ = tokio::time::timeout_at(deadline, caught_up).await;
+            }
+        }
+    }
+    rooms.retain(|room_id| replicas.0.rooms.get(room_id).is_none_or(|it| !it.is_whole()));
+    rooms
+}
+
+/// Succeeds once an event's ancestors have resolved here. Its own merge may be large, and an
+/// acknowledgement need not wait for that twice.
+async fn require_past(
+    replicas: &Replicas,
+    sender: &ServerName,
+    event: &[u8],
+) -> Result<(), MatrixError> {
+    let Some(room) = room_id_of(event).and_then(|room_id| replicas.0.rooms.get(&room_id)) else {
+        replicas.room_mentioned_by(sender);
         return Err(errors::unavailable("this server does not hold the room yet"));
     };
-    if is_replica {
-        // The event's own merge may be large, and an acknowledgement need not wait for it twice.
-        let event = Pdu::parse(&first, room.version()).map_err(MatrixError::bad_json)?;
-        unresolved = [event.prev_events(), event.auth_events()].concat();
-    }
-    pull_until_resolved(&replicas, &room, &request.origin, unresolved).await?;
-    Ok("{}")
+    let event = Pdu::parse(event, room.version()).map_err(MatrixError::bad_json)?;
+    let cited = [event.prev_events(), event.auth_events()].concat();
+    pull_until_resolved(replicas, &room, sender, cited).await
 }
 
 /// The room that an event names, without parsing all of it.

@@ -20,7 +20,7 @@ const REPLICAS_TABLE: &str = "marks";
 /// Our own disk's generations, and those that the replicas have left here.
 pub(super) struct Generations {
     context: Arc<Context>,
-    pub run: u32,
+    run: u32,
     /// The last tick that is durable.
     tick: tokio::sync::Mutex<u64>,
     /// Whether events have come since then. An idle server writes nothing.
@@ -30,10 +30,10 @@ pub(super) struct Generations {
 }
 
 impl Generations {
-    pub fn new(context: Arc<Context>) -> Self {
+    pub fn new(context: Arc<Context>, run: u32) -> Self {
         Self {
             context,
-            run: rand::random(),
+            run,
             tick: Default::default(),
             has_changed: AtomicBool::new(true),
             examined: Mutex::default(),

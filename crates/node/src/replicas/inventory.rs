@@ -1,8 +1,9 @@
 //! Learning from the replicas which rooms to hold, and ending a known loss once all is back.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Once;
+use std::sync::atomic::Ordering;
 
 use axum::extract::{Query, State};
 use axum::routing::get;
@@ -15,10 +16,11 @@ use roomstate_protocol::readiness::{Need, Outcome};
 use roomstate_protocol::replicas::{DiskGeneration, InventoryAction, InventoryInput};
 use roomstate_store::{Cause, Loss};
 use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
 use tokio::task::JoinSet;
 
 use super::{Replicas, copies};
-use crate::{LiveRoom, Priority, Standing, errors};
+use crate::{LiveRoom, Priority, RoomHandle, Standing, errors};
 
 const PATH: &str = "/_roomstate/v1/rooms";
 const ROOMS_PER_PAGE: usize = 64;
@@ -37,7 +39,7 @@ struct PageQuery {
     tick: Option<u64>,
 }
 
-#[derive(Deserialize, Serialize)]
+#[derive(Default, Deserialize, Serialize)]
 struct Page {
     creates: Vec<Raw>,
     next: Option<String>,
@@ -46,6 +48,11 @@ struct Page {
     is_complete: bool,
     /// The last generation that the asker left here.
     generation: Option<DiskGeneration>,
+    /// For a replica, the answering server's run, and its replicas with itself among them.
+    #[serde(default)]
+    run: u32,
+    #[serde(default)]
+    replicas: BTreeSet<ServerName>,
 }
 
 /// Carries out what the inventory decides.
@@ -56,6 +63,9 @@ pub(super) struct Driver {
     seen: HashMap<ServerName, u64>,
     /// The newest known loss that the replicas are being asked about.
     loss: Option<u64>,
+    /// Whether the operator has given up the replicas that are silent.
+    has_given_up: bool,
+    new_runs: watch::Receiver<()>,
     /// The number of the server's memberships, once a feed has confirmed each since the start.
     memberships: Option<usize>,
 }
@@ -63,6 +73,8 @@ pub(super) struct Driver {
 impl Driver {
     pub fn new(replicas: Replicas) -> Self {
         Self {
+            has_given_up: false,
+            new_runs: replicas.0.syncing.runs.watch(),
             replicas,
             requests: JoinSet::new(),
             seen: HashMap::new(),
@@ -78,6 +90,9 @@ impl Driver {
         loop {
             self.follow_losses();
             while let Some(action) = { replicas.0.inventory.lock().poll_action() } {
+                if action == InventoryAction::CaughtUp {
+                    self.agree().await;
+                }
                 self.act(action);
             }
             self.end_losses().await;
@@ -86,6 +101,9 @@ impl Driver {
                 Some(Ok((name, result))) = self.requests.join_next() => {
                     // The answer may have brought a loss to light, which it does not make up for.
                     self.follow_losses();
+                    if self.new_runs.borrow_and_update().has_changed() {
+                        replicas.tell(InventoryInput::NewRun);
+                    }
                     replicas.tell(self.outcome_of(name, result));
                 }
                 () = sleep_until(timeout) => replicas.tell(InventoryInput::Timeout),
@@ -99,23 +117,36 @@ impl Driver {
         }
     }
 
-    /// Starts over at a new loss, and when the operator accepts one that was still being waited for.
+    async fn agree(&self) {
+        match self.has_given_up {
+            true => self.replicas.0.agreement.waive(),
+            false => self.replicas.0.agreement.reach().await,
+        }
+    }
+
+    /// Starts over at a new loss, and when the operator gives up the replicas that are awaited.
     fn follow_losses(&mut self) {
         let replicas = self.replicas.clone();
+        let is_giving_up = replicas.0.is_giving_up.swap(false, Ordering::AcqRel);
         let newest =
             self.replicas.0.context.losses.outstanding().iter().map(|loss| loss.serial).max();
         let is_new = newest > self.loss && !replicas.all().is_empty();
-        if is_new || (newest.is_none() && self.loss.is_some() && !*replicas.0.are_heard.borrow()) {
-            if !is_new {
-                replicas.0.syncing.note_accepted_loss();
-            }
+        if is_giving_up {
+            replicas.0.syncing.note_accepted_loss();
+        }
+        // A loss also leaves the list with its room, when that is deleted.
+        let has_ended = newest.is_none() && (is_giving_up || self.loss.is_some());
+        if is_new || has_ended && !*replicas.0.are_heard.borrow() {
+            self.has_given_up = !is_new && (is_giving_up || self.has_given_up);
+            let need = match (is_new, self.has_given_up) {
+                (true, _) => Need::Loss,
+                (false, true) => Need::AcceptedLoss,
+                (false, false) => Need::Restart,
+            };
             replicas.0.are_heard.send_replace(false);
             let mut inventory = replicas.0.inventory.lock();
             let stale = Vec::from_iter(std::iter::from_fn(|| inventory.poll_action()));
-            inventory.handle(
-                now(),
-                InventoryInput::CatchUp(if is_new { Need::Loss } else { Need::AcceptedLoss }),
-            );
+            inventory.handle(now(), InventoryInput::CatchUp(need));
             drop(inventory);
             stale
                 .into_iter()
@@ -153,7 +184,7 @@ impl Driver {
         let outcome = match result {
             Ok(page) => {
                 self.seen.insert(name.clone(), page.version);
-                Outcome::UpToDate { caught_up: page.is_complete }
+                Outcome::UpToDate { is_whole: page.is_complete }
             }
             Err(error) => {
                 tracing::debug!(replica = %name, %error, "cannot ask for rooms");
@@ -185,12 +216,18 @@ impl Driver {
             true if loss.room_id.is_some() => !rooms.is_empty(),
             // Residents have saved all that a member has acknowledged.
             true => self.memberships.is_some_and(|memberships| {
-                memberships + rooms.len() > 0 || loss.cause == Cause::Restored
+                memberships + rooms.len() > 0
+                    || matches!(loss.cause, Cause::Restored | Cause::OldDisk)
             }),
             false => *self.replicas.0.are_heard.borrow() && Some(loss.serial) <= self.loss,
         };
-        has_asked_everybody
-            && rooms.iter().all(|it| self.replicas.0.syncing.room(it).has_recovered(loss.serial))
+        // A room that is still being joined has acknowledged nothing, but may have held copies.
+        let has_recovered = |room: &RoomHandle| {
+            self.replicas.0.syncing.room(room).has_recovered(loss.serial)
+                || room.is_closed()
+                || room.is_joining() && self.replicas.all().is_empty()
+        };
+        has_asked_everybody && rooms.iter().all(has_recovered)
     }
 }
 
@@ -201,16 +238,19 @@ async fn hold_rooms_of(
     seen: u64,
     standing: Standing,
 ) -> Result<Page, ClientError> {
-    // The keys of the rooms' create events come first, and so does which rooms were deleted.
-    if seen == UNSEEN {
-        super::records::take_all(replicas, replica).await?;
-    }
     let (mut after, mut version, mut is_whole) = (String::new(), None, true);
-    for _ in 0..=replicas.0.context.settings.limits.rooms / ROOMS_PER_PAGE + 1 {
+    loop {
         let mut page = read_page(replicas, replica, seen, &after).await?;
+        // The keys of the rooms' create events come first, and so does which rooms were deleted.
+        if seen == UNSEEN && version.is_none() {
+            super::records::take_all(replicas, replica).await?;
+        }
         page.version = *version.get_or_insert(page.version);
         is_whole &= hold_listed(replicas, replica, &page, standing).await;
         if let Some(next) = page.next.take() {
+            if next <= after {
+                return Err(ClientError::BadResponse("a list that does not end".into()));
+            }
             after = next;
             continue;
         }
@@ -220,10 +260,13 @@ async fn hold_rooms_of(
         if page.version != seen || seen == UNSEEN {
             copies::reclaim(replicas, replica).await?;
         }
+        // Only a page names the run, which must not have changed meanwhile.
+        if standing == Standing::Behind {
+            read_page(replicas, replica, page.version, "").await?;
+        }
         // A key that is lacking may turn up, so the list is then to be read again.
         return Ok(Page { version: if is_whole { page.version } else { UNSEEN }, ..page });
     }
-    Err(ClientError::BadResponse("more rooms than this server may hold".into()))
 }
 
 /// Returns whether every create event's signature could be checked.
@@ -255,6 +298,10 @@ async fn read_page(
     let began = now().time;
     let page: Page = request.max_response_bytes(MAX_PAGE_BYTES).send().await?.json().await?;
     replicas.update(name, |replica| replica.answered(now().since(began)));
+    if !replicas.0.agreement.compare(name, &page.replicas) {
+        return Err(ClientError::BadResponse("another list of replicas".into()));
+    }
+    replicas.0.syncing.runs.note(name, page.run);
     generations.examine(name, page.generation).await?;
     Ok(page)
 }
@@ -292,13 +339,14 @@ async fn serve_rooms(
     let (sender, origin) = (request.sender(), request.origin);
     let (mut rooms, generations) = (replicas.0.rooms.all(), &replicas.0.generations);
     let is_complete = replicas.has_room_list();
-    let mut page =
-        Page { creates: Vec::new(), next: None, version: UNSEEN, is_complete, generation: None };
+    let mut page = Page { version: UNSEEN, is_complete, ..Page::default() };
     let is_replica = replicas.0.context.settings.is_replica(&origin);
     // For any other server the list also changes with memberships, so it has no version.
     if is_replica {
         let mut hasher = DefaultHasher::new();
-        (generations.run, Vec::from_iter(rooms.iter().map(|it| it.room_id()))).hash(&mut hasher);
+        (page.run, page.replicas) =
+            (replicas.0.syncing.runs.own, replicas.0.agreement.list.clone());
+        (page.run, Vec::from_iter(rooms.iter().map(|it| it.room_id()))).hash(&mut hasher);
         page.version = hasher.finish();
         let new = run.zip(tick).map(|(run, tick)| DiskGeneration { run, tick });
         page.generation = generations.swap(origin.clone(), new).await?;

@@ -3,13 +3,16 @@
 //! They hold the [`copies`] that an acknowledgement requires, keep the list of rooms
 //! (`inventory`) and what is stored beside the rooms (`records`), and remember how far this server's disk had got (`generations`).
 
+mod agreement;
 pub mod copies;
 mod generations;
 mod inventory;
 mod records;
 
 use std::collections::{BTreeSet, HashSet};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use axum::Router;
 use axum::extract::FromRef;
@@ -25,6 +28,7 @@ use roomstate_protocol::{Random, Timers};
 use roomstate_store::copied::Row;
 use tokio::sync::{Notify, watch};
 
+use self::agreement::Agreement;
 use self::generations::Generations;
 use crate::rooms::{Context, Rooms};
 use crate::sync::Syncing;
@@ -45,9 +49,12 @@ struct Shared {
     inventory: Mutex<Inventory>,
     /// Wakes the task that drives the inventory.
     wake: Notify,
-    /// Whether enough replicas have handed over their lists of rooms, since the start and since the
+    /// Whether all replicas have handed over their lists of rooms, since the start and since the
     /// last known loss. Without replicas it is always true.
     are_heard: watch::Sender<bool>,
+    /// Whether the operator has just given up the replicas that are awaited.
+    is_giving_up: AtomicBool,
+    agreement: Agreement,
     generations: Generations,
     taken: records::Taken,
     /// The replicas whose lists of rooms are to be read again, although they have not changed.
@@ -97,10 +104,14 @@ impl Replicas {
             Replica::new(name.clone(), machine(name) != machine(&settings.name), &Timers::DEFAULT)
         };
         let random = Random::from_rng(&mut rand::rng());
-        let inventory = Inventory::new(now(), Need::Restart, &names, settings.timers(), random);
+        let inventory = Inventory::new(now(), Need::Restart, &names, Timers::DEFAULT, random);
         let (are_heard, heard) = watch::channel(names.is_empty());
+        let syncing = Syncing::new(rooms.clone(), client.clone(), keyring.clone(), heard);
         Self(Arc::new(Shared {
-            syncing: Syncing::new(rooms.clone(), client.clone(), keyring.clone(), heard),
+            generations: Generations::new(context.clone(), syncing.runs.own),
+            agreement: Agreement::load(context.clone()),
+            is_giving_up: AtomicBool::new(false),
+            syncing,
             rooms,
             client,
             keyring,
@@ -111,7 +122,6 @@ impl Replicas {
             to_reread: Mutex::default(),
             are_heard,
             taken: records::Taken::new(&names),
-            generations: Generations::new(context.clone()),
             context,
         }))
     }
@@ -147,15 +157,43 @@ impl Replicas {
         });
     }
 
-    /// The replicas that may still hold what this server's disk has lost. While there are any, no
-    /// other disk should be given up.
+    /// The replicas that have yet to hand over, since the start or a known loss. They may hold what
+    /// this server's disk lacks, so while there are any, no other disk should be given up.
     pub fn awaited(&self) -> Vec<ServerName> {
-        let Shared { context, rooms, syncing, inventory, .. } = &*self.0;
+        let Shared { rooms, syncing, inventory, .. } = &*self.0;
         let mut names = BTreeSet::from_iter(inventory.lock().awaited().cloned());
-        if !context.losses.outstanding().is_empty() {
-            names.extend(rooms.all().iter().flat_map(|room| syncing.room(room).awaited()));
-        }
+        let behind = rooms.all().into_iter().filter(|it| it.summary().standing == Standing::Behind);
+        names.extend(behind.flat_map(|room| syncing.room(&room).awaited()));
         names.into_iter().collect()
+    }
+
+    /// The replicas whose last answer had another list of replicas than ours.
+    pub fn disagreeing(&self) -> Vec<ServerName> {
+        self.0.agreement.disagreeing()
+    }
+
+    /// Stops waiting for the [awaited](Self::awaited) replicas, until the next start or loss.
+    /// Returns their names.
+    pub fn give_up_awaited(&self) -> Vec<ServerName> {
+        let awaited = self.awaited();
+        if !awaited.is_empty() {
+            tracing::warn!(replicas = ?awaited, "the operator has given up replicas for this run");
+            self.0.is_giving_up.store(true, Ordering::Release);
+            self.0.wake.notify_one();
+        }
+        awaited
+    }
+
+    /// Refuses with a retry hint, unless the replicas are heard within the time that a copy may take.
+    pub(crate) async fn require_heard(&self) -> Result<(), JobError> {
+        let mut are_heard = self.0.are_heard.subscribe();
+        let heard = tokio::time::timeout(self.copy_timeout(), are_heard.wait_for(|it| *it)).await;
+        let refusal = |_| JobError::unavailable("this server has yet to hear all its replicas");
+        heard.map(drop).map_err(refusal)
+    }
+
+    fn copy_timeout(&self) -> Duration {
+        Duration::from_millis(self.0.context.settings.limits.copy_timeout_ms)
     }
 
     /// Every replica, and how well it has been answering.

@@ -83,7 +83,8 @@ impl Replicas {
     /// and the appointments and key documents of a room. Otherwise it refuses with a retry hint.
     pub async fn save_records(&self, room_id: Option<&RoomId>) -> Result<usize, JobError> {
         let body = serde_json::to_vec(&Changed { room_id: room_id.cloned() });
-        self.place_request(CHANGED_PATH, body.map_err(JobError::internal)?.into()).await
+        let body = body.map_err(JobError::internal)?;
+        self.place_request(CHANGED_PATH, || body.into()).await
     }
 }
 

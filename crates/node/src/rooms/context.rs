@@ -9,7 +9,7 @@ use roomstate_protocol::Timers;
 use roomstate_protocol::admission::Sender;
 use roomstate_protocol::allowance::Allowance;
 use roomstate_protocol::budget::{Budget, Cost};
-use roomstate_store::{Folder, Losses, RoomFiles, Store};
+use roomstate_store::{Folder, Losses, PartialRooms, RoomFiles, Store};
 
 use super::Priority;
 use crate::keys::KeyStore;
@@ -30,6 +30,8 @@ pub struct Context {
     pub losses: Losses,
     /// The rooms' files.
     pub room_files: RoomFiles,
+    /// The rooms that have never been whole here.
+    pub partial_rooms: PartialRooms,
     pub(crate) allowance: Mutex<Allowance>,
     pub(crate) budget: Mutex<Budget>,
     /// For transfers of whole states and histories, which must not use up a sender's other budget.
@@ -48,10 +50,15 @@ impl Context {
         carrier: Option<Carrier>,
     ) -> anyhow::Result<(Arc<Self>, Client)> {
         let (metrics, stop) = (Metrics::new(), Stop::default());
-        let stopper = stop.clone();
+        let (stopper, age_notes) = (stop.clone(), settings.place_for_age_notes());
         let on_failure = move |error: &_| stopper.fail(format!("server.db: {error}"));
-        let Store { folder, records, losses, room_files } =
-            Store::open(&settings.data, Some(&settings.name), on_failure)?;
+        let Store { folder, records, losses, room_files } = Store::open_noting_age(
+            &settings.data,
+            Some(&settings.name),
+            age_notes.as_deref(),
+            on_failure,
+        )?;
+        let partial_rooms = PartialRooms::load(records.clone())?;
         let records = Records(records);
         let limits = &settings.limits;
         let allowance = Allowance::new(
@@ -72,6 +79,7 @@ impl Context {
             records,
             losses,
             room_files,
+            partial_rooms,
             keys,
             allowance,
             metrics,

@@ -8,6 +8,7 @@ mod commits;
 mod context;
 mod freshness;
 mod handle;
+mod known_residents;
 mod live;
 mod membership;
 mod preload;
@@ -35,13 +36,14 @@ pub use self::commits::{Commit, Commits};
 pub use self::context::Context;
 pub(crate) use self::freshness::{freshness_of, has_lost_its_place};
 pub use self::handle::RoomHandle;
+pub(crate) use self::known_residents::KnownResidents;
 pub use self::live::LiveRoom;
 pub use self::live::door::{Delivery, Gaps, add_join_contact, role_as_source};
 pub(crate) use self::live::door::{
     Preparation, add_sponsor, close_way_in, entrant, is_in_room, join_contacts, ways_in,
 };
 pub use self::membership::{membership_in, membership_of};
-pub use self::preload::preload;
+pub use self::preload::{preload, preload_residents};
 pub use self::present::{Access, Draft, Joiner, Present, StateReset, UndoneEntry};
 
 pub(crate) use self::redactions::{creators, reach_under};
@@ -77,9 +79,11 @@ impl Rooms {
     ) -> anyhow::Result<Self> {
         let rooms = Self { context, gaps, registry: Arc::default(), adding: Arc::default() };
         for create in rooms.context.room_files.find()? {
-            let is_joining = is_joining(create.room_id());
-            let standing = if is_joining { Standing::Joining } else { Standing::Consulting };
-            let standing = standing.after_restart(&rooms.context, &create.room_id().into());
+            let room_id = RoomId::from(create.room_id());
+            if is_joining(&room_id) {
+                rooms.context.partial_rooms.add(&room_id)?;
+            }
+            let standing = Standing::after_restart(&rooms.context, &room_id);
             rooms.insert(create, standing);
         }
         Ok(rooms)
@@ -126,7 +130,10 @@ impl Rooms {
         let _adding = self.adding.lock();
         let room = self.registry.write().handles.remove(room_id);
         room.iter().for_each(RoomHandle::close);
-        self.context.room_files.delete(room_id).map_err(|error| self.fail(room_id, &error))?;
+        let Context { room_files, partial_rooms, records, .. } = &*self.context;
+        KnownResidents::forget(records, room_id)?;
+        let deleted = room_files.delete(room_id).and_then(|()| partial_rooms.remove(room_id));
+        deleted.map_err(|error| self.fail(room_id, &error))?;
         tracing::info!(room = room_id.as_str(), "deleted a room");
         Ok(())
     }
@@ -149,8 +156,36 @@ impl Rooms {
         self.registry.read().handles.values().cloned().collect()
     }
 
-    /// The room with this create event's room ID, added durably if it is new. It blocks.
+    /// The room with this create event's room ID, added durably if it is new. It is whole unless it
+    /// is `Joining`. It blocks.
     pub fn add(&self, create: Pdu, standing: Standing) -> Result<RoomHandle, JobError> {
+        self.add_within(
+            self.context.settings.limits.rooms,
+            create,
+            standing,
+            standing != Standing::Joining,
+        )
+    }
+
+    /// Like [`add`](Self::add), for a room that is to be fetched from a replica. No limit keeps it
+    /// out, since it may have events that this server has acknowledged.
+    pub fn add_for_replica(&self, create: Pdu, standing: Standing) -> Result<RoomHandle, JobError> {
+        self.add_within(usize::MAX, create, standing, false)
+    }
+
+    /// Notes that the operator has posted or made a room's create event. If the room is whole
+    /// nowhere, because its first server lost its disk at once, it then begins here. It blocks.
+    pub fn note_posted(&self, room_id: &RoomId) -> Result<(), JobError> {
+        self.context.partial_rooms.note_posted(room_id).map_err(|error| self.fail(room_id, &error))
+    }
+
+    fn add_within(
+        &self,
+        most_rooms: usize,
+        create: Pdu,
+        standing: Standing,
+        is_whole: bool,
+    ) -> Result<RoomHandle, JobError> {
         let _adding = self.adding.lock();
         if let Some(handle) = self.get(&create.room_id().into()) {
             return Ok(handle);
@@ -159,15 +194,19 @@ impl Rooms {
         if !can_start_room(&create) {
             return Err(JobError::invalid("that is not a valid create event"));
         }
-        if self.registry.read().handles.len() >= self.context.settings.limits.rooms {
+        if self.registry.read().handles.len() >= most_rooms {
             return Err(JobError::overloaded(
                 "this server holds as many rooms as it is allowed to",
             ));
         }
-        self.context
-            .room_files
-            .add(&create)
-            .map_err(|error| self.fail(&create.room_id().into(), &error))?;
+        let (Context { room_files, partial_rooms, .. }, room_id) =
+            (&*self.context, &create.room_id().into());
+        // The mark comes first, so that no crash leaves an empty room that passes for whole.
+        let marked =
+            if is_whole { partial_rooms.remove(room_id) } else { partial_rooms.add(room_id) };
+        marked
+            .and_then(|()| room_files.add(&create))
+            .map_err(|error| self.fail(room_id, &error))?;
         tracing::info!(room = create.room_id(), "holding a new room");
         Ok(self.insert(create, standing))
     }

@@ -3,11 +3,11 @@
 use std::path::Path;
 
 use anyhow::{Result, ensure};
-use roomstate_event::Keys;
+use roomstate_event::{Keys, RoomId, ServerName};
 use roomstate_room::{Position, Room};
 use roomstate_store::{Database, Store};
 
-use super::can_start_room;
+use super::{KnownResidents, can_start_room};
 use crate::keys;
 
 /// Adds the room that `build` makes in the log that it is given, and pins the keys of its events.
@@ -28,4 +28,10 @@ pub fn preload(
         store.records.transact(|records| keys::pin(records, keys))?;
         Ok((create, room.into_log()))
     })
+}
+
+/// Tells a data folder of other servers that hold a room, as if its server had met them before.
+pub fn preload_residents(data: &Path, room_id: &RoomId, names: Vec<ServerName>) -> Result<()> {
+    let known = KnownResidents { answering: names, ..KnownResidents::default() };
+    Ok(Store::open(data, None, |_| ())?.records.transact(|it| known.store(it, room_id))?)
 }

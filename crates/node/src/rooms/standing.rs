@@ -12,13 +12,11 @@ const LARGE_ROOM_EVENTS: usize = 100_000;
 )]
 #[serde(rename_all = "snake_case")]
 pub enum Standing {
-    /// New to this server, which is still fetching its history.
+    /// It has never been whole on this server, which is still fetching its history.
     Joining,
     /// It may lack acknowledged events, and has yet to catch up with the replicas or a resident.
     Behind,
-    /// Restarted without replicas, and waiting for an answer from the room's other servers.
-    /// Meanwhile the server offers joins and the current state and makes events, but does not
-    /// witness.
+    /// Restarted without replicas, and waiting for the room's other servers, for some seconds at most.
     Consulting,
     /// Caught up.
     Current,
@@ -33,16 +31,19 @@ impl Standing {
 
     /// Whether the server offers joins and the current state, and makes events.
     pub fn is_serving(self) -> bool {
-        matches!(self, Self::Consulting | Self::Current)
+        self.is_caught_up()
     }
 
     /// The standing of a room that has just been read from a disk, which cannot tell its own age.
-    pub(super) fn after_restart(self, context: &Context, room_id: &RoomId) -> Self {
-        let is_alone = context.settings.replica_names().is_empty();
-        match self {
-            Self::Joining => Self::Joining,
-            _ if is_alone && context.losses.outstanding_in(room_id).is_empty() => Self::Consulting,
-            _ => Self::Behind,
+    pub(super) fn after_restart(context: &Context, room_id: &RoomId) -> Self {
+        if !context.settings.replica_names().is_empty() {
+            Self::Behind
+        } else if context.partial_rooms.contains(room_id) {
+            Self::Joining
+        } else if context.losses.outstanding_in(room_id).is_empty() {
+            Self::Consulting
+        } else {
+            Self::Behind
         }
     }
 }

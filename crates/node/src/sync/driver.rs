@@ -4,17 +4,17 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use rand::seq::IteratorRandom;
-use roomstate_event::ServerName;
 use roomstate_federation::{HostPort, now, sleep_until};
-use roomstate_protocol::readiness::{Need, Situation};
+use roomstate_protocol::Time;
+use roomstate_protocol::readiness::{Need, Outcome, Situation};
 use roomstate_protocol::sync::{Action, Input, Report};
-use roomstate_store::Cause;
+use tokio::sync::watch;
 use tokio::task::JoinSet;
 
 use super::room::{RoomSync, newest_loss};
-use super::{Syncing, gossip, pull};
-use crate::rooms::join_contacts;
-use crate::{JobError, LiveRoom, Priority, Standing};
+use super::{Syncing, TIMERS, gossip, pull};
+use crate::rooms::{KnownResidents, join_contacts};
+use crate::{JobError, LiveRoom, Priority, Standing, errors};
 
 /// The number of joined servers that are looked up at a time, as possible residents.
 pub(super) const GUESSES: usize = 32;
@@ -27,22 +27,38 @@ pub(super) struct Driver {
     tasks: JoinSet<Option<Input>>,
     /// Why the room is catching up, with the serial number of the newest loss at that time.
     need: Option<(Need, u64)>,
+    /// Whether the room is new here, or its replicas have been heard since the start.
+    has_heard_replicas: bool,
+    new_runs: watch::Receiver<()>,
+    /// What is stored of the room's other servers, and when one of them may next be replaced.
+    known: (KnownResidents, Time),
 }
 
 impl Driver {
     pub fn new(syncing: Syncing, sync: Arc<RoomSync>) -> Self {
-        Self { syncing, sync, tasks: JoinSet::new(), need: None }
+        Self {
+            has_heard_replicas: sync.room.is_joining() && *syncing.replicas_heard.borrow(),
+            new_runs: syncing.runs.watch(),
+            syncing,
+            sync,
+            tasks: JoinSet::new(),
+            need: None,
+            known: Default::default(),
+        }
     }
 
     pub async fn run(mut self) {
         let (sync, mut losses) = (self.sync.clone(), self.syncing.context().losses.watch());
         let mut summary = sync.room.watch();
         let mut replicas_heard = self.syncing.replicas_heard.clone();
+        let mut new_runs = self.new_runs.clone();
         let _ = summary.wait_for(|it| it.loaded).await;
         self.recall_residents().await;
         loop {
             let standing = summary.borrow_and_update().standing;
             self.follow_standing(standing).await;
+            self.follow_runs();
+            self.follow_wholeness().await;
             let (is_in_background, rooms_held) =
                 (sync.room.is_in_background(), self.syncing.rooms.count());
             sync.machine.lock().handle(now(), Input::Load { is_in_background, rooms_held });
@@ -55,23 +71,64 @@ impl Driver {
                 () = sleep_until(timeout) => Some(Input::Timeout),
                 () = sync.wake.notified() => None,
                 _ = losses.changed() => None,
+                _ = new_runs.changed(), if self.need.is_some() => None,
                 _ = replicas_heard.changed() => Some(Input::Timeout),
                 () = async { drop(summary.wait_for(|it| it.standing != standing).await) } => None,
             };
+            if let Some(Input::Synced(report)) = &input {
+                self.remember(report).await;
+            }
             input.into_iter().for_each(|input| sync.machine.lock().handle(now(), input));
         }
     }
 
-    async fn recall_residents(&self) {
+    async fn recall_residents(&mut self) {
         let list = |room: &mut LiveRoom| {
-            let recall = |(name, is_chosen): (&ServerName, bool)| match is_chosen {
-                true => Input::Chosen(name.clone()),
-                false => Input::Introduced(name.clone()),
-            };
-            Ok(Vec::from_iter(join_contacts(room).map(recall)))
+            Ok(Vec::from_iter(
+                join_contacts(room).map(|(name, is_chosen)| (name.clone(), is_chosen)),
+            ))
         };
-        let stored = self.sync.room.run_admitted(Priority::Live, list).await;
-        stored.into_iter().flatten().for_each(|input| self.sync.tell(input));
+        let contacts = self.sync.room.run_admitted(Priority::Live, list).await.unwrap_or_default();
+        let chosen = Vec::from_iter(contacts.iter().filter(|it| it.1).map(|it| it.0.clone()));
+        // An older data folder has its join contacts in the room's file alone.
+        let adopt = move |known: &mut KnownResidents| {
+            if known.chosen.is_empty() {
+                chosen.into_iter().for_each(|name| known.add_chosen(name));
+            }
+        };
+        self.known.0 = self.sync.update_known(adopt).await.unwrap_or_default();
+        let answering = self.known.0.answering.iter().map(|name| (name.clone(), false));
+        for (name, is_chosen) in answering.chain(contacts) {
+            self.sync.tell(if is_chosen { Input::Chosen(name) } else { Input::Introduced(name) });
+        }
+    }
+
+    /// Stores the name of a resident that has handed the room over.
+    async fn remember(&mut self, report: &Report) {
+        let (known, next_replacement) = &self.known;
+        if !matches!(report.outcome, Outcome::UpToDate { .. })
+            || self.syncing.context().is_replica(&report.name)
+            || known.answering.contains(&report.name)
+            || known.is_full() && now().time < *next_replacement
+        {
+            return;
+        }
+        let name = report.name.clone();
+        if let Ok(known) = self.sync.update_known(move |it| it.add_answering(name)).await {
+            self.known = (known, now().time + TIMERS.known_residents);
+        }
+    }
+
+    /// After a loss the room's own file may name nobody who can bring it back.
+    async fn recall_after_loss(&self) {
+        for name in self.sync.update_known(|_| ()).await.unwrap_or_default().chosen {
+            let _ = self.sync.add_contact(&name, None).await;
+        }
+        if let Ok(Some(policy)) = self.syncing.context().settings.witnesses.policy() {
+            let (names, threshold) =
+                (policy.witnesses().iter().cloned().collect(), policy.threshold());
+            self.sync.tell(Input::Witnesses { names, threshold });
+        }
     }
 
     /// Starts over when the room has a new reason to catch up, since earlier syncs then say nothing.
@@ -83,25 +140,59 @@ impl Driver {
         let Some((need, _)) = need else { return self.sync.tell(Input::CaughtUp) };
         self.tasks = JoinSet::new();
         self.sync.tell(Input::CatchUp(need));
-        let fall_behind = move |room: &mut LiveRoom| {
-            room.fall_behind(need.is_loss());
-            Ok(())
-        };
-        let _ = self.sync.room.run_admitted(Priority::Live, fall_behind).await;
+        if need != Need::History {
+            let fall_behind = move |room: &mut LiveRoom| {
+                room.fall_behind(need == Need::Loss);
+                Ok(())
+            };
+            let _ = self.sync.room.run_admitted(Priority::Live, fall_behind).await;
+        }
+        if need == Need::Loss {
+            self.recall_after_loss().await;
+        }
     }
 
     fn need_in(&self, standing: Standing) -> Option<(Need, u64)> {
-        let mut losses = self.syncing.context().losses.outstanding_in(self.sync.room.room_id());
-        losses.retain(|loss| loss.serial > self.sync.recovered.load(Ordering::Acquire));
-        let newest = losses.iter().map(|loss| loss.serial).max().unwrap_or(0);
+        let context = self.syncing.context();
+        let newest = newest_loss(&context.losses, self.sync.room.room_id());
+        let has_lost = newest > self.sync.recovered.load(Ordering::Acquire);
+        let awaits_replicas =
+            (has_lost || !self.has_heard_replicas) && !context.settings.replica_names().is_empty();
         let situation = Situation {
-            is_joining: standing == Standing::Joining,
+            is_joining: standing == Standing::Joining && !awaits_replicas,
             is_caught_up: standing.is_caught_up(),
-            has_lost: losses.iter().any(|loss| loss.cause != Cause::Restored),
-            was_restored: losses.iter().any(|loss| loss.cause == Cause::Restored),
+            has_lost,
             has_accepted_loss: self.syncing.has_accepted_loss.load(Ordering::Acquire),
         };
-        Some((situation.need(self.need.map(|(need, _)| need))?, newest))
+        let need = situation.need(self.need.map(|(need, _)| need))?;
+        Some((need, if has_lost { newest } else { 0 }))
+    }
+
+    /// Returns whether a replica has named a new run since the last look.
+    fn follow_runs(&mut self) -> bool {
+        let is_news = self.new_runs.borrow_and_update().has_changed();
+        if is_news {
+            self.sync.tell(Input::NewRun);
+        }
+        is_news
+    }
+
+    /// Records it durably once the room is whole. That need not wait for a silent replica.
+    async fn follow_wholeness(&mut self) {
+        let (syncing, room) = (self.syncing.clone(), self.sync.room.clone());
+        let is_posted = syncing.context().partial_rooms.is_posted(room.room_id());
+        if !room.is_whole() && self.sync.machine.lock().is_whole(is_posted) {
+            let (partial_rooms, room_id) =
+                (syncing.context().partial_rooms.clone(), room.room_id().clone());
+            let may_take_over = move |room: &mut LiveRoom| syncing.host().may_take_over(room);
+            if matches!(room.run_admitted(Priority::Live, may_take_over).await, Ok(true)) {
+                let mark = move || partial_rooms.remove(&room_id).map_err(JobError::unavailable);
+                let _ = errors::blocking_job(mark).await;
+            }
+        }
+        if room.is_whole() && matches!(self.need, Some((Need::History, _))) {
+            self.declare_caught_up().await;
+        }
     }
 
     async fn act(&mut self, action: Action) {
@@ -146,14 +237,18 @@ impl Driver {
     async fn declare_caught_up(&mut self) {
         let Some((need, serial)) = self.need else { return };
         // A replica may be about to say that our disk has gone back, or to return what it has parked.
-        if need != Need::History && !*self.syncing.replicas_heard.borrow() {
+        let may_declare = match need {
+            Need::History => self.sync.room.is_whole(),
+            _ => *self.syncing.replicas_heard.borrow(),
+        };
+        if !may_declare || need != Need::History && self.follow_runs() {
             return;
         }
         let syncing = self.syncing.clone();
         let known = serial.max(self.sync.recovered.load(Ordering::Acquire));
         let declare = move |room: &mut LiveRoom| {
             let is_caught_up = newest_loss(&room.context.losses, room.room_id()) <= known
-                && syncing.host().may_take_over(room)?;
+                && (!room.is_whole() || syncing.host().may_take_over(room)?);
             if is_caught_up {
                 room.mark_caught_up();
             }
@@ -162,7 +257,7 @@ impl Driver {
         if matches!(self.sync.room.run_admitted(Priority::Live, declare).await, Ok(true)) {
             self.sync.recovered.fetch_max(serial, Ordering::AcqRel);
             self.syncing.recovery.notify_one();
-            self.need = None;
+            (self.need, self.has_heard_replicas) = (None, true);
             self.sync.tell(Input::CaughtUp);
         }
     }

@@ -15,6 +15,7 @@ mod pull;
 mod redactions;
 mod room;
 mod routes;
+mod runs;
 mod sources;
 mod whole_copies;
 
@@ -40,6 +41,7 @@ pub use self::gossip::resolved;
 pub use self::missing::CONSIDERED;
 pub use self::missing::missing_to_ask;
 pub use self::room::RoomSync;
+use self::runs::Runs;
 use crate::rooms::{Context, Rooms};
 use crate::{JobError, LiveRoom, Outcomes, Priority, RoomHandle, Source};
 
@@ -59,9 +61,11 @@ pub struct Shared {
     client: Client,
     keyring: Keyring,
     host: OnceLock<Box<dyn Host>>,
-    /// Whether enough replicas have handed over their lists of rooms.
+    /// Whether the replicas have handed over their lists of rooms.
     replicas_heard: watch::Receiver<bool>,
-    /// Whether the operator has accepted a loss that silent replicas were being waited for.
+    /// Our own run, and the replicas'.
+    pub(crate) runs: Runs,
+    /// Whether the operator has given up the replicas that were being waited for.
     has_accepted_loss: AtomicBool,
     syncs: Mutex<HashMap<RoomId, Arc<RoomSync>>>,
     meshes: Mutex<Meshes>,
@@ -149,6 +153,7 @@ impl Syncing {
             keyring,
             host: OnceLock::new(),
             replicas_heard,
+            runs: Runs::new(),
             has_accepted_loss: AtomicBool::new(false),
             syncs: Mutex::default(),
             meshes: Mutex::new(Meshes::new(settings.limits.gossip_rooms)),
@@ -192,6 +197,23 @@ impl Syncing {
         sync
     }
 
+    /// Records that a room has all its history, which has come by other means than a sync. Returns
+    /// once the room serves.
+    pub async fn declare_whole(&self, room: &RoomHandle) -> Result<(), JobError> {
+        let (partial_rooms, room_id) =
+            (self.context().partial_rooms.clone(), room.room_id().clone());
+        crate::errors::blocking_job(move || {
+            partial_rooms.remove(&room_id).map_err(JobError::unavailable)
+        })
+        .await?;
+        self.room(room).wake.notify_one();
+        let mut summary = room.watch();
+        tokio::select! {
+            _ = summary.wait_for(|it| it.standing.is_serving()) => Ok(()),
+            () = room.closed() => Err(JobError::unavailable("the room has been closed")),
+        }
+    }
+
     /// Resolves when some room has caught up. It is for one listener only.
     pub(crate) async fn a_room_recovered(&self) {
         self.recovery.notified().await;
@@ -200,6 +222,7 @@ impl Syncing {
     /// Has every room stop waiting for silent replicas, because the operator has given them up.
     pub(crate) fn note_accepted_loss(&self) {
         self.has_accepted_loss.store(true, Ordering::Release);
+        self.syncs.lock().values().for_each(|sync| sync.wake.notify_one());
     }
 
     fn forget(&self, sync: &RoomSync) {

@@ -67,6 +67,7 @@ pub(super) async fn sync_with(syncing: &Syncing, sync: &RoomSync, request: &Requ
         }
     };
     let round_trip = Some(now().since(began.time));
+    theirs.run.iter().filter(|_| is_replica).for_each(|run| syncing.runs.note(&request.name, *run));
     take_referrals(sync, &request.name, &theirs).await;
     // An ACL must be in force before the events that follow it are here to be read.
     if !blank_acls.is_empty() {
@@ -175,7 +176,9 @@ impl<'a> Driver<'a> {
     async fn run(&mut self) -> Outcome {
         let outcome = match self.take_all().await {
             Ok(Ending::UpToDate) => {
-                Outcome::UpToDate { caught_up: self.theirs.caught_up && self.is_believed().await }
+                let claims =
+                    self.theirs.caught_up || self.request.is_replica && self.theirs.is_whole;
+                Outcome::UpToDate { is_whole: claims && self.is_believed().await }
             }
             Ok(Ending::Later) => Outcome::Ahead,
             Err(StepError::Room(error)) => {
@@ -238,6 +241,9 @@ impl<'a> Driver<'a> {
         if self.request.is_after_loss && self.theirs.waiting != 0 {
             let request = Request { cursor: self.pull.cursor(), ..self.request.clone() };
             let theirs = self.leader.heads(None).await?;
+            if theirs.run != self.theirs.run {
+                return Ok(Ending::Later);
+            }
             let ending = Driver::new(self.leader, self.sync, &request, theirs).take_steps().await?;
             if ending != Ending::UpToDate {
                 return Ok(ending);

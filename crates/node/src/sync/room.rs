@@ -13,12 +13,13 @@ use roomstate_protocol::{Random, Timers};
 use roomstate_store::Losses;
 use tokio::sync::Notify;
 
-use crate::rooms::{Context, add_join_contact};
-use crate::{JobError, LiveRoom, Priority, RoomHandle};
+use crate::rooms::{Context, KnownResidents, add_join_contact};
+use crate::{JobError, LiveRoom, Priority, Records, RoomHandle};
 
 /// The exchange of one room's events with the other servers that hold it.
 pub struct RoomSync {
     pub(super) room: RoomHandle,
+    records: Records,
     pub(super) machine: Mutex<protocol::RoomSync>,
     /// Only the busiest rooms have a mesh. The others rely on comparing.
     pub(super) gossip: Mutex<Option<Gossip>>,
@@ -42,12 +43,13 @@ impl RoomSync {
     pub(super) fn new(context: &Context, room: &RoomHandle) -> Self {
         let (settings, random) = (&context.settings, Random::from_rng(&mut rand::rng()));
         let (name, replicas) = (settings.name.clone(), settings.replica_names());
-        let machine = protocol::RoomSync::new(now(), name, &replicas, settings.timers(), random);
+        let machine = protocol::RoomSync::new(now(), name, &replicas, Timers::DEFAULT, random);
         // A room that has only just been created has lost nothing.
         let is_new = room.summary().standing.is_caught_up();
         let recovered = if is_new { newest_loss(&context.losses, room.room_id()) } else { 0 };
         Self {
             room: room.clone(),
+            records: context.records.clone(),
             machine: Mutex::new(machine),
             gossip: Mutex::default(),
             matrix_holders: MatrixHolders::default(),
@@ -62,14 +64,23 @@ impl RoomSync {
         name: &ServerName,
         referrer: Option<&str>,
     ) -> Result<(), JobError> {
-        if referrer.is_none() {
-            self.tell(Input::Chosen(name.clone()));
-        }
+        let chosen = referrer.is_none().then(|| name.clone());
+        chosen.iter().for_each(|name| self.tell(Input::Chosen(name.clone())));
         let (contact, referrer) = (name.into(), referrer.map(Into::into));
         let add = move |room: &mut LiveRoom| Ok(add_join_contact(room, contact, referrer)?);
         self.room.run_admitted(Priority::Live, add).await?;
         self.heard_from(name, true);
+        if let Some(name) = chosen {
+            self.update_known(move |known| known.add_chosen(name)).await?;
+        }
         Ok(())
+    }
+
+    pub(super) async fn update_known(
+        &self,
+        change: impl FnOnce(&mut KnownResidents) + Send + 'static,
+    ) -> Result<KnownResidents, JobError> {
+        KnownResidents::update(&self.records, self.room.room_id(), change).await
     }
 
     /// Says that a server which holds the room is alive, and perhaps that it has events that we lack.
@@ -124,15 +135,14 @@ impl RoomSync {
         self.tell(Input::HaveNews);
     }
 
-    /// The replicas that have yet to hand over this room after a known loss.
+    /// The replicas that have yet to hand over this room.
     pub(crate) fn awaited(&self) -> Vec<ServerName> {
         self.machine.lock().awaited().collect()
     }
 
-    /// Whether the room has got back what a known loss may have cost it. One that is still being
-    /// joined has acknowledged nothing.
+    /// Whether the room has got back what a known loss may have cost it.
     pub(crate) fn has_recovered(&self, serial: u64) -> bool {
-        self.recovered.load(Ordering::Acquire) >= serial || self.room.is_joining()
+        self.recovered.load(Ordering::Acquire) >= serial
     }
 
     pub(super) fn tell(&self, input: Input) {

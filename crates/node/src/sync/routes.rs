@@ -145,6 +145,9 @@ async fn serve_heads(
         if removed_by.is_some() {
             return Ok((heads, None));
         }
+        let has_lost = !room.context.losses.outstanding_in(room.room_id()).is_empty();
+        let is_whole = is_replica && room.is_whole() && !has_lost;
+        let heads = Heads { is_whole, run: is_replica.then_some(syncing.runs.own), ..heads };
         let waiting = if is_replica { log::waiting_digest(room) } else { 0 };
         let (amid_backlog, followers) =
             (room.present().is_amid_backlog(), syncing.host().followers_digest(room)?);

@@ -4,6 +4,7 @@
 //! returns the last one. After a wipe, only the replicas know which rooms a server held.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use roomstate_event::ServerName;
 
@@ -15,8 +16,8 @@ pub struct Inventory {
     timers: Timers,
     random: Random,
     replicas: BTreeMap<ServerName, Asking>,
-    /// Why the list of rooms may be incomplete, and since when.
-    need: Option<(Need, Time)>,
+    /// Why the list of rooms may be incomplete.
+    need: Option<Need>,
     now: Now,
     actions: VecDeque<InventoryAction>,
 }
@@ -32,6 +33,9 @@ pub enum InventoryInput {
     DiskChanged,
     /// The list of rooms may be incomplete, for this reason. Earlier answers no longer count.
     CatchUp(Need),
+    /// A replica has begun a run that is new to us. A copy may have moved from it to one that has
+    /// answered already, so earlier answers no longer count.
+    NewRun,
     /// The time of [`Inventory::poll_timeout`] has come.
     Timeout,
 }
@@ -96,13 +100,8 @@ impl Inventory {
             InventoryInput::DiskChanged => {
                 self.replicas.values_mut().for_each(|replica| replica.is_urgent = true);
             }
-            InventoryInput::CatchUp(need) => {
-                self.need = Some((need, now.time));
-                for replica in self.replicas.values_mut() {
-                    (replica.outcome, replica.is_urgent) = (None, true);
-                    replica.is_outdated = replica.not_before.is_none();
-                }
-            }
+            InventoryInput::CatchUp(need) => self.start_over(need),
+            InventoryInput::NewRun => self.need.into_iter().for_each(|it| self.start_over(it)),
             InventoryInput::Timeout => {}
         }
         self.check_caught_up();
@@ -122,19 +121,23 @@ impl Inventory {
 
     /// When to call [`handle`](Self::handle) if nothing happens.
     pub fn poll_timeout(&self) -> Option<Time> {
-        let deadlines = self.need.iter().flat_map(|(_, since)| {
-            readiness::deadlines(&self.timers).map(|waited| *since + waited)
-        });
-        let deadlines = deadlines.filter(|at| *at > self.now.time);
-        self.replicas.values().filter_map(Asking::due_at).chain(deadlines).min()
+        self.replicas.values().filter_map(Asking::due_at).min()
     }
 
-    /// The replicas that have yet to hand over their rooms after a known loss.
+    /// The replicas that have yet to hand over their rooms.
     pub fn awaited(&self) -> impl Iterator<Item = &ServerName> {
-        let is_loss = self.need.is_some_and(|(need, _)| need.is_loss());
-        let is_awaited =
-            move |it: &Asking| is_loss && !it.outcome.is_some_and(|it| it.has_nothing_more());
+        let awaits = self.need.is_some_and(Need::awaits_replicas);
+        let is_awaited = move |it: &Asking| awaits && !readiness::has_handed_over(it.outcome);
         self.replicas.iter().filter(move |(_, it)| is_awaited(it)).map(|(name, _)| name)
+    }
+
+    fn start_over(&mut self, need: Need) {
+        self.need = Some(need);
+        for replica in self.replicas.values_mut() {
+            (replica.outcome, replica.is_urgent) = (None, true);
+            replica.is_outdated = replica.not_before.is_none();
+            replica.not_before = replica.not_before.map(|_| self.now.time);
+        }
     }
 
     fn record(&mut self, name: &ServerName, outcome: Outcome) {
@@ -162,10 +165,15 @@ impl Inventory {
     }
 
     fn check_caught_up(&mut self) {
-        let Some((need, since)) = self.need else { return };
-        let replicas = &Vec::from_iter(self.replicas.values().map(|replica| replica.outcome));
-        let waited = self.now.since(since);
-        let evidence = Evidence { need, replicas, remotes: &[], has_more_remotes: false, waited };
+        let Some(need) = self.need else { return };
+        let evidence = Evidence {
+            need,
+            replicas: &Vec::from_iter(self.replicas.values().map(|replica| replica.outcome)),
+            remotes: &[],
+            witnesses: (&[], 0),
+            has_more_remotes: false,
+            waited: Duration::ZERO,
+        };
         if readiness::is_caught_up(&evidence, &self.timers) {
             self.need = None;
             self.actions.push_back(InventoryAction::CaughtUp);
@@ -185,7 +193,7 @@ mod tests {
 
     use super::*;
 
-    const ANSWER: Outcome = Outcome::UpToDate { caught_up: true };
+    const ANSWER: Outcome = Outcome::UpToDate { is_whole: true };
 
     fn inventory(need: Need, replicas: &[&str]) -> Inventory {
         let replicas = Vec::from_iter(replicas.iter().map(|name| ServerName::from(*name)));
@@ -194,7 +202,7 @@ mod tests {
 
     /// Answers every request for an hour or until it has caught up, which it returns.
     fn catches_up(inventory: &mut Inventory, answer: impl Fn(&str) -> Outcome) -> bool {
-        let end = inventory.now.time + std::time::Duration::from_secs(3600);
+        let end = inventory.now.time + Duration::from_secs(3600);
         loop {
             match inventory.poll_action() {
                 Some(InventoryAction::CaughtUp) => return true,
@@ -213,14 +221,16 @@ mod tests {
     }
 
     #[test]
-    fn a_restart_excuses_a_silent_replica_and_a_loss_never_does() {
+    fn only_the_operator_excuses_a_silent_replica() {
         let b_is_silent = |name: &str| if name == "b" { Outcome::Unreachable } else { ANSWER };
-        let mut inventory = inventory(Need::Restart, &["a", "b"]);
-        assert!(catches_up(&mut inventory, b_is_silent));
-        inventory.handle(inventory.now, InventoryInput::CatchUp(Need::Loss));
-        assert!(!catches_up(&mut inventory, b_is_silent));
-        assert!(inventory.awaited().eq([&ServerName::from("b")]));
-        assert!(catches_up(&mut inventory, |_| ANSWER));
+        for need in [Need::Restart, Need::Loss] {
+            let mut inventory = inventory(need, &["a", "b"]);
+            assert!(!catches_up(&mut inventory, b_is_silent));
+            assert!(inventory.awaited().eq([&ServerName::from("b")]));
+            assert!(catches_up(&mut inventory, |_| ANSWER));
+            inventory.handle(inventory.now, InventoryInput::CatchUp(Need::AcceptedLoss));
+            assert!(catches_up(&mut inventory, b_is_silent));
+        }
     }
 
     #[test]
@@ -240,20 +250,15 @@ mod tests {
     }
 
     #[test]
-    fn a_request_that_hangs_does_not_keep_a_restart_waiting_beyond_its_deadline() {
+    fn a_replica_s_new_run_has_all_of_them_asked_again() {
         let mut inventory = inventory(Need::Restart, &["a", "b"]);
-        inventory.handle(
-            inventory.now,
-            InventoryInput::Asked("a".into(), Outcome::UpToDate { caught_up: false }),
-        );
-        inventory.handle(inventory.now, InventoryInput::Asked("b".into(), Outcome::Unreachable));
-        // From here on no request ends, so only the inventory's own deadline can wake it.
-        while !std::iter::from_fn(|| inventory.poll_action())
-            .any(|it| it == InventoryAction::CaughtUp)
-        {
-            let time = inventory.poll_timeout().expect("a deadline is left");
-            inventory.handle(Now { time, unix_ms: 0 }, InventoryInput::Timeout);
-        }
-        assert_eq!(inventory.now.since(Time::ZERO), Timers::DEFAULT.replica_grace);
+        let is_only =
+            |one| move |name: &str| if name == one { ANSWER } else { Outcome::Unreachable };
+        assert!(!catches_up(&mut inventory, is_only("a")));
+        inventory.handle(inventory.now, InventoryInput::NewRun);
+        assert!(!catches_up(&mut inventory, is_only("b")));
+        assert!(catches_up(&mut inventory, |_| ANSWER));
+        inventory.handle(inventory.now, InventoryInput::NewRun);
+        assert_eq!(inventory.awaited().count(), 0);
     }
 }

@@ -37,10 +37,15 @@ pub(super) struct Contact {
     /// Our operator has chosen it. It is never replaced, so no number of hostile names can make up
     /// all of our contacts.
     pub is_chosen: bool,
+    pub is_witness: bool,
     /// We know it only from the room's state, which does not say whether it is a resident.
     pub is_guess: bool,
     pub cursor: Option<Cursor>,
     pub outcome: Option<Outcome>,
+    /// The last outcome that left nothing to fetch, since the room began to catch up.
+    settled: Option<Outcome>,
+    /// Whether the sync that is under way began too early to count as that.
+    is_outdated: bool,
     backoff: Backoff,
     pub not_before: Time,
     pub synced_at: Option<Time>,
@@ -197,9 +202,12 @@ impl Contact {
         Self {
             is_replica: false,
             is_chosen: false,
+            is_witness: false,
             is_guess: false,
             cursor: None,
             outcome: None,
+            settled: None,
+            is_outdated: false,
             backoff: Backoff::new(&timers.retry),
             not_before: Time::ZERO,
             synced_at: None,
@@ -236,6 +244,11 @@ impl Contact {
         (self.is_syncing, self.synced_at, self.not_before) =
             (false, Some(now.time), now.time + pause);
         self.round_trip = self.round_trip.into_iter().chain(report.round_trip).min();
+        if std::mem::take(&mut self.is_outdated) {
+            self.not_before = now.time;
+        } else if report.outcome.has_nothing_more() {
+            self.settled = self.outcome;
+        }
     }
 
     /// Records that it has shown itself alive, which ends the pause that its silence had earned.
@@ -258,7 +271,18 @@ impl Contact {
     /// Forgets what syncs have shown, because the room may have lost events.
     pub fn start_over(&mut self) {
         (self.cursor, self.outcome, self.is_syncing) = (None, None, false);
-        self.not_before = Time::ZERO;
+        self.ask_again();
+    }
+
+    /// Has what it has handed over so far no longer count.
+    pub fn ask_again(&mut self) {
+        (self.settled, self.is_outdated, self.not_before) = (None, self.is_syncing, Time::ZERO);
+    }
+
+    /// What it has shown since the room began to catch up. Having had all that it had stays true,
+    /// however much it gets afterwards.
+    pub fn evidence(&self) -> Option<Outcome> {
+        self.settled.or(self.outcome.filter(|it| !it.has_nothing_more()))
     }
 
     /// A replica holds all our rooms, or soon will, even if it lacked this one when last asked.
@@ -272,7 +296,7 @@ impl Contact {
     }
 
     pub fn is_resident(&self) -> bool {
-        self.outcome == Some(Outcome::UpToDate { caught_up: true })
+        self.outcome == Some(Outcome::UpToDate { is_whole: true })
     }
 
     pub fn is_sharing(&self) -> bool {
@@ -291,7 +315,7 @@ mod tests {
     use super::*;
 
     const TIMERS: &Timers = &Timers::DEFAULT;
-    const RESIDENT: Outcome = Outcome::UpToDate { caught_up: true };
+    const RESIDENT: Outcome = Outcome::UpToDate { is_whole: true };
 
     struct Sample(Contacts, Random);
 

@@ -34,6 +34,13 @@ pub enum Input {
     Introduced(ServerName),
     /// Our operator has chosen this server, as a witness or as the contact of a join.
     Chosen(ServerName),
+    /// Our witnesses, which a room without replicas must hear after a loss.
+    Witnesses {
+        /// Their names.
+        names: Vec<ServerName>,
+        /// How many of them must hand over.
+        threshold: usize,
+    },
     /// A server that holds the room has shown itself alive.
     HeardFrom {
         /// The server.
@@ -54,6 +61,9 @@ pub enum Input {
     Synced(Report),
     /// The room has to catch up. The driver has dropped the syncs that were under way.
     CatchUp(Need),
+    /// A replica has begun a run that is new to us. A copy may have moved from it to one that has
+    /// handed over already, so all are asked again.
+    NewRun,
     /// The room has caught up.
     CaughtUp,
     /// The server's load has changed.
@@ -93,7 +103,7 @@ pub struct Request {
     pub name: ServerName,
     /// Whether it is a replica, which shares rejected and waiting events too.
     pub is_replica: bool,
-    /// Whether the room is known to have lost events.
+    /// Whether the room is known to have lost events, or this is a replica that can tell.
     pub is_after_loss: bool,
     /// How far its log has been read.
     pub cursor: Option<Cursor>,

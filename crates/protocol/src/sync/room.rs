@@ -42,6 +42,7 @@ pub struct RoomSync {
     /// Servers from the room's state that are yet to be tried.
     guesses: Vec<ServerName>,
     has_more_servers: bool,
+    witness_threshold: usize,
     is_in_background: bool,
     rooms_held: usize,
     next_round: Time,
@@ -71,6 +72,7 @@ impl RoomSync {
             need: None,
             guesses: Vec::new(),
             has_more_servers: true,
+            witness_threshold: 0,
             is_in_background: false,
             rooms_held: 1,
             next_round: now.time,
@@ -87,6 +89,7 @@ impl RoomSync {
         match input {
             Input::Introduced(name) => drop(self.add(&name)),
             Input::Chosen(name) => self.add(&name).into_iter().for_each(|it| it.is_chosen = true),
+            Input::Witnesses { names, threshold } => self.add_witnesses(&names, threshold),
             Input::HeardFrom { name, has_news } => {
                 self.add(&name);
                 let contact = self.contacts.0.get_mut(&name);
@@ -96,6 +99,7 @@ impl RoomSync {
             Input::JoinedServers { sample, is_complete } => self.take_guesses(sample, is_complete),
             Input::Synced(report) => self.record(&report),
             Input::CatchUp(need) => self.start_over(need),
+            Input::NewRun => self.ask_replicas_again(),
             Input::CaughtUp => self.need = None,
             Input::Load { is_in_background, rooms_held } => {
                 (self.is_in_background, self.rooms_held) = (is_in_background, rooms_held);
@@ -123,12 +127,9 @@ impl RoomSync {
     /// When to call [`handle`](Self::handle) if nothing happens.
     pub fn poll_timeout(&self) -> Option<Time> {
         let wanted = self.contacts.0.values().filter(|it| !it.is_syncing && self.is_wanted(it));
-        let deadlines = self.need.iter().flat_map(|(_, since)| {
-            readiness::deadlines(&self.timers).map(|waited| *since + waited)
-        });
+        let deadline = self.need.map(|(_, since)| since + self.timers.consult_residents);
         // What was due and has not begun waits for the end of another sync, not for a time.
-        let later =
-            wanted.map(|it| it.not_before).chain(deadlines).filter(|at| *at > self.now.time);
+        let later = wanted.map(|it| it.not_before).chain(deadline).filter(|at| *at > self.now.time);
         later.chain(self.lease_expires_at()).chain([self.next_round]).min()
     }
 
@@ -164,12 +165,38 @@ impl RoomSync {
         self.transfers.is_delivering()
     }
 
-    /// The replicas that have yet to hand over the room after a known loss.
+    /// The replicas that have yet to hand over the room.
     pub fn awaited(&self) -> impl Iterator<Item = ServerName> {
-        let is_loss = self.need.is_some_and(|(need, _)| need.is_loss());
-        self.contacts.named(move |it| {
-            is_loss && it.is_replica && !it.outcome.is_some_and(|it| it.has_nothing_more())
+        self.contacts.named(|it| self.awaits(it))
+    }
+
+    /// Whether the room holds all that a server had at which it is whole. If our operator
+    /// `has_posted` the room's create event, all that the replicas have will do as well.
+    pub fn is_whole(&self, has_posted: bool) -> bool {
+        self.shows(|it| {
+            let has_all_there_is = !it.replicas.is_empty() && it.has_heard_all_replicas();
+            it.has_whole_source() || has_posted && has_all_there_is
         })
+    }
+
+    fn awaits(&self, contact: &Contact) -> bool {
+        self.need.is_some_and(|(need, _)| need.awaits_replicas())
+            && contact.is_replica
+            && !readiness::has_handed_over(contact.evidence())
+    }
+
+    fn add_witnesses(&mut self, names: &[ServerName], threshold: usize) {
+        self.witness_threshold = threshold;
+        for name in names {
+            self.add(name).into_iter().for_each(|it| (it.is_chosen, it.is_witness) = (true, true));
+        }
+    }
+
+    fn ask_replicas_again(&mut self) {
+        if self.need.is_some_and(|(need, _)| need.awaits_replicas()) {
+            self.contacts.0.values_mut().filter(|it| it.is_replica).for_each(Contact::ask_again);
+            self.actions.retain(|it| *it != Action::DeclareCaughtUp);
+        }
     }
 
     fn add(&mut self, name: &ServerName) -> Option<&mut Contact> {
@@ -248,7 +275,9 @@ impl RoomSync {
         let may_tell = contact.is_replica
             || self.depends_on_remotes()
             || matches!(self.need, Some((Need::History, _)));
-        contact.is_urgent || (self.need.is_some() && may_tell && !is_settled)
+        contact.is_urgent
+            || self.awaits(contact)
+            || (self.need.is_some() && may_tell && !is_settled)
     }
 
     fn start_urgent_syncs(&mut self) {
@@ -328,10 +357,12 @@ impl RoomSync {
         let Some(name) = name.filter(|name| self.has_place_for(name)) else { return };
         let Some(contact) = self.contacts.0.get_mut(&name) else { return };
         (contact.is_syncing, contact.is_urgent) = (true, false);
-        let is_loss = self.need.is_some_and(|(need, _)| need.is_loss());
+        let may_have_lost = |(need, _): (Need, _)| {
+            need == Need::Loss || need == Need::Restart && contact.is_replica
+        };
         self.actions.push_back(Action::SyncWith(Request {
             is_replica: contact.is_replica,
-            is_after_loss: is_loss,
+            is_after_loss: self.need.is_some_and(may_have_lost),
             cursor: contact.cursor,
             name,
         }));
@@ -351,18 +382,22 @@ impl RoomSync {
     }
 
     fn is_caught_up(&self) -> bool {
+        self.shows(|evidence| readiness::is_caught_up(evidence, &self.timers))
+    }
+
+    /// Asks a question of the evidence, if the room is catching up.
+    fn shows(&self, question: impl FnOnce(&Evidence) -> bool) -> bool {
         let Some((need, since)) = self.need else { return false };
-        let outcomes = |are_replicas| {
-            let contacts = self.contacts.0.values().filter(|it| it.is_replica == are_replicas);
-            Vec::from_iter(contacts.map(|contact| contact.outcome))
+        let outcomes = |wanted: fn(&Contact) -> bool| {
+            Vec::from_iter(self.contacts.0.values().filter(|it| wanted(it)).map(Contact::evidence))
         };
-        let evidence = Evidence {
+        question(&Evidence {
             need,
-            replicas: &outcomes(true),
-            remotes: &outcomes(false),
+            replicas: &outcomes(|it| it.is_replica),
+            remotes: &outcomes(|it| !it.is_replica),
+            witnesses: (&outcomes(|it| it.is_witness), self.witness_threshold),
             has_more_remotes: self.has_more_servers,
             waited: self.now.since(since),
-        };
-        readiness::is_caught_up(&evidence, &self.timers)
+        })
     }
 }

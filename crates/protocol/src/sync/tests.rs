@@ -6,7 +6,7 @@ use super::contacts::{Contact, MAX_CONTACTS, MAX_UNASKED, PARTNERS};
 use super::*;
 use crate::{Now, Random, Time, Timers};
 
-const RESIDENT: Outcome = Outcome::UpToDate { caught_up: true };
+const RESIDENT: Outcome = Outcome::UpToDate { is_whole: true };
 
 struct Bench {
     sync: RoomSync,
@@ -70,7 +70,7 @@ impl Bench {
 fn a_restarted_room_finds_its_residents_in_its_own_state() {
     let mut bench = Bench::new(&[], &["us", "gone", "resident"], Some(Need::Restart));
     bench.run(60, |name| Some(if name == "resident" { RESIDENT } else { Outcome::Unreachable }));
-    assert_eq!(bench.seconds_to_catch_up(), Some(0));
+    assert_eq!(bench.seconds_to_catch_up(), Some(10));
     assert!(!bench.asked.contains(&"us".into()));
     assert_eq!(
         bench.sync.contacts().answering(9, &mut Random::seed_from_u64(1)),
@@ -84,7 +84,7 @@ fn a_room_whose_other_servers_have_vanished_stops_consulting_them() {
     alone.run(60, |_| None);
     let mut shared = Bench::new(&[], &["us", "gone"], Some(Need::Restart));
     shared.run(60, |_| None);
-    assert_eq!([alone, shared].map(|it| it.seconds_to_catch_up()), [Some(0), Some(30)]);
+    assert_eq!([alone, shared].map(|it| it.seconds_to_catch_up()), [Some(0), Some(10)]);
 }
 
 #[test]
@@ -116,15 +116,29 @@ fn servers_that_stall_do_not_keep_a_room_from_its_replicas() {
 }
 
 #[test]
-fn after_a_loss_a_silent_replica_is_awaited_whatever_other_servers_say() {
+fn a_silent_replica_is_awaited_whatever_other_servers_say() {
     let answer = |name: &str| Some(if name == "silent" { Outcome::Unreachable } else { RESIDENT });
-    for (need, awaited) in [(Need::Loss, &["silent"][..]), (Need::Restart, &[])] {
+    for need in [Need::Loss, Need::Restart] {
         let mut bench = Bench::new(&["silent", "replica"], &["remote"], Some(need));
         bench.tell(Input::HeardFrom { name: "remote".into(), has_news: true });
-        bench.run(5, answer);
-        assert_eq!(Vec::from_iter(bench.sync.awaited().map(|it| it.to_string())), awaited);
-        assert!(need != Need::Loss || bench.caught_up_at.is_none());
+        bench.run(3600, answer);
+        assert!(bench.sync.awaited().eq([ServerName::from("silent")]));
+        assert_eq!(bench.caught_up_at, None);
     }
+}
+
+/// A copy may move from `late` to `early` and leave `late` with its disk, between our two pulls.
+#[test]
+fn a_replica_s_new_run_has_all_of_them_hand_over_again() {
+    let is_only =
+        |one| move |name: &str| Some(if name == one { RESIDENT } else { Outcome::Unreachable });
+    let mut bench = Bench::new(&["early", "late"], &[], Some(Need::Loss));
+    bench.run(5, is_only("early"));
+    bench.tell(Input::NewRun);
+    bench.run(60, is_only("late"));
+    assert!(bench.sync.awaited().eq([ServerName::from("early")]));
+    bench.run(60, is_only("early"));
+    assert!(bench.caught_up_at.is_some());
 }
 
 #[test]

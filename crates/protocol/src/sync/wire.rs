@@ -24,6 +24,12 @@ pub struct Heads {
     pub has_more_heads: bool,
     /// Whether it offers the room's current state, which it does only once it lacks nothing it knows of.
     pub caught_up: bool,
+    /// For a replica, whether the room has been whole there, and is not known to have lost anything.
+    #[serde(default)]
+    pub is_whole: bool,
+    /// For a replica, a random number that changes with each start.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub run: Option<u32>,
     /// Whether it is itself in the middle of pulling a backlog.
     #[serde(default)]
     pub amid_backlog: bool,

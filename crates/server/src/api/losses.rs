@@ -1,22 +1,26 @@
 //! Known losses, and the operator's word that the server may go on without what was lost.
 
+use std::sync::Arc;
+
 use axum::Json;
 use axum::body::Body;
 use axum::extract::State;
 use roomstate_api::overview::KnownLoss;
-use roomstate_event::RoomId;
+use roomstate_event::{RoomId, ServerName};
 use roomstate_federation::{MatrixError, read_body};
 use roomstate_node::errors;
-use roomstate_store::{Loss, Losses};
+use roomstate_store::Loss;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use super::MAX_JSON_BYTES;
+use crate::Server;
 
 #[derive(Default, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub(super) struct Acceptance {
-    /// Accepts only the losses of this room's own file.
+    /// Accepts only the losses of this room's own file. If the room has never been whole here, what
+    /// there is of it counts as whole from now on.
     #[schema(value_type = Option<String>)]
     room_id: Option<RoomId>,
 }
@@ -25,12 +29,16 @@ pub(super) struct Acceptance {
 pub(super) struct AcceptedLosses {
     /// The losses that are no longer listed.
     accepted: Vec<KnownLoss>,
+    /// The replicas that are no longer waited for, until the next start or loss.
+    #[schema(value_type = Vec<String>, required = false)]
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    given_up: Vec<ServerName>,
 }
 
 /// Accept known losses
 ///
-/// The server stops waiting for what it has lost, and stops naming the losses. Events that it had
-/// acknowledged may then be gone for good. An empty body accepts every loss.
+/// The server stops waiting for what it has lost and for silent replicas, and stops naming the
+/// losses. Events that it had acknowledged may then be gone for good. An empty body accepts every loss.
 #[utoipa::path(
     post,
     path = "/_roomstate/v1/losses/accept",
@@ -39,7 +47,7 @@ pub(super) struct AcceptedLosses {
     responses((status = 200, description = "The losses that were accepted", body = AcceptedLosses))
 )]
 pub(super) async fn accept_losses(
-    State(losses): State<Losses>,
+    State(server): State<Arc<Server>>,
     body: Body,
 ) -> Result<Json<AcceptedLosses>, MatrixError> {
     let Acceptance { room_id } = match read_body(body, MAX_JSON_BYTES).await?.trim_ascii() {
@@ -50,9 +58,19 @@ pub(super) async fn accept_losses(
             acceptance.unwrap_or_default()
         }
     };
-    let chosen =
-        move |loss: &Loss| room_id.is_none() || loss.room_id.as_deref() == room_id.as_deref();
-    let accepted = errors::blocking(move || losses.accept(chosen).map_err(errors::unavailable));
-    let accepted = accepted.await?.into_iter().map(KnownLoss::from).collect();
-    Ok(Json(AcceptedLosses { accepted }))
+    let (losses, partial_rooms) =
+        (server.losses().clone(), server.rooms.context().partial_rooms.clone());
+    let is_for_all = room_id.is_none();
+    let accept = move || {
+        room_id.iter().try_for_each(|room_id| partial_rooms.remove(room_id))?;
+        losses.accept(|loss: &Loss| is_for_all || loss.room_id == room_id)
+    };
+    let accepted = errors::blocking(move || accept().map_err(errors::unavailable)).await?;
+    let ends_the_wait = is_for_all
+        || accepted.iter().any(|it| !it.recovered) && server.losses().outstanding().is_empty();
+    let given_up = if ends_the_wait { server.replicas().give_up_awaited() } else { Vec::new() };
+    Ok(Json(AcceptedLosses {
+        accepted: accepted.into_iter().map(KnownLoss::from).collect(),
+        given_up,
+    }))
 }

@@ -53,7 +53,7 @@ pub(super) struct Present {
     /// is 0, the room's real state may be quite different from this one.
     #[schema(required = false)]
     pub waiting: usize,
-    /// It is false after a restart, until one of the room's other servers has been heard.
+    /// It is false if the server has reason to think that this state is not the room's present.
     #[schema(required = false)]
     pub caught_up: bool,
     /// How many forward extremities `heads` leave out. It is 0, unless resolving them all takes

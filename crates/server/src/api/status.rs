@@ -27,7 +27,7 @@ pub(super) async fn health() -> &'static str {
 
 /// Whether every room is loaded and caught up
 ///
-/// If not, `awaited_peers` are those that may hold what this server's disk has lost, and
+/// If not, `awaited_peers` are the replicas that have yet to hand over what they have, and
 /// `missing_keys` are the signing keys that hold up a room, as pairs of server and key ID.
 /// `losses` are the known losses. Until they are accepted, a 200 names them too, each on a line.
 #[utoipa::path(
@@ -47,13 +47,27 @@ pub(super) async fn ready(State(server): State<Arc<Server>>) -> Result<String, M
             .fold("OK".into(), |text, it| text + "\nknown loss: " + &it.detail));
     }
     let (replicas, keys) = (server.replicas().awaited(), server.keys().missing(None));
+    let disagreeing = server.replicas().disagreeing();
     let reason = match (replicas.is_empty(), keys.is_empty()) {
-        (_, false) => "signing keys cannot be found: `roomstate status` says how to approve them",
-        (false, _) => "this disk has lost something, and some replicas have yet to hand it back",
+        _ if !disagreeing.is_empty() => {
+            format!(
+                "all replicas must have the same list of `replicas`, and {} does not",
+                disagreeing[0]
+            )
+        }
+        (_, false) => {
+            "signing keys cannot be found: `roomstate status` says how to approve them".into()
+        }
+        (false, _) => format!(
+            "waiting for {}, which may have what this disk lacks. If one is gone for good, \
+             `roomstate accept-loss` gives it up",
+            Vec::from_iter(replicas.iter().map(|it| it.as_str())).join(", ")
+        ),
         _ if losses.iter().any(|loss| !loss.recovered) => {
             "this disk has lost something: see `roomstate status`, and `roomstate accept-loss`"
+                .into()
         }
-        _ => "loading, or catching up with replicas",
+        _ => "loading, or catching up with the rooms' other servers".into(),
     };
     let losses = json!(Vec::from_iter(losses.into_iter().map(KnownLoss::from)));
     Err(errors::unavailable(reason)

@@ -40,7 +40,7 @@ pub fn with_a_document_of(bytes: usize) -> Scripted {
 
 #[test]
 fn a_new_room_names_its_creator_and_its_replicas_and_notaries_and_warns_of_one() {
-    let others = nodes(2);
+    let mut others = nodes(2);
     let created = |node: &Node| {
         node.post("/_roomstate/v1/rooms", &json!({"creator": node.user("ada")}).to_string()).json
     };
@@ -50,6 +50,10 @@ fn a_new_room_names_its_creator_and_its_replicas_and_notaries_and_warns_of_one()
 
     let node = Node::new().with("--replica", &others[0].name).with("--notary", &others[1].name);
     let node = node.with("--set", "copies=0").started();
+    others[0].kill();
+    others[0].arguments.extend(["--replica".into(), node.name.clone()]);
+    others[0].start();
+    node.wait_until_ready();
     let mut names = [&node.name, &others[0].name, &others[1].name];
     names.sort();
     let answer = created(&node);

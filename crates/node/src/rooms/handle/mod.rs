@@ -155,6 +155,11 @@ impl RoomHandle {
         self.summary().standing == Standing::Joining
     }
 
+    /// Whether the room has ever had all its history here.
+    pub fn is_whole(&self) -> bool {
+        !self.0.context.partial_rooms.contains(self.room_id())
+    }
+
     /// Whether the room has minutes of history to fetch, and nobody waits for it. Its work then
     /// takes only idle time, and it keeps out of other servers' meshes and contacts.
     pub(crate) fn is_in_background(&self) -> bool {

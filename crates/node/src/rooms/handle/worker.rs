@@ -185,6 +185,7 @@ fn recover(shared: &Shared, error: Option<io::Error>) {
             shared.context.room_files.set_aside(room, &error)
         }
         Some(error) if is_unreadable(&error) => {
+            fall_behind(shared);
             shared.is_removed.store(true, Ordering::Release);
             shared.closed.cancel();
             Ok(())

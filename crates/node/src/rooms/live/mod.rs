@@ -102,9 +102,16 @@ impl LiveRoom {
         self.standing
     }
 
-    /// Declares that the room has caught up.
+    /// Whether the room has ever had all its history here.
+    pub(crate) fn is_whole(&self) -> bool {
+        !self.context.partial_rooms.contains(self.room.room_id())
+    }
+
+    /// Declares that the room has all that it could lack. Unless it is whole, it goes on joining.
     pub fn mark_caught_up(&mut self) {
-        if !self.standing.is_caught_up() {
+        if !self.is_whole() {
+            self.standing = Standing::Joining;
+        } else if !self.standing.is_caught_up() {
             tracing::info!(room = self.room_id().as_str(), events = self.len(), "caught up");
             self.standing = Standing::Current;
         }
@@ -114,7 +121,7 @@ impl LiveRoom {
     /// keeps its standing, unless it `has_lost` something since.
     pub(crate) fn fall_behind(&mut self, has_lost: bool) {
         if has_lost || !self.standing.is_caught_up() {
-            self.standing = self.standing.after_restart(&self.context, self.room.room_id());
+            self.standing = Standing::after_restart(&self.context, self.room.room_id());
         }
     }
 

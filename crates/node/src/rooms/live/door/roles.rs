@@ -77,7 +77,7 @@ pub fn role_as_source(room: &mut LiveRoom, server: &ServerName) -> Result<Role, 
         Ok(Role::Trusted)
     } else if is_history_source(room, server)? {
         Ok(Role::HistorySource)
-    } else if room.standing() == Standing::Joining {
+    } else if !room.is_whole() {
         // Whoever is in the part of the history that has come may have been banned since.
         Ok(Role::Stranger)
     } else {
@@ -92,8 +92,8 @@ fn is_history_source(room: &mut LiveRoom, server: &ServerName) -> Result<bool, J
         Standing::Consulting | Standing::Current => false,
         // The server's join may be among what was lost.
         _ if !context.losses.outstanding_in(room.room_id()).is_empty() => true,
-        Standing::Behind => is_in_room(room, server)?,
-        Standing::Joining => {
+        Standing::Behind if room.is_whole() => is_in_room(room, server)?,
+        Standing::Behind | Standing::Joining => {
             room.door.roles.join_contacts.contains_key(server)
                 || room.has_heard_of(&context.settings.name)
                     && is_in_room(room, &context.settings.name)?

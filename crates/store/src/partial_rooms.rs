@@ -1,0 +1,88 @@
+//! The rooms that have never been whole in this data folder.
+//!
+//! It is these that are listed, so that an imported room is whole, and so is one of an older folder.
+
+use std::collections::HashMap;
+use std::io;
+use std::sync::Arc;
+
+use parking_lot::RwLock;
+use roomstate_event::RoomId;
+
+use crate::Records;
+
+const TABLE: &str = "partial rooms";
+const POSTED: &[u8] = b"posted";
+
+/// The rooms whose history has yet to come. Cheap to clone. The methods that change them block.
+#[derive(Clone)]
+pub struct PartialRooms {
+    records: Records,
+    /// For each, whether the operator has posted its create event.
+    rooms: Arc<RwLock<HashMap<RoomId, bool>>>,
+}
+
+impl PartialRooms {
+    /// Reads the list.
+    pub fn load(records: Records) -> io::Result<Self> {
+        let mut rooms = HashMap::new();
+        records.transact(|records| {
+            records.each(TABLE, |room_id, value| {
+                rooms.insert(RoomId::from(&*String::from_utf8_lossy(room_id)), value == POSTED);
+            })
+        })?;
+        Ok(Self { records, rooms: Arc::new(RwLock::new(rooms)) })
+    }
+
+    /// Whether a room has never been whole here.
+    pub fn contains(&self, room_id: &RoomId) -> bool {
+        self.rooms.read().contains_key(room_id)
+    }
+
+    /// Whether every room has been whole here.
+    pub fn is_empty(&self) -> bool {
+        self.rooms.read().is_empty()
+    }
+
+    /// Whether a room is listed, and the operator has posted its create event.
+    pub fn is_posted(&self, room_id: &RoomId) -> bool {
+        self.rooms.read().get(room_id) == Some(&true)
+    }
+
+    /// Lists a room.
+    pub fn add(&self, room_id: &RoomId) -> io::Result<()> {
+        self.change(room_id, |entry| entry.or(Some(false)))
+    }
+
+    /// Notes that the operator has posted a room's create event, if that room is listed.
+    pub fn note_posted(&self, room_id: &RoomId) -> io::Result<()> {
+        self.change(room_id, |entry| entry.map(|_| true))
+    }
+
+    /// Takes a room off the list.
+    pub fn remove(&self, room_id: &RoomId) -> io::Result<()> {
+        self.change(room_id, |_| None)
+    }
+
+    fn change(
+        &self,
+        room_id: &RoomId,
+        change: impl Fn(Option<bool>) -> Option<bool>,
+    ) -> io::Result<()> {
+        let entry = || self.rooms.read().get(room_id).copied();
+        if change(entry()) == entry() {
+            return Ok(());
+        }
+        // Changes take turns in the transaction, and each shows only once it is durable.
+        self.records.transact(|records| match change(entry()) {
+            Some(is_posted) => {
+                records.put(TABLE, room_id.as_bytes(), if is_posted { POSTED } else { b"" })?;
+                records.commit().map(|()| _ = self.rooms.write().insert(room_id.clone(), is_posted))
+            }
+            None => {
+                records.delete(TABLE, room_id.as_bytes())?;
+                records.commit().map(|()| _ = self.rooms.write().remove(room_id))
+            }
+        })
+    }
+}
