@@ -78,3 +78,9 @@ def read_events(txn, event_ids: list[str]) -> list[tuple[str, str, bool]]:
 def read_room_id(txn, event_id: str) -> str | None:
     txn.execute("SELECT room_id FROM events WHERE event_id = ?", (event_id,))
     return (txn.fetchone() or (None,))[0]
+
+
+def is_partial(txn, event_id: str) -> bool:
+    """Synapse's own function would cache a "no" for an event that it is about to store."""
+    txn.execute("SELECT 1 FROM partial_state_events WHERE event_id = ?", (event_id,))
+    return txn.fetchone() is not None

@@ -201,7 +201,7 @@ class Joins:
         await copies.add_checked([*result.state, *result.auth_chain])
         if await self._in_thread(copies.lacking, proven):
             try:
-                await self._witnesses.ask_in_turn(proof, ask)
+                await self._witnesses.ask_in_turn(proof.witnesses, ask)
             except Unvouched as error:
                 doubt = error
         state, needed = await self._in_thread(usable_part, given, copies, proven)

@@ -6,6 +6,7 @@ are asked for the state before the join. The room stays partial until one of the
 """
 
 import logging
+import time
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
@@ -17,11 +18,12 @@ from synapse.module_api import make_deferred_yieldable
 from synapse.util.async_helpers import ObservableDeferred
 from twisted.internet import defer
 
+from . import database
 from .config import Config
 from .copies import Copies, Stored, restore_content
 from .internals import Overlay
 from .metrics import Metrics
-from .witnesses import PendingProofs, Proof, Unvouched, Witnesses
+from .witnesses import PendingProofs, Proof, Unvouched, Witnesses, is_not_found
 
 logger = logging.getLogger(__name__)
 
@@ -52,6 +54,10 @@ class WholeStates:
         self._api, self._hs, self._in_thread = api, api._hs, api.defer_to_thread
         self._config, self._metrics = config, metrics
         self._witnesses, self._pending = witnesses, pending
+        # By room: whether all of the state before its join is stored. It counts once the room is whole.
+        self._verdicts: dict[str, bool] = {}
+        # By room: until when servers are waited for at gaps that the witnesses know nothing of.
+        self._deadlines: dict[str, float] = {}
 
     def install(self):
         joining = self._hs.get_federation_handler()
@@ -75,9 +81,14 @@ class WholeStates:
             logger.warning("The members of %s are asked for again soon", room_id)
             await self._api.sleep(PATIENCE_SECONDS)
         await self._pending.forget(room_id)
+        self._deadlines.pop(room_id, None)
+        if (is_verified := self._verdicts.pop(room_id, None)) is not None:
+            self._metrics.whole_states("verified" if is_verified else "incomplete").inc()
 
     async def context_of(self, dest: str, event):
         proof = self._pending.of(event.event_id)
+        if proof is None and await self._keeps_room_partial(event):
+            return await self._context_behind_gap(dest, event)
         if proof is None:
             return await self._context_of(dest, event)
         if not self._config.is_on:
@@ -85,12 +96,9 @@ class WholeStates:
             with suppress(Unvouched):
                 await self._check(attempt, dest, event, proof)
             return attempt.context
-        start = partial(self._api.run_as_background_process, "roomstate_whole_state")
-        attempt = ObservableDeferred(start(self._attempt_or_none, dest, event))
+        attempt = self._start(self._attempt, dest, event)
         while True:
-            with suppress(defer.TimeoutError):
-                ended = attempt.observe().addTimeout(PATIENCE_SECONDS, self._hs.get_reactor())
-                await make_deferred_yieldable(ended)
+            await self._wait(attempt, PATIENCE_SECONDS)
             has_ended = attempt.has_called()
             try:
                 outcome = attempt.get_result() if has_ended else None
@@ -99,12 +107,77 @@ class WholeStates:
                 if has_ended:
                     raise FederationError("ERROR", 403, str(error), event.event_id) from None
 
-    async def _attempt_or_none(self, dest: str, join) -> Attempt | None:
+    async def _keeps_room_partial(self, event) -> bool:
+        """Whether Synapse has come back to an event of a verified join's room for its members."""
+        if not (self._config.is_on and self._pending.witnesses_of(event.room_id)):
+            return False
+        pool = self._hs.get_datastores().main.db_pool
+        return await pool.runInteraction(
+            "roomstate_is_partial", database.is_partial, event.event_id
+        )
+
+    async def _context_behind_gap(self, dest: str, event):
+        """The contact must not be able to keep the room partial, with an event that it alone knows.
+
+        Where the witnesses lack a parent and `dest` gives no state in time, the other parents count.
+        """
+        store, parents = self._hs.get_datastores().main, set(event.prev_event_ids())
+        held = await store.have_events_in_timeline(parents)
+        if held == parents:
+            return await self._context_of(dest, event)
+        if context := await self._context_from_witnesses(event, parents - held):
+            return context
+        deadline = self._deadlines.setdefault(event.room_id, time.monotonic() + PATIENCE_SECONDS)
+        if (seconds := deadline - time.monotonic()) > 0:
+            attempt = self._start(self._context_of, dest, event)
+            await self._wait(attempt, seconds)
+            if attempt.has_called() and attempt.get_result():
+                return attempt.get_result()
+        logger.warning("Nobody gives the state at all parents of %s", event.event_id)
+        states = self._hs.get_state_handler()
+        state = await states.resolve_state_groups_for_events(event.room_id, held, False)
+        state = await state.get_state(self._hs.get_storage_controllers().state)
+        is_partial = any((await store.get_partial_state_events(held)).values())
+        return await states.compute_event_context(event, state, is_partial)
+
+    async def _context_from_witnesses(self, event, lacking: set[str]):
+        """None if `threshold` witnesses have no state at one of those parents."""
+        ask_for_ids, found = self._hs.get_federation_client().get_room_state_ids, []
+
+        async def ask(witness: str) -> bool:
+            try:
+                for parent in lacking:
+                    await self._ask_as_member(ask_for_ids, witness, event.room_id, parent)
+            except HttpResponseException as error:
+                if is_not_found(error):
+                    return False
+                raise
+            found.append(await self._context_of(witness, event))
+            return True
+
         try:
-            return await self._attempt(dest, join)
-        except Exception as error:
-            logger.warning("%s gives no whole state for %s: %s", dest, join.room_id, error)
-            return None
+            await self._witnesses.ask_in_turn(self._pending.witnesses_of(event.room_id), ask)
+        except Unvouched as error:
+            raise FederationError("ERROR", 403, str(error), event.event_id) from None
+        return found[0] if found else None
+
+    def _start(self, ask, dest: str, event) -> ObservableDeferred:
+        """Asks a server in the background. The result is None if that fails."""
+
+        async def ask_or_fail():
+            try:
+                return await ask(dest, event)
+            except Exception as error:
+                logger.warning("%s gives no state before %s: %s", dest, event.event_id, error)
+                return None
+
+        start = self._api.run_as_background_process
+        return ObservableDeferred(start("roomstate_whole_state", ask_or_fail))
+
+    async def _wait(self, attempt: ObservableDeferred, seconds: float):
+        with suppress(defer.TimeoutError):
+            ended = attempt.observe().addTimeout(seconds, self._hs.get_reactor())
+            await make_deferred_yieldable(ended)
 
     async def _attempt(self, dest: str, join) -> Attempt:
         """Keeps blank state events out of the database, where they could get others rejected."""
@@ -133,7 +206,7 @@ class WholeStates:
         given = await attempt.context.get_prev_state_ids() if attempt else {}
         is_proven = await self._is_proven(given, proof)
         if is_proven and await self._is_stored(given, set()):
-            self._count(join, is_verified=True)
+            self._note(join, is_verified=True)
             return attempt.context
 
         state, copies = await self._ask_witnesses(join, proof)
@@ -144,15 +217,17 @@ class WholeStates:
         redacted = lacking & copies.events.keys()
         if self._config.is_on:
             return await self._store(join, state, copies, redacted)
-        self._count(join, is_verified=is_proven and await self._is_stored(state, redacted))
+        self._note(join, is_verified=is_proven and await self._is_stored(state, redacted))
         return attempt.context
 
     async def _ask_witnesses(self, join, proof: Proof) -> tuple[dict, Copies]:
         """The proven state, and copies of those of its events that Synapse does not have whole."""
         state, copies = {}, Copies(self._api)
+        transport = self._hs.get_federation_client().transport_layer
+        ask_for_state = partial(transport.get_room_state, join.room_version)
 
         async def ask(witness: str) -> bool:
-            answer = await self._fetch_state(witness, join)
+            answer = await self._ask_as_member(ask_for_state, witness, join.room_id, join.event_id)
             entries = (((it.type, it.state_key), it.event_id) for it in answer.state)
             given = await self._in_thread(dict, entries)
             if not await self._is_proven(given, proof):
@@ -165,18 +240,18 @@ class WholeStates:
             await copies.add_unchecked(events, witness)
             return not await self._in_thread(copies.lacking, state.values())
 
-        await self._witnesses.ask_in_turn(proof, ask)
+        await self._witnesses.ask_in_turn(proof.witnesses, ask)
         return state, copies
 
-    async def _fetch_state(self, witness: str, join):
-        client, version = self._hs.get_federation_client(), join.room_version
-        fetch = client.transport_layer.get_room_state
-        try:
-            return await fetch(version, witness, join.room_id, join.event_id)
-        except HttpResponseException:
-            # The contact may have kept the join to itself.
-            await client._do_send_join(version, witness, join, omit_members=True)
-            return await fetch(version, witness, join.room_id, join.event_id)
+    async def _ask_as_member(self, ask, witness: str, room_id: str, event_id: str):
+        """A witness answers only servers in the room, and the contact may have kept our join."""
+        with suppress(HttpResponseException):
+            return await ask(witness, room_id, event_id)
+        client, store = self._hs.get_federation_client(), self._hs.get_datastores().main
+        for join in await store.get_events_as_list(self._pending.joins_of(room_id)):
+            with suppress(HttpResponseException):
+                await client._do_send_join(join.room_version, witness, join, omit_members=True)
+        return await ask(witness, room_id, event_id)
 
     async def _store(self, join, state: dict, copies: Copies, redacted: set[str]):
         """Like Synapse, this leaves out of the state what cannot be stored, as for a lost key."""
@@ -184,7 +259,7 @@ class WholeStates:
         redacted = redacted | await restore_content(self._api, join.room_id, copies, needed)
         await self._receiving._auth_and_persist_outliers(join.room_id, copies.held(needed))
         stored = await Stored.read(self._api, state.values())
-        self._count(join, is_verified=stored.has_all(state.values(), redacted))
+        self._note(join, is_verified=stored.has_all(state.values(), redacted))
         held = stored.whole | stored.blank | stored.rejected
         state = await self._in_thread(dict, (it for it in state.items() if it[1] in held))
         return await self._hs.get_state_handler().compute_event_context(
@@ -198,7 +273,7 @@ class WholeStates:
     async def _is_stored(self, state, redacted: set[str]) -> bool:
         return (await Stored.read(self._api, state.values())).has_all(state.values(), redacted)
 
-    def _count(self, join, is_verified: bool):
-        self._metrics.whole_states("verified" if is_verified else "incomplete").inc()
+    def _note(self, join, is_verified: bool):
+        self._verdicts[join.room_id] = is_verified
         if not is_verified:
             logger.warning("Synapse lacks a part of the whole state of %s", join.room_id)

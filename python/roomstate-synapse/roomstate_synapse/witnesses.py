@@ -6,6 +6,7 @@ import json
 import logging
 import os
 from collections import defaultdict
+from collections.abc import Iterable
 from dataclasses import asdict, dataclass
 from functools import partial
 from pathlib import Path
@@ -107,13 +108,13 @@ class Witnesses:
             suspects_contact=len(self._config.witnesses) - absent >= self._config.threshold,
         )
 
-    async def ask_in_turn(self, proof: Proof, ask):
+    async def ask_in_turn(self, first: Iterable[str], ask):
         """Calls `ask` for one witness after another, until it says that nothing is lacking.
 
         What `threshold` witnesses cannot supply is taken to be redacted, or signed with a lost key.
         """
         answered, failures = 0, []
-        for witness in dict.fromkeys([*proof.witnesses, *self._config.witnesses]):
+        for witness in dict.fromkeys([*first, *self._config.witnesses]):
             try:
                 if await ask(witness):
                     return
@@ -174,9 +175,11 @@ class PendingProofs:
     def of(self, event_id: str) -> Proof | None:
         return self._proofs[event_id][1] if event_id in self._proofs else None
 
+    def joins_of(self, room_id: str) -> list[str]:
+        return [event_id for event_id, (room, _) in self._proofs.items() if room == room_id]
+
     def witnesses_of(self, room_id: str) -> set[str]:
-        proofs = (proof for room, proof in self._proofs.values() if room == room_id)
-        return {witness for proof in proofs for witness in proof.witnesses}
+        return {witness for join in self.joins_of(room_id) for witness in self.of(join).witnesses}
 
     async def add(self, join, proof: Proof):
         self._proofs[join.event_id] = join.room_id, proof
@@ -184,7 +187,7 @@ class PendingProofs:
         await self._in_thread(write_durably, self._path(join.event_id), json.dumps(saved))
 
     async def forget(self, room_id: str):
-        for event_id in [key for key, (room, _) in self._proofs.items() if room == room_id]:
+        for event_id in self.joins_of(room_id):
             del self._proofs[event_id]
             await self._in_thread(self._path(event_id).unlink, missing_ok=True)
 

@@ -1,8 +1,9 @@
 # SPDX-License-Identifier: AGPL-3.0-or-later
 """What a real Synapse stores at a verified join. The other servers and the hash are stood in for."""
 
+from contextlib import asynccontextmanager
 from types import SimpleNamespace
-from unittest.mock import AsyncMock, patch
+from unittest.mock import AsyncMock, Mock, patch
 
 from harness import ADMIN, MEMBER, Room, SynapseTest, blanked, in_reactor, parse
 from roomstate_synapse import whole_states
@@ -44,7 +45,8 @@ class Remote:
             self.chain(), state, {}, members_omitted=is_partial, servers_in_room=["contact"]
         )
 
-    def state_ids(self):
+    def state_ids(self, event_id: str):
+        self.event(event_id)
         chain = [event.event_id for event in self.chain()]
         return {
             "pdu_ids": [self.room.ids[it] for it in self.state.values()],
@@ -57,9 +59,10 @@ class Remote:
         return StateRequestResponse(self.chain(), self.read(self.state.values()))
 
     def event(self, event_id: str):
-        return {
-            "pdus": [it for label, it in self.copies.items() if self.room.ids[label] == event_id]
-        }
+        copies = [it for label, it in self.copies.items() if self.room.ids[label] == event_id]
+        if not copies:
+            raise HttpResponseException(404, "Not Found", b"{}")
+        return {"pdus": copies}
 
     def chain(self) -> list:
         cited = {it for event in self.room.events.values() for it in event["auth_events"]}
@@ -114,7 +117,7 @@ class JoinTest(SynapseTest):
             send_join_v2=lambda destination, omit_members, **_: ask(
                 destination, "send_join", omit_members
             ),
-            get_room_state_ids=lambda server, _room, event_id: ask(server, "state_ids"),
+            get_room_state_ids=lambda server, _room, event_id: ask(server, "state_ids", event_id),
             get_room_state=lambda _version, server, _room, event: ask(server, "whole_state", event),
             get_event=lambda server, event_id, timeout: ask(server, "event", event_id),
         )
@@ -316,20 +319,43 @@ class Members(JoinTest):
         await self.join_beside_the_parent()
         await self.assert_has_state()
 
+    @in_reactor
+    async def test_an_event_that_only_the_contact_knows_cannot_keep_the_room_partial(self):
+        for silence in (AsyncMock(side_effect=HttpResponseException(403, "", b"{}")), Deferred):
+            self.setUp()
+            await self.start()
+            self.contact.named = ["troll"]
+            async with self.before_the_members_come():
+                self.room.ids["join"] = (await self.own.current_state(self.room))[MEMBER, self.user]
+                self.room.add("gap", {"type": "m.room.message"}, prev="parent")
+                self.room.add("behind", {"type": "m.room.message"}, prev="join gap")
+                self.contact.copies["gap"] = self.room.events["gap"]
+                behind = parse(self.room.events["behind"])
+                await self.own.handler._process_pulled_event("contact", behind, backfilled=False)
+                self.assertTrue(await self.own.store.is_partial_state_event(behind.event_id))
+                self.contact.before["state_ids"] = silence
+            await self.assert_has_state()
+            self.assert_counts()
+
     async def join_beside_the_parent(self):
         """The join's parent enters the timeline, with the contact's state, before the members come."""
-        joining, starts = self.own.hs.get_federation_handler(), []
-        with patch.object(
-            joining, "_start_partial_state_room_sync", lambda **it: starts.append(it)
-        ):
+        async with self.before_the_members_come():
+            state = await self.own.handler._get_state_ids_after_missing_prev_event(
+                "contact", self.room.id, self.room.ids["parent"]
+            )
+            parent, states = parse(self.room.events["parent"]), self.own.hs.get_state_handler()
+            context = await states.compute_event_context(parent, state, False)
+            await self.own.handler.persist_events_and_notify(
+                self.room.id, [(parent, context)], True
+            )
+
+    @asynccontextmanager
+    async def before_the_members_come(self):
+        joining, start = self.own.hs.get_federation_handler(), Mock()
+        with patch.object(joining, "_start_partial_state_room_sync", start):
             await self.begin_join()
-        parent, receiving = parse(self.room.events["parent"]), self.own.handler
-        state = await receiving._get_state_ids_after_missing_prev_event(
-            "contact", self.room.id, parent.event_id
-        )
-        context = await self.own.hs.get_state_handler().compute_event_context(parent, state, False)
-        await receiving.persist_events_and_notify(self.room.id, [(parent, context)], True)
-        joining._start_partial_state_room_sync(**starts[0])
+        yield
+        joining._start_partial_state_room_sync(**start.call_args.kwargs)
         await self.wait_for_members()
 
     @in_reactor
