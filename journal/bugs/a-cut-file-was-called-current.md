@@ -5,8 +5,9 @@ commands exited with 0.
 
 **Cause.** Only lines with an event ID were counted as left out.
 
-**Fix.** A file of lines that ends with the beginning of a JSON object counts as one unreadable event, which is among
-those that wait. Other bad lines still do not count.
+**Fix.** A line that begins with `{` or with zeros and is no JSON counts as one unreadable event, which is among those that
+wait. Invalid events, other rooms' events and other text still do not count. The first fix looked only at a file's end,
+and missed a cut line that a newline or another file followed.
 
 **Test.** `crates/cli/tests/real_rooms/dumps.rs`: `a_file_that_breaks_off_in_a_line_is_incomplete`.
 

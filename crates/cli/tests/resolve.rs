@@ -144,7 +144,10 @@ fn bad_lines_are_named_and_the_others_count() {
         ];
         let lines: Vec<_> = bad.iter().map(|(line, _)| line.clone()).chain(story.lines()).collect();
         let run = resolve_all(&lines);
-        assert_eq!((run.code, &run.stdout), (0, &resolve_all(&story.lines()).stdout));
+        // Nothing shows that the line which breaks off is of an event that the file also has whole.
+        assert_eq!((run.code, &run.stdout), (3, &resolve_all(&story.lines()).stdout));
+        let without_it = resolve_all(&lines[1..]);
+        assert_eq!((without_it.code, &without_it.stdout), (0, &run.stdout));
         // Each kind has its count, and at most three examples. Alone, every line is an example.
         let counts = run.stderr.lines().filter(|line| !line.starts_with(' '));
         let counts = counts.map(|line| line.rsplit(' ').next().unwrap().parse::<usize>().unwrap());

@@ -29,8 +29,6 @@ pub struct RoomData {
     pub(crate) state_responses: Vec<StateResponse>,
     /// For a scenario: what it calls each event.
     pub(crate) names: Vec<(String, EventId)>,
-    /// How many of its files break off in the middle of an event.
-    pub(crate) cut_files: usize,
     /// For a database: the events that it holds as no outliers.
     pub(crate) timeline: Option<Vec<EventId>>,
 }
@@ -107,19 +105,8 @@ struct Listener<'a> {
 
 impl RoomData {
     pub(crate) fn new(events: EventsFile, locations: Locations) -> Self {
-        let (room_id, own_keys, stored, state_responses, names) = Default::default();
-        let (cut_files, timeline) = Default::default();
-        Self {
-            events,
-            locations,
-            room_id,
-            own_keys,
-            stored,
-            state_responses,
-            names,
-            cut_files,
-            timeline,
-        }
+        let (room_id, own_keys, stored, state_responses, names, timeline) = Default::default();
+        Self { events, locations, room_id, own_keys, stored, state_responses, names, timeline }
     }
 
     /// The size of its events, which progress is measured against.
@@ -186,7 +173,10 @@ impl RoomData {
         };
         let mut listener = Listener { locations: &self.locations, problems, progress };
         let mut imported = import.run(&mut self.events, log, &mut listener)?;
-        imported.unreadable = self.cut_files + self.unreadable_rows(&imported).count();
+        if self.timeline.is_some() {
+            // Every row of a database is an event, however it looks.
+            imported.unreadable = self.unreadable_rows(&imported).count();
+        }
         Ok(imported)
     }
 

@@ -237,7 +237,12 @@ fn a_file_that_breaks_off_in_a_line_is_incomplete() {
     for command in commands.into_iter().chain(["import cut --data data"]) {
         assert_eq!(desk.run(&format!("{command} --keys keys")).code, 3, "{command}");
     }
-    for whole in [&*last, "{}", "no event"] {
+    let (head, tail) = last.split_at(100);
+    for damaged in [format!("{head}\n{start}"), format!("{head}\0\0{tail}"), format!("\0{tail}")] {
+        write(damaged.as_bytes());
+        assert_eq!(desk.run("resolve cut --keys keys").code, 3, "{damaged}");
+    }
+    for whole in [&*last, "{}", r#"{"invalid":"\ud800"}"#, "no event"] {
         write(whole.as_bytes());
         assert_eq!(desk.run("resolve cut --keys keys").code, 0, "{whole}");
     }

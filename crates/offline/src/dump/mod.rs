@@ -8,7 +8,7 @@ mod scenario;
 mod state_list;
 
 use std::fs::File;
-use std::io::{self, BufRead, BufReader, Read, Seek, SeekFrom};
+use std::io::{self, BufRead, BufReader, Read, Seek};
 use std::path::{Path, PathBuf};
 
 use roomstate_event::MAX_INPUT_BYTES;
@@ -70,21 +70,16 @@ struct Reader {
 pub fn read(paths: &[PathBuf]) -> Result<RoomData, InputError> {
     let (runs, states, scenario) = Default::default();
     let mut reader = Reader { spool: Spool::new()?, runs, states, scenario };
-    let mut cut_files = 0;
     for path in paths {
         let mut file = EventsFile::open_seekable(path).map_err(InputError::in_file(path))?;
         let name = (paths.len() > 1).then(|| path.display().to_string());
         reader.runs.push((reader.spool.lines + 1, name, Vec::new()));
         let text = documents_in(&mut file).map_err(InputError::in_file(path))?;
-        if text.is_none() && is_cut(&mut file).map_err(InputError::in_file(path))? {
-            cut_files += 1;
-        }
         match text {
             Some(text) => reader.take_documents(&text, path)?,
             None if reader.take_scenario(&mut file).map_err(InputError::in_file(path))? => {}
             None if paths.len() == 1 => {
-                let data = RoomData::new(EventsFile::of(file)?, Locations::Files(reader.runs));
-                return Ok(RoomData { cut_files, ..data });
+                return Ok(RoomData::new(EventsFile::of(file)?, Locations::Files(reader.runs)));
             }
             None => reader.take_lines(file).map_err(InputError::in_file(path))?,
         }
@@ -93,7 +88,7 @@ pub fn read(paths: &[PathBuf]) -> Result<RoomData, InputError> {
     runs.push((spool.lines + 1, Some("the scenario".into()), Vec::new()));
     let (names, stored) = scenario.write(&mut spool)?;
     let data = RoomData::new(spool.finish()?, Locations::Files(runs));
-    Ok(RoomData { state_responses: states, names, stored, cut_files, ..data })
+    Ok(RoomData { state_responses: states, names, stored, ..data })
 }
 
 /// The file's text as JSON, unless it is to be read one event a line.
@@ -119,20 +114,6 @@ fn documents_in(file: &mut File) -> io::Result<Option<String>> {
     let start = first_line.trim_ascii();
     let is_one_document = matches!(start, b"[" | b"{") || start.starts_with(b"[{");
     if is_one_document { Err(io::Error::other(format!("invalid JSON: {error}"))) } else { Ok(None) }
-}
-
-/// Whether a file of lines ends with the beginning of a JSON object. A crash can leave zeros after it.
-fn is_cut(file: &mut File) -> io::Result<bool> {
-    let (mut tail, length) = (Vec::new(), file.metadata()?.len());
-    file.seek(SeekFrom::Start(length.saturating_sub(MAX_INPUT_BYTES as u64)))?;
-    file.read_to_end(&mut tail)?;
-    file.rewind()?;
-    let tail = String::from_utf8_lossy(&tail);
-    let line = tail.trim_end_matches('\0').rsplit('\n').next().unwrap_or_default().trim_start();
-    // Inside a number, the parser reports a bad one and not the end.
-    let line = line.trim_end_matches(['-', '+', '.', 'e', 'E']);
-    Ok(line.starts_with('{')
-        && serde_json::from_str::<IgnoredAny>(line).is_err_and(|error| error.is_eof()))
 }
 
 impl Reader {

@@ -23,8 +23,11 @@ use std::io;
 use std::num::NonZeroUsize;
 use std::sync::Arc;
 
-use roomstate_event::{EventError, EventId, Keys, Pdu, RoomVersion, SignatureError};
+use roomstate_event::{
+    EventError, EventId, Keys, MAX_INPUT_BYTES, Pdu, RoomVersion, SignatureError,
+};
 use roomstate_room::{Answer, HistoryError, Log, Room, RoomError, begins_room};
+use serde::de::IgnoredAny;
 
 pub use exported::parse_exported;
 pub use lines::EventsFile;
@@ -95,8 +98,7 @@ pub struct Imported<L> {
     pub redacted_copies: HashMap<EventId, Pdu>,
     /// How many lines were taken [unverified](Import::unverified), by what kept them from being checked.
     pub unchecked: BTreeMap<SignatureError, u64>,
-    /// How many events the source has that cannot be read, and so have no ID. The import leaves this
-    /// at 0, since it cannot tell such an event from a line that is none.
+    /// How many lines are what is left of an event that has been cut or damaged. They have no ID.
     pub unreadable: usize,
     /// The events that are in the file but not in the room.
     left_out: HashMap<EventId, Arc<Lack>>,
@@ -187,9 +189,13 @@ impl<'a> Import<'a> {
         };
 
         let (mut left_out, mut redacted_copies) = (LeftOut::default(), HashMap::new());
-        let mut unchecked = BTreeMap::new();
-        let check = |line: &[u8]| subject.check_line(line, self);
-        file.for_each_line(self.threads, check, |place, checked| {
+        let (mut unchecked, mut unreadable) = (BTreeMap::new(), 0);
+        let check = |line: &[u8]| {
+            let checked = subject.check_line(line, self);
+            (checked.is_err() && is_damaged(line), checked)
+        };
+        file.for_each_line(self.threads, check, |place, (is_damaged, checked)| {
+            unreadable += usize::from(is_damaged);
             observer.progress(Stage::Resolving, place.bytes_read);
             let checked = checked.map(|(pdu, flaw)| {
                 flaw.into_iter().for_each(|flaw| *unchecked.entry(flaw).or_default() += 1);
@@ -222,7 +228,7 @@ impl<'a> Import<'a> {
                 .retain(|id| left_out.get(id).is_none_or(|lack| **lack != Lack::Create)),
         }
         missing_create.sort_unstable();
-        Ok(Imported { room, missing_create, redacted_copies, unchecked, unreadable: 0, left_out })
+        Ok(Imported { room, missing_create, redacted_copies, unchecked, unreadable, left_out })
     }
 
     /// Whether this copy can be part of a room.
@@ -281,6 +287,15 @@ impl<L: Log> Imported<L> {
     pub fn unresolved_len(&self) -> usize {
         self.unresolved().len() + self.unreadable
     }
+}
+
+/// Whether a line begins like an event, or with the zeros that a crash leaves, and is no JSON. An
+/// invalid event is JSON, and nothing is missing without it.
+fn is_damaged(line: &[u8]) -> bool {
+    let is_json = |text| serde_json::from_str::<IgnoredAny>(text).is_ok();
+    matches!(line.trim_ascii_start().first(), Some(b'{' | 0))
+        && line.len() <= MAX_INPUT_BYTES
+        && !str::from_utf8(line).is_ok_and(is_json)
 }
 
 /// A usable copy of an event, with what kept its signatures from being checked, if anything did.
