@@ -15,8 +15,12 @@ use crate::addresses::sender_address;
 use crate::signing::{Addressee, BINARY, Covered, STAPLED_KEY};
 use crate::{ClientAddress, Keyring, MatrixError, read_body};
 
-/// The size of the largest body. A transaction of 50 events of the largest size fits.
+/// The size of the largest body, on a route without a [`BodyLimit`].
 const MAX_BODY_BYTES: usize = 4 << 20;
+
+/// As an extension of a route: the size of the largest body that it takes as [`Signed`].
+#[derive(Clone, Copy)]
+pub struct BodyLimit(pub usize);
 
 /// A request from another server, whose signature was checked. It is the last argument of a
 /// handler whose state gives a [`Keyring`].
@@ -55,7 +59,8 @@ where
         let keyring = Keyring::from_ref(state);
         let (mut parts, body) = request.into_parts();
         let (claim, keys) = identify(&parts, &keyring).await?;
-        let body = read_body(body, MAX_BODY_BYTES).await?;
+        let max_bytes = parts.extensions.get().map_or(MAX_BODY_BYTES, |&BodyLimit(it)| it);
+        let body = read_body(body, max_bytes).await?;
         claim.check((&parts, &body), &keyring, &keys)?;
         crate::caller::note_signer(&claim.origin);
         let agent = text(&parts.headers, header::USER_AGENT.as_str());

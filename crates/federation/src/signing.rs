@@ -1,7 +1,7 @@
 //! `X-Matrix` request signatures: what they cover, and making ours.
 
 use axum::http::StatusCode;
-use roomstate_event::json::canonical_with_any_numbers;
+use roomstate_event::json::{JsonError, canonical_with_any_numbers};
 use roomstate_event::{ServerName, SigningKey, base64};
 use serde_json::Value;
 use sha2::{Digest, Sha256};
@@ -33,9 +33,13 @@ impl Covered<'_> {
     /// Matrix signs JSON bodies only. A binary one is covered by its hash, under a name of its own.
     pub fn message(&self) -> Result<String, MatrixError> {
         // Floats are not allowed in events, but one such event must not void its transaction.
-        let canonical = |text: &[u8]| {
-            canonical_with_any_numbers(text)
-                .map_err(|error| MatrixError::new(StatusCode::BAD_REQUEST, "M_NOT_JSON", error))
+        // Nor must a deep EDU. Sorting costs too much at such a depth, but Synapse sends the very
+        // text that it has signed.
+        let canonical = |text: &[u8]| match canonical_with_any_numbers(text) {
+            Err(JsonError::TooDeep) => Ok(String::from_utf8_lossy(text).into_owned()),
+            other => {
+                other.map_err(|it| MatrixError::new(StatusCode::BAD_REQUEST, "M_NOT_JSON", it))
+            }
         };
         let content = match self.body {
             body if self.binary => {

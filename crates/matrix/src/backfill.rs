@@ -53,8 +53,13 @@ impl<'a> Backfill<'a> {
     /// Fills a gap that is longer than the holder's events are allowed to wait. It goes down
     /// noting only where each page begins, and then fetches the pages again, the oldest first.
     pub(crate) async fn bridge(&mut self) -> Result<(), ClientError> {
-        let missing = self.missing_to_ask().await?.into_iter();
-        self.frontier = missing.take(RemoteHistory::MAX_ASKED).map(|id| (u64::MAX, id)).collect();
+        self.bridge_from(&self.missing_to_ask().await?).await
+    }
+
+    /// Does that for the first few of these events, which the holder has named to us.
+    pub(crate) async fn bridge_from(&mut self, ids: &[EventId]) -> Result<(), ClientError> {
+        self.frontier =
+            ids.iter().take(RemoteHistory::MAX_ASKED).map(|id| (u64::MAX, *id)).collect();
         let (mut pages, began) = (Vec::new(), Instant::now());
         while !self.frontier.is_empty() {
             if pages.len() == MAX_BRIDGED_PAGES || began.elapsed() > Timers::DEFAULT.gap_descent {

@@ -9,6 +9,7 @@ mod backfill;
 mod event_finder;
 mod followers;
 mod gaps;
+mod greetings;
 mod handshake;
 mod history;
 mod invites;
@@ -17,12 +18,14 @@ mod members;
 mod membership;
 mod outbox;
 mod plain_join;
+mod refetch;
 mod relay;
 mod remote_history;
 mod reply;
 mod roster;
 mod state;
 mod transactions;
+mod unknown_join;
 mod wire;
 
 use std::ops::Deref;
@@ -31,9 +34,9 @@ use std::sync::Arc;
 use axum::extract::FromRef;
 use axum::middleware::from_fn_with_state;
 use axum::routing::{get, post, put};
-use axum::{Json, Router};
+use axum::{Extension, Json, Router};
 use roomstate_event::{RoomId, ServerName, SigningKey};
-use roomstate_federation::{Client, Keyring, MatrixError};
+use roomstate_federation::{BodyLimit, Client, Keyring, MatrixError};
 use roomstate_node::directory::Directory;
 use roomstate_node::join::Joins;
 use roomstate_node::member::Members;
@@ -124,6 +127,10 @@ impl Matrix {
     pub fn start(&self) {
         let matrix = self.clone();
         self.rooms.for_each_room(move |room| followers::keep_watching(matrix.clone(), room));
+        let matrix = self.clone();
+        self.rooms.for_each_room(move |room| greetings::keep_greeting(matrix.clone(), room));
+        let matrix = self.clone();
+        self.rooms.for_each_room(move |room| refetch::resume(matrix.clone(), room));
         self.spawn(followers::resume(self.clone()));
     }
 
@@ -182,6 +189,7 @@ impl Matrix {
 fn routes(matrix: &Matrix) -> Router<Matrix> {
     // This layer applies only to the routes that are added before it.
     let relay = from_fn_with_state(matrix.clone(), relay::through_members);
+    let transaction_size = Extension(BodyLimit(transactions::MAX_BYTES));
     let v1 = Router::new()
         .route("/make_join/{room_id}/{user_id}", get(join::make_join))
         .route("/make_knock/{room_id}/{user_id}", get(membership::make_knock))
@@ -189,7 +197,7 @@ fn routes(matrix: &Matrix) -> Router<Matrix> {
         .route("/send_knock/{room_id}/{event_id}", put(membership::send_knock))
         .route_layer(relay.clone())
         .route("/version", get(version))
-        .route("/send/{transaction_id}", put(transactions::receive))
+        .route("/send/{transaction_id}", put(transactions::receive).layer(transaction_size))
         .route("/event/{event_id}", get(history::event))
         .route("/backfill/{room_id}", get(history::backfill))
         .route("/get_missing_events/{room_id}", post(history::missing_events))

@@ -267,7 +267,7 @@ fn batch(
 #[derive(Deserialize)]
 pub(super) struct Answer {
     #[serde(default)]
-    roomstate: bool,
+    pub roomstate: bool,
 }
 
 pub(super) async fn send_transaction(

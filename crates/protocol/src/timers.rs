@@ -422,6 +422,16 @@ timers! {
     // Servers that speak only Matrix.
     /// A transaction that has failed is sent again after these pauses, which grow gently.
     outbox_retry: RangeInclusive<Duration> = millis(500)..=secs(600),
+    /// An event that a room could not take from a transaction is asked for after these pauses.
+    refetch_retry: RangeInclusive<Duration> = millis(500)..=secs(600),
+    /// Such events are given up once their sender has not got into the room for this long.
+    refetch_stranger: Duration = secs(24 * 3600),
+    /// A server that an import has brought has this long to say what it runs.
+    greeting: Duration = secs(10),
+    /// A greeting keeps its place for this long at least, which spreads those of a large room.
+    greeting_pace: Duration = millis(500),
+    /// One that has failed is repeated after these pauses, which grow gently.
+    greeting_retry: RangeInclusive<Duration> = secs(1)..=secs(600),
     /// A kick or a ban is offered to its user's server after these pauses, since that server is
     /// not in the room and nothing else will tell it.
     removal_notice: [Duration; 4] = [secs(0), secs(2), secs(10), secs(60)],

@@ -1,12 +1,249 @@
 //! What a server that speaks only Matrix sends us, and what it must get from us.
 
+use std::collections::HashSet;
 use std::process::Command;
+use std::sync::{Arc, Mutex};
 
+use axum::extract::{Path, Query, State};
+use axum::routing::{get, put};
+use axum::{Json, Router};
+use roomstate_event::{EventId, Keys, Pdu, RoomVersion};
 use serde_json::{Value, json};
 
-use crate::scene::Scene;
+use crate::federating::through;
+use crate::harness::{Node, eventually, room_path};
+use crate::scene::{Player, Scene, Sketch};
+use crate::strangers::Stranger;
 
 const BINARY: &str = env!("CARGO_BIN_EXE_roomstate");
+
+/// Plays a Synapse with one user.
+struct Homeserver {
+    player: Player,
+    shared: Shared,
+}
+
+type Shared = Arc<Mutex<Store>>;
+
+#[derive(Default)]
+struct Store {
+    /// The events that it hands out, ancestors first.
+    events: Vec<Pdu>,
+    received: HashSet<EventId>,
+}
+
+fn transaction<'a>(events: impl IntoIterator<Item = &'a Pdu>) -> Value {
+    let value = |event: &Pdu| serde_json::from_str::<Value>(&event.to_json()).unwrap();
+    json!({"pdus": Vec::from_iter(events.into_iter().map(value))})
+}
+
+async fn event(State(store): State<Shared>, Path(id): Path<EventId>) -> Json<Value> {
+    Json(transaction(store.lock().unwrap().events.iter().filter(|it| it.id() == id)))
+}
+
+async fn backfill(
+    State(store): State<Shared>,
+    Query(query): Query<Vec<(String, String)>>,
+) -> Json<Value> {
+    let store = store.lock().unwrap();
+    let mut wanted = HashSet::<EventId>::from_iter(query.iter().filter_map(|it| it.1.parse().ok()));
+    let page = store.events.iter().rev().filter(|event| {
+        wanted.contains(&event.id()) && {
+            wanted.extend(event.prev_events());
+            true
+        }
+    });
+    Json(transaction(page.take(100)))
+}
+
+async fn receive(State(store): State<Shared>, body: Json<Value>) -> Json<Value> {
+    let id = |it: &Value| Pdu::parse(it.to_string().as_bytes(), RoomVersion::V12).unwrap().id();
+    store.lock().unwrap().received.extend(body["pdus"].as_array().into_iter().flatten().map(id));
+    Json(json!({"pdus": {}}))
+}
+
+impl Homeserver {
+    fn new() -> Self {
+        let shared = Shared::default();
+        let routes = Router::new()
+            .route("/_matrix/federation/v1/event/{id}", get(event))
+            .route("/_matrix/federation/v1/backfill/{room}", get(backfill))
+            .route("/_matrix/federation/v1/send/{id}", put(receive))
+            .with_state(shared.clone());
+        let server = Stranger::serving(routes);
+        Self { player: Player { user: format!("@sam:{}", server.name), server }, shared }
+    }
+
+    /// Writes its user's join onto a new room of the node, which is not told of it.
+    fn join_new_room(&self, node: &Node) -> Sketch {
+        let room_id = node.create_room(json!({"creator": node.user("admin")}));
+        let mut sketch = Sketch::of(node, &room_id);
+        sketch.set_membership(&self.player, sketch.head(), &self.player.user, "join");
+        sketch
+    }
+
+    fn write_messages(&self, sketch: &mut Sketch, count: usize, bytes: usize) -> Vec<Pdu> {
+        for _ in 0..count {
+            let content = json!({"body": "x".repeat(bytes)});
+            sketch.write(&self.player, &[sketch.head()], ("m.room.message", None), content);
+        }
+        sketch.take_unsent()
+    }
+
+    fn hold(&self, events: &[Pdu]) {
+        self.shared.lock().unwrap().events.extend_from_slice(events);
+    }
+
+    fn has(&self, event: EventId) -> bool {
+        self.shared.lock().unwrap().received.contains(&event)
+    }
+
+    fn send(&self, node: &Node, body: &Value) -> Result<Value, String> {
+        let server = &self.player.server;
+        let request = server.client.put(&node.name, "/_matrix/federation/v1/send/1");
+        server.ask(request.user_agent("Synapse/1").json(body))
+    }
+
+    /// As Synapse does, it repeats a transaction until it is answered, and never after that.
+    fn push(&self, node: &Node, events: &[Pdu]) {
+        eventually(|| self.send(node, &transaction(events)).is_ok());
+    }
+}
+
+fn say(node: &Node, room_id: &str) -> EventId {
+    let message = json!({"sender": node.user("admin"), "type": "m.room.message", "content": {}});
+    let mut reply = Value::Null;
+    eventually(|| {
+        reply = node.in_room(room_id, "send", message.clone()).json;
+        reply["event_id"].is_string()
+    });
+    serde_json::from_value(reply["event_id"].take()).unwrap()
+}
+
+fn wait_for(node: &Node, event: &Pdu) {
+    eventually(|| node.state_at(event).status == 200);
+}
+
+#[test]
+fn a_gap_in_one_room_holds_up_no_other_and_loses_nothing() {
+    let (home, mut node) = (Homeserver::new(), Node::new());
+    node = node.with("--set", "limits.stranger_waiting_mib=1").started();
+    let [mut gapped, mut healthy] = [0, 1].map(|_| home.join_new_room(&node));
+    for sketch in [&mut gapped, &mut healthy] {
+        let join = sketch.take_unsent();
+        home.push(&node, &join);
+        wait_for(&node, &join[0]);
+    }
+    let purged = home.write_messages(&mut gapped, 1, 0);
+    let behind_the_gap = home.write_messages(&mut gapped, 40, 60_000);
+    home.hold(&behind_the_gap);
+    behind_the_gap.chunks(10).for_each(|events| home.push(&node, events));
+
+    // The other room has a gap that is longer than a page, and no space is left for waiting.
+    let missed = home.write_messages(&mut healthy, 150, 2000);
+    let newest = home.write_messages(&mut healthy, 1, 60_000);
+    home.hold(&[missed, newest.clone()].concat());
+    home.push(&node, &newest);
+    wait_for(&node, &newest[0]);
+
+    node.kill();
+    home.shared.lock().unwrap().events.splice(..0, purged);
+    node.start();
+    wait_for(&node, &behind_the_gap[39]);
+}
+
+#[test]
+fn a_message_that_comes_before_its_server_s_join_has_resolved_is_fetched_afterwards() {
+    for knows_the_join in [true, false] {
+        let (home, mut node) = (Homeserver::new(), Node::new().started());
+        let mut sketch = home.join_new_room(&node);
+        sketch.set_membership(&home.player, sketch.head(), &home.player.user, "leave");
+        let withheld = sketch.take_unsent();
+        sketch.set_membership(&home.player, sketch.head(), &home.player.user, "join");
+        let events = home.write_messages(&mut sketch, 1, 0);
+        if knows_the_join {
+            home.hold(&events);
+        }
+        home.push(&node, &events[1..]);
+        assert_ne!(node.state_at(&events[1]).status, 200);
+
+        node.kill();
+        home.shared.lock().unwrap().events = [withheld, events.clone()].concat();
+        node.start();
+        wait_for(&node, &events[1]);
+    }
+}
+
+#[test]
+fn no_edu_that_synapse_passes_on_voids_a_transaction() {
+    let (home, node) = (Homeserver::new(), Node::new().started());
+    let mut sketch = home.join_new_room(&node);
+    home.push(&node, &sketch.take_unsent());
+    let deep = (0..300).fold(json!({}), |inner, _| json!({"\n": inner, "a": 1.5}));
+    for edus in [vec![deep], vec![json!({"a": "x".repeat(65_000)}); 100]] {
+        let events = home.write_messages(&mut sketch, 1, 0);
+        let mut body = transaction(&events);
+        body["edus"] = edus.into();
+        home.send(&node, &body).unwrap();
+        wait_for(&node, events.last().unwrap());
+    }
+}
+
+#[test]
+fn a_server_whose_join_the_operator_has_brought_gets_our_events() {
+    let (home, mut keys) = (Homeserver::new(), Keys::default());
+    let key = home.player.server.client.signing_key();
+    keys.insert(key.server(), key.key_id(), key.verifying_key());
+    let mut node = Node::new().with_keys(&keys).started();
+    let mut sketch = home.join_new_room(&node);
+    let room_id = sketch.room.room_id().to_owned();
+    let join = sketch.take_unsent();
+    node.save(&join);
+    wait_for(&node, &join[0]);
+    let message = say(&node, &room_id);
+    eventually(|| home.has(message));
+
+    // The room moves to a new folder, as for an upgrade.
+    std::fs::write(node.path("events"), node.get(&room_path(&room_id, "export")).bytes).unwrap();
+    std::fs::write(node.path("keys"), node.get("/_roomstate/v1/keys").bytes).unwrap();
+    node.kill();
+    std::fs::rename(node.path("data"), node.path("old")).unwrap();
+    let import = ["import", "events", "--keys", "keys", "--data", "data"];
+    assert!(
+        Command::new(BINARY).current_dir(node.path("")).args(import).status().unwrap().success()
+    );
+    std::fs::copy(node.path("old/signing.key"), node.path("data/signing.key")).unwrap();
+    node.start();
+    let message = say(&node, &room_id);
+    eventually(|| home.has(message));
+}
+
+#[test]
+fn an_event_that_synapse_could_not_store_is_not_made() {
+    let scene = Scene::new(2);
+    let member = Node::new().with("--witness", &scene.residents[1].name).with("--threshold", "1");
+    let member = through(&scene.network, member).started();
+    let via = [&scene.residents[0].name];
+    let join = json!({"user": member.user("admin"), "via": via, "until": "verified"});
+    assert_eq!(member.in_room(&scene.room_id, "join", join).status, 200);
+    for node in [&scene.residents[0], &member] {
+        let send = |event_type: &str, content: Value| {
+            let event =
+                json!({"sender": node.user("admin"), "type": event_type, "content": content});
+            node.in_room(&scene.room_id, "send", event)
+        };
+        say(node, &scene.room_id);
+        let spare = 65_536 - send("m", json!({"body": ""})).json["event"].to_string().len();
+        for (event_type, content, status) in [
+            ("m", json!({"body": "x".repeat(spare - 60)}), 400),
+            ("m", json!({"body": "x".repeat(spare - 1024)}), 200),
+            ("m.room.redaction", json!({"redacts": ["$a"]}), 400),
+            ("m\0", json!({}), 400),
+        ] {
+            assert_eq!(send(event_type, content).status, status, "{event_type}");
+        }
+    }
+}
 
 /// Our own server stands in for Synapse, and is asked in the name of the room's second resident.
 #[test]

@@ -155,11 +155,7 @@ impl Scene {
     }
 
     pub fn sketch(&self, resident: usize) -> Sketch {
-        let export = self.residents[resident].get(&self.path("export")).bytes;
-        let lines = export.split(|byte| *byte == b'\n').filter(|line| !line.is_empty());
-        let events: Vec<_> =
-            lines.map(|line| Pdu::parse(line, RoomVersion::V12).unwrap()).collect();
-        Sketch { room: resolve(&events), unsent: Vec::new() }
+        Sketch::of(&self.residents[resident], &self.room_id)
     }
 
     /// Hands a resident the new events of a sketch, as its operator could.
@@ -215,6 +211,14 @@ impl Scene {
 }
 
 impl Sketch {
+    pub fn of(node: &Node, room_id: &str) -> Self {
+        let export = node.get(&room_path(room_id, "export")).bytes;
+        let lines = export.split(|byte| *byte == b'\n').filter(|line| !line.is_empty());
+        let events: Vec<_> =
+            lines.map(|line| Pdu::parse(line, RoomVersion::V12).unwrap()).collect();
+        Self { room: resolve(&events), unsent: Vec::new() }
+    }
+
     /// The events that have been written since the last call.
     pub fn take_unsent(&mut self) -> Vec<Pdu> {
         std::mem::take(&mut self.unsent)

@@ -134,7 +134,7 @@ impl Author {
             origin_server_ts: now().unix_ms,
             ..Template::default()
         };
-        Ok(template.build(new.version)?.try_sign(&self.key)?)
+        Ok(template.build_for_sending(new.version)?.try_sign(&self.key)?)
     }
 }
 

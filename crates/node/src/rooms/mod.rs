@@ -38,7 +38,9 @@ pub(crate) use self::freshness::{freshness_of, has_lost_its_place};
 pub use self::handle::RoomHandle;
 pub(crate) use self::known_residents::KnownResidents;
 pub use self::live::LiveRoom;
-pub use self::live::door::{Delivery, Gaps, add_join_contact, role_as_source};
+pub use self::live::door::{
+    Delivery, Gaps, add_join_contact, has_unmet_servers, note_all_servers_met, role_as_source,
+};
 pub(crate) use self::live::door::{
     Preparation, add_sponsor, close_way_in, entrant, is_in_room, join_contacts, ways_in,
 };

@@ -179,7 +179,7 @@ impl JoinTemplate {
             depth: event.depth(),
             origin_server_ts: unix_ms,
         };
-        let event = template.build(event.version());
+        let event = template.build_for_sending(event.version());
         event.and_then(|it| it.try_sign(key)).map_err(|error| Failure::Invalid(error.to_string()))
     }
 

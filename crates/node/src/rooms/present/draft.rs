@@ -130,6 +130,6 @@ impl Present<'_> {
         };
         let version = self.room.version();
         template.auth_events = self.room.auth_events_for(state, &template.build(version)?);
-        Ok((template.build(version)?, state))
+        Ok((template.build_for_sending(version)?, state))
     }
 }

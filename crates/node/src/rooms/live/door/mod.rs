@@ -12,6 +12,7 @@ mod postponed;
 mod roles;
 mod sponsors;
 mod turn;
+mod unmet;
 
 use std::collections::{HashMap, HashSet};
 use std::io;
@@ -41,6 +42,8 @@ pub(crate) use self::roles::{close_way_in, entrant, is_in_room, join_contacts, w
 use self::sponsors::Sponsors;
 pub(crate) use self::sponsors::add_sponsor;
 use self::turn::Turn;
+pub(crate) use self::unmet::note_unmet_servers_in;
+pub use self::unmet::{has_unmet_servers, note_all_servers_met};
 use crate::JobError;
 use crate::keys::Verified;
 use crate::rooms::{Context, Entitlement, LiveRoom, Standing};
@@ -176,6 +179,9 @@ impl Delivery {
         event: Verified,
     ) -> Result<Result<Inserted, JobError>, JobError> {
         let (began, first, id) = (now().time, room.end(), event.id());
+        if self.source == Source::Operator && room.context.settings.name != *event.origin() {
+            unmet::note_unmet_servers(room)?;
+        }
         let outcome = match self.admit_metered(room, event) {
             Err(error @ JobError::Storage(_)) => return Err(error),
             outcome => outcome,

@@ -1,0 +1,100 @@
+//! Finding the [followers](super::followers) among servers whose events the operator has brought.
+//!
+//! Each is sent an empty transaction, whose answer says what it runs. A room may have thousands,
+//! of which many are gone, so none is taken for a follower before it has answered.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use futures::{StreamExt, stream};
+use roomstate_event::ServerName;
+use roomstate_federation::{HostPort, now};
+use roomstate_node::rooms::{has_unmet_servers, note_all_servers_met};
+use roomstate_node::{Commit, JobError, LiveRoom, Priority, RoomHandle, Source};
+use roomstate_protocol::{Backoff, Time, Timers};
+use tokio::time::{sleep, timeout};
+
+use super::Matrix;
+use super::followers::add_follower;
+use super::outbox::{Answer, send_transaction};
+use super::roster::roster;
+
+const TIMERS: Timers = Timers::DEFAULT;
+/// How many servers of one room are greeted at once.
+const GREETED_AT_ONCE: usize = 32;
+
+/// Greets a room's unmet servers, and again after growing pauses those that have not answered.
+pub(super) async fn keep_greeting(matrix: Matrix, room: RoomHandle) {
+    let (mut commits, mut summary) = (room.commits(), room.watch());
+    let mut retries = BTreeMap::<ServerName, (Backoff, Time)>::new();
+    while summary.wait_for(|it| it.standing.is_serving()).await.is_ok() {
+        let Ok(unmet) = room.run(Priority::Bulk, unmet_servers).await else {
+            sleep(*TIMERS.greeting_retry.start()).await;
+            continue;
+        };
+        retries.retain(|name, _| unmet.as_ref().is_some_and(|it| it.contains(name)));
+        let is_due = |name: &ServerName| retries.get(name).is_none_or(|it| it.1 <= now().time);
+        let due = Vec::from_iter(unmet.iter().flatten().filter(|it| is_due(it)).cloned());
+        let greetings = due.clone().into_iter().map(|name| greet(&matrix, &room, name));
+        stream::iter(greetings).buffered(GREETED_AT_ONCE).count().await;
+        for name in due {
+            let new = || (Backoff::gentle(&TIMERS.greeting_retry), now().time);
+            let (backoff, next_try) = retries.entry(name).or_insert_with(new);
+            *next_try = now().time + backoff.fail(&mut rand::rng());
+        }
+        // While the note is there, any event may be the one that gives us something to send.
+        let is_news =
+            |it: Commit| unmet.is_some() || it.source.is_none_or(|it| it == Source::Operator);
+        let news = async { while commits.next().await.is_some_and(|it| !is_news(it)) {} };
+        match retries.values().map(|(_, next_try)| *next_try).min() {
+            Some(next_try) => drop(timeout(next_try.since(now().time), news).await),
+            None => news.await,
+        }
+        sleep(*TIMERS.greeting_retry.start()).await;
+        while commits.try_next().is_some() {}
+    }
+}
+
+/// The servers to greet now, or `None` if all have been met.
+fn unmet_servers(room: &mut LiveRoom) -> Result<Option<BTreeSet<ServerName>>, JobError> {
+    if !has_unmet_servers(room)? {
+        return Ok(None);
+    }
+    let settings = &room.context.clone().settings;
+    // A server that only holds a room has nothing to send, and need not tell anybody of its copy.
+    let mut ours = settings.replica_names().into_iter().chain([settings.name.clone()]);
+    if !ours.any(|name| room.has_heard_of(&name)) {
+        return Ok(Some(BTreeSet::new()));
+    }
+    let present = room.present().state()?;
+    let mut names = BTreeSet::from_iter(room.joined_servers(present));
+    let roster = roster(room)?;
+    names.retain(|name| {
+        let is_met = roster.followers.contains_key(name) || roster.mistaken.contains(name);
+        let is_ours = *name == settings.name || settings.is_replica(name);
+        !is_met && !is_ours && HostPort::parse(name).is_some()
+    });
+    // The present may lack a join that still waits, or that is on a branch yet to be merged.
+    if names.is_empty() && room.waiting_len() == 0 && has_merged_all(room)? {
+        note_all_servers_met(room)?;
+        return Ok(None);
+    }
+    Ok(Some(names))
+}
+
+fn has_merged_all(room: &mut LiveRoom) -> Result<bool, JobError> {
+    let parents = room.present().parents()?;
+    Ok(room.heads().iter().all(|head| parents.contains(head)))
+}
+
+/// A server of which nothing is noted here stays unmet.
+async fn greet(matrix: &Matrix, room: &RoomHandle, name: ServerName) {
+    let greeting = timeout(TIMERS.greeting, send_transaction(matrix, &name, Vec::new()));
+    match tokio::join!(greeting, sleep(TIMERS.greeting_pace)).0 {
+        Ok(Ok(Answer { roomstate: false })) => drop(add_follower(matrix, room, &name).await),
+        Ok(Ok(Answer { roomstate: true })) => {
+            let note = move |room: &mut LiveRoom| Ok(roster(room)?.mistaken.insert(name));
+            let _ = room.run(Priority::Bulk, note).await;
+        }
+        Ok(Err(_)) | Err(_) => {}
+    }
+}
