@@ -34,6 +34,10 @@ pub enum Token {
     After(EventId, u32, usize),
     /// These events and their ancestors, going backwards.
     Below(Vec<Link>),
+    /// The same for more events than a token can name. The member keeps them under this hash.
+    Kept(Hash),
+    /// This event and all before it in a resident's log, with the log's fingerprint there.
+    UpTo(EventId, u32),
 }
 
 /// Some events, and where to go on from.
@@ -58,7 +62,7 @@ impl Timeline {
     /// Up to `limit` events after a token, oldest first. Without a token, the newest.
     pub async fn forward(&self, from: Option<Token>, limit: usize) -> Result<Batch, JobError> {
         match (self, from) {
-            (_, Some(Token::Below(_))) => Err(wrong_direction()),
+            (_, Some(Token::Below(_) | Token::Kept(_) | Token::UpTo(..))) => Err(wrong_direction()),
             (Self::Member(member), from) => {
                 let unknown = Cursor { epoch: 0, position: u64::MAX };
                 let from =
@@ -86,20 +90,28 @@ impl Timeline {
 
     /// Up to `limit` events before a token, newest first. Without a token, from the present.
     pub async fn backward(&self, from: Option<Token>, limit: usize) -> Result<Batch, JobError> {
-        let from = match from {
-            Some(Token::Below(links)) => Some(links),
-            Some(_) => return Err(wrong_direction()),
-            None => None,
-        };
-        let (events, mut below) = match self {
-            Self::Member(member) => member.scroll_back(from, limit).await?,
-            Self::Resident(room, _) => {
-                room.run(Priority::Live, move |room| scroll_back(room, from, limit)).await?
+        let from = match (self, from) {
+            (Self::Member(member) | Self::Resident(_, Some(member)), Some(Token::Kept(name))) => {
+                Some(Token::Below(member.kept_scrollback(name).ok_or_else(expired)?))
             }
+            (_, Some(Token::Member(_) | Token::After(..))) => return Err(wrong_direction()),
+            (_, from) => from,
         };
-        let is_limited = below.len() > MAX_LINKS;
-        below.truncate(MAX_LINKS);
-        Ok(Batch { events, next: (!below.is_empty()).then_some(Token::Below(below)), is_limited })
+        let (member, from) = match (self, from) {
+            (Self::Resident(room, _), from) => {
+                return room.run(Priority::Live, move |room| scroll_back(room, from, limit)).await;
+            }
+            (Self::Member(member), Some(Token::Below(links))) => (member, Some(links)),
+            (Self::Member(member), None) => (member, None),
+            (Self::Member(_), Some(_)) => return Err(expired()),
+        };
+        let (events, below) = member.scroll_back(from, limit).await?;
+        let next = match below.len() {
+            0 => None,
+            1..=MAX_LINKS => Some(Token::Below(below)),
+            _ => Some(Token::Kept(member.keep_scrollback(below))),
+        };
+        Ok(Batch { events, next, is_limited: false })
     }
 
     /// Those of the events that are redacted copies, although no obeyed redaction covers them.
@@ -224,23 +236,24 @@ fn handed_over(
     Ok(Batch { events, next: Some(next), is_limited })
 }
 
-fn scroll_back(
-    room: &mut LiveRoom,
-    from: Option<Vec<Link>>,
-    limit: usize,
-) -> Result<(Vec<SealedEvent>, Vec<Link>), JobError> {
+/// A resident goes back through its log, which has every branch, however many there are.
+fn scroll_back(room: &mut LiveRoom, from: Option<Token>, limit: usize) -> Result<Batch, JobError> {
     room.require_serving()?;
-    let from = match from {
-        Some(links) => links,
-        None => {
-            let heads = roomstate_certificate::At::heads(room.present().parents()?);
-            room.statement(&heads)?.claim.links().into()
-        }
+    let after = |id: &EventId| room.position(id).map(|position| position + 1);
+    let wanted = match from {
+        None => Some(room.end()),
+        Some(Token::UpTo(id, print)) => after(&id).filter(|end| fingerprint(room, *end) == print),
+        Some(Token::Below(links)) => links.iter().filter_map(|link| after(&link.id)).max(),
+        Some(_) => return Err(expired()),
     };
-    let ids = Vec::from_iter(from.iter().map(|link| link.id));
-    let positions = room.events_between(&ids, &[], limit, usize::MAX);
-    let events = judge(room, positions.into_iter().rev(), Age::Old)?;
-    Ok(crate::member::going_back(from, events))
+    // A log that was refilled has another order, so the client begins again.
+    let end = wanted.unwrap_or(room.end());
+    let start = end.back(limit);
+    let mut events = judge(room, start.until(end), Age::Old)?;
+    events.reverse();
+    let next = (start > Position::FIRST)
+        .then(|| Token::UpTo(room.id_at(start.back(1)), fingerprint(room, start)));
+    Ok(Batch { events, next, is_limited: wanted.is_none() })
 }
 
 fn judge(
@@ -270,6 +283,10 @@ fn judge(
     Ok(events)
 }
 
+fn expired() -> JobError {
+    JobError::invalid("that token has expired: begin again without one")
+}
+
 fn wrong_direction() -> JobError {
     JobError::invalid("`timeline` and `messages` each take only their own tokens")
 }
@@ -280,6 +297,8 @@ impl fmt::Display for Token {
             Self::Member(Cursor { epoch, position }) => write!(f, "m{epoch}.{position}"),
             Self::After(id, print, 0) => write!(f, "r{}.{print:x}", &id.to_string()[1..]),
             Self::After(id, print, given) => write!(f, "{}.{given}", Self::After(*id, *print, 0)),
+            Self::UpTo(id, print) => write!(f, "u{}.{print:x}", &id.to_string()[1..]),
+            Self::Kept(name) => write!(f, "k{name}"),
             Self::Below(links) => {
                 let bytes = links.iter().flat_map(|link| [*link.id.as_bytes(), link.seal.0]);
                 let text = base64::encode(Vec::from_iter(bytes.flatten()));
@@ -307,6 +326,14 @@ impl FromStr for Token {
                 let print = u32::from_str_radix(print, 16).ok()?;
                 Some(Self::After(format!("${id}").parse().ok()?, print, given.parse().ok()?))
             }
+            ("u", rest) => {
+                let (id, print) = rest.split_once('.')?;
+                Some(Self::UpTo(
+                    format!("${id}").parse().ok()?,
+                    u32::from_str_radix(print, 16).ok()?,
+                ))
+            }
+            ("k", name) => name.parse().ok().map(Self::Kept),
             ("b", rest) => {
                 let bytes = base64::decode(&rest.replace('-', "+").replace('_', "/"))?;
                 let (hashes, []) = bytes.as_chunks::<32>() else { return None };

@@ -264,6 +264,9 @@ timers! {
     history_per_event: Duration = Duration::from_micros(15),
     /// A newcomer offers its join to further residents after these pauses, until two have it.
     join_spreading: RangeInclusive<Duration> = secs(2)..=secs(600),
+    /// A join without witnesses is given up as lost if twice in a row nothing of its history has come
+    /// for this long, and other residents lack its parents.
+    join_stall: Duration = secs(20),
     /// A room of `auto_join` may not exist yet, or not be open to this server for days.
     automatic_joins: RangeInclusive<Duration> = secs(1)..=secs(600),
     /// A server that has joined looks this often, at most, whether its user is still in the room.
@@ -373,6 +376,11 @@ timers! {
     /// A member that finds no good feed tries each resident, and asks its witnesses, after these
     /// pauses.
     feed_search: RangeInclusive<Duration> = millis(500)..=secs(10),
+    /// A member that has been stale for this long asks its feeder for a new feed, since a feeder decides
+    /// at the start which of the witnesses are in the room.
+    feed_renewal: Duration = secs(10),
+    /// A member that has been removed asks its witnesses after these pauses whether a merge has undone that.
+    member_return: RangeInclusive<Duration> = secs(2)..=secs(60),
     /// A member is stale when its witnesses last called its heads complete this long ago. It then
     /// also holds back state events, since a stale kick can undo a ban.
     member_stale: Duration = secs(5),

@@ -1,5 +1,7 @@
 //! A join that is answered "verified" has let its user in, and one that has not says so.
 
+use std::future::pending;
+
 use axum::response::IntoResponse;
 use roomstate_event::{Pdu, RoomVersion};
 use roomstate_federation::MatrixError;
@@ -7,8 +9,11 @@ use serde_json::{Value, json};
 
 use crate::harness::{Node, Reply, eventually};
 use crate::joining::last_status;
-use crate::members::Harbor;
+use crate::members::{Harbor, Reader};
 use crate::rogue::{Cast, room_of};
+use crate::scene::Scene;
+use crate::settling::not_now;
+use crate::unmerged::join_as_member;
 
 /// Asks until the answer is no retry hint.
 fn ask_to_join(harbor: &Harbor, node: &Node, user: &str) -> Reply {
@@ -87,4 +92,73 @@ fn a_restricted_join_is_offered_to_others_with_its_authoriser_s_signature() {
         let mut joins = offers.iter().map(|it| Pdu::parse(&it.body, RoomVersion::V12).unwrap());
         joins.any(|join| join.signatures().any(|it| it.server == contact.name))
     });
+}
+
+#[test]
+fn a_member_is_back_in_once_a_merge_has_brought_its_join_back() {
+    let scene = Scene::new(3);
+    let moderator = scene.add_player();
+    scene.set_power(0, json!({&moderator.user: 50}));
+    scene.converge();
+    let mut sketch = scene.sketch(0);
+    let mut member = join_as_member(&scene);
+    let mut reader = Reader::new(&scene.room_id);
+    reader.until(&member, &scene.say(0).to_string());
+    let mut set_rule = |rule: &str| {
+        let kind = ("m.room.join_rules", Some(""));
+        sketch.write(&moderator, &[sketch.head()], kind, json!({"join_rule": rule}));
+        scene.deliver(0, &mut sketch);
+    };
+    let withdrawn = |member: &Node| member.get(&scene.path("join")).json["withdrawn"].take();
+    set_rule("invite");
+    eventually(|| withdrawn(&member) == "resolved_away");
+    member.kill();
+    member.start();
+    set_rule("public");
+    eventually(|| withdrawn(&member).is_null());
+    Reader::new(&scene.room_id).until(&member, &scene.say(0).to_string());
+}
+
+#[test]
+fn a_request_for_the_whole_state_ends_when_its_user_leaves() {
+    let cast = Cast::new(room_of(20), 0, &[None, None]);
+    cast.rogues.iter().for_each(|rogue| rogue.on("chunk", async |_| not_now()));
+    let (node, via) = (cast.newcomer(&[&cast.rogues[1].name], 1), [&cast.rogues[0].name]);
+    std::thread::scope(|scope| {
+        let joining = scope.spawn(|| cast.join(&node, &via, "whole_state"));
+        eventually(|| cast.rogues.iter().any(|rogue| !rogue.script.asked("chunk").is_empty()));
+        let leave = json!({"user_id": node.user("new"), "membership": "leave", "txn_id": "1"});
+        eventually(|| node.post(&cast.path("membership"), &leave.to_string()).status == 200);
+        assert_eq!(joining.join().unwrap()["withdrawn"], "left");
+    });
+}
+
+#[test]
+fn a_join_whose_history_only_a_lost_contact_has_is_withdrawn_and_made_again_through_another() {
+    let mut room = room_of(20);
+    let secret = room.events.pop().unwrap();
+    let mut cast = Cast::new(room, 0, &[None]);
+    cast.room.events.push(secret);
+    let (lost, other) = (cast.hermit(cast.room.events.len(), None), &cast.rogues[0]);
+    ["chunk", "packed"].into_iter().for_each(|endpoint| lost.on(endpoint, async |_| not_now()));
+    other.on("make_join", |_| pending());
+    let (node, via) = (cast.newcomer(&[], 0), [&lost.name, &other.name]);
+    let first = cast.join(&node, &via, "verified");
+    eventually(|| node.get(&cast.path("join")).json["withdrawn"] == "lost");
+
+    other.script.start_over();
+    let second = cast.join(&node, &via, "resident");
+    assert_ne!(second["event_id"], first["event_id"]);
+    assert_eq!((&second["stage"], &second["sender"]), (&json!("resident"), &json!(other.name)));
+}
+
+#[test]
+fn a_member_whose_witness_has_no_user_in_the_room_goes_on_to_fetch_it() {
+    let cast = Cast::new(room_of(22_000), 0, &[]);
+    let [contact, witness] = [(); 2].map(|()| cast.hermit(cast.room.events.len(), None));
+    let node = cast.newcomer(&[&witness.name], 1);
+    let join = json!({"user": node.user("new"), "via": [contact.name]});
+    let status = last_status(&node.post(&cast.path("join"), &join.to_string()));
+    assert_eq!((&status["stage"], &status["basis"]), (&json!("verified"), &json!("witnesses")));
+    eventually(|| !contact.script.asked("chunk").is_empty());
 }

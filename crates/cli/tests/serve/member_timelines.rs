@@ -1,11 +1,23 @@
 //! A member comes to the residents' state, and its timeline has what theirs have, or says that it has not.
 
-use roomstate_event::EventId;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use axum::response::IntoResponse;
+use roomstate_certificate::frame::Age;
+use roomstate_event::{EventId, Template};
+use roomstate_lab::loopback::{Network, copy_folder};
+use roomstate_node::{LiveRoom, Priority};
+use roomstate_protocol::feed::wire::PageRequest;
 use serde_json::{Value, json};
 
-use crate::harness::{Node, eventually};
-use crate::members::Reader;
-use crate::redacting::has_secret;
+use crate::federating::through;
+use crate::harness::{Node, eventually, resolve};
+use crate::joining::last_status;
+use crate::members::{Harbor, Reader, event_id};
+use crate::redacting::{SECRET, has_secret};
+use crate::rogue::{Cast, Rogue, room_of};
 use crate::scene::{Player, Scene, Sketch};
 use crate::unmerged::join_as_member;
 
@@ -76,7 +88,7 @@ impl Redacting {
         let (member, player) = (join_as_member(&scene), scene.add_player());
         scene.converge();
         scene.set_power(0, json!({&player.user: level}));
-        let body = json!({"body": crate::redacting::SECRET});
+        let body = json!({"body": SECRET});
         let message = scene.send(0, "m.room.message", None, body);
         Reader::new(&scene.room_id).until(&member, &message.to_string());
         Self { scene, member, player, message }
@@ -144,4 +156,238 @@ fn a_member_ignores_a_former_moderator_s_backdated_redaction() {
         it.redact(state_key, is_in_gap);
         it.assert_both_keep_it(true);
     }
+}
+
+#[test]
+fn a_removed_member_s_timeline_is_whole_up_to_the_removal() {
+    let mut it = Redacting::by_player_with(50);
+    let mut reader = Reader::new(&it.scene.room_id);
+    reader.until(&it.member, &it.message.to_string());
+    it.member.kill();
+    it.redact(None, true);
+    let kick = it.scene.set_membership(0, &it.member.user("new"), "leave");
+    it.scene.converge();
+    it.member.start();
+
+    reader.until(&it.member, &kick.to_string());
+    let timeline = || it.member.get(&it.scene.path("timeline?limit=500"));
+    eventually(|| timeline().json["member"]["has_gap"] == false);
+    let timeline = timeline();
+    assert_eq!(timeline.json["member"]["removed"], true);
+    assert_eq!(timeline.json["events"].to_string().matches(&"x".repeat(50_000)).count(), 7);
+    assert!(!has_secret(&timeline.bytes));
+}
+
+#[test]
+fn after_a_new_join_an_old_token_is_limited_and_state_that_was_redacted_meanwhile_is_gone() {
+    let scene = Scene::new(3);
+    let topic = scene.send(0, "m.room.topic", Some(""), json!({"topic": SECRET}));
+    let member = join_as_member(&scene);
+    let via = [&scene.residents[0].name];
+    let join = json!({"user": member.user("new"), "via": via, "until": "whole_state"});
+    let join = || last_status(&member.in_room(&scene.room_id, "join", join.clone()));
+    until_in_step(&scene, &member);
+    join();
+    eventually(|| member.path("data/states").read_dir().is_ok_and(|mut it| it.next().is_some()));
+    scene.set_membership(0, &member.user("new"), "leave");
+    eventually(|| member.get(&scene.path("join")).json["withdrawn"] == "removed");
+    let token = member.get(&scene.path("timeline")).json["next"].take();
+    scene.send(0, "m.room.redaction", None, json!({"redacts": topic}));
+    scene.converge();
+
+    join();
+    until_in_step(&scene, &member);
+    let from = scene.path(&format!("timeline?from={}", token.as_str().unwrap()));
+    assert_eq!(member.get(&from).json["limited"], true);
+    assert!(!has_secret(&member.get(&scene.path("entry?type=m.room.topic")).bytes));
+}
+
+#[test]
+fn a_token_outlasts_restarts_and_is_limited_once_its_events_are_lost_with_a_disk() {
+    let harbor = Harbor::new(4, "12");
+    let (mut member, mut reader) = (harbor.member(), harbor.reader());
+    reader.until(&member, &harbor.alice_says("first"));
+    member.kill();
+    copy_folder(&member.path("data"), &member.path("copy")).unwrap();
+    member.start();
+    reader.until(&member, &harbor.alice_says("second"));
+    let token = harbor.get(&member, "timeline")["next"].take();
+
+    member.kill();
+    std::fs::remove_dir_all(member.path("data")).unwrap();
+    std::fs::rename(member.path("copy"), member.path("data")).unwrap();
+    member.start();
+    harbor.reader().until(&member, &harbor.alice_says("third"));
+    let from = format!("timeline?from={}", token.as_str().unwrap());
+    assert_eq!(harbor.get(&member, &from)["limited"], true);
+}
+
+#[test]
+fn scrolling_back_through_a_wide_fork_loses_nothing() {
+    let scene = Scene::new(3);
+    let player = scene.add_player();
+    scene.converge();
+    let mut sketch = scene.sketch(0);
+    let fork = sketch.head();
+    let all = Vec::from_iter((0..500).map(|number| {
+        sketch.write(&player, &[fork], ("m.room.message", None), json!({"number": number}))
+    }));
+    let mut tips = all.clone();
+    while tips.len() > 1 {
+        let merge = |it: &[EventId]| sketch.write(&player, it, ("m.room.message", None), json!({}));
+        tips = tips.chunks(20).map(merge).collect();
+    }
+    scene.deliver(0, &mut sketch);
+    scene.converge();
+    let member = join_as_member(&scene);
+    until_in_step(&scene, &member);
+
+    for node in [&scene.residents[0], &member] {
+        let (mut query, mut seen) = (Some("limit=30".to_owned()), Vec::new());
+        while let Some(page) = query.map(|it| node.get(&scene.path(&format!("messages?{it}"))).json)
+        {
+            seen.extend(page["events"].as_array().unwrap().iter().map(|it| it["event_id"].clone()));
+            query = page["next"].as_str().map(|next| format!("limit=30&from={next}"));
+        }
+        assert!(all.iter().all(|id| seen.iter().filter(|it| **it == json!(id)).count() == 1));
+    }
+}
+
+#[test]
+fn a_witness_that_joins_the_room_after_a_feed_has_begun_stands_in_for_another() {
+    let mut scene = Scene::new(4);
+    scene.set_membership(3, &scene.admin(3), "leave");
+    scene.converge_among(&[0, 1, 2]);
+    let member = join_as_member(&scene);
+    until_in_step(&scene, &member);
+    let late = scene.residents.remove(3);
+    eventually(|| late.get(&scene.path("join")).json["withdrawn"] == "left");
+    scene.join_as_resident(late, 0);
+    scene.converge();
+    scene.residents[2].kill();
+    Reader::new(&scene.room_id).until(&member, &scene.say(0).to_string());
+}
+
+/// A member that has been down while a user has said more than a frame holds.
+struct Gapped {
+    cast: Cast,
+    member: Node,
+    _network: Network,
+    reader: Reader,
+    said: Vec<String>,
+}
+
+impl Gapped {
+    /// `prepare` is given each resident that the member can reach, before the member starts again.
+    fn new(prepare: impl Fn(&Rogue)) -> Self {
+        let cast = Cast::new(room_of(20), 1, &[None, None, None]);
+        let host = &cast.honest[0];
+        let join = json!({"user_id": host.user("ada"), "membership": "join"}).to_string();
+        assert_eq!(host.post(&cast.path("membership"), &join).status, 200);
+        let network = Network::new(|_, _| Duration::ZERO).unwrap();
+        let witnesses = cast.rogues[1..].iter();
+        let member = witnesses.fold(Node::new(), |node, it| node.with("--witness", &it.name));
+        let mut member = through(&network, member.with_keys(&cast.room.servers.keys())).started();
+        network.split([host.name.as_str()]);
+        let join = cast.join(&member, &[&cast.rogues[0].name], "verified")["event_id"].take();
+        let mut reader = Reader::new(&cast.room.manifest.room_id);
+        reader.until(&member, join.as_str().unwrap());
+        member.kill();
+        let content = json!({"body": "x".repeat(50_000)});
+        let message =
+            json!({"sender": host.user("ada"), "type": "m.room.message", "content": content});
+        let say = |_| event_id(&host.post(&cast.path("send"), &message.to_string()));
+        let said = Vec::from_iter((0..10).map(say));
+        let all = cast.room.events.len() + 12;
+        eventually(|| {
+            cast.rogues.iter().all(|it| it.server().rooms()[0].summary().resolved >= all)
+        });
+        cast.rogues.iter().for_each(prepare);
+        let mut it = Self { cast, member, _network: network, reader, said };
+        it.member.start();
+        it.reader.until(&it.member, &it.said[9]);
+        it
+    }
+
+    /// Has the room's creator ban a user without building on anything that was said.
+    fn ban_on_a_branch_of_its_own(&self, user: &str) -> EventId {
+        let (create, mut room) = (&self.cast.room.events[0], resolve(&self.cast.room.events));
+        let mut ban = Template {
+            room_id: create.room_id().into(),
+            sender: create.sender().into(),
+            event_type: "m.room.member".into(),
+            state_key: Some(user.into()),
+            content: json!({"membership": "ban"}).to_string(),
+            prev_events: room.heads(),
+            origin_server_ts: roomstate_federation::now_ms(),
+            ..Template::default()
+        };
+        let state = room.state_after(&ban.prev_events).unwrap();
+        ban.auth_events = room.auth_events_for(state, &ban.build(create.version()).unwrap());
+        let keys = self.cast.room.servers.signing_keys();
+        let key = keys.iter().find(|key| *key.server() == *create.origin()).unwrap();
+        let ban = ban.build(create.version()).unwrap().sign(key);
+        self.cast.honest[0].save(std::slice::from_ref(&ban));
+        ban.id()
+    }
+
+    fn pages_asked(&self) -> usize {
+        self.cast.rogues.iter().map(|rogue| rogue.script.asked("page").len()).sum()
+    }
+
+    fn has_gap(&self) -> bool {
+        self.member.get(&self.cast.path("timeline?limit=1")).json["member"]["has_gap"] == true
+    }
+}
+
+#[test]
+fn no_resident_can_end_a_gap_early_or_fill_it_with_history() {
+    let lies: [fn(&mut PageRequest); 2] = [|it| it.limit = 0, |it| it.held.clear()];
+    for lie in lies {
+        let mut it = Gapped::new(|rogue| {
+            let room = rogue.server().rooms().remove(0);
+            rogue.on("page", move |exchange| {
+                let mut page: PageRequest = serde_json::from_slice(&exchange.asked.body).unwrap();
+                lie(&mut page);
+                let pack = move |room: &mut LiveRoom| {
+                    let positions = room.events_between(&page.from, &page.held, page.limit, usize::MAX);
+                    let events: Result<Vec<_>, _> = positions.into_iter().map(|it| room.event_at(it)).collect();
+                    Ok(room.pack_frame(&page.heads, events?, Age::Old)?)
+                };
+                let room = room.clone();
+                async move { room.run(Priority::Live, pack).await.unwrap_or_default().into_response() }
+            });
+        });
+        eventually(|| it.pages_asked() >= 8 || !it.has_gap());
+        it.cast.rogues.iter().for_each(|rogue| rogue.script.start_over());
+        eventually(|| !it.has_gap());
+        it.said.iter().for_each(|id| it.reader.until(&it.member, id));
+        let timeline =
+            it.member.get(&it.cast.path("timeline?limit=500")).json["events"].to_string();
+        assert!(!timeline.contains("m.room.create"));
+    }
+}
+
+#[test]
+fn a_page_that_a_ban_overtakes_shows_none_of_the_banned_user_s_messages() {
+    let is_held_up = Arc::new(AtomicBool::new(true));
+    let mut it = Gapped::new(|rogue| {
+        let is_held_up = is_held_up.clone();
+        rogue.on("page", move |exchange| {
+            let is_held_up = is_held_up.clone();
+            exchange.changed(async move |_| {
+                while is_held_up.load(Ordering::Relaxed) {
+                    tokio::time::sleep(Duration::from_millis(10)).await;
+                }
+            })
+        });
+    });
+    eventually(|| it.pages_asked() > 0);
+    let ada = it.cast.honest[0].user("ada");
+    let ban = it.ban_on_a_branch_of_its_own(&ada);
+    it.reader.until(&it.member, &ban.to_string());
+    is_held_up.store(false, Ordering::Relaxed);
+    eventually(|| !it.has_gap());
+    let timeline = it.member.get(&it.cast.path("timeline?limit=500")).json["events"].to_string();
+    assert!(!timeline.contains(&format!(r#""event_id":"{}""#, it.said[0])));
 }

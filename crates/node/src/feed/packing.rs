@@ -187,7 +187,12 @@ pub(super) fn page(
     reader: &ServerName,
     PageRequest { from, held, heads, limit }: &PageRequest,
 ) -> Result<Vec<u8>, JobError> {
-    let positions = room.events_between(from, held, frame::MAX_EVENTS.min(*limit), PAGE_WINDOW);
+    let within = |window| room.events_between(from, held, frame::MAX_EVENTS.min(*limit), window);
+    let mut positions = within(PAGE_WINDOW);
+    // An empty page says that nothing is missing, however old.
+    if positions.is_empty() {
+        positions = within(usize::MAX);
+    }
     let events = copies_for(room, reader, positions, Age::Old)?;
     Ok(room.pack_frame(heads, events, Age::Old)?)
 }

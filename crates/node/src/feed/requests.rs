@@ -59,7 +59,8 @@ pub(super) async fn feed(
     // Otherwise a member could have us ask any server in the world, every second. That a server may
     // read the room is not enough, because in a world-readable room every server may.
     let mut witnesses = BTreeSet::from_iter(witnesses);
-    witnesses.remove(feeds.client.signing_key().server());
+    let is_witness = witnesses.remove(feeds.client.signing_key().server());
+    let named = witnesses.len();
     let reader = sender.name.clone();
     let those_in_room = move |room: &mut LiveRoom| {
         room.present().require_full_access(&reader)?;
@@ -73,6 +74,9 @@ pub(super) async fn feed(
         Ok((Vec::from_iter(witnesses), joined_ms))
     };
     let (witnesses, joined_ms) = room.run_as(sender.clone(), Priority::Live, those_in_room).await?;
+    let are_too_few =
+        witnesses.len() < named && witnesses.len() + usize::from(is_witness) < threshold;
+    let notice = are_too_few.then(|| wire::Message::TooFewWitnesses.to_bytes().into());
 
     let address = sender.address.unwrap_or(IpAddr::V6(Ipv6Addr::UNSPECIFIED));
     let subscriber = Subscriber { address, witnesses, threshold: threshold.max(1) };
@@ -86,7 +90,7 @@ pub(super) async fn feed(
     };
     let pieces = stream::poll_fn(move |context| messages.poll_recv(context)).flat_map(stream::iter);
     let pieces = pieces.filter(|piece| std::future::ready(!piece.is_empty()));
-    let body = Body::from_stream(pieces.map(Ok::<_, Infallible>));
+    let body = Body::from_stream(stream::iter(notice).chain(pieces).map(Ok::<_, Infallible>));
     // Without this header nginx would hold the stream back.
     Ok(([("x-accel-buffering", "no")], body))
 }

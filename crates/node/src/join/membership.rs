@@ -1,6 +1,7 @@
 //! The membership that a verified join begins, and that ends with it or when stage 3 has passed.
 
 use roomstate_certificate::Claim;
+use roomstate_event::server_of;
 use roomstate_federation::now;
 use roomstate_protocol::witness::Clocks;
 
@@ -37,25 +38,19 @@ pub(super) fn beginning(verified: &VerifiedJoin, clocks: Option<Clocks>) -> Opti
 /// Keeps a join and its member in step, until the room has taken over from the member.
 pub(super) async fn look_after(member: &Member, join: &Join, rooms: &Rooms) {
     let report_removal = async {
-        let Ending::Removed(by) = member.ended().await else { return };
-        let Some(status) = join.status().filter(|status| status.withdrawn.is_none()) else {
-            return;
-        };
-        let (withdrawal, reason) = match by {
-            Some(by)
-                if roomstate_event::server_of(&by) == roomstate_event::server_of(&status.user) =>
-            {
-                (Withdrawal::Left, format!("{by} has left the room"))
+        loop {
+            match member.ending() {
+                None => {
+                    report_return(join).await;
+                    member.ended().await;
+                }
+                Some(Ending::Removed(by)) => {
+                    report_removal(join, by).await;
+                    member.until_taking_part().await;
+                }
+                Some(_) => return,
             }
-            Some(by) => {
-                (Withdrawal::Removed, format!("{by} has removed this server from the room"))
-            }
-            None => (
-                Withdrawal::ResolvedAway,
-                "the witnesses say that this server is not in the room".into(),
-            ),
-        };
-        join.withdraw(withdrawal, reason).await;
+        }
     };
     let obey_refutation = async {
         join.until(|saved| saved.status.withdrawn == Some(Withdrawal::Refuted)).await;
@@ -75,5 +70,26 @@ pub(super) async fn look_after(member: &Member, join: &Join, rooms: &Rooms) {
     tokio::select! {
         () = hand_over => {}
         _ = async { tokio::join!(report_removal, obey_refutation, std::future::pending::<()>()) } => {}
+    }
+}
+
+async fn report_removal(join: &Join, by: Option<String>) {
+    let Some(status) = join.status().filter(|status| status.withdrawn.is_none()) else { return };
+    let (withdrawal, reason) = match by {
+        Some(by) if server_of(&by) == server_of(&status.user) => {
+            (Withdrawal::Left, format!("{by} has left the room"))
+        }
+        Some(by) => (Withdrawal::Removed, format!("{by} has removed this server from the room")),
+        None => (
+            Withdrawal::ResolvedAway,
+            "the witnesses say that this server is not in the room".into(),
+        ),
+    };
+    join.withdraw(withdrawal, reason).await;
+}
+
+async fn report_return(join: &Join) {
+    if join.status().is_some_and(|status| status.may_be_reinstated()) {
+        let _ = join.save(|it| (it.status.withdrawn, it.status.error) = (None, None)).await;
     }
 }

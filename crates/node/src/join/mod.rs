@@ -126,6 +126,12 @@ impl Joins {
         let wish = request.until;
         let user = request.user.clone().unwrap_or_else(|| format!("@roomstate:{}", self.name()));
         let via = request.via.clone();
+        // A member whose witnesses are of no use cannot tell, and this is its way out.
+        if let (Ok(join), Some(Stage::Resident)) = (self.get(room_id), wish)
+            && join.saved().is_some_and(|it| it.status.user == user && it.until < Stage::Resident)
+        {
+            join.save(|saved| saved.until = Stage::Resident).await?;
+        }
         let lapsed = self.lapsed_join(room_id, &user).await?;
         let no_deletion = self.deleting.read().await;
         let join = self.find_or_begin(plain, room_id, &user, request, lapsed)?;
@@ -320,7 +326,7 @@ impl Joins {
         plain: Arc<dyn PlainJoins>,
         room_id: &RoomId,
         user: &str,
-        request: JoinRequest,
+        mut request: JoinRequest,
         lapsed: Option<Arc<Join>>,
     ) -> Result<Arc<Join>, JoinError> {
         if room_id.starts_with('#') {
@@ -349,6 +355,12 @@ impl Joins {
         }
         if joins.values().filter(|join| join.saved().is_none()).count() >= MAX_JOINS {
             return Err(JoinError::TooMany);
+        }
+        let lost = earlier.iter().filter_map(|join| join.status());
+        for lost in lost.filter(|status| status.withdrawn == Some(Withdrawal::Lost)) {
+            if request.via.iter().any(|name| !lost.held_by.contains(name)) {
+                request.via.retain(|name| !lost.held_by.contains(name));
+            }
         }
         let join = Join::new(room_id.into(), self.parts.records.clone());
         joins.insert(join.room_id.clone(), join.clone());

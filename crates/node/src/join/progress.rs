@@ -83,14 +83,16 @@ impl Join {
         drop(self.progress.subscribe().wait_for(holds).await);
     }
 
-    /// Yields `first`, and then each change without the evidence, until the stage `until` or an
-    /// error.
+    /// Yields `first`, and then each change without the evidence, until the stage `until`, an
+    /// error or a withdrawal.
     pub(super) fn statuses(
         self: Arc<Self>,
         first: JoinStatus,
         until: Stage,
     ) -> impl Stream<Item = JoinStatus> {
-        let goes_on = move |status: &JoinStatus| status.stage < until && status.error.is_none();
+        let goes_on = move |status: &JoinStatus| {
+            status.stage < until && status.error.is_none() && status.withdrawn.is_none()
+        };
         let mut progress = self.progress.subscribe();
         if self.status().is_some_and(|status| !goes_on(&status)) {
             progress.mark_changed();

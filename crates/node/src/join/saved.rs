@@ -25,6 +25,9 @@ pub struct SavedJoin {
     /// What the local API reports of the join.
     pub status: JoinStatus,
     pub(crate) until: Stage,
+    /// Whether no request has said how far the join is to go.
+    #[serde(default)]
+    pub(super) is_until_open: bool,
     room_version: u8,
     /// The signed join and the signed create event, as JSON.
     join: String,
@@ -45,6 +48,7 @@ impl SavedJoin {
         Self {
             status: JoinStatus::unverified(join, sender),
             until: Stage::Resident,
+            is_until_open: false,
             room_version: join.version().number(),
             join: join.to_json(),
             create: create.to_json(),

@@ -15,7 +15,7 @@ use super::{
     Join, JoinError, JoinRequest, JoinStatus, Joins, SavedJoin, Stage, VerifiedJoin, Withdrawal,
 };
 use super::{membership, newcomer, residency, upkeep, whole_state};
-use crate::member::{Beginning, remove_whole_state};
+use crate::member::{Beginning, Member, Seed, remove_whole_state};
 use crate::{JobError, errors};
 
 const HISTORY_ADVICE: &str = "No witnesses vouched, so this server must recompute the room before \
@@ -113,6 +113,7 @@ impl NewJoin {
                 });
             }
         };
+        saved.is_until_open = request.until.is_none();
         saved.status.elapsed_ms = join.elapsed_ms();
         let _no_deletion = joins.deleting.read().await;
         joins.undelete(&join.room_id).await?;
@@ -120,6 +121,10 @@ impl NewJoin {
         if let Some(earlier) = earlier {
             earlier.update(|it| it.status.error = Some("the join has been made anew".into()));
             earlier.ended.cancel();
+            // The copy has missed the redactions since the earlier join ended.
+            let copy = joins.rooms.context().folder.current_state_file(&join.room_id);
+            errors::blocking_job(move || remove_whole_state(&copy).map_err(JobError::unavailable))
+                .await?;
         }
         match beginning {
             Some(beginning) => {
@@ -197,7 +202,8 @@ pub(super) async fn carry_on(joins: Arc<Joins>, plain: Arc<dyn PlainJoins>, join
     let upkeep = async {
         if let Ok(verified) = saved.verified_join() {
             let fraud = upkeep::watch_for_fraud(parts.disputes.convictions(), &join, &verified);
-            tokio::join!(upkeep::spread(parts, &joins.members, &join, &verified), fraud);
+            let loss = upkeep::watch_for_loss(parts, &join, &verified);
+            tokio::join!(upkeep::spread(parts, &joins.members, &join, &verified), fraud, loss);
         }
     };
     let membership = async {
@@ -206,16 +212,31 @@ pub(super) async fn carry_on(joins: Arc<Joins>, plain: Arc<dyn PlainJoins>, join
         if let Some(beginning) = beginning.filter(|_| saved.status.stage < Stage::Resident)
             && let Ok(Some(member)) = members.begin(beginning).await
         {
-            membership::look_after(&member, &join, &joins.rooms).await;
+            tokio::select! {
+                () = membership::look_after(&member, &join, &joins.rooms) => {}
+                () = reside_if_never_fed(&member, &join) => {}
+            }
         }
     };
     join.ended.run_until_cancelled(async { tokio::join!(stages, upkeep, membership) }).await;
 }
 
+/// Has the join go on to stage 3 if this server cannot be a member, unless it was told to stay one.
+async fn reside_if_never_fed(member: &Member, join: &Join) {
+    if join.saved().is_some_and(|it| it.is_until_open && it.until < Stage::Resident) {
+        member.until_witnesses_are_absent().await;
+        tracing::warn!(room = %join.room_id, "too few witnesses are in the room, so this server fetches its history");
+        let _ = join.save(|saved| saved.until = Stage::Resident).await;
+    }
+    std::future::pending().await
+}
+
 async fn later_stages(joins: &Joins, plain: &dyn PlainJoins, join: &Join) {
     let mut pauses = Backoff::new(&Timers::DEFAULT.retry);
     let goes_on = |it: &SavedJoin| it.status.error.is_none() && it.status.stage < Stage::Resident;
-    while let Some(saved) = join.saved().filter(goes_on) {
+    loop {
+        join.until(|it| it.status.stage == Stage::Resident || !it.status.may_be_reinstated()).await;
+        let Some(saved) = join.saved().filter(goes_on) else { return };
         let outcome = match saved.status.stage {
             Stage::Unverified => plain.finish(join, &saved).await.map_err(JobError::from),
             _ => async { stages_2_and_3(joins, join, &saved.verified_join()?).await }.await,
@@ -246,18 +267,24 @@ async fn stages_2_and_3(
     let path = joins.rooms.context().folder.state_file(&join.room_id);
     let copy = joins.rooms.context().folder.current_state_file(&join.room_id);
     let stage_2 = async {
-        let state = whole_state::fetch(&joins.parts, path.clone(), join, verified).await?;
+        // Residents refuse the chunks to a server that is out of the room.
+        let state = loop {
+            join.until(|saved| saved.status.withdrawn.is_none()).await;
+            tokio::select! {
+                state = whole_state::fetch(&joins.parts, path.clone(), join, verified) => break state?,
+                () = join.until(|saved| saved.status.withdrawn.is_some()) => {}
+            }
+        };
         *join.state_file.lock() = Some(state.clone());
         reach(join, Stage::WholeState).await?;
         if let Some(member) = joins.members.get(&join.room_id) {
-            let heads = verified.join.prev_events().into();
             let erasing = whole_state::keep_erasing(state.clone(), &member);
-            let seed = move |take: &mut dyn FnMut(_) -> _| state.each(take);
+            let seed: Seed = Arc::new(move |take: &mut dyn FnMut(_) -> _| state.each(take));
             let copying = async {
                 tokio::select! {
                     biased;
                     _ = join.until(|saved| saved.until > Stage::WholeState) => {}
-                    () = member.keep_whole_state(copy.clone(), heads, Arc::new(seed)) => {}
+                    () = member.keep_whole_state(copy.clone(), verified.join.prev_events().into(), seed) => {}
                 }
                 Ok(())
             };

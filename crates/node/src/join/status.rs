@@ -54,6 +54,8 @@ pub enum Withdrawal {
     ResolvedAway,
     /// The user has been kicked or banned since.
     Removed,
+    /// The contacts that took the join do not give its history, and other residents lack its parents.
+    Lost,
     /// The user has left. This alone is no `error`.
     Left,
 }
@@ -218,6 +220,11 @@ impl JoinStatus {
     /// Whether history is still being fetched for a join through a server without certificates.
     pub(super) fn is_unverified(&self) -> bool {
         self.stage == Stage::Unverified && self.error.is_none()
+    }
+
+    /// Whether it is withdrawn for a reason that a merge can undo.
+    pub(super) fn may_be_reinstated(&self) -> bool {
+        matches!(self.withdrawn, Some(Withdrawal::Removed | Withdrawal::ResolvedAway))
     }
 
     /// Whether a request makes a new join in this one's place. Any contact can pose as a Matrix

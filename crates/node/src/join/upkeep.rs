@@ -3,6 +3,7 @@
 
 use std::collections::BTreeMap;
 
+use futures::future::join_all;
 use roomstate_certificate::Conviction;
 use roomstate_event::{EventId, Pdu, ServerName};
 use roomstate_protocol::Timers;
@@ -66,6 +67,39 @@ async fn report(join: &Join, held_by: Vec<ServerName>, refused_by: Vec<String>) 
         (status.held_by, status.refused_by) = (held_by.clone(), refused_by.clone());
     };
     let _ = join.save(record).await;
+}
+
+/// Withdraws a join on the `history` basis whose parents nobody has but the contacts that took it, if
+/// those do not give them. They may be lost, or have made an event that no resident takes.
+pub(super) async fn watch_for_loss(parts: &Parts, join: &Join, verified: &VerifiedJoin) {
+    let is_open = |it: &JoinStatus| it.stage < Stage::Resident && it.withdrawn.is_none();
+    let mut was_stalled = false;
+    while let Some(before) = join.status().filter(|it| verified.sealed.is_none() && is_open(it)) {
+        sleep(Timers::DEFAULT.join_stall).await;
+        let Some(status) = join.status().filter(is_open) else { return };
+        let fetched = |it: &JoinStatus| (it.entries_fetched, it.events_fetched);
+        let is_stalled = (fetched(&status) == fetched(&before) || !status.missing_keys.is_empty())
+            && do_others_lack_its_parents(parts, verified, &status.held_by).await;
+        if is_stalled && was_stalled && join.status().is_some_and(|it| is_open(&it)) {
+            let holders = status.held_by.join(", ");
+            let reason = format!("only {holders} took the join, and its history does not come");
+            return join.withdraw(Withdrawal::Lost, reason).await;
+        }
+        was_stalled = is_stalled;
+    }
+}
+
+/// Whether some of the residents that do not hold the join lack its parents, and none takes it.
+async fn do_others_lack_its_parents(
+    parts: &Parts,
+    verified: &VerifiedJoin,
+    holders: &[ServerName],
+) -> bool {
+    let others = verified.residents.iter().filter(|name| !holders.contains(name));
+    let answers =
+        join_all(others.map(|it| client::send_join(&parts.client, it, &verified.join))).await;
+    answers.iter().all(Result::is_err)
+        && answers.iter().any(|answer| matches!(answer, Err(Failure::LacksParents(_))))
 }
 
 /// Withdraws the join if fraud proofs leave it without a basis before stage 3 has confirmed it.

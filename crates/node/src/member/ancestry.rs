@@ -2,11 +2,12 @@
 //! witnesses about them, as it does about states.
 
 use std::collections::BTreeSet;
+use std::convert::identity;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use roomstate_event::{EventId, Pdu};
-use roomstate_protocol::feed::wire::{AncestryRequest, MAX_PAGE_STARTS, PlaceRequest};
+use roomstate_protocol::feed::wire::{AncestryRequest, MAX_PAGE_STARTS, Place, PlaceRequest};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -26,7 +27,13 @@ impl Member {
         if self.ending().is_some() || unconfirmed.is_some_and(|event| !is_join(&event)) {
             return Ok(false);
         }
-        self.agreed_answer("joined", &PlaceRequest { join: self.join() }).await
+        self.agreed_answer("joined", &PlaceRequest { join: self.join() }, identity).await
+    }
+
+    /// Whether this server is in the room now.
+    pub(super) async fn has_place(&self) -> Result<bool, MemberError> {
+        let is_in = |place| matches!(place, Place::Residents(_));
+        self.agreed_answer("place", &PlaceRequest { join: self.join() }, is_in).await
     }
 }
 
@@ -40,26 +47,29 @@ impl Inner {
         let mut ancestors = BTreeSet::new();
         for events in events.chunks(MAX_PAGE_STARTS) {
             let request = AncestryRequest { events: events.into(), of: of.into() };
-            let answers: Vec<bool> = self.agreed_answer("ancestry", &request).await?;
+            let answers: Vec<bool> = self.agreed_answer("ancestry", &request, identity).await?;
             ancestors.extend(events.iter().zip(answers).filter(|it| it.1).map(|it| *it.0));
         }
         Ok(ancestors)
     }
 
     /// The first answer that `threshold` witnesses give alike.
-    async fn agreed_answer<T: DeserializeOwned + PartialEq>(
+    async fn agreed_answer<Response: DeserializeOwned, T: PartialEq>(
         &self,
         endpoint: &str,
         body: &impl Serialize,
+        read: impl Fn(Response) -> T,
     ) -> Result<T, MemberError> {
         let trusted = self.witnesses().filter(|it| !self.services.convictions.is_convicted(it));
         let mut asking = FuturesUnordered::from_iter(trusted.map(|witness| {
             let request = self.post(&witness, endpoint, body).timeout(TIMERS.member_stale);
-            async { request.max_response_bytes(MAX_ANSWER_BYTES).send().await?.json::<T>().await }
+            async {
+                request.max_response_bytes(MAX_ANSWER_BYTES).send().await?.json::<Response>().await
+            }
         }));
         let mut answers = Vec::new();
         while let Some(answer) = asking.next().await {
-            let Ok(answer) = answer else { continue };
+            let Ok(answer) = answer.map(&read) else { continue };
             if answers.iter().filter(|it| **it == answer).count() + 1 >= self.policy.threshold() {
                 return Ok(answer);
             }

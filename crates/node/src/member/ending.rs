@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Ending {
     /// The witnesses have said that this server is no longer in the room. This user's event has
-    /// removed it, unless state resolution has.
+    /// removed it, unless state resolution has. A merge can undo either, and the membership then goes on.
     Removed(Option<String>),
     /// The join has been shown to be wrong, so nothing that followed from it can be trusted.
     Refuted,

@@ -18,6 +18,8 @@ pub(super) struct Entry {
     pub is_redacted: bool,
     /// Whether it came before the heads led to it. The timeline may then lack its ancestors.
     pub is_unmerged: bool,
+    /// Whether an earlier entry has it without its content.
+    pub is_repeat: bool,
 }
 
 /// An event's row, whose header tells enough for most purposes. Decoding the event means hashing it.
@@ -36,6 +38,7 @@ const HEADER_BYTES: usize = FLAGS_AT + 1 + ID_BYTES;
 const REDACTED: u8 = 1;
 const UNMERGED: u8 = 2;
 const BLANK: u8 = 4;
+const REPEAT: u8 = 8;
 
 impl Row {
     /// The row of an event. After a loss, its position may have gone to another.
@@ -78,6 +81,7 @@ impl Row {
             anchor: u64::from_be_bytes(*self.bytes.first_chunk()?),
             is_redacted: self.bytes[FLAGS_AT] & REDACTED != 0,
             is_unmerged: self.is_unmerged(),
+            is_repeat: self.bytes[FLAGS_AT] & REPEAT != 0,
         })
     }
 }
@@ -116,9 +120,14 @@ pub(super) fn store(
     position: u64,
     entry: &Entry,
 ) -> io::Result<()> {
-    let Entry { event, anchor, is_redacted, is_unmerged } = entry;
+    let Entry { event, anchor, is_redacted, is_unmerged, is_repeat } = entry;
     let is_blank = event.is_shown && !event.pdu.is_whole() && !is_redacted;
-    let flags = [(*is_redacted, REDACTED), (*is_unmerged, UNMERGED), (is_blank, BLANK)];
+    let flags = [
+        (*is_redacted, REDACTED),
+        (*is_unmerged, UNMERGED),
+        (is_blank, BLANK),
+        (*is_repeat, REPEAT),
+    ];
     let flags = flags.into_iter().filter(|(is_set, _)| *is_set).map(|(_, flag)| flag).sum();
     let id = event.pdu.id();
     let row = [&anchor.to_be_bytes()[..], &[flags], &id.as_bytes()[..ID_BYTES], &event.to_bytes()];

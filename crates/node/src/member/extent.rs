@@ -5,7 +5,8 @@ use serde::{Deserialize, Serialize};
 /// Which positions a timeline holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Extent {
-    /// Tells this timeline from one that was lost with a disk, whose positions meant other events.
+    /// It is new at each start. A disk may have been put back, and the positions that it had lost then
+    /// hold other events.
     pub epoch: u32,
     pub first: u64,
     pub next: u64,
@@ -22,6 +23,11 @@ pub struct Cursor {
 impl Extent {
     pub fn new() -> Self {
         Self { epoch: rand::random(), first: 0, next: 0 }
+    }
+
+    /// Leaves a position empty, so that a client which passes it is told that events are missing.
+    pub fn skip(&mut self) {
+        self.next += 1;
     }
 }
 

@@ -32,7 +32,7 @@ use super::entries::Row;
 use super::redactions::Reaches;
 use super::residents::Miss;
 use super::unmerged::LastUpdate;
-use super::{Inner, Member, TIMERS, View, paging, timeline};
+use super::{Inner, Member, TIMERS, View, removal, timeline};
 use crate::witness::Inquiry;
 
 /// A feeder gets no more of a member's line than this, nor more than a fifth of its core.
@@ -64,8 +64,20 @@ enum Outcome {
     Nothing,
 }
 
+/// Follows the room, but for the times in which this server has lost its place.
+pub(super) async fn follow_whenever_in_the_room(member: &Member) {
+    loop {
+        removal::come_back(member).await;
+        tokio::select! {
+            biased;
+            _ = member.ended() => {}
+            () = keep_following(member) => {}
+        }
+    }
+}
+
 /// Follows the room until the witnesses say that this server is no longer in it.
-pub(super) async fn keep_following(member: &Member) {
+async fn keep_following(member: &Member) {
     let witnesses = member.policy.witnesses().iter().cloned();
     let (policy, random) =
         ((witnesses.collect(), member.policy.threshold()), Random::from_rng(&mut rand::rng()));
@@ -105,7 +117,7 @@ pub(super) async fn keep_following(member: &Member) {
                 }
                 Action::Removed => {
                     drop(requests);
-                    return paging::read_to_the_end(member, last_readable).await;
+                    return removal::read_to_the_end(member, last_readable).await;
                 }
             }
         }
@@ -131,6 +143,30 @@ pub(super) async fn keep_following(member: &Member) {
 }
 
 impl Member {
+    /// Finds out which signers of a refused update hold our heads, unless their times count already.
+    fn show_heads_to(&self, signers: BTreeSet<ServerName>) {
+        let View { progress, recency, ban_holders, .. } = &*self.view.borrow();
+        if ban_holders.allow(Move::Jump, &signers, recency, (now().time, &TIMERS)) {
+            return;
+        }
+        let (member, at) = (self.clone(), progress.at());
+        self.spawn(async move {
+            let (room_id, timeout) = (member.room_id(), TIMERS.feed_trial);
+            let inquiry = Inquiry { room_id, at: &at, via: "", timeout };
+            let mut replies = member.services.witnesses.ask_all(signers, inquiry);
+            while let Some((witness, reply)) = replies.next().await {
+                let at = at.clone();
+                let add = move |_: &Inner, _: &mut Database, view: &mut View| {
+                    if reply.is_ok() && view.progress.at() == at {
+                        view.ban_holders.add(witness, &mut view.recency, now().time);
+                    }
+                    Ok(())
+                };
+                let _ = member.write(add).await;
+            }
+        });
+    }
+
     /// A feeder signs its updates, and its key takes as long to fetch as its feed does. Each resident is
     /// `tried` once, since every failure lengthens the pause before it is asked for its key again.
     fn fetch_key_early(&self, resident: &ServerName, tried: &mut HashSet<ServerName>) {
@@ -227,7 +263,7 @@ async fn read_feed(
     news: &mpsc::UnboundedSender<Input>,
 ) -> Result<usize, Miss> {
     let (mut messages, mut last) = (Messages::default(), None::<LastUpdate>);
-    let (mut fed_at_ms, mut refusals) = (0, 0);
+    let (mut fed_at_ms, mut refusals, mut fresh_at) = (0, 0, now().time);
     while let Some(bytes) = response.chunk().await? {
         let _ = news.send(Input::Heard(feeder.clone()));
         member.services.context.metrics.feed_bytes.inc_by(bytes.len() as u64);
@@ -252,6 +288,7 @@ async fn read_feed(
                 Message::Unmerged(signatures, unmerged) => {
                     last.as_mut().ok_or("it has sent no heads yet")?.add(signatures, unmerged);
                 }
+                Message::TooFewWitnesses => member.contacts.lock().lacks_witnesses = true,
                 Message::Heartbeat => {}
             }
             if let Some(last) = &mut last {
@@ -259,7 +296,11 @@ async fn read_feed(
             }
         }
         sleep(rest.max(SHORTEST_REST)).await;
-        if refusals >= most_refusals || last.as_ref().is_some_and(LastUpdate::needs_new_start) {
+        if member.view.borrow().recency.age(now().time).complete < TIMERS.member_stale {
+            fresh_at = now().time;
+        }
+        let is_stuck = refusals >= most_refusals || now().since(fresh_at) >= TIMERS.feed_renewal;
+        if is_stuck || last.as_ref().is_some_and(LastUpdate::needs_new_start) {
             return Ok(refusals);
         }
     }
@@ -374,16 +415,25 @@ async fn try_to_take(
     let (finding, frame) = (&checked.verified.finding, &checked.frame);
     let reaches = member.reaches_in(&finding.at, finding.state_hash, frame, FrameAge::New).await?;
     let events = frame.events.len();
+    let signers = signers_of(&checked.signatures);
     let take = move |member: &Inner, database: &mut Database, view: &mut View| {
         take(member, database, view, checked, &reaches)
     };
     let age = member.write(take).await?;
     tracing::debug!(%feeder, events, ?age, "an update has been checked");
+    if age.is_none() {
+        member.show_heads_to(signers);
+    }
     if let Some(age) = age {
+        member.contacts.lock().lacks_witnesses = false;
         let _ = news.send(Input::Proven(feeder.clone(), age.complete));
         let _ = (events > 0).then(|| news.send(Input::Advanced(feeder.clone())));
     }
     Ok(age.is_some())
+}
+
+fn signers_of(signatures: &[StatementSignature]) -> BTreeSet<ServerName> {
+    signatures.iter().map(|signature| signature.server.as_str().into()).collect()
 }
 
 /// Whether there may be a ban, a kick, an ACL, a join rule or power levels between the heads `held` and
@@ -433,9 +483,14 @@ fn take(
     let mut clocks = member.services.witnesses.clocks();
     let knows_the_time = clocks.assume_the_worst_of(member.policy.witnesses());
     let age = clocks.age(&signatures, member.policy.threshold(), now);
-    if view.progress.ending.is_some() || !view.recency.try_move(now.time, age, how, &TIMERS) {
+    let signers = signers_of(&signatures);
+    if view.progress.ending.is_some()
+        || !view.ban_holders.allow(how, &signers, &view.recency, (now.time, &TIMERS))
+        || !view.recency.try_move(now.time, age, how, &TIMERS)
+    {
         return Ok(None);
     }
+    view.ban_holders.note_move(how, signers);
     if !knows_the_time {
         view.recency.doubt_age();
     }
@@ -445,6 +500,7 @@ fn take(
     }
     let heads = events.iter().filter(|event| finding.at.events().contains(&event.pdu.id()));
     let depth = heads.map(|event| event.pdu.depth()).fold(view.progress.depth, u64::max);
+    let events = timeline::without_possible_replays(member, database, view, events)?;
     let blank = events.iter().filter(|event| event.is_shown && !event.pdu.is_whole());
     let blank = Vec::from_iter(blank.map(|event| event.record.link()));
     let old = view.progress.cited_only_before_join(&events);

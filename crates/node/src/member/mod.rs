@@ -1,7 +1,7 @@
 //! Being a member of a room: taking part by checking proofs, without holding the history.
 //!
 //! A server is a member from the moment that its join is verified. It then follows one resident's
-//! feed (`following`), keeps the newest events (`timeline`), fills the gaps in them (`paging`),
+//! feed (`following`), keeps the newest events (`timeline`), fills the gaps in them (`gaps`),
 //! makes its users' events (`sending`, `delivery`), and answers for states (`answers`). `docs/protocol/members.md` has
 //! the whole picture, and `feed` is the resident's side.
 
@@ -14,6 +14,7 @@ mod entries;
 mod error;
 mod extent;
 mod following;
+mod gaps;
 mod invites;
 mod outgoing;
 mod paging;
@@ -21,6 +22,7 @@ mod progress;
 mod reach;
 mod redactions;
 mod relay;
+mod removal;
 mod residents;
 mod sending;
 mod timeline;
@@ -37,7 +39,7 @@ use parking_lot::{Mutex, RwLock};
 use roomstate_certificate::{Link, Policy, RoomRef};
 use roomstate_event::{EventId, Pdu, RoomId, ServerName};
 use roomstate_federation::{Client, now};
-use roomstate_protocol::feed::Recency;
+use roomstate_protocol::feed::{BanHolders, Recency};
 use roomstate_protocol::witness::Age;
 use roomstate_protocol::{Time, Timers};
 use roomstate_store::{Cause, Database};
@@ -51,11 +53,10 @@ pub use self::ending::Ending;
 pub use self::error::MemberError;
 pub(crate) use self::extent::Cursor;
 use self::outgoing::Outgoing;
-pub(crate) use self::paging::going_back;
 use self::progress::{Part, Progress, Tables};
 pub use self::residents::Chunk;
 use self::whole_state::WholeState;
-pub(crate) use self::whole_state::remove_whole_state;
+pub(crate) use self::whole_state::{Seed, remove_whole_state};
 use crate::author::retries::Refusals;
 use crate::keys::RoomKeys;
 use crate::rooms::Context;
@@ -133,6 +134,8 @@ pub struct Inner {
     blank_entries: Mutex<residents::BlankEntries>,
     /// The power levels that redactions have cited lately, newest first.
     cited_levels: Mutex<VecDeque<Pdu>>,
+    /// Where clients go on scrolling back, if that is too much for a token. The newest is first.
+    wide_scrollbacks: Mutex<VecDeque<(roomstate_certificate::Hash, Vec<Link>)>>,
     contacts: Mutex<residents::Contacts>,
     refusals: Refusals,
     /// The copy of the whole state, while one is kept.
@@ -147,6 +150,7 @@ pub struct Inner {
 struct View {
     progress: Progress,
     recency: Recency,
+    ban_holders: BanHolders,
     /// Our events that the witnesses may not have yet, ancestors first.
     outbox: Vec<Outgoing>,
 }
@@ -199,16 +203,21 @@ impl Members {
                 );
                 continue;
             };
-            // The timeline may have lost its end, whose positions will now hold other events.
-            if losses.iter().any(|loss| loss.room_id.is_none()) {
-                progress.timeline.epoch = rand::random();
+            // A handover has given out positions beyond the timeline's end, and nothing follows it.
+            if !matches!(progress.ending, Some(Ending::Resident(_))) {
+                progress.begin_epoch();
             }
+            // Rows may be lost from the middle of the timeline too.
+            if losses.iter().any(|loss| loss.room_id.is_none()) {
+                (progress.timeline.epoch, progress.earlier_epochs) = (rand::random(), Vec::new());
+            }
+            let (records, tables) = (&members.services.context.records, Tables::of(&create));
             if losses.iter().any(|loss| loss.room_id.is_none() && loss.cause == Cause::Damaged) {
-                let (records, tables) = (&members.services.context.records, Tables::of(&create));
                 records.transact(|database| tables.discard_timeline(database, &mut progress))?;
             }
+            records.transact(|database| tables.store_progress(database, &progress))?;
             let age = progress.age(&members.services.witnesses.clocks(), policy.threshold());
-            let view = View { progress, recency: Recency::restored(now().time, age), outbox };
+            let view = View::new(progress, Recency::restored(now().time, age), outbox);
             members.insert(Member::new(members.services.clone(), policy, create, view));
         }
         Ok(members)
@@ -226,15 +235,20 @@ impl Members {
             return Ok(Some(member));
         }
         let Some(policy) = self.policy() else { return Ok(None) };
-        let mut progress = Progress::new(&beginning);
+        // The timeline begins anew, so a client is told that it has missed what has passed meanwhile.
+        let progress = Progress::new(&beginning);
         if let Some(earlier) = earlier {
-            progress.timeline = earlier.erase(delivery::leave_over).await?;
+            earlier.erase(delivery::leave_over).await?;
         }
         let Beginning { create, join, age, power_levels, sender, .. } = beginning;
         let recency = age.map(|age| Recency::proven(now().time, age)).unwrap_or_default();
         let outbox = vec![Outgoing::saved(join.clone(), sender.clone())];
-        let member =
-            Member::new(self.services.clone(), policy, create, View { progress, recency, outbox });
+        let member = Member::new(
+            self.services.clone(),
+            policy,
+            create,
+            View::new(progress, recency, outbox),
+        );
         power_levels.into_iter().chain([join]).for_each(|event| member.remember_entry(event));
         member.contacts.lock().helper = Some(sender);
         member.knows_transactions.store(true, Ordering::Relaxed);
@@ -250,7 +264,7 @@ impl Members {
         let drop_left_over = |member: &Inner, database: &mut Database, _: &View| {
             member.tables.retain(database, progress::LEFT_OVER, |_| false)
         };
-        member.erase(drop_left_over).await.map(|_| true)
+        member.erase(drop_left_over).await.map(|()| true)
     }
 
     /// The membership of a room, also one that has ended.
@@ -282,6 +296,12 @@ impl Members {
     }
 }
 
+impl View {
+    fn new(progress: Progress, recency: Recency, outbox: Vec<Outgoing>) -> Self {
+        Self { progress, recency, ban_holders: BanHolders::default(), outbox }
+    }
+}
+
 impl std::ops::Deref for Member {
     type Target = Inner;
 
@@ -308,6 +328,7 @@ impl Member {
             blank_entries: Mutex::default(),
             doubted_joins: Mutex::default(),
             cited_levels: Mutex::default(),
+            wide_scrollbacks: Mutex::default(),
             refusals: Refusals::default(),
             whole_state: Mutex::default(),
             erased: tokio::sync::Notify::new(),
@@ -362,6 +383,21 @@ impl Member {
         self.until(|view| view.progress.ending.clone()).await
     }
 
+    /// Waits until this server is in the room, as it may be again after a removal.
+    pub async fn until_taking_part(&self) {
+        self.until(|view| view.progress.ending.is_none().then_some(())).await;
+    }
+
+    /// Waits until this member is read-only, and a feeder has said that too few of its witnesses are in the room.
+    pub async fn until_witnesses_are_absent(&self) {
+        while self.ending().is_some()
+            || !self.status().read_only
+            || !self.contacts.lock().lacks_witnesses
+        {
+            tokio::time::sleep(TIMERS.member_stale).await;
+        }
+    }
+
     /// Waits until the room has taken over from the member.
     pub async fn handed_over(&self) {
         self.until(|view| matches!(view.progress.ending, Some(Ending::Resident(_))).then_some(()))
@@ -371,7 +407,9 @@ impl Member {
     /// Ends a membership whose join was wrong, and discards its timeline.
     pub async fn refute(&self) {
         let end = |member: &Inner, database: &mut Database, view: &mut View| {
-            view.progress.ending.get_or_insert(Ending::Refuted);
+            if !matches!(view.progress.ending, Some(Ending::Resident(_))) {
+                view.progress.ending = Some(Ending::Refuted);
+            }
             timeline::prune(member, database, &mut view.progress.timeline, 0)
         };
         let _ = self.write(end).await;
@@ -402,6 +440,11 @@ impl Member {
                 "This server is read-only until a resident and its witnesses are in reach.",
             ),
             (!removed && stale, "The witnesses have not confirmed this server's view lately."),
+            (
+                !removed && contacts.lacks_witnesses,
+                "Too few of this server's witnesses have a user in the room, so it gets no feed. \
+                 Name others, or join with `until: resident`.",
+            ),
             (residents < ENOUGH_RESIDENTS, "This server knows fewer than three residents."),
         ];
         MemberStatus {
@@ -421,12 +464,16 @@ impl Member {
     fn start(&self) {
         let member = self.clone();
         let taking_part = async move {
+            let is_over = |view: &View| {
+                matches!(view.progress.ending, Some(Ending::Refuted | Ending::Resident(_)))
+                    .then_some(())
+            };
             tokio::select! {
                 biased;
-                _ = member.ended() => {}
-                () = following::keep_following(&member) => {}
-                () = paging::keep_filling_gaps(&member, Part::Recent) => {}
-                () = paging::keep_filling_gaps(&member, Part::Old) => {}
+                () = member.until(is_over) => {}
+                () = following::follow_whenever_in_the_room(&member) => {}
+                () = gaps::keep_filling(&member, Part::Recent) => {}
+                () = gaps::keep_filling(&member, Part::Old) => {}
             }
         };
         self.spawn(taking_part);
@@ -513,17 +560,17 @@ impl Member {
     }
 
     /// Ends the member's tasks and deletes its rows, once `settle` has seen to its events that are
-    /// on their way. Returns its timeline, which is now empty.
+    /// on their way.
     async fn erase(
         &self,
         settle: fn(&Inner, &mut Database, &View) -> io::Result<()>,
-    ) -> Result<extent::Extent, MemberError> {
+    ) -> Result<(), MemberError> {
         self.closed.cancel();
         self.read(move |member, database, view| {
             settle(member, database, view)?;
             let mut extent = view.progress.timeline;
             timeline::prune(member, database, &mut extent, 0)?;
-            member.tables.erase(database).map(|()| extent)
+            member.tables.erase(database)
         })
         .await
     }

@@ -26,7 +26,7 @@ use serde::{Deserialize, Serialize};
 use super::Beginning;
 use super::discretion::Discretion;
 use super::ending::Ending;
-use super::extent::Extent;
+use super::extent::{Cursor, Extent};
 use super::outgoing::Outgoing;
 
 const ROOMS: &str = "member rooms";
@@ -39,6 +39,8 @@ pub(super) const POSITIONS: &str = "member positions";
 pub(super) const REDACTED: &str = "member redacted";
 pub(super) const ANCHORS: &str = "member anchors";
 
+/// A cursor stays good for this many restarts.
+const MAX_EPOCHS: usize = 64;
 const TAG_BYTES: usize = 16;
 
 /// How far a member has followed its room.
@@ -61,12 +63,18 @@ pub(super) struct Progress {
     #[serde(default)]
     pub unmerged: usize,
     pub timeline: Extent,
+    /// The timeline's earlier epochs, newest first, each with the position at which it ended.
+    #[serde(default)]
+    pub earlier_epochs: Vec<(u32, u64)>,
     /// The `origin_server_ts` of the join.
     pub joined_ms: i64,
     /// By [`Part`].
     pub gaps: [Option<Gap>; 2],
     pub residents: Vec<ServerName>,
     pub ending: Option<Ending>,
+    /// After a removal: the last events that this server may read, and the hash of the state after them.
+    #[serde(default)]
+    pub last_readable: Option<(Vec<EventId>, String)>,
     #[serde(default)]
     pub discretion: Discretion,
 }
@@ -80,6 +88,9 @@ pub(super) struct Gap {
     pub held: Vec<EventId>,
     /// How many events have been fetched for it.
     pub fetched: usize,
+    /// Where the timeline ended when `held` were the heads.
+    #[serde(default)]
+    pub opened_at: u64,
 }
 
 /// The two parts of what a timeline lacks.
@@ -113,8 +124,23 @@ impl Progress {
             gaps: Default::default(),
             residents: [sender].into_iter().chain(residents).cloned().collect(),
             ending: None,
+            last_readable: None,
+            earlier_epochs: Vec::new(),
             discretion: Discretion::new(beginning.join_rules.as_ref()),
         }
+    }
+
+    /// Begins a new epoch of the timeline, in which the cursors that were given so far stay good.
+    pub fn begin_epoch(&mut self) {
+        self.earlier_epochs.truncate(MAX_EPOCHS - 1);
+        self.earlier_epochs.insert(0, (self.timeline.epoch, self.timeline.next));
+        self.timeline.epoch = rand::random();
+    }
+
+    /// Whether a cursor was given for this timeline, and not for events that were lost with a disk.
+    pub fn owns(&self, Cursor { epoch, position }: Cursor) -> bool {
+        epoch == self.timeline.epoch
+            || self.earlier_epochs.iter().any(|&(it, end)| it == epoch && position <= end)
     }
 
     pub fn head_ids(&self) -> Vec<EventId> {

@@ -39,6 +39,8 @@ pub(super) struct Contacts {
     pub helper: Option<ServerName>,
     /// Up to when a feed has surely brought the unmerged events, in milliseconds since 1970.
     pub fed_until_ms: Option<i64>,
+    /// Whether a feeder has said, since the last update, that too few of our witnesses are in the room.
+    pub lacks_witnesses: bool,
     /// Feeders, each with a witness whose signature it has sent and we could not use, newest first.
     /// Either of the two may be to blame, so it counts for that feeder alone.
     unusable: VecDeque<(ServerName, ServerName)>,

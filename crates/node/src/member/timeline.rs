@@ -38,13 +38,15 @@ impl Member {
         self.read(move |member, database, view| {
             let Extent { epoch, first, next } = view.progress.timeline;
             let wanted = match from {
-                Some(from) => Some(from.position).filter(|it| from.epoch == epoch && *it <= next),
+                Some(from) => {
+                    Some(from.position).filter(|it| view.progress.owns(from) && *it <= next)
+                }
                 None => Some(next.saturating_sub(limit).max(first)),
             };
             let start = wanted.unwrap_or(first).max(first);
             let (end, mut events) = (next.min(start.saturating_add(limit)), Vec::new());
             for position in start..end {
-                events.extend(entry_at(member, database, position)?.map(|entry| entry.event));
+                events.extend(entry_at(member, database, position)?.map(as_clients_see_it));
             }
             let is_limited = wanted != Some(start) || events.len() as u64 != end - start;
             Ok(TimelinePage { events, next: Cursor { epoch, position: end }, is_limited })
@@ -62,7 +64,7 @@ impl Member {
 
     /// Whether a cursor belongs to this timeline.
     pub fn owns(&self, cursor: Cursor) -> bool {
-        self.view.borrow().progress.timeline.epoch == cursor.epoch
+        self.view.borrow().progress.owns(cursor)
     }
 
     /// Lets the room take over, once it has caught up and holds all that this member has reported.
@@ -97,6 +99,11 @@ impl Member {
     }
 }
 
+/// An event comes a second time only for its content, which a redaction may have erased since.
+fn as_clients_see_it(Entry { event, is_repeat, .. }: Entry) -> SealedEvent {
+    SealedEvent { is_shown: event.is_shown && (!is_repeat || event.pdu.is_whole()), ..event }
+}
+
 /// The view, and those of the last events that came unmerged. A room that got one of them only
 /// after the handover would show it a second time.
 fn with_unmerged(
@@ -120,7 +127,13 @@ fn take_over(
     View { progress, outbox, .. }: View,
     unmerged: &[EventId],
 ) -> Result<Option<(Vec<EventId>, EventId)>, JobError> {
-    let heads = &if progress.ending.is_none() { progress.head_ids() } else { Vec::new() };
+    // A server that was removed may never get its old heads.
+    let has_heads = progress.head_ids().iter().all(|id| room.position(id).is_some());
+    let (heads, unmerged) = match progress.ending {
+        None => (&progress.head_ids(), unmerged),
+        Some(Ending::Removed(_)) if has_heads => (&progress.head_ids(), &[][..]),
+        Some(_) => (&Vec::new(), unmerged),
+    };
     if !heads.is_empty() && heads.iter().chain(unmerged).any(|id| room.position(id).is_none()) {
         return Ok(None);
     }
@@ -176,17 +189,16 @@ pub(super) fn append(
     (events, reaches): (Vec<SealedEvent>, &Reaches),
     certificate: Option<&[u8]>,
 ) -> io::Result<BTreeSet<Link>> {
-    let (mut new, mut merged) = (Vec::new(), Vec::new());
+    let (mut new, mut merged, mut repeats) = (Vec::new(), Vec::new(), HashSet::new());
     for event in events {
         match Row::of(member, database, &event.pdu.id())? {
             None => new.push(event),
             Some(row) if row.is_unmerged() => merged.push((row, event)),
-            // A resident had blanked it. Clients that have passed it get it again.
+            // A resident had blanked it. Clients get it again.
             Some(row) if row.is_blank() && event.pdu.is_whole() => {
                 let Some(old) = row.decode(member) else { continue };
-                new.push(SealedEvent { pdu: event.pdu, ..old.event.clone() });
-                let event = SealedEvent { is_shown: false, ..old.event };
-                store(member, database, row.position, &Entry { event, ..old })?;
+                repeats.insert(event.pdu.id());
+                new.push(SealedEvent { pdu: event.pdu, ..old.event });
             }
             Some(_) => {}
         }
@@ -205,9 +217,35 @@ pub(super) fn append(
         database.put(ANCHORS, &member.tables.key(anchor.to_be_bytes()), certificate)?;
     }
     merged.into_iter().try_for_each(|(row, _)| row.mark_merged(member, database, anchor))?;
-    let entry = |event| Entry { event, anchor, is_redacted: false, is_unmerged: false };
+    let entry = |event: SealedEvent| {
+        let is_repeat = repeats.contains(&event.pdu.id());
+        Entry { event, anchor, is_redacted: false, is_unmerged: false, is_repeat }
+    };
     push(member, database, view, new.into_iter().map(entry), reaches)?;
     unknown_among(member, database, cited)
+}
+
+/// A frame's events, but for those that may be history from before the join, which a feeder can prove
+/// as well as news. If the heads need them, they come in a gap, where the witnesses are asked.
+pub(super) fn without_possible_replays(
+    member: &Inner,
+    database: &mut Database,
+    View { progress, .. }: &View,
+    events: Vec<SealedEvent>,
+) -> io::Result<Vec<SealedEvent>> {
+    let (mut kept, mut ids) = (Vec::new(), HashSet::<EventId>::from_iter(progress.head_ids()));
+    for event in events {
+        let mut is_news = event.pdu.origin_server_ts() >= progress.joined_ms;
+        for parent in event.pdu.prev_events() {
+            is_news =
+                is_news || ids.contains(parent) || position_of(member, database, parent)?.is_some();
+        }
+        if is_news {
+            ids.insert(event.pdu.id());
+            kept.push(event);
+        }
+    }
+    Ok(kept)
 }
 
 /// Appends those that are new of some proven events that the heads do not lead to.
@@ -221,7 +259,13 @@ pub(super) fn append_unmerged(
     let (anchor, mut new) = (view.progress.timeline.next, Vec::new());
     for event in events {
         if position_of(member, database, &event.pdu.id())?.is_none() {
-            new.push(Entry { event, anchor, is_redacted: false, is_unmerged: true });
+            new.push(Entry {
+                event,
+                anchor,
+                is_redacted: false,
+                is_unmerged: true,
+                is_repeat: false,
+            });
         }
     }
     push(member, database, view, new, reaches)
@@ -298,5 +342,43 @@ fn note_own_membership(member: &Inner, SealedEvent { pdu, record, .. }: &SealedE
         && member.known_entry("m.room.member", user).is_some_and(|known| known.id() != pdu.id())
     {
         member.known_entries.lock().remove(&("m.room.member".into(), user.into()));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use roomstate_certificate::{Hash, Record, Roots};
+    use roomstate_event::{Pdu, RoomVersion, Template};
+
+    use super::*;
+
+    #[test]
+    fn an_event_that_came_blank_does_not_come_blank_again() {
+        let is_shown = |pdu: Pdu, is_repeat| {
+            let before = Roots { state: Hash::EMPTY, closure: Hash::EMPTY, entries: 0 };
+            let (key, height, depth, power_levels, skip, prev, auth) = Default::default();
+            let (id, accepted) = (pdu.id(), true);
+            let record =
+                Record { id, accepted, before, key, height, depth, power_levels, skip, prev, auth };
+            let event = SealedEvent { pdu, record, is_shown: true };
+            as_clients_see_it(Entry {
+                event,
+                anchor: 0,
+                is_redacted: false,
+                is_unmerged: false,
+                is_repeat,
+            })
+            .is_shown
+        };
+        let message = Template {
+            room_id: "!room:a".into(),
+            sender: "@me:a".into(),
+            event_type: "m.room.message".into(),
+            content: r#"{"body":"hello"}"#.into(),
+            ..Template::default()
+        };
+        let whole = message.build(RoomVersion::V11).unwrap();
+        assert!(is_shown(whole.redacted(), false) && is_shown(whole.clone(), true));
+        assert!(!is_shown(whole.redacted(), true));
     }
 }

@@ -95,6 +95,9 @@ impl Member {
         tracing::debug!(events = frame.events.len(), "unmerged events have been checked");
         // The others are judged when they are merged, in a state that has their own ancestors.
         frame.events.retain(|event| event.is_shown && event.pdu.is_whole());
+        // Witnesses sign the seal of any event, also of one from before our join.
+        let joined_ms = self.view.borrow().progress.joined_ms;
+        frame.events.retain(|event| event.pdu.origin_server_ts() >= joined_ms);
         let reaches = self.reaches_in(&at, state_hash, &frame, Age::Unmerged).await?;
         let append = move |member: &Inner, database: &mut Database, view: &mut View| {
             // Another feed may have brought a ban since.

@@ -70,7 +70,8 @@ impl Member {
     /// Keeps a copy of the current state in a file. `seed` is the state after `heads`.
     pub async fn keep_whole_state(&self, file: PathBuf, heads: Vec<EventId>, seed: Seed) {
         let mut backoff = Backoff::new(&TIMERS.retry);
-        while self.ending().is_none() {
+        loop {
+            self.until_taking_part().await;
             let (file, room, heads, seed) =
                 (file.clone(), self.room.clone(), heads.clone(), seed.clone());
             let following = async {

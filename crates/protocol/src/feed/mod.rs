@@ -4,8 +4,10 @@
 //! [`follower`] is the member's.
 
 pub mod follower;
+mod holders;
 pub mod publisher;
 mod recency;
 pub mod wire;
 
+pub use holders::BanHolders;
 pub use recency::{Hold, Move, Recency};

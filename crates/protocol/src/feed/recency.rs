@@ -68,6 +68,12 @@ impl Recency {
         self.is_doubted = true;
     }
 
+    /// Says that further witnesses are known to hold our bans by now. They may have got them only just
+    /// now, so what they have signed before says nothing about those.
+    pub fn note_late_witnesses(&mut self, now: Time) {
+        (self.moved_at, self.restricted_at) = (now, now);
+    }
+
     /// The age of the heads.
     pub fn age(&self, now: Time) -> Age {
         if self.is_doubted { Age::UNKNOWN } else { self.least_age(now) }
@@ -92,7 +98,7 @@ impl Recency {
 
     /// Notes a move to newly proven heads, or returns false if the member must not make it.
     ///
-    /// A jump must lose no ban. So the witnesses must have found no restriction lacking in the new
+    /// A jump must not go to less complete heads, and must lose no ban. So the witnesses must have found no restriction lacking in the new
     /// heads at some time after the member got its own. A feeder could prevent that for ever, by
     /// moving the member along its branch. So for a while after a jump has been refused for that
     /// reason, every move that may bring a ban has to meet the same condition.
@@ -104,13 +110,14 @@ impl Recency {
         let is_as_fresh =
             theirs.restrictions <= ours.restrictions && theirs.restrictions < Duration::MAX;
         let has_our_bans = is_as_fresh && theirs.restrictions <= now.since(self.moved_at);
-        let may_jump = has_our_bans
+        let may_jump = has_our_bans && theirs.complete <= ours.complete
             || theirs.complete < ours.complete
                 && theirs.restrictions <= now.since(self.restricted_at);
         let is_contested = self.contested_at.is_some_and(|at| now.since(at) < timers.member_stale);
         match how {
             Move::Jump if !may_jump => {
-                self.contested_at = self.contested_at.max(is_as_fresh.then_some(now));
+                self.contested_at =
+                    self.contested_at.max((is_as_fresh && !has_our_bans).then_some(now));
                 return false;
             }
             Move::Descend if is_contested && !has_our_bans => return false,
@@ -215,6 +222,14 @@ mod tests {
         assert_eq!(after(aged(9), Move::Descend), Some(aged(3)));
         assert_eq!(after(UNKNOWN, Move::Descend), Some(aged(3)));
         assert!(!Recency::default().try_move(at(0), UNKNOWN, Move::Jump, &Timers::DEFAULT));
+    }
+
+    #[test]
+    fn a_member_does_not_jump_to_less_complete_heads() {
+        let mut ours = Recency::proven(at(100), aged(0));
+        let lagging = Age { complete: Duration::from_secs(20), ..aged(0) };
+        assert!(!ours.try_move(at(110), lagging, Move::Jump, &Timers::DEFAULT));
+        assert!(ours.try_move(at(125), lagging, Move::Jump, &Timers::DEFAULT));
     }
 
     #[test]

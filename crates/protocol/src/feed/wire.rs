@@ -26,6 +26,7 @@ const MAX_MESSAGE_BYTES: usize = frame::MAX_BYTES + (64 << 10);
 const LENGTH_BYTES: usize = 4;
 const UPDATE: u8 = 0;
 const UNMERGED: u8 = 1;
+const TOO_FEW_WITNESSES: u8 = 2;
 
 /// The body of `POST …/feed`. The response is a stream of [`Message`]s.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -47,7 +48,7 @@ pub struct Subscription {
 /// One piece of a feed. Its length is little-endian, and a heartbeat is empty.
 ///
 /// ```text
-/// message  = length[4]  (0 list(signature) update | 1 list(signature) unmerged)?
+/// message  = length[4]  (0 list(signature) update | 1 list(signature) unmerged | 2)?
 /// update   = bytes(certificate)  bytes(frame)  varint(unmerged)?     absent if 0
 /// unmerged = seals  bytes(frame)
 /// ```
@@ -59,6 +60,8 @@ pub enum Message {
     Update(Vec<StatementSignature>, Update),
     /// Events that the heads of the update before do not lead to, with the same witnesses' signatures.
     Unmerged(Vec<SealsSignature>, Unmerged),
+    /// No update will come, because too few of the member's witnesses have a user in the room.
+    TooFewWitnesses,
 }
 
 /// The part of a message that is the same for all members that had the same heads.
@@ -200,6 +203,7 @@ impl Message {
     pub fn to_bytes(&self) -> Vec<u8> {
         match self {
             Self::Heartbeat => Self::HEARTBEAT.into(),
+            Self::TooFewWitnesses => [&1_u32.to_le_bytes()[..], &[TOO_FEW_WITNESSES]].concat(),
             Self::Update(signatures, update) => {
                 let rest = update.to_bytes();
                 [Self::header(signatures.iter(), rest.len()), rest].concat()
@@ -227,6 +231,7 @@ impl Message {
                 read_signatures(input, SealsSignature::read)?,
                 Unmerged { seals: Seals::read(input)?, frame: input.bytes()?.into() },
             ),
+            TOO_FEW_WITNESSES => Self::TooFewWitnesses,
             _ => return Err(DecodeError("a message of the feed is of no known kind")),
         };
         input.finish().map(|()| message)
@@ -336,6 +341,7 @@ mod tests {
         let update = Update { certificate: vec![5; 300], frame: vec![6; 9], unmerged: 700 };
         for message in [
             Message::Heartbeat,
+            Message::TooFewWitnesses,
             Message::Update(Vec::new(), update),
             Message::Unmerged(Vec::new(), unmerged),
         ] {

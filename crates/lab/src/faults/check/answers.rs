@@ -149,6 +149,7 @@ fn times_of_completion(calls: &[&Call], oracle: &Oracle) -> Vec<Micros> {
 /// undo that join.
 pub fn withdrawals_have_a_cause(
     record: &Record,
+    room: usize,
     calls: &[&Call],
     oracle: &mut Oracle,
     findings: &mut Findings,
@@ -158,6 +159,11 @@ pub fn withdrawals_have_a_cause(
         Place::Before(_) => None,
     });
     let reported = BTreeSet::from_iter(reported);
+    let logs = record.holdings.iter().filter(|it| it.room == room && it.server < record.residents);
+    let has_cause = |oracle: &mut Oracle, name: &str| {
+        oracle.undoes_join_of(name, &reported)
+            || logs.clone().any(|log| oracle.passes_without_join_of(name, &log.events))
+    };
     for server in BTreeSet::from_iter(calls.iter().map(|call| call.server)) {
         let mut is_joined = false;
         let withdrawal = calls.iter().filter(|call| call.server == server).find(|call| {
@@ -166,7 +172,7 @@ pub fn withdrawals_have_a_cause(
                 && (call.asked == Asked::Current || call.asked == Asked::Join && is_joined)
         });
         if let Some(call) = withdrawal.filter(|_| server >= record.residents)
-            && !record.names.get(server).is_some_and(|it| oracle.undoes_join_of(it, &reported))
+            && !record.names.get(server).is_some_and(|it| has_cause(oracle, it))
         {
             findings.blame(Promise::ClearRefusal, call, "a join that stands is withdrawn");
         }

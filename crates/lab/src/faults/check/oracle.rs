@@ -99,6 +99,23 @@ impl Oracle {
         })
     }
 
+    /// Whether a resident that got the events in the order of this `log` has had, after a join of the server's
+    /// user `@new`, forward extremities without that user. It may have been asked just then.
+    pub fn passes_without_join_of(&mut self, server: &str, log: &[EventId]) -> bool {
+        let (user, mut heads, mut has_joined) = (format!("@new:{server}"), Vec::new(), false);
+        let accepted = Vec::from_iter(log.iter().filter(|id| self.is_accepted(id)));
+        accepted.into_iter().any(|id| {
+            let room = &mut self.room;
+            let Some(position) = room.position(id) else { return false };
+            heads.retain(|head| !room.prev_events_at(position).any(|it| room.id_at(it) == *head));
+            heads.push(*id);
+            has_joined |= room.key_at(position) == Some(("m.room.member", &user))
+                && room.membership_at(position) == Some(Membership::Join);
+            has_joined
+                && room.state_after(&heads).is_ok_and(|it| !room.has_joined_member(it, server))
+        })
+    }
+
     pub fn is_accepted(&self, event: &EventId) -> bool {
         self.room.position(event).is_some_and(|position| self.room.verdict_at(position).is_ok())
     }

@@ -128,7 +128,7 @@ pub fn judge(clients: &Clients, minutes: &Minutes) -> Result<Findings> {
         let member = life.member;
         let mut blame = |promise, what| findings.add(promise, format!("server {member} {what}"));
         states_are_right(life, minutes, oracle, &mut blame);
-        timeline_is_right(life, &minutes.redacted, oracle, &events, &mut blame);
+        timeline_is_right(life, oracle, &events, &mut blame);
         // Nobody who talks is banned meanwhile, so every acknowledged event must come.
         let whole = life.whole(&minutes.redacted);
         for id in life.due(&record).filter(|id| !whole.contains(id)) {
@@ -165,11 +165,9 @@ fn states_are_right(
     }
 }
 
-/// Each event is true, and comes once. One that came blank may come again with its content,
-/// which may be `redacted` before the client has read it.
+/// Each event is true, and comes once. One that came blank may come again with its content.
 fn timeline_is_right(
     life: &Life,
-    redacted: &[EventId],
     oracle: &mut Oracle,
     events: &HashMap<EventId, &Pdu>,
     blame: &mut impl FnMut(Promise, String),
@@ -194,7 +192,7 @@ fn timeline_is_right(
             if !event.hidden
                 && shown
                     .insert(id, !event.redacted)
-                    .is_some_and(|was_whole| was_whole || event.redacted && !redacted.contains(&id))
+                    .is_some_and(|was_whole| was_whole || event.redacted)
             {
                 blame(Promise::ShownOnce, format!("shows {id} twice"));
             }

@@ -1,0 +1,293 @@
+//! The gaps that a feed leaves in the timeline, and how they are filled.
+//!
+//! A page proves its events, but not that they are the ones which the member lacks. That a gap ends, and
+//! that a page does not go beyond its end, is believed only of the witnesses.
+
+use std::collections::{BTreeSet, HashSet};
+use std::io;
+use std::time::Duration;
+
+use rand::{Rng, SeedableRng};
+use roomstate_certificate::frame::{self, Frame, SealedEvent};
+use roomstate_certificate::{At, Checkpoint, Hash, Link};
+use roomstate_event::{EventId, ServerName};
+use roomstate_federation::now;
+use roomstate_protocol::Random;
+use roomstate_protocol::feed::wire::MAX_PAGE_STARTS;
+use roomstate_store::Database;
+use tokio::time::{sleep, timeout};
+
+use super::ending::Ending;
+use super::entries::entry_at;
+use super::extent::LARGEST_GAP;
+use super::paging::Wanted;
+use super::progress::{Gap, Part, Progress, ids_of};
+use super::redactions::Reaches;
+use super::residents::Miss;
+use super::{Inner, Member, TIMERS, View, timeline};
+use crate::rooms::membership_of;
+
+/// Gaps are filled no faster than this. After a heal all members have one at the same moment, and
+/// the residents' uplinks must stay free for joins.
+const BYTES_A_SECOND: u32 = 1 << 20;
+/// After a page from before its join, a member rests this many times as long as the page took. So it
+/// slows down when its own machine or the resident's is busy.
+const REST_AFTER_OLD_PAGE: u32 = 50;
+
+/// A page of a gap, with only events that the gap lacks.
+pub(super) struct GapPage {
+    pub frame: Frame,
+    /// The events that were asked for, and that the heads from before the gap lead to.
+    older: BTreeSet<EventId>,
+    bytes: usize,
+}
+
+impl Progress {
+    /// The parents that these events cite, if all that cite them are older than the join.
+    pub(super) fn cited_only_before_join(&self, events: &[SealedEvent]) -> BTreeSet<Link> {
+        let cited = |are_old: bool| {
+            let events = events.iter();
+            let events =
+                events.filter(|it| (it.pdu.origin_server_ts() < self.joined_ms) == are_old);
+            BTreeSet::from_iter(events.flat_map(|event| &event.record.prev).copied())
+        };
+        &cited(true) - &cited(false)
+    }
+
+    /// Notes events that the heads after `held` lead to, and that the timeline lacks. Those among
+    /// `old` are not urgent.
+    pub(super) fn widen_gaps(
+        &mut self,
+        lacking: BTreeSet<Link>,
+        old: &BTreeSet<Link>,
+        held: &[EventId],
+    ) {
+        let opened_at = self.timeline.next;
+        self.widen(Part::Recent, &lacking - old, (held, opened_at));
+        self.widen(Part::Old, &lacking & old, (held, opened_at));
+    }
+
+    /// A gap keeps the oldest `held` of all its links. Newer heads may lead to those links already.
+    fn widen(&mut self, part: Part, links: BTreeSet<Link>, (held, opened_at): (&[EventId], u64)) {
+        if links.is_empty() {
+            return;
+        }
+        let from = Checkpoint { create: self.heads.create, seals: Vec::new() };
+        let new = Gap { from, held: held.into(), fetched: 0, opened_at };
+        let gap = self.gaps[part as usize].get_or_insert(new);
+        if opened_at < gap.opened_at {
+            (gap.held, gap.opened_at) = (held.into(), opened_at);
+        }
+        let all = BTreeSet::from_iter(links.into_iter().chain(gap.from.seals.drain(..)));
+        gap.from.seals.extend(all);
+    }
+
+    /// The heads under whose state pages are judged, and the hash of that state.
+    fn last_state(&self) -> Option<(At, Hash)> {
+        match &self.last_readable {
+            Some((last, state_hash)) => Some((At::heads(last.clone()), state_hash.parse().ok()?)),
+            None => Some((self.at(), self.parsed_state_hash().ok()?)),
+        }
+    }
+}
+
+impl Member {
+    /// One resident's page of a gap, if the witnesses agree with it about where the gap ends.
+    pub(super) async fn gap_page_from(
+        &self,
+        resident: ServerName,
+        wanted: &Wanted<'_>,
+    ) -> Result<GapPage, Miss> {
+        let (frame, bytes) = self.page_from(resident, wanted).await?;
+        if frame.events.is_empty() {
+            let asked = ids_of(&wanted.from[..wanted.from.len().min(MAX_PAGE_STARTS)]);
+            let older = self.ancestors_among(&asked, wanted.held).await?;
+            return match older.len() < asked.len() {
+                true => Err("it has left out events that the timeline lacks".into()),
+                false => Ok(GapPage { frame, older, bytes }),
+            };
+        }
+        // If any event of the page is older than the gap, then so is one that has no parent in the page.
+        let ids = HashSet::<EventId>::from_iter(frame.events.iter().map(|event| event.pdu.id()));
+        let events = frame.events.iter().map(|event| &event.pdu);
+        let oldest = events.filter(|it| !it.prev_events().iter().any(|id| ids.contains(id)));
+        let oldest = Vec::from_iter(oldest.map(|event| event.id()));
+        match self.ancestors_among(&oldest, wanted.held).await?.is_empty() {
+            true => Ok(GapPage { frame, older: BTreeSet::new(), bytes }),
+            false => Err("it has sent events from before the gap".into()),
+        }
+    }
+
+    /// The feeder has surely resolved the heads, and its connection is open. But it may have made the
+    /// gap on purpose, so it is asked for the first page only, and is not believed if it blanks anything.
+    async fn first_page_from_feeder(&self, wanted: &Wanted<'_>) -> Option<GapPage> {
+        let feeder = self.contacts.lock().proven_feeder.clone()?;
+        let page = timeout(TIMERS.member_gap_hedge, self.gap_page_from(feeder, wanted))
+            .await
+            .ok()?
+            .ok()?;
+        let is_blank = |event: &SealedEvent| event.is_shown && !event.pdu.is_whole();
+        (!page.frame.events.iter().any(is_blank)).then_some(page)
+    }
+}
+
+/// Fills this part of each gap that the feed leaves.
+pub(super) async fn keep_filling(member: &Member, part: Part) {
+    let mut random = Random::from_rng(&mut rand::rng());
+    loop {
+        member.until(|view| view.progress.gaps[part as usize].as_ref().map(drop)).await;
+        if part == Part::Old {
+            sleep(TIMERS.member_old_gap.mul_f64(random.random_range(0.5..1.0))).await;
+        }
+        let (mut source, mut began) = (None, now().time);
+        while let Some(bytes) = fill_some(member, part, &mut source).await {
+            let rest = match part {
+                Part::Recent => Duration::ZERO,
+                Part::Old => TIMERS.member_old_gap.min(now().since(began) * REST_AFTER_OLD_PAGE),
+            };
+            sleep(rest.max(Duration::from_secs(bytes as u64) / BYTES_A_SECOND)).await;
+            began = now().time;
+        }
+        sleep(TIMERS.member_gap).await;
+    }
+}
+
+/// Fetches one page of the gap, and returns its size if there may be more. The `source` of the
+/// page before is asked first.
+async fn fill_some(member: &Member, part: Part, source: &mut Option<ServerName>) -> Option<usize> {
+    let progress = member.view.borrow().progress.clone();
+    let (gap, (at, state_hash)) = (progress.gaps[part as usize].as_ref()?, progress.last_state()?);
+    let from = &readable_links(member, &progress, part).await?;
+    let wanted = Wanted { from, held: &gap.held, limit: frame::MAX_EVENTS, at: &at, state_hash };
+    let is_first = part == Part::Recent && gap.fetched == 0;
+    let mut page = if is_first { member.first_page_from_feeder(&wanted).await } else { None };
+    if page.is_none() {
+        let mut residents = member.before_witnesses(member.contacts.lock().for_a_gap());
+        residents.sort_by_key(|name| Some(name) != source.as_ref());
+        let ask = |resident| member.gap_page_from(resident, &wanted);
+        let answer = member.ask_in_order(residents, TIMERS.member_gap_hedge, ask).await.ok()?;
+        (*source, page) = (Some(answer.0), Some(answer.1));
+    }
+    let mut page = page?;
+    tracing::debug!(?source, ?part, events = page.frame.events.len(), "a page of a gap has come");
+    let reaches = member.judge_page(&wanted, &mut page.frame).await.ok()?;
+    let (bytes, is_last) = (page.bytes, page.frame.events.is_empty());
+    let (held, asked_at) = (gap.held.clone(), progress.timeline.next);
+    let narrow = move |member: &Inner, database: &mut Database, view: &mut View| {
+        let is_same_gap =
+            view.progress.gaps[part as usize].as_ref().is_some_and(|it| it.held == held);
+        let is_over = !matches!(view.progress.ending, None | Some(Ending::Removed(_)));
+        let since = asked_at..view.progress.timeline.next;
+        if is_over || !is_same_gap || is_outdated(member, database, &page.frame, since)? {
+            return Ok(());
+        }
+        narrow_gap(member, database, view, part, page, &reaches)
+    };
+    member.write(narrow).await.ok().filter(|()| !is_last).map(|()| bytes)
+}
+
+/// The links of a gap that residents will answer for. After a removal those are its ancestors, and once
+/// only others are left, the gap is given up.
+async fn readable_links(member: &Member, progress: &Progress, part: Part) -> Option<Vec<Link>> {
+    let mut links = progress.gaps[part as usize].as_ref()?.from.seals.clone();
+    let Some((last, _)) = &progress.last_readable else { return Some(links) };
+    let readable = member.ancestors_among(&ids_of(&links), last).await.ok()?;
+    links.retain(|link| readable.contains(&link.id));
+    if links.is_empty() {
+        let asked = progress.gaps[part as usize].clone();
+        let give_up = move |_: &Inner, _: &mut Database, View { progress, .. }: &mut View| {
+            if progress.last_readable.is_some() && progress.gaps[part as usize] == asked {
+                progress.gaps[part as usize] = None;
+                progress.timeline.skip();
+            }
+            Ok(())
+        };
+        let _ = member.write(give_up).await;
+    }
+    (!links.is_empty()).then_some(links)
+}
+
+/// Whether the entries at these positions remove a sender of the page, which was judged without that.
+fn is_outdated(
+    member: &Inner,
+    database: &mut Database,
+    page: &Frame,
+    positions: std::ops::Range<u64>,
+) -> io::Result<bool> {
+    let senders = HashSet::<&str>::from_iter(page.events.iter().map(|event| event.pdu.sender()));
+    for position in positions {
+        if let Some(event) = entry_at(member, database, position)?.map(|entry| entry.event.pdu)
+            && event.state_key().is_some_and(|user| senders.contains(user))
+            && matches!(membership_of(&event).as_deref(), Some("ban" | "leave"))
+        {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+fn narrow_gap(
+    member: &Inner,
+    database: &mut Database,
+    view: &mut View,
+    part: Part,
+    GapPage { frame: Frame { events, .. }, older: mut settled, .. }: GapPage,
+    reaches: &Reaches,
+) -> io::Result<()> {
+    let Some(mut gap) = view.progress.gaps[part as usize].take() else { return Ok(()) };
+    settled.extend(events.iter().map(|event| event.pdu.id()));
+    gap.from.seals.retain(|link| !settled.contains(&link.id));
+    gap.fetched += events.len();
+    let old = view.progress.cited_only_before_join(&events);
+    let mut lacking = timeline::append(member, database, view, (events, reaches), None)?;
+    lacking.retain(|link| !gap.held.contains(&link.id) && !gap.from.seals.contains(link));
+    if part == Part::Recent {
+        view.progress.widen(Part::Old, &lacking & &old, (&gap.held, gap.opened_at));
+        lacking = &lacking - &old;
+    }
+    gap.from.seals.extend(lacking);
+
+    if gap.fetched > LARGEST_GAP || gap.from.seals.len() > LARGEST_GAP {
+        tracing::warn!(
+            room = member.create.room_id(),
+            "leaving a large gap in the timeline unfilled"
+        );
+        leave_unfilled(member, database, view)?;
+    } else if !gap.from.seals.is_empty() {
+        view.progress.gaps[part as usize] = Some(gap);
+    }
+    Ok(())
+}
+
+/// A gap may hold redactions of anything before it, so without it those contents must not be kept.
+pub(super) fn leave_unfilled(
+    member: &Inner,
+    database: &mut Database,
+    view: &mut View,
+) -> io::Result<()> {
+    view.progress.timeline.skip();
+    timeline::prune(member, database, &mut view.progress.timeline, 0)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn links_that_move_to_a_newer_gap_keep_the_heads_from_before_their_own() {
+        let id = |byte| EventId::from_bytes([byte; 32]);
+        let link = |byte| BTreeSet::from([Link { id: id(byte), seal: Hash([0; 32]) }]);
+        let stored = serde_json::json!({
+            "join": id(0), "heads": Checkpoint { create: id(0), seals: link(0).into_iter().collect() },
+            "state_hash": "", "entries": 0, "depth": 0, "timeline": {"epoch": 0, "first": 0, "next": 5},
+            "joined_ms": 0, "gaps": [null, null], "residents": [],
+        });
+        let mut progress: Progress = serde_json::from_value(stored).unwrap();
+        let old_held = |it: &Progress| it.gaps[Part::Old as usize].clone().unwrap().held;
+        progress.widen_gaps(link(1), &link(1), &[id(20)]);
+        progress.widen(Part::Old, link(2), (&[id(10)], 3));
+        assert_eq!(old_held(&progress), [id(10)]);
+        progress.widen_gaps(link(3), &link(3), &[id(30)]);
+        assert_eq!(old_held(&progress), [id(10)]);
+    }
+}

@@ -1,0 +1,124 @@
+//! Losing the place in a room, and getting it back when a merge undoes that.
+
+use std::collections::BTreeSet;
+
+use roomstate_certificate::frame::{self, Frame};
+use roomstate_certificate::{At, Claim, Hash, Link};
+use roomstate_event::{EventId, Pdu, server_of};
+use roomstate_protocol::witness::MAX_QUESTION_HEADS;
+use roomstate_store::Database;
+use tokio::time::sleep;
+
+use super::ending::Ending;
+use super::paging::Wanted;
+use super::progress::ids_of;
+use super::redactions::Reaches;
+use super::{Inner, Member, TIMERS, View, gaps, timeline};
+
+/// How often the page with the removal is asked for, before the membership ends without it.
+const TRIES: usize = 3;
+
+/// The newest page of what a removed server may read.
+struct LastPage {
+    heads: Vec<Link>,
+    state_hash: Hash,
+    frame: Frame,
+    reaches: Reaches,
+}
+
+/// Ends a membership, after fetching the event that removed this server. Each witness has said which
+/// that is. What lies before it is a gap like any other.
+pub(super) async fn read_to_the_end(member: &Member, mut last_readable: Vec<Vec<EventId>>) {
+    tracing::warn!(
+        room = member.room_id().as_str(),
+        "the witnesses say that this server is no longer in the room"
+    );
+    last_readable.retain(|last| (1..=MAX_QUESTION_HEADS).contains(&last.len()));
+    last_readable.dedup();
+    let page = best_last_page(member, &last_readable).await;
+    let own_name = member.services.client.signing_key().server();
+    let is_removal = |pdu: &&Pdu| {
+        pdu.event_type() == "m.room.server_acl"
+            || pdu.state_key().and_then(server_of) == Some(own_name)
+    };
+    let last = page.as_ref().and_then(|page| page.frame.events.last()).map(|event| &event.pdu);
+    let removed_by = last.filter(is_removal).map(|pdu| pdu.sender().to_owned());
+    let end = move |member: &Inner, database: &mut Database, view: &mut View| {
+        if view.progress.ending.is_some() {
+            return Ok(());
+        }
+        view.progress.ending = Some(Ending::Removed(removed_by));
+        let Some(LastPage { heads, state_hash, frame, reaches }) = page else {
+            let had_gaps = std::mem::take(&mut view.progress.gaps).iter().any(Option::is_some);
+            let lacks_events = had_gaps || !last_readable.is_empty();
+            return if lacks_events {
+                gaps::leave_unfilled(member, database, view)
+            } else {
+                Ok(())
+            };
+        };
+        let held = view.progress.head_ids();
+        let mut lacking = timeline::append(member, database, view, (frame.events, &reaches), None)?;
+        lacking.extend(timeline::unknown_among(member, database, heads.iter().copied())?);
+        lacking.retain(|link| !held.contains(&link.id));
+        view.progress.widen_gaps(lacking, &BTreeSet::new(), &held);
+        view.progress.last_readable = Some((ids_of(&heads), state_hash.to_string()));
+        Ok(())
+    };
+    let _ = member.write(end).await;
+}
+
+/// Waits until the witnesses find this server in the room again, and then takes part again. A removal
+/// by others is no more final than any state. After a leave of its own, it waits for ever.
+pub(super) async fn come_back(member: &Member) {
+    let own_name = member.services.client.signing_key().server();
+    let mut pauses = roomstate_protocol::Backoff::new(&TIMERS.member_return);
+    loop {
+        match member.ending() {
+            None => return,
+            Some(Ending::Removed(by)) if by.as_deref().and_then(server_of) != Some(own_name) => {}
+            Some(_) => std::future::pending().await,
+        }
+        let pause = pauses.fail(&mut rand::rng());
+        sleep(pause).await;
+        if member.has_place().await.unwrap_or(false) {
+            tracing::info!(room = member.room_id().as_str(), "this server is in the room again");
+            let resume = |_: &Inner, _: &mut Database, View { progress, .. }: &mut View| {
+                progress.ending.take_if(|ending| matches!(ending, Ending::Removed(_)));
+                progress.last_readable = None;
+                Ok(())
+            };
+            let _ = member.write(resume).await;
+        }
+    }
+}
+
+/// A page that has events, if any witness's word leads to one.
+async fn best_last_page(member: &Member, last_readable: &[Vec<EventId>]) -> Option<LastPage> {
+    let mut empty = None;
+    for tried in 1..=TRIES {
+        for last in last_readable.iter().rev() {
+            match last_page(member, &At::heads(last.clone())).await {
+                Some(page) if page.frame.events.is_empty() => empty = Some(page),
+                Some(page) => return Some(page),
+                None => {}
+            }
+        }
+        if empty.is_some() || last_readable.is_empty() || tried == TRIES {
+            break;
+        }
+        sleep(TIMERS.member_gap).await;
+    }
+    empty
+}
+
+async fn last_page(member: &Member, at: &At) -> Option<LastPage> {
+    let anchor = member.ask_witnesses(at).await.ok()?;
+    let Claim::Resolution { parents, roots } = anchor.claim else { return None };
+    let (held, state_hash) = (&member.view.borrow().progress.head_ids(), roots.state);
+    let wanted = Wanted { from: &parents, held, limit: frame::MAX_EVENTS, at, state_hash };
+    let mut frame =
+        member.ask_residents(&[], |it| member.gap_page_from(it, &wanted)).await.ok()?.1.frame;
+    let reaches = member.judge_page(&wanted, &mut frame).await.ok()?;
+    Some(LastPage { heads: parents, state_hash, frame, reaches })
+}

@@ -1,0 +1,14 @@
+# After a heal a member moved to heads that lacked a ban which it had shown
+
+**How it showed.** With a threshold of 2 among 4 witnesses, a member lost three bans for under a second, and was not stale.
+
+**Cause.** The rule for a move to another branch assumed that its signers had held the bans before the member got them. That holds only if
+any two sets of signers overlap.
+
+**Fix.** Such a move needs one signer that is known to hold the member's heads. The member asks other signers about its heads, and then
+counts only what they sign afterwards.
+
+**Test.** `holders::tests::witnesses_that_got_a_ban_after_the_member_cannot_move_it_to_heads_without_that_ban`.
+
+**Cost.** Such a move takes a round or two longer. A member that nobody has fed for 30 seconds, or that has just started, still takes any
+signers, since its heads may be lost for good.
