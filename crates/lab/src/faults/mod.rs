@@ -251,11 +251,8 @@ impl Trial<'_> {
             let run =
                 Run::begin(plan, &Servers { apis, machines: Vec::new() }, &[], random).await?;
             let clients = run.clients.clone();
-            let losses = may_lose_disk.iter().map(|&server| DiskLoss {
-                server,
-                is_total: false,
-                time: 0..Micros::MAX,
-            });
+            let losses =
+                may_lose_disk.iter().map(|&server| DiskLoss { server, time: 0..Micros::MAX });
             clients.record().disk_losses.extend(losses);
             if self.args.overload {
                 overload(run).await?;

@@ -139,8 +139,6 @@ pub struct Injected {
 #[derive(Clone, Debug, Serialize)]
 pub struct DiskLoss {
     pub server: usize,
-    /// Whether the disk was left empty.
-    pub is_total: bool,
     pub time: Range<Micros>,
 }
 

@@ -12,7 +12,7 @@ use crate::faults::record::{Asked, Call, Got, Micros, Record};
 const MOST_JOIN_EVENTS: usize = 2;
 
 /// A server with replicas claims a copy, and one without claims none. Whatever was acknowledged
-/// with a copy is never denied by its server, even after that server's disk was wiped.
+/// with a copy is never denied by its server, even after that server's disk was wiped or put back.
 pub fn copies_are_as_claimed(record: &Record, findings: &mut Findings) {
     let mut copied: HashMap<(usize, EventId), &Call> = HashMap::new();
     for call in &record.calls {
@@ -38,15 +38,11 @@ pub fn copies_are_as_claimed(record: &Record, findings: &mut Findings) {
     }
 }
 
-/// Whether no more disks were lost since an acknowledgement than it has copies, and its server can
-/// know of its own loss. It cannot always know that its disk is an old one.
+/// Whether no more disks were lost since an acknowledgement than it has copies.
 fn is_covered(record: &Record, call: &Call, until: Micros) -> bool {
     let Got::Saved { copies, .. } = call.got else { return false };
     let losses = record.disk_losses.iter();
-    let losses = Vec::from_iter(
-        losses.filter(|it| it.time.start <= until && call.time.start <= it.time.end),
-    );
-    losses.len() <= copies && losses.iter().all(|it| it.server != call.server || it.is_total)
+    losses.filter(|it| it.time.start <= until && call.time.start <= it.time.end).count() <= copies
 }
 
 /// Checks the events that the servers made in one room, as they are held in the end.
@@ -100,18 +96,19 @@ pub fn joins_leave_few_events<'a>(
     }
 }
 
-/// Clients never say the same twice, but repeat requests under their transaction IDs. A server
-/// that has lost its disk has forgotten those.
+/// Clients never say the same twice, but repeat requests under their transaction IDs. Only a server
+/// without replicas may forget those with its disk.
 fn retries_leave_one_event<'a>(
     record: &Record,
     events: impl Iterator<Item = &'a Pdu>,
     findings: &mut Findings,
 ) {
     let mut seen = HashSet::new();
+    let must_know = |server| server < record.replicas || !record.disk_lost(server, 0, Micros::MAX);
     for event in events.filter(|it| it.is_whole() && !it.sender().starts_with("@new:")) {
         let server = record.names.iter().position(|name| name == event.origin());
         if !seen.insert((event.sender(), event.event_type(), event.state_key(), event.content()))
-            && server.is_some_and(|server| !record.disk_lost(server, 0, Micros::MAX))
+            && server.is_some_and(must_know)
         {
             findings.add(Promise::SentOnce, format!("{} was sent twice", event.content()));
         }

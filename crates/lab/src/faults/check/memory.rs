@@ -7,7 +7,7 @@ use roomstate_event::EventId;
 use super::oracle::Events;
 use super::{Findings, Oracle, seconds};
 use crate::faults::promise::Promise;
-use crate::faults::record::{Asked, Call, Got, Micros, Place, Record};
+use crate::faults::record::{Asked, Call, DiskLoss, Got, Micros, Place, Record};
 
 /// When a server showed that it had something.
 #[derive(Default)]
@@ -66,7 +66,8 @@ pub fn nothing_is_forgotten(
     }
 }
 
-/// After the loss of its disk, a server denies no event that all the other residents had before.
+/// After the loss of its disk, a server denies no event that all the other residents had before, or
+/// that any replica had which has kept its own disk.
 pub fn catches_up_first(
     record: &Record,
     calls: &[&Call],
@@ -74,10 +75,11 @@ pub fn catches_up_first(
     findings: &mut Findings,
 ) {
     for loss in &record.disk_losses {
-        let Some(common) = common_past(record, calls, oracle, loss.server, loss.time.start) else {
-            continue;
-        };
-        let is_common = |event: &EventId| oracle.position(event).is_some_and(|it| common[it]);
+        let common = common_past(record, calls, oracle, loss.server, loss.time.start);
+        let pasts = common.into_iter().chain(pasts_of_replicas(record, calls, oracle, loss));
+        let either = |a: Events, b: Events| a.into_iter().zip(b).map(|(a, b)| a || b).collect();
+        let Some(owed) = pasts.reduce(either) else { continue };
+        let is_owed = |event: &EventId| oracle.position(event).is_some_and(|it| owed[it]);
         let later =
             calls.iter().filter(|it| it.server == loss.server && it.time.start > loss.time.start);
         for call in later {
@@ -85,12 +87,12 @@ pub fn catches_up_first(
                 (Asked::Current, Got::Unknown) => "the room is unknown".to_owned(),
                 (Asked::Current, Got::State(_)) if oracle.knows_all(heads(call)) => {
                     let past = oracle.past(heads(call));
-                    match common.iter().zip(past).filter(|(had, has)| **had && !has).count() {
+                    match owed.iter().zip(past).filter(|(had, has)| **had && !has).count() {
                         0 => break,
                         count => format!("the current state leaves out {count} events"),
                     }
                 }
-                (Asked::StateAt(event), Got::Unknown) if is_common(event) => {
+                (Asked::StateAt(event), Got::Unknown) if is_owed(event) => {
                     format!("{event} is unknown")
                 }
                 _ => continue,
@@ -100,6 +102,20 @@ pub fn catches_up_first(
             break;
         }
     }
+}
+
+/// What each replica had in its current state before another's loss, unless it lost its disk later.
+fn pasts_of_replicas(
+    record: &Record,
+    calls: &[&Call],
+    oracle: &Oracle,
+    loss: &DiskLoss,
+) -> Vec<Events> {
+    let others = (0..record.replicas).filter(|it| *it != loss.server);
+    let others = others.filter(|_| loss.server < record.replicas);
+    let states = others.filter_map(|server| last_current_state(calls, server, loss.time.start));
+    let kept = states.filter(|it| !record.disk_lost(it.server, it.time.start, Micros::MAX));
+    kept.map(|it| oracle.past(heads(it))).filter(|past| past.contains(&true)).collect()
 }
 
 /// What every resident but one had in its current state before some time.

@@ -88,11 +88,7 @@ impl Story {
     }
 
     fn lose_disk(&mut self) {
-        self.record.disk_losses.push(DiskLoss {
-            server: 0,
-            is_total: false,
-            time: self.now()..self.now(),
-        });
+        self.record.disk_losses.push(DiskLoss { server: 0, time: self.now()..self.now() });
     }
 
     fn waits(&mut self, server: usize, event: usize, missing: &[usize]) {
@@ -225,7 +221,7 @@ fn an_acknowledgement_is_held_to_its_copies() {
             it.record.calls.retain(|call| call.server == 0);
             for &server in lost_disks {
                 let time = it.record.calls[0].time.end + 50..it.record.calls[0].time.end + 50;
-                it.record.disk_losses.push(DiskLoss { server, is_total: true, time });
+                it.record.disk_losses.push(DiskLoss { server, time });
             }
             let asked = Asked::StateAt(it.events[3].id());
             it.record.calls.push(Call {
@@ -246,6 +242,16 @@ fn guesses_are_noticed() {
     expect(&[Promise::NoGuess], |it| it.record.calls[0].time = 500..505);
     expect(&[Promise::NoGuess], |it| it.waits(1, 2, &[]));
     expect(&[Promise::NoGuess], |it| it.waits(1, 2, &[9]));
+}
+
+#[test]
+fn lacking_what_only_one_replica_had_is_noticed() {
+    expect(&[Promise::CatchesUpFirst], |it| {
+        it.record.calls.retain(|call| call.server != 2);
+        it.call(1, Asked::Current, Got::Busy { retry_hint: true });
+        it.lose_disk();
+        it.fall_behind();
+    });
 }
 
 #[test]

@@ -149,8 +149,7 @@ impl Strikes<'_> {
         let (now, is_damaged) = (clients.now(), fault == Fault::FlippedBits);
         turn.disk_is_bad |= is_damaged;
         let time = now..if is_damaged { Micros::MAX } else { now };
-        let is_total = !is_damaged && fault != Fault::OldDisk;
-        clients.record().disk_losses.push(DiskLoss { server, is_total, time });
+        clients.record().disk_losses.push(DiskLoss { server, time });
         if random.random_bool(0.3) {
             self.interrupt_recovery(server, random).await?;
         }
