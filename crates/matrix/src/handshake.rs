@@ -119,6 +119,11 @@ impl Handshake<'_> {
         let Self { matrix, resident, room_id, user, change } = *self;
         let (subject, query) = ((change.as_str(), room_id, user), TemplateQuery::default());
         let response = ask_for_template(&matrix.client, resident, subject, &query).await?;
+        let held = matrix.rooms.get(room_id).map(|room| room.version());
+        let known = held.or_else(|| Some(matrix.members.taking_part(room_id)?.create().version()));
+        if known.is_some_and(|version| version != response.room_version) {
+            return Err(ClientError::BadResponse("its template is of another room version".into()));
+        }
         let content = json::canonical(content.as_bytes());
         let content = content.map_err(|error| ClientError::BadRequest(error.to_string()))?;
         let content = json::with_member(&content, "membership", &json::quoted(change.as_str()));
@@ -136,7 +141,9 @@ impl Handshake<'_> {
             (Some(member), _) if change == Change::Join => member.until_in_force(event).await?,
             // The resident passes the event on to every server but ours.
             (None, Some(room)) if change == Change::Join || is_in(matrix, room_id).await? => {
-                matrix.intake.submit(Source::Operator, Priority::Live, vec![event.clone()]).await?;
+                let saving =
+                    matrix.intake.submit(Source::Operator, Priority::Live, vec![event.clone()]);
+                saving.await?.into_iter().try_for_each(|outcome| outcome.map(drop))?;
                 if change == Change::Join && by_roomstate {
                     matrix.sync.room(&room).add_contact(resident, None).await?;
                 } else if change == Change::Join {

@@ -10,12 +10,14 @@ use axum::{Json, Router};
 use roomstate_event::json::{self, Raw};
 use roomstate_event::{Keys, MAX_EVENT_BYTES, Pdu, RoomVersion, SigningKey, Template, base64};
 use roomstate_federation::{KeyDocument, Signed, escape, now_ms};
+use roomstate_protocol::join::Welcome;
 use roomstate_store::Store;
 use serde_json::{Value, json};
 
 use crate::abusing::export;
-use crate::harness::{BINARY, Node, lines, room_path};
+use crate::harness::{BINARY, Node, eventually, lines, room_path};
 use crate::joining::last_status;
+use crate::rogue::{Cast, room_of};
 use crate::scene::Scene;
 use crate::strangers::Stranger;
 use crate::support::{self, SERVERS, Story};
@@ -129,6 +131,7 @@ fn no_content_stops_a_timeline_or_a_command() {
         }
         let path =
             format!("/_matrix/federation/v1/backfill/{}?v={}&limit=1", escape(&room_id), join.id());
+        assert_eq!(node.get(&room_path(&room_id, "entries?events=true")).status, 200);
         let page = stranger.bytes(stranger.client.get(&node.name, path)).unwrap();
         assert!(text(page).contains(&content));
         let transaction = raw(&format!(r#"{{"pdus":[{}]}}"#, join.to_json()));
@@ -278,6 +281,36 @@ fn a_template_cannot_pad_the_event_that_is_signed() {
     }
 }
 
+#[test]
+fn a_leave_on_a_template_of_another_version_is_not_acknowledged() {
+    let (node, offered) = (Node::new().started(), Arc::<Mutex<_>>::default());
+    let (contact, _) = contact("10", offered.clone());
+    let room_id = node.create_room(json!({"creator": node.user("ada")}));
+    let template = membership_template(&export(&node, &room_id)[0], json!({"membership": "leave"}));
+    *offered.lock().unwrap() = (template, Vec::new());
+    let leave = json!({"user_id": node.user("ada"), "membership": "leave", "via": [contact.name]});
+    assert_eq!(node.in_room(&room_id, "membership", leave).status, 502);
+}
+
+/// Whoever learnt that key later, as a replica may, would refuse the room.
+#[test]
+fn a_contact_cannot_leave_a_bad_signature_on_the_create_event() {
+    let cast = Cast::new(room_of(5), 1, &[None]);
+    cast.rogues[0].on("join", |exchange| {
+        exchange.changed(async |bytes| {
+            let mut welcome = Welcome::from_bytes(bytes).unwrap();
+            let create = Pdu::parse(welcome.create.as_bytes(), RoomVersion::V12).unwrap();
+            let origin = create.origin().to_owned();
+            welcome.create = create.with_signature(&origin, "ed25519:later", [0; 64]).to_json();
+            *bytes = welcome.to_bytes();
+        })
+    });
+    let newcomer = cast.newcomer(&[&cast.honest[0].name], 1);
+    let status = cast.join(&newcomer, &[&cast.rogues[0].name], "resident");
+    let create = export(&newcomer, status["room_id"].as_str().unwrap()).remove(0);
+    assert_eq!(create.signatures().len(), 1);
+}
+
 /// Writes a room into a data folder without any of the door's checks, as earlier releases could.
 fn plant(node: &Node, events: &[Pdu]) {
     let store = Store::open(&node.path("data"), Some(&node.name), |it| panic!("{it}")).unwrap();
@@ -425,6 +458,7 @@ impl Notarised {
     fn post(&self, document: &str, event: &Pdu) {
         assert_eq!(self.node.post(&room_path(&self.room_id, "keys"), document).json["new"], 1);
         self.node.save(std::slice::from_ref(event));
+        assert_eq!(self.node.state_at(event).json["status"], "accepted");
     }
 
     fn join_of(&self, key: &SigningKey) -> Pdu {
@@ -439,7 +473,13 @@ impl Notarised {
         template.build(RoomVersion::V12).unwrap().sign(key)
     }
 
-    fn assert_newcomer_becomes_resident(&self) {
+    fn assert_newcomer_gets_all(&self) {
+        // A join may otherwise begin below the newest events, and fetch them a few at a time.
+        let (asker, head) =
+            (Stranger::serving(Router::new()), export(&self.node, &self.room_id).pop().unwrap());
+        let template =
+            || asker.make_join(&self.node, &self.room_id, &format!("@cy:{}", asker.name));
+        eventually(|| template().is_ok_and(|join| join.prev_events() == [head.id()]));
         let newcomer = Node::new().started();
         let join =
             json!({"user": newcomer.user("bo"), "via": [self.node.name], "until": "resident"});
@@ -447,6 +487,10 @@ impl Notarised {
             last_status(&newcomer.in_room(&self.room_id, "join", join))["stage"],
             "resident"
         );
+        eventually(|| newcomer.state_at(&head).status == 200);
+        // Pulls that are repeated can get through by luck.
+        let log = std::fs::read_to_string(newcomer.path("log")).unwrap();
+        assert!(!log.contains("usable copy"));
     }
 }
 
@@ -472,21 +516,35 @@ fn a_key_document_that_one_resident_takes_is_taken_by_the_next() {
     let (room, key) = (Notarised::new(), SigningKey::from_seed("127.0.0.1:2", "a", [2; 32]));
     let unsigned = format!(r#","unsigned":{{"a":1,{}"#, &RESERVED[1..]);
     room.post(&document(&room.notary, &key, 0, &unsigned), &room.join_of(&key));
-    room.assert_newcomer_becomes_resident();
+    room.assert_newcomer_gets_all();
 }
 
 #[test]
 fn a_newcomer_gets_past_events_that_need_more_documents_than_a_room_holds_spare() {
     let room = Notarised::new();
+    for server in (2..12).map(|port| format!("127.0.0.1:{port}")) {
+        let key = |number: usize| SigningKey::from_seed(&server, &format!("{number:02}"), [2; 32]);
+        let join = room.join_of(&key(0));
+        let mut last = join.clone();
+        for number in 0..31 {
+            room.post(&document(&room.notary, &key(number), 220, ""), &last);
+            last = message(&join, &last).build(RoomVersion::V12).unwrap().sign(&key(number + 1));
+        }
+    }
+    room.assert_newcomer_gets_all();
+}
+
+#[test]
+fn documents_that_events_need_do_not_push_a_server_s_next_one_out() {
+    let room = Notarised::new();
     let key =
         |number: usize| SigningKey::from_seed("127.0.0.1:2", &format!("{number:03}"), [2; 32]);
     let join = room.join_of(&key(0));
     let mut last = join.clone();
-    for number in 0..500 {
+    for number in 0..160 {
         room.post(&document(&room.notary, &key(number), 220, ""), &last);
         last = message(&join, &last).build(RoomVersion::V12).unwrap().sign(&key(number + 1));
     }
-    room.assert_newcomer_becomes_resident();
 }
 
 #[test]

@@ -212,7 +212,10 @@ impl Source {
     /// The name under which a document is saved. A newer document with the same keys, from the
     /// same kind of source, has the same name and so replaces the older.
     pub fn name_for(self, document: &KeyDocument) -> String {
-        let keys = Vec::from_iter(document.keys().iter().map(|it| format!("{}={}", it.id, it.key)));
+        // An ID may hold any character, and must not pass for a list of keys.
+        let id = |id: &str| id.replace('%', "%25").replace('=', "%3D");
+        let keys = document.keys().iter().map(|it| format!("{}={}", id(&it.id), it.key));
+        let keys = Vec::from_iter(keys);
         format!("{} {} {}", document.server(), keys.join(","), self.suffix())
     }
 
@@ -248,6 +251,21 @@ mod tests {
     use roomstate_protocol::keys::RetiredKey;
 
     use super::*;
+
+    #[test]
+    fn documents_with_other_keys_have_other_names() {
+        let own = SigningKey::from_seed("a.example", "a", [1; 32]);
+        let key = own.verifying_key();
+        let name = |ids: &[&str]| {
+            let retired = |id: &&str| RetiredKey { id: id.to_string(), key, expired_ms: 1 };
+            let retired = Vec::from_iter(ids.iter().map(retired));
+            Source::Direct.name_for(&KeyDocument::publishing(&own, &retired, 1).unwrap())
+        };
+        assert_ne!(
+            name(&["ed25519:b", "ed25519:c"]),
+            name(&[&format!("ed25519:b={key},ed25519:c")])
+        );
+    }
 
     #[test]
     fn documents_with_many_keys_take_little_memory_and_leave_room_for_others() {

@@ -145,9 +145,9 @@ async fn signed_create(parts: &Parts, join: &Join, verified: &VerifiedJoin) -> P
     let (mut copy, mut residents) = (verified.create.clone(), verified.residents.iter().cycle());
     loop {
         let resident = residents.next().map(|name| name.as_str());
-        let is_signed = parts.keys.room(&copy).verify_seeking(&copy, resident).await.is_ok();
-        if is_signed && !copy.is_too_redacted() {
-            return copy;
+        let signed = parts.keys.room(&copy).verify_seeking(&copy, resident).await;
+        if let Some(signed) = signed.ok().filter(|it| !it.is_too_redacted()) {
+            return signed.into_pdu();
         }
         tracing::warn!(room = copy.room_id(), "the create event's signature cannot be checked yet");
         join.update(|saved| {

@@ -139,6 +139,17 @@ impl RoomKeys {
         run: impl Fn(Checks) -> F,
     ) -> Vec<Verified> {
         let events: Arc<[Pdu]> = events.into();
+        let is_crowded = || self.notarised().is_some_and(|room| room.read().is_crowded());
+        // In a crowded room, each document that is sought pushes another out.
+        if is_crowded() {
+            let (room, all) = (self.clone(), events.clone());
+            let outcomes = run(Box::new(move || room.verify_all(&all))).await;
+            let outcomes =
+                self.verify_page_by_page(events.clone(), outcomes, deliverer, &run).await;
+            if outcomes.iter().all(Result::is_ok) {
+                return outcomes.into_iter().flatten().collect();
+            }
+        }
         let (create, others): (Vec<_>, Vec<_>) =
             events.iter().partition(|it| self.needs_own_sources(it));
         let own = self.store.own_sources();
@@ -155,7 +166,7 @@ impl RoomKeys {
             let (room, all) = (self.clone(), events.clone());
             outcomes = run(Box::new(move || room.verify_again(&all, outcomes, &tried))).await;
         }
-        if self.notarised().is_some_and(|room| room.read().is_crowded()) {
+        if is_crowded() {
             outcomes = self.verify_page_by_page(events, outcomes, deliverer, run).await;
         }
         outcomes.into_iter().flatten().collect()

@@ -55,7 +55,7 @@ pub struct NotarisedKeys {
     event_keys: Arc<Keys>,
     kept: BTreeMap<ServerName, Vec<KeyDocument>>,
     spare: BTreeMap<ServerName, VecDeque<KeyDocument>>,
-    /// The server and size of each document that was added to `spare`, oldest first.
+    /// The server and size of each document in `spare`, oldest first.
     arrivals: VecDeque<(ServerName, usize)>,
     spare_bytes: usize,
     has_dropped_spare: bool,
@@ -164,12 +164,7 @@ impl NotarisedKeys {
     pub fn keep(&mut self, document: &KeyDocument) -> bool {
         let (server, is_same) =
             (document.server(), |it: &KeyDocument| it.json() == document.json());
-        if let Some(spare) = self.spare.get_mut(server) {
-            spare.retain(|it| !is_same(it));
-            if spare.is_empty() {
-                self.spare.remove(server);
-            }
-        }
+        self.take_spare(server, is_same);
         let kept = self.kept.entry(server.into()).or_default();
         if kept.iter().any(is_same) {
             return false;
@@ -236,6 +231,19 @@ impl NotarisedKeys {
     /// Whether a document's keys count in the room.
     pub fn is_signed_by_a_notary(&self, document: &KeyDocument) -> bool {
         self.notaries.servers().any(|notary| document.is_signed_by(notary, &self.notaries))
+    }
+
+    /// Takes a document out of the spare ones, and gives its room back.
+    fn take_spare(&mut self, server: &str, is_it: impl Fn(&KeyDocument) -> bool) {
+        let Some(spare) = self.spare.get_mut(server) else { return };
+        let Some(newer) = spare.iter().rev().position(is_it) else { return };
+        spare.remove(spare.len() - 1 - newer);
+        if spare.is_empty() {
+            self.spare.remove(server);
+        }
+        let arrivals = self.arrivals.iter().enumerate().rev();
+        let place = arrivals.filter(|(_, (name, _))| *name == *server).nth(newer).map(|it| it.0);
+        self.spare_bytes -= place.and_then(|it| self.arrivals.remove(it)).map_or(0, |it| it.1);
     }
 
     fn drop_oldest_spare(&mut self) {
