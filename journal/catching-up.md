@@ -21,3 +21,9 @@ Lists must be equal, because a server waits only for those on its own list, and 
   in the second, and then any server could stop our restarts by joining and vanishing.
 - **A snapshot is resumed with its memory.** Nothing starts, so nothing asks.
 - **More disks are lost at once than `copies`**, or the operator gives up the only copy.
+- **A key that nobody trusted has.** In a room without notaries, B gets an event of X from its neighbour A, and X gives B no key for it, or another one.
+  Either X showed A another key, or A forged the event. B has the same bytes from both in the two cases, and can ask only X and those whom it trusts.
+  If B takes the event, any neighbour can forge any server's events. If it does not, X can split the room. So B asks its notaries, replicas and witnesses,
+  and otherwise waits, says so, and names the command that approves the key.
+- **A removal that only the removed server's own events undo.** Its concurrent event has the same bytes as one that it backdates after the ban.
+- **Whoever has our present key** can make an event that we take for one that we have lost. With a new key, our old events prove no loss.

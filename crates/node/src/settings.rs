@@ -132,6 +132,8 @@ pub struct Limits {
     pub stranger_waiting_mib: usize,
     /// Waiting events from all such servers together.
     pub all_strangers_waiting_mib: usize,
+    /// The ancestors that servers outside a room have brought, and that are yet to be tried.
+    pub stranger_history_mib: usize,
     /// Key documents of servers that have no event here.
     pub stranger_keys_mib: usize,
     /// Events from the operator and `replicas` that wait for a key or for their create event.
@@ -403,6 +405,7 @@ impl Default for Limits {
             sender_kib_per_s: 512,
             stranger_waiting_mib: 4,
             all_strangers_waiting_mib: 64,
+            stranger_history_mib: 2048,
             stranger_keys_mib: 32,
             parked_mib: 256,
             history_check_mib: 1024,

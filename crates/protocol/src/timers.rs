@@ -223,6 +223,9 @@ timers! {
     /// A restarted server without replicas waits this long for a room's other servers, before it
     /// serves there. Any of them may have vanished, so it cannot wait for ever.
     consult_residents: Duration = secs(10),
+    /// A posted event's wait, or another server's refusal, puts a room's present in doubt after this
+    /// long. Events are often posted a little out of order, and a join takes a moment to spread.
+    doubt: Duration = secs(5),
     /// A full list of the residents that have answered takes a new one at most this often.
     known_residents: Duration = secs(600),
 

@@ -11,6 +11,7 @@ use roomstate_api::overview::{
 use roomstate_event::RoomId;
 use roomstate_node::join::JoinStatus;
 use roomstate_node::member::Member;
+use roomstate_node::rooms::Completeness;
 use roomstate_node::{LiveRoom, Priority, RoomHandle, Summary};
 use tokio::time::timeout;
 
@@ -107,7 +108,8 @@ async fn room_overview(server: &Arc<Server>, room: &RoomHandle) -> RoomOverview 
         let mut restrictions = room.present().restrictions()?;
         restrictions.truncate(MOST_NAMED);
         let state = room.present().state()?;
-        Ok(RoomDetail {
+        let is_complete = Completeness::of(room)?.is_complete;
+        let detail = RoomDetail {
             name: roomstate_explain::room_name(&mut **room, state)?,
             head_count,
             heads,
@@ -121,18 +123,20 @@ async fn room_overview(server: &Arc<Server>, room: &RoomHandle) -> RoomOverview 
             restrictions,
             removed_by: room.present().own_removal()?,
             state_resets: room.present().state_resets()?,
-        })
+        };
+        Ok((detail, is_complete))
     };
-    let detail = timeout(PATIENCE, room.run(Priority::Live, look)).await;
+    let looked = timeout(PATIENCE, room.run(Priority::Live, look)).await;
+    let (detail, is_complete) = looked.ok().and_then(Result::ok).unzip();
     let Summary { standing, resolved, waiting, .. } = room.summary();
     RoomOverview {
         room_id: room.room_id().into(),
         room_version: room.version(),
         standing,
-        caught_up: standing.is_caught_up(),
+        caught_up: is_complete.unwrap_or(standing.is_caught_up()),
         refused_by: server.sync.room(room).refusing(),
         resolved,
         waiting,
-        detail: detail.ok().and_then(Result::ok),
+        detail,
     }
 }

@@ -139,6 +139,26 @@ impl Losses {
         self.change(|records| record_in(records, room_id, cause, detail))
     }
 
+    /// Logs and lists a loss that came to light only when it was made good, unless one is listed
+    /// that covers it.
+    pub fn record_recovered(
+        &self,
+        room_id: &RoomId,
+        cause: Cause,
+        detail: String,
+    ) -> io::Result<()> {
+        self.change(|records| {
+            let covers = |it: &Loss| it.room_id.as_ref().is_none_or(|id| id == room_id);
+            if read::<Vec<Loss>>(records, LIST)?.iter().any(covers) {
+                return Ok(());
+            }
+            record_in(records, Some(room_id), cause, detail)?;
+            let mut list: Vec<Loss> = read(records, LIST)?;
+            list.last_mut().into_iter().for_each(|it| it.recovered = true);
+            write(records, LIST, &list)
+        })
+    }
+
     /// Notes that the server has caught up after a loss. It stays listed.
     pub fn mark_recovered(&self, serial: u64) -> io::Result<()> {
         self.edit(|list| {

@@ -15,7 +15,7 @@ use crate::replicating::{create, has, join, restart, say};
 use crate::rogue::{Cast, room_of};
 use crate::settling::not_now;
 
-fn network() -> Network {
+pub fn network() -> Network {
     Network::new(|_, _| Duration::ZERO).unwrap()
 }
 
@@ -31,14 +31,14 @@ fn wipe(node: &mut Node) {
 }
 
 /// Copies a server's data folder, and starts the server again.
-fn take_snapshot(node: &mut Node) {
+pub fn take_snapshot(node: &mut Node) {
     node.kill();
     copy_folder(&node.path("data"), &node.path("snapshot")).unwrap();
     node.start();
     node.wait_until_ready();
 }
 
-fn put_back(node: &mut Node) {
+pub fn put_back(node: &mut Node) {
     wipe(node);
     copy_folder(&node.path("snapshot"), &node.path("data")).unwrap();
 }
@@ -50,20 +50,20 @@ fn lose_the_room_s_file(node: &mut Node) {
     fs::remove_file(file).unwrap();
 }
 
-fn accept_loss(node: &Node) -> Value {
+pub fn accept_loss(node: &Node) -> Value {
     node.post("/_roomstate/v1/losses/accept", "").json
 }
 
-fn losses(node: &Node) -> Value {
+pub fn losses(node: &Node) -> Value {
     node.get("/_roomstate/v1/status").json["losses"].take()
 }
 
-fn present(node: &Node, room_id: &str) -> Reply {
+pub fn present(node: &Node, room_id: &str) -> Reply {
     node.get(&room_path(room_id, "state?inline=false"))
 }
 
 /// Repeats a check for longer than any timer that might end a wait.
-fn throughout_the_wait(mut check: impl FnMut()) {
+pub fn throughout_the_wait(mut check: impl FnMut()) {
     let began = Instant::now();
     eventually(|| {
         check();

@@ -11,6 +11,7 @@ mod banning;
 mod blanking;
 mod browsing;
 mod catching_up;
+mod converging;
 mod damage;
 mod deceiving;
 mod deleting;

@@ -81,6 +81,7 @@ fn requests(subject: &Subject, key: &SigningKey) -> Vec<(String, Method, Audienc
         ("packed", PostBytes(ids), Readers),
         ("redactions", Post(json!([message])), Others),
         ("offer", PostBytes(Vec::new()), Others),
+        ("overlooked", PostBytes(Vec::new()), Others),
         ("gossip", get(""), Room),
         ("feed", Post(feed), Room),
         ("page", Post(json!({"from": [last], "held": [], "heads": [last], "limit": 9})), Room),

@@ -13,7 +13,7 @@ use serde_json::json;
 use tokio::runtime::Runtime;
 use tokio::sync::watch;
 
-use crate::federating::{assert_converge, metric};
+use crate::federating::assert_converge;
 use crate::harness::{Node, eventually, room_path};
 use crate::rebuilding::mirrors_with_nine_events;
 use crate::rogue::{Cast, Rogue, room_of};
@@ -165,13 +165,12 @@ fn no_job_sees_a_room_whose_storage_has_just_failed() {
     assert!(!next.unwrap());
 }
 
-/// This is outside promise 7: see `docs/promises.md`.
 #[test]
-fn what_a_mirror_has_lost_stays_with_a_member_until_that_lists_the_mirror() {
+fn a_mirror_gets_what_it_has_lost_back_from_a_server_that_joined_through_it() {
     let mut room = room_of(20);
     let event = room.events.pop().unwrap();
     let mut cast = Cast::new(room, 2, &[]);
-    let (mut member, backup) = (cast.newcomer(&[], 0), Node::new());
+    let (member, backup) = (cast.newcomer(&[], 0), Node::new());
     cast.join(&member, &[&cast.honest[0].name], "resident");
     let current = cast.path("state");
     let [mirror, peer] = &mut cast.honest[..] else { panic!() };
@@ -191,14 +190,6 @@ fn what_a_mirror_has_lost_stays_with_a_member_until_that_lists_the_mirror() {
     mirror.start();
     peer.start();
 
-    let refusal = r#"requests_total{route="/_roomstate/v1/rooms/{room_id}/heads",status="403"}"#;
-    let refused = metric(&member, refusal);
-    eventually(|| mirror.get(&current).status == 200 && metric(&member, refusal) > refused + 1);
-    mirror.state_at(&event).assert_error(404, "M_NOT_FOUND");
-    assert_ne!(mirror.get(&current).ids("heads"), member.get(&current).ids("heads"));
-
-    member.kill();
-    let _member = member.with("--replica", &mirror.name).started();
     eventually(|| [&mirror, &peer].iter().all(|node| node.state_at(&event).status == 200));
 }
 

@@ -145,7 +145,8 @@ fn a_server_that_was_banned_while_away_learns_of_it_and_of_nothing_later() {
 
     banned.start();
     eventually(|| overview(&banned)["detail"]["removed_by"] == json!([ban.json["event_id"]]));
-    eventually(|| overview(&banned)["caught_up"] == true);
+    eventually(|| overview(&banned)["standing"] == "current");
+    assert_eq!(overview(&banned)["caught_up"], false, "it hears nothing more of the room");
     assert_eq!(banned.get("/ready").status, 200);
     assert!(has(&banned, &room_id, &before) && !has(&banned, &room_id, &after));
 }

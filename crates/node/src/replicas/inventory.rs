@@ -245,6 +245,9 @@ async fn hold_rooms_of(
         if seen == UNSEEN && version.is_none() {
             super::records::take_all(replicas, replica).await?;
         }
+        if seen != UNSEEN && version.is_none() {
+            super::records::take_missing_keys(replicas, replica).await?;
+        }
         page.version = *version.get_or_insert(page.version);
         is_whole &= hold_listed(replicas, replica, &page, standing).await;
         if let Some(next) = page.next.take() {

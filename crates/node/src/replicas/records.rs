@@ -136,6 +136,19 @@ pub(super) async fn take_keys_of_signers(
     or_nothing_if_older(take_keys(replicas, replica, &KeyQuery::Of(signers)).await.map(drop))
 }
 
+/// Takes a replica's documents for the keys that this server has sought in vain.
+pub(super) async fn take_missing_keys(
+    replicas: &Replicas,
+    replica: &ServerName,
+) -> Result<(), ClientError> {
+    let missing = replicas.0.context.keys.missing(None);
+    let servers = Vec::from_iter(missing.into_iter().map(|(server, _)| server));
+    if !servers.is_empty() {
+        take_keys(replicas, replica, &KeyQuery::Of(servers)).await?;
+    }
+    Ok(())
+}
+
 /// Returns the last server of which there was a document.
 async fn take_keys(
     replicas: &Replicas,

@@ -7,7 +7,7 @@ use roomstate_protocol::witness::{Dag, RecentParents, present};
 use roomstate_room::{Position, Room};
 use roomstate_store::Database;
 
-use super::{LiveRoom, Present};
+use super::{Completeness, LiveRoom};
 use crate::JobError;
 
 struct Positions<'a>(&'a Room<Database>);
@@ -33,7 +33,7 @@ pub(super) fn note_arrivals(room: &mut LiveRoom) {
 pub(crate) fn freshness_of(room: &mut LiveRoom, heads: &[Position]) -> Result<Freshness, JobError> {
     note_arrivals(room);
     let own = OwnView::of(room)?;
-    if has_lost_its_place(room)? {
+    if !Completeness::of(room)?.is_complete {
         return Ok(Freshness::UNKNOWN);
     }
     let (own, present_ms) =
@@ -63,17 +63,4 @@ impl OwnView {
         restrictions.extend(new.filter(|&it| room.is_restriction_in(state, it)));
         Ok(Self { parents: room.positions(&parents), restrictions })
     }
-}
-
-/// Whether this server and all its replicas have been removed from the room, and so hear nothing
-/// more of it.
-pub(crate) fn has_lost_its_place(room: &mut LiveRoom) -> Result<bool, JobError> {
-    let context = room.context.clone();
-    let names = || context.settings.replicas.iter().chain([&context.settings.name]);
-    let is_in = |present: &mut Present, name| {
-        present.check_acl(name).is_ok() && present.is_in_room(name).unwrap_or(false)
-    };
-    Ok(names().any(|name| room.has_heard_of(name))
-        && !names().any(|name| is_in(&mut room.present(), name))
-        && names().any(|name| room.present().has_had_user(name)))
 }

@@ -5,6 +5,7 @@
 //! are some. An idle room costs no thread, and a busy one holds up nobody else.
 
 mod commits;
+mod completeness;
 mod context;
 mod freshness;
 mod handle;
@@ -33,8 +34,10 @@ use roomstate_room::{Answer, MemoryLog, Room};
 use tokio::sync::mpsc;
 
 pub use self::commits::{Commit, Commits};
+pub use self::completeness::Completeness;
+pub(crate) use self::completeness::{has_finding, has_lost_its_place, note_finding};
 pub use self::context::Context;
-pub(crate) use self::freshness::{freshness_of, has_lost_its_place};
+pub(crate) use self::freshness::freshness_of;
 pub use self::handle::RoomHandle;
 pub(crate) use self::known_residents::KnownResidents;
 pub use self::live::LiveRoom;
@@ -44,6 +47,7 @@ pub use self::live::door::{
 pub(crate) use self::live::door::{
     Preparation, add_sponsor, close_way_in, entrant, is_in_room, join_contacts, ways_in,
 };
+pub(crate) use self::live::doubts::{Finding, MAX_NAMED};
 pub use self::membership::{membership_in, membership_of};
 pub use self::preload::{preload, preload_residents};
 pub use self::present::{Access, Draft, Joiner, Present, StateReset, UndoneEntry};

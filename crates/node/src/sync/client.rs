@@ -104,11 +104,14 @@ impl Remote<'_> {
     }
 
     /// Hands it events that it cannot pull from us, ancestors first.
-    pub async fn offer(&self, events: &[Pdu]) -> Result<(), ClientError> {
+    pub async fn offer(&self, endpoint: &str, events: &[Pdu]) -> Result<(), ClientError> {
+        if events.is_empty() {
+            return Ok(());
+        }
         let mut packer = Packer::default();
         events.iter().for_each(|event| packer.push(event));
         let request =
-            self.syncing.client.post(self.name, self.path("offer")).bytes(packer.finish());
+            self.syncing.client.post(self.name, self.path(endpoint)).bytes(packer.finish());
         request.timeout(TIMERS.sync_request).send().await.map(drop)
     }
 

@@ -4,25 +4,30 @@
 //! ancestors. But only resolving those shows whether the join is accepted, and what a room has
 //! resolved stays in it. So the ancestors are fetched into a scratch file, and resolved in a copy of the
 //! history. The room gets them only if that [`Trial`] accepts the join.
+//!
+//! A stranger may also bring what we have *overlooked*, in the same way: an event of our own that we
+//! have lost, or one of a server in the room, which that server could have brought itself. Such
+//! events can show that the stranger is in the room after all. Its own can never show that.
 
 use std::collections::{BTreeSet, HashMap};
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Weak};
 
-use roomstate_event::{EventId, Pdu, RoomId, RoomVersion, ServerName};
+use parking_lot::Mutex;
+use roomstate_event::{EventId, Keys, Pdu, RoomId, RoomVersion, ServerName, SigningKey, json};
 use roomstate_federation::now;
-use roomstate_protocol::Time;
 use roomstate_protocol::admission::{Sender, Source};
 use roomstate_protocol::budget::Cost;
 use roomstate_protocol::sync::chunk::{self, Packer};
 use roomstate_room::{Log, Trial};
-use roomstate_store::FileLog;
+use roomstate_store::{Cause, FileLog};
 use tokio::time::sleep;
 
 use super::{Syncing, TIMERS};
 use crate::intake::{self, SCREENING_TIME, weight_of};
 use crate::keys::Verified;
 use crate::pace::Pace;
-use crate::rooms::{close_way_in, entrant, ways_in};
+use crate::rooms::{close_way_in, entrant, is_in_room, ways_in};
 use crate::{Delivery, JobError, LiveRoom, Priority, RoomHandle, errors};
 
 /// How many strangers one room fetches from at once. Each name and each address has one of these places.
@@ -31,17 +36,28 @@ const MAX_ENTRANTS: usize = 64;
 const ASKED: usize = 10;
 /// How many events go to the room at a time.
 const PAGE_EVENTS: usize = 100;
+/// What an event in a scratch file counts for beside its bytes, for its place in the index.
+const INDEX_BYTES: usize = 256;
 
 /// The strangers that a room is fetching from.
 #[derive(Default)]
-struct Entrants(Vec<Weak<Sender>>);
+struct Entrants {
+    all: Vec<Weak<Sender>>,
+    /// For those whose trials have run out of time, how often they have.
+    timeouts: HashMap<ServerName, u32>,
+}
 
-/// One stranger's attempt to get in. All of its work is at that stranger's expense.
+/// The size of each attempt's scratch file, in all rooms.
+#[derive(Default)]
+pub(super) struct ScratchSizes(Mutex<Vec<Weak<AtomicUsize>>>);
+
+/// One stranger's attempt to get in. All of its work is at that stranger's expense. It goes on for as
+/// long as new ancestors come.
 struct Attempt {
     syncing: Syncing,
     room: RoomHandle,
     entrant: Arc<Sender>,
-    deadline: Time,
+    scratch_bytes: Arc<AtomicUsize>,
 }
 
 /// Events that no room has taken, in a file that disappears with this value.
@@ -58,42 +74,126 @@ pub(super) async fn try_entrant(syncing: Syncing, room: RoomHandle, server: Serv
     else {
         return;
     };
-    let attempt = Attempt { syncing, room, entrant, deadline: now().time + TIMERS.gap_descent };
-    match attempt.run(ways_in).await {
-        Ok(()) => {
-            let sync = attempt.syncing.room(&attempt.room);
-            sync.heard_from(&server, true);
-            sync.tell_partners();
+    Attempt::new(syncing, room, entrant).run_and_tell(ways_in).await;
+}
+
+/// Begins to fetch the ancestors of those of a stranger's `events` that we have overlooked.
+pub(super) async fn try_overlooked(
+    syncing: Syncing,
+    room: RoomHandle,
+    sender: Sender,
+    events: Vec<Pdu>,
+) -> Result<(), JobError> {
+    let (own_key, entrant) = (syncing.client.signing_key().clone(), sender.clone());
+    let begin = move |room: &mut LiveRoom| {
+        room.require_serving()?;
+        let mut overlooked = Vec::new();
+        for event in events.into_iter().filter(|it| it.is_whole()) {
+            let may_take = match *event.origin() == *own_key.server() {
+                _ if room.position(&event.id()).is_some() || room.is_held_up(&event.id()) => false,
+                true => was_stored_here(&event, &own_key),
+                false => *entrant.name != *event.origin() && is_in_room(room, event.origin())?,
+            };
+            overlooked.extend(may_take.then_some(event));
         }
-        Err(error) => {
-            attempt.syncing.context().metrics.refused_entrants.inc();
-            let room = attempt.room.room_id().as_str();
-            tracing::info!(room, %server, %error, "cannot take the ancestors of a stranger's join");
+        let place = (!overlooked.is_empty()).then(|| take_place(room, entrant)).flatten();
+        Ok(place.map(|entrant| (entrant, overlooked)))
+    };
+    let Some((entrant, events)) = room.run_as(sender, Priority::Live, begin).await? else {
+        return Ok(());
+    };
+    let attempt = Attempt::new(syncing, room.clone(), entrant);
+    room.spawn(async move {
+        let events =
+            Vec::from_iter(attempt.verified(events).await.into_iter().map(Verified::into_pdu));
+        let has_own =
+            events.iter().any(|it| *it.origin() == *attempt.syncing.context().settings.name);
+        if !events.is_empty() && attempt.run_and_tell(events).await && has_own {
+            attempt.name_the_loss().await;
         }
-    }
+    });
+    Ok(())
+}
+
+/// Whether this server has made the event under its present key, and so has once stored it. It signs
+/// some memberships that it never stores: those on another server's template, and invites.
+fn was_stored_here(event: &Pdu, own_key: &SigningKey) -> bool {
+    let mut keys = Keys::default();
+    keys.insert(own_key.server(), own_key.key_id(), own_key.verifying_key());
+    let membership = json::get(event.content(), "membership");
+    let may_be_unstored = event.event_type() == "m.room.member"
+        && (event.state_key() == Some(event.sender()) || membership == Some(r#""invite""#));
+    !may_be_unstored && event.verify_signer(own_key.server(), &keys).is_ok()
 }
 
 type Begun = (Arc<Sender>, Vec<Pdu>);
 
 fn begin(room: &mut LiveRoom, server: &ServerName) -> Result<Option<Begun>, JobError> {
     let ways_in = ways_in(room, server)?;
-    let Some(entrant) = ways_in.iter().find_map(|it| entrant(room, server, &it.id())) else {
-        return Ok(None);
-    };
-    let (Entrants(others), _) = room.slot();
+    let entrant = ways_in.iter().find_map(|it| entrant(room, server, &it.id()));
+    Ok(entrant.and_then(|it| take_place(room, it)).map(|entrant| (entrant, ways_in)))
+}
+
+fn take_place(room: &mut LiveRoom, entrant: Sender) -> Option<Arc<Sender>> {
+    let (Entrants { all: others, .. }, _) = room.slot();
     others.retain(|it| it.strong_count() > 0);
     let is_same = |other: Arc<Sender>| {
         other.name == entrant.name || other.address.is_some() && other.address == entrant.address
     };
     if others.len() >= MAX_ENTRANTS || others.iter().filter_map(Weak::upgrade).any(is_same) {
-        return Ok(None);
+        return None;
     }
     let entrant = Arc::new(entrant);
     others.push(Arc::downgrade(&entrant));
-    Ok(Some((entrant, ways_in)))
+    Some(entrant)
+}
+
+impl ScratchSizes {
+    fn add(&self) -> Arc<AtomicUsize> {
+        let (mut all, size) = (self.0.lock(), Arc::default());
+        all.retain(|it| it.strong_count() > 0);
+        all.push(Arc::downgrade(&size));
+        size
+    }
+
+    /// Whether all files together are over the limit, and this one has more than its share.
+    fn is_too_large(&self, bytes: usize, limit: usize) -> bool {
+        let sizes = Vec::from_iter(self.0.lock().iter().filter_map(Weak::upgrade));
+        sizes.iter().map(|it| it.load(Ordering::Relaxed)).sum::<usize>() > limit
+            && bytes * sizes.len() > limit
+    }
 }
 
 impl Attempt {
+    fn new(syncing: Syncing, room: RoomHandle, entrant: Arc<Sender>) -> Self {
+        Self { scratch_bytes: syncing.scratch_sizes.add(), syncing, room, entrant }
+    }
+
+    /// Returns whether the room has taken any of the events.
+    async fn run_and_tell(&self, events: Vec<Pdu>) -> bool {
+        let (outcome, server) = (self.run(events).await, &self.entrant.name);
+        if let Err(error) = &outcome {
+            self.syncing.context().metrics.refused_entrants.inc();
+            let room = self.room.room_id().as_str();
+            tracing::info!(room, %server, %error, "cannot take the ancestors of a stranger's event");
+            return false;
+        }
+        let sync = self.syncing.room(&self.room);
+        sync.heard_from(server, true);
+        sync.tell_partners();
+        true
+    }
+
+    /// The loss has been made good as far as we can tell, so nothing waits for it.
+    async fn name_the_loss(&self) {
+        let (losses, room_id) =
+            (self.syncing.context().losses.clone(), self.room.room_id().clone());
+        let detail =
+            format!("{} has brought back an event that this server had made", self.entrant.name);
+        let record = move || losses.record_recovered(&room_id, Cause::OldDisk, detail);
+        let _ = errors::blocking_job(move || record().map_err(JobError::unavailable)).await;
+    }
+
     async fn run(&self, ways_in: Vec<Pdu>) -> Result<(), JobError> {
         let ids = Vec::from_iter(ways_in.iter().map(Pdu::id));
         let scratch = self.fetch_ancestors(ways_in).await?;
@@ -128,9 +228,11 @@ impl Attempt {
             let keep = move |room: &mut LiveRoom| {
                 let bytes = scratch.keep(room, events, &mut missing)?;
                 room.context.charge(&entrant, Cost { bytes, ..Cost::default() });
-                Ok((scratch, missing))
+                Ok((scratch, missing, bytes))
             };
-            (scratch, missing) = self.in_room(keep).await?;
+            let bytes;
+            (scratch, missing, bytes) = self.in_room(keep).await?;
+            self.note_growth(bytes + INDEX_BYTES * (scratch.places.len() - before))?;
             if missing.is_empty() {
                 return Ok(scratch);
             } else if scratch.places.len() == before {
@@ -148,6 +250,15 @@ impl Attempt {
         }
     }
 
+    fn note_growth(&self, more: usize) -> Result<(), JobError> {
+        let bytes = self.scratch_bytes.fetch_add(more, Ordering::Relaxed) + more;
+        let limit = self.syncing.context().settings.limits.stranger_history_mib << 20;
+        match self.syncing.scratch_sizes.is_too_large(bytes, limit) {
+            true => Err(JobError::overloaded("they take more than `limits.stranger_history_mib`")),
+            false => Ok(()),
+        }
+    }
+
     /// Those of the ways in that are accepted, after their ancestors. The others are closed.
     async fn judge(
         &self,
@@ -157,11 +268,18 @@ impl Attempt {
         self.wait_for_budget().await?;
         // A server holds one copy of a history at a time, and never while it waits for a stranger.
         let alone = self.syncing.trials.acquire().await;
-        let (mut trial, began) = (self.in_room(|room| Ok(Trial::of(room))).await?, now().time);
+        let name = self.entrant.name.clone();
+        let copy = move |room: &mut LiveRoom| {
+            let timeouts = room.slot::<Entrants>().0.timeouts.remove(&name).unwrap_or(0);
+            Ok((Trial::of(room), timeouts))
+        };
+        let ((mut trial, timeouts), began) = (self.in_room(copy).await?, now().time);
+        // Running out of time is no verdict, so the stranger's next trial gets twice as long.
+        let patience = TIMERS.entrant_trial.saturating_mul(2_u32.saturating_pow(timeouts));
         let resolve = move || {
             let mut unresolved = ways_in.clone();
             while let Some(id) = unresolved.last() {
-                if now().since(began) > TIMERS.entrant_trial {
+                if now().since(began) > patience {
                     return Ok((scratch, Vec::new(), ways_in));
                 }
                 match trial.add(&scratch.read(id)?)? {
@@ -177,7 +295,13 @@ impl Attempt {
         self.syncing.context().charge(&self.entrant, Cost { time: now().since(began), bytes: 0 });
         drop(alone);
         let ((scratch, wanted, rejected), name) = (outcome?, self.entrant.name.clone());
+        let has_timed_out = wanted.is_empty() && now().since(began) > patience;
         let close = move |room: &mut LiveRoom| {
+            let all = &mut room.slot::<Entrants>().0.timeouts;
+            if has_timed_out && all.len() >= MAX_ENTRANTS {
+                all.clear();
+            }
+            all.extend(has_timed_out.then(|| (name.clone(), timeouts + 1)));
             rejected.into_iter().for_each(|id| close_way_in(room, &name, id));
             Ok(())
         };
@@ -188,7 +312,7 @@ impl Attempt {
     async fn deliver(&self, events: Vec<Verified>) -> Result<(), JobError> {
         loop {
             self.wait_for_budget().await?;
-            let delivery = Delivery::ancestors(Source::Fetched(Sender::clone(&self.entrant)));
+            let delivery = Delivery::tried(Source::Fetched(Sender::clone(&self.entrant)));
             let outcomes = intake::deliver(&self.room, delivery, Priority::Bulk, events.clone());
             let Some(error) = outcomes.await?.into_iter().find_map(Result::err) else {
                 return Ok(());
@@ -213,13 +337,10 @@ impl Attempt {
     }
 
     async fn wait_for_budget(&self) -> Result<(), JobError> {
-        while now().time < self.deadline {
-            match self.syncing.context().check_budget(&self.entrant) {
-                Ok(()) => return Ok(()),
-                Err(error) => sleep(error.retry_after().ok_or(error)?).await,
-            }
+        while let Err(error) = self.syncing.context().check_budget(&self.entrant) {
+            sleep(error.retry_after().ok_or(error)?).await;
         }
-        Err(JobError::unavailable("the ancestors take too long"))
+        Ok(())
     }
 }
 

@@ -80,6 +80,7 @@ pub struct Shared {
     checking: Arc<Semaphore>,
     /// The one copy of a history in which a stranger's join may be tried.
     trials: Semaphore,
+    scratch_sizes: entrants::ScratchSizes,
     recovery: Notify,
 }
 
@@ -164,6 +165,7 @@ impl Syncing {
             readers: Mutex::default(),
             checking: Arc::new(Semaphore::new(settings.thread_count())),
             trials: Semaphore::new(1),
+            scratch_sizes: Default::default(),
             recovery: Notify::new(),
             rooms,
         }))

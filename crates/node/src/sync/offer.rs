@@ -1,9 +1,9 @@
-//! Pushing events to the two kinds of server that cannot pull them from us.
+//! Pushing events to the servers that cannot pull them from us, or will not.
 
 use std::collections::{BTreeSet, HashSet};
 
 use axum::extract::{Path, State};
-use roomstate_event::{Pdu, RoomId};
+use roomstate_event::{EventId, Pdu, RoomId};
 use roomstate_federation::{ClientError, MatrixError, Signed};
 use roomstate_protocol::admission::OwnMembership;
 use roomstate_protocol::sync::chunk;
@@ -11,19 +11,22 @@ use roomstate_protocol::sync::wire::Heads;
 
 use super::Syncing;
 use super::client::Remote;
+use super::entrants::try_overlooked;
 use crate::rooms::{is_in_room, join_contacts};
-use crate::{JobError, LiveRoom, Priority, Source};
+use crate::{JobError, LiveRoom, Priority, RoomHandle, Source};
 
 /// The most events in one offer. Even the largest then fit in one request.
 const MAX_OFFERED: usize = 48;
 /// How far back from the end of our log we look for events of our own that a mirror lacks.
 const WINDOW: usize = 1024;
+/// The same for events that a server which refuses us may have overlooked.
+const OVERLOOKED_WINDOW: usize = 1 << 16;
 
 /// Offers our join to a server which says that we are not in the room, if we know better. We may
 /// be all that is left of a partition's far side, so that nobody else can bring it that join.
 pub(super) async fn offer_join(remote: Remote<'_>) -> Result<(), ClientError> {
     let events = remote.room.run(Priority::Live, own_join).await?;
-    if events.is_empty() { Ok(()) } else { remote.offer(&events).await }
+    remote.offer("offer", &events).await
 }
 
 /// One of our joins, after the invites and joins that it rests on.
@@ -43,6 +46,56 @@ fn own_join(room: &mut LiveRoom) -> Result<Vec<Pdu>, JobError> {
     }
     events.reverse();
     Ok(events)
+}
+
+/// Offers a server which says that we are not in the room what it may have overlooked, if we know
+/// better: its own events that it has lost, or other servers' that undo its `removals` of us.
+pub(super) async fn offer_overlooked(
+    remote: Remote<'_>,
+    removals: Vec<EventId>,
+) -> Result<(), ClientError> {
+    let name = remote.name.to_owned();
+    let choose = move |room: &mut LiveRoom| {
+        let own = room.context.settings.name.clone();
+        let mut present = room.present();
+        if present.check_acl(&own).is_err() || !present.is_in_room(&own)? {
+            return Ok(Vec::new());
+        }
+        let mut events = Vec::new();
+        for id in newest_of_others(room, &removals) {
+            events.extend(room.present().event_for(&name, &id)?);
+        }
+        Ok(events)
+    };
+    remote.offer("overlooked", &remote.room.run(Priority::Live, choose).await?).await
+}
+
+/// Of the accepted events that `known` does not lead to, the newest on each branch and from each
+/// origin. Our own would count for nothing. A membership cannot show that its origin has lost it,
+/// so it does not stand in for other events.
+fn newest_of_others(room: &LiveRoom, known: &[EventId]) -> Vec<EventId> {
+    let mut known = HashSet::<_>::from_iter(known.iter().filter_map(|id| room.position(id)));
+    let (mut covered, mut origins, mut chosen) = (HashSet::new(), HashSet::new(), Vec::new());
+    for position in room.all_positions().rev().take(OVERLOOKED_WINDOW) {
+        if known.remove(&position) {
+            known.extend(room.parents_at(position));
+            continue;
+        }
+        let origin = roomstate_event::server_of(room.sender_at(position));
+        let counts =
+            origin != Some(&room.context.settings.name) && room.verdict_at(position).is_ok();
+        let is_membership = room.membership_at(position).is_some();
+        let is_covered = covered.remove(&position);
+        let is_chosen = counts && (origins.insert((origin, is_membership)) || !is_covered);
+        chosen.extend(is_chosen.then(|| room.id_at(position)));
+        if is_chosen || is_covered {
+            covered.extend(room.parents_at(position));
+        }
+        if chosen.len() == MAX_OFFERED {
+            break;
+        }
+    }
+    chosen
 }
 
 /// Offers our own users' new events to a resident that we joined through, if it has never had a
@@ -75,7 +128,7 @@ pub(super) async fn offer_own_events(
         Ok(oldest.map(|position| room.event_at(position)).collect::<Result<Vec<_>, _>>()?)
     };
     let events = remote.room.run(Priority::Live, choose).await?;
-    if events.is_empty() { Ok(()) } else { remote.offer(&events).await }
+    remote.offer("offer", &events).await
 }
 
 /// Takes what the door lets in. If the sender's own join or invite then has to wait, the sender is
@@ -86,11 +139,7 @@ pub(super) async fn take(
     request: Signed,
 ) -> Result<&'static str, MatrixError> {
     let room = syncing.held(&room_id, &request.origin)?;
-    let events =
-        chunk::unpack(&request.body, room.version(), &room_id).map_err(MatrixError::bad_json)?;
-    if events.len() > MAX_OFFERED {
-        return Err(MatrixError::invalid_param(format!("offer at most {MAX_OFFERED} events")));
-    }
+    let events = unpack(&room, &request)?;
     let is_its_way_in = |event: &&Pdu| {
         let membership = OwnMembership::of(event, &request.origin);
         matches!(membership, Some(OwnMembership::Join | OwnMembership::Invite))
@@ -104,4 +153,24 @@ pub(super) async fn take(
         sync.ask_for_ancestors(&request.origin);
     }
     Ok("{}")
+}
+
+/// Takes what a server offers that we have refused. It is asked for their ancestors.
+pub(super) async fn take_overlooked(
+    State(syncing): State<Syncing>,
+    Path(room_id): Path<RoomId>,
+    request: Signed,
+) -> Result<&'static str, MatrixError> {
+    let room = syncing.held(&room_id, &request.origin)?;
+    try_overlooked(syncing, room.clone(), request.sender(), unpack(&room, &request)?).await?;
+    Ok("{}")
+}
+
+fn unpack(room: &RoomHandle, request: &Signed) -> Result<Vec<Pdu>, MatrixError> {
+    let events = chunk::unpack(&request.body, room.version(), room.room_id());
+    let events = events.map_err(MatrixError::bad_json)?;
+    if events.len() > MAX_OFFERED {
+        return Err(MatrixError::invalid_param(format!("offer at most {MAX_OFFERED} events")));
+    }
+    Ok(events)
 }

@@ -1,6 +1,6 @@
 //! One sync with one server: comparing with it, and carrying out the steps of a [`Pull`].
 
-use std::collections::{HashSet, VecDeque};
+use std::collections::{BTreeSet, HashSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -21,7 +21,10 @@ use super::sources::{Chunk, Sources};
 use super::{Syncing, TIMERS, log, missing, offer};
 use crate::intake::SCREENING_TIME;
 use crate::keys::Verified;
-use crate::rooms::{Preparation, add_join_contact, add_sponsor, is_in_room, role_as_source};
+use crate::rooms::{
+    Finding, MAX_NAMED, Preparation, add_join_contact, add_sponsor, has_finding, is_in_room,
+    note_finding, role_as_source,
+};
 use crate::{Delivery, JobError, LiveRoom, Priority, Source};
 use roomstate_protocol::admission::Sender;
 use roomstate_protocol::budget::Cost;
@@ -44,17 +47,42 @@ const IDS_PER_CHECK: usize = 1024;
 pub(super) async fn sync_with(syncing: &Syncing, sync: &RoomSync, request: &Request) -> Report {
     let places = if request.is_replica { &syncing.replica_syncs } else { &syncing.remote_syncs };
     let _place = places.acquire().await;
+    let (mut had_finding, mut unusable) = (false, Vec::new());
+    let report = compare_and_pull(syncing, sync, request, (&mut had_finding, &mut unusable)).await;
+    let finding = match report.outcome {
+        Outcome::Unhelpful if !unusable.is_empty() => Finding::Gap(unusable),
+        Outcome::Refused => Finding::Refusal,
+        _ if !had_finding => return report,
+        Outcome::UpToDate { .. } | Outcome::Absent => Finding::Nothing,
+        _ => Finding::Silence,
+    };
+    let name = request.name.clone();
+    let note = move |room: &mut LiveRoom| note_finding(room, &name, finding);
+    let _ = sync.room.run_admitted(Priority::Live, note).await;
+    report
+}
+
+/// It also says whether the last sync has left a doubt, and names events that nobody could check.
+async fn compare_and_pull(
+    syncing: &Syncing,
+    sync: &RoomSync,
+    request: &Request,
+    (had_finding, unusable): (&mut bool, &mut Vec<EventId>),
+) -> Report {
     let (room, is_replica) = (&sync.room, request.is_replica);
     let leader = Remote { syncing, room, name: &request.name };
     let name = request.name.clone();
     let prepare = move |room: &mut LiveRoom| {
         let blank_acls = room.present().acls_without_content().unwrap_or_default();
-        Ok((role_as_source(room, &name)?, log::newest(room, is_replica), blank_acls))
+        let newest = log::newest(room, is_replica);
+        Ok((role_as_source(room, &name)?, newest, blank_acls, has_finding(room, &name)))
     };
-    let (newest, is_metered, blank_acls) = match room.run_admitted(Priority::Live, prepare).await {
+    let prepared = room.run_admitted(Priority::Live, prepare).await;
+    *had_finding = matches!(prepared, Ok((.., true)));
+    let (newest, is_metered, blank_acls) = match prepared {
         // A stranger is told nothing, and is never recommended. If it has a join, it will offer that.
         Ok((role, ..)) if role.is_stranger() => return Report::new(request, Outcome::Absent),
-        Ok((role, newest, blank_acls)) => {
+        Ok((role, newest, blank_acls, _)) => {
             (newest.filter(|_| !room.is_in_background()), role.is_metered(), blank_acls)
         }
         Err(_) => return Report::new(request, Outcome::Undecided),
@@ -77,6 +105,8 @@ pub(super) async fn sync_with(syncing: &Syncing, sync: &RoomSync, request: &Requ
     let mut driver = Driver::new(leader, sync, request, theirs);
     driver.payer = is_metered.then(|| leader.name.into());
     let outcome = driver.run().await;
+    let ids = BTreeSet::from_iter(driver.insertion.iter().flat_map(|it| &it.unusable));
+    unusable.extend(ids.into_iter().take(MAX_NAMED));
     let (cursor, events) = (driver.pull.cursor(), driver.pull.inserted());
     if events > NEARBY {
         let took_ms = now().since(began.time).as_millis() as u64;
@@ -118,9 +148,11 @@ async fn after_refusal(
         ClientError::Refused(error) if error.status == 404 => Outcome::Absent,
         ClientError::Refused(error) if error.status == 403 => {
             // The refusal is not believed. If we have been removed, the event will show it.
+            let mut removals = Vec::new();
             if error.has(crate::errors::UP_TO)
                 && let Ok(theirs) = remote.heads_as_removed().await
             {
+                removals.clone_from(&theirs.heads);
                 let outcome = Driver::new(remote, sync, request, theirs).run().await;
                 // A room that is catching up has all that it can get once it holds its removal.
                 if outcome == Outcome::Ahead || !sync.room.summary().standing.is_serving() {
@@ -128,6 +160,7 @@ async fn after_refusal(
                 }
             }
             let _ = offer::offer_join(remote).await;
+            let _ = offer::offer_overlooked(remote, removals).await;
             Outcome::Refused
         }
         ClientError::Refused(error) if error.has(crate::errors::UNDECIDED) => Outcome::Undecided,
@@ -236,6 +269,7 @@ impl<'a> Driver<'a> {
             return Ok(ending);
         }
         self.fetch_waiting().await?;
+        self.note_posted().await?;
         // An event that was waiting when the leader named its log may have been resolved before it
         // listed the waiting ones. It is then in neither list, but in the log as it is now.
         if self.request.is_after_loss && self.theirs.waiting != 0 {
@@ -478,6 +512,17 @@ impl<'a> Driver<'a> {
             self.save(&room.run(Priority::Live, keep_unknown).await?).await?;
         }
         Ok(())
+    }
+
+    /// A copy does not say whether an operator has posted it, or some member has pushed it.
+    async fn note_posted(&self) -> Result<(), JobError> {
+        let ids = self.theirs.posted_waiting.clone();
+        if ids.is_empty() {
+            return Ok(());
+        }
+        let note =
+            move |room: &mut LiveRoom| ids.into_iter().try_for_each(|id| room.note_posted(id));
+        self.sync.room.run(Priority::Live, note).await
     }
 
     /// After a loss, some messages may have come back redacted from a server that hides them from

@@ -45,6 +45,7 @@ impl Syncing {
             .route("/_roomstate/v1/rooms/{room_id}/packed", post(serve_packed))
             .route("/_roomstate/v1/rooms/{room_id}/redactions", post(redactions::serve))
             .route("/_roomstate/v1/rooms/{room_id}/offer", post(offer::take))
+            .route("/_roomstate/v1/rooms/{room_id}/overlooked", post(offer::take_overlooked))
             .route("/_roomstate/v1/rooms/{room_id}/gossip", get(serve_gossip))
             .with_state(self.clone())
     }
@@ -147,7 +148,9 @@ async fn serve_heads(
         }
         let has_lost = !room.context.losses.outstanding_in(room.room_id()).is_empty();
         let is_whole = is_replica && room.is_whole() && !has_lost;
-        let heads = Heads { is_whole, run: is_replica.then_some(syncing.runs.own), ..heads };
+        let posted_waiting = if is_replica { room.posted_waiting()? } else { Vec::new() };
+        let run = is_replica.then_some(syncing.runs.own);
+        let heads = Heads { is_whole, run, posted_waiting, ..heads };
         let waiting = if is_replica { log::waiting_digest(room) } else { 0 };
         let (amid_backlog, followers) =
             (room.present().is_amid_backlog(), syncing.host().followers_digest(room)?);

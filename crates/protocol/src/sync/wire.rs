@@ -42,6 +42,9 @@ pub struct Heads {
     /// For a replica, a [`digest`] of the waiting events that it keeps for its operator and replicas.
     #[serde(default)]
     pub waiting: u32,
+    /// For a replica, some of those that an operator has posted.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub posted_waiting: Vec<EventId>,
     /// A digest of the servers in the room that it knows to speak only Matrix.
     #[serde(default)]
     pub followers: u32,

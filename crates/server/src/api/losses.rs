@@ -8,7 +8,7 @@ use axum::extract::State;
 use roomstate_api::overview::KnownLoss;
 use roomstate_event::{RoomId, ServerName};
 use roomstate_federation::{MatrixError, read_body};
-use roomstate_node::errors;
+use roomstate_node::{LiveRoom, Priority, errors};
 use roomstate_store::Loss;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -61,6 +61,13 @@ pub(super) async fn accept_losses(
     let (losses, partial_rooms) =
         (server.losses().clone(), server.rooms.context().partial_rooms.clone());
     let is_for_all = room_id.is_none();
+    for room in
+        server.rooms().iter().filter(|it| is_for_all || room_id.as_ref() == Some(it.room_id()))
+    {
+        if room.summary().standing.is_caught_up() {
+            room.run_admitted(Priority::Live, LiveRoom::dismiss_doubts).await?;
+        }
+    }
     let accept = move || {
         room_id.iter().try_for_each(|room_id| partial_rooms.remove(room_id))?;
         losses.accept(|loss: &Loss| is_for_all || loss.room_id == room_id)

@@ -6,7 +6,8 @@ use roomstate_event::{EventId, RoomId};
 use roomstate_federation::MatrixError;
 use roomstate_node::member::MemberStatus;
 use roomstate_node::room_path;
-use roomstate_node::{JobError, LiveRoom, Priority, RoomHandle, proving};
+use roomstate_node::rooms::Completeness;
+use roomstate_node::{JobError, LiveRoom, Priority, RoomHandle, errors, proving};
 use roomstate_protocol::Timers;
 use roomstate_room::Answer;
 use serde::{Deserialize, Serialize};
@@ -49,7 +50,7 @@ pub(super) struct Located {
 /// What an answer about the present leaves out. Other answers have none of these fields.
 #[derive(Clone, Default, Serialize, ToSchema)]
 pub(super) struct Present {
-    /// How many saved events cannot be resolved yet, for want of an ancestor or a key. Unless it
+    /// How many events, saved here or known of, wait for an ancestor or a key. Unless it
     /// is 0, the room's real state may be quite different from this one.
     #[schema(required = false)]
     pub waiting: usize,
@@ -57,7 +58,7 @@ pub(super) struct Present {
     #[schema(required = false)]
     pub caught_up: bool,
     /// How many forward extremities `heads` leave out. It is 0, unless resolving them all takes
-    /// long. Meanwhile `heads` are the parents that a new event would get.
+    /// long. Meanwhile `heads` are the parents that a new event would get, and the restrictions in force.
     #[schema(required = false)]
     pub unmerged: usize,
     /// In that case, the path of the state of all forward extremities. It waits for the answer.
@@ -66,6 +67,12 @@ pub(super) struct Present {
 }
 
 impl Present {
+    fn of_resident(room: &mut LiveRoom, parked: usize) -> Result<Self, JobError> {
+        let Completeness { lacking, is_complete } = Completeness::of(room)?;
+        let waiting = parked + room.waiting_len() + lacking;
+        Ok(Self { waiting, caught_up: is_complete, ..Self::default() })
+    }
+
     /// A member saves no event that it cannot resolve, and has caught up unless it is stale.
     pub fn of_member(status: &MemberStatus) -> Self {
         Self { caught_up: !status.stale, unmerged: status.unmerged, ..Self::default() }
@@ -123,12 +130,10 @@ impl Place {
                 At::Event(_) => false,
                 At::Heads(heads) => proving::is_slow_to_merge(room, heads)?,
             };
-            let waiting = parked.map(|parked| parked + room.waiting_len());
-            Ok((at, moment, awaits_merge, waiting))
+            let present = parked.map(|parked| Present::of_resident(room, parked)).transpose()?;
+            Ok((at, moment, awaits_merge, present))
         };
-        let (at, moment, awaits_merge, waiting) = handle.run(Priority::Live, job).await?;
-        let caught_up = handle.summary().standing.is_caught_up();
-        let present = waiting.map(|waiting| Present { waiting, caught_up, ..Present::default() });
+        let (at, moment, awaits_merge, present) = handle.run(Priority::Live, job).await?;
         Ok(Located { room: handle, at, present, moment, awaits_merge })
     }
 
@@ -144,7 +149,7 @@ impl Place {
                 outcome?;
                 located.look_for_state_reset().await.map(|()| located)
             }
-            Err(_) => located.on_chosen_parents().await,
+            Err(_) => located.on_parents_and_restrictions(server).await,
         }
     }
 
@@ -201,10 +206,35 @@ impl Located {
     /// The parents that a new event would get, in place of all forward extremities.
     pub async fn on_chosen_parents(self) -> Result<Self, MatrixError> {
         let parents = self.room.run(Priority::Live, |room| room.present().parents()).await?;
-        let unmerged = self.at.events().iter().filter(|head| !parents.contains(head)).count();
+        Ok(self.on_only(parents))
+    }
+
+    /// The same with the restrictions that those parents lack, so that no ban drops out of an answer
+    /// because some member has made the whole state slow. It refuses if that state is slow too.
+    async fn on_parents_and_restrictions(self, server: &Server) -> Result<Self, MatrixError> {
+        let choose = |room: &mut LiveRoom| {
+            let (mut heads, restrictions) =
+                (room.present().parents()?, room.present().restrictions()?);
+            heads.extend(&restrictions);
+            let heads = At::heads(heads).events().to_vec();
+            let is_slow = !restrictions.is_empty() && proving::is_slow_to_merge(room, &heads)?;
+            Ok((heads, is_slow))
+        };
+        let (heads, awaits_merge) = self.room.run(Priority::Live, choose).await?;
+        let whole = self.link("state");
+        let located = Self { awaits_merge, ..self.on_only(heads) };
+        let patience = Timers::DEFAULT.whole_state_patience;
+        let refusal =
+            errors::unavailable("the current state is being worked out").with("whole", whole);
+        tokio::time::timeout(patience, located.work_out(server)).await.map_err(|_| refusal)??;
+        Ok(located)
+    }
+
+    fn on_only(self, heads: Vec<EventId>) -> Self {
+        let unmerged = self.at.events().iter().filter(|head| !heads.contains(head)).count();
         let whole = (unmerged > 0).then(|| self.link("state"));
         let present = Some(Present { unmerged, whole, ..self.present.unwrap_or_default() });
-        Ok(Self { present, ..Self::of(self.room, At::heads(parents)) })
+        Self { present, ..Self::of(self.room, At::heads(heads)) }
     }
 
     /// The link to something about this place.

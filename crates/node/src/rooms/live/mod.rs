@@ -1,6 +1,7 @@
 //! A room as a job sees it.
 
 pub(super) mod door;
+pub(super) mod doubts;
 
 use std::io;
 use std::ops::{Deref, DerefMut, Range};
@@ -13,6 +14,7 @@ use roomstate_room::{Position, Room, StateId};
 use roomstate_store::Database;
 
 use self::door::Door;
+use self::doubts::Doubts;
 use super::present::{self, Present, PresentMemory};
 use super::slots::Slots;
 use super::{Context, Gaps, Source, Standing, Summary};
@@ -25,6 +27,7 @@ pub struct LiveRoom {
     pub(super) room: Room<Database>,
     standing: Standing,
     pub(super) door: Door,
+    pub(super) doubts: Doubts,
     present: PresentMemory,
     incarnation: u64,
     /// Who delivered the events that have resolved since the last commit.
@@ -46,6 +49,7 @@ impl LiveRoom {
     ) -> io::Result<Self> {
         Ok(Self {
             door: Door::load(&mut room, &context)?,
+            doubts: Doubts::load(&mut room)?,
             present: PresentMemory::load(&mut room, &context.settings.name),
             room,
             standing,
@@ -158,8 +162,8 @@ impl LiveRoom {
 
     /// The room as it stands now: its parents, its restrictions, and who may read it.
     pub fn present(&mut self) -> Present<'_> {
-        let Self { room, present: memory, context, standing, .. } = self;
-        Present { room, memory, context, standing: *standing }
+        let Self { room, present: memory, context, standing, door, .. } = self;
+        Present { room, memory, context, standing: *standing, join_contacts: door.join_contacts() }
     }
 
     /// An event that a resolved event or a state refers to, and that the room must therefore hold.

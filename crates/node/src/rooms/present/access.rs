@@ -245,10 +245,20 @@ impl Present<'_> {
         let access = match denying_acl {
             None if self.is_in_room(server)? => Access::Whole,
             None if visibility(self.room, state)? == WORLD_READABLE => Access::WorldReadable,
+            None if self.is_our_mirror(server)? => Access::Whole,
             _ => self.access_after_removal(server, denying_acl)?,
         };
         self.view()?.0.last_access = Some((server.to_owned(), events, access.clone()));
         Ok(access)
+    }
+
+    /// Whether our operator has joined through this server, although it has never had a user in the
+    /// room. It could not follow the room otherwise, and gets only what anybody gets who joins.
+    fn is_our_mirror(&mut self, server: &str) -> Result<bool, JobError> {
+        Ok(self.join_contacts.get(server) == Some(&None)
+            && !self.has_had_user(server)
+            && self.is_public()?
+            && !self.was_ever_hidden()?)
     }
 
     /// Refuses a server unless it may read the whole room.

@@ -13,7 +13,7 @@ mod leaves;
 mod losses;
 mod removal;
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use rand::SeedableRng;
@@ -50,6 +50,8 @@ pub struct Present<'a> {
     pub(super) memory: &'a mut PresentMemory,
     pub(super) context: &'a Context,
     pub(super) standing: Standing,
+    /// Each with its referrer, unless our operator chose it.
+    pub(super) join_contacts: &'a BTreeMap<ServerName, Option<ServerName>>,
 }
 
 /// What a room remembers of its present from one job to the next.

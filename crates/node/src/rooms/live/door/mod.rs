@@ -14,7 +14,7 @@ mod sponsors;
 mod turn;
 mod unmet;
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -89,6 +89,11 @@ impl Door {
         })
     }
 
+    /// The join contacts, each with its referrer unless our operator chose it.
+    pub fn join_contacts(&self) -> &BTreeMap<ServerName, Option<ServerName>> {
+        &self.roles.join_contacts
+    }
+
     /// Whether a waiting event came from a remote server, and so counts against its allowance.
     pub fn is_charged(&self, waiting: &EventId) -> bool {
         self.ledger.get(waiting).is_some()
@@ -136,6 +141,7 @@ enum Kind {
     AnyOrder,
     InOrder,
     Ancestors,
+    Tried,
     Handshake,
     Parked,
 }
@@ -157,6 +163,12 @@ impl Delivery {
     /// count as cited, although the events between have yet to come.
     pub fn ancestors(source: Source) -> Self {
         Self { kind: Kind::Ancestors, ..Self::new(source) }
+    }
+
+    /// Like [`ancestors`](Self::ancestors), for events that a trial has shown to belong in the room,
+    /// whoever brings them.
+    pub(crate) fn tried(source: Source) -> Self {
+        Self { kind: Kind::Tried, ..Self::new(source) }
     }
 
     /// The event of a `send_join`, `send_knock` or `send_leave`. Whoever sends it, it is stored
@@ -191,6 +203,9 @@ impl Delivery {
             && room.blocker_of(&id).is_some_and(|blocker| blocker != id)
         {
             add_sponsor(room, sender, &[id]);
+        }
+        if self.source == Source::Operator && matches!(outcome, Ok(Inserted::Waiting)) {
+            room.note_posted(id)?;
         }
         room.note_delivery(first, &self.source);
         room.door.time_spent += now().since(began);
@@ -340,8 +355,8 @@ impl Delivery {
     /// Whether the room takes an event from this deliverer because a stored event cites it.
     fn is_cited(&self, room: &LiveRoom, role: Role, id: &EventId) -> bool {
         let may_fill_gaps = match role {
-            Role::Stranger => false,
-            Role::Entering => self.kind == Kind::Ancestors,
+            _ if self.kind == Kind::Tried => return true,
+            Role::Stranger | Role::Entering => false,
             Role::Undecided => room.standing() != Standing::Joining,
             _ => true,
         };
@@ -436,8 +451,9 @@ impl Delivery {
     ) -> Result<Inserted, JobError> {
         let is_complete = cited(event).all(|id| room.position(id).is_some());
         let is_costly = is_complete && room.is_costly(event.prev_events())?;
-        let may_queue = matches!(self.kind, Kind::AnyOrder | Kind::Ancestors | Kind::Parked)
-            || matches!(self.source, Source::Fetched(_));
+        let may_queue =
+            matches!(self.kind, Kind::AnyOrder | Kind::Ancestors | Kind::Tried | Kind::Parked)
+                || matches!(self.source, Source::Fetched(_));
         let is_queued = may_queue && (is_costly || needs_merge_beside(room, event)?);
         if is_complete && !is_queued {
             if !may_queue {

@@ -25,7 +25,7 @@ pub(super) struct Roles {
     /// The residents that our join has named. A resident need not have a user in the room, so the
     /// room's state may not name them. Each has the contact that referred us to it, unless our
     /// operator chose it.
-    join_contacts: BTreeMap<ServerName, Option<ServerName>>,
+    pub join_contacts: BTreeMap<ServerName, Option<ServerName>>,
     /// The servers that were found to be in the room, and when that list expires.
     permits: (HashSet<ServerName>, Time),
 }

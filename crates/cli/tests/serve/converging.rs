@@ -1,0 +1,309 @@
+//! Honest servers come to one state, and one that cannot says so.
+
+use axum::Router;
+use roomstate_event::{EventId, Keys, Pdu, RoomVersion, Template};
+use roomstate_node::sync::chunk::Packer;
+use serde_json::{Value, json};
+
+use crate::catching_up::{
+    accept_loss, losses, network, present, put_back, take_snapshot, throughout_the_wait,
+};
+use crate::federating::{federation, metric, start, through};
+use crate::harness::{Node, eventually, room_path};
+use crate::replicating::{create, has, join, restart, say};
+use crate::rogue::{Cast, room_of};
+use crate::strangers::Stranger;
+
+/// A Matrix server with one user in a room.
+struct Visitor {
+    server: Stranger,
+    user: String,
+    join: Pdu,
+}
+
+impl Visitor {
+    fn joining(node: &Node, room_id: &str) -> Self {
+        let server = Stranger::serving(Router::new());
+        let user = format!("@visitor:{}", server.name);
+        let join = server.make_join(node, room_id, &user).unwrap();
+        server.send_join(node, &join, true).unwrap();
+        Self { server, user, join }
+    }
+
+    /// A message, until `change` makes it something else.
+    fn event(&self, parent: EventId, levels: EventId, change: impl FnOnce(&mut Template)) -> Pdu {
+        let mut template = Template {
+            room_id: self.join.room_id().into(),
+            sender: self.user.clone(),
+            event_type: "m.room.message".into(),
+            content: "{}".into(),
+            prev_events: vec![parent],
+            auth_events: vec![levels, self.join.id()],
+            origin_server_ts: self.join.origin_server_ts() + 1,
+            ..Template::default()
+        };
+        change(&mut template);
+        template.build(RoomVersion::V12).unwrap().sign(self.server.client.signing_key())
+    }
+}
+
+fn entry(node: &Node, room_id: &str, event_type: &str, state_key: &str) -> Value {
+    let query = format!("entry?type={event_type}&state_key={state_key}&inline=false");
+    node.get(&room_path(room_id, &query)).json
+}
+
+fn id_in(field: &Value) -> EventId {
+    field.as_str().unwrap().parse().unwrap()
+}
+
+fn levels(node: &Node, room_id: &str) -> EventId {
+    id_in(&entry(node, room_id, "m.room.power_levels", "")["entry"])
+}
+
+fn set_state(node: &Node, room_id: &str, event_type: &str, content: Value) -> EventId {
+    let sender = node.user("ada");
+    let event = json!({"sender": sender, "type": event_type, "state_key": "", "content": content});
+    id_in(&node.in_room(room_id, "send", event).json["event_id"])
+}
+
+fn is_caught_up(node: &Node, room_id: &str) -> Option<bool> {
+    present(node, room_id).json["caught_up"].as_bool()
+}
+
+#[test]
+fn a_gap_that_the_contact_has_built_on_is_admitted_until_the_operator_accepts_it() {
+    let (mut host, mut node) = (Node::new().started(), Node::new().started());
+    let room_id = host.create_room(json!({"creator": host.user("ada"), "notaries": []}));
+    join(&node, &room_id, &host);
+    node.kill();
+    drop(Visitor::joining(&host, &room_id));
+    assert_eq!(say(&host, &room_id).status, 200);
+    node.start();
+    eventually(|| is_caught_up(&node, &room_id) == Some(false));
+    host.kill();
+    restart(&mut node);
+    node.wait_until_ready();
+    let answer = present(&node, &room_id).json;
+    assert!(answer["caught_up"] == false && answer["waiting"].as_u64() > Some(0), "{answer}");
+    assert_eq!(say(&node, &room_id).status, 200);
+    accept_loss(&node);
+    assert_eq!(is_caught_up(&node, &room_id), Some(true));
+}
+
+#[test]
+fn a_replica_lends_the_new_key_of_a_known_server() {
+    let network = network();
+    let nodes = federation(3, &Keys::default(), |_, _| true);
+    let nodes = start(nodes.into_iter().map(|node| through(&network, node)));
+    let room_id = nodes[0].create_room(json!({"creator": nodes[0].user("ada"), "notaries": []}));
+    let mut visitor = Node::new().started();
+    join(&visitor, &room_id, &nodes[0]);
+    let early = say(&visitor, &room_id);
+    eventually(|| nodes.iter().all(|node| has(node, &room_id, &early)));
+
+    network.split([nodes[2].name.as_str()]);
+    nodes[2].signal("STOP");
+    visitor.kill();
+    std::fs::remove_file(visitor.path("data/signing.key")).unwrap();
+    visitor.start();
+    let late = say(&visitor, &room_id);
+    eventually(|| has(&nodes[0], &room_id, &late));
+    visitor.kill();
+    nodes[2].signal("CONT");
+    network.split([]);
+    eventually(|| has(&nodes[2], &room_id, &late));
+}
+
+#[test]
+fn a_witness_signs_no_fresh_time_while_an_event_waits_that_was_posted_to_its_replica() {
+    let mut room = room_of(20);
+    let [parent, child] = <[_; 2]>::try_from(room.events.split_off(room.events.len() - 2)).unwrap();
+    let cast = Cast::new(room, 2, &[]);
+    let ([contact, witness], room_id) = (&cast.honest[..], &cast.room.manifest.room_id) else {
+        panic!()
+    };
+    contact.save(&[child]);
+    eventually(|| is_caught_up(witness, room_id) == Some(false));
+    let newcomer = cast.newcomer(&[&witness.name], 1);
+    assert_eq!(cast.join(&newcomer, &[&contact.name], "verified")["stale"], true);
+    assert_eq!(is_caught_up(&newcomer, room_id), Some(false));
+    contact.save(&[parent]);
+    eventually(|| [witness, &newcomer].iter().all(|it| is_caught_up(it, room_id) == Some(true)));
+}
+
+#[test]
+fn a_member_s_waiting_event_puts_neither_a_server_nor_its_replica_in_doubt() {
+    let nodes = Node::replicas();
+    let room_id = create(&nodes[0], "public");
+    let visitor = Visitor::joining(&nodes[0], &room_id);
+    let orphan = visitor.event(EventId::from_bytes([7; 32]), levels(&nodes[0], &room_id), |_| ());
+    let pdus = json!({"pdus": [serde_json::from_str::<Value>(&orphan.to_json()).unwrap()]});
+    let request = visitor.server.client.put(&nodes[0].name, "/_matrix/federation/v1/send/1");
+    visitor.server.ask(request.json(&pdus)).unwrap();
+    assert_eq!(nodes[1].state_at(&orphan).status, 409);
+    throughout_the_wait(|| {
+        nodes.iter().for_each(|node| assert_eq!(is_caught_up(node, &room_id), Some(true)));
+    });
+}
+
+#[test]
+fn a_server_that_has_left_does_not_call_its_state_complete() {
+    let (host, node) = (Node::new().started(), Node::new().started());
+    let room_id = create(&host, "public");
+    join(&node, &room_id, &host);
+    assert_eq!(is_caught_up(&node, &room_id), Some(true));
+    let leave = json!({"user_id": node.user("ada"), "membership": "leave"});
+    assert_eq!(node.in_room(&room_id, "membership", leave).status, 200);
+    assert_eq!(is_caught_up(&node, &room_id), Some(false));
+    assert_eq!(node.get("/ready").status, 200);
+}
+
+#[test]
+fn an_old_folder_gets_its_own_events_back_from_a_server_that_it_takes_for_a_stranger() {
+    let (mut host, other) = (Node::new().started(), Node::new().started());
+    let room_id = create(&host, "invite");
+    take_snapshot(&mut host);
+    set_state(&host, &room_id, "m.room.join_rules", json!({"join_rule": "public"}));
+    join(&other, &room_id, &host);
+    let (ours, theirs) = (say(&host, &room_id), say(&other, &room_id));
+    eventually(|| has(&other, &room_id, &ours));
+    put_back(&mut host);
+    host.start();
+    eventually(|| has(&host, &room_id, &ours) && has(&host, &room_id, &theirs));
+    eventually(|| losses(&host)[0]["recovered"] == true);
+}
+
+#[test]
+fn a_removed_server_brings_the_event_of_another_that_undoes_its_removal() {
+    let network = network();
+    let [host, node] = [(); 2].map(|()| through(&network, Node::new()).started());
+    let room_id = create(&host, "public");
+    let moderator = Visitor::joining(&host, &room_id);
+    join(&node, &room_id, &host);
+    let users = json!({"users": {&moderator.user: 50}});
+    let fork = set_state(&host, &room_id, "m.room.power_levels", users);
+    eventually(|| levels(&node, &room_id) == fork);
+    let joined = entry(&host, &room_id, "m.room.member", &node.user("ada"))["entry"].take();
+    let resignation = moderator.event(fork, fork, |it| {
+        (it.event_type, it.state_key) = ("m.room.power_levels".into(), Some(String::new()));
+    });
+    let ban = moderator.event(fork, fork, |it| {
+        (it.event_type, it.state_key) = ("m.room.member".into(), Some(node.user("ada")));
+        it.content = r#"{"membership":"ban"}"#.into();
+        it.auth_events.push(id_in(&joined));
+        it.origin_server_ts += 1;
+    });
+    network.split([node.name.as_str()]);
+    host.save(&[ban]);
+    node.save(&[resignation]);
+    let sent = say(&node, &room_id);
+    network.split([]);
+    eventually(|| has(&host, &room_id, &sent));
+    assert_eq!(entry(&host, &room_id, "m.room.member", &node.user("ada"))["entry"], joined);
+}
+
+#[test]
+fn a_banned_server_cannot_pass_its_own_or_a_forged_event_off_as_overlooked() {
+    let host = Node::new().started();
+    let room_id = create(&host, "public");
+    let [banned, member] = [(); 2].map(|()| Visitor::joining(&host, &room_id));
+    let ban = json!({"sender": host.user("ada"), "user_id": banned.user, "membership": "ban"});
+    assert_eq!(host.in_room(&room_id, "membership", ban).status, 200);
+    let (parent, levels) = (member.join.id(), levels(&host, &room_id));
+    let [own, genuine] = [&banned, &member].map(|it| it.event(parent, levels, |_| ()));
+    let forged = [host.user("ada"), member.user.clone()]
+        .map(|sender| banned.event(parent, levels, |it| it.sender = sender));
+    let mut packer = Packer::default();
+    forged.iter().chain([&own, &genuine]).for_each(|event| packer.push(event));
+    let request = banned.server.client.post(&host.name, room_path(&room_id, "overlooked"));
+    assert!(banned.server.is_answered(request.bytes(packer.finish())));
+    eventually(|| host.state_at(&genuine).status == 200);
+    forged.iter().chain([&own]).for_each(|it| host.state_at(it).assert_error(404, "M_NOT_FOUND"));
+    assert_eq!(losses(&host), json!([]));
+}
+
+#[test]
+fn a_mirror_follows_the_server_that_joined_through_it_or_says_that_it_cannot() {
+    let cast = Cast::new(room_of(20), 1, &[]);
+    let (mirror, room_id) = (&cast.honest[0], &cast.room.manifest.room_id);
+    let node = cast.newcomer(&[], 0);
+    join(&node, room_id, mirror);
+    let _visitor = Visitor::joining(&node, room_id);
+    let sent = say(&node, room_id);
+    eventually(|| has(mirror, room_id, &sent));
+    assert_eq!(is_caught_up(mirror, room_id), Some(true));
+
+    // A server without a user could now read what it must not.
+    cast.set_state("m.room.history_visibility", json!({"history_visibility": "joined"}));
+    eventually(|| is_caught_up(mirror, room_id) == Some(false));
+    assert_eq!(mirror.get("/ready").status, 200);
+}
+
+#[test]
+fn only_a_limit_that_the_operator_can_raise_ends_the_fetching_of_a_far_side() {
+    let network = network();
+    let home = through(&network, Node::new()).with("--set", "limits.stranger_history_mib=1");
+    let mut home = home.started();
+    let [mut far, last] = [(); 2].map(|()| through(&network, Node::new()).started());
+    let notaries = [&home.name, &far.name];
+    let room_id = home.create_room(
+        json!({"creator": home.user("ada"), "join_rule": "public", "notaries": notaries}),
+    );
+    join(&far, &room_id, &home);
+    // The last server can check the history, because it has met the room's creator.
+    join(&last, &create(&home, "public"), &home);
+    network.split([home.name.as_str()]);
+    let content = json!({"body": "x".repeat(40_000)});
+    let message = json!({"sender": far.user("ada"), "type": "m.room.message", "content": content});
+    (0..60).for_each(|_| assert_eq!(far.in_room(&room_id, "send", message.clone()).status, 200));
+    join(&last, &room_id, &far);
+    let theirs = say(&last, &room_id);
+    far.kill();
+    network.split([]);
+    eventually(|| metric(&home, "refused_entrants") > 0);
+    assert!(!has(&home, &room_id, &theirs));
+    home.kill();
+    let home = home.with("--set", "limits.stranger_history_mib=8").started();
+    eventually(|| has(&home, &room_id, &theirs));
+}
+
+#[test]
+fn a_ban_on_a_lagging_branch_stays_in_the_current_state_however_slow_that_is() {
+    let node = Node::new().started();
+    let room_id = create(&node, "public");
+    let [moderator, victim, flooder] = [(); 3].map(|()| Visitor::joining(&node, &room_id));
+    let users = json!({"users": {&moderator.user: 50}});
+    let fork = set_state(&node, &room_id, "m.room.power_levels", users);
+    let rules = id_in(&entry(&node, &room_id, "m.room.join_rules", "")["entry"]);
+    let mut events = vec![flooder.event(fork, fork, |_| ())];
+    for _ in 0..2000 {
+        events.push(flooder.event(events.last().unwrap().id(), fork, |_| ()));
+    }
+    let mut tips = [events.last().unwrap().id(); 2];
+    events.push(moderator.event(fork, fork, |it| {
+        (it.event_type, it.state_key) = ("m.room.member".into(), Some(victim.user.clone()));
+        it.content = r#"{"membership":"ban"}"#.into();
+        it.auth_events.push(victim.join.id());
+    }));
+    // Two chains of joins grow in turn, and a message hangs off each join.
+    for number in 0..16_000 {
+        let user = format!("@{number}:{}", flooder.server.name);
+        let join = flooder.event(tips[number % 2], fork, |it| {
+            (it.event_type, it.state_key) = ("m.room.member".into(), Some(user.clone()));
+            (it.sender, it.auth_events) = (user.clone(), vec![fork, rules]);
+            it.content = r#"{"membership":"join"}"#.into();
+        });
+        tips[number % 2] = join.id();
+        let message = flooder.event(join.id(), fork, |it| {
+            (it.sender, it.auth_events) = (user, vec![fork, join.id()]);
+        });
+        events.extend([join, message]);
+    }
+    crate::federating::import(&node, &events);
+    eventually(|| {
+        let answer = entry(&node, &room_id, "m.room.member", &victim.user);
+        let membership = answer["event"]["content"]["membership"].as_str();
+        assert!(matches!(membership, Some("ban") | None), "{answer}");
+        membership.is_some()
+    });
+}

@@ -1,0 +1,180 @@
+//! What a room knows that its present lacks, beyond the events that wait in it.
+//!
+//! A server in doubt says so in its answers, and signs no fresh time. It stays ready and goes on
+//! writing, or one hostile event could stop every refill. Any member can make an event wait, or list
+//! one that nobody can check, so only the operator and those whom it has named can raise a doubt.
+
+use std::collections::{BTreeMap, HashSet, VecDeque};
+use std::io;
+
+use roomstate_event::{EventId, ServerName};
+use roomstate_federation::now;
+use roomstate_protocol::sync::wire::{pack_ids, unpack_ids};
+use roomstate_protocol::{Time, Timers};
+use roomstate_room::Room;
+use roomstate_store::Database;
+
+use super::LiveRoom;
+use crate::JobError;
+
+/// By server, some events of its log that could not be taken.
+const GAPS_TABLE: &str = "gaps";
+/// The events that an operator has posted, here or to a replica, and that had to wait.
+const POSTED_TABLE: &str = "posted waiting";
+const MAX_SERVERS: usize = 64;
+/// How many events stand for one gap.
+pub(crate) const MAX_NAMED: usize = 8;
+
+/// What has given a room cause for doubt.
+#[derive(Default)]
+pub(crate) struct Doubts {
+    gaps: BTreeMap<ServerName, Vec<EventId>>,
+    /// The servers that will not let us read, and since when.
+    refusing: BTreeMap<ServerName, Time>,
+    /// The oldest first. Some may have resolved since.
+    posted: VecDeque<(EventId, Time)>,
+    /// At this length, all of `posted` are looked through.
+    next_pruning: usize,
+    /// What the operator has told us to disregard, until the room is next loaded.
+    dismissed: (HashSet<ServerName>, HashSet<EventId>),
+}
+
+/// How a sync with another server has ended, as far as that bears on doubts.
+pub(crate) enum Finding {
+    /// It has built on these events, of which nobody gave a copy that could be checked.
+    Gap(Vec<EventId>),
+    /// It says that we may not read the room.
+    Refusal,
+    /// We have all that it has.
+    Nothing,
+    /// It has not said.
+    Silence,
+}
+
+impl Doubts {
+    pub fn load(room: &mut Room<Database>) -> io::Result<Self> {
+        let mut doubts = Self::default();
+        room.log_mut().each(GAPS_TABLE, |name, ids| {
+            doubts.gaps.insert((&*String::from_utf8_lossy(name)).into(), unpack_ids(ids));
+        })?;
+        room.log_mut().each(POSTED_TABLE, |id, _| {
+            doubts.posted.extend(unpack_ids(id).into_iter().map(|id| (id, now().time)));
+        })?;
+        Ok(doubts)
+    }
+
+    /// Whether an earlier sync with this server has left something to doubt.
+    pub fn concern(&self, server: &ServerName) -> bool {
+        self.gaps.contains_key(server) || self.refusing.contains_key(server)
+    }
+
+    /// Records how a sync has ended. A server that is `trusted` is never crowded out.
+    pub fn note(
+        &mut self,
+        room: &mut Room<Database>,
+        (server, is_trusted): (&ServerName, bool),
+        finding: Finding,
+    ) -> io::Result<()> {
+        let has_place = is_trusted || self.gaps.len() + self.refusing.len() < MAX_SERVERS;
+        let may_doubt = (has_place || self.concern(server)) && !self.dismissed.0.contains(server);
+        let since = self.refusing.remove(server).unwrap_or(now().time);
+        match finding {
+            Finding::Refusal if may_doubt => _ = self.refusing.insert(server.clone(), since),
+            Finding::Gap(ids) if may_doubt && self.gaps.get(server) != Some(&ids) => {
+                room.log_mut().put(
+                    GAPS_TABLE,
+                    server.as_bytes(),
+                    &pack_ids(ids.iter().copied()),
+                )?;
+                self.gaps.insert(server.clone(), ids);
+            }
+            Finding::Nothing if self.gaps.remove(server).is_some() => {
+                room.log_mut().delete(GAPS_TABLE, server.as_bytes())?;
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Each server's events that are known to exist, and have not resolved here.
+    pub fn gaps<'a>(
+        &'a self,
+        room: &'a Room<Database>,
+    ) -> impl Iterator<Item = (ServerName, Vec<EventId>)> {
+        let lacking = |ids: &[EventId]| {
+            Vec::from_iter(ids.iter().copied().filter(|id| room.position(id).is_none()))
+        };
+        let gaps = self.gaps.iter().map(move |(server, ids)| (server.clone(), lacking(ids)));
+        gaps.filter(|(_, ids)| !ids.is_empty())
+    }
+
+    /// The servers that have refused us for longer than our join takes to reach them.
+    pub fn refusing(&self) -> impl Iterator<Item = ServerName> {
+        let lasting = self.refusing.iter().filter(|(_, since)| is_overdue(**since));
+        lasting.map(|(server, _)| server.clone())
+    }
+
+    fn note_posted(&mut self, room: &mut Room<Database>, id: EventId) -> io::Result<()> {
+        let is_new = room.is_waiting(&id)
+            && !self.dismissed.1.contains(&id)
+            && room.log_mut().get(POSTED_TABLE, id.as_bytes())?.is_none();
+        if is_new {
+            room.log_mut().put(POSTED_TABLE, id.as_bytes(), b"")?;
+            self.posted.push_back((id, now().time));
+        }
+        if self.posted.len() > self.next_pruning {
+            let (waiting, resolved) = self.posted.drain(..).partition(|it| room.is_waiting(&it.0));
+            self.posted = waiting;
+            self.next_pruning = 2 * self.posted.len();
+            resolved
+                .iter()
+                .try_for_each(|it| room.log_mut().delete(POSTED_TABLE, it.0.as_bytes()))?;
+        }
+        Ok(())
+    }
+
+    /// The oldest posted events that lack an ancestor, and since when.
+    fn posted_waiting(&mut self, room: &mut Room<Database>) -> io::Result<Vec<(EventId, Time)>> {
+        while let Some((id, _)) = self.posted.pop_front_if(|it| !room.is_waiting(&it.0)) {
+            room.log_mut().delete(POSTED_TABLE, id.as_bytes())?;
+        }
+        let lacks_ancestor = |id: &EventId| room.is_waiting(id) && !room.is_held_up(id);
+        Ok(self.posted.iter().copied().filter(|it| lacks_ancestor(&it.0)).take(MAX_NAMED).collect())
+    }
+}
+
+impl LiveRoom {
+    /// Notes an event that an operator has posted, here or to a replica, if it has to wait.
+    pub(crate) fn note_posted(&mut self, id: EventId) -> Result<(), JobError> {
+        Ok(self.doubts.note_posted(&mut self.room, id)?)
+    }
+
+    /// Some posted events that wait for an ancestor, for the replicas to know.
+    pub(crate) fn posted_waiting(&mut self) -> Result<Vec<EventId>, JobError> {
+        Ok(self.doubts.posted_waiting(&mut self.room)?.into_iter().map(|it| it.0).collect())
+    }
+
+    /// Whether a posted event has waited for longer than its ancestors take to follow it.
+    pub(crate) fn has_overdue_posted(&mut self) -> Result<bool, JobError> {
+        Ok(self.doubts.posted_waiting(&mut self.room)?.iter().any(|it| is_overdue(it.1)))
+    }
+
+    /// Disregards all present causes for doubt, because the operator has accepted them as a loss.
+    pub fn dismiss_doubts(&mut self) -> Result<(), JobError> {
+        let (doubts, log) = (&mut self.doubts, self.room.log_mut());
+        for server in std::mem::take(&mut doubts.gaps).into_keys() {
+            log.delete(GAPS_TABLE, server.as_bytes())?;
+            doubts.dismissed.0.insert(server);
+        }
+        doubts.dismissed.0.extend(std::mem::take(&mut doubts.refusing).into_keys());
+        for (id, _) in doubts.posted.drain(..) {
+            log.delete(POSTED_TABLE, id.as_bytes())?;
+            doubts.dismissed.1.insert(id);
+        }
+        Ok(())
+    }
+}
+
+fn is_overdue(since: Time) -> bool {
+    now().since(since) >= Timers::DEFAULT.doubt
+}
