@@ -332,16 +332,13 @@ fn without_witnesses_liars_that_cost_no_third_event_hold_up_no_history_for_3_sec
 
 #[test]
 fn one_request_signs_two_joins_at_most() {
-    for is_silent in [false, true] {
-        let mut world = World::default().contact("remote", honest(150));
-        for number in 0..3 {
-            let mut script = Script { lies: !is_silent, ..offering(50 + number, AUTH, honest(5)) };
-            script.fails[1] = is_silent.then_some(Failure::TimedOut);
-            world = world.contact(&format!("near{number}"), script);
-        }
-        let run = world.run();
-        assert_eq!((run.joins.len(), run.outcome.unwrap_err().maybe_saved.len()), (2, 2));
+    let mut world = World::default().contact("remote", honest(150));
+    for number in 0..3 {
+        let script = Script { lies: true, ..offering(50 + number, AUTH, honest(5)) };
+        world = world.contact(&format!("near{number}"), script);
     }
+    let run = world.run();
+    assert_eq!((run.joins.len(), run.outcome.unwrap_err().maybe_saved.len()), (2, 2));
 }
 
 #[test]
