@@ -74,6 +74,9 @@ pub struct Frame {
     pub events: Vec<SealedEvent>,
     /// The power levels of the current state, which a member's next message must cite.
     pub power_levels: Option<EventId>,
+    /// Under [`Age::Old`], the messages whose senders are no longer joined, each with its sender's
+    /// entry. Only those that the entry descends from should be shown, and the frame cannot tell.
+    pub of_former_members: Vec<(EventId, Option<EventId>)>,
 }
 
 impl Age {
@@ -179,9 +182,10 @@ fn judge(
     let mut state = CurrentState::new(context, &events, source);
     let power_levels = state.entry(Key::POWER_LEVELS)?;
     let shown: Result<Vec<_>, _> = events.iter().map(|event| state.shows(event)).collect();
+    let of_former_members = std::mem::take(&mut state.of_former_members);
     drop(state);
     events.iter_mut().zip(shown?).for_each(|(event, is_shown)| event.is_shown = is_shown);
-    Ok(Frame { events, power_levels })
+    Ok(Frame { events, power_levels, of_former_members })
 }
 
 /// The part of the current state that a frame proves.
@@ -193,6 +197,7 @@ struct CurrentState<'a> {
     all_auth_fields: HashMap<EventId, AuthFields>,
     /// For each entry that has forbidden an event, its ancestors within the frame.
     ancestors: HashMap<EventId, HashSet<EventId>>,
+    of_former_members: Vec<(EventId, Option<EventId>)>,
 }
 
 impl<'a> CurrentState<'a> {
@@ -205,6 +210,7 @@ impl<'a> CurrentState<'a> {
             in_frame: known.map(|pdu| (pdu.id(), pdu)).collect(),
             all_auth_fields: HashMap::new(),
             ancestors: HashMap::new(),
+            of_former_members: Vec::new(),
         }
     }
 
@@ -229,8 +235,19 @@ impl<'a> CurrentState<'a> {
         let sender = self.names.key("m.room.member", pdu.sender());
         // An accepted event is no ban of its own sender, and cites none, so those stay unopened.
         let is_other = |id: &EventId| *id != pdu.id() && !pdu.auth_events().contains(id);
-        let Some(entry) = self.entry(sender)?.filter(is_other) else { return Ok(None) };
-        Ok((self.auth_fields(entry)?.membership() == Some(Membership::Ban)).then_some(entry))
+        let entry = self.entry(sender)?;
+        let membership = match entry {
+            Some(entry) if is_other(&entry) => self.auth_fields(entry)?.membership(),
+            Some(_) => return Ok(None),
+            None => None,
+        };
+        if self.context.age == Age::Old
+            && !matches!(membership, Some(Membership::Join | Membership::Ban))
+            && entry.is_none_or(|entry| !self.ancestors_of(entry).contains(&pdu.id()))
+        {
+            self.of_former_members.push((pdu.id(), entry));
+        }
+        Ok(entry.filter(|_| membership == Some(Membership::Ban)))
     }
 
     /// Checks an accepted message against the current state. The error is the entry that forbids

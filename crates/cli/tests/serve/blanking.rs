@@ -14,8 +14,10 @@ use serde_json::{Value, json};
 use crate::abusing::export;
 use crate::federating::import;
 use crate::harness::{BINARY, Node, eventually};
+use crate::members::Reader;
 use crate::rogue::{Cast, Rogue, room_of};
-use crate::scene::Scene;
+use crate::scene::{Scene, Sketch};
+use crate::unmerged::join_as_member;
 
 const ENCRYPTION: &str = "m.room.encryption";
 
@@ -106,7 +108,7 @@ fn hidden_history_does_not_keep_a_blank_message_from_being_fetched() {
     let player = scene.add_player();
     scene.send(0, "m.room.history_visibility", Some(""), json!({"history_visibility": "joined"}));
     let mut sketch = scene.sketch(0);
-    let say = |sketch: &mut crate::scene::Sketch, parent| {
+    let say = |sketch: &mut Sketch, parent| {
         sketch.write(&player, &[parent], ("m.room.message", None), json!({"body": "Hi"}))
     };
     (0..8000).fold(sketch.head(), |last, _| say(&mut sketch, last));
@@ -150,4 +152,22 @@ fn a_resident_s_timeline_marks_a_message_without_content_and_gives_it_again() {
     assert_eq!(blank, [json!([{}, true])]);
     scene.restart_all();
     assert!(next_events(&scene).is_empty());
+}
+
+#[test]
+fn a_member_gives_a_message_again_whose_content_the_residents_have_got_only_later() {
+    let scene = Scene::new(3);
+    let (member, player) = (join_as_member(&scene), scene.add_player());
+    scene.converge();
+    let (mut sketch, mut reader) = (scene.sketch(0), Reader::new(&scene.room_id));
+    let id =
+        sketch.write(&player, &[sketch.head()], ("m.room.message", None), json!({"body": "Hi"}));
+    let whole = sketch.take_unsent();
+    import(&scene.residents[0], &[whole[0].redacted()]);
+    reader.until(&member, &id.to_string());
+    eventually(|| member.get(&scene.path("state")).json["member"]["has_gap"] == false);
+    scene.residents.iter().for_each(|resident| import(resident, &whole));
+    reader.events.clear();
+    reader.until(&member, &id.to_string());
+    assert_eq!(reader.bodies(), ["Hi"]);
 }

@@ -6,7 +6,8 @@ use serde_json::{Value, json};
 
 use crate::abusing::export;
 use crate::harness::{Node, eventually};
-use crate::scene::{MEMBER, POWER_LEVELS, Player, Scene};
+use crate::scene::{MEMBER, POWER_LEVELS, Player, Scene, Sketch};
+use crate::unmerged::join_as_member;
 
 /// More messages than a resident judges as new, or than make a branch far.
 const MANY: usize = 1100;
@@ -102,4 +103,38 @@ fn a_replica_that_had_the_kick_first_obeys_a_redaction_that_the_other_has_obeyed
     let is_erased =
         |node| export(node, &room_id).iter().any(|it| it.id() == said && !it.is_whole());
     eventually(|| scene.residents.iter().all(is_erased));
+}
+
+#[test]
+fn a_member_hides_backdated_messages_in_a_gap_and_shows_what_was_said_before() {
+    for kicks in [true, false] {
+        let scene = Scene::new(3);
+        let (mut member, player) = (join_as_member(&scene), scene.add_player());
+        scene.converge();
+        let token = newest_token(&scene, &member);
+        member.kill();
+        let mut sketch = scene.sketch(0);
+        let say_much = |sketch: &mut Sketch, parent| {
+            let content = json!({"body": "x".repeat(50_000)});
+            (0..12).fold(parent, |last, _| {
+                sketch.write(&player, &[last], ("m.room.message", None), content.clone())
+            })
+        };
+        let head = sketch.head();
+        let said = say_much(&mut sketch, head);
+        scene.deliver(0, &mut sketch);
+        silence(&scene, &player, kicks);
+        say_much(&mut sketch, said);
+        scene.deliver(0, &mut sketch);
+        let last = scene.say(0);
+        scene.converge();
+        member.start();
+        eventually(|| {
+            let state = member.get(&scene.path("state?inline=false")).json;
+            state["heads"] == json!([last]) && state["member"]["has_gap"] == false
+        });
+        for pages in [("timeline", token.as_str()), ("messages", "")] {
+            assert_eq!(shown(&scene, &member, &player, pages), 12, "{pages:?} {kicks}");
+        }
+    }
 }

@@ -2,6 +2,7 @@
 
 use std::io;
 
+use roomstate_certificate::Link;
 use roomstate_certificate::frame::SealedEvent;
 use roomstate_event::EventId;
 use roomstate_store::Database;
@@ -112,6 +113,16 @@ pub(super) fn entry_at(
     position: u64,
 ) -> io::Result<Option<Entry>> {
     Ok(Row::at(member, database, position)?.and_then(|row| row.decode(member)))
+}
+
+/// The event at a position, if it [lacks its content](Row::is_blank).
+pub(super) fn blank_at(
+    member: &Inner,
+    database: &mut Database,
+    position: u64,
+) -> io::Result<Option<Link>> {
+    let row = Row::at(member, database, position)?.filter(Row::is_blank);
+    Ok(row.and_then(|row| row.decode(member)).map(|entry| entry.event.record.link()))
 }
 
 pub(super) fn store(

@@ -7,6 +7,7 @@
 
 mod ancestry;
 mod answers;
+mod blanks;
 mod delivery;
 mod discretion;
 mod ending;
@@ -469,12 +470,13 @@ impl Member {
                     .then_some(())
             };
             tokio::select! {
-                biased;
-                () = member.until(is_over) => {}
-                () = following::follow_whenever_in_the_room(&member) => {}
-                () = gaps::keep_filling(&member, Part::Recent) => {}
-                () = gaps::keep_filling(&member, Part::Old) => {}
-            }
+                            biased;
+                            () = member.until(is_over) => {}
+                            () = following::follow_whenever_in_the_room(&member) => {}
+                            () = gaps::keep_filling(&member, Part::Recent) => {}
+                            () = gaps::keep_filling(&member, Part::Old) => {}
+            () = blanks::keep_fetching(&member) => {}
+                        }
         };
         self.spawn(taking_part);
         let member = self.clone();

@@ -42,8 +42,9 @@ impl Member {
         let from = from.unwrap_or_else(|| progress.heads.seals.clone());
         let (at, state_hash) = (&progress.at(), progress.parsed_state_hash()?);
         let wanted = Wanted { from: &from, held: &[], limit, at, state_hash };
-        let events = self.page(wanted).await?.events;
-        Ok(going_back(from, events))
+        let mut page = self.page(wanted).await?;
+        self.hide_backdated(at, state_hash, &mut page).await?;
+        Ok(going_back(from, page.events))
     }
 
     /// Keeps the place at which a client goes on scrolling back, and returns its name.
@@ -69,7 +70,7 @@ impl Member {
         &Wanted { at, state_hash, .. }: &Wanted<'_>,
         page: &mut Frame,
     ) -> Result<Reaches, MemberError> {
-        self.hide_backdated_redactions(at, state_hash, page).await?;
+        self.hide_backdated(at, state_hash, page).await?;
         self.reaches_in(at, state_hash, page, Age::Old).await
     }
 

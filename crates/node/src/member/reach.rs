@@ -1,20 +1,23 @@
 //! How far a redaction reaches on a member. The rule is that of `rooms/redactions.rs`: as far as the
-//! power levels that it cites allow, unless it evades a demotion or a removal of its sender.
+//! power levels that it cites allow, unless it evades a demotion or a removal of its sender. A
+//! message that evades one is not shown.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
-use roomstate_certificate::frame::{Age, Frame, SealedEvent};
+use futures::{StreamExt, TryStreamExt, stream};
+use roomstate_certificate::frame::{Age, Frame, SealedEvent, is_message};
 use roomstate_certificate::{At, Hash};
-use roomstate_event::Pdu;
+use roomstate_event::{EventId, Pdu};
 
 use super::paging::Wanted;
 use super::redactions::Reaches;
 use super::{Member, MemberError};
-use crate::rooms::{membership_of, reach_under};
+use crate::rooms::{Levels, reach_under};
 
 const POWER_LEVELS: &str = "m.room.power_levels";
 /// How many of the power levels that redactions have cited are kept at hand.
 const MOST_CITED: usize = 16;
+const QUESTIONS_AT_ONCE: usize = 4;
 
 impl Member {
     /// The reach of each redaction that a frame shows, under the state after the heads `at`.
@@ -53,30 +56,53 @@ impl Member {
         Ok(reaches)
     }
 
-    /// A page hides only what banned users have sent, and a kick leaves a moderator's power level
-    /// as it was. So such a user could backdate redactions, and have them arrive in a gap.
-    pub(super) async fn hide_backdated_redactions(
+    /// A page hides only what banned users have sent. So a user who has been kicked or muted could
+    /// backdate messages and redactions, and have them arrive in a gap. This hides those that are no
+    /// ancestors of the entry which forbids them.
+    pub(super) async fn hide_backdated(
         &self,
         at: &At,
         state_hash: Hash,
         page: &mut Frame,
     ) -> Result<(), MemberError> {
-        let redactions =
-            page.events.iter_mut().filter(|it| it.is_shown && it.pdu.redacts().is_some());
-        let mut redactions = Vec::from_iter(redactions);
-        for sender in BTreeSet::from_iter(redactions.iter().map(|it| it.pdu.sender().to_owned())) {
-            let key = [("m.room.member".into(), sender.clone())];
-            let entry = self.fetch_entries(at, state_hash, &key).await?.pop();
-            if entry.as_ref().and_then(membership_of).as_deref() == Some("join") {
-                continue;
-            }
-            let theirs =
-                Vec::from_iter(redactions.iter_mut().filter(|it| it.pdu.sender() == sender));
-            let ids = Vec::from_iter(theirs.iter().map(|it| it.pdu.id()));
-            let earlier = self.ancestors_among(&ids, entry.map(|it| it.id()).as_slice()).await?;
-            theirs.into_iter().for_each(|it| it.is_shown = earlier.contains(&it.pdu.id()));
+        let mut by_entry = BTreeMap::<_, Vec<_>>::new();
+        let muted = self.muted_in(at, state_hash, page).await?;
+        for (id, entry) in page.of_former_members.iter().copied().chain(muted) {
+            by_entry.entry(entry).or_default().push(id);
+        }
+        // What a user has said stays when a state reset removes that user, but it erases nothing.
+        let without_entry = by_entry.remove(&None).unwrap_or_default();
+        let ask = |(entry, mut ids): (Option<EventId>, Vec<EventId>)| async move {
+            let earlier = self.ancestors_among(&ids, entry.as_slice()).await?;
+            ids.retain(|id| !earlier.contains(id));
+            Ok::<_, MemberError>(ids)
+        };
+        let backdated =
+            stream::iter(by_entry).map(ask).buffered(QUESTIONS_AT_ONCE).try_concat().await?;
+        for SealedEvent { pdu, is_shown, .. } in &mut page.events {
+            *is_shown &= !backdated.contains(&pdu.id())
+                && (pdu.redacts().is_none() || !without_entry.contains(&pdu.id()));
         }
         Ok(())
+    }
+
+    /// The messages of a page that the current power levels forbid, each with those.
+    async fn muted_in(
+        &self,
+        at: &At,
+        state_hash: Hash,
+        page: &Frame,
+    ) -> Result<Vec<(EventId, Option<EventId>)>, MemberError> {
+        let cites_others =
+            |it: &&Pdu| page.power_levels.is_some_and(|id| !it.auth_events().contains(&id));
+        let shown = page.events.iter().filter(|it| it.is_shown).map(|it| &it.pdu);
+        let mut messages = Vec::from_iter(shown.filter(|it| is_message(it)).filter(cites_others));
+        if !messages.is_empty() {
+            let current = self.power_levels_of(at, state_hash, page).await?;
+            let levels = Levels { levels: current.as_ref(), create: &self.create };
+            messages.retain(|it| !levels.lets_send(it.sender(), it.event_type()));
+        }
+        Ok(messages.into_iter().map(|it| (it.id(), page.power_levels)).collect())
     }
 
     async fn power_levels_of(

@@ -9,7 +9,7 @@ use roomstate_event::{EventId, server_of};
 use roomstate_store::Database;
 
 use super::ending::{Ending, Handover};
-use super::entries::{Entry, Row, entry_at, position_of, store};
+use super::entries::{Entry, Row, blank_at, entry_at, position_of, store};
 use super::extent::{Cursor, Extent, LARGEST_GAP};
 use super::progress::{ANCHORS, POSITIONS, Progress, TIMELINE, ids_of};
 use super::redactions::Reaches;
@@ -86,8 +86,20 @@ impl Member {
     async fn try_to_hand_over(&self, room: &RoomHandle) {
         let _no_more_events = self.authoring.lock().await;
         let Ok((view, unmerged)) = self.read(with_unmerged).await else { return };
+        let Ok(blanks) = self.read(all_blanks).await else { return };
         let seen = (view.progress.head_ids(), view.progress.timeline);
-        let job = move |room: &mut LiveRoom| take_over(room, view, &unmerged);
+        let job = move |room: &mut LiveRoom| {
+            let is_whole = |id: &EventId| {
+                room.position(id)
+                    .is_some_and(|it| !room.lacks_content_at(it) && !room.is_redacted_at(it))
+            };
+            let whole = Vec::from_iter(blanks.iter().copied().filter(is_whole));
+            let Some((mut lacking, newest)) = take_over(room, view, &unmerged)? else {
+                return Ok(None);
+            };
+            lacking.retain(|id| !blanks.contains(id));
+            Ok(Some(([whole, lacking].concat(), newest)))
+        };
         let Ok(Some((lacking, newest))) = room.run(Priority::Live, job).await else { return };
         let hand_over = move |member: &Inner, database: &mut Database, view: &mut View| {
             if (view.progress.head_ids(), view.progress.timeline) != seen {
@@ -117,6 +129,19 @@ fn with_unmerged(
         ids.extend(entry.map(|entry| entry.event.pdu.id()));
     }
     Ok((view.clone(), ids))
+}
+
+/// The events that came without their content. The room gives those again that it has whole.
+fn all_blanks(
+    member: &Inner,
+    database: &mut Database,
+    view: &View,
+) -> io::Result<BTreeSet<EventId>> {
+    let (Extent { first, next, .. }, mut ids) = (view.progress.timeline, BTreeSet::new());
+    for position in first..next {
+        ids.extend(blank_at(member, database, position)?.map(|link| link.id));
+    }
+    Ok(ids)
 }
 
 /// If the room holds the member's heads and `unmerged` events, gives it the member's last events, so that the room's
@@ -163,7 +188,8 @@ fn end_timeline(
 ) -> io::Result<()> {
     let (is_limited, mut unseen) = (lacking.len() >= LARGEST_GAP, Vec::new());
     for id in lacking {
-        unseen.extend(position_of(member, database, &id)?.is_none().then_some(id));
+        let is_new = Row::of(member, database, &id)?.is_none_or(|row| row.is_blank());
+        unseen.extend(is_new.then_some(id));
     }
     let extent = &mut view.progress.timeline;
     prune(member, database, extent, HANDED_OVER as u64)?;
@@ -269,6 +295,24 @@ pub(super) fn append_unmerged(
         }
     }
     push(member, database, view, new, reaches)
+}
+
+/// Appends a second time those of some whole events that the timeline has only without content.
+pub(super) fn repeat_with_content(
+    member: &Inner,
+    database: &mut Database,
+    view: &mut View,
+    events: Vec<SealedEvent>,
+    reaches: &Reaches,
+) -> io::Result<()> {
+    for SealedEvent { pdu, is_shown, .. } in events {
+        let row = Row::of(member, database, &pdu.id())?.filter(Row::is_blank);
+        let Some(old) = row.and_then(|row| row.decode(member)) else { continue };
+        let (event, anchor) =
+            (SealedEvent { pdu, is_shown, ..old.event }, view.progress.timeline.next);
+        push(member, database, view, [Entry { event, anchor, is_repeat: true, ..old }], reaches)?;
+    }
+    Ok(())
 }
 
 fn push(

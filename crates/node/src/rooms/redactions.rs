@@ -141,21 +141,43 @@ fn cited(room: &Room<Database>, position: Position, key: (&str, &str)) -> Option
 
 /// How far the redactions of a joined user reach under these power levels.
 pub(crate) fn reach_under(levels: Option<&Pdu>, create: &Pdu, user: &str) -> Reach {
-    let outranks_levels = levels.is_none() || create.version().privileged_creators();
-    if outranks_levels && creators(create).iter().any(|creator| creator == user) {
-        return Reach::Anybody;
-    }
-    let content = levels.map_or("{}", Pdu::content);
-    let level_in = |object, name| Power::read(json::get(object, name)?, create.version());
-    let level = |name| level_in(content, name);
-    let listed = |list, name| level_in(json::get(content, list)?, name);
-    let own = listed("users", user).or(level("users_default")).unwrap_or(0.into());
-    if own < listed("events", "m.room.redaction").or(level("events_default")).unwrap_or(0.into()) {
+    let levels = Levels { levels, create };
+    if !levels.lets_send(user, "m.room.redaction") {
         Reach::Nobody
-    } else if own < level("redact").unwrap_or(DEFAULT_REDACT_LEVEL.into()) {
+    } else if !levels.has(user, levels.named("redact").unwrap_or(DEFAULT_REDACT_LEVEL.into())) {
         Reach::OwnServer
     } else {
         Reach::Anybody
+    }
+}
+
+/// A room's power levels, if it has any.
+pub(crate) struct Levels<'a> {
+    pub levels: Option<&'a Pdu>,
+    pub create: &'a Pdu,
+}
+
+impl Levels<'_> {
+    /// Whether a joined user may send a message of this type.
+    pub fn lets_send(&self, user: &str, event_type: &str) -> bool {
+        let needed = self.listed("events", event_type).or(self.named("events_default"));
+        self.has(user, needed.unwrap_or(0.into()))
+    }
+
+    fn has(&self, user: &str, level: Power) -> bool {
+        let outranks_levels = self.levels.is_none() || self.create.version().privileged_creators();
+        let own = self.listed("users", user).or(self.named("users_default"));
+        own.unwrap_or(0.into()) >= level
+            || outranks_levels && creators(self.create).iter().any(|creator| creator == user)
+    }
+
+    fn named(&self, name: &str) -> Option<Power> {
+        Power::read(json::get(self.levels?.content(), name)?, self.create.version())
+    }
+
+    fn listed(&self, list: &str, name: &str) -> Option<Power> {
+        let list = json::get(self.levels?.content(), list)?;
+        Power::read(json::get(list, name)?, self.create.version())
     }
 }
 
