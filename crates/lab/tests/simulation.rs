@@ -40,6 +40,16 @@ fn a_hostile_feeder_costs_members_only_time() {
 }
 
 #[test]
+fn a_server_that_comes_back_with_less_catches_up_before_it_answers() {
+    let summary = simulate(1, 8, &["--comebacks"]);
+    assert_eq!(
+        summary["faults"],
+        serde_json::json!({"empty-disk": 2 * 8, "old-disk": 4 * 8}),
+        "{summary}"
+    );
+}
+
+#[test]
 fn an_attack_replays_exactly() {
     simulate(101, 2, &["--hostile", "--twice"]);
 }

@@ -6,7 +6,7 @@
 //! `abuse`. A `lone` server on default settings has faults of its own.
 //! After the `ending`, `check` holds the record against `docs/promises.md`. `attack` is a
 //! second scenario, with a hostile server in the place of the faults, and `feeding` a third, in
-//! which members have a hostile feeder.
+//! which members have a hostile feeder. In `comebacks`, a fourth, residents return with old or empty disks.
 //!
 //! A seed fixes the rooms and the draws of each client and lane of faults. It cannot fix the timing
 //! of real processes, so a failure keeps its record, the servers' logs and their disks.
@@ -17,6 +17,7 @@ pub(crate) mod attack;
 pub(crate) mod cast;
 mod check;
 mod clients;
+pub(crate) mod comebacks;
 mod ending;
 mod fault;
 pub(crate) mod feeding;
@@ -111,6 +112,9 @@ pub struct Args {
     /// Members with a hostile feeder, under a few faults. The seed decides the rest.
     #[arg(long, conflicts_with_all = ["only", "long_partition", "overload", "resident", "hostile"])]
     members: bool,
+    /// Residents, half of them without replicas, come back with folders that were put back in secret.
+    #[arg(long, conflicts_with_all = ["only", "long_partition", "overload", "resident", "hostile", "members"])]
+    comebacks: bool,
     /// The `roomstate` program [default: the one beside this program].
     #[arg(long, value_name = "FILE")]
     binary: Option<PathBuf>,
@@ -171,6 +175,7 @@ fn trial(args: &Args) -> Result<Report> {
     let (clients, findings) = match args.hostile {
         true => trial.attack()?,
         false if args.members => trial.feed()?,
+        false if args.comebacks => trial.come_back()?,
         false => {
             let is_here = args.elsewhere.resident.is_empty();
             let clients = if is_here { trial.fail_here()? } else { trial.fail_elsewhere()? };
@@ -210,6 +215,11 @@ impl Trial<'_> {
     fn feed(&self) -> Result<(Arc<Clients>, Findings)> {
         let testbed = self.testbed(feeding::NAMES)?;
         self.runtime.block_on(feeding::run(testbed.clone(), Random::seed_from_u64(self.seed)))
+    }
+
+    fn come_back(&self) -> Result<(Arc<Clients>, Findings)> {
+        let testbed = self.testbed(comebacks::NAMES)?;
+        self.runtime.block_on(comebacks::run(testbed.clone(), Random::seed_from_u64(self.seed)))
     }
 
     fn fail_here(&self) -> Result<Arc<Clients>> {

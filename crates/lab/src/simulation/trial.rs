@@ -18,7 +18,7 @@ use crate::faults::profile::SIMULATION;
 use crate::faults::report::Report;
 use crate::faults::rooms::{MAIN, Rooms, jumbled_schedule};
 use crate::faults::scenario::{Plan, Run, judge};
-use crate::faults::{feeding, lone};
+use crate::faults::{comebacks, feeding, lone};
 use crate::misbehave::Conduct;
 use crate::testbed::Testbed;
 use crate::testbed::simulated::{simulate, trace};
@@ -56,6 +56,11 @@ pub fn run(seed: u64, args: &super::Args) -> Result<Outcome> {
     } else if args.members {
         simulate(feeding::NAMES, &mut clock, async |testbed| {
             let (clients, findings) = feeding::run(testbed, random).await?;
+            Ok((Report::new(seed, &clients.record(), findings), 1))
+        })
+    } else if args.comebacks {
+        simulate(comebacks::NAMES, &mut clock, async |testbed| {
+            let (clients, findings) = comebacks::run(testbed, random).await?;
             Ok((Report::new(seed, &clients.record(), findings), 1))
         })
     } else {
