@@ -191,7 +191,8 @@ async fn validate(
     }
     room.keys().offer(&Vec::from_iter(documents.iter().map(KeyDocument::json))).await;
     let (source, mut ids) = (Source::Gossiped(from.as_str().into()), Vec::new());
-    let mut has_news = false;
+    // A replica's copy may have overtaken its message, which has yet to get any further.
+    let mut has_news = syncing.context().is_replica(&from);
     for outcome in syncing.host().submit(source, Priority::Live, events).await? {
         match outcome {
             Ok(saved) => {
