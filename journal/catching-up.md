@@ -14,6 +14,12 @@ Both have answered, and A lacks the event. So A starts over whenever a replica n
 
 Lists must be equal, because a server waits only for those on its own list, and so would miss a copy that another had placed elsewhere.
 
+## The price
+
+While one replica is down the others write on, but none that restarts serves. In 200 seeds of the simulation, refused calls rose from about 15% to 19%.
+At first they rose to 24%, and too many seeds showed nothing: a start took twelve round trips in a row, and one lost request cost its whole timeout.
+It now takes three, since the runs are learnt first and the rest is fetched side by side, and an unanswered request is repeated.
+
 ## What stays impossible
 
 - **A whole machine without replicas is put back**, and every honest server that its old state names is silent for 10 seconds, or there is none.

@@ -223,6 +223,9 @@ timers! {
     /// A restarted server without replicas waits this long for a room's other servers, before it
     /// serves there. Any of them may have vanished, so it cannot wait for ever.
     consult_residents: Duration = secs(10),
+    /// A server that waits for its replicas repeats an unanswered request after this long, and asks
+    /// again this soon after one has failed.
+    insisting: Duration = millis(750),
     /// A posted event's wait, or another server's refusal, puts a room's present in doubt after this
     /// long. Events are often posted a little out of order, and a join takes a moment to spread.
     doubt: Duration = secs(5),

@@ -307,3 +307,22 @@ fn a_ban_on_a_lagging_branch_stays_in_the_current_state_however_slow_that_is() {
         membership.is_some()
     });
 }
+
+#[test]
+fn every_absent_ancestor_is_missing_although_another_only_waits() {
+    let node = Node::new().started();
+    let room_id = create(&node, "public");
+    let (visitor, levels) = (Visitor::joining(&node, &room_id), levels(&node, &room_id));
+    let absent = [1, 2, 3].map(|byte| EventId::from_bytes([byte; 32]));
+    let mut events = vec![visitor.event(absent[0], levels, |_| ())];
+    for id in &absent[1..] {
+        let parent = events.last().unwrap().id();
+        events.push(visitor.event(parent, levels, |it| it.prev_events.push(*id)));
+    }
+    node.save(&events);
+    let mut room = node.get("/_roomstate/v1/status").json["rooms"][0].take();
+    let mut missing: Vec<EventId> =
+        serde_json::from_value(room["detail"]["missing"].take()).unwrap();
+    missing.sort();
+    assert_eq!(missing, absent);
+}

@@ -4,11 +4,14 @@ use std::time::Duration;
 
 use axum::body::Body;
 use bytes::Bytes;
+use futures::StreamExt;
 use futures::future::BoxFuture;
+use futures::stream::FuturesUnordered;
 use http_body_util::{BodyExt, Full};
 use hyper::upgrade::Upgraded;
 use hyper::{Method, StatusCode, header};
 use roomstate_event::ServerName;
+use roomstate_protocol::Timers;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, timeout, timeout_at};
@@ -21,6 +24,9 @@ const USER_AGENT: &str = concat!("roomstate/", env!("CARGO_PKG_VERSION"));
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
 const DEFAULT_MAX_RESPONSE_BYTES: usize = 4 << 20;
 const MAX_ERROR_BYTES: usize = 16 << 10;
+
+/// How often a request is sent that is insisted on.
+const MAX_ATTEMPTS: usize = 6;
 
 /// A request being put together. It may reach the remote server twice, so it must be safe to
 /// repeat.
@@ -114,6 +120,39 @@ impl Request {
     pub fn send(self) -> BoxFuture<'static, Result<Response, ClientError>> {
         // An `async fn` is compiled into each crate that awaits it, here with all of hyper and DNS.
         Box::pin(self.send_unboxed())
+    }
+
+    /// Like [`send`](Self::send), for an answer that the whole server waits for. While none comes, the
+    /// request is sent again a few times, so that a lost one does not cost its whole timeout.
+    pub fn send_insisting(self) -> BoxFuture<'static, Result<Response, ClientError>> {
+        Box::pin(async move {
+            let (mut attempts, mut sent) = (FuturesUnordered::new(), 0);
+            loop {
+                if sent < MAX_ATTEMPTS {
+                    attempts.push(self.twin()?.send());
+                    sent += 1;
+                }
+                match tokio::time::timeout(Timers::DEFAULT.insisting, attempts.next()).await {
+                    Ok(Some(Err(ClientError::Unreachable(_)))) if sent < MAX_ATTEMPTS => {}
+                    Ok(outcome) => return outcome.unwrap_or(Err(ClientError::TimedOut)),
+                    Err(_) => {}
+                }
+            }
+        })
+    }
+
+    fn twin(&self) -> Result<Self, ClientError> {
+        let body = self.body.as_ref().map_err(|it| ClientError::BadRequest(it.to_string()))?;
+        Ok(Self {
+            client: self.client.clone(),
+            method: self.method.clone(),
+            server: self.server.clone(),
+            path: self.path.clone(),
+            body: Ok(body.clone()),
+            stapled: self.stapled.clone(),
+            relayed: self.relayed.clone(),
+            ..*self
+        })
     }
 
     async fn send_unboxed(self) -> Result<Response, ClientError> {

@@ -178,7 +178,7 @@ pub(super) async fn reclaim(replicas: &Replicas, replica: &ServerName) -> Result
     while let Some(cursor) = after {
         let request = replicas.0.client.get(replica, format!("{PATH}?after={}", escape(&cursor)));
         let request = request.lane(Lane::Bulk).max_response_bytes(MAX_PAGE_BYTES);
-        let page: Page = request.send().await?.json().await?;
+        let page: Page = request.send_insisting().await?.json().await?;
         let events = Vec::from_iter(page.events.iter().map(|it| Bytes::from(it.get().to_owned())));
         let outcomes = replicas
             .host()

@@ -86,6 +86,7 @@ impl Driver {
     pub async fn run(mut self) {
         let (replicas, mut losses) =
             (self.replicas.clone(), self.replicas.0.context.losses.watch());
+        let mut new_runs = self.new_runs.clone();
         let mut confirming = replicas.host().until_memberships_are_confirmed();
         loop {
             self.follow_losses();
@@ -101,11 +102,11 @@ impl Driver {
                 Some(Ok((name, result))) = self.requests.join_next() => {
                     // The answer may have brought a loss to light, which it does not make up for.
                     self.follow_losses();
-                    if self.new_runs.borrow_and_update().has_changed() {
-                        replicas.tell(InventoryInput::NewRun);
+                    if !self.follow_runs() {
+                        replicas.tell(self.outcome_of(name, result));
                     }
-                    replicas.tell(self.outcome_of(name, result));
                 }
+                _ = new_runs.changed() => { self.follow_runs(); }
                 () = sleep_until(timeout) => replicas.tell(InventoryInput::Timeout),
                 () = replicas.0.wake.notified() => {}
                 () = self.replicas.0.syncing.a_room_recovered() => {}
@@ -115,6 +116,17 @@ impl Driver {
                 }
             }
         }
+    }
+
+    /// Starts over if a replica has named a new run while they are being heard. Returns whether it did.
+    fn follow_runs(&mut self) -> bool {
+        let starts_over =
+            self.new_runs.borrow_and_update().has_changed() && !*self.replicas.0.are_heard.borrow();
+        if starts_over {
+            self.requests = JoinSet::new();
+            self.replicas.tell(InventoryInput::NewRun);
+        }
+        starts_over
     }
 
     async fn agree(&self) {
@@ -238,16 +250,21 @@ async fn hold_rooms_of(
     seen: u64,
     standing: Standing,
 ) -> Result<Page, ClientError> {
+    if seen == UNSEEN {
+        // What is taken before a replica's run is known does not count.
+        if !replicas.0.syncing.runs.knows(replica) {
+            read_page(replicas, replica, seen, "").await?;
+        }
+        // The keys of the rooms' create events come first, and so does which rooms were deleted.
+        let records = super::records::take_all(replicas, replica);
+        futures::future::try_join(records, copies::reclaim(replicas, replica)).await?;
+    } else {
+        super::records::take_missing_keys(replicas, replica).await?;
+    }
+    // The pages come last, because they tell whether the run is still the same.
     let (mut after, mut version, mut is_whole) = (String::new(), None, true);
     loop {
         let mut page = read_page(replicas, replica, seen, &after).await?;
-        // The keys of the rooms' create events come first, and so does which rooms were deleted.
-        if seen == UNSEEN && version.is_none() {
-            super::records::take_all(replicas, replica).await?;
-        }
-        if seen != UNSEEN && version.is_none() {
-            super::records::take_missing_keys(replicas, replica).await?;
-        }
         page.version = *version.get_or_insert(page.version);
         is_whole &= hold_listed(replicas, replica, &page, standing).await;
         if let Some(next) = page.next.take() {
@@ -260,12 +277,8 @@ async fn hold_rooms_of(
         if !is_whole && standing == Standing::Behind {
             return Err(lacks_key(replica));
         }
-        if page.version != seen || seen == UNSEEN {
+        if page.version != seen && seen != UNSEEN {
             copies::reclaim(replicas, replica).await?;
-        }
-        // Only a page names the run, which must not have changed meanwhile.
-        if standing == Standing::Behind {
-            read_page(replicas, replica, page.version, "").await?;
         }
         // A key that is lacking may turn up, so the list is then to be read again.
         return Ok(Page { version: if is_whole { page.version } else { UNSEEN }, ..page });
@@ -299,13 +312,14 @@ async fn read_page(
         format!("{PATH}?seen={seen}&after={}{}", escape(after), generation.unwrap_or_default());
     let request = replicas.0.client.get(name, path).timeout(Timers::DEFAULT.sync_request);
     let began = now().time;
-    let page: Page = request.max_response_bytes(MAX_PAGE_BYTES).send().await?.json().await?;
+    let page: Page =
+        request.max_response_bytes(MAX_PAGE_BYTES).send_insisting().await?.json().await?;
     replicas.update(name, |replica| replica.answered(now().since(began)));
     if !replicas.0.agreement.compare(name, &page.replicas) {
         return Err(ClientError::BadResponse("another list of replicas".into()));
     }
-    replicas.0.syncing.runs.note(name, page.run);
     generations.examine(name, page.generation).await?;
+    replicas.0.syncing.runs.note(name, page.run);
     Ok(page)
 }
 

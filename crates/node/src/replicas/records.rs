@@ -106,14 +106,15 @@ pub(super) async fn keep_telling(replicas: Replicas, replica: ServerName) {
 
 /// Takes all rows and key documents that a replica has. They are durable when this returns.
 pub(super) async fn take_all(replicas: &Replicas, replica: &ServerName) -> Result<(), ClientError> {
-    let taking = async {
+    let keys = async {
         let mut after = String::new();
         while let Some(last) = take_keys(replicas, replica, &KeyQuery::After(after)).await? {
             after = last;
         }
-        take_rows(replicas, replica, false).await
+        Ok(())
     };
-    or_nothing_if_older(taking.await)
+    let taking = futures::future::try_join(keys, take_rows(replicas, replica, false));
+    or_nothing_if_older(taking.await.map(drop))
 }
 
 /// A replica of an earlier version has none of these endpoints, and keeps none of our rows.
@@ -149,7 +150,7 @@ pub(super) async fn take_missing_keys(
     Ok(())
 }
 
-/// Returns the last server of which there was a document.
+/// Returns the last server of a page that is full.
 async fn take_keys(
     replicas: &Replicas,
     replica: &ServerName,
@@ -159,7 +160,9 @@ async fn take_keys(
     if !context.settings.federation.borrow_keys {
         return Ok(None);
     }
-    for (name, json) in ask::<Vec<(String, String)>>(replicas, replica, KEYS_PATH, query).await? {
+    let page: Vec<(String, String)> = ask(replicas, replica, KEYS_PATH, query).await?;
+    let is_full = page.iter().map(|(_, json)| json.len()).sum::<usize>() >= PAGE_BYTES;
+    for (name, json) in page {
         if let Some(document) = KeyDocument::parse(&json) {
             last = Some(document.server().to_owned());
             context.keys.keyring().adopt(&name, document);
@@ -167,7 +170,7 @@ async fn take_keys(
         tokio::task::coop::consume_budget().await;
     }
     context.records.run(|_| Ok(())).await?;
-    Ok(last)
+    Ok(last.filter(|_| is_full))
 }
 
 async fn take_rows(
@@ -224,7 +227,7 @@ async fn ask<T: DeserializeOwned>(
     query: &impl Serialize,
 ) -> Result<T, ClientError> {
     let request = replicas.0.client.post(replica, path.to_owned()).json(query);
-    request.max_response_bytes(MAX_PAGE_BYTES).send().await?.json().await
+    request.max_response_bytes(MAX_PAGE_BYTES).send_insisting().await?.json().await
 }
 
 pub(super) fn routes() -> Router<Replicas> {

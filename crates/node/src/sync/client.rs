@@ -12,7 +12,7 @@ use roomstate_protocol::sync::wire::{Heads, MAX_LISTED_IDS, pack_ids, unpack_ids
 use super::{Syncing, TIMERS};
 use crate::errors::blocking;
 use crate::room_path;
-use crate::{Priority, RoomHandle};
+use crate::{Priority, RoomHandle, Standing};
 
 const MAX_HEADS_BYTES: usize = 16 << 10;
 /// Requests for no more than this many events or IDs belong to the live traffic.
@@ -51,7 +51,10 @@ impl Remote<'_> {
 
     async fn get_heads(&self, path: String) -> Result<Heads, ClientError> {
         let request = self.syncing.client.get(self.name, path).timeout(TIMERS.sync_request);
-        request.max_response_bytes(MAX_HEADS_BYTES).send().await?.json().await
+        let request = request.max_response_bytes(MAX_HEADS_BYTES);
+        let is_awaited = self.room.summary().standing == Standing::Behind
+            && self.syncing.context().settings.is_replica(self.name);
+        if is_awaited { request.send_insisting() } else { request.send() }.await?.json().await
     }
 
     /// The ID at every `step`th position of a part of its log, but for those that it withholds.

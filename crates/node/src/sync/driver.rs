@@ -168,13 +168,15 @@ impl Driver {
         Some((need, if has_lost { newest } else { 0 }))
     }
 
-    /// Returns whether a replica has named a new run since the last look.
+    /// Starts over if a replica has named a new run since the last look. Returns whether it did.
     fn follow_runs(&mut self) -> bool {
         let is_news = self.new_runs.borrow_and_update().has_changed();
-        if is_news {
-            self.sync.tell(Input::NewRun);
+        let need = self.need.filter(|(need, _)| is_news && need.awaits_replicas());
+        if let Some((need, _)) = need {
+            self.tasks = JoinSet::new();
+            self.sync.tell(Input::CatchUp(need));
         }
-        is_news
+        need.is_some()
     }
 
     /// Records it durably once the room is whole. That need not wait for a silent replica.
@@ -241,7 +243,7 @@ impl Driver {
             Need::History => self.sync.room.is_whole(),
             _ => *self.syncing.replicas_heard.borrow(),
         };
-        if !may_declare || need != Need::History && self.follow_runs() {
+        if !may_declare || self.follow_runs() {
             return;
         }
         let syncing = self.syncing.clone();

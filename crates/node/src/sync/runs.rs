@@ -31,6 +31,11 @@ impl Runs {
         }
     }
 
+    /// Whether a replica has named any run.
+    pub fn knows(&self, replica: &ServerName) -> bool {
+        self.known.lock().contains_key(replica)
+    }
+
     /// Changes whenever a replica names a run that is new to us.
     pub fn watch(&self) -> watch::Receiver<()> {
         self.news.subscribe()

@@ -18,6 +18,7 @@ pub struct Inventory {
     replicas: BTreeMap<ServerName, Asking>,
     /// Why the list of rooms may be incomplete.
     need: Option<Need>,
+    last_need: Need,
     now: Now,
     actions: VecDeque<InventoryAction>,
 }
@@ -34,7 +35,8 @@ pub enum InventoryInput {
     /// The list of rooms may be incomplete, for this reason. Earlier answers no longer count.
     CatchUp(Need),
     /// A replica has begun a run that is new to us. A copy may have moved from it to one that has
-    /// answered already, so earlier answers no longer count.
+    /// answered already, so earlier answers no longer count. The driver has dropped the requests
+    /// that were under way.
     NewRun,
     /// The time of [`Inventory::poll_timeout`] has come.
     Timeout,
@@ -83,8 +85,15 @@ impl Inventory {
             is_outdated: false,
         };
         let replicas = replicas.iter().map(|name| (name.clone(), asking())).collect();
-        let mut inventory =
-            Self { timers, random, replicas, need: None, now, actions: VecDeque::new() };
+        let mut inventory = Self {
+            timers,
+            random,
+            replicas,
+            need: None,
+            last_need: need,
+            now,
+            actions: VecDeque::new(),
+        };
         inventory.handle(now, InventoryInput::CatchUp(need));
         inventory
     }
@@ -101,7 +110,12 @@ impl Inventory {
                 self.replicas.values_mut().for_each(|replica| replica.is_urgent = true);
             }
             InventoryInput::CatchUp(need) => self.start_over(need),
-            InventoryInput::NewRun => self.need.into_iter().for_each(|it| self.start_over(it)),
+            InventoryInput::NewRun => {
+                self.actions.clear();
+                self.replicas.values_mut().for_each(|it| it.not_before = Some(now.time));
+                // The list may have been complete a moment ago, without the driver having heard so.
+                self.start_over(self.last_need);
+            }
             InventoryInput::Timeout => {}
         }
         self.check_caught_up();
@@ -132,7 +146,7 @@ impl Inventory {
     }
 
     fn start_over(&mut self, need: Need) {
-        self.need = Some(need);
+        (self.need, self.last_need) = (Some(need), need);
         for replica in self.replicas.values_mut() {
             (replica.outcome, replica.is_urgent) = (None, true);
             replica.is_outdated = replica.not_before.is_none();
@@ -147,7 +161,8 @@ impl Inventory {
             self.timers.disk_generation
         } else {
             replica.is_urgent = true;
-            replica.backoff.fail(&mut self.random)
+            let pause = replica.backoff.fail(&mut self.random);
+            if self.need.is_some() { pause.min(self.timers.insisting) } else { pause }
         };
         replica.not_before = Some(self.now.time + pause);
         replica.regular_at = self.now.time + self.timers.room_list;
@@ -258,7 +273,5 @@ mod tests {
         inventory.handle(inventory.now, InventoryInput::NewRun);
         assert!(!catches_up(&mut inventory, is_only("b")));
         assert!(catches_up(&mut inventory, |_| ANSWER));
-        inventory.handle(inventory.now, InventoryInput::NewRun);
-        assert_eq!(inventory.awaited().count(), 0);
     }
 }

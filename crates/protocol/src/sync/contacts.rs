@@ -44,8 +44,6 @@ pub(super) struct Contact {
     pub outcome: Option<Outcome>,
     /// The last outcome that left nothing to fetch, since the room began to catch up.
     settled: Option<Outcome>,
-    /// Whether the sync that is under way began too early to count as that.
-    is_outdated: bool,
     backoff: Backoff,
     pub not_before: Time,
     pub synced_at: Option<Time>,
@@ -207,7 +205,6 @@ impl Contact {
             cursor: None,
             outcome: None,
             settled: None,
-            is_outdated: false,
             backoff: Backoff::new(&timers.retry),
             not_before: Time::ZERO,
             synced_at: None,
@@ -244,9 +241,7 @@ impl Contact {
         (self.is_syncing, self.synced_at, self.not_before) =
             (false, Some(now.time), now.time + pause);
         self.round_trip = self.round_trip.into_iter().chain(report.round_trip).min();
-        if std::mem::take(&mut self.is_outdated) {
-            self.not_before = now.time;
-        } else if report.outcome.has_nothing_more() {
+        if report.outcome.has_nothing_more() {
             self.settled = self.outcome;
         }
     }
@@ -271,12 +266,7 @@ impl Contact {
     /// Forgets what syncs have shown, because the room may have lost events.
     pub fn start_over(&mut self) {
         (self.cursor, self.outcome, self.is_syncing) = (None, None, false);
-        self.ask_again();
-    }
-
-    /// Has what it has handed over so far no longer count.
-    pub fn ask_again(&mut self) {
-        (self.settled, self.is_outdated, self.not_before) = (None, self.is_syncing, Time::ZERO);
+        (self.settled, self.not_before) = (None, Time::ZERO);
     }
 
     /// What it has shown since the room began to catch up. Having had all that it had stays true,

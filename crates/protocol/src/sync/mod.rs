@@ -61,9 +61,6 @@ pub enum Input {
     Synced(Report),
     /// The room has to catch up. The driver has dropped the syncs that were under way.
     CatchUp(Need),
-    /// A replica has begun a run that is new to us. A copy may have moved from it to one that has
-    /// handed over already, so all are asked again.
-    NewRun,
     /// The room has caught up.
     CaughtUp,
     /// The server's load has changed.

@@ -99,7 +99,6 @@ impl RoomSync {
             Input::JoinedServers { sample, is_complete } => self.take_guesses(sample, is_complete),
             Input::Synced(report) => self.record(&report),
             Input::CatchUp(need) => self.start_over(need),
-            Input::NewRun => self.ask_replicas_again(),
             Input::CaughtUp => self.need = None,
             Input::Load { is_in_background, rooms_held } => {
                 (self.is_in_background, self.rooms_held) = (is_in_background, rooms_held);
@@ -192,13 +191,6 @@ impl RoomSync {
         }
     }
 
-    fn ask_replicas_again(&mut self) {
-        if self.need.is_some_and(|(need, _)| need.awaits_replicas()) {
-            self.contacts.0.values_mut().filter(|it| it.is_replica).for_each(Contact::ask_again);
-            self.actions.retain(|it| *it != Action::DeclareCaughtUp);
-        }
-    }
-
     fn add(&mut self, name: &ServerName) -> Option<&mut Contact> {
         (*name != self.own_name).then(|| self.contacts.add(name, &self.timers, &mut self.random))
     }
@@ -238,6 +230,12 @@ impl RoomSync {
     fn record(&mut self, report: &Report) {
         let former = self.contacts.record(self.now, report, &self.timers, &mut self.random);
         self.actions.extend(former.map(Action::HangUp));
+        if self.contacts.0.get(&report.name).is_some_and(|it| self.awaits(it)) {
+            let soon = self.now.time + self.timers.insisting;
+            let hurry = |it: &mut Contact| it.not_before = it.not_before.min(soon);
+            let contact = self.contacts.0.get_mut(&report.name);
+            contact.filter(|_| report.outcome != Outcome::Unhelpful).map(hurry);
+        }
         let contact = self.contacts.0.get_mut(&report.name);
         if contact.is_some_and(|it| !self.is_in_background && it.should_dial(report.is_linked)) {
             self.actions.push_back(Action::Dial(report.name.clone()));

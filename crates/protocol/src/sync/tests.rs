@@ -129,12 +129,12 @@ fn a_silent_replica_is_awaited_whatever_other_servers_say() {
 
 /// A copy may move from `late` to `early` and leave `late` with its disk, between our two pulls.
 #[test]
-fn a_replica_s_new_run_has_all_of_them_hand_over_again() {
+fn after_starting_over_every_replica_hands_over_again() {
     let is_only =
         |one| move |name: &str| Some(if name == one { RESIDENT } else { Outcome::Unreachable });
     let mut bench = Bench::new(&["early", "late"], &[], Some(Need::Loss));
     bench.run(5, is_only("early"));
-    bench.tell(Input::NewRun);
+    bench.tell(Input::CatchUp(Need::Loss));
     bench.run(60, is_only("late"));
     assert!(bench.sync.awaited().eq([ServerName::from("early")]));
     bench.run(60, is_only("early"));
