@@ -95,7 +95,8 @@ fn a_join_that_cannot_finish_does_not_keep_a_restarted_server_from_being_ready()
     node.kill();
     node.start();
     node.wait_until_ready();
-    // The room is not whole, so the membership answers in its place.
+    // The room, which is not whole, gives nothing. The membership answers in its place.
+    assert_eq!(node.get(&cast.path("export")).status, 503);
     assert_eq!(node.get("/_roomstate/v1/rooms").json["rooms"][0]["standing"], "joining");
     assert!(node.get(&cast.path("state")).json["member"].is_object());
 }

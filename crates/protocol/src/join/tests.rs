@@ -342,6 +342,18 @@ fn one_request_signs_two_joins_at_most() {
 }
 
 #[test]
+fn contacts_that_fall_silent_cost_no_third_join() {
+    let mut world = World::default().contact("remote", honest(150));
+    for number in 0..3 {
+        let mut script = offering(50 + number, AUTH, honest(5));
+        script.fails[1] = Some(Failure::TimedOut);
+        world = world.contact(&format!("near{number}"), script);
+    }
+    let joins = world.run().joins.len();
+    assert!(joins <= 2, "{joins}");
+}
+
+#[test]
 fn only_a_refusal_that_most_contacts_agree_on_is_passed_on() {
     let passed_on = |failures: &[Failure]| {
         let mut world = World::default();
