@@ -7,7 +7,7 @@ use roomstate_federation::{escape, now_ms};
 use serde_json::json;
 
 use crate::federating::import;
-use crate::harness::{Node, room_path};
+use crate::harness::{Node, eventually, room_path};
 use crate::scene::{MEMBER, POWER_LEVELS, Player, Scene, Sketch};
 use crate::strangers::Stranger;
 
@@ -92,6 +92,25 @@ fn a_backdated_join_and_a_leave_that_cites_later_power_levels_open_nothing() {
     import(&scene.residents[0], &[join, leave.clone()]);
     assert_eq!(scene.membership(0, &other), json!(leave.id()));
     assert_reads_up_to(&mut scene, &player, ban, secret);
+}
+
+#[test]
+fn a_stranger_s_backdated_join_that_cites_its_knock_opens_nothing() {
+    let mut scene = Scene::new(1);
+    let server = Stranger::serving(Router::new());
+    let player = Player { user: format!("@player:{}", server.name), server };
+    let [public, levels] = ["m.room.join_rules", POWER_LEVELS].map(|it| entry(&scene, it, ""));
+    let (before, rules) = (scene.say(0), scene.set_join_rule("knock"));
+    let (secret, own) = (scene.say(0), (&player, player.user.as_str()));
+    let knock = forge(&scene, own, "knock", [&[secret], &[levels, rules]]);
+    let join = forge(&scene, own, "join", [&[before], &[levels, public, knock.id()]]);
+    let leave = forge(&scene, own, "leave", [&[join.id()], &[levels, join.id()]]);
+    import(&scene.residents[0], &[knock, join, leave.clone()]);
+    eventually(|| scene.membership(0, &player.user) == json!(leave.id()));
+    for _ in 0..2 {
+        assert!(!scene.shows(0, &player, secret) && !scene.shows(0, &player, leave.id()));
+        scene.restart_all();
+    }
 }
 
 #[test]

@@ -1,11 +1,8 @@
 //! Removals that were written after their server had lost its place.
 //!
 //! A removed server can write a second leave on a parent from when it was joined, or a join and a
-//! leave of a further user, and have those cite the present. They must not widen what it reads. A
-//! removal is *late* if
-//!
-//! - its own server wrote it, and it or the join that it ends passes over an earlier removal, or
-//! - it reaches by `auth_events` beyond what its `prev_events` lead to, past an earlier removal.
+//! leave of a further user. They must not widen what it reads. A removal is *late* if its own server
+//! wrote it, and it or the join that it ends passes over an earlier removal.
 //!
 //! This needs only the log, so it holds after a restart and on a server that comes later.
 
@@ -35,6 +32,9 @@ impl LateRemovals {
         first_merge: Option<Position>,
         removal: Position,
     ) -> Option<Position> {
+        if server_of(room.sender_at(removal)) != Some(server) {
+            return Some(removal);
+        }
         if self.0.len() >= MAX_REMEMBERED {
             self.0.clear();
         }
@@ -56,26 +56,19 @@ fn first_in_time(
 ) -> Option<Position> {
     for _ in 0..MAX_LATE {
         let earlier = &all[..all.partition_point(|&it| it < removal)];
-        let Some(&first) = earlier.first() else { return Some(removal) };
-        let below = ancestors_from(room, first, removal);
         let is_own = server_of(room.sender_at(removal)) == Some(server);
-        let join = ended_join(room, removal).filter(|_| is_own);
-        let below_join = join.map(|join| (join, ancestors_from(room, first, join)));
-        let is_passed_over = |&other: &Position| match &below_join {
-            Some((join, below_join)) if other < *join => !below_join.contains(other),
-            Some(_) => !below.contains(other),
-            None => false,
-        };
-        if let Some(other) = earlier.iter().copied().find(is_passed_over) {
-            removal = other;
-            continue;
-        }
-        let events = first.until(removal + 1).filter(|&it| below.contains(it));
-        let mut cited = events.flat_map(|it| room.auth_events_at(it));
-        if cited.all(|it| it <= first || below.contains(it)) {
+        let (Some(&first), Some(join)) =
+            (earlier.first(), ended_join(room, removal).filter(|_| is_own))
+        else {
             return Some(removal);
+        };
+        let [below, below_join] = [removal, join].map(|it| ancestors_from(room, first, it));
+        let is_passed_over =
+            |&other: &Position| !if other < join { &below_join } else { &below }.contains(other);
+        match earlier.iter().copied().find(is_passed_over) {
+            Some(other) => removal = other,
+            None => return Some(removal),
         }
-        removal = earlier[earlier.len() - 1];
     }
     None
 }

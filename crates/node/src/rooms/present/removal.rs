@@ -29,20 +29,32 @@ const MAX_READERS: usize = 4;
 pub(super) struct Readers(VecDeque<(Vec<EventId>, Ancestors)>);
 
 impl Readers {
-    /// Whether an event is one of `tips`, or an ancestor of one.
+    /// Whether an event is [readable below](readable_below) the `tips`.
     pub fn is_below(&mut self, room: &Room<Database>, tips: Vec<EventId>, event: Position) -> bool {
         let known = self.0.iter().position(|(known, _)| *known == tips);
         let (tips, readable) = known.and_then(|index| self.0.remove(index)).unwrap_or_else(|| {
-            let mut readable = Ancestors::default();
             let positions: Vec<_> = tips.iter().filter_map(|id| room.position(id)).collect();
-            readable.add(&positions, |event| room.parents_at(event));
-            (tips, readable)
+            (tips, readable_below(room, &positions))
         });
         let is_below = readable.contains(event);
         self.0.push_front((tips, readable));
         self.0.truncate(MAX_READERS);
         is_below
     }
+}
+
+/// The `tips` and their ancestors by `prev_events`, but for those that lead anywhere else by
+/// `auth_events`. An honest event cites none beyond its own past. A backdated one can cite the present.
+fn readable_below(room: &Room<Database>, tips: &[Position]) -> Ancestors {
+    let (mut below, mut readable) = (Ancestors::default(), Ancestors::default());
+    below.add(tips, |event| room.prev_events_at(event));
+    let end = tips.iter().max().map_or(Position::FIRST, |&last| last + 1);
+    for event in Position::FIRST.until(end).filter(|&it| below.contains(it)) {
+        if room.parents_at(event).all(|parent| readable.contains(parent)) {
+            readable.add(&[event], |_| std::iter::empty());
+        }
+    }
+    readable
 }
 
 impl Present<'_> {
@@ -85,10 +97,7 @@ impl Present<'_> {
         }
         keep_newest(&mut tips);
         let late = &mut self.memory.late_removals;
-        let in_time = |tip| match Some(tip) == first_acl {
-            true => Some(tip),
-            false => late.stand_in(self.room, server, first_merge, tip),
-        };
+        let in_time = |tip| late.stand_in(self.room, server, first_merge, tip);
         let mut tips = Vec::from_iter(tips.into_iter().filter_map(in_time));
         keep_newest(&mut tips);
         Ok(if tips.is_empty() { Access::None } else { Access::UpTo(self.ids(&tips)) })
