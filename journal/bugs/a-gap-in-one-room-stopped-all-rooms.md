@@ -11,7 +11,9 @@ room's file, and a task fetches those events with their ancestors until they hav
 waiting, it fills the gap from its oldest end, which needs none. A sender that is over its budget still gets 429 for the
 whole transaction, and so does a roomstate server.
 
-**Test.** `crates/cli/tests/serve/matrix_servers.rs`: `a_gap_in_one_room_holds_up_no_other_and_loses_nothing`.
+**Test.** `crates/cli/tests/serve/matrix_servers.rs`: `a_gap_in_one_room_holds_up_no_other_and_loses_nothing`, and
+`odd_inputs.rs`: `a_room_that_cannot_be_read_fails_no_transaction`.
 
 **Cost.** A new table, `to_refetch`. A room whose gap never closes asks for its newest events again, in the end every
-ten minutes. A room that cannot be opened at all still fails the transaction, since it has nowhere to note anything.
+ten minutes. The events of a room that this release cannot read are
+dropped, like those of a room that is not held.

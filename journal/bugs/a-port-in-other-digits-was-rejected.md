@@ -9,5 +9,4 @@
 **Test.** `crates/rules/tests/cases/create.txt`, in the case of odd but valid creators.
 
 **Cost.** The verdict of such a create event changes. The rule set's number stays, because raising it would refuse every
-data folder and certificate for the sake of rooms that had no accepted event. A folder that holds such a room must
-import it again.
+data folder and certificate, and no server could hold such a room.

@@ -5,8 +5,9 @@ after it too. A redaction whose `redacts` was a list did the same.
 
 **Cause.** Synapse counts its own `unsigned` towards an event's size, and writes `redacts` into a column of text.
 
-**Fix.** Residents, members and newcomers build their own events by one function that refuses both, with 1 KiB to spare.
-It also refuses NUL in a type or state key, which PostgreSQL cannot hold. What we accept from others is unchanged.
+**Fix.** Residents, members and newcomers build their own events by one function that refuses both, with 1 KiB to spare. It
+also refuses what else Synapse writes into columns unchecked: NUL in a type or state key, labels that are no distinct
+strings, and relations that PostgreSQL cannot hold or index. What we accept from others is unchanged.
 
 **Test.** `crates/cli/tests/serve/matrix_servers.rs`: `an_event_that_synapse_could_not_store_is_not_made`.
 

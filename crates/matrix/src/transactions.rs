@@ -64,6 +64,8 @@ fn by_room(matrix: &Matrix, pdus: &[Raw]) -> Result<ByRoom, MatrixError> {
                 return Err(errors::unavailable("this server is joining that room"));
             }
             Err(error) if error.retry_after().is_none() => continue,
+            // No retry mends that, and each would hold up the sender's other rooms.
+            Err(_) if matrix.rooms.context().losses.unreadable(&room_id).is_some() => continue,
             other => other?,
         };
         if let Ok(event) = Pdu::parse(json.as_bytes(), room.version()) {

@@ -239,6 +239,11 @@ fn an_event_that_synapse_could_not_store_is_not_made() {
             ("m", json!({"body": "x".repeat(spare - 1024)}), 200),
             ("m.room.redaction", json!({"redacts": ["$a"]}), 400),
             ("m\0", json!({}), 400),
+            ("m", json!({"org.matrix.labels": ["a", "b"]}), 200),
+            ("m", json!({"org.matrix.labels": ["a", "a"]}), 400),
+            ("m", json!({"org.matrix.labels": 5}), 400),
+            ("m", json!({"m.relates_to": {"rel_type": "m.thread", "event_id": "$a"}}), 200),
+            ("m", json!({"m.relates_to": {"rel_type": "m.thread", "event_id": "\0"}}), 400),
         ] {
             assert_eq!(send(event_type, content).status, status, "{event_type}");
         }

@@ -371,6 +371,19 @@ fn a_room_that_cannot_be_read_is_a_known_loss_of_that_room_alone() {
 }
 
 #[test]
+fn a_room_that_cannot_be_read_fails_no_transaction() {
+    let (mut node, key) = (Node::new(), support::key(SERVERS[0]));
+    let create = create_event(&key, "5", RoomVersion::V6, 0);
+    plant(&node, std::slice::from_ref(&create));
+    node.start();
+    assert_eq!(node.state_at(&create).status, 503);
+    let sender = crate::strangers::Stranger::serving(axum::Router::new());
+    let request = sender.client.put(&node.name, "/_matrix/federation/v1/send/1");
+    let transaction = json!({"pdus": [{"room_id": create.room_id()}]});
+    assert_eq!(sender.ask(request.json(&transaction)).unwrap()["pdus"], json!({}));
+}
+
+#[test]
 fn a_row_that_cannot_be_read_is_a_known_loss() {
     let mut node = Node::new();
     let store = Store::open(&node.path("data"), Some(&node.name), |it| panic!("{it}")).unwrap();

@@ -9,6 +9,7 @@ mod pack;
 mod parse;
 mod redaction;
 mod signatures;
+mod storable;
 mod template;
 
 use std::fmt;

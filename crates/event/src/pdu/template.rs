@@ -1,7 +1,7 @@
 //! Making new events.
 
-use super::limits::{MAX_EVENT_BYTES, MAX_INPUT_BYTES, require};
-use super::{Fields, Pdu, REDACTION};
+use super::limits::{MAX_INPUT_BYTES, require};
+use super::{Fields, Pdu, REDACTION, storable};
 use crate::{EventError, EventId, RoomVersion, json};
 
 /// The fields of a new event.
@@ -27,29 +27,11 @@ pub struct Template {
     pub origin_server_ts: i64,
 }
 
-/// What an event may still gain: a mark, two signatures, and Synapse's `unsigned`, which it counts.
-const BYTES_TO_SPARE: usize = 1024;
-
 impl Template {
-    /// Like [`build`](Self::build), but refuses the valid events that Synapse cannot store. It would
-    /// lose that event, and others that come with it or build on it.
+    /// Like [`build`](Self::build), but refuses the valid events that Synapse cannot store.
     pub fn build_for_sending(&self, version: RoomVersion) -> Result<Pdu, EventError> {
         let event = self.build(version)?;
-        let fits = event.to_json().len() + BYTES_TO_SPARE <= MAX_EVENT_BYTES;
-        require(
-            fits,
-            "content",
-            "be smaller: too large an event, which may take 64512 bytes unsigned",
-        )?;
-        // PostgreSQL has no such character in a text.
-        let no_nul = "have no NUL character";
-        require(!self.event_type.contains('\0'), "type", no_nul)?;
-        require(!self.state_key.iter().any(|it| it.contains('\0')), "state_key", no_nul)?;
-        let redacts =
-            json::get(event.content(), "redacts").filter(|_| self.event_type == REDACTION);
-        let is_text = |value| json::string(value).is_some_and(|it| !it.contains('\0'));
-        require(redacts.is_none_or(is_text), "redacts", "be an event ID")?;
-        Ok(event)
+        storable::check(&event).map(|()| event)
     }
 
     /// The whole event, still to be [signed](Pdu::sign). Its ID is final.
