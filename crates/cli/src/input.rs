@@ -83,12 +83,13 @@ pub struct RoomChoice {
 impl RoomFiles {
     /// Reads and resolves the room. Problems and progress go to standard error.
     pub fn import(&self) -> Result<Imported<FileLog>> {
-        self.import_into(FileLog::scratch().context("cannot make a scratch file in TMPDIR")?)
+        let log = FileLog::scratch().context("cannot make a scratch file in TMPDIR")?;
+        self.import_into(log, read_keys(&self.keys)?)
     }
 
-    /// Imports the room into this empty log.
-    pub fn import_into<L: Log>(&self, log: L) -> Result<Imported<L>> {
-        let options = self.choice.options(read_keys(&self.keys)?, false);
+    /// Imports the room into this empty log, under these keys.
+    pub fn import_into<L: Log>(&self, log: L, keys: Keys) -> Result<Imported<L>> {
+        let options = self.choice.options(keys, false);
         let data = Input::open(&self.events)?.read(self.choice.room.as_deref())?;
         let import = |mut data: RoomData, problems: &mut _, progress: &mut dyn FnMut(_, _)| {
             data.import(&options, log, problems, progress)

@@ -128,6 +128,14 @@ pub fn read_resolved<'a>(
     record: &'a [u8],
     history: &History,
 ) -> Result<(Entry, Reader<'a>), DecodeError> {
+    read_resolved_after(record, history.len())
+}
+
+/// The same, for an event that has at most `earlier` events before it.
+pub fn read_resolved_after(
+    record: &[u8],
+    earlier: usize,
+) -> Result<(Entry, Reader<'_>), DecodeError> {
     let mut reader = open(record, RESOLVED)?;
     let input = &mut reader;
     let link = Link { id: EventId::from_bytes(input.array()?), seal: Hash(input.array()?) };
@@ -136,7 +144,7 @@ pub fn read_resolved<'a>(
         closure: Hash(input.array()?),
         entries: input.varint()?,
     };
-    let (edges, saved) = read_step(input, history.len())?;
+    let (edges, saved) = read_step(input, earlier)?;
     Ok((Entry { link, roots, edges, saved }, reader))
 }
 

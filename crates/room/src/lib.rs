@@ -14,6 +14,7 @@ mod places;
 mod position;
 pub mod reconstruction;
 mod room;
+mod salvage;
 mod servers;
 mod trial;
 mod view;
@@ -37,6 +38,7 @@ pub use roomstate_resolve::{
 };
 pub use roomstate_rules::{Membership, Power};
 pub use roomstate_trie::{FalseTop, Hash};
+pub use salvage::Salvage;
 pub use trial::Trial;
 pub use view::{Footing, RoomView};
 

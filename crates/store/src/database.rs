@@ -53,6 +53,9 @@ const MAX_STRUCTURE_CHECK_BYTES: u64 = 64 << 20;
 /// How many records one slice of the log's check reads, in about a millisecond.
 const RECORDS_CHECKED_AT_ONCE: u64 = 2048;
 
+/// A salvage gives up after so many places at which no record can be read.
+const MOST_UNREADABLE_IN_A_ROW: u64 = 1 << 16;
+
 /// A durable [`Log`], with tables of keys and values beside it.
 ///
 /// Writes are visible at once, and become durable together at the next [`commit`](Self::commit).
@@ -87,6 +90,17 @@ struct Unchecked {
 impl Database {
     /// Opens the file, or makes it. Fails while another `Database` has it open.
     pub fn open(path: &Path) -> io::Result<Self> {
+        let mut database = Self::connect(path, "")?;
+        database.read_counts()?;
+        Ok(database)
+    }
+
+    /// Opens a file only to salvage it. It may have been cut short, and its counts may be damaged.
+    pub fn open_damaged(path: &Path) -> io::Result<Self> {
+        Self::connect(path, "PRAGMA writable_schema = ON;")
+    }
+
+    fn connect(path: &Path, first_pragmas: &str) -> io::Result<Self> {
         // SQLite would make a file that everybody can read. Its log gets the file's rights.
         match private_file().write(true).create_new(true).open(path) {
             Err(error) if error.kind() == io::ErrorKind::AlreadyExists => close_to_others(path),
@@ -97,7 +111,7 @@ impl Database {
         connection.busy_timeout(std::time::Duration::ZERO).map_err(to_io)?;
         let is_read_only = || connection.is_readonly(rusqlite::MAIN_DB).map_err(to_io);
         let is_writable_file = !is_read_only()?;
-        let setup = connection.execute_batch(SETUP).map_err(to_io);
+        let setup = connection.execute_batch(&[first_pragmas, SETUP].concat()).map_err(to_io);
         if is_writable_file && is_read_only()? {
             return Err(damage("the file's header forbids writing"));
         }
@@ -114,7 +128,7 @@ impl Database {
         // A killed process can leave a commit written but never synced. It is about to be served.
         connection.execute_batch(CHECKPOINT).map_err(to_io)?;
         let (freezer, counts) = (Freezer::new(path), RecordCounts::default());
-        let mut database = Self {
+        Ok(Self {
             connection,
             freezer,
             counts,
@@ -125,19 +139,21 @@ impl Database {
             has_rows_to_copy: false,
             dirty: false,
             failure: None,
-        };
-        let rows = record_counts::ROWS
-            .iter()
-            .filter_map(|key| database.get(COUNTS_TABLE, key).transpose());
+        })
+    }
+
+    fn read_counts(&mut self) -> io::Result<()> {
+        let rows =
+            record_counts::ROWS.iter().filter_map(|key| self.get(COUNTS_TABLE, key).transpose());
         let bytes = rows.collect::<io::Result<Vec<_>>>()?.concat();
         if !bytes.is_empty() {
-            database.counts = RecordCounts::from_bytes(&bytes)?;
+            self.counts = RecordCounts::from_bytes(&bytes)?;
         }
         // Store format 1 kept no sum.
-        if database.counts.commits == 0 {
-            database.counts.row_sum = database.sum_rows().unwrap_or_default();
+        if self.counts.commits == 0 {
+            self.counts.row_sum = self.sum_rows().unwrap_or_default();
         }
-        Ok(database)
+        Ok(())
     }
 
     /// Opens the file and reads every row, to find damage now and not when a row is needed. The
@@ -343,17 +359,50 @@ impl Database {
         })
     }
 
-    /// Copies what can still be trusted into an empty database, and commits it: the log as far as
-    /// its first damaged record, and the intact rows. Only the records that pass `keeps` are copied.
-    pub fn salvage(&mut self, into: &mut Database, keeps: fn(&[u8]) -> bool) -> io::Result<()> {
-        // The scans are expected to end in damage. A failure to write surfaces in the commit.
-        let _ = self
-            .scan(&mut |at, record| if keeps(record) { into.insert(at, record) } else { Ok(()) });
-        let _ = self.each_stored_row(|table, key, stored| {
-            let value = checksum::unwrap(place_of_row(table, key), stored);
-            value.map_or(Ok(()), |value| into.put(table, key, value))
+    /// Copies the intact rows into an empty database.
+    pub fn salvage_rows(&mut self, into: &mut Database) -> io::Result<()> {
+        // The scan may end in damage. A failure to write surfaces in the commit.
+        let _ = self.query("SELECT shelf, name, value FROM blobs", [], |row| {
+            let intact = || {
+                let (table, key) = (row.get_ref(0).ok()?.as_str().ok()?, blob(row, 1).ok()?);
+                let value = checksum::unwrap(place_of_row(table, key), blob(row, 2).ok()?).ok()?;
+                (table != COUNTS_TABLE).then_some((table, key, value))
+            };
+            intact().map_or(Ok(()), |(table, key, value)| into.put(table, key, value))
         });
         into.commit()
+    }
+
+    /// Visits all that can be read of a damaged log, in order. A record that is damaged, or that
+    /// cannot be read at all, has no place.
+    pub fn salvage_records(&mut self, mut visit: impl FnMut(Option<u64>, &[u8])) {
+        let (mut next, mut failures) = (0, 0);
+        while failures < MOST_UNREADABLE_IN_A_ROW {
+            let start = next;
+            let sql = "SELECT at, record FROM log WHERE at >= ? ORDER BY at";
+            let scanned = self.query(sql, [start as i64], |row| {
+                let (at, stored) =
+                    (row.get(0).unwrap_or(0_i64) as u64, blob(row, 1).unwrap_or_default());
+                match checksum::unwrap(place_of_record(at), stored) {
+                    Ok(_) if at < next => {}
+                    Ok(record) => {
+                        next = at + 1;
+                        visit(Some(at), record);
+                    }
+                    Err(_) => {
+                        visit(None, stored.split_last_chunk::<4>().unzip().0.unwrap_or_default())
+                    }
+                }
+                Ok(())
+            });
+            if scanned.is_ok() {
+                return;
+            }
+            // A search for a later place goes around the page that cannot be read.
+            visit(None, &[]);
+            failures = if next > start { 0 } else { failures + 1 };
+            next += 1;
+        }
     }
 
     /// A row's value with its checksum, unchecked.
@@ -389,7 +438,8 @@ impl Database {
         })
     }
 
-    fn insert(&mut self, at: u64, record: &[u8]) -> io::Result<()> {
+    /// Adds a record at a place after all others.
+    pub(crate) fn insert(&mut self, at: u64, record: &[u8]) -> io::Result<()> {
         let stored = checksum::wrap(place_of_record(at), record);
         self.write("INSERT INTO log VALUES (?, ?)", (at as i64, stored))?;
         self.counts.appended = at + 1;

@@ -14,6 +14,7 @@
 //! backup-keys.sum   their checksum
 //! ```
 
+use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
@@ -127,11 +128,6 @@ impl Folder {
         Ok(files)
     }
 
-    /// Where a copy of `file` is kept once it is found damaged.
-    pub(crate) fn damaged_copy_of(&self, file: &Path) -> PathBuf {
-        self.path.join("damaged").join(file.file_name().unwrap_or_default())
-    }
-
     /// The copies that are kept of a database and of its write-ahead log.
     pub(crate) fn damaged_copies_of(&self, file: &Path) -> Vec<PathBuf> {
         let name = file.file_name().unwrap_or_default().as_encoded_bytes();
@@ -140,16 +136,34 @@ impl Folder {
         copies.map(|it| it.path()).collect()
     }
 
-    /// Keeps a damaged file for the operator, before it is replaced. Only its latest version is
-    /// kept, so that a failing disk does not also fill up.
+    /// Keeps a damaged file for the operator, before it is replaced.
     pub fn keep_damaged(&self, file: &Path) -> io::Result<()> {
-        let kept = self.damaged_copy_of(file);
-        files::create_private_folder(&self.path.join("damaged"))?;
-        remove_if_there(&kept)?;
-        if let Err(error) = fs::hard_link(file, &kept) {
+        if let Err(error) = fs::hard_link(file, self.place_for_damaged(file)?) {
             tracing::warn!(%error, "cannot keep the damaged file");
         }
         Ok(())
+    }
+
+    /// The same for what a file held a moment ago.
+    pub(crate) fn keep_damaged_bytes(&self, file: &Path, bytes: &[u8]) {
+        let write = |kept: PathBuf| {
+            let mut copy = files::private_file().write(true).create_new(true).open(&kept)?;
+            copy.write_all(bytes).and_then(|()| copy.sync_all())?;
+            files::sync_folder_of(&kept)
+        };
+        if let Err(error) = self.place_for_damaged(file).and_then(write) {
+            tracing::warn!(%error, "cannot keep the damaged file");
+        }
+    }
+
+    /// An earlier copy may hold what a repair could not read, so it stays. Only the last place is
+    /// used again, so that a failing disk does not also fill up.
+    fn place_for_damaged(&self, file: &Path) -> io::Result<PathBuf> {
+        let first = self.path.join("damaged").join(file.file_name().unwrap_or_default());
+        files::create_private_folder(&self.path.join("damaged"))?;
+        let [earlier @ .., last] = ["", "2", "3", "4"].map(|it| first.with_added_extension(it));
+        let place = earlier.into_iter().find(|it| !it.exists()).unwrap_or(last);
+        remove_if_there(&place).map(|()| place)
     }
 }
 

@@ -9,12 +9,12 @@ use std::sync::Arc;
 
 use parking_lot::RwLock;
 use roomstate_event::{EventError, Pdu, RoomId, RoomVersion};
-use roomstate_room::{FalseTop, Log, Room, RoomError, is_derived};
+use roomstate_room::{FalseTop, Room, RoomError, is_derived};
 
 use crate::commit_count::CommitCount;
 use crate::copied::{self, DELETED_ROOMS};
 use crate::files::{remove_database, remove_if_there, sync_folder_of};
-use crate::repair::repair;
+use crate::repair::{Journal, repair, rescue_events, room_in};
 use crate::{Cause, Database, Folder, Losses, Records, is_damage};
 
 /// Create events, by room ID. They are kept both in the server's records and in each room's file:
@@ -161,7 +161,7 @@ impl RoomFiles {
         remove_database(&file.with_extension("rescued"))?;
         remove_if_there(&CommitCount::path(&file))?;
         self.folder.age_note(&file).iter().try_for_each(|note| remove_if_there(note))?;
-        remove_if_there(&self.folder.damaged_copy_of(&file))?;
+        self.folder.damaged_copies_of(&file).iter().try_for_each(|copy| remove_if_there(copy))?;
         sync_folder_of(&file)?;
         self.losses.accept(|loss| loss.room_id.as_deref() == Some(room_id))?;
         self.records.transact(|records| records.put(DELETED_ROOMS, room_id.as_bytes(), b""))
@@ -187,6 +187,10 @@ impl RoomFiles {
                 let commits = built.commit().map(|()| built.commits())?;
                 built.close()?;
                 File::open(&unfinished)?.sync_all()?;
+                // SQLite would apply an earlier file's write-ahead log to this one.
+                Journal::read(&self.folder, &file).keep();
+                remove_database(&file)?;
+                sync_folder_of(&file)?;
                 fs::rename(&unfinished, &file)?;
                 sync_folder_of(&file)?;
                 CommitCount::open(&file)?.write(commits)?;
@@ -203,7 +207,7 @@ impl RoomFiles {
         let room_id = RoomId::from(create.room_id());
         let room = match self.restore(create) {
             Err(damage) if is_damage(&damage) => {
-                self.set_aside(&room_id, &damage)?;
+                self.set_aside(create, &damage)?;
                 // Twice in a row is not chance, and trying again would never end.
                 self.restore(create).map_err(|it| if is_damage(&it) { unreadable(it) } else { it })
             }
@@ -225,21 +229,28 @@ impl RoomFiles {
     }
 
     /// Records damage as a known loss, and repairs the room's file. The room must not be open.
-    pub fn set_aside(&self, room_id: &RoomId, damage: &io::Error) -> io::Result<()> {
+    pub fn set_aside(&self, create: &Pdu, damage: &io::Error) -> io::Result<()> {
+        let room_id = &create.room_id().into();
         let file = self.folder.room_file(room_id);
         self.losses.record(Some(room_id), Cause::Damaged, self.describe(&file, damage))?;
         // A false top has good checksums, and it is not known which record is the false one.
         let is_false_top = damage.get_ref().is_some_and(|it| it.is::<FalseTop>());
         let keeps =
             if is_false_top { |record: &[u8]| !is_derived(record) } else { |_: &[u8]| true };
-        repair(&self.folder, &file, keeps, |_| Ok(()))
+        repair(&self.folder, &file, |damaged, rescued| {
+            damaged.map_or(Ok(()), |damaged| rescue_events(create, damaged, rescued, keeps))
+        })
     }
 
     fn restore(&self, create: &Pdu) -> io::Result<Room<Database>> {
         let file = self.folder.room_file(&create.room_id().into());
-        let (mut database, count) =
-            (Database::open_checked(&file)?, CommitCount::open_in(&self.folder, &file)?);
+        let journal = Journal::read(&self.folder, &file);
+        let mut database = Database::open_checked(&file).inspect_err(|error| {
+            is_damage(error).then(|| journal.keep());
+        })?;
+        let count = CommitCount::open_in(&self.folder, &file)?;
         if let Some(shortfall) = count.shortfall(database.commits()) {
+            journal.keep();
             let detail = format!("{} {shortfall}", self.folder.within(&file).display());
             self.losses.record(Some(&create.room_id().into()), Cause::CommitsMissing, detail)?;
         }
@@ -253,22 +264,10 @@ impl RoomFiles {
             store_create(&mut database, create)?;
         }
         database.count_commits_in(count)?;
-        // Salvage can leave a room's header without the create event that should follow it.
-        if database.records() == 1 {
-            let mut header = 0;
-            database.scan(&mut |at, _| {
-                header = at;
-                Ok(())
-            })?;
-            database.remove(header)?;
-        }
-        let room = if database.records() == 0 {
+        if database.get(CREATE_TABLE, create.room_id().as_bytes())?.is_none() {
             store_create(&mut database, create)?;
-            Room::create(create.clone(), database)
-        } else {
-            Room::restore(database)
-        };
-        match room {
+        }
+        match room_in(create, database) {
             Ok(room) if room.create_id() != create.id() => {
                 Err(unreadable("the file holds a room with another create event"))
             }

@@ -104,7 +104,7 @@ fn a_flipped_bit_is_noticed_or_harmless() {
 }
 
 #[test]
-fn salvage_keeps_the_log_up_to_the_damage() {
+fn salvage_finds_every_record_but_the_damaged_one() {
     let folder = tempfile::tempdir().unwrap();
     let path = folder.path().join("db");
     let records = small_database(&path);
@@ -117,9 +117,9 @@ fn salvage_keeps_the_log_up_to_the_damage() {
     let mut damaged = Database::open(&path).unwrap();
     assert!(is_damage(&damaged.read(40, &mut Vec::new()).unwrap_err()));
     assert!(damaged.commit().is_err(), "nothing is committed on top of damage");
-    let mut rescued = Database::open(&folder.path().join("rescued")).unwrap();
-    damaged.salvage(&mut rescued, |_| true).unwrap();
-    assert!(contents(&mut rescued).unwrap() == records[..40]);
+    let mut intact = Vec::new();
+    damaged.salvage_records(|place, record| intact.extend(place.map(|_| record.to_vec())));
+    assert!(intact == [&records[..40], &records[41..]].concat());
 }
 
 #[test]

@@ -287,7 +287,7 @@ impl Demo {
         let scene = Scene::open("What it costs to know the state at that join");
         let keys = newcomer.text("GET", "/_roomstate/v1/keys", "")?;
         let keys = Keys::from_json(keys.as_bytes())?;
-        let path = self.path(&format!("export?from={}", self.history.all_events()));
+        let path = self.path(&format!("export?partial=true&from={}", self.history.all_events()));
         let join = self.residents[0].text("GET", &path, "")?;
         let mut recomputed = self.history.recompute(&join, &keys)?;
         let finding = recomputed.room.finding(&At::Event(joined.event_id))?;

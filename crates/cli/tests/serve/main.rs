@@ -48,6 +48,7 @@ mod replicating;
 mod retrying;
 mod rogue;
 mod routes;
+mod salvaging;
 mod saving;
 mod scene;
 mod sending;

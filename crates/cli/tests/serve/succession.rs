@@ -1,7 +1,8 @@
 //! A room's only notary changes its signing key, and then gets another data folder.
 
 use std::fs;
-use std::process::Command;
+use std::io::{BufRead, BufReader};
+use std::process::{Command, Stdio};
 
 use serde_json::json;
 
@@ -83,14 +84,19 @@ fn a_key_that_was_made_to_replace_another_needs_no_file_beside_it() {
 }
 
 #[test]
-fn a_key_in_a_read_only_folder_can_simply_be_replaced() {
-    let mut node = with_a_read_only_key_folder();
-    let room_id = node.create_room(json!({"creator": node.user("alice")}));
-    node.kill();
-    run(&node, &["key", "next.key", "--name", &node.name]);
-    fs::rename(node.path("next.key"), node.path("etc/signing.key")).unwrap();
-    node.start();
-    set_topic(&node, &room_id, "second key");
-    assert_a_stranger_gets_in(&node, &room_id);
-    assert!(!node.path("etc/signing.key.succession").exists());
+fn a_new_key_in_a_read_only_folder_is_refused_until_it_carries_its_appointment() {
+    outlives_its_data_folder(with_a_read_only_key_folder(), |node| {
+        run(node, &["key", "next.key", "--name", &node.name]);
+        fs::rename(node.path("next.key"), node.path("etc/signing.key")).unwrap();
+        let mut refused = node.command().stderr(Stdio::piped()).spawn().unwrap();
+        let lines = BufReader::new(refused.stderr.take().unwrap()).lines().map_while(Result::ok);
+        let mut lines = lines.filter(|it| it.contains("listening") || it.contains("--replacing"));
+        let advice = lines.next().unwrap();
+        let _ = refused.kill();
+        refused.wait().unwrap();
+        let (_, arguments) = advice.rsplit_once("roomstate ").expect("it has started");
+        run(node, &Vec::from_iter(arguments.split(' ')));
+        fs::rename(node.path("next.key"), node.path("etc/signing.key")).unwrap();
+        assert!(!node.path("etc/signing.key.succession").exists());
+    });
 }

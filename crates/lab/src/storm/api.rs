@@ -73,8 +73,10 @@ impl Api {
     }
 
     pub async fn export(&self, from: usize) -> Result<Lines> {
-        let (path, deadline) =
-            (room_path(&self.room_id, &format!("export?from={from}")), Instant::now() + TIMEOUT);
+        let (path, deadline) = (
+            room_path(&self.room_id, &format!("export?partial=true&from={from}")),
+            Instant::now() + TIMEOUT,
+        );
         let reply = timeout_at(deadline, self.open(&path, None)).await.context("no answer")??;
         Ok(Lines { reply, deadline: Some(deadline) })
     }

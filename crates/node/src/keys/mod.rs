@@ -23,8 +23,8 @@ use roomstate_store::Folder;
 use tokio::sync::{mpsc, watch};
 
 pub use self::operator::OperatorError;
-pub use self::room::RoomKeys;
 pub use self::room::verified::{Unverified, Verified};
+pub use self::room::{RoomKeys, save_documents};
 pub(crate) use self::seek::{DocumentPage, DocumentQuery};
 pub use self::status::{KeyStatus, WantedKey};
 pub(crate) use self::stored::pin;
@@ -76,7 +76,7 @@ impl KeyStore {
         key_file: &std::path::Path,
     ) -> anyhow::Result<Self> {
         let own_key_is_new = crate::identity::is_new(key_file);
-        let chain = succession::link(client.signing_key(), key_file, folder);
+        let chain = succession::link(client.signing_key(), key_file, folder)?;
         records.transact(|records| stored::keep_appointments(records, &chain))?;
         let keyring =
             stored::open_keyring(settings, folder, records, client.clone(), own_key_is_new)?;

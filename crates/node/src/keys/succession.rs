@@ -10,7 +10,7 @@
 use std::fs;
 use std::path::Path;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use roomstate_event::{ServerName, SigningKey};
 use roomstate_protocol::keys::Appointment;
 use roomstate_store::Folder;
@@ -34,8 +34,10 @@ pub fn create_successor(
 }
 
 /// Provides for the next signing key, and returns the appointments that lead to the present one.
-pub(super) fn link(own: &SigningKey, key_file: &Path, folder: &Folder) -> Vec<Appointment> {
+pub(super) fn link(own: &SigningKey, key_file: &Path, folder: &Folder) -> Result<Vec<Appointment>> {
     let (mut chain, mut is_provided_for) = (appointments_in(key_file), false);
+    let carries_its_appointment = !chain.is_empty();
+    let mut appointed_by = None;
     // The key's own folder may be read-only, as systemd's credentials are.
     let places = [key_file, &folder.signing_key()].map(|it| it.with_added_extension("succession"));
     for file in &places {
@@ -44,7 +46,10 @@ pub(super) fn link(own: &SigningKey, key_file: &Path, folder: &Folder) -> Vec<Ap
         // The last line is the successor's own appointment, by the key that it is to succeed.
         match links.pop_if(|last| *last == appoint(&successor, own)) {
             Some(_) => is_provided_for = true,
-            None => links.push(appoint(own, &successor)),
+            None => {
+                links.push(appoint(own, &successor));
+                appointed_by = appointed_by.or(Some(file));
+            }
         }
         links.retain(|link| !chain.contains(link));
         chain.extend(links);
@@ -60,11 +65,22 @@ pub(super) fn link(own: &SigningKey, key_file: &Path, folder: &Folder) -> Vec<Ap
         // Whoever stole the old signing key may have the old succession key too.
         let successor = SigningKey::from_seed(own.server(), SUCCESSION_KEY_ID, rand::random());
         let links = [&chain[..], &[appoint(&successor, own)]].concat();
-        if !places.iter().any(|file| write(file, &successor, &links).is_ok()) {
+        let is_beside = write(&places[0], &successor, &links).is_ok();
+        // An appointment that only the data folder has would be lost with it, or with a restore.
+        if let Some(file) = appointed_by.filter(|_| !is_beside && !carries_its_appointment) {
+            bail!(
+                "{} is a new key, and its appointment as a notary cannot be kept beside it. Put in \
+                 its place the key that this makes: roomstate key next.key --name {} --replacing {}",
+                key_file.display(),
+                own.server(),
+                file.display(),
+            );
+        }
+        if !is_beside && write(&places[1], &successor, &links).is_err() {
             tracing::warn!("make the next signing key with `roomstate key --replacing`");
         }
     }
-    chain
+    Ok(chain)
 }
 
 fn appoint(new: &SigningKey, by: &SigningKey) -> Appointment {

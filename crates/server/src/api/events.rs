@@ -9,8 +9,8 @@ use axum::http::header;
 use axum::response::IntoResponse;
 use roomstate_event::{EventId, RoomId};
 use roomstate_federation::MatrixError;
-use roomstate_node::{LiveRoom, Priority};
-use roomstate_room::Position;
+use roomstate_node::{JobError, LiveRoom, Priority, RoomHandle};
+use roomstate_room::{Hash, Position};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -23,6 +23,8 @@ use crate::Server;
 /// A body with more bad lines than this is not a file of events.
 const MAX_REFUSED: usize = 100_000;
 const EXPORTED_PER_JOB: usize = 512;
+const HASHED_PER_JOB: usize = 16_384;
+const NEXT_HEADER: &str = "roomstate-next";
 
 #[derive(Serialize, ToSchema)]
 pub(super) struct Acknowledgement {
@@ -53,8 +55,11 @@ struct Refused {
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub(super) struct ExportQuery {
-    /// How many events to leave out at the start. A server keeps its events in the order in which
-    /// it resolved them, so this carries on from an earlier export of that many lines.
+    /// The header `Roomstate-Next` of an earlier export, to get only what that did not have. It is
+    /// refused if the server has since had to fetch its events anew, and has them in another order.
+    after: Option<String>,
+    /// How many events to leave out at the start. Which those are can change with a lost disk, so
+    /// this needs `partial`.
     #[serde(default)]
     from: usize,
 }
@@ -151,7 +156,7 @@ async fn acknowledge(
 pub(super) async fn export(
     State(server): State<Arc<Server>>,
     Path(room_id): Path<RoomId>,
-    Query(ExportQuery { from }): Query<ExportQuery>,
+    Query(ExportQuery { after, from }): Query<ExportQuery>,
     Query(partial): Query<Partial>,
 ) -> Result<impl IntoResponse, MatrixError> {
     let room = server.room(&room_id)?;
@@ -163,6 +168,20 @@ pub(super) async fn export(
     };
     let (length, incarnation, is_whole) = room.run(Priority::Bulk, extent).await?;
     partial.require(is_whole)?;
+    // Whoever counts lines has no use for a token, which takes a pass over all IDs.
+    let next = match from {
+        0 => Some([(NEXT_HEADER, token_of(&room, incarnation, length).await?)]),
+        _ => None,
+    };
+    let from = match after {
+        Some(token) => resume_after(&room, incarnation, length, &token).await?,
+        None if from == 0 || partial.is_asked() => from,
+        None => {
+            let hint = "`from` may leave out other events than it did before. Give the header \
+                        Roomstate-Next of the earlier export as `after`, or add `partial=true`";
+            return Err(MatrixError::invalid_param(hint));
+        }
+    };
     let slices = futures::stream::iter((from..length).step_by(EXPORTED_PER_JOB));
     let chunks = futures::StreamExt::then(slices, move |first| {
         let room = room.clone();
@@ -177,7 +196,38 @@ pub(super) async fn export(
             })
         }
     });
-    Ok((waiting, [(header::CONTENT_TYPE, "application/x-ndjson")], Body::from_stream(chunks)))
+    Ok((waiting, next, [(header::CONTENT_TYPE, "application/x-ndjson")], Body::from_stream(chunks)))
+}
+
+/// Stands for the room's first so many events: their number, and a hash of their IDs.
+async fn token_of(room: &RoomHandle, incarnation: u64, length: usize) -> Result<String, JobError> {
+    let mut hash = Hash::of(&[]);
+    for first in (0..length).step_by(HASHED_PER_JOB) {
+        let extend = move |room: &mut LiveRoom| {
+            room.require_incarnation(incarnation)?;
+            let positions = (first..length.min(first + HASHED_PER_JOB)).map(Position::new);
+            let ids = Vec::from_iter(positions.map(|at| *room.id_at(at).as_bytes()));
+            Ok(Hash::of(&[&hash.0, ids.as_flattened()]))
+        };
+        hash = room.run_admitted(Priority::Bulk, extend).await?;
+    }
+    Ok(format!("{length}.{}", String::from_iter(hash.0[..16].iter().map(|it| format!("{it:02x}")))))
+}
+
+/// The number of events that an earlier export had, if they are still the room's first.
+async fn resume_after(
+    room: &RoomHandle,
+    incarnation: u64,
+    length: usize,
+    token: &str,
+) -> Result<usize, MatrixError> {
+    let earlier = token.split_once('.').and_then(|(earlier, _)| earlier.parse().ok());
+    match earlier.filter(|earlier| *earlier <= length) {
+        Some(earlier) if token_of(room, incarnation, earlier).await? == token => Ok(earlier),
+        _ => Err(MatrixError::invalid_param(
+            "that export was not of the events that this server now has first: export all of them",
+        )),
+    }
 }
 
 /// One event

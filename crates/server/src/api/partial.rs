@@ -14,6 +14,10 @@ pub(super) struct Partial {
 }
 
 impl Partial {
+    pub fn is_asked(self) -> bool {
+        self.partial
+    }
+
     /// Refuses with a retry hint unless the answer would be whole, or need not be.
     pub fn require(self, is_whole: bool) -> Result<(), MatrixError> {
         let reason = "this server is catching up or has a known loss, so the answer may not be \

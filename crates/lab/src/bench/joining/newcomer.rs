@@ -84,7 +84,10 @@ pub async fn ask(client: &Client, witness: &SigningKey, room: &RoomRef, at: At) 
 /// Gives the oracle the events that the local API at `url` has from position `from` on. Joins
 /// that timed out may have been saved, and be parents of others.
 pub fn catch_up(oracle: &mut Room<impl Log>, url: &str, from: usize) -> Result<()> {
-    let lines = get(&format!("{url}/_roomstate/v1/rooms/{}/export?from={from}", oracle.room_id()))?;
+    let lines = get(&format!(
+        "{url}/_roomstate/v1/rooms/{}/export?partial=true&from={from}",
+        oracle.room_id()
+    ))?;
     let version = oracle.version();
     lines.lines().try_for_each(|line| fill(oracle, [&Pdu::parse(line.as_bytes(), version)?]))
 }

@@ -255,9 +255,7 @@ impl RoomKeys {
             return Ok(());
         };
         let unsaved = notarised.write().take_unsaved();
-        unsaved
-            .iter()
-            .try_for_each(|json| database.put(TABLE, &Sha256::digest(json), json.as_bytes()))
+        put_documents(database, &unsaved)
     }
 
     /// Reads what [`save`](Self::save) has written.
@@ -394,6 +392,17 @@ impl RoomKeys {
             Err(error) => Err(Unverified::Bad(error)),
         }
     }
+}
+
+/// Writes a room's kept documents and appointments into its file, while no server has that open.
+pub fn save_documents(database: &mut Database, keys: &mut NotarisedKeys) -> io::Result<()> {
+    put_documents(database, &keys.take_unsaved())
+}
+
+fn put_documents(database: &mut Database, documents: &[String]) -> io::Result<()> {
+    documents
+        .iter()
+        .try_for_each(|json| database.put(TABLE, &Sha256::digest(json), json.as_bytes()))
 }
 
 /// For each of the event's required signatures, the number of keys that may have made it.

@@ -182,7 +182,7 @@ fn recover(shared: &Shared, error: Option<io::Error>) {
     let result = match error {
         Some(error) if is_damage(&error) => {
             fall_behind(shared);
-            shared.context.room_files.set_aside(room, &error)
+            shared.context.room_files.set_aside(&shared.create, &error)
         }
         Some(error) if is_unreadable(&error) => {
             fall_behind(shared);
