@@ -239,6 +239,7 @@ impl Server {
             server.rooms.delete(&room_id)?;
             server.matrix.forget(&room_id);
             server.intake.parked.remove(&server.intake.parked.of_room(&room_id))?;
+            server.records().transact(|records| crate::assumed::forget(records, &room_id))?;
             server.records().transact(Database::scrub)?;
             Ok(())
         })

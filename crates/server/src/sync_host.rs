@@ -180,6 +180,9 @@ async fn restore_row(server: Arc<Server>, row: Row) -> Result<(), JobError> {
         copied::APPOINTMENTS => server.keys().restore_appointment(&row.key),
         copied::APPROVALS => server.keys().restore_approval(&row.value),
         copied::CONVICTIONS => server.witness.convictions().restore(&row.value),
+        copied::OWN_KEYS => server.keys().restore_own_key(&row.key),
+        copied::ASSUMPTIONS => crate::assumed::restore(&server.rooms, row).await?,
+        copied::JOINS => server.joins.restore(Arc::new(server.matrix.clone()), row).await?,
         copied::INVITES => server.matrix.restore_invite(&row),
         copied::DELETED_ROOMS => {
             let room_id = RoomId::from(&*String::from_utf8_lossy(&row.key));

@@ -15,6 +15,8 @@ use crate::Database;
 pub const APPOINTMENTS: &str = "appointments";
 /// The keys that the operator has approved: each decision as JSON, under its hash.
 pub const APPROVALS: &str = "approvals";
+/// The operator's assumptions, by room ID and subject.
+pub const ASSUMPTIONS: &str = "assumptions";
 /// What each fraud proof shows, by the server that it convicts.
 pub const CONVICTIONS: &str = "convictions";
 /// The rooms that the operator has deleted, by room ID.
@@ -23,9 +25,22 @@ pub const DELETED_ROOMS: &str = "deleted rooms";
 pub const FRAUD_PROOFS: &str = "fraud";
 /// The open invites of this server's users.
 pub const INVITES: &str = "invites";
+/// The join by which this server got each room, by room ID.
+pub const JOINS: &str = "joins";
+/// The public half of each signing key that this server has run with, as JSON, without a value.
+pub const OWN_KEYS: &str = "own keys";
 /// All those tables.
-pub const TABLES: [&str; 6] =
-    [APPOINTMENTS, APPROVALS, CONVICTIONS, DELETED_ROOMS, FRAUD_PROOFS, INVITES];
+pub const TABLES: [&str; 9] = [
+    APPOINTMENTS,
+    APPROVALS,
+    ASSUMPTIONS,
+    CONVICTIONS,
+    DELETED_ROOMS,
+    FRAUD_PROOFS,
+    INVITES,
+    JOINS,
+    OWN_KEYS,
+];
 
 /// The [`Stamp`] of each of our own rows, under its [name](Row::name).
 const VERSIONS_TABLE: &str = "row versions";

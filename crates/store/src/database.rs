@@ -359,6 +359,21 @@ impl Database {
         })
     }
 
+    /// The same for the rows whose keys are in a range.
+    pub fn each_in(
+        &mut self,
+        table: &str,
+        keys: Range<&[u8]>,
+        mut visit: impl FnMut(&[u8], &[u8]),
+    ) -> io::Result<()> {
+        let sql = "SELECT name, value FROM blobs WHERE shelf = ? AND name >= ? AND name < ? ORDER BY name";
+        self.query(sql, (table, keys.start, keys.end), |row| {
+            let key = blob(row, 0)?;
+            visit(key, checksum::unwrap(place_of_row(table, key), blob(row, 1)?)?);
+            Ok(())
+        })
+    }
+
     /// Copies the intact rows into an empty database.
     pub fn salvage_rows(&mut self, into: &mut Database) -> io::Result<()> {
         // The scan may end in damage. A failure to write surfaces in the commit.

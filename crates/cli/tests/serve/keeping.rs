@@ -163,9 +163,9 @@ fn a_rejected_event_stays_parked_while_a_parked_one_cites_it() {
 
 #[test]
 fn the_key_of_an_acknowledged_join_outlasts_a_kill() {
-    let mut node = Node::new().started();
-    let room_id = without_notaries(&node);
     for _ in 0..8 {
+        let mut node = Node::new().started();
+        let room_id = without_notaries(&node);
         let [first, gone] = [(); 2].map(|()| Attacker::new(&room_id));
         let crowd = [(); 8].map(|()| Attacker::new(&room_id));
         let template = first.make_join(&node);
@@ -188,8 +188,7 @@ fn the_key_of_an_acknowledged_join_outlasts_a_kill() {
         });
         let name = gone.server.name.clone();
         drop(gone);
-        node.start();
-        node.wait_until_ready();
+        node.launch();
         assert!(node.get(&format!("{API}/keys")).json.get(&name).is_some());
     }
 }

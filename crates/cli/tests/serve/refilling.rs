@@ -210,3 +210,71 @@ fn a_join_beside_a_deletion_can_be_finished() {
     }
     join(&node, &room_id, &host);
 }
+
+#[test]
+fn an_assumption_and_its_withdrawal_outlast_a_disk() {
+    let [mut node, _replica] = Node::replicas();
+    let room_id = create(&node, "public");
+    let state = Vec::from_iter(export(&node, &room_id).iter().map(|it| it.id()));
+    let [kept, withdrawn] = [1, 2].map(|it| EventId::from_bytes([it; 32]).to_string());
+    let change = |method, at: &str, body: String| {
+        let path = room_path(&room_id, &format!("assumptions/state/{at}"));
+        let reply = node.try_request(method, &path, &[], &body).unwrap();
+        assert_eq!(reply.status, 200, "{}", reply.json);
+    };
+    [&kept, &withdrawn]
+        .into_iter()
+        .for_each(|at| change("PUT", at, json!({"state": state}).to_string()));
+    change("DELETE", &withdrawn, String::new());
+    replace_disk(&mut node);
+    let listed = text(&node, &room_path(&room_id, "assumptions"));
+    assert!(listed.contains(&kept) && !listed.contains(&withdrawn), "{listed}");
+}
+
+#[test]
+fn a_member_is_still_one_after_a_lost_disk_and_sends_nothing_twice() {
+    let (host, witness) = (Node::new().started(), Node::new().started());
+    let room_id = create(&host, "public");
+    join(&witness, &room_id, &host);
+    let (node, replica) = (Node::new().with("--witness", &witness.name), Node::new());
+    let mut node = node.with("--replica", &replica.name).started();
+    let mut replica = replica.with("--replica", &node.name).started();
+    [&node, &replica].into_iter().for_each(Node::wait_until_ready);
+    let request = json!({"user": node.user("ada"), "via": [host.name], "until": "verified"});
+    let joined = node.in_room(&room_id, "join?stream=false", request).json;
+    let message =
+        json!({"txn_id": "1", "sender": node.user("ada"), "type": "m.room.message", "content": {}});
+    let send = |node: &Node| {
+        let mut id = Value::Null;
+        eventually(|| {
+            let reply = node.in_room(&room_id, "send", message.clone());
+            id = reply.json["event_id"].clone();
+            reply.status == 200
+        });
+        id
+    };
+    let sent = send(&node);
+    // A replica that starts takes all that there is, so the join need not be waited for.
+    restart(&mut replica);
+    replica.wait_until_ready();
+    replace_disk(&mut node);
+    assert_eq!(node.get(&room_path(&room_id, "join")).json["event_id"], joined["event_id"]);
+    assert_eq!(send(&node), sent);
+}
+
+#[test]
+fn our_earlier_key_comes_back_long_after_it_was_replaced() {
+    let [mut node, _replica] = Node::replicas();
+    let room_id = without_notaries(&node);
+    let events = export(&node, &room_id);
+    node.kill();
+    fs::remove_file(node.path("data/signing.key")).unwrap();
+    node.start();
+    node.wait_until_ready();
+    wipe(&mut node);
+    let key = fs::File::open(node.path("data/signing.key")).unwrap();
+    key.set_modified(std::time::SystemTime::UNIX_EPOCH).unwrap();
+    node.start();
+    node.wait_until_ready();
+    assert_eq!(export(&node, &room_id), events);
+}

@@ -115,8 +115,13 @@ impl Keyring {
 
     /// Takes the operator's word for one more key, beside any others under its ID.
     pub fn approve(&self, server: &str, key_id: &str, key: VerifyingKey) {
-        self.0.pinned.write().insert(server, key_id, key);
         self.0.pinned_for_requests.write().insert(server, key_id, key);
+        self.pin_for_events(server, key_id, key);
+    }
+
+    /// The same for a key that signs no requests.
+    pub fn pin_for_events(&self, server: &str, key_id: &str, key: VerifyingKey) {
+        self.0.pinned.write().insert(server, key_id, key);
         self.0.keys.write().insert(server, key_id, key);
         self.0.learnt.send_replace(());
     }

@@ -34,9 +34,10 @@ use bytes::Bytes;
 use futures::Stream;
 use parking_lot::Mutex;
 use roomstate_certificate::At;
-use roomstate_event::{RoomId, ServerName, is_user_of};
-use roomstate_federation::HostPort;
+use roomstate_event::{RoomId, ServerName, is_user_of, json};
+use roomstate_federation::{HostPort, MatrixError};
 use roomstate_protocol::Timers;
+use roomstate_store::copied::Row;
 
 pub use self::error::JoinError;
 pub use self::history_memory::HistoryMemory;
@@ -216,15 +217,38 @@ impl Joins {
     /// Takes up the joins that a restart has interrupted, and begins those of `auto_join`.
     pub fn resume(self: &Arc<Self>, plain: Arc<dyn PlainJoins>) -> Result<(), JobError> {
         for saved in saved::all(&self.rooms.context().losses)? {
-            let join = Join::new(saved.status.room_id.clone(), self.parts.records.clone());
-            join.conclude_stage_1(Ok(saved));
-            self.by_room.lock().insert(join.room_id.clone(), join.clone());
-            self.parts.stop.spawn(stages::carry_on(self.clone(), plain.clone(), join));
+            self.take_up(plain.clone(), saved);
         }
         for entry in &self.rooms.context().settings.auto_join {
             self.parts.stop.spawn(automatic::join(self.clone(), plain.clone(), entry.clone()));
         }
         Ok(())
+    }
+
+    /// Takes up a join, or the forgetting of one, that a replica has handed back and that is stored.
+    /// A join that is under way here goes on instead, and finds out by itself what has happened.
+    pub async fn restore(
+        self: &Arc<Self>,
+        plain: Arc<dyn PlainJoins>,
+        row: Row,
+    ) -> Result<(), JobError> {
+        let room_id = RoomId::from(&*String::from_utf8_lossy(&row.key));
+        match (self.get(&room_id), json::from_slice(&row.value)) {
+            (Ok(_), _) if row.is_deleted => {
+                self.forget(&room_id).await.map_err(MatrixError::from)?
+            }
+            (Ok(join), _) => join.save(|_| ()).await?,
+            (Err(_), Ok(saved)) => self.take_up(plain, saved),
+            (Err(_), Err(_)) => {}
+        }
+        Ok(())
+    }
+
+    fn take_up(self: &Arc<Self>, plain: Arc<dyn PlainJoins>, saved: SavedJoin) {
+        let join = Join::new(saved.status.room_id.clone(), self.parts.records.clone());
+        join.conclude_stage_1(Ok(saved));
+        self.by_room.lock().insert(join.room_id.clone(), join.clone());
+        self.parts.stop.spawn(stages::carry_on(self.clone(), plain, join));
     }
 
     /// Keeps joins from beginning and from being saved, for as long as the result is held.

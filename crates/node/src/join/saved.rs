@@ -7,6 +7,7 @@ use ::base64::prelude::{BASE64_STANDARD, Engine};
 use roomstate_certificate::{At, Basis, Finding, Link, RoomRef, Signed};
 use roomstate_event::json::Raw;
 use roomstate_event::{Pdu, RoomId, RoomVersion, ServerName};
+use roomstate_store::copied::{self, JOINS};
 use roomstate_store::{Database, Losses};
 use serde::{Deserialize, Serialize};
 
@@ -14,8 +15,6 @@ use super::verified::{Passed, SealedJoin, VerifiedJoin};
 use super::{JoinStatus, Stage};
 use crate::{JobError, Records};
 
-/// A [`SavedJoin`] for each room ID.
-const JOINS_TABLE: &str = "joins";
 /// For each room ID, the join events that have been signed although none is verified.
 const SIGNED_TABLE: &str = "signed joins";
 
@@ -140,7 +139,7 @@ impl SavedJoin {
     pub(super) fn store(&self, records: &mut Database) -> io::Result<()> {
         let key = self.status.room_id.as_bytes();
         records.delete(SIGNED_TABLE, key)?;
-        records.put(JOINS_TABLE, key, &serde_json::to_vec(self)?)
+        copied::put(records, JOINS, key, &serde_json::to_vec(self)?)
     }
 }
 
@@ -150,7 +149,7 @@ fn unusable() -> JobError {
 
 /// Every join that has passed stage 1.
 pub(super) fn all(losses: &Losses) -> Result<Vec<SavedJoin>, JobError> {
-    losses.readable_rows(JOINS_TABLE).map_err(JobError::unavailable)
+    losses.readable_rows(JOINS).map_err(JobError::unavailable)
 }
 
 /// The rooms whose history a join is still fetching. They have yet to catch up, whether or not this
@@ -163,16 +162,16 @@ pub fn unfinished_rooms(losses: &Losses) -> Result<HashSet<RoomId>, JobError> {
 
 pub(super) fn is_stored(records: &mut Database, room_id: &RoomId) -> io::Result<bool> {
     let key = room_id.as_bytes();
-    Ok(records.get(JOINS_TABLE, key)?.is_some() || records.get(SIGNED_TABLE, key)?.is_some())
+    Ok(records.get(JOINS, key)?.is_some() || records.get(SIGNED_TABLE, key)?.is_some())
 }
 
 /// Deletes all that is stored of a room's joins. Says whether there was anything.
 pub(super) fn delete(records: &mut Database, room_id: &RoomId) -> io::Result<bool> {
-    let mut was_there = false;
-    for table in [JOINS_TABLE, SIGNED_TABLE] {
-        was_there |= records.get(table, room_id.as_bytes())?.is_some();
-        records.delete(table, room_id.as_bytes())?;
+    let (key, was_there) = (room_id.as_bytes(), is_stored(records, room_id)?);
+    if records.get(JOINS, key)?.is_some() {
+        copied::delete(records, JOINS, key)?;
     }
+    records.delete(SIGNED_TABLE, key)?;
     Ok(was_there)
 }
 

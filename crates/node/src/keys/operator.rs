@@ -10,7 +10,9 @@ use roomstate_protocol::Timers;
 use roomstate_protocol::keys::{Appointment, NOTARIES_FIELD};
 use tokio::time::timeout;
 
-use super::stored::{keep_appointments, keep_approval, restore_appointment, restore_approval};
+use super::stored::{
+    keep_appointments, keep_approval, restore_appointment, restore_approval, restore_own_key,
+};
 use super::{KeyStore, MissingKey};
 
 /// Why an operator's request about keys cannot be met.
@@ -105,6 +107,11 @@ impl KeyStore {
     /// Takes up an approval, as it was stored, that a replica has handed back.
     pub fn restore_approval(&self, json: &[u8]) {
         restore_approval(self.keyring(), json);
+    }
+
+    /// The same for one of our own earlier keys.
+    pub fn restore_own_key(&self, json: &[u8]) {
+        restore_own_key(self.keyring(), json);
     }
 
     /// The same for an appointment.

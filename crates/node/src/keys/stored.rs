@@ -10,7 +10,7 @@ use roomstate_federation::{Client, KeySources, Keyring, now_ms};
 use roomstate_protocol::keys::Appointment;
 use roomstate_store::Database;
 use roomstate_store::Folder;
-use roomstate_store::copied::{self, APPOINTMENTS, APPROVALS};
+use roomstate_store::copied::{self, APPOINTMENTS, APPROVALS, OWN_KEYS};
 use sha2::{Digest, Sha256};
 
 use crate::{Records, Settings};
@@ -42,7 +42,11 @@ pub(super) fn open_keyring(
     if folder.restored_keys().exists() {
         add_missing(&mut pinned, &read_keys(&folder.restored_keys())?);
     }
-    let pinned = records.transact(|records| pin(records, pinned))?;
+    let pinned = records.transact(|records| {
+        records.each(OWN_KEYS, |json, _| add_missing(&mut pinned, &read_stored(OWN_KEYS, json)))?;
+        pin(records, pinned)
+    })?;
+    records.transact(|records| keep_own_keys(records, own.server(), &pinned))?;
     let retired = records.transact(|records| retire(records, &pinned, own))?;
 
     let saving = records.clone();
@@ -125,6 +129,21 @@ fn retire(records: &mut Database, keys: &Keys, own: &SigningKey) -> io::Result<V
         retired.push((id.into(), expired_ms));
     }
     Ok(retired)
+}
+
+/// Our past events need these keys, and the replicas are not believed about them otherwise.
+fn keep_own_keys(records: &mut Database, name: &str, pinned: &Keys) -> io::Result<()> {
+    pinned.of(name).try_for_each(|(key_id, key)| {
+        let mut one = Keys::default();
+        one.insert(name, key_id, *key);
+        copied::put(records, OWN_KEYS, one.to_json().as_bytes(), b"")
+    })
+}
+
+pub(super) fn restore_own_key(keyring: &Keyring, json: &[u8]) {
+    for (server, key_id, key) in read_stored(OWN_KEYS, json).iter() {
+        keyring.pin_for_events(server, key_id, *key);
+    }
 }
 
 /// Stores appointments that this server is to publish.

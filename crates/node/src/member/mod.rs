@@ -252,7 +252,8 @@ impl Members {
         );
         power_levels.into_iter().chain([join]).for_each(|event| member.remember_entry(event));
         member.contacts.lock().helper = Some(sender);
-        member.knows_transactions.store(true, Ordering::Relaxed);
+        // A join that is not fresh may have come back from a replica, without what was sent since.
+        member.knows_transactions.store(age.is_some(), Ordering::Relaxed);
         member.store_beginning();
         self.insert(member.clone());
         member.start();

@@ -194,10 +194,9 @@ pub(super) async fn make(
         (None, None, Some(event)) => Proposed::Copy(event.get().into()),
         _ => return Err(MatrixError::bad_json("give one of `from`, `state` and `event`")),
     };
-    Ok(Json(Assumption::new(
-        &server,
-        crate::assumed::assume(&server.matrix, &room, subject, claim).await?,
-    )))
+    let listed = crate::assumed::assume(&server.matrix, &room, subject, claim).await?;
+    super::copy_decision(&server, None).await?;
+    Ok(Json(Assumption::new(&server, listed)))
 }
 
 /// Withdraw an assumption
@@ -218,7 +217,10 @@ pub(super) async fn withdraw(
 ) -> Result<Json<Value>, MatrixError> {
     let subject = parse_subject(&kind, &event_id)?;
     let job = move |room: &mut LiveRoom| crate::assumed::withdraw_assumption(room, subject);
-    server.room(&room_id)?.run(Priority::Live, job).await?;
+    let withdrawn = server.room(&room_id)?.run(Priority::Live, job).await;
+    // An earlier request may have been refused for want of a copy.
+    super::copy_decision(&server, None).await?;
+    withdrawn?;
     tracing::warn!(room = room_id.as_str(), "no longer assuming {subject}");
     Ok(Json(json!({})))
 }

@@ -7,18 +7,20 @@ mod fetch;
 use std::collections::BTreeMap;
 use std::io;
 
-use roomstate_event::{EventId, Pdu, RoomVersion, ServerName};
+use roomstate_event::{EventId, Pdu, RoomId, RoomVersion, ServerName};
 use roomstate_federation::{MatrixError, now_ms};
 use roomstate_matrix::Matrix;
+use roomstate_node::rooms::Rooms;
 use roomstate_node::{JobError, LiveRoom, Priority, RoomHandle};
 use roomstate_room::assumed::{Assumption, Assumptions, Standing, Subject};
 use roomstate_room::{Room, RoomError};
 use roomstate_store::Database;
+use roomstate_store::copied::{self, ASSUMPTIONS};
 use serde::{Deserialize, Serialize};
 
 use self::fetch::Holder;
 
-/// In the room's file, beside its log.
+/// In the room's file, beside its log. `server.db` has the same rows, for the replicas to copy.
 const TABLE: &str = "assumptions";
 
 /// A room's assumptions. They are read from its file when they are first needed.
@@ -133,28 +135,70 @@ pub(crate) fn list_assumption(room: &mut LiveRoom, subject: Subject) -> Result<L
 }
 
 pub(crate) fn withdraw_assumption(room: &mut LiveRoom, subject: Subject) -> Result<(), JobError> {
-    let (kept, room) = kept(room)?;
+    let (kept, _) = kept(room)?;
     kept.origins.remove(&subject).ok_or_else(|| not_assumed(subject))?;
     kept.assumptions.withdraw(subject);
+    let key = copied_key(room.room_id(), &name_of(subject));
+    room.context.records.transact(|records| copied::delete(records, ASSUMPTIONS, &key))?;
     Ok(room.log_mut().delete(TABLE, &name_of(subject))?)
 }
 
 fn keep(room: &mut LiveRoom, assumption: Assumption, origin: Origin) -> Result<Listed, JobError> {
-    let ((kept, stored_room), subject) = (kept(room)?, assumption.subject());
-    let stored = serde_json::to_vec(&Stored::of(&assumption, origin.clone()));
-    stored_room.log_mut().put(TABLE, &name_of(subject), &stored.map_err(MatrixError::internal)?)?;
+    let (subject, stored) = (assumption.subject(), Stored::of(&assumption, origin.clone()));
+    let (name, json) =
+        (name_of(subject), serde_json::to_vec(&stored).map_err(MatrixError::internal)?);
+    let key = copied_key(room.room_id(), &name);
+    room.context.records.transact(|records| copied::put(records, ASSUMPTIONS, &key, &json))?;
+    room.log_mut().put(TABLE, &name, &json)?;
+    let (kept, _) = kept(room)?;
     kept.assumptions.make(assumption);
     kept.origins.insert(subject, origin);
     list_assumption(room, subject)
 }
 
 fn kept(room: &mut LiveRoom) -> io::Result<(&mut Kept, &mut Room<Database>)> {
-    let (slot, room) = room.slot::<Option<Kept>>();
-    let kept = match slot.take() {
+    let kept = match room.slot::<Option<Kept>>().0.take() {
         Some(kept) => kept,
         None => Kept::read(room)?,
     };
+    let (slot, room) = room.slot::<Option<Kept>>();
     Ok((slot.insert(kept), room))
+}
+
+/// Takes up an assumption, or the withdrawal of one, that a replica has handed back. A room that is
+/// not held yet finds it in `server.db` later.
+pub(crate) async fn restore(rooms: &Rooms, row: copied::Row) -> Result<(), JobError> {
+    let mut parts = row.key.splitn(2, |byte| *byte == 0);
+    let room_id = String::from_utf8_lossy(parts.next().unwrap_or_default());
+    let Some(room) = rooms.get(&room_id.as_ref().into()) else { return Ok(()) };
+    let name = parts.next().unwrap_or_default().to_vec();
+    let read_anew = move |room: &mut LiveRoom| {
+        *room.slot::<Option<Kept>>().0 = None;
+        Ok(room.log_mut().delete(TABLE, &name)?)
+    };
+    room.run_admitted(Priority::Live, read_anew).await
+}
+
+/// Withdraws the assumptions of a room that has been deleted.
+pub(crate) fn forget(records: &mut Database, room_id: &RoomId) -> io::Result<()> {
+    let names = copied_rows(records, room_id)?.into_keys();
+    names
+        .into_iter()
+        .try_for_each(|name| copied::delete(records, ASSUMPTIONS, &copied_key(room_id, &name)))
+}
+
+/// A room's rows in `server.db`, by the names that they have in its own file.
+fn copied_rows(records: &mut Database, room_id: &RoomId) -> io::Result<BTreeMap<Vec<u8>, Vec<u8>>> {
+    let (first, end) = (copied_key(room_id, b""), copied_key(room_id, &[u8::MAX]));
+    let mut rows = BTreeMap::new();
+    records.each_in(ASSUMPTIONS, &first..&end, |key, json| {
+        _ = rows.insert(key[first.len()..].into(), json.into())
+    })?;
+    Ok(rows)
+}
+
+fn copied_key(room_id: &RoomId, name: &[u8]) -> Vec<u8> {
+    [room_id.as_bytes(), name].join(&0)
 }
 
 /// Tells a room's door which of its gaps are bridged by assumptions.
@@ -178,14 +222,25 @@ impl roomstate_node::rooms::Gaps for AssumedGaps {
 }
 
 impl Kept {
-    fn read(room: &mut Room<Database>) -> io::Result<Self> {
-        let (mut kept, version) = (Self::default(), room.version());
-        room.log_mut().each(TABLE, |_, json| {
-            if let Some((assumption, origin)) = Stored::parse(json, version) {
+    /// Either file may have lost a row, and the room's may be from an earlier version.
+    fn read(room: &mut LiveRoom) -> io::Result<Self> {
+        let (mut kept, mut own) = (Self::default(), Vec::new());
+        room.log_mut().each(TABLE, |name, json| own.push((name.to_vec(), json.to_vec())))?;
+        let complete = |records: &mut Database| {
+            let mut rows = copied_rows(records, room.room_id())?;
+            own.retain(|(name, _)| !rows.contains_key(name));
+            for (name, json) in own {
+                copied::put(records, ASSUMPTIONS, &copied_key(room.room_id(), &name), &json)?;
+                rows.insert(name, json);
+            }
+            Ok(rows)
+        };
+        for json in room.context.records.transact(complete).map_err(io::Error::other)?.values() {
+            if let Some((assumption, origin)) = Stored::parse(json, room.version()) {
                 kept.origins.insert(assumption.subject(), origin);
                 kept.assumptions.make(assumption);
             }
-        })?;
+        }
         Ok(kept)
     }
 }

@@ -5,6 +5,7 @@
 
 mod links;
 mod modules;
+mod tables;
 
 use std::fs;
 use std::path::{Path, PathBuf};
