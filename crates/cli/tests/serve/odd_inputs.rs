@@ -190,7 +190,8 @@ fn a_create_event_that_its_signature_makes_too_large_is_refused() {
         node.post("/_roomstate/v1/rooms", &request.to_string())
     };
     let small = export(&node, create(0).json["room_id"].as_str().unwrap())[0].to_json().len();
-    assert_eq!(create(MAX_EVENT_BYTES - small).status, 200);
+    // Our own events leave a kibibyte for what Synapse adds.
+    assert_eq!(create(MAX_EVENT_BYTES - 1024 - small).status, 200);
     assert!(matches!(create(MAX_EVENT_BYTES - small + 1).status, 400 | 413));
     restart(&mut node);
 }
