@@ -195,7 +195,7 @@ fn the_key_of_an_acknowledged_join_outlasts_a_kill() {
 
 #[test]
 fn waiting_and_parked_events_outlast_one_disk_after_another() {
-    let [mut node, mut replica] = Node::replicas();
+    let [node, mut replica] = Node::replicas();
     let room_id = without_notaries(&node);
     let eve = Attacker::new(&room_id);
     let join = eve.join(&node);
@@ -203,6 +203,8 @@ fn waiting_and_parked_events_outlast_one_disk_after_another() {
     let parked = signed_with(&secret_key(&eve, "b"), eve.draft(&[join.id()], &[join.id()], 0));
     [&waiting, &parked].into_iter().for_each(|event| push(&eve, &node, event));
     replace_disk(&mut replica);
+    // What was acknowledged comes back whatever the limit.
+    let mut node = node.with("--set", "limits.parked_mib=0");
     replace_disk(&mut node);
     assert_eq!([&waiting, &parked].map(|event| node.state_at(event).status), [409; 2]);
 }
@@ -237,11 +239,29 @@ fn an_export_a_backup_and_the_list_of_rooms_are_whole_or_refused() {
     wipe(&mut node);
     node.start();
     node.get(&format!("{API}/rooms")).assert_error(503, "M_UNKNOWN");
+    for path in ["invites", "fraud", "fraud/liar", &format!("rooms/{room_id}/join")] {
+        node.get(&format!("{API}/{path}")).assert_error(503, "M_UNKNOWN");
+    }
     assert_eq!(node.get(&format!("{API}/rooms?partial=true")).json["rooms"], json!([]));
 
     network.split([]);
     node.wait_until_ready();
     assert_eq!((export(&node, &room_id), node.get(&paths[1]).status), (all, 200));
+}
+
+#[test]
+fn an_emptied_folder_without_replicas_gives_no_backup_until_its_loss_is_accepted() {
+    let node = Node::new();
+    let key = node.path("own.key");
+    let mut node = node.with("--signing-key", key.to_str().unwrap()).started();
+    create(&node, "public");
+    node.kill();
+    fs::remove_dir_all(node.path("data")).unwrap();
+    node.start();
+    node.wait_until_ready();
+    node.get(&format!("{API}/backup")).assert_error(503, "M_UNKNOWN");
+    node.post(&format!("{API}/losses/accept"), "{}");
+    assert_eq!(node.get(&format!("{API}/backup")).status, 200);
 }
 
 #[test]

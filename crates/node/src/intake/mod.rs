@@ -207,6 +207,9 @@ impl Intake {
         let delivery = || Delivery::new(source.clone());
         let (mut outcomes, unverified) = insert(delivery, priority, screened).await?;
         let (mut indices, mut to_park, mut of_strangers) = (Vec::new(), Vec::new(), Vec::new());
+        // A replica pushes in bulk only what it hands back, which is too late to refuse.
+        let is_handed_back = priority == Priority::Bulk
+            && matches!(&source, Source::Pushed(sender) if self.settings().is_replica(&sender.name));
         for (index, it) in unverified {
             let claim = match self.check_unverified(&source, priority, &it.event).await {
                 Ok(Some(role)) if role.is_stranger() => {
@@ -214,6 +217,7 @@ impl Intake {
                     continue;
                 }
                 Ok(Some(Role::InRoom)) => Entitlement::Member,
+                Ok(None) if is_handed_back => Entitlement::Saved,
                 Ok(_) => Entitlement::Unknown,
                 Err(error) => {
                     outcomes[index] = Err(error);

@@ -152,7 +152,9 @@ impl Parked {
                 let mut index = self.index.lock();
                 // The operator's word for an event outranks a stranger's: it may start a room.
                 let held = index.entries.get(&name);
-                if held.is_none_or(|held| held.stranger.is_some() && stranger.is_none()) {
+                // A replica that hands it back does not, or the stranger would regain its allowance.
+                let outranks = stranger.is_none() && !matches!(claim, Entitlement::Saved);
+                if held.is_none_or(|held| held.stranger.is_some() && outranks) {
                     if !self.charge(&index, &entry, claim) {
                         let message = "too many events are waiting for a key or a create event";
                         outcomes.push(Err(JobError::overloaded(message)));
@@ -175,6 +177,7 @@ impl Parked {
     fn charge(&self, index: &Index, entry: &Entry, claim: Entitlement) -> bool {
         match &entry.stranger {
             Some(stranger) => self.context.allowance.lock().charge(stranger, entry.bytes, claim),
+            None if matches!(claim, Entitlement::Saved) => true,
             None => {
                 index.trusted_bytes + entry.bytes <= self.context.settings.limits.parked_mib << 20
             }

@@ -184,7 +184,13 @@ pub(super) async fn reclaim(replicas: &Replicas, replica: &ServerName) -> Result
             .host()
             .submit_json(Source::Pushed(replica.into()), Priority::Bulk, events)
             .await?;
-        after = page.next.filter(|next| outcomes.iter().any(Result::is_ok) && *next != cursor);
+        // A refusal for good, as for a deleted room, is no reason to wait. Any other is.
+        if let Some(error) =
+            outcomes.into_iter().filter_map(Result::err).find(|it| it.retry_after().is_some())
+        {
+            return Err(error.into());
+        }
+        after = page.next.filter(|next| *next != cursor);
     }
     Ok(())
 }

@@ -17,7 +17,7 @@ use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use roomstate_federation::MatrixError;
 use roomstate_node::{Priority, RoomHandle, errors};
-use roomstate_store::Database;
+use roomstate_store::{Cause, Database};
 
 use super::partial::Partial;
 use crate::Server;
@@ -53,8 +53,11 @@ pub(super) async fn backup(
     State(server): State<Arc<Server>>,
     Query(partial): Query<Partial>,
 ) -> Result<impl IntoResponse, MatrixError> {
-    partial.require(server.is_ready())?;
     let losses = server.losses().all();
+    // Without replicas nobody can give the list of rooms back, although the server is ready.
+    let may_lack_rooms = server.replicas().all().is_empty()
+        && losses.iter().any(|loss| loss.cause == Cause::OldDisk && loss.room_id.is_none());
+    partial.require(server.is_ready() && !may_lack_rooms)?;
     let turn = server.backups.clone().try_acquire_owned();
     let turn = turn.map_err(|_| errors::overloaded("another backup is under way"))?;
     let records = Owner::Server(server.clone()).copy(&server, &server.folder().server_file());

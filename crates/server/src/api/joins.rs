@@ -97,6 +97,9 @@ pub(super) async fn status(
     State(server): State<Arc<Server>>,
     Path(room_id): Path<RoomId>,
 ) -> Result<Json<JoinStatus>, MatrixError> {
+    if server.joins.get(&room_id).is_err() {
+        super::require_records(&server)?;
+    }
     server
         .joins
         .get(&room_id)?
@@ -214,8 +217,11 @@ pub(super) async fn state(
         (status = 200, description = "The servers that are proven to have lied", body = Vec<Convicted>)
     )
 )]
-pub(super) async fn convicted(State(server): State<Arc<Server>>) -> Json<Vec<Convicted>> {
-    Json(crate::overview::convicted(&server))
+pub(super) async fn convicted(
+    State(server): State<Arc<Server>>,
+) -> Result<Json<Vec<Convicted>>, MatrixError> {
+    super::require_records(&server)?;
+    Ok(Json(crate::overview::convicted(&server)))
 }
 
 /// The fraud proof against a server, for `roomstate verify`
@@ -232,10 +238,9 @@ pub(super) async fn fraud_proof(
     State(server): State<Arc<Server>>,
     Path(liar): Path<ServerName>,
 ) -> Result<Vec<u8>, MatrixError> {
-    server
-        .disputes
-        .convictions()
-        .proof_against(&liar)
-        .await?
-        .ok_or_else(|| MatrixError::not_found("no proof against that server is kept"))
+    let proof = server.disputes.convictions().proof_against(&liar).await?;
+    if proof.is_none() {
+        super::require_records(&server)?;
+    }
+    proof.ok_or_else(|| MatrixError::not_found("no proof against that server is kept"))
 }

@@ -114,6 +114,9 @@ pub(super) async fn change(
     operation_id = "list_invites",
     responses((status = 200, description = "The open invites", body = InviteList))
 )]
-pub(super) async fn invites(State(server): State<Arc<Server>>) -> Json<InviteList> {
-    Json(InviteList { invites: server.matrix.invites() })
+pub(super) async fn invites(
+    State(server): State<Arc<Server>>,
+) -> Result<Json<InviteList>, MatrixError> {
+    super::require_records(&server)?;
+    Ok(Json(InviteList { invites: server.matrix.invites() }))
 }

@@ -117,3 +117,13 @@ async fn copy_decision(server: &Server, room_id: Option<&RoomId>) -> Result<(), 
         error
     })
 }
+
+/// Refuses while the replicas may have some of our rows that have yet to come back.
+fn require_records(server: &Server) -> Result<(), MatrixError> {
+    match server.replicas().has_room_list() || server.replicas().all().is_empty() {
+        true => Ok(()),
+        false => {
+            Err(roomstate_node::errors::unavailable("this server is catching up with its replicas"))
+        }
+    }
+}
