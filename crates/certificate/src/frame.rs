@@ -74,8 +74,8 @@ pub struct Frame {
     pub events: Vec<SealedEvent>,
     /// The power levels of the current state, which a member's next message must cite.
     pub power_levels: Option<EventId>,
-    /// Under [`Age::Old`], the messages whose senders are no longer joined, each with its sender's
-    /// entry. Only those that the entry descends from should be shown, and the frame cannot tell.
+    /// Shown messages whose senders are no longer joined, each with its sender's entry. Only those
+    /// should be shown that precede their sender's removal, and the frame cannot tell which.
     pub of_former_members: Vec<(EventId, Option<EventId>)>,
 }
 
@@ -227,7 +227,27 @@ impl<'a> CurrentState<'a> {
                 Err(entry) => entry,
             },
         };
-        Ok(forbidding.is_none_or(|entry| self.ancestors_of(entry).contains(&pdu.id())))
+        let Some(entry) = forbidding else { return Ok(true) };
+        let is_shown = self.ancestors_of(entry).contains(&pdu.id());
+        if is_shown
+            && is_message(pdu)
+            && self.in_frame.get(&entry).is_some_and(|it| it.event_type() == "m.room.member")
+        {
+            self.note_former_member(pdu, Some(entry));
+        }
+        Ok(is_shown)
+    }
+
+    /// Notes a message of a former member, unless the frame shows that it precedes the removal. That an
+    /// entry descends from it is not enough, for a ban may follow a kick that it has evaded.
+    fn note_former_member(&mut self, pdu: &Pdu, entry: Option<EventId>) {
+        let ends_cited_join =
+            |it: &&Pdu| pdu.auth_events().iter().all(|id| it.auth_events().contains(id));
+        let precedes = entry.is_some_and(|entry| {
+            self.in_frame.get(&entry).is_some_and(ends_cited_join)
+                && self.ancestors_of(entry).contains(&pdu.id())
+        });
+        self.of_former_members.extend((!precedes).then(|| (pdu.id(), entry)));
     }
 
     /// The event that bans the sender now, if there is one.
@@ -243,9 +263,8 @@ impl<'a> CurrentState<'a> {
         };
         if self.context.age == Age::Old
             && !matches!(membership, Some(Membership::Join | Membership::Ban))
-            && entry.is_none_or(|entry| !self.ancestors_of(entry).contains(&pdu.id()))
         {
-            self.of_former_members.push((pdu.id(), entry));
+            self.note_former_member(pdu, entry);
         }
         Ok(entry.filter(|_| membership == Some(Membership::Ban)))
     }

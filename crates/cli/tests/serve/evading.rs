@@ -6,6 +6,7 @@ use serde_json::{Value, json};
 
 use crate::abusing::export;
 use crate::harness::{Node, eventually};
+use crate::members::Reader;
 use crate::scene::{MEMBER, POWER_LEVELS, Player, Scene, Sketch};
 use crate::unmerged::join_as_member;
 
@@ -136,5 +137,40 @@ fn a_member_hides_backdated_messages_in_a_gap_and_shows_what_was_said_before() {
         for pages in [("timeline", token.as_str()), ("messages", "")] {
             assert_eq!(shown(&scene, &member, &player, pages), 12, "{pages:?} {kicks}");
         }
+    }
+}
+
+#[test]
+fn a_later_ban_or_later_power_levels_do_not_make_a_member_obey_a_backdated_redaction() {
+    for kicks in [true, false] {
+        let scene = Scene::new(3);
+        let (mut member, player) = (join_as_member(&scene), scene.add_player());
+        scene.converge();
+        scene.set_power(0, json!({&player.user: 50}));
+        let said = scene.say(0);
+        Reader::new(&scene.room_id).until(&member, &said.to_string());
+        let token = newest_token(&scene, &member);
+        member.kill();
+        silence(&scene, &player, kicks);
+        let mut sketch = scene.sketch(0);
+        let redaction = ("m.room.redaction", None);
+        let redaction = sketch.write(&player, &[said], redaction, json!({"redacts": said}));
+        sketch.messages(&player, redaction, 1);
+        scene.deliver(0, &mut sketch);
+        let last = match kicks {
+            true => scene.set_membership(0, &player.user, "ban"),
+            false => scene.set_power(0, json!({&player.user: -2})),
+        };
+        scene.converge();
+        member.start();
+        eventually(|| {
+            let state = member.get(&scene.path("state?inline=false")).json;
+            state["heads"] == json!([last]) && state["member"]["has_gap"] == false
+        });
+        assert_eq!(
+            member.get(&scene.path(&format!("events/{said}"))).json["content"]["body"],
+            "secret"
+        );
+        assert_eq!(shown(&scene, &member, &player, ("timeline", &token)), 0);
     }
 }

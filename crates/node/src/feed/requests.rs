@@ -35,7 +35,7 @@ use crate::join::loss_of_membership;
 use crate::join::resident::MatrixRelay;
 use crate::keys::{Unverified, Verified};
 use crate::proving::Reader;
-use crate::rooms::{Access, Delivery};
+use crate::rooms::{Access, Delivery, precede_first_loss};
 use crate::{JobError, LiveRoom, Priority, RoomHandle, errors};
 
 const TIMERS: Timers = Timers::DEFAULT;
@@ -232,7 +232,8 @@ pub(super) async fn ancestry(
     Path(room_id): Path<RoomId>,
     request: Signed,
 ) -> Result<Json<Vec<bool>>, MatrixError> {
-    let (AncestryRequest { events, of }, room) = (request.json()?, feeds.room(&room_id)?);
+    let (AncestryRequest { events, of, of_first_loss }, room) =
+        (request.json()?, feeds.room(&room_id)?);
     require_at_most(events.len(), MAX_PAGE_STARTS, "events")?;
     require_at_most(of.len(), MAX_QUESTION_HEADS, "heads")?;
     // An event that is not resolved here is no ancestor of one that is.
@@ -242,6 +243,11 @@ pub(super) async fn ancestry(
         room.require_may_witness()?;
         match room.present().access(&sender.name)? {
             Access::None => Err(JobError::forbidden("your server may not read that room")),
+            _ if let [entry] = of[..]
+                && of_first_loss =>
+            {
+                precede_first_loss(room, &events, entry)
+            }
             _ => Ok(room.are_ancestors(&events, &of)),
         }
     };

@@ -44,9 +44,27 @@ impl Inner {
         events: &[EventId],
         of: &[EventId],
     ) -> Result<BTreeSet<EventId>, MemberError> {
+        self.ask_ancestry(events, of, false).await
+    }
+
+    /// Those of some messages that precede the loss of the right which `entry` takes from them.
+    pub(super) async fn before_first_loss(
+        &self,
+        messages: &[EventId],
+        entry: Option<EventId>,
+    ) -> Result<BTreeSet<EventId>, MemberError> {
+        self.ask_ancestry(messages, entry.as_slice(), true).await
+    }
+
+    async fn ask_ancestry(
+        &self,
+        events: &[EventId],
+        of: &[EventId],
+        of_first_loss: bool,
+    ) -> Result<BTreeSet<EventId>, MemberError> {
         let mut ancestors = BTreeSet::new();
         for events in events.chunks(MAX_PAGE_STARTS) {
-            let request = AncestryRequest { events: events.into(), of: of.into() };
+            let request = AncestryRequest { events: events.into(), of: of.into(), of_first_loss };
             let answers: Vec<bool> = self.agreed_answer("ancestry", &request, identity).await?;
             ancestors.extend(events.iter().zip(answers).filter(|it| it.1).map(|it| *it.0));
         }

@@ -409,10 +409,15 @@ impl Inner {
 async fn try_to_take(
     member: &Member,
     feeder: &ServerName,
-    checked: Checked,
+    mut checked: Checked,
     news: &mpsc::UnboundedSender<Input>,
 ) -> Result<bool, Miss> {
-    let (finding, frame) = (&checked.verified.finding, &checked.frame);
+    let (finding, frame) = (&checked.verified.finding, &mut checked.frame);
+    // Only power levels that come in the frame can descend from messages which they forbid.
+    let has_levels = frame.events.iter().any(|it| Some(it.pdu.id()) == frame.power_levels);
+    if has_levels || !frame.of_former_members.is_empty() {
+        member.hide_backdated(&finding.at, finding.state_hash, frame).await?;
+    }
     let reaches = member.reaches_in(&finding.at, finding.state_hash, frame, FrameAge::New).await?;
     let events = frame.events.len();
     let signers = signers_of(&checked.signatures);

@@ -50,15 +50,15 @@ impl Member {
         let had_levels = self.view.borrow().progress.power_levels == frame.power_levels;
         if age == Age::Old || age == Age::New && !had_levels {
             let ids = Vec::from_iter(demoted.iter().map(|(id, _)| *id));
-            let earlier = self.ancestors_among(&ids, frame.power_levels.as_slice()).await?;
+            let earlier = self.before_first_loss(&ids, frame.power_levels).await?;
             reaches.extend(demoted.into_iter().filter(|(id, _)| earlier.contains(id)));
         }
         Ok(reaches)
     }
 
     /// A page hides only what banned users have sent. So a user who has been kicked or muted could
-    /// backdate messages and redactions, and have them arrive in a gap. This hides those that are no
-    /// ancestors of the entry which forbids them.
+    /// backdate messages and redactions, and have them arrive in a gap. And any frame shows those
+    /// that a later ban descends from. This hides those that do not precede the kick or the mute.
     pub(super) async fn hide_backdated(
         &self,
         at: &At,
@@ -73,7 +73,7 @@ impl Member {
         // What a user has said stays when a state reset removes that user, but it erases nothing.
         let without_entry = by_entry.remove(&None).unwrap_or_default();
         let ask = |(entry, mut ids): (Option<EventId>, Vec<EventId>)| async move {
-            let earlier = self.ancestors_among(&ids, entry.as_slice()).await?;
+            let earlier = self.before_first_loss(&ids, entry).await?;
             ids.retain(|id| !earlier.contains(id));
             Ok::<_, MemberError>(ids)
         };
@@ -111,6 +111,9 @@ impl Member {
         state_hash: Hash,
         frame: &Frame,
     ) -> Result<Option<Pdu>, MemberError> {
+        if let Some(it) = frame.events.iter().find(|it| Some(it.pdu.id()) == frame.power_levels) {
+            return Ok(Some(it.pdu.clone()));
+        }
         let known = self.known_entry(POWER_LEVELS, "");
         if known.as_ref().map(Pdu::id) == frame.power_levels {
             return Ok(known);

@@ -52,7 +52,7 @@ pub use self::membership::{membership_in, membership_of};
 pub use self::preload::{preload, preload_residents};
 pub use self::present::{Access, Draft, Joiner, Present, StateReset, UndoneEntry};
 
-pub(crate) use self::redactions::{Levels, creators, reach_under};
+pub(crate) use self::redactions::{Levels, creators, precede_first_loss, reach_under};
 pub use self::resuming::keep_resuming;
 pub use self::scrubbing::{keep_removing_damaged_copies, keep_scrubbing};
 pub use self::standing::{Standing, Summary};

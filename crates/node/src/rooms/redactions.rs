@@ -16,6 +16,8 @@ use crate::JobError;
 const MEMBER: &str = "m.room.member";
 const POWER_LEVELS: &str = "m.room.power_levels";
 const DEFAULT_REDACT_LEVEL: i64 = 50;
+/// How many replaced entries are looked through for the first that has taken a right.
+const MAX_EARLIER_ENTRIES: usize = 32;
 
 /// How many of the room's erasures a scrub has been requested for.
 #[derive(Default)]
@@ -132,6 +134,47 @@ fn reach_of(
         });
     }
     Ok(reach)
+}
+
+/// For each of some messages, whether it precedes the loss of the right that `entry` takes from it.
+/// That is the first of the memberships or power levels up to `entry` that all take it. A later one
+/// descends from whatever was merged meanwhile, backdated or not.
+pub(crate) fn precede_first_loss(
+    room: &mut LiveRoom,
+    messages: &[EventId],
+    entry: EventId,
+) -> Result<Vec<bool>, JobError> {
+    let entry = room.position(&entry).ok_or_else(|| room.unknown_event())?;
+    let line = std::iter::successors(Some(entry), |&it| room.replaced_at(it));
+    let (line, mut earlier) = (Vec::from_iter(line.skip(1).take(MAX_EARLIER_ENTRIES)), Vec::new());
+    for position in line {
+        earlier.push((position, room.event_at(position)?));
+    }
+    let (create, mut pairs) = (room.event_at(Position::FIRST)?, Vec::new());
+    for id in messages {
+        let Some(position) = room.position(id) else {
+            pairs.push([entry, entry]);
+            continue;
+        };
+        let (message, cited) =
+            (room.event_at(position)?, cited(room, position, (POWER_LEVELS, "")));
+        let cited = cited.filter(|_| message.redacts().is_some());
+        let reach = |levels: Option<&Pdu>| reach_under(levels, &create, message.sender());
+        let had = cited.map(|it| room.event_at(it)).transpose()?.map(|it| reach(Some(&it)));
+        let takes_right = |(_, entry): &&(Position, Pdu)| match entry.event_type() {
+            POWER_LEVELS => {
+                !Levels { levels: Some(entry), create: &create }
+                    .lets_send(message.sender(), message.event_type())
+                    || had.is_some_and(|had| reach(Some(entry)) < had)
+            }
+            _ => json::get(entry.content(), "membership") != Some(r#""join""#),
+        };
+        pairs.push([
+            position,
+            earlier.iter().take_while(takes_right).last().map_or(entry, |it| it.0),
+        ]);
+    }
+    Ok(room.precede(&pairs))
 }
 
 /// The position of the auth event with this type and state key that an event cites.

@@ -111,6 +111,10 @@ pub struct AncestryRequest {
     pub events: Vec<EventId>,
     /// The events that may descend from them.
     pub of: Vec<EventId>,
+    /// Then `of` is one membership or power-levels event that takes a right from each of the `events`.
+    /// The question is about the first event that took it, of the unbroken line which ends in that one.
+    #[serde(default)]
+    pub of_first_loss: bool,
 }
 
 /// The body of `POST …/chunks`. The response is a list of chunks, each with its length before it.
