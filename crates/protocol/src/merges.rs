@@ -5,7 +5,11 @@
 //! never wait for one with an ancient parent.
 //!
 //! The servers that pay for merges stand in line, with one place each. So a server's merge waits for
-//! one merge of each other server at most, however many those have asked for.
+//! one merge of each other server of its kind at most, however many those have asked for.
+//!
+//! What is pushed to a resident is new work for all the others, once that resident has built on it. So
+//! it gets one turn in four while we have yet to catch up with what we fetch. Otherwise each resident
+//! could be kept busy with merges of its own, and fall ever further behind the others.
 
 use std::cmp::Reverse;
 use std::collections::HashMap;
@@ -17,6 +21,9 @@ use roomstate_event::{EventId, ServerName};
 use crate::admission::{Sender, Source};
 use crate::budget::{Account, RELAY_DIVISOR};
 use crate::{Time, Timers};
+
+/// How many merges of servers that we fetch from go before one of a server that has pushed its own.
+const FETCHED_PER_PUSHED: u32 = 3;
 
 /// How far apart the parents of a large merge are.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -65,20 +72,29 @@ struct Turns {
     next: Option<(Rank, Request)>,
     line: HashMap<Account, Place>,
     places_given: u64,
+    /// How many merges have begun since the last that a server has pushed.
+    since_pushed: u32,
     /// Until when the lane rests, and each origin that it has served lately.
     rests_until: Time,
     resting: HashMap<ServerName, Time>,
 }
 
-/// The greatest goes first: its class of need, its payer's place, and its need. Among equals it is the
+/// The greatest goes first: its class of need, whether its kind of payer is due, its payer's place, and its need. Among equals it is the
 /// one that asked first, so that no supply of newer merges keeps an old one waiting.
-type Rank = (Need, Reverse<u64>, Need);
+type Rank = (Need, bool, Reverse<u64>, Need);
 
 #[derive(Debug)]
 struct Place {
     number: u64,
     /// Whether its holder has asked since the last merge began. Otherwise it loses the place.
     is_wanted: bool,
+}
+
+impl Request {
+    /// Only a server that has come to us has an address.
+    fn is_pushed(&self) -> bool {
+        self.payer.address.is_some()
+    }
 }
 
 impl Lane {
@@ -116,7 +132,13 @@ impl MergeLanes {
         let last = Place { number: turns.places_given, is_wanted: true };
         let place = turns.line.entry(Account::scarcest(&request.payer)).or_insert(last);
         place.is_wanted = true;
-        let rank = (request.need.min(Need::ResolvedElsewhere), Reverse(place.number), request.need);
+        let is_due = request.is_pushed() == (turns.since_pushed >= FETCHED_PER_PUSHED);
+        let rank = (
+            request.need.min(Need::ResolvedElsewhere),
+            is_due,
+            Reverse(place.number),
+            request.need,
+        );
         if !turns.is_busy && turns.next.as_ref().is_none_or(|(best, _)| rank > *best) {
             turns.next = Some((rank, request));
         }
@@ -133,6 +155,8 @@ impl MergeLanes {
         let turns = self.0.iter_mut().find(|turns| turns.next.is_some())?;
         let (_, request) = turns.next.take()?;
         turns.is_busy = true;
+        turns.since_pushed =
+            if request.is_pushed() { 0 } else { turns.since_pushed.saturating_add(1) };
         turns.line.remove(&Account::scarcest(&request.payer));
         turns.line.retain(|_, place| std::mem::take(&mut place.is_wanted));
         Some(request)
@@ -262,11 +286,29 @@ mod tests {
         assert_eq!(lanes.begin_next(), Some(old));
     }
 
-    /// The number of merges that go before an honest server's, if in each round the hostile payers
+    #[test]
+    fn all_addresses_that_push_merges_get_a_quarter_of_the_turns_beside_a_server_that_we_fetch_from()
+     {
+        let mut lanes = MergeLanes::default();
+        let fetched = request(Lane::Ordinary, Need::Awaited, "ada");
+        let pushed = (0..8).map(|it| Sender { name: "eve".into(), address: Some([it; 4].into()) });
+        let pushed = Vec::from_iter(pushed.map(|payer| Request { payer, ..fetched.clone() }));
+        let served = Vec::from_iter((0..32).map(|_| {
+            pushed.iter().chain([&fetched]).for_each(|it| _ = lanes.ask(Time::ZERO, it.clone()));
+            let next = lanes.begin_next().unwrap();
+            lanes.end(Time::ZERO, &next, SECOND, &Timers::DEFAULT);
+            next
+        }));
+        assert_eq!(served.iter().filter(|it| **it == fetched).count(), 24);
+        assert!(pushed.iter().all(|it| served.contains(it)));
+    }
+
+    /// The number of merges that go before an honest `payer`'s, if in each round the hostile payers
     /// that `hostile` gives ask too, both before it and after it.
-    fn merges_before_ours(hostile: impl Fn(usize) -> Vec<Sender>) -> usize {
+    fn merges_before(payer: &Sender, hostile: impl Fn(usize) -> Vec<Sender>) -> usize {
         let (mut lanes, now) = (MergeLanes::default(), Time::ZERO);
         let ours = request(Lane::Ancient, Need::ResolvedElsewhere, "ada");
+        let ours = Request { payer: payer.clone(), ..ours };
         let is_ours = |round: &usize| {
             let flood = hostile(*round).into_iter();
             let flood = flood.map(|payer| Request { payer, need: Need::Awaited, ..ours.clone() });
@@ -285,8 +327,11 @@ mod tests {
         let names = |names: std::ops::Range<usize>, address| {
             Vec::from_iter(names.map(|it| Sender { name: it.to_string().into(), address }))
         };
-        assert_eq!(merges_before_ours(|_| names(0..5, None)), 5);
-        assert_eq!(merges_before_ours(|round| names(round..round + 1, None)), 1);
-        assert_eq!(merges_before_ours(|_| names(0..100, Some([10, 0, 0, 1].into()))), 1);
+        let fetched = Sender::from("ada");
+        let pushed = Sender { address: Some([10, 0, 0, 2].into()), ..fetched.clone() };
+        assert_eq!(merges_before(&fetched, |_| names(0..5, None)), 5);
+        assert_eq!(merges_before(&fetched, |round| names(round..round + 1, None)), 1);
+        let one_address = |_| names(0..100, Some([10, 0, 0, 1].into()));
+        assert_eq!([&pushed, &fetched].map(|it| merges_before(it, one_address)), [1, 0]);
     }
 }
