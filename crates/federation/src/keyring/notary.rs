@@ -259,17 +259,22 @@ async fn stored_keys(
     Ok(listing(gather(&query, |server| keyring.notarised(server)).await))
 }
 
-/// The documents of the servers in a query, as far as they fit into one answer.
+/// The documents of the servers in a query, as far as they fit into one answer. The servers with the
+/// least go first, so that none can crowd out another by having many large documents.
 async fn gather(query: &Query, documents_of: impl Fn(&str) -> Vec<KeyDocument>) -> NotaryAnswer {
-    let (mut answer, mut bytes) = (NotaryAnswer::default(), 0);
+    let mut by_server = Vec::new();
     for server in query.server_keys.keys() {
         let documents = documents_of(server);
-        bytes += documents.iter().map(|it| it.json().len()).sum::<usize>();
-        answer.documents.extend(documents);
-        if bytes >= FULL_ANSWER_BYTES {
-            break;
-        }
+        by_server.push((documents.iter().map(|it| it.json().len()).sum::<usize>(), documents));
         tokio::task::coop::consume_budget().await;
+    }
+    by_server.sort_by_key(|(bytes, _)| *bytes);
+    let (mut answer, mut together) = (NotaryAnswer::default(), 0);
+    for (bytes, documents) in by_server {
+        if together < FULL_ANSWER_BYTES {
+            answer.documents.extend(documents);
+        }
+        together += bytes;
     }
     answer
 }
@@ -286,4 +291,27 @@ async fn read_query(body: Body) -> Result<Query, MatrixError> {
 fn listing(NotaryAnswer { documents, appointments }: NotaryAnswer) -> Json<ServerKeys> {
     let raw = |document: KeyDocument| document.json().parse().ok();
     Json(ServerKeys { server_keys: documents.into_iter().filter_map(raw).collect(), appointments })
+}
+
+#[cfg(test)]
+mod tests {
+    use roomstate_event::SigningKey;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_key_answer_has_a_limit_and_heavy_servers_crowd_out_no_other() {
+        let servers = ["a0", "a1", "a2", "a3", "a4", "honest"];
+        let query = Query::for_keys(&servers.map(|it| (it.into(), "ed25519:a".into())));
+        let documents_of = |server: &str| {
+            let key = SigningKey::from_seed(server, "a", [1; 32]);
+            let document = KeyDocument::publishing(&key, &[], 1).unwrap();
+            let bytes = if server == "honest" { 1 } else { FULL_ANSWER_BYTES / 2 };
+            vec![document.clone(); bytes.div_ceil(document.json().len())]
+        };
+        let answer = gather(&query, documents_of).await;
+        let mut given = Vec::from_iter(answer.documents.iter().map(KeyDocument::server));
+        given.dedup();
+        assert_eq!(given, ["honest", "a0", "a1"]);
+    }
 }
