@@ -14,7 +14,6 @@ pub mod history;
 mod index;
 mod invalid;
 mod join_proof;
-mod memory;
 mod note;
 mod seals;
 mod statement;

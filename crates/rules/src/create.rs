@@ -22,6 +22,10 @@ pub(crate) struct Create {
 }
 
 impl Create {
+    pub(crate) fn bytes(&self) -> usize {
+        size_of_val(&*self.creators)
+    }
+
     pub(crate) fn read(pdu: &Pdu, names: &mut Names) -> Result<Create, Rule> {
         let version = pdu.version();
         let [additional, creator, room_version] =

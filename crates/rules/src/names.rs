@@ -95,6 +95,13 @@ impl Names {
         self.keys.entries.len()
     }
 
+    /// Roughly how much memory the names take.
+    pub fn bytes(&self) -> usize {
+        const BYTES_PER_NAME: usize = 16;
+        let (keys, symbols) = (&self.keys.entries, &self.symbols.entries);
+        keys.text.len() + symbols.text.len() + BYTES_PER_NAME * (keys.len() + symbols.len())
+    }
+
     /// Whether the 32-bit offsets leave room for the names of any one more event.
     pub fn has_room(&self) -> bool {
         let bytes = self.keys.entries.text.len().max(self.symbols.entries.text.len());

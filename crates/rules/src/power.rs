@@ -39,6 +39,14 @@ impl Power {
     /// The power of a version 12 creator.
     pub const CREATOR: Power = Power(Magnitude::Infinite);
 
+    /// Roughly how much memory it takes beside itself.
+    pub(crate) fn bytes(&self) -> usize {
+        let (Magnitude::Huge(digits) | Magnitude::HugeNegative(Reverse(digits))) = &self.0 else {
+            return 0;
+        };
+        digits.0 + 3 * size_of::<Digits>()
+    }
+
     /// Reads a level from canonical JSON. Before version 10, Synapse takes whatever Python's `int`
     /// takes, which is more than the specification's strings.
     pub fn read(value: &str, version: RoomVersion) -> Option<Power> {

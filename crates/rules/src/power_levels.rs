@@ -73,6 +73,14 @@ impl PowerLevels {
         Ok(PowerLevels { named, events, notifications, users, is_well_formed })
     }
 
+    /// Roughly how much memory they take beside themselves and their names.
+    pub(crate) fn bytes(&self) -> usize {
+        let sections = [&self.events, &self.notifications];
+        let sections = sections.map(|it| it.by_name.bytes() + size_of_val(it.listed()));
+        self.users.bytes()
+            + self.named.iter().flatten().map(Value::bytes).chain(sections).sum::<usize>()
+    }
+
     /// To Synapse, null means the default, except in the two defaults for sending.
     pub(crate) fn get(&self, level: Level) -> Result<Power, Rule> {
         match (&self.named[level as usize], level) {
@@ -146,6 +154,10 @@ impl Value {
     fn read(value: Json, version: RoomVersion) -> Value {
         let otherwise = if value.0 == "null" { Value::Null } else { Value::Unreadable };
         Power::read(value.0, version).map_or(otherwise, Value::Level)
+    }
+
+    fn bytes(&self) -> usize {
+        if let Value::Level(level) = self { level.bytes() } else { 0 }
     }
 
     fn is_level(&self) -> bool {
@@ -269,6 +281,11 @@ impl<Name: Copy + Ord> LevelMap<Name> {
         let values = entries.into_iter().map(|entry| entry.1).enumerate();
         let rare = values.filter(|(position, _)| levels[*position] == RARE).collect();
         LevelMap { names, levels, rare }
+    }
+
+    fn bytes(&self) -> usize {
+        let digits: usize = self.rare.iter().map(|(_, value)| value.bytes()).sum();
+        size_of_val(&*self.names) + size_of_val(&*self.levels) + size_of_val(&*self.rare) + digits
     }
 
     fn has_only_levels(&self) -> bool {

@@ -69,6 +69,10 @@ impl SignedToken {
         Ok((token, SignedToken { message, signature, signer: OnceLock::new() }))
     }
 
+    pub(crate) fn bytes(&self) -> usize {
+        self.message.len()
+    }
+
     pub(crate) fn is_by_one_of(&self, offer: &InviteKeys) -> bool {
         let Some(signature) = &self.signature else { return false };
         if let Some(signer) = self.signer.get() {

@@ -10,7 +10,6 @@ use super::segments::Segments;
 use super::threads::Threads;
 use super::unpack::{Frames, Ids, Unpacked, Unpacker};
 use crate::invalid::require;
-use crate::memory::kept_bytes;
 use crate::{At, Finding, Invalid, RoomRef, Trust};
 
 /// How many events ahead the memory that they will read is prefetched.
@@ -18,8 +17,8 @@ const LOOK_AHEAD: usize = 64;
 /// The size of a batch of events that is handed to another thread. A thread that works alone takes
 /// smaller batches, which stay in its cache.
 const SHARED_BATCH: usize = 16_384;
-/// What every event takes: its ID twice, its row, and its entries in the tables of names and states.
-const EVENT_BYTES: usize = 128;
+/// What every event takes: its ID twice, its row, and its entries in the other tables.
+const EVENT_BYTES: usize = 160;
 
 #[derive(Default)]
 pub struct Intake {
@@ -40,7 +39,8 @@ struct Filed {
     cited: Vec<bool>,
     /// The position after each event with which a segment may end.
     candidates: Vec<usize>,
-    memory_bytes: usize,
+    /// What the events take, but for their names and details.
+    row_bytes: usize,
 }
 
 /// All events, which are exactly the ancestors of those that were asked about.
@@ -67,7 +67,7 @@ impl Intake {
 
     /// About what the events that are filed take. The others are two batches at most.
     pub fn memory_bytes(&self) -> usize {
-        self.filed.memory_bytes
+        self.filed.memory_bytes()
     }
 
     pub fn finish(
@@ -78,7 +78,8 @@ impl Intake {
     ) -> Result<Ancestors, Invalid> {
         self.advance(&finding.room, authors, Threads::Caller)?;
         self.filed.take(&self.unpacked, &finding.room, authors, Threads::Caller)?;
-        let Filed { history, mut cited, candidates, memory_bytes } = self.filed;
+        let memory_bytes = self.filed.memory_bytes();
+        let Filed { history, mut cited, candidates, .. } = self.filed;
         let mut history = history.ok_or(DecodeError("there are no events"))?;
         let ids = self.unpacker.finish()?;
         let find = |id| ids.find(id).ok_or_else(|| Invalid::Incomplete(format!("the event {id}")));
@@ -123,6 +124,10 @@ impl Intake {
 }
 
 impl Filed {
+    fn memory_bytes(&self) -> usize {
+        self.row_bytes + self.history.as_ref().map_or(0, ClaimedHistory::variable_bytes)
+    }
+
     fn take(
         &mut self,
         events: &[Unpacked],
@@ -149,8 +154,9 @@ impl Filed {
         let Unpacked { pdu, edges, membership, hints } = event;
         edges.iter().for_each(|parent| self.cited[parent.index()] = true);
         self.cited.push(false);
-        self.memory_bytes +=
-            EVENT_BYTES + size_of::<Event>() * edges.iter().count() + kept_bytes(pdu);
+        self.row_bytes += EVENT_BYTES
+            + size_of::<Event>() * edges.iter().count()
+            + pdu.state_key().map_or(0, str::len);
         if hints.may_end_segment {
             self.candidates.push(self.cited.len());
             require(self.candidates.len() < MAX_SEGMENTS, "there are too many segments")?;

@@ -13,7 +13,6 @@ use roomstate_trie::Hash;
 pub use self::room::RoomRef;
 use crate::Invalid;
 use crate::invalid::require;
-use crate::memory::kept_bytes;
 
 /// `RSC`, and the version of the format.
 const MAGIC: [u8; 4] = *b"RSC\x01";
@@ -26,6 +25,8 @@ const HASHES_PER_EVENT: usize = 4;
 const COPIES: usize = 3;
 /// What a hash takes in the table.
 const TABLE_BYTES: usize = 64;
+/// What a byte of a packed event can come to, once the rules have read it too.
+const UNPACKED_BYTES_PER_BYTE: usize = 8;
 
 /// What some bytes are. It is their sixth, after the magic and the rule set.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -304,8 +305,12 @@ impl<'a> Decoder<'a> {
                 ids.push(self.id()?);
             }
         }
+        let unread = self.input.rest().len();
         let pdu = unpack(&mut self.input, &prev, &auth)?;
-        self.spend((prev.len() + auth.len()) * size_of::<EventId>() + kept_bytes(&pdu))?;
+        let unpacked = (unread - self.input.rest().len()) * UNPACKED_BYTES_PER_BYTE;
+        self.spend(
+            (prev.len() + auth.len()) * size_of::<EventId>() + pdu.room_id().len() + unpacked,
+        )?;
         self.implied(pdu.id().as_bytes());
         Ok(pdu)
     }

@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 
 use roomstate_certificate::history::{Hints, HistoryWriter};
 use roomstate_certificate::steps::{Anchor, Case, MAX_INVITE_KEYS, Plan};
-use roomstate_certificate::{At, Claim, Invalid, Kind, OriginNote, Roots, check_fraud, verify};
+use roomstate_certificate::{
+    At, Claim, Invalid, Kind, OriginNote, Roots, Verifier, check_fraud, verify,
+};
 use roomstate_event::{EventId, RoomVersion, SigningKey, base64};
 use roomstate_room::{Move, Room, RoomError};
 use roomstate_testkit::fixture::{WITNESSES, anchor, write_events};
@@ -156,4 +158,23 @@ fn a_lie_about_a_merge_of_many_invites_is_convicted_by_a_proof_that_names_their_
         refusal(|it| _ = it.insert(EventId::from_bytes([1; 32]), [9; 32])),
         Invalid::Surplus
     );
+}
+
+/// Any member can pad its events, and must not make an honest history too large to check that way.
+#[test]
+fn a_history_counts_as_the_memory_that_the_rules_keep_of_it() {
+    let memory_with = |add: fn(&mut Script) -> EventId| {
+        let mut script = Script::new(RoomVersion::V11);
+        let at = At::Event((0..20).map(|_| add(&mut script)).last().unwrap());
+        let certificate = script.fixture.on_history(&at, Vec::new(), false);
+        let mut verifier = Verifier::new(script.fixture.trust(&at));
+        verifier.feed(&certificate).unwrap();
+        verifier.memory_bytes()
+    };
+    let padded = memory_with(|script| {
+        let padding = json!({"x": "x".repeat(60_000)});
+        script.add(script.state(ALICE, "m.room.third_party_invite", "token", padding))
+    });
+    assert!(padded < 60_000, "{padded}");
+    assert!(memory_with(|script| offer(script, 0..KEYS)) > 20 * KEYS * 32);
 }

@@ -32,6 +32,8 @@ struct Download<'a> {
     sender: &'a str,
     create: &'a Pdu,
     at: At,
+    /// Whether the certificate's pieces are kept, and so take memory too.
+    is_kept: bool,
 }
 
 /// The verified answer at `join`, and the size of the certificate.
@@ -44,7 +46,8 @@ pub(super) async fn check(
     let create = Pdu::parse(create.as_bytes(), join.version()).ok();
     let create = create.filter(|it| it.is_create() && it.room_id() == join.room_id());
     let create = create.ok_or_else(|| invalid("the create event is not the room's"))?;
-    let download = Download { parts, sender, create: &create, at: At::Event(join.id()) };
+    let download =
+        Download { parts, sender, create: &create, at: At::Event(join.id()), is_kept: false };
     let path = download.path(&format!("state/{}/history", escape(&join.id().to_string())));
     let mut bytes = 0;
     let count = |piece: &Bytes| bytes += piece.len() as u64;
@@ -59,7 +62,8 @@ pub(super) async fn fetch_for(
 ) -> Result<Vec<Bytes>, JobError> {
     let mut failures = Vec::new();
     for sender in &member.residents_and_witnesses() {
-        let download = Download { parts, sender, create: member.create(), at: at.clone() };
+        let download =
+            Download { parts, sender, create: member.create(), at: at.clone(), is_kept: true };
         let request = parts.client.post(sender, download.path("history"));
         let (request, mut pieces) = (request.json(&Question::from(at.clone())), Vec::new());
         match download.check(request, |piece| pieces.push(piece.clone())).await {
@@ -122,7 +126,8 @@ impl Download<'_> {
         let (pieces, received) = mpsc::channel::<Bytes>(PIECES_AHEAD);
         let keys = self.parts.keys.keyring().keys().clone();
         let (at, create) = (self.at.clone(), Some(self.create.id()));
-        let (memory, check) = (self.parts.history_memory.clone(), check.clone());
+        let (memory, check, is_kept) =
+            (self.parts.history_memory.clone(), check.clone(), self.is_kept);
         let checking = crate::blocking::consume(received, move |received| {
             let event_keys = event_keys.as_ref();
             let trust = Trust { create, event_keys, ..Trust::new(&at, &keys) };
@@ -131,8 +136,7 @@ impl Download<'_> {
                 let mut bytes = 0;
                 for piece in received.take_while(|_| !check.is_cancelled()) {
                     verifier.feed(&piece)?;
-                    // The caller may keep the pieces.
-                    bytes += piece.len();
+                    bytes += if is_kept { piece.len() } else { 0 };
                     memory.note(&check, bytes + verifier.memory_bytes());
                 }
                 match check.is_cancelled() {

@@ -32,13 +32,14 @@ pub struct ClaimedHistory {
     entries: Vec<Option<Event>>,
     /// The third-party invites that are claimed to be accepted, and have not been judged.
     invites: Vec<Event>,
+    detail_bytes: usize,
 }
 
 impl ClaimedHistory {
     /// An empty history. `create` must be added too.
     pub fn new(create: &Pdu) -> Self {
         let (outline, entries, invites) = Default::default();
-        Self { history: History::new(create), outline, entries, invites }
+        Self { history: History::new(create), outline, entries, invites, detail_bytes: 0 }
     }
 
     /// Brings into the cache what [`Self::add`] will read of these `auth_events`.
@@ -67,6 +68,7 @@ impl ClaimedHistory {
             }
             None => history.auth_fields_of(pdu),
         };
+        self.detail_bytes += auth_fields.detail_bytes();
         if is_accepted && auth_fields.redeems_invite() {
             self.invites.push(Event::from_index(history.len()));
         } else if is_accepted && !passes(history, &auth_fields, &edges.auth) {
@@ -91,6 +93,12 @@ impl ClaimedHistory {
             !should_stop() && passes(history, &auth_fields, &edges.auth)
         };
         self.invites.drain(..).all(is_valid).then_some(()).ok_or(FalseClaim)
+    }
+
+    /// Roughly how much memory the events take beyond their rows: their details, and their names with
+    /// room to grow.
+    pub fn variable_bytes(&self) -> usize {
+        self.detail_bytes + 2 * self.history.names.bytes()
     }
 
     /// An event's claimed verdict, and its `prev_events`.

@@ -166,6 +166,20 @@ impl AuthFields {
         if let Some(Detail::InviteKeys(keys)) = self.detail() { keys.count() } else { 0 }
     }
 
+    /// Roughly how much memory a rare event's details take, with their allocations. Names are apart.
+    pub fn detail_bytes(&self) -> usize {
+        const DETAIL_BYTES: usize = 512;
+        self.detail().map_or(0, |detail| {
+            DETAIL_BYTES
+                + match detail {
+                    Detail::Create(create) => create.bytes(),
+                    Detail::PowerLevels(levels) => levels.bytes(),
+                    Detail::InviteKeys(keys) => keys.count() * size_of::<[u8; 32]>(),
+                    Detail::SignedToken(token) => token.bytes(),
+                }
+        })
+    }
+
     /// Whether this is a third-party invite, whose check may take a thousand signature checks.
     pub fn redeems_invite(&self) -> bool {
         matches!(self.detail(), Some(Detail::SignedToken(_)))
