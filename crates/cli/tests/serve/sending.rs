@@ -192,7 +192,7 @@ fn a_receipt_names_the_event_that_no_server_can_take() {
 }
 
 #[test]
-fn a_ban_that_others_have_lifted_is_sent_again_although_the_feed_lags() {
+fn a_ban_that_others_have_lifted_unseen_waits_for_the_feed_and_then_takes_effect() {
     let mut harbor = Harbor::new(4, "12");
     let (member, host) = (harbor.member(), &harbor.residents[0]);
     let (spammer, levels) = (host.user("spammer"), json!({"users": {member.user("new"): 50}}));
@@ -206,9 +206,14 @@ fn a_ban_that_others_have_lifted_is_sent_again_although_the_feed_lags() {
     let host = &harbor.residents[0];
     harbor.change(host, "alice", &spammer, "leave");
     harbor.change(host, "spammer", &spammer, "join");
-    let again = harbor.change(&member, "new", &spammer, "ban");
+    let ban = json!({"sender": member.user("new"), "user_id": spammer, "membership": "ban"});
+    member.in_room(&harbor.room, "membership", ban.clone()).assert_error(503, "M_UNKNOWN");
+
+    harbor.residents[2].start();
+    let again = event_id(&patiently(|| member.in_room(&harbor.room, "membership", ban.clone())));
     assert_ne!(again, first);
-    eventually(|| holds(host, &harbor.room, &again));
+    let entry = format!("entry?type=m.room.member&state_key={spammer}");
+    eventually(|| harbor.get(&harbor.residents[0], &entry)["entry"] == again);
 }
 
 #[test]

@@ -48,12 +48,15 @@ impl Member {
         transaction: Option<Transaction>,
     ) -> Result<Made, MemberError> {
         let asked_at = now().time;
-        let attempt = async |may_reuse| {
+        let attempt = async || {
             let _turn = self.turn_with_empty_outbox().await?;
-            self.make(draft.clone(), transaction, may_reuse).await
+            self.make(draft.clone(), transaction).await
         };
-        match attempt(true).await? {
-            Made::InForce(event) => attempt(self.may_stand(&event, asked_at).await).await,
+        match attempt().await? {
+            Made::InForce(event) => {
+                self.until_sure_it_stands(&event, asked_at).await?;
+                attempt().await
+            }
             new => Ok(new),
         }
     }

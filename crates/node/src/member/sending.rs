@@ -82,32 +82,38 @@ impl Member {
         transaction: Option<Transaction>,
     ) -> Result<Pdu, MemberError> {
         let asked_at = now().time;
-        let attempt = async |may_reuse| {
+        let attempt = async || {
             let _turn = self.authoring.lock().await;
             if let Some(earlier) = self.event_of(transaction).await? {
                 return Ok(Made::New(earlier));
             }
-            match self.make(draft.clone(), transaction, may_reuse).await? {
+            match self.make(draft.clone(), transaction).await? {
                 Made::New(event) => self.enqueue(event, transaction).await.map(Made::New),
                 in_force => Ok(in_force),
             }
         };
-        let made = match attempt(true).await? {
-            Made::InForce(event) => attempt(self.may_stand(&event, asked_at).await).await?,
-            new => new,
-        };
+        let mut made = attempt().await?;
+        if let Made::InForce(event) = &made {
+            self.until_sure_it_stands(event, asked_at).await?;
+            made = attempt().await?;
+        }
         match made {
             Made::New(event) => Ok(event),
             Made::InForce(event) => self.reuse(event, transaction).await,
         }
     }
 
-    /// Whether our view of an entry can answer a request for the same change. Others may have
+    /// Waits until our view of an entry can answer a request for the same change. Others may have
     /// undone the `event`, unless it has not left this server or the view is newer than the request.
-    pub(super) async fn may_stand(&self, event: &Pdu, asked_at: Time) -> bool {
+    /// Sending it again would not do: the resolution may put it before the event that has undone it.
+    pub(super) async fn until_sure_it_stands(
+        &self,
+        event: &Pdu,
+        asked_at: Time,
+    ) -> Result<(), MemberError> {
         let id = event.id();
-        self.view.borrow().outgoing(&id).is_some_and(|it| it.saved_by.is_empty())
-            || self.until_confirmed(&id, asked_at).await.is_ok()
+        let is_unsent = self.view.borrow().outgoing(&id).is_some_and(|it| it.saved_by.is_empty());
+        if is_unsent { Ok(()) } else { self.until_confirmed(&id, asked_at).await }
     }
 
     /// Waits until the heads lead to an event, and lack nothing that the witnesses had at `since`.
@@ -153,7 +159,6 @@ impl Member {
         &self,
         draft: Draft,
         mark: Option<Transaction>,
-        may_reuse: bool,
     ) -> Result<Made, MemberError> {
         let Draft { sender, event_type, state_key, content } = draft;
         let room_id = self.room_id().into();
@@ -168,7 +173,7 @@ impl Member {
             (entry.event_type(), entry.state_key(), entry.sender(), entry.content())
                 == (sketch.event_type(), sketch.state_key(), sketch.sender(), sketch.content())
         };
-        if let Some(in_force) = entries.iter().find(is_same).filter(|_| may_reuse) {
+        if let Some(in_force) = entries.iter().find(is_same) {
             return Ok(Made::InForce(in_force.clone()));
         }
         template.auth_events = check_with(&sketch, &self.create, &entries)
