@@ -385,6 +385,24 @@ fn a_room_that_cannot_be_read_fails_no_transaction() {
 }
 
 #[test]
+fn a_room_that_cannot_be_read_keeps_no_replica_from_being_ready() {
+    let ([mut node, mut replica], key) = (Node::replicas(), support::key(SERVERS[0]));
+    let room_id = node.create_room(json!({"creator": node.user("ada")}));
+    node.kill();
+    replica.kill();
+    for declared in ["5", "10"] {
+        plant(&node, &[create_event(&key, declared, RoomVersion::V6, 0)]);
+    }
+    // A replica has read that room's create event under the version that it declares.
+    plant(&replica, &[create_event(&key, "10", RoomVersion::V10, 0)]);
+    node.launch();
+    replica.launch();
+    node.wait_until_ready();
+    replica.wait_until_ready();
+    say(&node, &room_id);
+}
+
+#[test]
 fn a_row_that_cannot_be_read_is_a_known_loss() {
     let mut node = Node::new();
     let store = Store::open(&node.path("data"), Some(&node.name), |it| panic!("{it}")).unwrap();

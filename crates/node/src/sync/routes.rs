@@ -56,7 +56,8 @@ impl Syncing {
         room_id: &RoomId,
         asker: &ServerName,
     ) -> Result<RoomHandle, JobError> {
-        self.rooms.get(room_id).ok_or_else(|| {
+        // A room that cannot be read is as good as lost, so no replica waits for our copy.
+        self.rooms.get(room_id).filter(|room| !room.is_removed()).ok_or_else(|| {
             self.host().unknown_room_mentioned_by(asker);
             match *self.replicas_heard.borrow() {
                 true => JobError::not_found("this server does not hold that room"),

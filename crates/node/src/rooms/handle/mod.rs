@@ -199,6 +199,11 @@ impl RoomHandle {
         self.0.closed.is_cancelled()
     }
 
+    /// Whether it was deleted, or cannot be read. The server's stopping does not count.
+    pub(crate) fn is_removed(&self) -> bool {
+        self.0.is_removed.load(Ordering::Acquire)
+    }
+
     /// Whether both are one room. A room that was deleted and is held again is another.
     pub fn is_same(&self, other: &Self) -> bool {
         Arc::ptr_eq(&self.0, &other.0)
