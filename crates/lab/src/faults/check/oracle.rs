@@ -105,10 +105,10 @@ impl Oracle {
         let (user, mut heads, mut has_joined) = (format!("@new:{server}"), Vec::new(), false);
         let accepted = Vec::from_iter(log.iter().filter(|id| self.is_accepted(id)));
         accepted.into_iter().any(|id| {
+            heads.retain(|head| !self.descends(&[*id], &[*head]));
+            heads.push(*id);
             let room = &mut self.room;
             let Some(position) = room.position(id) else { return false };
-            heads.retain(|head| !room.prev_events_at(position).any(|it| room.id_at(it) == *head));
-            heads.push(*id);
             has_joined |= room.key_at(position) == Some(("m.room.member", &user))
                 && room.membership_at(position) == Some(Membership::Join);
             has_joined
