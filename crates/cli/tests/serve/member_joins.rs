@@ -1,9 +1,12 @@
 //! A join that is answered "verified" has let its user in, and one that has not says so.
 
 use std::future::pending;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use axum::response::IntoResponse;
-use roomstate_event::{Pdu, RoomVersion};
+use roomstate_event::{Pdu, RoomVersion, SigningKey, Template};
 use roomstate_federation::MatrixError;
 use serde_json::{Value, json};
 
@@ -161,4 +164,56 @@ fn a_member_whose_witness_has_no_user_in_the_room_goes_on_to_fetch_it() {
     let status = last_status(&node.post(&cast.path("join"), &join.to_string()));
     assert_eq!((&status["stage"], &status["basis"]), (&json!("verified"), &json!("witnesses")));
     eventually(|| !contact.script.asked("chunk").is_empty());
+}
+
+#[test]
+fn a_user_who_asks_while_another_is_being_refused_gets_in() {
+    let cast = Cast::new(room_of(20), 0, &[None]);
+    let (contact, node) = (&cast.rogues[0], cast.newcomer(&[], 0));
+    let is_first = Arc::new(AtomicBool::new(true));
+    contact.on("make_join", move |exchange| {
+        let is_first = is_first.swap(false, Ordering::Relaxed);
+        async move {
+            if !is_first {
+                return exchange.answer().await;
+            }
+            tokio::time::sleep(Duration::from_secs(2)).await;
+            MatrixError::forbidden("banned").into_response()
+        }
+    });
+    std::thread::scope(|scope| {
+        scope.spawn(|| cast.ask_to_join(&node, &[&contact.name], "verified"));
+        eventually(|| !contact.script.asked("make_join").is_empty());
+        let join = json!({"user": node.user("ann"), "via": [contact.name]});
+        let status = last_status(&node.post(&cast.path("join"), &join.to_string()));
+        assert_eq!(status["user"], node.user("ann"));
+    });
+}
+
+#[test]
+fn a_member_goes_on_if_another_user_s_join_crosses_its_last_user_s_leave() {
+    let scene = Scene::new(3);
+    let member = join_as_member(&scene);
+    let leave = json!({"user_id": member.user("new"), "membership": "leave"});
+    assert_eq!(member.in_room(&scene.room_id, "membership", leave).status, 200);
+    scene.converge();
+    let mut room = scene.sketch(0).room;
+    let mut join = Template {
+        room_id: scene.room_id.clone(),
+        sender: member.user("ann"),
+        event_type: "m.room.member".into(),
+        state_key: Some(member.user("ann")),
+        content: json!({"membership": "join"}).to_string(),
+        prev_events: room.heads(),
+        origin_server_ts: roomstate_federation::now_ms(),
+        ..Template::default()
+    };
+    let state = room.state_after(&join.prev_events).unwrap();
+    join.auth_events = room.auth_events_for(state, &join.build(RoomVersion::V12).unwrap());
+    let key = std::fs::read_to_string(member.path("data/signing.key")).unwrap();
+    let key = SigningKey::from_file_text(&member.name, &key).unwrap();
+    eventually(|| member.get(&scene.path("join")).json["withdrawn"] == "left");
+
+    scene.residents[0].save(&[join.build(RoomVersion::V12).unwrap().sign(&key)]);
+    eventually(|| member.get(&scene.path("state")).status == 200);
 }

@@ -134,10 +134,17 @@ impl Joins {
             join.save(|saved| saved.until = Stage::Resident).await?;
         }
         let lapsed = self.lapsed_join(room_id, &user).await?;
-        let no_deletion = self.deleting.read().await;
-        let join = self.find_or_begin(plain, room_id, &user, request, lapsed)?;
-        drop(no_deletion);
-        let saved = join.stage_1().await?;
+        let (join, saved) = loop {
+            let no_deletion = self.deleting.read().await;
+            let join =
+                self.find_or_begin(plain.clone(), room_id, &user, request.clone(), lapsed.clone())?;
+            drop(no_deletion);
+            match join.stage_1().await {
+                // That another user was refused says nothing about this one.
+                Err(_) if join.user != user => {}
+                outcome => break (join, outcome?),
+            }
+        };
         if saved.status.stage == Stage::Resident {
             self.require_caught_up(room_id, &via).await?;
         }
@@ -245,7 +252,8 @@ impl Joins {
     }
 
     fn take_up(self: &Arc<Self>, plain: Arc<dyn PlainJoins>, saved: SavedJoin) {
-        let join = Join::new(saved.status.room_id.clone(), self.parts.records.clone());
+        let join =
+            Join::new(saved.status.room_id.clone(), &saved.status.user, self.parts.records.clone());
         join.conclude_stage_1(Ok(saved));
         self.by_room.lock().insert(join.room_id.clone(), join.clone());
         self.parts.stop.spawn(stages::carry_on(self.clone(), plain, join));
@@ -386,7 +394,7 @@ impl Joins {
                 request.via.retain(|name| !lost.held_by.contains(name));
             }
         }
-        let join = Join::new(room_id.into(), self.parts.records.clone());
+        let join = Join::new(room_id.into(), user, self.parts.records.clone());
         joins.insert(join.room_id.clone(), join.clone());
         let new = stages::NewJoin { join: join.clone(), user: user.into(), request, earlier };
         self.parts.stop.spawn(new.run(self.clone(), plain));

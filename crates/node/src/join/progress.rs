@@ -21,6 +21,7 @@ use crate::Records;
 pub struct Join {
     /// The room that is joined.
     pub room_id: RoomId,
+    pub(super) user: String,
     records: Records,
     began: Instant,
     /// Empty until stage 1 has passed or failed.
@@ -36,9 +37,10 @@ pub struct Join {
 }
 
 impl Join {
-    pub(super) fn new(room_id: RoomId, records: Records) -> Arc<Self> {
+    pub(super) fn new(room_id: RoomId, user: &str, records: Records) -> Arc<Self> {
         Arc::new(Self {
             room_id,
+            user: user.into(),
             records,
             began: Instant::now(),
             progress: watch::Sender::new(None),

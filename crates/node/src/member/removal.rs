@@ -17,6 +17,8 @@ use super::{Inner, Member, TIMERS, View, gaps, timeline};
 
 /// How often the page with the removal is asked for, before the membership ends without it.
 const TRIES: usize = 3;
+/// With their growing pauses, these questions cover about two minutes.
+const ASKED_AFTER_LEAVE: u32 = 6;
 
 /// The newest page of what a removed server may read.
 struct LastPage {
@@ -69,7 +71,8 @@ pub(super) async fn read_to_the_end(member: &Member, mut last_readable: Vec<Vec<
 }
 
 /// Waits until the witnesses find this server in the room again, and then takes part again. A removal
-/// by others is no more final than any state. After a leave of its own, it waits for ever.
+/// by others is no more final than any state. After a leave of its own it asks only a few times, since
+/// another of its users may have joined just then.
 pub(super) async fn come_back(member: &Member) {
     let own_name = member.services.client.signing_key().server();
     let mut pauses = roomstate_protocol::Backoff::new(&TIMERS.member_return);
@@ -77,6 +80,7 @@ pub(super) async fn come_back(member: &Member) {
         match member.ending() {
             None => return,
             Some(Ending::Removed(by)) if by.as_deref().and_then(server_of) != Some(own_name) => {}
+            Some(Ending::Removed(_)) if pauses.failures() < ASKED_AFTER_LEAVE => {}
             Some(_) => std::future::pending().await,
         }
         let pause = pauses.fail(&mut rand::rng());
