@@ -87,7 +87,8 @@ fn a_restricted_join_is_offered_to_others_with_its_authoriser_s_signature() {
     cast.room.events.push(Pdu::parse(ada.as_bytes(), RoomVersion::V12).unwrap());
     cast.set_state("m.room.power_levels", json!({"invite": 0}));
     cast.set_state("m.room.join_rules", json!({"join_rule": "restricted", "allow": allow}));
-    eventually(|| witness.server().rooms()[0].summary().resolved == cast.room.events.len() + 2);
+    let all = cast.room.events.len() + 2;
+    eventually(|| witness.server().rooms().iter().any(|room| room.summary().resolved == all));
 
     cast.join(&node, &[&contact.name], "verified");
     eventually(|| {

@@ -302,10 +302,11 @@ impl Gapped {
         eventually(|| {
             cast.rogues.iter().all(|it| it.server().rooms()[0].summary().resolved >= all)
         });
+        cast.rogues.iter().for_each(|rogue| rogue.script.start_over());
         cast.rogues.iter().for_each(prepare);
         let mut it = Self { cast, member, _network: network, reader, said };
         it.member.start();
-        it.reader.until(&it.member, &it.said[9]);
+        eventually(|| it.pages_asked() > 0);
         it
     }
 
@@ -382,7 +383,6 @@ fn a_page_that_a_ban_overtakes_shows_none_of_the_banned_user_s_messages() {
             })
         });
     });
-    eventually(|| it.pages_asked() > 0);
     let ada = it.cast.honest[0].user("ada");
     let ban = it.ban_on_a_branch_of_its_own(&ada);
     it.reader.until(&it.member, &ban.to_string());
