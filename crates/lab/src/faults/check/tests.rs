@@ -260,7 +260,8 @@ fn answering_from_an_empty_disk_is_noticed() {
         it.lose_disk();
         it.fall_behind();
     });
-    expect(&[Promise::CatchesUpFirst], |it| {
+    // That event was also acknowledged with a copy.
+    expect(&[Promise::CatchesUpFirst, Promise::NothingLost], |it| {
         it.lose_disk();
         it.call(0, Asked::StateAt(it.events[0].id()), Got::Unknown);
     });
