@@ -114,6 +114,25 @@ fn a_stranger_s_backdated_join_that_cites_its_knock_opens_nothing() {
 }
 
 #[test]
+fn odd_auth_events_of_a_member_keep_no_other_server_from_reading_its_removal() {
+    let mut scene = Scene::new(1);
+    let [hostile, kicked, leaver] = [(); 3].map(|()| scene.add_player());
+    let (head, join) = (scene.say(0), entry(&scene, MEMBER, &hostile.user));
+    let own = (&hostile, hostile.user.as_str());
+    let aside = forge(&scene, own, "ban", [&[head], &[join]]);
+    let rejected = forge(&scene, own, "join", [&[head], &[aside.id()]]);
+    import(&scene.residents[0], &[aside, rejected.clone()]);
+    let mut sketch = scene.sketch(0);
+    let poisoned = sketch.messages(&hostile, rejected.id(), 1);
+    let leave = sketch.set_membership(&leaver, poisoned, &leaver.user, "leave");
+    scene.deliver(0, &mut sketch);
+    let kick = scene.set_membership(0, &kicked.user, "leave");
+    let secret = scene.say(0);
+    assert_reads_up_to(&mut scene, &kicked, kick, secret);
+    assert_reads_up_to(&mut scene, &leaver, leave, secret);
+}
+
+#[test]
 fn a_second_user_that_was_never_let_in_opens_nothing_by_leaving_on_the_present() {
     let mut scene = Scene::new(1);
     let player = scene.add_player();

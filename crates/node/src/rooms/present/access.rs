@@ -299,9 +299,7 @@ impl Present<'_> {
     pub fn may_read(&mut self, server: &str, id: &EventId) -> Result<bool, JobError> {
         Ok(match (self.access(server)?, self.room.position(id)) {
             (Access::Whole | Access::WorldReadable, _) => true,
-            (Access::UpTo(tips), Some(event)) => {
-                self.memory.readers.is_below(self.room, tips, event)
-            }
+            (Access::UpTo(tips), Some(event)) => self.is_below(tips, event)?,
             _ => false,
         })
     }

@@ -6,7 +6,7 @@
 
 use std::collections::VecDeque;
 
-use roomstate_event::EventId;
+use roomstate_event::{EventId, server_of};
 use roomstate_protocol::parents::{Ancestors, Position};
 use roomstate_room::{Membership, Room};
 use roomstate_store::Database;
@@ -28,29 +28,22 @@ const MAX_READERS: usize = 4;
 #[derive(Default)]
 pub(super) struct Readers(VecDeque<(Vec<EventId>, Ancestors)>);
 
-impl Readers {
-    /// Whether an event is [readable below](readable_below) the `tips`.
-    pub fn is_below(&mut self, room: &Room<Database>, tips: Vec<EventId>, event: Position) -> bool {
-        let known = self.0.iter().position(|(known, _)| *known == tips);
-        let (tips, readable) = known.and_then(|index| self.0.remove(index)).unwrap_or_else(|| {
-            let positions: Vec<_> = tips.iter().filter_map(|id| room.position(id)).collect();
-            (tips, readable_below(room, &positions))
-        });
-        let is_below = readable.contains(event);
-        self.0.push_front((tips, readable));
-        self.0.truncate(MAX_READERS);
-        is_below
+/// What lies below the `tips`. Below the `honest` ones among them, that is every ancestor. Below
+/// others it is the ancestors by `prev_events`, but for those that lead to further accepted events
+/// by `auth_events`: an honest event cites none beyond its own past, and a backdated one can cite
+/// the present.
+fn readable_below(room: &Room<Database>, tips: &[Position], honest: &[Position]) -> Ancestors {
+    let [mut all, mut by_prev, mut readable] = <[Ancestors; 3]>::default();
+    readable.add(honest, |event| room.parents_at(event));
+    if honest.len() == tips.len() {
+        return readable;
     }
-}
-
-/// The `tips` and their ancestors by `prev_events`, but for those that lead anywhere else by
-/// `auth_events`. An honest event cites none beyond its own past. A backdated one can cite the present.
-fn readable_below(room: &Room<Database>, tips: &[Position]) -> Ancestors {
-    let (mut below, mut readable) = (Ancestors::default(), Ancestors::default());
-    below.add(tips, |event| room.prev_events_at(event));
-    let end = tips.iter().max().map_or(Position::FIRST, |&last| last + 1);
-    for event in Position::FIRST.until(end).filter(|&it| below.contains(it)) {
-        if room.parents_at(event).all(|parent| readable.contains(parent)) {
+    all.add(tips, |event| room.parents_at(event));
+    by_prev.add(tips, |event| room.prev_events_at(event));
+    for event in Position::FIRST.until(room.end()).filter(|&it| all.contains(it)) {
+        if (by_prev.contains(event) || room.verdict_at(event).is_err())
+            && room.parents_at(event).all(|parent| readable.contains(parent))
+        {
             readable.add(&[event], |_| std::iter::empty());
         }
     }
@@ -58,6 +51,41 @@ fn readable_below(room: &Room<Database>, tips: &[Position]) -> Ancestors {
 }
 
 impl Present<'_> {
+    /// Whether a server that may read up to the `tips` may read an event.
+    pub(super) fn is_below(
+        &mut self,
+        tips: Vec<EventId>,
+        event: Position,
+    ) -> Result<bool, JobError> {
+        let readers = &mut self.memory.readers.0;
+        let known = readers.iter().position(|(known, _)| *known == tips);
+        let readable = match known.and_then(|index| readers.remove(index)) {
+            Some((_, readable)) => readable,
+            None => {
+                let tips = Vec::from_iter(tips.iter().filter_map(|id| self.room.position(id)));
+                let honest = self.sent_from_within(&tips)?;
+                readable_below(self.room, &tips, &honest)
+            }
+        };
+        let is_below = readable.contains(event);
+        self.memory.readers.0.push_front((tips, readable));
+        self.memory.readers.0.truncate(MAX_READERS);
+        Ok(is_below)
+    }
+
+    /// Those of the events whose servers are in the room. Such a server need not forge anything to
+    /// pass on what it reads.
+    fn sent_from_within(&mut self, events: &[Position]) -> Result<Vec<Position>, JobError> {
+        let mut found = Vec::new();
+        for &event in events {
+            let server = server_of(self.room.sender_at(event)).unwrap_or_default().to_owned();
+            if self.denying_acl(&server)?.is_none() && self.is_in_room(&server)? {
+                found.push(event);
+            }
+        }
+        Ok(found)
+    }
+
     /// The events by which this server has lost its place in the room, if it has.
     pub fn own_removal(&mut self) -> Result<Vec<EventId>, JobError> {
         let name = &self.context.settings.name;
