@@ -6,6 +6,6 @@
 
 **Fix.** A room stores which events it could not take from whom, and counts them in `waiting`. If that server is one that the operator has named, the room says `caught_up: false` and signs no fresh time. A start takes all of each replica's key documents, and a running server asks its replicas for those that it misses. If nobody trusted has the key, [nothing can be done](../catching-up.md) but to say so.
 
-**Test.** `converging::a_gap_that_the_contact_has_built_on_is_admitted_until_the_operator_accepts_it` and `a_replica_lends_the_new_key_of_a_known_server`.
+**Test.** `converging::a_gap_that_the_contact_has_built_on_is_admitted_until_the_operator_accepts_it` and `a_replica_lends_the_new_key_of_a_known_server`. `a_witness_s_key_from_a_replica_counts_only_for_events` guards the limit.
 
-**Cost.** A new table. A chosen contact that lies can keep a room in doubt, until it is banned or the operator dismisses it. A replica is believed about every key, a witness's too.
+**Cost.** A new table. A chosen contact that lies can keep a room in doubt, until it is banned or the operator dismisses it. A replica is believed about every key, but about a witness's or a notary's only for events.

@@ -48,6 +48,9 @@ pub(super) enum Source {
     Notarised,
     /// Our witnesses gave it to us. We do not sign it as a notary.
     Borrowed,
+    /// A replica gave it to us, and it is one of our witnesses' or notaries'. It counts only for
+    /// events, or that replica could make up their word.
+    Lent,
 }
 
 pub(super) enum Put {
@@ -117,14 +120,22 @@ impl Keyring {
     /// Takes a document that a replica has [saved](Self::saved_documents), and believes it for the
     /// same reason. It is not refused for lack of room, since an event may need it.
     pub fn adopt(&self, name: &str, document: KeyDocument) {
+        let (server, mut name) = (document.server(), name.to_owned());
+        if self.is_witness_or_notary(server) {
+            let known = self.keys().only_of([server]);
+            if document.keys().iter().all(|it| known.contains(server, &it.id, &it.key)) {
+                return;
+            }
+            name = Source::Lent.name_for(&document);
+        }
         let is_held = |it: &Filed| {
             it.name == name && it.document.valid_until_ms() >= document.valid_until_ms()
         };
         let is_held = self.0.archive.lock().of(document.server()).iter().any(is_held);
         // Which earlier keys we publish as our own is not for a replica to say.
         if !is_held && document.server() != self.own_name() {
-            (self.0.save)(name, document.json());
-            self.file(name.into(), document, true);
+            (self.0.save)(&name, document.json());
+            self.file(name, document, true);
         }
     }
 
@@ -135,6 +146,7 @@ impl Keyring {
         archive.by_server.remove(server);
         // Still under the archive's lock, or a document that comes now would lose its keys.
         self.0.keys.write().forget(server);
+        self.0.with_lent.write().iter_mut().for_each(|keys| keys.forget(server));
     }
 }
 
@@ -158,6 +170,11 @@ impl Archive {
         self.by_server.get(server).map_or(&[], |held| &held.documents)
     }
 
+    /// A server's documents, but for those that count only for events.
+    pub fn believed(&self, server: &str) -> impl DoubleEndedIterator<Item = &Filed> {
+        self.of(server).iter().filter(|filed| filed.source() != Source::Lent)
+    }
+
     /// Notes the time that a server has given with its document.
     pub fn set_clock(&mut self, server: &str, its_unix_ms: Option<i64>, now: Now) {
         if let Some(held) = self.by_server.get_mut(server) {
@@ -174,7 +191,7 @@ impl Archive {
     }
 
     pub fn has_retired(&self, server: &str, key_id: &str) -> bool {
-        let mut listed = self.of(server).iter().flat_map(|filed| filed.document.keys());
+        let mut listed = self.believed(server).flat_map(|filed| filed.document.keys());
         listed.any(|it| it.retired && it.id == key_id)
     }
 
@@ -219,11 +236,22 @@ impl Source {
         format!("{} {} {}", document.server(), keys.join(","), self.suffix())
     }
 
+    /// Whether we sign such a document as a notary.
+    pub fn may_be_signed(self) -> bool {
+        matches!(self, Self::Direct | Self::Notarised)
+    }
+
+    pub fn in_name(name: &str) -> Self {
+        let named = [Self::Notarised, Self::Borrowed, Self::Lent];
+        named.into_iter().find(|it| name.ends_with(it.suffix())).unwrap_or(Self::Direct)
+    }
+
     fn suffix(self) -> &'static str {
         match self {
             Self::Direct => "direct",
             Self::Notarised => "notarised",
             Self::Borrowed => "borrowed",
+            Self::Lent => "lent",
         }
     }
 }
@@ -234,8 +262,7 @@ impl Filed {
     }
 
     pub fn source(&self) -> Source {
-        let named = [Source::Notarised, Source::Borrowed];
-        named.into_iter().find(|it| self.name.ends_with(it.suffix())).unwrap_or(Source::Direct)
+        Source::in_name(&self.name)
     }
 }
 
@@ -265,6 +292,25 @@ mod tests {
             name(&["ed25519:b", "ed25519:c"]),
             name(&[&format!("ed25519:b={key},ed25519:c")])
         );
+    }
+
+    #[tokio::test]
+    async fn a_witness_s_key_from_a_replica_counts_only_for_events() {
+        let [own, witness, other] =
+            ["own", "witness", "other"].map(|name| SigningKey::from_seed(name, "a", [1; 32]));
+        let client = crate::Client::new(own, &Default::default()).unwrap();
+        let keyring = Keyring::new(client, Default::default(), Vec::new(), Box::new(|_, _| ()));
+        let witnesses = vec!["witness".into()];
+        keyring.borrow_from(crate::KeySources { witnesses, ..Default::default() });
+        for (key, is_believed) in [(witness, false), (other, true)] {
+            let document = KeyDocument::publishing(&key, &[], crate::now_ms() + 60_000).unwrap();
+            keyring.adopt(&Source::Direct.name_for(&document), document);
+            let server = key.server();
+            assert!(keyring.event_keys().knows(server));
+            assert_eq!(keyring.keys().knows(server), is_believed);
+            assert_eq!(!keyring.request_keys(server, key.key_id()).is_empty(), is_believed);
+            assert_eq!(!keyring.vouch_for(server, false).is_empty(), is_believed);
+        }
     }
 
     #[test]

@@ -44,16 +44,17 @@ impl Keyring {
                 .await;
     }
 
+    pub(super) fn is_witness_or_notary(&self, server: &str) -> bool {
+        self.0.lenders.get().is_some_and(|it| it.witnesses.contains(&server.into()))
+            || self.notaries().any(|notary| notary == server)
+    }
+
     /// Asks the lenders for those of the keys that they may be believed about.
     pub(super) async fn borrow(&self, wanted: &[KeyName]) {
         let Some(lenders) = self.0.lenders.get() else { return };
         let may_borrow = |(server, _): &&KeyName| match server == self.own_name() {
             true => lenders.own_key_is_new,
-            false => {
-                !self.keys().knows(server)
-                    && !lenders.witnesses.contains(&server.into())
-                    && !self.notaries().any(|notary| notary == server)
-            }
+            false => !self.keys().knows(server) && !self.is_witness_or_notary(server),
         };
         let wanted: Vec<_> = wanted.iter().filter(may_borrow).cloned().collect();
         let has_lenders = !lenders.replicas.is_empty() || !lenders.witnesses.is_empty();

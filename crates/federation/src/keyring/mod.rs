@@ -18,7 +18,7 @@ use std::net::IpAddr;
 use std::sync::{Arc, OnceLock};
 
 use futures::FutureExt;
-use parking_lot::{Mutex, RwLock, RwLockReadGuard};
+use parking_lot::{MappedRwLockReadGuard, Mutex, RwLock, RwLockReadGuard};
 use roomstate_event::{Keys, ServerName, SigningKey, VerifyingKey};
 use roomstate_protocol::keys::{Appointment, KeyDocument, ListedKey};
 use tokio::sync::watch;
@@ -46,6 +46,8 @@ struct Inner {
     notaries: Vec<ServerName>,
     lenders: OnceLock<KeySources>,
     keys: RwLock<Keys>,
+    /// The same with the keys that count only for events, once there are any.
+    with_lent: RwLock<Option<Keys>>,
     /// Those of `keys` that the operator has pinned or approved, and our own.
     pinned: RwLock<Keys>,
     /// Those of `pinned` that sign requests although no valid document lists them.
@@ -80,6 +82,7 @@ impl Keyring {
             notaries,
             lenders: OnceLock::new(),
             keys: RwLock::new(pinned.clone()),
+            with_lent: RwLock::default(),
             pinned: RwLock::new(pinned.clone()),
             pinned_for_requests: RwLock::new(pinned.clone()),
             exclusive: pinned,
@@ -122,7 +125,7 @@ impl Keyring {
     /// The same for a key that signs no requests.
     pub fn pin_for_events(&self, server: &str, key_id: &str, key: VerifyingKey) {
         self.0.pinned.write().insert(server, key_id, key);
-        self.0.keys.write().insert(server, key_id, key);
+        self.insert(server, key_id, key, false);
         self.0.learnt.send_replace(());
     }
 
@@ -150,6 +153,14 @@ impl Keyring {
     /// The keys known now. Hold the guard briefly: no key can be learnt meanwhile.
     pub fn keys(&self) -> RwLockReadGuard<'_, Keys> {
         self.0.keys.read()
+    }
+
+    /// Like [`keys`](Self::keys), with those that count only for events.
+    pub fn event_keys(&self) -> MappedRwLockReadGuard<'_, Keys> {
+        RwLockReadGuard::try_map(self.0.with_lent.read(), Option::as_ref).unwrap_or_else(|none| {
+            drop(none);
+            RwLockReadGuard::map(self.keys(), |keys| keys)
+        })
     }
 
     /// Changes whenever a key is learnt.
@@ -214,7 +225,7 @@ impl Keyring {
         let mut keys =
             Vec::from_iter(self.0.pinned_for_requests.read().with_id(server, key_id).copied());
         let archive = self.0.archive.lock();
-        let (documents, now_ms) = (archive.of(server).iter().rev(), archive.time_at(server, now()));
+        let (documents, now_ms) = (archive.believed(server).rev(), archive.time_at(server, now()));
         for key in documents.filter_map(|filed| filed.document.request_key(key_id, now_ms)) {
             if !keys.contains(&key) {
                 keys.push(key);
@@ -239,7 +250,7 @@ impl Keyring {
 
     fn documents(&self, server: &str, wanted: impl Fn(&Filed) -> bool) -> Vec<KeyDocument> {
         let archive = self.0.archive.lock();
-        let filed = archive.of(server).iter();
+        let filed = archive.believed(server);
         filed.filter(|filed| wanted(filed)).map(|filed| filed.document.clone()).collect()
     }
 
@@ -250,6 +261,16 @@ impl Keyring {
         is_signed
             && HostPort::parse(document.server()).is_some()
             && self.file(source.name_for(document), document.clone(), false)
+    }
+
+    fn insert(&self, server: &str, key_id: &str, key: VerifyingKey, is_lent: bool) {
+        let mut with_lent = self.0.with_lent.write();
+        if is_lent {
+            with_lent.get_or_insert_with(|| self.keys().clone());
+        } else {
+            self.0.keys.write().insert(server, key_id, key);
+        }
+        with_lent.iter_mut().for_each(|keys| _ = keys.insert(server, key_id, key));
     }
 
     fn file(&self, name: String, document: KeyDocument, was_saved: bool) -> bool {
@@ -272,11 +293,9 @@ impl Keyring {
         }
         // Waiting for the readers of the keys must not hold up the archive's.
         drop(archive);
-        let mut keys = self.0.keys.write();
         for listed in document.keys() {
-            keys.insert(server, &listed.id, listed.key);
+            self.insert(server, &listed.id, listed.key, Source::in_name(&name) == Source::Lent);
         }
-        drop(keys);
         self.0.learnt.send_replace(());
         true
     }

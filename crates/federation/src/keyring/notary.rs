@@ -18,7 +18,7 @@ use roomstate_protocol::keys::{Appointment, MissingKey, RetiredKey};
 use serde::{Deserialize, Serialize};
 
 use super::archive::Filed;
-use super::{KeyDocument, KeyName, Keyring, Source};
+use super::{KeyDocument, KeyName, Keyring};
 use crate::addresses::sender_address;
 use crate::{MatrixError, now_ms, read_body};
 
@@ -119,7 +119,7 @@ impl Keyring {
         let (key, held) = (self.signing_key(), self.0.archive.lock().of(server).to_vec());
         let sign =
             |it: &Filed| it.countersigned.get_or_init(|| it.document.countersigned(key)).clone();
-        let held = held.iter().filter(|filed| filed.source() != Source::Borrowed);
+        let held = held.iter().filter(|filed| filed.source().may_be_signed());
         let mut documents = Vec::from_iter(held.filter_map(sign));
         documents.extend((server == self.own_name()).then(|| self.own_document()).flatten());
         let pinned = self.0.pinned.read().only_of(with_pinned.then_some(server));
@@ -187,7 +187,7 @@ impl Keyring {
         address: Option<IpAddr>,
     ) {
         let can_sign = |id: &str| {
-            let held = self.documents(server, |filed| filed.source() != Source::Borrowed);
+            let held = self.documents(server, |filed| filed.source().may_be_signed());
             held.iter().any(|it| it.key(id).is_some())
                 || self.0.pinned.read().get(server, id).is_some()
         };
@@ -207,7 +207,7 @@ impl Keyring {
         ids: &BTreeMap<String, Criteria>,
         address: Option<IpAddr>,
     ) {
-        let held = self.documents(server, |filed| filed.source() != Source::Borrowed);
+        let held = self.documents(server, |filed| filed.source().may_be_signed());
         let meets = |id: &str, criteria: &Criteria| {
             let until = criteria.minimum_valid_until_ts.max(now_ms() + DAY_MS / 2);
             held.iter().any(|d| d.key(id).is_some_and(|k| k.retired || d.valid_until_ms() >= until))

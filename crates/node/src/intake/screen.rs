@@ -174,7 +174,8 @@ impl Intake {
         readings.dedup_by_key(|event| event.id());
         if readings.len() > 1 {
             readings.retain(|it| {
-                it.verify_signer(it.origin(), &self.rooms.context().keys.keyring().keys()).is_ok()
+                it.verify_signer(it.origin(), &self.rooms.context().keys.keyring().event_keys())
+                    .is_ok()
             });
         }
         readings.pop().ok_or_else(|| {

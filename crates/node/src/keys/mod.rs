@@ -140,7 +140,7 @@ impl KeyStore {
         if learnt.borrow_and_update().has_changed() {
             *keys = None;
         }
-        keys.get_or_insert_with(|| Arc::new(self.keyring().keys().clone())).clone()
+        keys.get_or_insert_with(|| Arc::new(self.keyring().event_keys().clone())).clone()
     }
 
     /// The keys for want of which events of one room, or of any room, cannot be taken in.

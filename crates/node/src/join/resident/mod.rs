@@ -145,7 +145,7 @@ fn welcome(
         Kind::Witnesses,
         &at,
         vec![anchor],
-        &resident.rooms.context().keys.keyring().keys(),
+        &resident.rooms.context().keys.keyring().event_keys(),
         key,
     )?;
     let (state, mut entries) = (room.state_at(&at)?, <[Vec<u8>; 4]>::default());

@@ -300,7 +300,7 @@ impl RoomKeys {
     pub(super) fn with_keys<T>(&self, read: impl FnOnce(&Keys) -> T) -> T {
         match self.notarised() {
             Some(notarised) => read(notarised.read().event_keys()),
-            None => read(&self.store.keyring().keys()),
+            None => read(&self.store.keyring().event_keys()),
         }
     }
 
