@@ -167,6 +167,8 @@ fn only_the_operator_gives_up_a_silent_replica_and_only_for_one_run() {
         eventually(|| nodes[0].get("/ready").json["awaited_peers"] == json!([nodes[2].name]));
         assert!(nodes[0].get("/ready").json["error"].as_str().unwrap().contains("accept-loss"));
         refuses();
+        let elsewhere = json!({"via": [nodes[1].name]});
+        nodes[0].in_room("!other:example.org", "join", elsewhere).assert_error(503, "M_UNKNOWN");
         assert!(
             accept_loss(&nodes[0])["given_up"].as_array().unwrap().contains(&json!(nodes[2].name))
         );

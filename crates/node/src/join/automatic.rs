@@ -29,6 +29,7 @@ async fn attempt(
 ) -> Result<(), JoinError> {
     let Some(name) = RoomName::parse(entry) else { return Ok(()) };
     let RoomAddress { room_id, servers: mut via } = locate(&joins.parts.client, name).await?;
+    joins.residency.replicas.require_heard().await?;
     // A room that has removed this server is not joined again behind its operator's back.
     if joins.get(&room_id).is_ok_and(|join| join.saved().is_some()) {
         return Ok(());

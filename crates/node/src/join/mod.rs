@@ -124,6 +124,8 @@ impl Joins {
         room_id: &RoomId,
         request: JoinRequest,
     ) -> Result<impl Stream<Item = JoinStatus> + use<>, JoinError> {
+        // A replica may be about to bring back a join that this disk has lost.
+        self.residency.replicas.require_heard().await?;
         let wish = request.until;
         let user = request.user.clone().unwrap_or_else(|| format!("@roomstate:{}", self.name()));
         let via = request.via.clone();
