@@ -132,6 +132,17 @@ fn a_witness_signs_no_fresh_time_while_an_event_waits_that_was_posted_to_its_rep
 }
 
 #[test]
+fn a_posted_event_that_lacks_its_key_puts_a_server_and_its_replica_in_doubt() {
+    let nodes = Node::replicas();
+    let room_id = create(&nodes[0], "public");
+    let (visitor, levels) = (Visitor::joining(&nodes[0], &room_id), levels(&nodes[0], &room_id));
+    let unpublished = roomstate_event::SigningKey::from_seed(&visitor.server.name, "b", [2; 32]);
+    let event = visitor.event(visitor.join.id(), levels, |_| ()).unsigned_copy().sign(&unpublished);
+    nodes[0].save(&[event]);
+    eventually(|| nodes.iter().all(|node| is_caught_up(node, &room_id) == Some(false)));
+}
+
+#[test]
 fn a_member_s_waiting_event_puts_neither_a_server_nor_its_replica_in_doubt() {
     let nodes = Node::replicas();
     let room_id = create(&nodes[0], "public");

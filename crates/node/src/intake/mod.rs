@@ -15,7 +15,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use roomstate_event::{EventId, Pdu};
+use roomstate_event::{EventId, Pdu, RoomId};
 use roomstate_federation::now;
 use roomstate_protocol::Timers;
 use roomstate_protocol::admission::Role;
@@ -118,7 +118,7 @@ impl Intake {
     ) -> Result<Arc<Self>, JobError> {
         let context = rooms.context().clone();
         let settings = &context.settings;
-        Ok(Arc::new(Self {
+        let intake = Arc::new(Self {
             live: Arc::new(Semaphore::new(settings.limits.intake_events as usize)),
             bulk: Arc::new(Semaphore::new(BULK_BATCHES_AT_ONCE)),
             screening: Semaphore::new(settings.thread_count()),
@@ -127,7 +127,14 @@ impl Intake {
             redacted: Redacted::default(),
             has_room_list: Box::new(has_room_list),
             rooms,
-        }))
+        });
+        let weak = Arc::downgrade(&intake);
+        context.parked.get_or_init(|| {
+            Box::new(move |room_id, id| {
+                weak.upgrade().is_some_and(|it| it.parked.holds(room_id, id))
+            })
+        });
+        Ok(intake)
     }
 
     /// Waits for the batches that are queued for screening just now. They then reach their rooms
@@ -235,14 +242,30 @@ impl Intake {
         }
         if !to_park.is_empty() {
             let (intake, stranger) = (self.clone(), self.remote_server(&source));
+            let posted =
+                to_park.iter().filter(|_| source == Source::Operator).map(|it| &it.0.event);
+            let posted = Vec::from_iter(posted.map(|it| (RoomId::from(it.room_id()), it.id())));
             let parked =
                 errors::blocking_job(move || intake.parked.park(&source, stranger, to_park));
             indices.into_iter().zip(parked.await?).for_each(|(index, it)| outcomes[index] = it);
+            self.note_posted(&posted).await?;
         }
         if opened {
             self.release_parked().await?;
         }
         Ok(outcomes)
+    }
+
+    /// Tells the rooms of the operator's events that were parked, since their presents lack those.
+    async fn note_posted(&self, posted: &[(RoomId, EventId)]) -> Result<(), JobError> {
+        for posted in posted.chunk_by(|one, next| one.0 == next.0) {
+            let Some(room) = self.rooms.get(&posted[0].0) else { continue };
+            let ids = Vec::from_iter(posted.iter().map(|it| it.1));
+            let note =
+                move |room: &mut LiveRoom| ids.into_iter().try_for_each(|id| room.note_posted(id));
+            room.run_admitted(Priority::Live, note).await?;
+        }
+        Ok(())
     }
 
     /// Refuses a remote server's event that its room would not take once the key has come, and

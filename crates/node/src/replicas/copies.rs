@@ -253,7 +253,7 @@ async fn save(
         require_past(&replicas, &request.origin, &events[0]).await?;
     }
     // The sync tells which of them an operator has posted.
-    let waiting = saved.iter().position(|it| it.inserted == Some(Inserted::Waiting));
+    let waiting = saved.iter().position(|it| matches!(it.inserted, None | Some(Inserted::Waiting)));
     let room = waiting.and_then(|it| replicas.0.rooms.get(&room_id_of(&events[it])?));
     room.inspect(|room| replicas.0.syncing.room(room).heard_from(&request.origin, true));
     let has_no_partial_room = replicas.0.context.partial_rooms.is_empty();

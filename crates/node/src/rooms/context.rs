@@ -1,9 +1,9 @@
 //! What all of a server's rooms and parts share: its settings, its data folder and its budgets.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
-use roomstate_event::ServerName;
+use roomstate_event::{EventId, RoomId, ServerName};
 use roomstate_federation::{Carrier, Client, ClientSettings, now};
 use roomstate_protocol::Timers;
 use roomstate_protocol::admission::Sender;
@@ -15,6 +15,8 @@ use super::Priority;
 use crate::keys::KeyStore;
 use crate::metrics::Metrics;
 use crate::{JobError, Records, Settings, Stop, identity};
+
+type IsParked = Box<dyn Fn(&RoomId, &EventId) -> bool + Send + Sync>;
 
 /// What every room needs from the server.
 pub struct Context {
@@ -32,6 +34,8 @@ pub struct Context {
     pub room_files: RoomFiles,
     /// The rooms that have never been whole here.
     pub partial_rooms: PartialRooms,
+    /// Tells whether an event is saved outside its room. The intake fills it in.
+    pub(crate) parked: OnceLock<IsParked>,
     pub(crate) allowance: Mutex<Allowance>,
     pub(crate) budget: Mutex<Budget>,
     /// For transfers of whole states and histories, which must not use up a sender's other budget.
@@ -80,6 +84,7 @@ impl Context {
             losses,
             room_files,
             partial_rooms,
+            parked: OnceLock::new(),
             keys,
             allowance,
             metrics,

@@ -16,6 +16,7 @@ use roomstate_store::Database;
 
 use super::LiveRoom;
 use crate::JobError;
+use crate::rooms::Context;
 
 /// By server, some events of its log that could not be taken.
 const GAPS_TABLE: &str = "gaps";
@@ -114,8 +115,13 @@ impl Doubts {
         lasting.map(|(server, _)| server.clone())
     }
 
-    fn note_posted(&mut self, room: &mut Room<Database>, id: EventId) -> io::Result<()> {
-        let is_new = room.is_waiting(&id)
+    fn note_posted(
+        &mut self,
+        room: &mut Room<Database>,
+        context: &Context,
+        id: EventId,
+    ) -> io::Result<()> {
+        let is_new = waits(room, context, &id)
             && !self.dismissed.1.contains(&id)
             && room.log_mut().get(POSTED_TABLE, id.as_bytes())?.is_none();
         if is_new {
@@ -123,7 +129,8 @@ impl Doubts {
             self.posted.push_back((id, now().time));
         }
         if self.posted.len() > self.next_pruning {
-            let (waiting, resolved) = self.posted.drain(..).partition(|it| room.is_waiting(&it.0));
+            let (waiting, resolved) =
+                self.posted.drain(..).partition(|it| waits(room, context, &it.0));
             self.posted = waiting;
             self.next_pruning = 2 * self.posted.len();
             resolved
@@ -133,12 +140,16 @@ impl Doubts {
         Ok(())
     }
 
-    /// The oldest posted events that lack an ancestor, and since when.
-    fn posted_waiting(&mut self, room: &mut Room<Database>) -> io::Result<Vec<(EventId, Time)>> {
-        while let Some((id, _)) = self.posted.pop_front_if(|it| !room.is_waiting(&it.0)) {
+    /// The oldest posted events that lack an ancestor or a key, and since when.
+    fn posted_waiting(
+        &mut self,
+        room: &mut Room<Database>,
+        context: &Context,
+    ) -> io::Result<Vec<(EventId, Time)>> {
+        while let Some((id, _)) = self.posted.pop_front_if(|it| !waits(room, context, &it.0)) {
             room.log_mut().delete(POSTED_TABLE, id.as_bytes())?;
         }
-        let lacks_ancestor = |id: &EventId| room.is_waiting(id) && !room.is_held_up(id);
+        let lacks_ancestor = |id: &EventId| waits(room, context, id) && !room.is_held_up(id);
         Ok(self.posted.iter().copied().filter(|it| lacks_ancestor(&it.0)).take(MAX_NAMED).collect())
     }
 }
@@ -146,17 +157,26 @@ impl Doubts {
 impl LiveRoom {
     /// Notes an event that an operator has posted, here or to a replica, if it has to wait.
     pub(crate) fn note_posted(&mut self, id: EventId) -> Result<(), JobError> {
-        Ok(self.doubts.note_posted(&mut self.room, id)?)
+        Ok(self.doubts.note_posted(&mut self.room, &self.context, id)?)
     }
 
-    /// Some posted events that wait for an ancestor, for the replicas to know.
+    /// Some posted events that wait for an ancestor or a key, for the replicas to know.
     pub(crate) fn posted_waiting(&mut self) -> Result<Vec<EventId>, JobError> {
-        Ok(self.doubts.posted_waiting(&mut self.room)?.into_iter().map(|it| it.0).collect())
+        Ok(self
+            .doubts
+            .posted_waiting(&mut self.room, &self.context)?
+            .into_iter()
+            .map(|it| it.0)
+            .collect())
     }
 
     /// Whether a posted event has waited for longer than its ancestors take to follow it.
     pub(crate) fn has_overdue_posted(&mut self) -> Result<bool, JobError> {
-        Ok(self.doubts.posted_waiting(&mut self.room)?.iter().any(|it| is_overdue(it.1)))
+        Ok(self
+            .doubts
+            .posted_waiting(&mut self.room, &self.context)?
+            .iter()
+            .any(|it| is_overdue(it.1)))
     }
 
     /// Disregards all present causes for doubt, because the operator has accepted them as a loss.
@@ -173,6 +193,12 @@ impl LiveRoom {
         }
         Ok(())
     }
+}
+
+/// Whether an event is saved and has not resolved, in the room or parked outside it.
+fn waits(room: &Room<Database>, context: &Context, id: &EventId) -> bool {
+    let is_parked = || context.parked.get().is_some_and(|holds| holds(room.room_id(), id));
+    room.is_waiting(id) || room.position(id).is_none() && is_parked()
 }
 
 fn is_overdue(since: Time) -> bool {
