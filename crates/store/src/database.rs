@@ -374,7 +374,12 @@ impl Database {
         })
     }
 
-    /// Copies the intact rows into an empty database.
+    /// The place that the log's next record gets.
+    pub(crate) fn next_place(&self) -> u64 {
+        self.counts.appended
+    }
+
+    /// Copies the intact rows into another database, and commits that.
     pub fn salvage_rows(&mut self, into: &mut Database) -> io::Result<()> {
         // The scan may end in damage. A failure to write surfaces in the commit.
         let _ = self.query("SELECT shelf, name, value FROM blobs", [], |row| {

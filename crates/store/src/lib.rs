@@ -18,6 +18,7 @@ mod folder;
 mod format;
 mod frozen;
 pub mod import;
+mod journal;
 mod losses;
 mod partial_rooms;
 mod record_counts;

@@ -47,11 +47,7 @@ pub(crate) fn rescue_events(
     mut rescued: Database,
     keeps: fn(&[u8]) -> bool,
 ) -> io::Result<()> {
-    let mut salvage = Salvage::new(create);
-    damaged.salvage_records(|place, record| match place {
-        Some(place) => salvage.note(place, record),
-        None => salvage.note_damaged(record),
-    });
+    let salvage = survey(create, damaged);
     let (first_damaged, mut has_later) = (salvage.first_damaged(), false);
     damaged.salvage_records(|place, record| match place {
         // A failure to write surfaces in the commit.
@@ -63,9 +59,30 @@ pub(crate) fn rescue_events(
     rescued.commit()?;
     // If even the beginning gives no room, that comes to light when the room is loaded.
     let Some(Ok(mut room)) = has_later.then(|| room_in(create, rescued)) else { return Ok(()) };
+    rescue_from(first_damaged, damaged, &salvage, &mut room)
+}
+
+/// The first pass over a room's damaged log.
+pub(crate) fn survey(create: &Pdu, damaged: &mut Database) -> Salvage {
+    let mut salvage = Salvage::new(create);
+    damaged.salvage_records(|place, record| match place {
+        Some(place) => salvage.note(place, record),
+        None => salvage.note_damaged(record),
+    });
+    salvage
+}
+
+/// Commits the intact events of a damaged log to a room, from a place on.
+pub(crate) fn rescue_from(
+    first: u64,
+    damaged: &mut Database,
+    salvage: &Salvage,
+    room: &mut Room<Database>,
+) -> io::Result<()> {
     damaged.salvage_records(|place, record| {
-        if place >= Some(first_damaged) {
-            let _ = salvage.rescue(&mut room, record);
+        if place >= Some(first) {
+            // A failure to write surfaces in the commit.
+            let _ = salvage.rescue(room, record);
         }
     });
     room.log_mut().commit()
@@ -85,26 +102,5 @@ pub(crate) fn room_in(create: &Pdu, mut database: Database) -> Result<Room<Datab
     match database.records() {
         0 => Room::create(create.clone(), database),
         _ => Room::restore(database),
-    }
-}
-
-/// A database's write-ahead log as it was before the database was opened. SQLite drops all of it
-/// that follows a damaged part.
-pub(crate) struct Journal<'a> {
-    folder: &'a Folder,
-    database: &'a Path,
-    bytes: Vec<u8>,
-}
-
-impl<'a> Journal<'a> {
-    pub fn read(folder: &'a Folder, database: &'a Path) -> Self {
-        Self { folder, database, bytes: fs::read(journal_of(database)).unwrap_or_default() }
-    }
-
-    /// Keeps it for the operator, because commits are missing.
-    pub fn keep(&self) {
-        if !self.bytes.is_empty() {
-            self.folder.keep_damaged_bytes(&journal_of(self.database), &self.bytes);
-        }
     }
 }

@@ -14,7 +14,8 @@ use roomstate_room::{FalseTop, Room, RoomError, is_derived};
 use crate::commit_count::CommitCount;
 use crate::copied::{self, DELETED_ROOMS};
 use crate::files::{remove_database, remove_if_there, sync_folder_of};
-use crate::repair::{Journal, repair, rescue_events, room_in};
+use crate::journal::Journal;
+use crate::repair::{repair, rescue_events, room_in};
 use crate::{Cause, Database, Folder, Losses, Records, is_damage};
 
 /// Create events, by room ID. They are kept both in the server's records and in each room's file:
@@ -249,7 +250,8 @@ impl RoomFiles {
             is_damage(error).then(|| journal.keep());
         })?;
         let count = CommitCount::open_in(&self.folder, &file)?;
-        if let Some(shortfall) = count.shortfall(database.commits()) {
+        let shortfall = count.shortfall(database.commits());
+        if let Some(shortfall) = &shortfall {
             journal.keep();
             let detail = format!("{} {shortfall}", self.folder.within(&file).display());
             self.losses.record(Some(&create.room_id().into()), Cause::CommitsMissing, detail)?;
@@ -273,6 +275,9 @@ impl RoomFiles {
             }
             Ok(room) if room.version() != create.version() => {
                 Err(unreadable("it was judged under another room version than it declares"))
+            }
+            Ok(mut room) if shortfall.is_some() => {
+                journal.rescue_into(create, &mut room).map(|()| room)
             }
             Ok(room) => Ok(room),
             Err(RoomError::Log(error)) => Err(error),

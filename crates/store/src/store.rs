@@ -6,8 +6,9 @@ use std::{fs, io};
 use crate::commit_count::{self, CommitCount};
 use crate::files::{self, sync_folder_of};
 use crate::format::{self, Format};
+use crate::journal::Journal;
 use crate::losses::{has_lost_everywhere, record_in};
-use crate::repair::{Journal, repair};
+use crate::repair::repair;
 use crate::{Cause, Database, Folder, Losses, Records, RoomFiles, StoreError, is_damage};
 
 /// An open data folder. No other process can open it while any of its parts is in use.

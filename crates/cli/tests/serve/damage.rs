@@ -42,13 +42,15 @@ fn flip_a_bit_in_the_room_s_log(node: &Node) {
 }
 
 #[test]
-fn a_flipped_bit_in_the_write_ahead_log_is_a_known_loss_until_it_is_accepted() {
+fn a_write_ahead_log_that_is_cut_short_is_a_known_loss_until_it_is_accepted() {
     let room = hostile::room(6, RoomVersion::V12);
     let (room_id, last) = (room.pdus[0].room_id(), room.pdus.last().unwrap());
     let mut node = Node::new().with_keys(&room.keys).started();
     room.pdus.chunks(5).for_each(|events| node.save(events));
     node.kill();
-    flip_a_bit_in_the_room_s_log(&node);
+    let log = node.room_file().with_extension("db-wal");
+    let bytes = fs::read(&log).unwrap();
+    fs::write(&log, &bytes[..bytes.len() / 2]).unwrap();
 
     for _restart in 0..2 {
         node.kill();

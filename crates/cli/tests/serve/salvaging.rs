@@ -121,16 +121,24 @@ fn a_lost_page_costs_its_events_and_the_next_one() {
 }
 
 #[test]
-fn a_damaged_write_ahead_log_is_kept() {
+fn a_damaged_write_ahead_log_is_kept_and_costs_no_later_event() {
     let mut node = Node::new().started();
     let room_id = create(&node, "public");
     stop(&mut node);
     node.start();
     node.wait_until_ready();
     ["<damaged>", "<intact>"].into_iter().for_each(|body| write(&node, &room_id, body));
+    let events = export(&node, &room_id);
     node.kill();
     flip_bits_in(&journal_of(&node), b"<damaged>");
+    node.start();
+    eventually(|| node.get("/ready").json["losses"][0]["cause"] == "commits_missing");
+    node.kill();
     start_and_accept_the_loss(&mut node);
+    let damaged = &events[events.len() - 2..][..1];
+    assert_eq!(lost(&node, &events), damaged);
+    node.save(damaged);
+    node.assert_resolves(&events);
     let kept = node.path("data/damaged").join(journal_of(&node).file_name().unwrap());
     assert!(!places_of(&fs::read(kept).unwrap(), b"<intact>").is_empty());
 }
