@@ -71,15 +71,18 @@ fn conspire(cast: &Cast, liar: &Rogue) {
 
 #[test]
 fn a_contact_that_lies_stalls_or_refuses_costs_a_hedge() {
-    let cast = Cast::new(room_of(20), 2, &[None, Some(Lie), Some(Lie)]);
-    let ([good, liar, conspirator], all) = (&cast.rogues[..], cast.room.events.len()) else {
-        panic!()
-    };
-    conspire(&cast, conspirator);
-    let (staller, refuser) = (cast.hermit(all, Some(Stall)), cast.hermit(all, Some(Refuse)));
-    let bad = [(liar, "join"), (conspirator, "join"), (&staller, "join"), (&refuser, "make_join")];
-    // They all stay, since without notaries only a server itself can give its key.
-    let _newcomers = bad.map(|(bad, goes_as_far_as)| {
+    // Each join has a federation of its own. A slow contact is helped by other residents, so an
+    // earlier newcomer would race the good contact. Here only liars are left to help.
+    for case in 0..4 {
+        let cast = Cast::new(room_of(20), 2, &[None, Some(Lie), Some(Lie)]);
+        let ([good, liar, conspirator], all) = (&cast.rogues[..], cast.room.events.len()) else {
+            panic!()
+        };
+        conspire(&cast, conspirator);
+        let (staller, refuser) = (cast.hermit(all, Some(Stall)), cast.hermit(all, Some(Refuse)));
+        let (bad, goes_as_far_as) =
+            [(liar, "join"), (conspirator, "join"), (&staller, "join"), (&refuser, "make_join")]
+                [case];
         good.yield_to(bad, goes_as_far_as);
         // Both get the same join. A false answer must have had the time to be believed.
         let bad_one = bad.script.clone();
@@ -95,8 +98,7 @@ fn a_contact_that_lies_stalls_or_refuses_costs_a_hedge() {
         let status = cast.join(&node, &[&bad.name, &good.name], "resident");
         assert_eq!((&status["sender"], &status["basis"]), (&json!(good.name), &json!("witnesses")));
         cast.assert_right(&status, "resident");
-        node
-    });
+    }
 }
 
 #[test]
