@@ -176,11 +176,12 @@ impl replicas::Host for SyncHost {
 }
 
 async fn restore_row(server: Arc<Server>, row: Row) -> Result<(), JobError> {
+    let borrows_keys = server.rooms.context().settings.federation.borrow_keys;
     match &*row.table {
         copied::APPOINTMENTS => server.keys().restore_appointment(&row.key),
         copied::APPROVALS => server.keys().restore_approval(&row.value),
         copied::CONVICTIONS => server.witness.convictions().restore(&row.value),
-        copied::OWN_KEYS => server.keys().restore_own_key(&row.key),
+        copied::OWN_KEYS if borrows_keys => server.keys().restore_own_key(&row.key),
         copied::ASSUMPTIONS => crate::assumed::restore(&server.rooms, row).await?,
         copied::JOINS => server.joins.restore(Arc::new(server.matrix.clone()), row).await?,
         copied::INVITES => server.matrix.restore_invite(&row),

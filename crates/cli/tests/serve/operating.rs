@@ -127,13 +127,17 @@ fn a_server_that_lost_its_key_with_its_data_waits_for_a_notary() {
 
     node.kill();
     fs::remove_dir_all(node.path("data")).unwrap();
-    node.start();
-    eventually(|| {
-        fs::read_to_string(node.path("log")).unwrap().contains("a key that we cannot get")
-    });
-    node.get(&current).assert_error(503, "M_UNKNOWN");
+    // At the second start, the replica's copy of the old key is on this disk already.
+    for _ in 0..2 {
+        fs::remove_file(node.path("log")).unwrap();
+        node.start();
+        eventually(|| {
+            fs::read_to_string(node.path("log")).unwrap().contains("a key that we cannot get")
+        });
+        node.get(&current).assert_error(503, "M_UNKNOWN");
+        node.kill();
+    }
 
-    node.kill();
     let node = node.with("--notary", &peer.name).started();
     eventually(|| node.get("/ready").status == 200);
     assert_eq!(node.get(&current).json["state_hash"], before);

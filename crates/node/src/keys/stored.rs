@@ -43,7 +43,12 @@ pub(super) fn open_keyring(
         add_missing(&mut pinned, &read_keys(&folder.restored_keys())?);
     }
     let pinned = records.transact(|records| {
-        records.each(OWN_KEYS, |json, _| add_missing(&mut pinned, &read_stored(OWN_KEYS, json)))?;
+        // The keys that this folder has run with are pinned already. Others came from a replica.
+        if settings.federation.borrow_keys {
+            let add =
+                |json: &[u8], _: &[u8]| add_missing(&mut pinned, &read_stored(OWN_KEYS, json));
+            records.each(OWN_KEYS, add)?;
+        }
         pin(records, pinned)
     })?;
     records.transact(|records| keep_own_keys(records, own.server(), &pinned))?;
