@@ -160,6 +160,8 @@ pub(crate) fn loss_of_membership(
     join: &Pdu,
 ) -> Result<Option<(Withdrawal, String)>, JobError> {
     room.require_serving()?;
+    // Each question chooses the parents anew. Asked after the state, this one could merge the join.
+    let is_merged = room.present().has_merged(&join.id())?;
     let (state, user) = (room.present().state()?, join.sender());
     let restrictions = room.present().restrictions()?;
     let is_users = |id: &EventId| {
@@ -171,9 +173,7 @@ pub(crate) fn loss_of_membership(
     let is_join = |event: &Pdu| {
         event.state_key() == Some(user) && membership_of(event).as_deref() == Some("join")
     };
-    let is_on_its_way = removal.is_none()
-        && !room.present().has_merged(&join.id())?
-        && room.present().check(join).is_ok();
+    let is_on_its_way = removal.is_none() && !is_merged && room.present().check(join).is_ok();
     if is_on_its_way || entry.as_ref().is_some_and(is_join) {
         return Ok(None);
     }
