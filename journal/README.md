@@ -140,3 +140,159 @@ These are in the order in which they happened.
 - [mutants.md](mutants.md): what each crate's own tests missed, among them seals that could all be zero.
 - [layout.md](layout.md): cutting the server into crates, and the size that was not reached.
 - [build-cost.md](build-cost.md): a program under 50 MB, and why the first build is no quicker without link-time optimisation.
+
+## Bugs
+
+Each entry says how a bug showed, what caused it, how it was fixed, which test shows it, and what the fix cost. Those that are still open are among
+the README's [known issues](../README.md#known-issues).
+
+- [One user's request stopped all of a member's sends in a room for good](bugs/a-bad-event-blocked-a-members-outbox.md).
+- [A member without power could make the admin's next ban get 200 and never exist](bugs/a-ban-got-200-and-was-never-made.md).
+- [The banned server itself ended the wait of a restored server, and read on](bugs/a-banned-server-ended-the-wait.md).
+- [A message that came blank came blank a second time](bugs/a-blank-message-came-blank-again.md).
+- [Checking a `checkpoint` certificate could cost more than resolving the whole room](bugs/a-checkpoint-cost-more-than-resolving.md).
+- [An acknowledged event was dropped as rejected, although an acknowledged child waited for it](bugs/a-cited-event-was-dropped.md).
+- [A contact chose the room version, and the newcomer called a false state recomputed](bugs/a-contact-chose-the-room-version.md).
+- [A contact that was in no room took gigabytes of a joining server's memory](bugs/a-contact-filled-a-joining-server-s-memory.md).
+- [A contact could leave a bad signature on a newcomer's create event](bugs/a-contact-left-a-bad-signature-on-a-create-event.md).
+- [An export that was continued after a lost disk silently lacked events](bugs/a-continued-export-lacked-events.md).
+- [A creator who had left a private room could read it whenever it liked](bugs/a-creator-who-had-left-read-the-room.md).
+- [A file that was cut inside a large row kept the server from ever starting](bugs/a-cut-file-stopped-a-server.md).
+- [A file that broke off in the middle of a line was called current](bugs/a-cut-file-was-called-current.md).
+- [A redaction left its words in `damaged/`](bugs/a-damaged-file-kept-redacted-words.md).
+- [One deeply nested key document made `keys fetch` lose everybody's keys](bugs/a-deep-key-document-spoilt-all-keys.md).
+- [A deeply nested JSON5 file aborted the offline commands](bugs/a-deep-scenario-overflowed-the-stack.md).
+- [A failed join passed on any one contact's error](bugs/a-failed-join-passed-on-any-contacts-error.md).
+- [A resident showed a banned user's messages while the ban was on a far branch](bugs/a-far-ban-hid-no-messages.md).
+- [A feed never used a witness that had joined the room after it began](bugs/a-feed-never-used-a-later-witness.md).
+- [A member acknowledged an event on its feeder's word, so one lost disk lost it](bugs/a-feeders-word-acknowledged-an-event.md).
+- [In a large file, one flipped bit dropped an acknowledged ban, and no loss was named](bugs/a-flipped-inner-key-hid-a-ban.md).
+- [A member without power took a ban out of the current state](bugs/a-flood-took-a-ban-out-of-the-present.md).
+- [A fraud proof from a private room was given to anybody in a public one](bugs/a-fraud-proof-left-its-room.md).
+- [One room with a gap stopped everything from that Synapse, in all rooms](bugs/a-gap-in-one-room-stopped-all-rooms.md).
+- [A server showed a ban, and still let the banned server read and talk](bugs/a-held-ban-was-not-obeyed.md).
+- [A member split a room that hides its history, with a message that counts only as a whole copy](bugs/a-hidden-odd-message-split-a-room.md).
+- [A request for a join never ended if its user left during stage 2](bugs/a-join-request-never-ended-after-a-leave.md).
+- [A member stayed out of a room in which one of its users had just joined](bugs/a-join-that-crossed-a-leave-left-its-member-out.md).
+- [A refused join brought a deleted room back, and a join beside a deletion was stuck](bugs/a-join-undid-a-deletion-too-early.md).
+- [A join was acknowledged before its key was on the disk](bugs/a-join-was-acknowledged-before-its-key-was-saved.md).
+- [A join was withdrawn for a second, although nothing had undone it](bugs/a-join-was-withdrawn-as-it-was-merged.md).
+- [Any server's key document could plant keys for other servers in a keys file](bugs/a-key-document-planted-keys-for-others.md).
+- [A stranger split a room with a key document that only its first reader could parse](bugs/a-key-document-split-a-room.md).
+- [A feeder that lagged moved a member's state backwards](bugs/a-lagging-feeder-moved-a-member-back.md).
+- [After creating a room with a very large create event, the server never started again](bugs/a-large-create-event-stopped-a-server.md).
+- [A leave that another server had spoilt was acknowledged, and never counted](bugs/a-leave-of-another-version-was-acknowledged.md).
+- [A server that had left a room called its old state complete](bugs/a-left-room-was-called-current.md).
+- [A far side that took over ten minutes to fetch never got back in](bugs/a-long-far-side-never-got-back-in.md).
+- [A newcomer never got in if its contact was lost after the join, or had built on a bad signature](bugs/a-lost-contact-kept-a-newcomer-out.md).
+- [A server took its lost key back from a replica although `borrow_keys` was off](bugs/a-lost-key-was-borrowed-against-the-settings.md).
+- [A resident without replicas never refilled a lost room if its neighbours restarted](bugs/a-lost-room-knew-nobody-to-ask.md).
+- [A member threw an acknowledged message away because another user's event was refused](bugs/a-member-dropped-an-acknowledged-event.md).
+- [One transaction ID made two events on a member that had kept its disk](bugs/a-member-freed-a-used-transaction-id.md).
+- [A member lacked a ban and said `stale: false`](bugs/a-member-lacked-a-ban-and-was-not-stale.md).
+- [After a heal a member moved to heads that lacked a ban which it had shown](bugs/a-member-moved-to-heads-without-a-ban-it-had-shown.md).
+- [A member's client never got the content of a message that first came redacted](bugs/a-member-never-got-late-content.md).
+- [A member obeyed other redactions than the residents](bugs/a-member-obeyed-other-redactions-than-residents.md).
+- [A member stayed removed after the resolution had brought its user back](bugs/a-member-stayed-removed-after-a-merge-undid-that.md).
+- [A member's event never reached a Synapse that its resident had not heard of yet](bugs/a-members-event-missed-a-new-synapse.md).
+- [After an old disk, a member's token skipped and repeated events](bugs/a-members-token-skipped-events-after-an-old-disk.md).
+- [A mirror stopped for good at the first event that it might not read](bugs/a-mirror-stopped-and-did-not-say-so.md).
+- [After one join of a room that declared an unsupported version, the server never started again](bugs/a-mislabelled-room-stopped-a-server.md).
+- [A resident that lacked one key stopped for good, and called its old state complete](bugs/a-missing-key-hid-a-gap.md).
+- [A new key and an older backup shut a notary out of its own room](bugs/a-new-key-shut-a-notary-out.md).
+- [A new Synapse's first message got 200 and was dropped](bugs/a-new-synapse-s-first-message-was-dropped.md).
+- [With `--believe-notaries`, a real event verified under an invented create event](bugs/a-notaries-file-pinned-an-invented-room.md).
+- [A hostile template made a resident sign an event that no other server could read](bugs/a-padded-template-split-a-room.md).
+- [A page of a gap showed a banned user's messages after the ban](bugs/a-page-showed-messages-after-their-ban.md).
+- [An acknowledged event that was parked got 404 from every endpoint but one](bugs/a-parked-event-was-denied.md).
+- [An acknowledged parked event was dropped when its key came](bugs/a-parked-event-was-dropped.md).
+- [After a join through Synapse, a resident had a blank ACL and blank encryption, and handed them on](bugs/a-plain-join-left-the-state-blank.md).
+- [A create event that Synapse accepts was rejected](bugs/a-port-in-other-digits-was-rejected.md).
+- [A question about the current state stopped a room that had many or old forward extremities](bugs/a-question-about-many-heads-froze-the-room.md).
+- [In a quiet room with more than 19 forward extremities, members never caught up](bugs/a-quiet-crowded-room-left-members-behind.md).
+- [A refilled server that could not hold every room was ready, and denied acknowledged events](bugs/a-refill-left-out-rooms.md).
+- [A relay could blank a message for good in a resident's timeline](bugs/a-relay-blanked-a-message-in-a-timeline.md).
+- [Two honest residents differed for good once one took the other for removed](bugs/a-removal-was-undone-on-one-side-only.md).
+- [A kicked or banned server read all later messages of a knock room](bugs/a-removed-server-widened-what-it-may-read.md).
+- [A repair told the admin to send an ACL that denies every server](bugs/a-repair-sent-an-empty-acl.md).
+- [A repaired server was ready without its events' keys, and the next lost disk ended the room](bugs/a-repaired-server-was-ready-without-its-keys.md).
+- [A repeated join claimed a copy that was never made](bugs/a-repeated-join-claimed-a-copy.md).
+- [`audit` missed a reset if the merging event was rejected](bugs/a-reset-at-a-rejected-merge-was-missed.md).
+- [A resident kept a message blank for minutes or days, although others had it whole](bugs/a-resident-kept-a-message-blank.md).
+- [A restart could shuffle a member's outbox, and it never sent again](bugs/a-restart-shuffled-the-outbox.md).
+- [After a restore or an import, expired keys signed requests again](bugs/a-restore-revived-expired-keys.md).
+- [After a restore, a member sent a retried message twice](bugs/a-restored-member-sent-a-retry-again.md).
+- [A server that was catching up obeyed a banned moderator's redaction](bugs/a-restored-server-obeyed-a-banned-moderator.md).
+- [A restored server shut out the resident that had what it lost, for good](bugs/a-restored-server-shut-out-what-it-lost.md).
+- [A resident signed a restricted join for a user whose ban it held](bugs/a-restricted-join-was-signed-after-a-ban.md).
+- [A retried invite of a remote user was made twice](bugs/a-retried-invite-was-made-twice.md).
+- [After a lost disk, a retry sent a redacted message again](bugs/a-retry-sent-a-redacted-message-again.md).
+- [One member's second of sending left residents many minutes of merges to work out](bugs/a-second-of-sending-left-hours-of-merges.md).
+- [A server that was shown as having left a private room went on reading it](bugs/a-server-that-had-left-went-on-reading.md).
+- [A contact that refused `/state_ids` kept its false members for ever](bugs/a-silent-contact-kept-false-members.md).
+- [A stale member answered a ban with 200 and sent nothing](bugs/a-stale-member-answered-a-ban-with-an-old-event.md).
+- [A steady supply of large merges that were not quite ancient held back a ban](bugs/a-steady-supply-of-large-merges-held-back-a-ban.md).
+- [A stranger's signatures took all the threads that check events, almost uncharged](bugs/a-stranger-s-signatures-were-not-charged.md).
+- [A witness that knew of a gap signed that its old heads were complete](bugs/a-stuck-witness-signed-fresh-times.md).
+- [The test of 16,400 siblings now and then made one event twice, and never ended](bugs/a-test-made-one-event-twice.md).
+- [The test's flood over QUIC reached the limit of its address only by accident](bugs/a-test-s-flood-over-quic-was-too-small.md).
+- [Around a removal a member's timeline silently lacked events, and redacted content stayed](bugs/a-timeline-lacked-events-around-a-removal.md).
+- [A user who asked to join got the refusal of another user of the same server](bugs/a-user-got-anothers-refusal.md).
+- [A contact could blank the state of a join that the module called verified](bugs/a-verified-join-had-blank-state.md).
+- [A join was answered "verified" although its user was not in the room](bugs/a-verified-join-left-its-user-outside.md).
+- [A contact could drop any ban from a state that the module called verified](bugs/a-verified-join-lost-a-ban.md).
+- [A verified join left a member that could never talk or read](bugs/a-verified-member-could-never-talk.md).
+- [A wide fork cut honest messages out of everybody's scrollback](bugs/a-wide-fork-cut-the-scrollback.md).
+- [Making a room world-readable published its whole private past](bugs/a-world-readable-room-published-its-past.md).
+- [After approving a key of a server called `server_keys`, the server never started again](bugs/an-approved-key-stopped-a-server.md).
+- [`audit` passed a database that it had not read, and blamed a sound one](bugs/an-audit-passed-what-it-had-not-read.md).
+- [A test of bad contacts failed now and then, because an earlier newcomer sent the join's state](bugs/an-earlier-newcomer-raced-a-test-s-good-contact.md).
+- [Any user of a Synapse could cut that whole Synapse off](bugs/an-edu-cut-a-synapse-off.md).
+- [A server that had lost a room gave an empty export and an empty backup, with 200](bugs/an-empty-backup-got-200.md).
+- [An event lay for 33 seconds in the inbox of a Synapse with the module](bugs/an-event-lay-in-synapse-s-inbox.md).
+- [Any member of a room of version 6 to 10 could make its export useless](bugs/an-export-could-not-be-imported.md).
+- [With the module, an honest join of a busy room stayed partial for ever](bugs/an-honest-join-stayed-partial.md).
+- [An import beside a leftover write-ahead log succeeded, and was then thrown away](bugs/an-import-was-undone-by-an-old-log.md).
+- [After an import, acknowledged events were sent to no Synapse](bugs/an-imported-room-sent-to-no-synapse.md).
+- [An acknowledged invite was gone after a restart if the room's name was deeply nested](bugs/an-invite-with-a-deep-preview-was-lost.md).
+- [A folder that was put back or emptied in secret answered at once, and lifted a ban](bugs/an-old-folder-lifted-a-ban.md).
+- [An older database under a newer write-ahead log undid a redaction](bugs/an-older-file-undid-a-redaction.md).
+- [An honest server's origin note made a notary's forgery verify under the true keys](bugs/an-origin-note-covered-a-forgery.md).
+- [`audit` had nothing to put back while the banned user was in the room](bugs/an-undone-ban-was-called-harmless.md).
+- [On an unknown Synapse, `unverifiable: refuse` let every join in](bugs/an-unknown-synapse-refused-no-join.md).
+- [The documented upgrade dropped the events of a server that had gone](bugs/an-upgrade-dropped-a-gone-servers-events.md).
+- [Merges with ancient parents cut honest residents off from each other, so that bans and joins did not arrive](bugs/ancient-merges-held-back-bans-and-joins.md).
+- [A kicked user's backdated messages were shown, if there were enough of them](bugs/backdated-messages-of-a-kicked-user-were-shown.md).
+- [Blanked state events passed as the room's state, without a word](bugs/blanked-entries-passed-as-the-state.md).
+- [One deeply nested event made `verify` refuse honest answers, and stopped `follow`](bugs/deep-content-stopped-verify-and-follow.md).
+- [`diff` exited with 0 where the sides differed](bugs/diff-called-different-sides-the-same.md).
+- [Some settings were accepted, and then the server panicked or never worked](bugs/extreme-settings-were-accepted.md).
+- [After a restart, a replica called half a room the current state](bugs/half-a-room-passed-for-the-present.md).
+- [Half a megabyte of events on old parents took hundreds of megabytes, and gigabytes in the full room](bugs/heads-on-old-parents-took-gigabytes.md).
+- [Heavy key documents kept every later newcomer from becoming a resident](bugs/heavy-key-documents-stopped-newcomers.md).
+- [After a burst of merges with ancient parents, a restarted replica stayed unready for minutes](bugs/hostile-merges-kept-a-replica-unready.md).
+- [A history of invented third-party invites cost its verifier a thousand signature checks for each](bugs/invented-invites-kept-a-verifier-busy.md).
+- [Seventeen third-party invites made a lie impossible to convict](bugs/invites-kept-a-liar-from-being-convicted.md).
+- [Junk in gossip was relayed to every resident, and charged to nobody](bugs/junk-gossip-was-relayed-and-charged-to-nobody.md).
+- [A stranger's junk invites pushed out an honest one](bugs/junk-invites-pushed-out-an-honest-one.md).
+- [One join with junk signatures stopped a server and its replicas from ever starting again](bugs/junk-signatures-stopped-a-server.md).
+- [`audit` found no reset among more than 256 forward extremities](bugs/many-heads-hid-a-reset.md).
+- [One user's old timestamps made a member drop other users' messages from a gap](bugs/old-timestamps-emptied-a-members-gap.md).
+- [One flipped bit discarded every intact event after it](bugs/one-bit-discarded-every-later-event.md).
+- [One request for a join left three events in the room](bugs/one-join-left-three-events.md).
+- [One JSON key in an event stopped every timeline, and kept a room from its replicas](bugs/one-json-key-stopped-timelines.md).
+- [One hostile resident emptied a member's gap, or filled it with history](bugs/one-resident-emptied-a-members-gap.md).
+- [One witness of three made a member read-only, and spoilt joins](bugs/one-witness-made-a-member-read-only.md).
+- [A long chain of rejected ancestors split a room for ten minutes and more](bugs/rejected-ancestors-split-a-room.md).
+- [Replicas of one operator disagreed for good about an acknowledged redaction](bugs/replicas-disagreed-about-a-redaction.md).
+- [Waiting events that were scattered over several residents resolved at about 55 a second](bugs/scattered-events-resolved-slowly.md).
+- [A stranger froze every room by having slow host names looked up](bugs/slow-names-froze-every-room.md).
+- [Waiting events, invites, appointments, fraud proofs and deletions did not outlast a disk](bugs/some-acknowledged-things-were-not-refilled.md).
+- [A stranger could make a server keep 32 MiB of key documents for every room](bugs/stapled-key-documents-had-no-bound-over-all-rooms.md).
+- [The simulation's checker refused a good certificate](bugs/the-checker-refused-a-good-certificate.md).
+- [The module resolved with a copy of an event that Synapse had not stored](bugs/the-module-resolved-with-an-unstored-copy.md).
+- [Two servers with empty disks vouched for each other, and denied what they had acknowledged](bugs/two-empty-disks-vouched-for-each-other.md).
+- [Two key documents of one server could be saved under one name, so that a key was lost at a restart](bugs/two-key-documents-shared-a-name.md).
+- [Two slow readers kept every Matrix server from reading the state of any room](bugs/two-slow-readers-took-the-state-from-all.md).
+- [Answers that a stranger did not read took memory without a bound](bugs/unread-answers-filled-the-memory.md).
+- [We acknowledged our own user's event that no Synapse can store, and the next ones went with it](bugs/we-made-events-that-synapse-cannot-store.md).

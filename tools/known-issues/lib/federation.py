@@ -3,6 +3,7 @@
 Nothing uses --trial: TLS is checked against a private authority, and only private addresses are allowed besides the
 defaults. Each scenario has a network namespace to itself, so ports are simply counted off.
 """
+import base64
 import contextlib
 import datetime
 import functools
@@ -10,16 +11,18 @@ import http.client
 import ipaddress
 import itertools
 import json
+import select
 import shutil
+import socket
 import time
 from typing import NamedTuple
-from urllib.parse import quote
+from urllib.parse import quote, urlencode
 
 from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 
-from lib.scenarios import FOLDER, eventually, program, require, set_up, spawn, within
+from lib.scenarios import FOLDER, Background, eventually, execute, program, require, set_up, spawn, within
 
 API = "/_roomstate/v1"
 HONEST, ATTACKER, ACCOMPLICE = "127.0.0.1", "127.0.0.66", "127.0.0.67"
@@ -88,6 +91,32 @@ def tls_files():
     return files
 
 
+class RoomFiles:
+    """A room as events.jsonl, ancestors first, and keys.json."""
+
+    @set_up()
+    def __init__(self, folder):
+        self.events, self.keys = folder / "events.jsonl", folder / "keys.json"
+        require(self.events.exists(), f"{folder.name} is not generated")
+        self.lines = self.events.read_bytes().rstrip(b"\n").split(b"\n")
+        self.id = json.loads(self.lines[1])["room_id"]
+
+    @classmethod
+    @set_up()
+    def generated(cls, scale):
+        done = execute(program("roomstate-lab"), "generate", "--scale", scale, "--out", FOLDER / "room")
+        require(done.returncode == 0, f"generate exits {done.returncode}: {done.stderr[-160:]}")
+        return cls(FOLDER / "room")
+
+    @functools.cached_property
+    @set_up()
+    def imported(self):
+        """A data folder that holds the room, to be copied for each server."""
+        done = execute(program("roomstate"), "import", self.events, "--keys", self.keys, "--data", FOLDER / "imported")
+        require(done.returncode == 0, f"import exits {done.returncode}: {done.stderr[-160:]}")
+        return FOLDER / "imported"
+
+
 class Join(NamedTuple):
     seconds: float
     status: int
@@ -138,6 +167,10 @@ class Server:
         self.process.kill()
         self.process.wait()
 
+    def wipe(self):
+        self.kill()
+        shutil.rmtree(self.data)
+
     def has_exited(self):
         return self.process.poll() is not None
 
@@ -167,12 +200,25 @@ class Server:
         require(reply.status == 200, f"{what} on {self} gets {reply}")
         return reply
 
+    @set_up()
+    def create(self, join_rule="public"):
+        return self.ok("a new room", f"{API}/rooms", {"creator": self.user, "join_rule": join_rule}).json["room_id"]
+
     def send(self, room, kind, content, patience=10, **fields):
         body = {"sender": self.user, "type": kind, "content": content} | fields
         return self.ok(f"sending {kind}", in_room(room, "send"), body, patience).json["event_id"]
 
     def say(self, room, text="hello", **fields):
         return self.send(room, "m.room.message", {"body": text}, **fields)
+
+    def set_membership(self, room, user, membership, **fields):
+        body = {"user_id": user, "membership": membership, "sender": user if membership == "join" else self.user} | fields
+        return self.ok(f"a {membership}", in_room(room, "membership"), body).json["event_id"]
+
+    def post(self, lines):
+        """Returns the IDs of the events that were acknowledged."""
+        reply = self.call(f"{API}/events", b"\n".join(lines) + b"\n")
+        return reply.json["saved"] if reply.status == 200 else []
 
     def state(self, room, event=None):
         return self.call(in_room(room, f"state/{escape(event)}?inline=false" if event else "state?inline=false"))
@@ -181,6 +227,19 @@ class Server:
         reply = self.state(room, event)
         require(reply.status == 200, f"{'the state at a new event' if event else 'the current state'} on {self} is {reply}")
         return reply.json["state_hash"]
+
+    def membership(self, room, user, at=None):
+        query = urlencode({"type": "m.room.member", "state_key": user, "inline": "false"} | ({"at": at} if at else {}))
+        event = self.ok("an entry", in_room(room, f"entry?{query}")).json.get("event")
+        return event and event["content"]["membership"]
+
+    @set_up()
+    def power_levels(self, room):
+        """The ID of the present power levels."""
+        return self.ok("an entry", in_room(room, "entry?type=m.room.power_levels&state_key=&inline=false")).json["entry"]
+
+    def export(self, room, patience=10):
+        return self.ok("the export", in_room(room, "export"), patience=patience).body
 
     def join(self, room, via, until="verified", patience=30):
         """Reads the join's status lines until they end, or the patience does."""
@@ -211,9 +270,67 @@ def start_all(servers):
         server.require_ready()
 
 
+def restart_all(servers):
+    for server in servers:
+        server.kill()
+    for server in servers:
+        server.launch()
+    for server in servers:
+        server.require_ready()
+
+
 def require_alike(servers, room, event=None, patience=20):
     """All give one state hash: at an event, or for the present."""
     def check():
         found = {str(server): server.state_hash(room, event) for server in servers}
         require(len(set(found.values())) == 1, f"the states differ: { {label: it[:6] for label, it in found.items()} }")
     eventually(patience, check)
+
+
+class Network:
+    """A proxy for all that these servers send each other, so that links can be cut. Make it before they start."""
+
+    def __init__(self):
+        self.listener, self.side = socket.create_server((HONEST, next(ports)), backlog=1024), set()
+        Background(self._accept)
+
+    def attach(self, *servers):
+        for server in servers:
+            server.set_federation(quic="false", proxy=f"http://{server.port}:x@{HONEST}:{self.listener.getsockname()[1]}")
+
+    def cut_off(self, *servers):
+        """These reach only each other. It replaces the last cut."""
+        self.side = {server.port for server in servers}
+
+    def heal(self):
+        self.cut_off()
+
+    def _is_open(self, source, target):
+        return (source in self.side) == (target in self.side)
+
+    def _accept(self):
+        while True:
+            Background(self._relay, self.listener.accept()[0])
+
+    def _relay(self, near):
+        with near, contextlib.suppress(OSError, ValueError, IndexError):
+            head = b""
+            while not head.endswith(b"\r\n\r\n") and (more := near.recv(4096)):
+                head += more
+            words = head.split()
+            source = int(base64.b64decode(words[words.index(b"Basic") + 1]).split(b":")[0])
+            target = int(words[1].rsplit(b":", 1)[1])
+            if self._is_open(source, target):
+                with socket.create_connection((HONEST, target)) as far:
+                    near.sendall(b"HTTP/1.1 200 OK\r\n\r\n")
+                    self._pump(near, far, lambda: self._is_open(source, target))
+
+    @staticmethod
+    def _pump(near, far, is_open):
+        for end in near, far:
+            end.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        while is_open():
+            for end in select.select([near, far], [], [], 0.2)[0]:
+                if not (data := end.recv(1 << 16)) or not is_open():
+                    return
+                (far if end is near else near).sendall(data)

@@ -147,6 +147,24 @@ class Hostile:
         reply = patiently(10, lambda: self.make_join(to, room))
         require(reply.status in (200, 403), f"an honest make_join on {to} gets {reply}")
 
+    @set_up()
+    def become_member(self, to, room):
+        """An honest join. Returns its ID, and the auth events for what it sends next."""
+        join, reply = self.try_join(to, room)
+        require(reply.status == 200, f"an honest join over Matrix's API on {to} gets {reply}")
+        self.join_auth = join["auth_events"] + [event_id(join)]
+        return event_id(join), [to.power_levels(room), event_id(join)]
+
+    def push(self, to, events, patience=5):
+        """Sends ordinary transactions, until one is still refused after `patience`. Returns whether all were taken."""
+        events = iter(events)
+        while batch := list(itertools.islice(events, 50)):
+            body = {"origin": self.name, "origin_server_ts": now_ms(), "pdus": batch}
+            path = f"{MATRIX}/v1/send/{next(self._transactions)}"
+            if patiently(patience, lambda: self.request(to, "PUT", path, body)).status != 200:
+                return False
+        return True
+
     def read(self, server, room, events):
         """All that Matrix's API tells it about these events."""
         paths = [f"{MATRIX}/v1/event/{escape(event)}" for event in events]
@@ -160,3 +178,6 @@ class Hostile:
                  "sender": self.user, "depth": 5, "origin_server_ts": now_ms()} | fields
         event["hashes"] = {"sha256": digest(canonical(event))}
         return event | {"signatures": {self.name: {self.key_id: signature(self.key, redacted(event))}}}
+
+    def message(self, room, prev, auth, text=""):
+        return self.event(room, "m.room.message", {"body": text}, prev, auth)

@@ -80,6 +80,15 @@ def eventually(seconds, check):
         time.sleep(0.2)
 
 
+def throughout(seconds, check):
+    """Repeats `check`, which must never raise."""
+    deadline = time.monotonic() + seconds
+    check()
+    while time.monotonic() < deadline:
+        time.sleep(0.5)
+        check()
+
+
 class Background(threading.Thread):
     """Work beside the scenario. `result` waits for it, and raises what it raised."""
 
@@ -105,6 +114,12 @@ def spawn(command, **options):
     """Starts a process that ends with the scenario."""
     _processes.append(process := subprocess.Popen(list(map(str, command)), stdin=subprocess.DEVNULL, **options))
     return process
+
+
+def execute(*command, **options):
+    process = spawn(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True, errors="replace", **options)
+    output = process.communicate()
+    return subprocess.CompletedProcess(command, process.returncode, *output)
 
 
 def program(name):

@@ -1,0 +1,369 @@
+"""Damaged and old disks, removals, members and joins."""
+import io
+import itertools
+import json
+import shutil
+import signal
+import tarfile
+import time
+
+from lib.federation import API, Network, RoomFiles, Server, escape, in_room, require_alike, restart_all, start_all
+from lib.hostile import Hostile, canonical, event_id
+from lib.hand_made import HandMade
+from lib.members import Front, Links, Room
+from lib.scenarios import CONTROL, FOLDER, eventually, require, run, set_up, throughout, within
+
+STREAMED = ("history", "log", "packed", "chunk")  # a `Front` must give these a length
+
+
+def stop(server):
+    server.process.terminate()
+    server.process.wait()
+
+
+@set_up()
+def start_and_accept_the_loss(server):
+    server.launch()
+    require(within(20, lambda: server.call("/health").status == 200), f"{server} does not start")
+    require(within(30, lambda: server.call(f"{API}/losses/accept", b"") and server.call("/ready").status == 200), f"{server} is not ready")
+
+
+def entry_of(server, room, user):
+    return server.ok("an entry", in_room(room, f"entry?type=m.room.member&state_key={escape(user)}&inline=false")).json["entry"]
+
+
+def require_known(server, room, events):
+    """Each is resolved, or waits for an ancestor."""
+    lost = [it for it in events if server.state(room, it).status not in (200, 409)]
+    require(not lost, f"{len(lost)} of the {len(events)} acknowledged messages whose bytes are intact get {lost and server.state(room, lost[0])}")
+
+
+def lost_page_costs_only_its_own_events():
+    """One page of a room's file is zeroed, on a server without replicas. The events that were on it are posted again,
+    and then every message must resolve. In the control the page stays."""
+    server, size = Server("A").start(), 8192
+    with set_up():
+        room = server.create()
+        events = [server.say(room, f"<{number}>") for number in range(200)]
+        copies = [server.ok("an event", in_room(room, f"events/{escape(it)}")).body for it in events]
+    stop(server)
+    file = next(server.data.glob("rooms/*.db"))
+    data = bytearray(file.read_bytes())
+    start = data.index(b"<100>") // size * size
+    on_page = [copy for number, copy in enumerate(copies) if b"<%d>" % number in data[start:start + size]]
+    if not CONTROL:
+        data[start:start + size] = bytes(size)
+    file.write_bytes(data)
+    start_and_accept_the_loss(server)
+    with set_up():
+        require(len(server.post(on_page)) == len(on_page), "the page's events are not taken")
+    eventually(5, lambda: require_known(server, room, events))
+
+
+def member_keeps_a_ban_over_its_restart():
+    """A member trusts two of four witnesses, and shows a ban that only two have. It restarts, and reaches only the other
+    two. Its state must not lose the ban. In the control all four have the ban."""
+    room, spammer = Room("F W4 G"), "@spammer:elsewhere.invalid"
+    room.witnesses.append(room.others[1])
+    near, far = room.witnesses[:2] + room.others[:1], room.witnesses[2:] + room.others[2:]
+    member = room.let_in(room.newcomer(["--threshold=2"]))
+    room.links.cut_off(*far * (not CONTROL))
+    time.sleep(1)
+    with set_up():
+        room.await_shown(member, ban := room.admin.set_membership(room.id, spammer, "ban"))
+        eventually(10, lambda: require(member.membership(room.id, spammer) == "ban", "the member lacks the ban"))
+        entries = member.state(room.id).json["entries"]
+        if CONTROL:
+            require_alike(room.residents, room.id, ban)
+        time.sleep(2)
+        member.kill()
+        room.links.cut_off(member, *far)
+        far[0].say(room.id)
+        member.start()
+
+    def check():
+        if (reply := member.state(room.id)).status == 200:
+            require(reply.json["entries"] >= entries, f"the state went from {entries} entries to {reply.json['entries']}, with stale: "
+                                                      f"{reply.json['member']['stale']}")
+    throughout(35, check)
+
+
+@set_up()
+def require_pair(first, second, room):
+    second.settle_in(room, [first])
+    require_alike([first, second], room, first.say(room))
+
+
+def told(servers, room):
+    answers = {str(server): server.ok("the state", in_room(room, "state?inline=false")).json for server in servers}
+    return {label: (it["state_hash"][:6], f"caught_up: {it['caught_up']}") for label, it in answers.items()}
+
+
+def says_removed(server):
+    return server.ok("the status", f"{API}/status").json["rooms"][0]["detail"]["removed_by"]
+
+
+def servers_that_take_each_other_for_removed_find_out():
+    """A moderator gives A a ban of B's only user, and gives B a ban of A's. Within a minute they must have one state, or
+    one must say that it is removed. In the control B gets no ban."""
+    first, second, moderator = Server("A"), Server("B"), Hostile()
+    start_all([first, second])
+    room, user = first.create(), f"@plain:{first.name}"
+    join, _ = moderator.become_member(first, room)
+    require_pair(first, second, room)
+    with set_up():
+        first.set_membership(room, user, "join")
+        levels = first.send(room, "m.room.power_levels", {"users": {moderator.user: 50}}, state_key="")
+        require_alike([first, second], room, fork := first.set_membership(room, first.user, "leave"))
+        bans = [moderator.event(room, "m.room.member", {"membership": "ban"}, [fork], [levels, join, entry_of(first, room, it)], state_key=it)
+                for it in (second.user, user)]
+        moderator.introduce(second, room)
+        # A is paused, so that B cannot hear of its own removal first.
+        first.process.send_signal(signal.SIGSTOP)
+        moderator.push(second, bans[1:] * (not CONTROL))
+        require(CONTROL or within(10, lambda: second.membership(room, user) == "ban"), "B does not take the ban")
+        second.process.send_signal(signal.SIGSTOP)
+        first.process.send_signal(signal.SIGCONT)
+        moderator.push(first, bans[:1])
+        require(within(10, lambda: first.membership(room, second.user) == "ban"), "A does not take the ban")
+        second.process.send_signal(signal.SIGCONT)
+
+    def check():
+        answers = told([first, second], room)
+        require(answers["A"][0] == answers["B"][0] or says_removed(first) or says_removed(second),
+                f"neither says that it is removed, and they differ: {answers}")
+    eventually(60, check)
+
+
+def removal_that_the_servers_own_events_undo_is_lifted():
+    """In a partition, A's moderator bans B's only user. On B an administrator joins, demotes that moderator, which
+    defeats the ban, and leaves. Within a minute of the heal both must have one state. In the control nobody is banned."""
+    first, second, network = Server("A"), Server("B"), Network()
+    network.attach(first, second)
+    start_all([first, second])
+    room, moderator, boss = first.create(), f"@moderator:{first.name}", f"@boss:{second.name}"
+    require_pair(first, second, room)
+    with set_up():
+        first.set_membership(room, moderator, "join")
+        require_alike([first, second], room, first.send(room, "m.room.power_levels", {"users": {moderator: 50, boss: 100}}, state_key=""))
+        network.cut_off(second)
+        time.sleep(1)
+        CONTROL or first.set_membership(room, second.user, "ban", sender=moderator)
+        second.set_membership(room, boss, "join")
+        second.send(room, "m.room.power_levels", {"users": {boss: 100}}, state_key="", sender=boss)
+        second.set_membership(room, boss, "leave", sender=boss)
+    network.heal()
+
+    def check():
+        answers = told([first, second], room)
+        require(answers["A"][0] == answers["B"][0], f"they differ: {answers}, and B says removed_by: {says_removed(second)}")
+    eventually(60, check)
+
+
+def member_catches_up_where_no_resident_may_send():
+    """40 users join on one parent in a room where no resident's user may send messages, and it falls quiet. The member
+    must come to the residents' state. In the control the users may send."""
+    room, other = Room(), Hostile()
+    member = room.let_in()
+    with set_up():
+        room.set_levels(events_default=0 if CONTROL else 50)
+        room.admin.set_membership(room.id, f"@plain:{room.admin.name}", "join")
+        room.admin.set_membership(room.id, room.admin.user, "leave")
+        join, _ = other.become_member(room.admin, room.id)
+        users = [f"@u{number}:{other.name}" for number in range(40)]
+        joins = [other.event(room.id, "m.room.member", {"membership": "join"}, [join], other.join_auth[:-1], sender=user, state_key=user)
+                 for user in users]
+        require(other.push(room.admin, joins), "the joins are not taken")
+        eventually(20, lambda: require(all(it.membership(room.id, users[-1]) == "join" for it in room.residents), "no joins"))
+
+    def check():
+        ours, theirs = (it.ok("the state", in_room(room.id, "state?inline=false")).json for it in (member, room.admin))
+        require(ours["state_hash"] == theirs["state_hash"],
+                f"the residents have {theirs['entries']} entries, and the member {ours['entries']}, with unmerged: {ours.get('unmerged')}")
+    eventually(45, check)
+
+
+def join_is_not_verified_after_a_ban_during_the_fetch():
+    """A newcomer without witnesses is verified, and its contact is too busy to send the history. Its user is banned.
+    Asking to join again must not give "verified". In the control the history has come."""
+    contact, newcomer, links = Server("A"), Server("N"), Links()
+    links.attach(contact, newcomer)
+    busy = () if CONTROL else ("log", "packed")
+    Front(links, newcomer, contact).meddle = lambda endpoint, _, forward: (503, b"{}") if endpoint in busy else endpoint in STREAMED and forward()
+    start_all([contact, newcomer])
+    room = contact.create()
+    with set_up():
+        require((join := newcomer.join(room, [contact], "resident" if CONTROL else "verified")).reached("verified"), f"the join: {join}")
+        contact.set_membership(room, newcomer.user, "ban")
+
+    def check():
+        join = newcomer.join(room, [contact], patience=10)
+        require(not join.reached("verified"), f"the contact has the user as {contact.membership(room, newcomer.user)}, and a join gets {join}")
+    eventually(30, check)
+
+
+def graph_does_not_deny_a_parked_event():
+    """An event is acknowledged before its room's create event has come. The inspector's graph must not say that there is
+    no such event or room. In the control its ancestors are there."""
+    files = RoomFiles.generated(0.001)
+    server = Server("A", keys=files.keys).start()
+    with set_up():
+        require(saved := server.post(files.lines[:100 * CONTROL] + [files.lines[100]]), "the event is not acknowledged")
+    reply = server.call(in_room(files.id, f"graph?at={escape(saved[-1])}"))
+    require(reply.status in (200, 409), f"its state gets {server.state(files.id, saved[-1])}, and its graph {reply}")
+
+
+def banned_server_cannot_end_a_long_wait():
+    """A server without replicas is restored from a backup that lacks a ban, while the only other resident is paused. The
+    banned server says that there is nothing new, and must still be kept out. In the control the folder is kept."""
+    first, second, banned = Server("A"), Server("B"), Hostile()
+    start_all([first, second])
+    require_pair(first, second, room := first.create())
+    with set_up():
+        join, _ = banned.become_member(first, room)
+        backup = first.ok("a backup", f"{API}/backup").body
+        require_alike([first, second], room, first.set_membership(room, banned.user, "ban"))
+    second.process.send_signal(signal.SIGSTOP)
+    if CONTROL:
+        first.kill()
+    else:
+        first.wipe()
+        tarfile.open(fileobj=io.BytesIO(backup)).extractall(first.data)
+    banned.stock_reply = 200, {}, canonical({"heads": [join], "caught_up": True, "epoch": 1, "length": 1, "digest": 0, "contacts": []})
+    first.launch()
+
+    def check():
+        reply = first.call(in_room(room, "send"), {"sender": first.user, "type": "m.room.message", "content": {"body": "SECRET"}})
+        require(reply.status != 200 or b"SECRET" not in banned.read(first, room, [reply.json["event_id"]]),
+                f"A has the user as {reply.status == 200 and first.membership(room, banned.user)}, and shows its server a new message")
+    throughout(30, check)
+
+
+def trickling_contact_costs_a_retry():
+    """A contact serves a join on 100 messages that only it has, and then admits to one more event in each round. The
+    newcomer has no witnesses, and must get in through its other contact. In the control it hands out none."""
+    honest, slow, newcomer, links = Server("A"), Server("B"), Server("N"), Links()
+    links.attach(honest, slow, newcomer)
+    front, lengths = Front(links, newcomer, slow), itertools.count(10)
+    start_all([honest, slow, newcomer])
+    room = honest.ok("a new room", f"{API}/rooms", {"creator": honest.user, "join_rule": "public", "notaries": []}).json["room_id"]
+    require_pair(honest, slow, room)
+
+    def meddle(endpoint, _, forward):
+        if endpoint == "packed" and CONTROL:
+            return 503, b"{}"
+        if endpoint == "heads" and (answer := forward())[0] == 200:
+            time.sleep(3)
+            return 200, canonical(json.loads(answer[1]) | {"length": next(lengths)})
+        return endpoint in STREAMED and forward()
+
+    front.meddle = meddle
+    with set_up():
+        newcomer.settle_in(honest.create(), [honest])  # so that it knows A's key
+        links.separate([honest], [slow, newcomer])
+        time.sleep(1)
+        for _ in range(100):
+            slow.say(room)
+        require((join := newcomer.join(room, [honest, slow])).reached("verified"), f"the join: {join}")
+    links.broken = {(honest.port, slow.port), (slow.port, honest.port)}
+
+    def check():
+        join = newcomer.join(room, [honest], "resident", 3)
+        require(join.reached("resident"), f"asking again through A gives {join}, with {join.last.get('events_fetched')} events fetched, "
+                                          f"and A has the user as {honest.membership(room, newcomer.user)}")
+    eventually(80, check)
+
+
+def token_in_a_wide_fork_outlasts_a_restart():
+    """A member's client pages back into a fork of 500 branches, and the member restarts. The client's token must still
+    give the next page. In the control the fork has 100 branches."""
+    room, other = Room(), Hostile()
+    join, auth = other.become_member(room.admin, room.id)
+    events = tips = [other.message(room.id, [join], auth, str(number)) for number in range(100 if CONTROL else 500)]
+    while len(tips) > 1:
+        tips = [other.message(room.id, map(event_id, tips[start:start + 20]), auth) for start in range(0, len(tips), 20)]
+        events = events + tips
+    with set_up():
+        require(other.push(room.admin, events, 20), "the messages are not taken")
+        require_alike(room.residents, room.id, event_id(events[-1]))
+        room.settle()
+    member, paths = room.let_in(), [in_room(room.id, "messages?limit=20")]
+    with set_up():
+        for _ in range(12 - 9 * CONTROL):
+            paths.append(f"{paths[0]}&from={escape(member.ok('a page', paths[-1]).json['next'])}")
+        restart_all([member])
+        room.await_calm(member)
+    for path in reversed(paths):  # an earlier page would teach it the next token
+        member.ok("the next page", path)
+
+
+def put_back_the_machine(server, meanwhile):
+    """Stops a server, and gives it the folder and the notes of its age that it had before `meanwhile`. A control keeps its own."""
+    stop(server)
+    (notes := FOLDER / "notes").mkdir()
+    server.flags.append(f"--set=age_notes={notes}")
+    stop(server.start())
+    copies = {it: shutil.copytree(it, f"{it}.copy") for it in (server.data, notes)}
+    with set_up():
+        server.start()
+        meanwhile()
+    stop(server)
+    for folder, copy in () if CONTROL else copies.items():
+        shutil.rmtree(folder)
+        shutil.copytree(copy, folder)
+
+
+def machine_that_is_put_back_keeps_a_ban():
+    """The whole machine of a server without replicas is put back to before a ban, while the only other resident is paused.
+    The server must not show the user as joined. In the control nothing is put back."""
+    first, second, banned = Server("A"), Server("B"), Hostile()
+    start_all([first, second])
+    require_pair(first, second, room := first.create())
+    banned.become_member(first, room)
+    put_back_the_machine(first, lambda: require_alike([first, second], room, first.set_membership(room, banned.user, "ban")))
+    second.process.send_signal(signal.SIGSTOP)
+    first.launch()
+
+    def check():
+        if (reply := first.state(room)).status == 200:
+            require(first.membership(room, banned.user) == "ban", f"A has the banned user as joined, with caught_up: {reply.json['caught_up']}")
+    throughout(25, check)
+
+
+def own_events_that_come_back_name_a_loss():
+    """The whole machine of a server is put back to before its own message, which it then pulls from another resident. It
+    must name the loss, since what nobody else had is gone. In the control it keeps its folder, and must name none."""
+    first, second, said = Server("A"), Server("B"), []
+    start_all([first, second])
+    require_pair(first, second, room := first.create())
+    put_back_the_machine(first, lambda: (said.append(first.say(room)), require_alike([first, second], room, said[0])))
+    with set_up():
+        first.start()
+        require_alike([first, second], room, said[0])
+
+    def check():
+        losses = first.ok("the status", f"{API}/status").json["losses"]
+        require(bool(losses) != CONTROL, f"A has its message, and its losses are {losses}")
+    eventually(10, check)
+
+
+def one_refusal_does_not_put_a_mirror_in_doubt():
+    """A server that has only joined refuses the room's mirror everything. The mirror has every event, and must go on saying
+    that it has caught up. In the control nothing is refused."""
+    files, links = HandMade().write(), Links()
+    mirror, other = Server("M", data=files.imported), Server("R", keys=files.keys)
+    links.attach(mirror, other)
+    front = Front(links, mirror, other)
+    with set_up():
+        start_all([mirror, other])
+        other.settle_in(files.id, [mirror])
+    if not CONTROL:
+        front.meddle = lambda *_: (403, b'{"errcode":"M_FORBIDDEN","error":"no"}')
+    throughout(45, lambda: require(mirror.ok("the state", in_room(files.id, "state?inline=false")).json["caught_up"], "it says caught_up: false"))
+
+
+run([lost_page_costs_only_its_own_events, member_keeps_a_ban_over_its_restart, servers_that_take_each_other_for_removed_find_out,
+     removal_that_the_servers_own_events_undo_is_lifted, member_catches_up_where_no_resident_may_send,
+     join_is_not_verified_after_a_ban_during_the_fetch, graph_does_not_deny_a_parked_event, banned_server_cannot_end_a_long_wait,
+     trickling_contact_costs_a_retry, token_in_a_wide_fork_outlasts_a_restart, machine_that_is_put_back_keeps_a_ban,
+     own_events_that_come_back_name_a_loss, one_refusal_does_not_put_a_mirror_in_doubt], seconds=120)
