@@ -57,6 +57,7 @@ impl Driver {
         loop {
             let standing = summary.borrow_and_update().standing;
             self.follow_standing(standing).await;
+            sync.has_begun.store(true, Ordering::Release);
             self.follow_runs();
             self.follow_wholeness().await;
             let (is_in_background, rooms_held) =

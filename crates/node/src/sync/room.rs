@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 use rand::SeedableRng;
@@ -20,6 +20,7 @@ use crate::{JobError, LiveRoom, Priority, Records, RoomHandle};
 pub struct RoomSync {
     pub(super) room: RoomHandle,
     records: Records,
+    replicas: Vec<ServerName>,
     pub(super) machine: Mutex<protocol::RoomSync>,
     /// Only the busiest rooms have a mesh. The others rely on comparing.
     pub(super) gossip: Mutex<Option<Gossip>>,
@@ -27,6 +28,8 @@ pub struct RoomSync {
     pub(super) wake: Notify,
     /// The serial number of the newest known loss that the room has caught up after.
     pub(super) recovered: AtomicU64,
+    /// Whether the machine has been told what the room waits for. That follows the room's loading.
+    pub(super) has_begun: AtomicBool,
 }
 
 /// The servers that speak only Matrix and are likely to have what a room's events wait for.
@@ -50,11 +53,13 @@ impl RoomSync {
         Self {
             room: room.clone(),
             records: context.records.clone(),
+            replicas,
             machine: Mutex::new(machine),
             gossip: Mutex::default(),
             matrix_holders: MatrixHolders::default(),
             wake: Notify::new(),
             recovered: AtomicU64::new(recovered),
+            has_begun: AtomicBool::new(false),
         }
     }
 
@@ -137,7 +142,10 @@ impl RoomSync {
 
     /// The replicas that have yet to hand over this room.
     pub(crate) fn awaited(&self) -> Vec<ServerName> {
-        self.machine.lock().awaited().collect()
+        match self.has_begun.load(Ordering::Acquire) || self.room.is_closed() {
+            true => self.machine.lock().awaited().collect(),
+            false => self.replicas.clone(),
+        }
     }
 
     /// Whether the room has got back what a known loss may have cost it.
