@@ -183,6 +183,7 @@ the README's [known issues](../README.md#known-issues).
 - [After creating a room with a very large create event, the server never started again](bugs/a-large-create-event-stopped-a-server.md).
 - [A leave that another server had spoilt was acknowledged, and never counted](bugs/a-leave-of-another-version-was-acknowledged.md).
 - [A server that had left a room called its old state complete](bugs/a-left-room-was-called-current.md).
+- [While a room was loading, the server named too few of the replicas that it was waiting for](bugs/a-loading-room-awaited-no-replica.md).
 - [A far side that took over ten minutes to fetch never got back in](bugs/a-long-far-side-never-got-back-in.md).
 - [A newcomer never got in if its contact was lost after the join, or had built on a bad signature](bugs/a-lost-contact-kept-a-newcomer-out.md).
 - [A server took its lost key back from a replica although `borrow_keys` was off](bugs/a-lost-key-was-borrowed-against-the-settings.md).
