@@ -155,6 +155,7 @@ the README's [known issues](../README.md#known-issues).
 - [A contact chose the room version, and the newcomer called a false state recomputed](bugs/a-contact-chose-the-room-version.md).
 - [A contact that was in no room took gigabytes of a joining server's memory](bugs/a-contact-filled-a-joining-server-s-memory.md).
 - [A contact could leave a bad signature on a newcomer's create event](bugs/a-contact-left-a-bad-signature-on-a-create-event.md).
+- [A contact smuggled a redaction into a join that the module called verified](bugs/a-contact-smuggled-a-redaction-into-a-verified-join.md).
 - [An export that was continued after a lost disk silently lacked events](bugs/a-continued-export-lacked-events.md).
 - [A creator who had left a private room could read it whenever it liked](bugs/a-creator-who-had-left-read-the-room.md).
 - [A file that was cut inside a large row kept the server from ever starting](bugs/a-cut-file-stopped-a-server.md).

@@ -11,3 +11,5 @@ have the only copy of an event. A member removes a damaged `server.db` in the sa
 **Test.** `redacting::a_damaged_file_goes_once_its_loss_is_accepted_and_a_redaction_is_obeyed`.
 
 **Cost.** An operator who wants such a file must copy it before accepting the loss.
+
+**What is left.** On a member that does not work yet. Its timeline is emptied after damage, so a later redaction finds no target and erases nothing.

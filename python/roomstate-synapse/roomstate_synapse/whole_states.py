@@ -183,12 +183,16 @@ class WholeStates:
         """Keeps blank state events out of the database, where they could get others rejected."""
         receiving, blank = self._receiving, set()
 
+        def is_wanted(event) -> bool:
+            # A redaction that the server names among the auth events would blank an entry.
+            return event.type != "m.room.redaction" or event.event_id in join.prev_event_ids()
+
         async def store_unless_blank(room_id: str, events):
             events = list(events)
             found = (it for it in events if it.is_state() and not check_event_content_hash(it))
             blank.update(await self._in_thread(set, (it.event_id for it in found)))
             if self._config.is_on:
-                events = [event for event in events if event.event_id not in blank]
+                events = [it for it in events if it.event_id not in blank and is_wanted(it)]
             return await receiving._auth_and_persist_outliers(room_id, events)
 
         overlay = Overlay(receiving, _auth_and_persist_outliers=store_unless_blank)

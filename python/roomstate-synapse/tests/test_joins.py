@@ -258,6 +258,21 @@ class SendJoin(JoinTest):
 
 
 class Members(JoinTest):
+    @in_reactor
+    async def test_a_redaction_among_the_auth_events_of_a_state_is_not_stored(self):
+        await self.start()
+        target = self.room.ids["encryption"]
+        self.room.add("redaction", {"type": "m.room.redaction", "redacts": target})
+        self.contact.copies["redaction"] = self.room.events["redaction"]
+        honest = self.contact.chain
+
+        async def begin_to_lie():
+            self.contact.chain = lambda: honest() + self.contact.read(["redaction"])
+
+        self.contact.before["state_ids"] = begin_to_lie
+        await self.join()
+        await self.assert_has_state()
+
     def add_member_with_lost_key(self):
         self.room.member("lost", "@eve:gone.test", "@eve:gone.test", "join", "create levels rules")
 
