@@ -4,7 +4,7 @@
 
 **Cause.** A waiting event hangs on one ancestor at a time, and only that one counted as cited.
 
-**Fix.** The room counts the citations of every unresolved ancestor of every waiting event. The door, expiry and the list of missing events all go by that count. A rejected parked event also stays parked while another parked one cites it. A rejected event that has entered the room and is cited only by a parked one is still dropped, and is fetched again when that child enters.
+**Fix.** The room counts the citations of every unresolved ancestor of every waiting event. The door, expiry and the list of missing events all go by that count. A rejected parked event also stays parked while another parked one cites it.
 
 **Test.** `keeping::a_rejected_event_is_kept_while_a_waiting_one_cites_it`, `keeping::a_rejected_event_stays_parked_while_a_parked_one_cites_it`.
 

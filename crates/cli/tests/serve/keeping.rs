@@ -162,6 +162,25 @@ fn a_rejected_event_stays_parked_while_a_parked_one_cites_it() {
 }
 
 #[test]
+fn a_rejected_event_is_kept_while_a_parked_one_cites_it() {
+    let mut node = Node::new().started();
+    let room_id = without_notaries(&node);
+    let eve = Attacker::new(&room_id);
+    let (join, key) = (eve.join(&node), secret_key(&eve, "b"));
+    let first = eve.message(&[join.id()], &join, 0);
+    let rejected = eve.sign(eve.draft(&[first.id()], &[first.id()], 0));
+    let child = signed_with(&key, eve.draft(&[rejected.id()], &[join.id()], 0));
+    [&rejected, &child].into_iter().for_each(|event| push(&eve, &node, event));
+    node.kill();
+    node.start();
+    node.wait_until_ready();
+    push(&eve, &node, &first);
+    eventually(|| node.state_at(&rejected).status != 409);
+    approve(&node, &key);
+    eventually(|| holds(&node, &child));
+}
+
+#[test]
 fn the_key_of_an_acknowledged_join_outlasts_a_kill() {
     for _ in 0..8 {
         let mut node = Node::new().started();

@@ -30,7 +30,7 @@ pub use self::parked::ParkedOverview;
 pub use self::redacted::Redacted;
 use self::screen::Screened;
 use crate::keys::Verified;
-use crate::rooms::{Entitlement, Rooms};
+use crate::rooms::{Entitlement, ParkedEvents, Rooms};
 use crate::{Delivery, JobError, LiveRoom, Priority, RoomHandle, Settings, Source, errors};
 
 /// About what it takes to parse a small event and check its signature, good or bad.
@@ -128,12 +128,7 @@ impl Intake {
             has_room_list: Box::new(has_room_list),
             rooms,
         });
-        let weak = Arc::downgrade(&intake);
-        context.parked.get_or_init(|| {
-            Box::new(move |room_id, id| {
-                weak.upgrade().is_some_and(|it| it.parked.holds(room_id, id))
-            })
-        });
+        context.parked.get_or_init(|| Arc::<Self>::downgrade(&intake));
         Ok(intake)
     }
 
@@ -318,6 +313,16 @@ impl Intake {
             Err(_) => "refused",
         };
         self.rooms.context().metrics.events.get_or_create(&[("outcome", outcome)]).inc();
+    }
+}
+
+impl ParkedEvents for Intake {
+    fn holds(&self, room_id: &RoomId, id: &EventId) -> bool {
+        self.parked.holds(room_id, id)
+    }
+
+    fn cites(&self, id: &EventId) -> bool {
+        self.parked.cites(id)
     }
 }
 

@@ -66,6 +66,8 @@ pub struct Parked {
 struct Index {
     entries: BTreeMap<Name, Entry>,
     by_id: HashMap<EventId, Vec<Name>>,
+    /// How often the entries cite each event.
+    citations: HashMap<EventId, usize>,
     by_awaits: BTreeMap<(RoomId, Awaits), BTreeSet<Name>>,
     trusted_bytes: usize,
 }
@@ -240,11 +242,15 @@ impl Parked {
         index.entries.values().filter_map(Entry::retry_at).filter(|at| *at > after).min()
     }
 
-    /// The parked events that another parked event cites.
-    pub(super) fn cited(&self) -> HashSet<Name> {
+    /// Whether a parked event cites this one.
+    pub(super) fn cites(&self, id: &EventId) -> bool {
+        self.index.lock().citations.contains_key(id)
+    }
+
+    /// The same for an event that is parked itself.
+    pub(super) fn is_cited(&self, name: &Name) -> bool {
         let index = self.index.lock();
-        let ids = index.entries.values().flat_map(|entry| &entry.cited);
-        ids.filter_map(|id| index.by_id.get(id)).flatten().copied().collect()
+        index.entries.get(name).is_some_and(|entry| index.citations.contains_key(&entry.id))
     }
 
     /// Seeks the keys that parked events await, for as long as it is polled.
@@ -415,6 +421,7 @@ impl Index {
 
     fn insert(&mut self, name: Name, entry: Entry) {
         self.by_id.entry(entry.id).or_default().push(name);
+        entry.cited.iter().for_each(|id| *self.citations.entry(*id).or_default() += 1);
         self.by_awaits
             .entry((entry.room_id.clone(), entry.awaits.clone()))
             .or_default()
@@ -426,6 +433,10 @@ impl Index {
     fn remove(&mut self, name: &Name) -> Option<Entry> {
         let entry = self.entries.remove(name)?;
         self.trusted_bytes -= if entry.stranger.is_none() { entry.bytes } else { 0 };
+        for id in &entry.cited {
+            let others = self.citations.remove(id).and_then(|count| count.checked_sub(1));
+            self.citations.extend(others.filter(|count| *count > 0).map(|count| (*id, count)));
+        }
         let copies = self.by_id.get_mut(&entry.id)?;
         copies.retain(|copy| copy != name);
         if copies.is_empty() {

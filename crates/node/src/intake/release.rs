@@ -1,6 +1,5 @@
 //! Moving parked events into their rooms, once what they await has come.
 
-use std::cell::LazyCell;
 use std::sync::Arc;
 
 use roomstate_federation::{now, sleep_until};
@@ -40,11 +39,10 @@ impl Intake {
 
     /// Takes the events out of `done` whose refusal is not final, and leaves them for later.
     fn put_off_refused(&self, done: &mut [Option<Name>], outcomes: &Outcomes) {
-        let cited = LazyCell::new(|| self.parked.cited());
         for (name, outcome) in done.iter_mut().zip(outcomes) {
             let stays = |name: &mut Name| match outcome {
                 // The room will want even a rejected event, once the one that cites it is there.
-                Err(JobError::Refused(Refusal::FailsAuthEvents)) => cited.contains(name),
+                Err(JobError::Refused(Refusal::FailsAuthEvents)) => self.parked.is_cited(name),
                 Err(error) => error.retry_after().is_some(),
                 Ok(_) => false,
             };

@@ -1,6 +1,6 @@
 //! What all of a server's rooms and parts share: its settings, its data folder and its budgets.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 
 use parking_lot::Mutex;
 use roomstate_event::{EventId, RoomId, ServerName};
@@ -16,7 +16,11 @@ use crate::keys::KeyStore;
 use crate::metrics::Metrics;
 use crate::{JobError, Records, Settings, Stop, identity};
 
-type IsParked = Box<dyn Fn(&RoomId, &EventId) -> bool + Send + Sync>;
+/// What rooms need to know of the events that are saved outside them.
+pub(crate) trait ParkedEvents: Send + Sync {
+    fn holds(&self, room_id: &RoomId, id: &EventId) -> bool;
+    fn cites(&self, id: &EventId) -> bool;
+}
 
 /// What every room needs from the server.
 pub struct Context {
@@ -34,8 +38,8 @@ pub struct Context {
     pub room_files: RoomFiles,
     /// The rooms that have never been whole here.
     pub partial_rooms: PartialRooms,
-    /// Tells whether an event is saved outside its room. The intake fills it in.
-    pub(crate) parked: OnceLock<IsParked>,
+    /// The intake fills this in.
+    pub(crate) parked: OnceLock<Weak<dyn ParkedEvents>>,
     pub(crate) allowance: Mutex<Allowance>,
     pub(crate) budget: Mutex<Budget>,
     /// For transfers of whole states and histories, which must not use up a sender's other budget.
@@ -122,6 +126,11 @@ impl Context {
         if !self.is_replica(&sender.name) {
             self.budget.lock().charge(now().time, sender, cost);
         }
+    }
+
+    /// The parked events, once they have been read.
+    pub(crate) fn parked(&self) -> Option<Arc<dyn ParkedEvents>> {
+        self.parked.get()?.upgrade()
     }
 
     /// Whether the operator has listed a server as a replica, which is trusted with everything.

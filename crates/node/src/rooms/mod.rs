@@ -37,6 +37,7 @@ pub use self::commits::{Commit, Commits};
 pub use self::completeness::Completeness;
 pub(crate) use self::completeness::{has_finding, has_lost_its_place, note_finding};
 pub use self::context::Context;
+pub(crate) use self::context::ParkedEvents;
 pub(crate) use self::freshness::freshness_of;
 pub use self::handle::RoomHandle;
 pub(crate) use self::known_residents::KnownResidents;

@@ -197,7 +197,7 @@ impl LiveRoom {
 
 /// Whether an event is saved and has not resolved, in the room or parked outside it.
 fn waits(room: &Room<Database>, context: &Context, id: &EventId) -> bool {
-    let is_parked = || context.parked.get().is_some_and(|holds| holds(room.room_id(), id));
+    let is_parked = || context.parked().is_some_and(|it| it.holds(room.room_id(), id));
     room.is_waiting(id) || room.position(id).is_none() && is_parked()
 }
 

@@ -159,7 +159,7 @@ fn judge(
 ) -> Result<Option<Turn>, JobError> {
     let id = &event.id();
     // What cites an outsider's event may be no better. If it is, the event is fetched again.
-    let is_cited = room.is_awaited(id) && !entry.must_be_accepted;
+    let is_cited = is_cited(room, id) && !entry.must_be_accepted;
     // The room took it while it could not tell who is in it, and its deliverer has turned out not to be.
     let is_from_stranger = entry.must_be_accepted
         && OwnMembership::of(event, &entry.sender.name).is_none()
@@ -188,6 +188,11 @@ fn judge(
     })?;
     room.door.ledger.remove(&mut room.room, id)?;
     Ok(None)
+}
+
+/// Whether a waiting or a parked event cites this one. Until the parked ones are read, one may.
+fn is_cited(room: &LiveRoom, id: &EventId) -> bool {
+    room.is_awaited(id) || room.context.parked().is_none_or(|parked| parked.cites(id))
 }
 
 fn ask_for_merge(
