@@ -22,12 +22,6 @@ def stop(server):
 
 
 @set_up()
-def start_and_accept_the_loss(server):
-    server.launch()
-    require(within(20, lambda: server.call("/health").status == 200), f"{server} does not start")
-    require(within(30, lambda: server.call(f"{API}/losses/accept", b"") and server.call("/ready").status == 200), f"{server} is not ready")
-
-
 def entry_of(server, room, user):
     return server.ok("an entry", in_room(room, f"entry?type=m.room.member&state_key={escape(user)}&inline=false")).json["entry"]
 
@@ -36,28 +30,6 @@ def require_known(server, room, events):
     """Each is resolved, or waits for an ancestor."""
     lost = [it for it in events if server.state(room, it).status not in (200, 409)]
     require(not lost, f"{len(lost)} of the {len(events)} acknowledged messages whose bytes are intact get {lost and server.state(room, lost[0])}")
-
-
-def lost_page_costs_only_its_own_events():
-    """One page of a room's file is zeroed, on a server without replicas. The events that were on it are posted again,
-    and then every message must resolve. In the control the page stays."""
-    server, size = Server("A").start(), 8192
-    with set_up():
-        room = server.create()
-        events = [server.say(room, f"<{number}>") for number in range(200)]
-        copies = [server.ok("an event", in_room(room, f"events/{escape(it)}")).body for it in events]
-    stop(server)
-    file = next(server.data.glob("rooms/*.db"))
-    data = bytearray(file.read_bytes())
-    start = data.index(b"<100>") // size * size
-    on_page = [copy for number, copy in enumerate(copies) if b"<%d>" % number in data[start:start + size]]
-    if not CONTROL:
-        data[start:start + size] = bytes(size)
-    file.write_bytes(data)
-    start_and_accept_the_loss(server)
-    with set_up():
-        require(len(server.post(on_page)) == len(on_page), "the page's events are not taken")
-    eventually(5, lambda: require_known(server, room, events))
 
 
 def member_keeps_a_ban_over_its_restart():
@@ -362,7 +334,7 @@ def one_refusal_does_not_put_a_mirror_in_doubt():
     throughout(45, lambda: require(mirror.ok("the state", in_room(files.id, "state?inline=false")).json["caught_up"], "it says caught_up: false"))
 
 
-run([lost_page_costs_only_its_own_events, member_keeps_a_ban_over_its_restart, servers_that_take_each_other_for_removed_find_out,
+run([member_keeps_a_ban_over_its_restart, servers_that_take_each_other_for_removed_find_out,
      removal_that_the_servers_own_events_undo_is_lifted, member_catches_up_where_no_resident_may_send,
      join_is_not_verified_after_a_ban_during_the_fetch, graph_does_not_deny_a_parked_event, banned_server_cannot_end_a_long_wait,
      trickling_contact_costs_a_retry, token_in_a_wide_fork_outlasts_a_restart, machine_that_is_put_back_keeps_a_ban,

@@ -187,13 +187,23 @@ pub fn read_judgement(record: &[u8], history: &History) -> Result<Judgement, Dec
     let mut input = open(record, JUDGEMENT)?;
     let redaction = read_event(&mut input, history)?;
     let target = EventId::from_bytes(input.array()?);
-    let reach = match input.byte()? {
-        0 => Reach::Nobody,
-        1 => Reach::OwnServer,
-        2 => Reach::Anybody,
-        _ => return Err(DecodeError("unknown reach")),
-    };
-    Ok(Judgement { redaction, target, reach })
+    Ok(Judgement { redaction, target, reach: reach_of(input.byte()?)? })
+}
+
+/// The position that a judgement's redaction had in its log, and its reach.
+pub fn read_reach(record: &[u8]) -> Result<(usize, Reach), DecodeError> {
+    let mut input = open(record, JUDGEMENT)?;
+    let (position, _target) = (input.varint()?, input.array::<32>()?);
+    Ok((position as usize, reach_of(input.byte()?)?))
+}
+
+fn reach_of(byte: u8) -> Result<Reach, DecodeError> {
+    match byte {
+        0 => Ok(Reach::Nobody),
+        1 => Ok(Reach::OwnServer),
+        2 => Ok(Reach::Anybody),
+        _ => Err(DecodeError("unknown reach")),
+    }
 }
 
 /// An event by its position.

@@ -1,10 +1,10 @@
 //! Getting the intact events out of a damaged log.
 //!
 //! A resolved record names its parents by position. So after a record that is lost, it is no longer
-//! certain which events the later ones name. But an event's ID is a hash over its parents' IDs, so
-//! a guess can be checked.
+//! certain which events the later ones name. The room's owner may have listed the IDs elsewhere.
+//! Failing that, an event's ID is a hash over its parents' IDs, so a guess can be checked.
 
-use hashbrown::HashSet;
+use hashbrown::{HashMap, HashSet};
 use roomstate_event::codec::Reader;
 use roomstate_event::{EventId, Pdu, RoomVersion};
 use roomstate_resolve::Event;
@@ -23,7 +23,10 @@ const ANY_POSITION: usize = u32::MAX as usize;
 pub struct Salvage {
     version: RoomVersion,
     room_id: String,
-    /// By position, as far as they are known.
+    /// The IDs that the room's owner has listed, by position, and the other way round.
+    listed: Vec<Option<EventId>>,
+    positions: HashMap<EventId, usize>,
+    /// Those of the records so far, by position, as far as they are known.
     ids: Vec<Option<EventId>>,
     /// A whole copy may follow a redacted one, and takes no position of its own.
     seen: HashSet<EventId>,
@@ -43,11 +46,14 @@ struct Hole {
 }
 
 impl Salvage {
-    /// For the log of the room that this event begins.
-    pub fn new(create: &Pdu) -> Self {
+    /// For the log of the room that this event begins, given what is left of a list of its IDs.
+    pub fn new(create: &Pdu, listed: Vec<Option<EventId>>) -> Self {
+        let positions = listed.iter().enumerate().filter_map(|(at, id)| Some(((*id)?, at)));
         Self {
             version: create.version(),
             room_id: create.room_id().into(),
+            positions: positions.collect(),
+            listed,
             ids: Vec::new(),
             seen: HashSet::new(),
             holes: Vec::new(),
@@ -59,6 +65,9 @@ impl Salvage {
 
     /// Takes note of the log's next record, which is intact.
     pub fn note(&mut self, place: u64, record: &[u8]) {
+        if self.next_place == 0 && record.first() != Some(&entry::HEADER) {
+            self.first_damaged = 0;
+        }
         if place > self.next_place {
             let (length, position) = (place - self.next_place, self.ids.len());
             self.holes.drain(..self.holes.len().saturating_sub(MOST_OPEN_HOLES - 1));
@@ -66,8 +75,11 @@ impl Salvage {
         }
         self.next_place = place + 1;
         let Ok((entry, body)) = entry::read_resolved_after(record, ANY_POSITION) else { return };
-        if !self.holes.is_empty() {
-            self.settle_holes(place, &entry, &body);
+        match self.positions.get(&entry.link.id) {
+            Some(_) if self.seen.contains(&entry.link.id) => {}
+            Some(&position) => self.move_to(position),
+            None if self.holes.is_empty() => {}
+            None => self.settle_holes(place, &entry, &body),
         }
         self.add(entry.link.id);
     }
@@ -88,7 +100,12 @@ impl Salvage {
 
     /// The records before this place are all there, and give a room as they are.
     pub fn first_damaged(&self) -> u64 {
-        self.first_damaged
+        self.holes.first().map_or(u64::MAX, |hole| hole.place).min(self.first_damaged)
+    }
+
+    /// Whether a record is from an older version of its page, and has an event wait that has resolved.
+    pub fn is_outdated(&self, record: &[u8]) -> bool {
+        self.waiting_in(record).is_some_and(|event| self.seen.contains(&event.id()))
     }
 
     /// Gives the event of a later record to the room that those before the damage have made. It
@@ -96,15 +113,17 @@ impl Salvage {
     pub fn rescue<L: Log>(&self, room: &mut Room<L>, record: &[u8]) -> Result<(), RoomError> {
         // The room's owner decides when it is the turn of an event that was waiting.
         room.postpone_woken(true);
+        if let Ok((position, reach)) = entry::read_reach(record) {
+            // A redaction that has to wait is judged anew.
+            let redaction = self.id_at(position).and_then(|id| room.position(&id));
+            return redaction.map_or(Ok(()), |redaction| room.judge(redaction, reach));
+        }
         let inserted = match entry::read_resolved_after(record, ANY_POSITION) {
             Ok((entry, body)) => {
                 let event = self.unpack(&entry, body, |at| self.id_at(at));
                 event.filter(|it| it.id() == entry.link.id).map(|event| room.insert(&event))
             }
-            Err(_) => {
-                let event = entry::read_waiting(record, room.history()).ok();
-                event.map(|event| room.insert_postponed(&event))
-            }
+            Err(_) => self.waiting_in(record).map(|event| room.insert_postponed(&event)),
         };
         match inserted {
             Some(Err(error @ RoomError::Log(_))) => Err(error),
@@ -119,7 +138,22 @@ impl Salvage {
     }
 
     fn id_at(&self, position: usize) -> Option<EventId> {
-        *self.ids.get(position)?
+        [&self.listed, &self.ids].into_iter().find_map(|ids| *ids.get(position)?)
+    }
+
+    fn waiting_in(&self, record: &[u8]) -> Option<Pdu> {
+        let mut packed = entry::open(record, entry::WAITING).ok()?;
+        Pdu::unpack_own(&mut packed, self.version, &self.room_id).ok()
+    }
+
+    /// Takes note that the next event is listed at this position, which settles all holes.
+    fn move_to(&mut self, position: usize) {
+        if position != self.ids.len() {
+            self.first_damaged = self.first_damaged();
+        }
+        self.ids.truncate(position);
+        self.ids.extend(&self.listed[self.ids.len()..position]);
+        self.holes.clear();
     }
 
     /// Finds out from an event what the holes before it have swallowed, as far as it can tell.
@@ -137,7 +171,8 @@ impl Salvage {
                 return;
             };
             self.first_damaged = self.first_damaged.min(hole.place);
-            self.ids.splice(hole.position..hole.position, vec![None; lost]);
+            let listed = (hole.position..).take(lost).map(|at| *self.listed.get(at)?);
+            self.ids.splice(hole.position..hole.position, listed);
             self.holes
                 .iter_mut()
                 .filter(|it| it.place > hole.place)
@@ -151,9 +186,9 @@ impl Salvage {
     /// Whether an event gets its own ID if so many events were lost at a position.
     fn is_right_if(&self, entry: &Entry, body: &Reader, position: usize, lost: usize) -> bool {
         let id_at = |at: usize| match at {
-            _ if at < position => self.id_at(at),
-            _ if at < position + lost => None,
-            _ => self.id_at(at - lost),
+            _ if at < position => *self.ids.get(at)?,
+            _ if at < position + lost => *self.listed.get(at)?,
+            _ => *self.ids.get(at - lost)?,
         };
         self.unpack(entry, body.clone(), id_at).is_some_and(|event| event.id() == entry.link.id)
     }

@@ -73,6 +73,11 @@ impl CommitCount {
         if count.recorded.is_none() { count.write(0) } else { Ok(()) }
     }
 
+    /// Whether the file was there, with an intact copy.
+    pub fn is_readable(&self) -> bool {
+        self.recorded.is_some()
+    }
+
     /// What is wrong, if a database with this many commits may have lost some.
     pub fn shortfall(&self, commits: u64) -> Option<String> {
         match self.recorded {

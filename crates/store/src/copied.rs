@@ -141,8 +141,15 @@ pub fn list(
 /// taken loses its version, so that a replica's copy is taken again.
 pub(crate) fn reconcile(records: &mut Database) -> io::Result<()> {
     for row in stamped_rows(records, VERSIONS_TABLE)? {
-        if row.is_deleted == records.get(&row.table, &row.key)?.is_some() {
-            records.delete(VERSIONS_TABLE, &row.name())?;
+        match records.get(&row.table, &row.key)?.is_some() {
+            // A repair has brought back a deletion that was undone, and it must not be carried out.
+            true if row.is_deleted && row.table == DELETED_ROOMS => {
+                records.delete(&row.table, &row.key)?
+            }
+            is_there if is_there == row.is_deleted => {
+                records.delete(VERSIONS_TABLE, &row.name())?
+            }
+            _ => {}
         }
     }
     for table in TABLES {

@@ -6,6 +6,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use roomstate_room::{Log, Visit};
+use rusqlite::config::DbConfig;
 use rusqlite::{Connection, ErrorCode, OpenFlags, Params, Row};
 
 use crate::checksum::{self, damage, place_of_record, place_of_row};
@@ -45,16 +46,13 @@ const CHECKPOINT: &str = "PRAGMA wal_checkpoint(TRUNCATE)";
 /// room keeps its log short. A large room takes in backlogs, which would fill a short one at once.
 const JOURNAL_PAGES: RangeInclusive<u64> = 64..=1024;
 
-const COUNTS_TABLE: &str = "tally";
+pub(crate) const COUNTS_TABLE: &str = "tally";
 /// Checking a larger file's B-trees would delay the start. There, a wrong inner node comes to light
 /// when a look-up goes through it, or else when the log is checked in the background.
 const MAX_STRUCTURE_CHECK_BYTES: u64 = 64 << 20;
 
 /// How many records one slice of the log's check reads, in about a millisecond.
 const RECORDS_CHECKED_AT_ONCE: u64 = 2048;
-
-/// A salvage gives up after so many places at which no record can be read.
-const MOST_UNREADABLE_IN_A_ROW: u64 = 1 << 16;
 
 /// A durable [`Log`], with tables of keys and values beside it.
 ///
@@ -90,45 +88,58 @@ struct Unchecked {
 impl Database {
     /// Opens the file, or makes it. Fails while another `Database` has it open.
     pub fn open(path: &Path) -> io::Result<Self> {
-        let mut database = Self::connect(path, "")?;
+        let mut database = Self::connect(path)?;
         database.read_counts()?;
         Ok(database)
     }
 
-    /// Opens a file only to salvage it. It may have been cut short, and its counts may be damaged.
-    pub fn open_damaged(path: &Path) -> io::Result<Self> {
-        Self::connect(path, "PRAGMA writable_schema = ON;")
+    /// How many commits SQLite finds. Unlike opening, this leaves the write-ahead log as it is.
+    pub(crate) fn peek_commits(path: &Path) -> io::Result<u64> {
+        // SQLite would delete the log of an empty file.
+        if !std::fs::metadata(path).is_ok_and(|it| it.len() > 1) {
+            return Ok(0);
+        }
+        let connection = connection_to(path)?;
+        connection
+            .set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)
+            .map_err(to_io)?;
+        connection.execute_batch("PRAGMA locking_mode = EXCLUSIVE").map_err(to_io)?;
+        if version_of(&connection)? == 0 {
+            return Ok(0);
+        }
+        Ok(Self::over(connection, path).stored_counts()?.commits)
     }
 
-    fn connect(path: &Path, first_pragmas: &str) -> io::Result<Self> {
+    fn connect(path: &Path) -> io::Result<Self> {
         // SQLite would make a file that everybody can read. Its log gets the file's rights.
         match private_file().write(true).create_new(true).open(path) {
             Err(error) if error.kind() == io::ErrorKind::AlreadyExists => close_to_others(path),
             other => drop(other?),
         }
-        let flags = OpenFlags::SQLITE_OPEN_READ_WRITE | OpenFlags::SQLITE_OPEN_NO_MUTEX;
-        let connection = Connection::open_with_flags(path, flags).map_err(to_io)?;
-        connection.busy_timeout(std::time::Duration::ZERO).map_err(to_io)?;
+        let connection = connection_to(path)?;
         let is_read_only = || connection.is_readonly(rusqlite::MAIN_DB).map_err(to_io);
         let is_writable_file = !is_read_only()?;
-        let setup = connection.execute_batch(&[first_pragmas, SETUP].concat()).map_err(to_io);
+        let setup = connection.execute_batch(SETUP).map_err(to_io);
         if is_writable_file && is_read_only()? {
             return Err(damage("the file's header forbids writing"));
         }
         setup?;
-        let version = connection.pragma_query_value(None, "user_version", |row| row.get(0));
-        match version.map_err(to_io)? {
+        match version_of(&connection)? {
             0 => {
                 connection.execute_batch(SCHEMA).map_err(to_io)?;
                 sync_folder_of(path)?;
             }
             1 => {}
-            other @ i64::MIN.. => return Err(damage(format!("unknown format {other}"))),
+            other => return Err(damage(format!("unknown format {other}"))),
         }
         // A killed process can leave a commit written but never synced. It is about to be served.
         connection.execute_batch(CHECKPOINT).map_err(to_io)?;
+        Ok(Self::over(connection, path))
+    }
+
+    fn over(connection: Connection, path: &Path) -> Self {
         let (freezer, counts) = (Freezer::new(path), RecordCounts::default());
-        Ok(Self {
+        Self {
             connection,
             freezer,
             counts,
@@ -139,16 +150,22 @@ impl Database {
             has_rows_to_copy: false,
             dirty: false,
             failure: None,
-        })
+        }
     }
 
-    fn read_counts(&mut self) -> io::Result<()> {
+    fn stored_counts(&mut self) -> io::Result<RecordCounts> {
         let rows =
             record_counts::ROWS.iter().filter_map(|key| self.get(COUNTS_TABLE, key).transpose());
         let bytes = rows.collect::<io::Result<Vec<_>>>()?.concat();
-        if !bytes.is_empty() {
-            self.counts = RecordCounts::from_bytes(&bytes)?;
+        if bytes.is_empty() {
+            Ok(RecordCounts::default())
+        } else {
+            RecordCounts::from_bytes(&bytes)
         }
+    }
+
+    fn read_counts(&mut self) -> io::Result<()> {
+        self.counts = self.stored_counts()?;
         // Store format 1 kept no sum.
         if self.counts.commits == 0 {
             self.counts.row_sum = self.sum_rows().unwrap_or_default();
@@ -374,57 +391,6 @@ impl Database {
         })
     }
 
-    /// The place that the log's next record gets.
-    pub(crate) fn next_place(&self) -> u64 {
-        self.counts.appended
-    }
-
-    /// Copies the intact rows into another database, and commits that.
-    pub fn salvage_rows(&mut self, into: &mut Database) -> io::Result<()> {
-        // The scan may end in damage. A failure to write surfaces in the commit.
-        let _ = self.query("SELECT shelf, name, value FROM blobs", [], |row| {
-            let intact = || {
-                let (table, key) = (row.get_ref(0).ok()?.as_str().ok()?, blob(row, 1).ok()?);
-                let value = checksum::unwrap(place_of_row(table, key), blob(row, 2).ok()?).ok()?;
-                (table != COUNTS_TABLE).then_some((table, key, value))
-            };
-            intact().map_or(Ok(()), |(table, key, value)| into.put(table, key, value))
-        });
-        into.commit()
-    }
-
-    /// Visits all that can be read of a damaged log, in order. A record that is damaged, or that
-    /// cannot be read at all, has no place.
-    pub fn salvage_records(&mut self, mut visit: impl FnMut(Option<u64>, &[u8])) {
-        let (mut next, mut failures) = (0, 0);
-        while failures < MOST_UNREADABLE_IN_A_ROW {
-            let start = next;
-            let sql = "SELECT at, record FROM log WHERE at >= ? ORDER BY at";
-            let scanned = self.query(sql, [start as i64], |row| {
-                let (at, stored) =
-                    (row.get(0).unwrap_or(0_i64) as u64, blob(row, 1).unwrap_or_default());
-                match checksum::unwrap(place_of_record(at), stored) {
-                    Ok(_) if at < next => {}
-                    Ok(record) => {
-                        next = at + 1;
-                        visit(Some(at), record);
-                    }
-                    Err(_) => {
-                        visit(None, stored.split_last_chunk::<4>().unzip().0.unwrap_or_default())
-                    }
-                }
-                Ok(())
-            });
-            if scanned.is_ok() {
-                return;
-            }
-            // A search for a later place goes around the page that cannot be read.
-            visit(None, &[]);
-            failures = if next > start { 0 } else { failures + 1 };
-            next += 1;
-        }
-    }
-
     /// A row's value with its checksum, unchecked.
     fn stored(&mut self, table: &str, key: &[u8]) -> io::Result<Option<Vec<u8>>> {
         let mut found = None;
@@ -614,6 +580,18 @@ impl Log for Database {
         })?;
         Ok(found)
     }
+}
+
+fn connection_to(path: &Path) -> io::Result<Connection> {
+    let flags = OpenFlags::SQLITE_OPEN_READ_WRITE | OpenFlags::SQLITE_OPEN_NO_MUTEX;
+    let connection = Connection::open_with_flags(path, flags).map_err(to_io)?;
+    connection.busy_timeout(std::time::Duration::ZERO).map_err(to_io)?;
+    Ok(connection)
+}
+
+/// It is 0 until the file has its schema.
+fn version_of(connection: &Connection) -> io::Result<i64> {
+    connection.pragma_query_value(None, "user_version", |row| row.get(0)).map_err(to_io)
 }
 
 fn blob<'row>(row: &'row Row, column: usize) -> io::Result<&'row [u8]> {

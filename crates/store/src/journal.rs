@@ -1,85 +1,135 @@
-//! What SQLite drops of a damaged write-ahead log, which is all that follows the damage.
+//! A write-ahead log, read without SQLite, which drops all that follows any damage.
 //!
 //! ```text
 //! log    = header[16] salt[8] checksum[8] frame*
 //! frame  = page_number[4] commit[4] salt[8] checksum[8] page[8192]      big-endian
 //! ```
 //!
-//! A log is written over from its start, each time with a new salt.
+//! A log is written over from its start, each time with a new salt. Each checksum goes on from the
+//! one before it, so a frame can be checked although an earlier one is damaged.
 
-use std::fs::{self, File};
-use std::io::{self, Seek, SeekFrom, Write};
+use std::collections::{BTreeSet, HashMap};
 use std::path::Path;
+use std::{fs, io};
 
-use roomstate_event::Pdu;
-use roomstate_room::Room;
-
-use crate::files::{journal_of, remove_database};
-use crate::repair::{rescue_from, survey};
-use crate::{Database, Folder};
+use crate::Folder;
+use crate::files::journal_of;
+use crate::pages::{PAGE_BYTES, number_at};
 
 const HEADER_BYTES: usize = 32;
 const FRAME_HEADER_BYTES: usize = 24;
-const PAGE_BYTES: usize = 8192;
 
-/// A database's write-ahead log as it was before the database was opened.
-pub(crate) struct Journal<'a> {
-    folder: &'a Folder,
-    database: &'a Path,
+/// A database's write-ahead log, which SQLite has not touched yet.
+pub(crate) struct Journal {
     bytes: Vec<u8>,
+    /// Those since the log last started over.
+    frames: Vec<Frame>,
+    /// The newest frame of each page.
+    newest: HashMap<u32, usize>,
 }
 
-impl<'a> Journal<'a> {
-    pub fn read(folder: &'a Folder, database: &'a Path) -> Self {
-        Self { folder, database, bytes: fs::read(journal_of(database)).unwrap_or_default() }
+/// One version of a page.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Version {
+    /// The page of this number in the database's file.
+    File(u32),
+    /// The page in this frame of the log.
+    Frame(usize),
+}
+
+struct Frame {
+    offset: usize,
+    page: u32,
+    ends_commit: bool,
+    is_sound: bool,
+}
+
+impl Journal {
+    pub fn read(database: &Path) -> io::Result<Self> {
+        let bytes = match fs::read(journal_of(database)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
+            read => read?,
+        };
+        let frames = frames_in(&bytes);
+        let newest = frames.iter().enumerate().map(|(index, it)| (it.page, index)).collect();
+        Ok(Self { bytes, frames, newest })
     }
 
-    /// Keeps it for the operator, because commits are missing.
-    pub fn keep(&self) {
+    /// Keeps a copy for the operator.
+    pub fn keep(&self, folder: &Folder, database: &Path) {
         if !self.bytes.is_empty() {
-            self.folder.keep_damaged_bytes(&journal_of(self.database), &self.bytes);
+            folder.keep_damaged_bytes(&journal_of(database), &self.bytes);
         }
     }
 
-    /// Adds the intact events and rows of the missing commits to the room. They are read from a
-    /// copy of its file, since a damaged page must not replace a sound one.
-    pub fn rescue_into(&self, create: &Pdu, room: &mut Room<Database>) -> io::Result<()> {
-        if self.pages().next().is_none() {
-            return Ok(());
-        }
-        let copy = self.database.with_extension("rescued");
-        remove_database(&copy)?;
-        match self.apply_to_copy(&copy).and_then(|()| Database::open_damaged(&copy)) {
-            Ok(mut later) => {
-                let (first, salvage) = (room.log().next_place(), survey(create, &mut later));
-                rescue_from(first, &mut later, &salvage, room)?;
-                later.salvage_rows(room.log_mut())?;
+    /// The page that a frame holds.
+    pub fn page(&self, frame: usize) -> &[u8] {
+        &self.bytes[self.frames[frame].offset + FRAME_HEADER_BYTES..][..PAGE_BYTES]
+    }
+
+    /// The newest version of a page.
+    pub fn newest(&self, page: u32) -> Version {
+        self.newest.get(&page).map_or(Version::File(page), |frame| Version::Frame(*frame))
+    }
+
+    /// The versions of pages that are worth reading, the oldest first. Those are the newest, and also
+    /// what a damaged or unfinished commit has replaced, since that may have moved rows to a lost page.
+    pub fn versions(&self, file_pages: u32) -> BTreeSet<Version> {
+        let pages = (1..=file_pages).chain(self.newest.keys().copied());
+        let mut versions = BTreeSet::from_iter(pages.map(|page| self.newest(page)));
+        let sound = self.frames.iter().enumerate().filter(|(_, it)| it.is_sound);
+        let newest_sound: HashMap<_, _> = sound.map(|(index, it)| (it.page, index)).collect();
+        let (mut replaced, mut index) = (HashMap::new(), 0);
+        for commit in self.frames.split_inclusive(|it| it.ends_commit && it.is_sound) {
+            let end = index + commit.len();
+            let is_lost = |it: &Frame| !it.is_sound && newest_sound.get(&it.page) < Some(&end);
+            let is_whole = commit[commit.len() - 1].ends_commit && !commit.iter().any(is_lost);
+            for frame in commit {
+                let before = replaced.insert(frame.page, Version::Frame(index));
+                versions.extend((!is_whole).then(|| before.unwrap_or(Version::File(frame.page))));
+                versions.extend(is_lost(frame).then_some(Version::Frame(index)));
+                index += 1;
             }
-            Err(error) => tracing::warn!(%error, "cannot read the rest of a write-ahead log"),
         }
-        remove_database(&copy)
+        versions
     }
+}
 
-    fn apply_to_copy(&self, copy: &Path) -> io::Result<()> {
-        // The file cannot have grown by more than the log holds.
-        let most_bytes = fs::copy(self.database, copy)? + self.bytes.len() as u64;
-        let mut file = File::options().write(true).open(copy)?;
-        for (offset, page) in self.pages().filter(|(offset, _)| *offset < most_bytes) {
-            file.seek(SeekFrom::Start(offset))?;
-            file.write_all(page)?;
-        }
-        Ok(())
+fn frames_in(log: &[u8]) -> Vec<Frame> {
+    let Some((header, rest)) = log.split_at_checked(HEADER_BYTES) else { return Vec::new() };
+    let mut before = &header[24..];
+    let frames = rest.chunks_exact(FRAME_HEADER_BYTES + PAGE_BYTES).map(|frame| {
+        let covered = [&frame[..8], &frame[FRAME_HEADER_BYTES..]];
+        let sum = checksum(std::mem::replace(&mut before, &frame[16..24]), &covered);
+        (frame, sum == before && frame[..4] != [0; 4])
+    });
+    let frames = Vec::from_iter(frames);
+    let has_header = header[0] != 0 && checksum(&[0; 8], &[&header[..24]]) == header[24..];
+    let salt = match frames.iter().find(|(_, is_sound)| *is_sound) {
+        Some((frame, _)) if !has_header => &frame[8..16],
+        _ => &header[16..24],
+    };
+    // No checksum covers a salt, but a sound frame was written together with the one before it.
+    let (mut ours, mut follows_ours) = (Vec::new(), true);
+    for (index, &(frame, is_sound)) in frames.iter().enumerate() {
+        follows_ours = frame[8..16] == *salt || is_sound && follows_ours;
+        let offset = HEADER_BYTES + index * frame.len();
+        let (page, ends_commit) = (number_at(frame, 0).unwrap_or(0), frame[4..8] != [0; 4]);
+        let is_sound = is_sound && follows_ours;
+        ours.push((follows_ours, Frame { offset, page, ends_commit, is_sound }));
     }
+    ours.truncate(ours.iter().rposition(|(is_ours, _)| *is_ours).map_or(0, |last| last + 1));
+    // Where a frame's header is lost, so is the number of its page.
+    let unnumbered = |frame| Frame { page: 0, ends_commit: false, ..frame };
+    ours.into_iter().map(|(is_ours, it)| if is_ours { it } else { unnumbered(it) }).collect()
+}
 
-    /// The pages since the log last started over, each with its offset in the database.
-    fn pages(&self) -> impl Iterator<Item = (u64, &[u8])> {
-        let (header, frames) = self.bytes.split_at_checked(HEADER_BYTES).unwrap_or_default();
-        let frames = frames.chunks_exact(FRAME_HEADER_BYTES + PAGE_BYTES);
-        // Either of these may be what is damaged.
-        let salts = [header.get(16..24), frames.clone().next().map(|frame| &frame[8..16])];
-        frames.filter(move |frame| salts.contains(&Some(&frame[8..16]))).filter_map(|frame| {
-            let number = u32::from_be_bytes(*frame.first_chunk()?).checked_sub(1)?;
-            Some((u64::from(number) * PAGE_BYTES as u64, &frame[FRAME_HEADER_BYTES..]))
-        })
+/// SQLite's checksum of some bytes, going on from an earlier one.
+fn checksum(before: &[u8], parts: &[&[u8]]) -> Vec<u8> {
+    let [mut first, mut second] = [0, 4].map(|at| number_at(before, at).unwrap_or(0));
+    for [one, other] in parts.iter().flat_map(|part| part.as_chunks().0.as_chunks().0) {
+        first = first.wrapping_add(u32::from_ne_bytes(*one)).wrapping_add(second);
+        second = second.wrapping_add(u32::from_ne_bytes(*other)).wrapping_add(first);
     }
+    [first, second].map(u32::to_be_bytes).concat()
 }

@@ -4,87 +4,114 @@ use std::path::Path;
 use std::{fs, io};
 
 use roomstate_event::Pdu;
-use roomstate_room::{Log, Room, RoomError, Salvage};
+use roomstate_room::{Log, Room, RoomError, Salvage, is_derived};
 
 use crate::commit_count::CommitCount;
+use crate::database::COUNTS_TABLE;
 use crate::files::{journal_of, remove_database, remove_if_there, sync_folder_of};
-use crate::{Database, Folder, is_damage};
+use crate::{Cause, Database, Folder, Remains, event_ids};
+
+/// The extensions of a database's replacement while it is being written, and once it is complete.
+pub(crate) const REPLACEMENTS: [&str; 2] = ["rescued", "repaired"];
+
+#[derive(Debug, thiserror::Error)]
+#[error("it {0}")]
+struct CommitsMissing(String);
+
+/// Opens and checks a database of the data folder. It counts as damaged if SQLite would drop commits
+/// from its write-ahead log, which is then left as it is.
+pub(crate) fn open_undamaged(file: &Path) -> io::Result<Database> {
+    finish(file)?;
+    if fs::metadata(journal_of(file)).is_ok_and(|it| it.len() > 0) {
+        let (commits, count) = (Database::peek_commits(file)?, CommitCount::open(file)?);
+        if let Some(shortfall) = count.shortfall(commits).filter(|_| count.is_readable()) {
+            return Err(io::Error::new(io::ErrorKind::InvalidData, CommitsMissing(shortfall)));
+        }
+    }
+    Database::open_checked(file)
+}
+
+/// What the loss is called that this damage leads to.
+pub(crate) fn cause_of(damage: &io::Error) -> Cause {
+    match damage.get_ref().is_some_and(|it| it.is::<CommitsMissing>()) {
+        true => Cause::CommitsMissing,
+        false => Cause::Damaged,
+    }
+}
 
 /// Moves a damaged database out of the way, and leaves in its place what can still be trusted.
 ///
-/// `complete` gets the damaged database, if that can be opened, and the new one with the intact
-/// rows. Until the last rename the damaged file stays where it is, so a crash only repeats the repair.
+/// `complete` gets what remains of it, and the new one with the intact rows. Until that is complete
+/// the damaged files stay as they are, so a crash only repeats the repair.
 pub(crate) fn repair(
     folder: &Folder,
     file: &Path,
-    complete: impl FnOnce(Option<&mut Database>, Database) -> io::Result<()>,
+    complete: impl FnOnce(&Remains, Database) -> io::Result<()>,
 ) -> io::Result<()> {
-    let rescued_file = file.with_extension("rescued");
+    let [rescued_file, repaired_file] = REPLACEMENTS.map(|it| file.with_extension(it));
     remove_database(&rescued_file)?;
-    let mut rescued = Database::open(&rescued_file)?;
-    let mut damaged = match Database::open_damaged(file) {
-        Err(error) if is_damage(&error) => None,
-        opened => Some(opened?),
-    };
-    damaged.iter_mut().try_for_each(|damaged| damaged.salvage_rows(&mut rescued))?;
-    complete(damaged.as_mut(), rescued)?;
-    drop(damaged);
+    let (mut rescued, remains) = (Database::open(&rescued_file)?, Remains::read(file)?);
+    remains.each_row(|table, key, value| match table {
+        COUNTS_TABLE | event_ids::TABLE => Ok(()),
+        _ => rescued.put(table, key, value),
+    })?;
+    complete(&remains, rescued)?;
     Database::open(&rescued_file)?.close()?;
 
     folder.keep_damaged(file)?;
-    remove_if_there(&journal_of(file))?;
-    fs::rename(&rescued_file, file)?;
+    remains.journal.keep(folder, file);
+    drop(remains);
+    fs::rename(&rescued_file, repaired_file)?;
     sync_folder_of(file)?;
+    finish(file)
+}
+
+/// Puts a complete replacement in a database's place, if there is one.
+fn finish(file: &Path) -> io::Result<()> {
+    let [_, repaired_file] = REPLACEMENTS.map(|it| file.with_extension(it));
+    if !repaired_file.exists() {
+        return Ok(());
+    }
     // The new file counts from the beginning, which is no further loss.
-    CommitCount::open(file)?.write(0)
+    CommitCount::open(file)?.write(0)?;
+    remove_if_there(&journal_of(file))?;
+    sync_folder_of(file)?;
+    fs::rename(repaired_file, file)?;
+    sync_folder_of(file)
 }
 
 /// Commits all intact events of a room's damaged log to a new one. The records before the damage
-/// are copied if they pass `keeps`, and the later events are inserted anew.
+/// are copied, derived ones only if `trusts_derived`, and the later events are inserted anew.
 pub(crate) fn rescue_events(
     create: &Pdu,
-    damaged: &mut Database,
+    remains: &Remains,
     mut rescued: Database,
-    keeps: fn(&[u8]) -> bool,
+    mut trusts_derived: bool,
 ) -> io::Result<()> {
-    let salvage = survey(create, damaged);
-    let (first_damaged, mut has_later) = (salvage.first_damaged(), false);
-    damaged.salvage_records(|place, record| match place {
-        // A failure to write surfaces in the commit.
-        Some(place) if place < first_damaged && keeps(record) => {
-            drop(rescued.insert(place, record))
-        }
-        place => has_later |= place >= Some(first_damaged),
-    });
-    rescued.commit()?;
-    // If even the beginning gives no room, that comes to light when the room is loaded.
-    let Some(Ok(mut room)) = has_later.then(|| room_in(create, rescued)) else { return Ok(()) };
-    rescue_from(first_damaged, damaged, &salvage, &mut room)
-}
-
-/// The first pass over a room's damaged log.
-pub(crate) fn survey(create: &Pdu, damaged: &mut Database) -> Salvage {
-    let mut salvage = Salvage::new(create);
-    damaged.salvage_records(|place, record| match place {
+    let mut salvage = Salvage::new(create, event_ids::listed_in(remains)?);
+    remains.each_record(|place, record| match place {
         Some(place) => salvage.note(place, record),
         None => salvage.note_damaged(record),
-    });
-    salvage
-}
-
-/// Commits the intact events of a damaged log to a room, from a place on.
-pub(crate) fn rescue_from(
-    first: u64,
-    damaged: &mut Database,
-    salvage: &Salvage,
-    room: &mut Room<Database>,
-) -> io::Result<()> {
-    damaged.salvage_records(|place, record| {
-        if place >= Some(first) {
+    })?;
+    let (first_damaged, mut next) = (Some(salvage.first_damaged()), 0);
+    remains.each_record(|place, record| {
+        let Some(place) = place.filter(|_| place < first_damaged) else { return };
+        let is_outdated = salvage.is_outdated(record);
+        // A derived record may name an earlier one, and a gap does not tell what was there.
+        trusts_derived &= std::mem::replace(&mut next, place + 1) == place && !is_outdated;
+        if !is_outdated && (trusts_derived || !is_derived(record)) {
             // A failure to write surfaces in the commit.
-            let _ = salvage.rescue(room, record);
+            let _ = rescued.insert(place, record);
         }
-    });
+    })?;
+    rescued.commit()?;
+    // If even the beginning gives no room, that comes to light when the room is loaded.
+    let Ok(mut room) = room_in(create, rescued) else { return Ok(()) };
+    remains.each_record(|place, record| {
+        if place >= first_damaged {
+            let _ = salvage.rescue(&mut room, record);
+        }
+    })?;
     room.log_mut().commit()
 }
 

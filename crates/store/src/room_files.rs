@@ -9,14 +9,14 @@ use std::sync::Arc;
 
 use parking_lot::RwLock;
 use roomstate_event::{EventError, Pdu, RoomId, RoomVersion};
-use roomstate_room::{FalseTop, Room, RoomError, is_derived};
+use roomstate_room::{FalseTop, Room, RoomError};
 
 use crate::commit_count::CommitCount;
 use crate::copied::{self, DELETED_ROOMS};
 use crate::files::{remove_database, remove_if_there, sync_folder_of};
 use crate::journal::Journal;
-use crate::repair::{repair, rescue_events, room_in};
-use crate::{Cause, Database, Folder, Losses, Records, is_damage};
+use crate::repair::{REPLACEMENTS, cause_of, open_undamaged, repair, rescue_events, room_in};
+use crate::{Cause, Database, Folder, Losses, Records, is_damage, list_event_ids};
 
 /// Create events, by room ID. They are kept both in the server's records and in each room's file:
 /// a room whose file is lost is then still known and fetched again, and a room's file that was
@@ -159,7 +159,7 @@ impl RoomFiles {
     fn remove_files(&self, room_id: &RoomId) -> io::Result<()> {
         let file = self.folder.room_file(room_id);
         remove_database(&file)?;
-        remove_database(&file.with_extension("rescued"))?;
+        REPLACEMENTS.iter().try_for_each(|it| remove_database(&file.with_extension(it)))?;
         remove_if_there(&CommitCount::path(&file))?;
         self.folder.age_note(&file).iter().try_for_each(|note| remove_if_there(note))?;
         self.folder.damaged_copies_of(&file).iter().try_for_each(|copy| remove_if_there(copy))?;
@@ -189,7 +189,7 @@ impl RoomFiles {
                 built.close()?;
                 File::open(&unfinished)?.sync_all()?;
                 // SQLite would apply an earlier file's write-ahead log to this one.
-                Journal::read(&self.folder, &file).keep();
+                Journal::read(&file)?.keep(&self.folder, &file);
                 remove_database(&file)?;
                 sync_folder_of(&file)?;
                 fs::rename(&unfinished, &file)?;
@@ -233,26 +233,19 @@ impl RoomFiles {
     pub fn set_aside(&self, create: &Pdu, damage: &io::Error) -> io::Result<()> {
         let room_id = &create.room_id().into();
         let file = self.folder.room_file(room_id);
-        self.losses.record(Some(room_id), Cause::Damaged, self.describe(&file, damage))?;
+        self.losses.record(Some(room_id), cause_of(damage), self.describe(&file, damage))?;
         // A false top has good checksums, and it is not known which record is the false one.
         let is_false_top = damage.get_ref().is_some_and(|it| it.is::<FalseTop>());
-        let keeps =
-            if is_false_top { |record: &[u8]| !is_derived(record) } else { |_: &[u8]| true };
-        repair(&self.folder, &file, |damaged, rescued| {
-            damaged.map_or(Ok(()), |damaged| rescue_events(create, damaged, rescued, keeps))
+        repair(&self.folder, &file, |remains, rescued| {
+            rescue_events(create, remains, rescued, !is_false_top)
         })
     }
 
     fn restore(&self, create: &Pdu) -> io::Result<Room<Database>> {
         let file = self.folder.room_file(&create.room_id().into());
-        let journal = Journal::read(&self.folder, &file);
-        let mut database = Database::open_checked(&file).inspect_err(|error| {
-            is_damage(error).then(|| journal.keep());
-        })?;
+        let mut database = open_undamaged(&file)?;
         let count = CommitCount::open_in(&self.folder, &file)?;
-        let shortfall = count.shortfall(database.commits());
-        if let Some(shortfall) = &shortfall {
-            journal.keep();
+        if let Some(shortfall) = count.shortfall(database.commits()) {
             let detail = format!("{} {shortfall}", self.folder.within(&file).display());
             self.losses.record(Some(&create.room_id().into()), Cause::CommitsMissing, detail)?;
         }
@@ -276,10 +269,7 @@ impl RoomFiles {
             Ok(room) if room.version() != create.version() => {
                 Err(unreadable("it was judged under another room version than it declares"))
             }
-            Ok(mut room) if shortfall.is_some() => {
-                journal.rescue_into(create, &mut room).map(|()| room)
-            }
-            Ok(room) => Ok(room),
+            Ok(mut room) => list_event_ids(&mut room).map(|()| room),
             Err(RoomError::Log(error)) => Err(error),
             Err(error) => Err(unreadable(error)),
         }

@@ -6,9 +6,8 @@ use std::{fs, io};
 use crate::commit_count::{self, CommitCount};
 use crate::files::{self, sync_folder_of};
 use crate::format::{self, Format};
-use crate::journal::Journal;
 use crate::losses::{has_lost_everywhere, record_in};
-use crate::repair::repair;
+use crate::repair::{cause_of, open_undamaged, repair};
 use crate::{Cause, Database, Folder, Losses, Records, RoomFiles, StoreError, is_damage};
 
 /// An open data folder. No other process can open it while any of its parts is in use.
@@ -49,8 +48,6 @@ impl Store {
         if let Some((place, name)) = age_notes.zip(server_name) {
             let _ = folder.note_age_in(place, name).inspect_err(commit_count::warn);
         }
-        let server_file = folder.server_file();
-        let journal = Journal::read(&folder, &server_file);
         let mut database = open_or_repair(&folder)?;
         let format = format::check(&mut database, server_name)?;
         let is_restored = folder.restored_marker().exists();
@@ -64,7 +61,6 @@ impl Store {
         }
         let count = CommitCount::open_in(&folder, &folder.server_file())?;
         if let Some(shortfall) = count.shortfall(database.commits()) {
-            journal.keep();
             record_in(
                 &mut database,
                 None,
@@ -130,11 +126,11 @@ fn check_restored_keys(folder: &Folder) -> io::Result<()> {
 
 fn open_or_repair(folder: &Folder) -> io::Result<Database> {
     let file = folder.server_file();
-    match Database::open_checked(&file) {
+    match open_undamaged(&file) {
         Err(damage) if is_damage(&damage) => {
             let detail = format!("server.db was set aside, because {damage}");
             repair(folder, &file, |_, mut rescued| {
-                record_in(&mut rescued, None, Cause::Damaged, detail)?;
+                record_in(&mut rescued, None, cause_of(&damage), detail)?;
                 rescued.commit()
             })?;
             Database::open_checked(&file)

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use roomstate_event::{Pdu, RoomVersion, SigningKey, Template};
 use roomstate_room::{Log, Room};
-use roomstate_store::{Cause, Database, Store, StoreError, is_damage};
+use roomstate_store::{Cause, Database, Store, StoreError, is_damage, list_event_ids};
 
 const NAME: &str = "example.org";
 const COMMITS: usize = 12;
@@ -20,9 +20,13 @@ fn open(path: &Path) -> Store {
 }
 
 fn events() -> Vec<Pdu> {
+    chain(COMMITS as u64)
+}
+
+fn chain(length: u64) -> Vec<Pdu> {
     let key = SigningKey::from_seed(NAME, "a", [1; 32]);
     let mut events: Vec<Pdu> = Vec::new();
-    for depth in 1..=COMMITS as u64 {
+    for depth in 1..=length {
         let template = Template {
             room_id: format!("!room:{NAME}"),
             sender: format!("@alice:{NAME}"),
@@ -345,4 +349,78 @@ fn a_folder_of_store_format_1_is_upgraded_in_place_without_a_loss() {
     let room_file = image.keys().find(|name| name.starts_with("rooms")).unwrap();
     fs::remove_file(folder.path().join(room_file)).unwrap();
     assert_eq!(inspect(folder.path(), &events), (false, vec![Cause::CommitsMissing]));
+}
+
+/// A folder in which each event is also a row of `server.db`.
+fn large_image(events: &[Pdu], crashes: bool) -> Image {
+    let folder = tempfile::tempdir_in("/dev/shm").or_else(|_| tempfile::tempdir()).unwrap();
+    let store = open(folder.path());
+    store.room_files.add(&events[0]).unwrap();
+    let mut room = store.room_files.load(&events[0]).unwrap();
+    for events in events.chunks(8) {
+        for event in events {
+            room.insert(event).unwrap();
+        }
+        list_event_ids(&mut room).and_then(|()| room.log_mut().commit()).unwrap();
+        let put = |records: &mut Database| {
+            let mut rows = events.iter().map(|it| (it.id(), it.to_json()));
+            rows.try_for_each(|(id, json)| records.put("table", id.as_bytes(), json.as_bytes()))
+        };
+        store.records.transact(put).unwrap();
+    }
+    let _open = crashes.then_some((room, store));
+    image_of(folder.path())
+}
+
+/// Zeroes each 4 KiB of each database and log in turn. Whatever has no byte on the pages that this
+/// touches must come back.
+fn zero_every_sector(image: &Image, events: &[Pdu]) {
+    for (name, bytes) in image.iter().filter(|(it, _)| it.extension().unwrap() != "count") {
+        let is_log = name.extension().unwrap() == "db-wal";
+        let (header, page) = if is_log { (32, 8192 + 24) } else { (0, 8192) };
+        for start in (0..bytes.len()).step_by(4096) {
+            let (mut image, end) = (image.clone(), bytes.len().min(start + 4096));
+            image.get_mut(name).unwrap()[start..end].fill(0);
+            let first = header + start.saturating_sub(header) / page * page;
+            let touched = &bytes[first..header + (end - header).div_ceil(page) * page];
+            let folder = unpack(&image);
+            let store = open(folder.path());
+            let mut room = store.room_files.load(&events[0]).unwrap();
+            for event in events {
+                let id = event.id();
+                let row = store.records.transact(|it| it.get("table", id.as_bytes())).unwrap();
+                let is_kept = room.event(&id).unwrap().is_some() && row.is_some();
+                let is_touched = || touched.windows(32).any(|it| it == id.as_bytes());
+                assert!(is_kept || is_touched(), "{name:?} at {start}: depth {}", event.depth());
+            }
+        }
+    }
+}
+
+#[test]
+fn a_lost_sector_costs_only_what_was_on_its_pages() {
+    let events = chain(40);
+    for crashes in [false, true] {
+        zero_every_sector(&large_image(&events, crashes), &events);
+    }
+}
+
+#[test]
+fn the_commits_after_a_flipped_bit_in_the_server_s_log_count_deletions_included() {
+    let folder = tempfile::tempdir().unwrap();
+    let store = open(folder.path());
+    let put = |key: &[u8], value: &[u8]| store.records.transact(|it| it.put("table", key, value));
+    put(b"gone", b"").and_then(|()| put(b"first", b"DAMAGED")).unwrap();
+    put(b"large", &[7; 100_000]).unwrap();
+    store.records.transact(|it| it.delete("table", b"gone")).unwrap();
+    let mut image = image_of(folder.path());
+    let log = image.get_mut(Path::new("server.db-wal")).unwrap();
+    let at = log.windows(7).position(|it| it == b"DAMAGED").unwrap();
+    log[at] ^= 1;
+    let folder = unpack(&image);
+    let store = open(folder.path());
+    let get = |key: &str| store.records.transact(|it| it.get("table", key.as_bytes())).unwrap();
+    let expected = [None, Some(b"DAMAGED".to_vec()), Some(vec![7; 100_000])];
+    assert!(["gone", "first", "large"].map(get) == expected);
+    assert_eq!(store.losses.all()[0].cause, Cause::CommitsMissing);
 }

@@ -118,7 +118,9 @@ fn salvage_finds_every_record_but_the_damaged_one() {
     assert!(is_damage(&damaged.read(40, &mut Vec::new()).unwrap_err()));
     assert!(damaged.commit().is_err(), "nothing is committed on top of damage");
     let mut intact = Vec::new();
-    damaged.salvage_records(|place, record| intact.extend(place.map(|_| record.to_vec())));
+    drop(damaged);
+    let keep = |place: Option<u64>, record: &[u8]| intact.extend(place.map(|_| record.to_vec()));
+    roomstate_store::Remains::read(&path).unwrap().each_record(keep).unwrap();
     assert!(intact == [&records[..40], &records[41..]].concat());
 }
 

@@ -101,7 +101,7 @@ fn a_flipped_bit_costs_one_event_and_a_second_one_does_not_replace_the_first_fil
 }
 
 #[test]
-fn a_lost_page_costs_its_events_and_the_next_one() {
+fn a_lost_page_costs_only_its_own_events() {
     let (mut node, events) = stopped_with_messages();
     let mut bytes = fs::read(node.room_file()).unwrap();
     let page = places_of(&bytes, b"<100>")[0] / 8192 * 8192;
@@ -112,9 +112,8 @@ fn a_lost_page_costs_its_events_and_the_next_one() {
     bytes[page..page + 8192].fill(0);
     fs::write(node.room_file(), bytes).unwrap();
     start_and_accept_the_loss(&mut node);
-    // Only the lost page had the ID of the next event's parent.
     let lost = lost(&node, &events);
-    assert_eq!(lost.len(), on_page + 1);
+    assert_eq!(lost.len(), on_page);
     node.save(&lost);
     eventually(|| holds(&node, events.last().unwrap()));
     node.assert_resolves(&events);

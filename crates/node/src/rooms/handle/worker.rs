@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use roomstate_federation::now;
 use roomstate_room::{FalseTop, RoomError};
-use roomstate_store::{is_damage, is_unreadable};
+use roomstate_store::{is_damage, is_unreadable, list_event_ids};
 
 use super::{Job, Reply, Shared};
 use crate::pace::Pace;
@@ -123,6 +123,7 @@ fn run_group(shared: &Shared, room: &mut LiveRoom, first: Job) -> io::Result<()>
     if room.log_mut().needs_commit() {
         // Only the log can fail here, and the commit then does too.
         let _ = room.present().prepare_commit();
+        list_event_ids(room)?;
         let start = now().time;
         room.log_mut().commit()?;
         room.commit_time = now().since(start);

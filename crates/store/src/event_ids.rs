@@ -1,0 +1,53 @@
+//! A second list of a room's event IDs, on other pages than its log.
+//!
+//! A record names its parents by position, and only their own records have their IDs. Without this
+//! list, an intact event could not be rebuilt once its parent or one of its auth events is lost.
+
+use std::io;
+
+use roomstate_event::EventId;
+use roomstate_room::{Position, Room};
+
+use crate::{Database, Remains};
+
+/// It sorts just before the record counts, so its last row is on a page that each commit writes anyway.
+pub(crate) const TABLE: &str = "stored ids";
+/// A row's key is its number, big-endian.
+const IDS_IN_A_ROW: usize = 16;
+
+/// Adds the events that have resolved since the last time. The caller commits.
+pub fn list_event_ids(room: &mut Room<Database>) -> io::Result<()> {
+    let row = |room: &Room<Database>, number: usize| {
+        let positions = number * IDS_IN_A_ROW..room.len().min((number + 1) * IDS_IN_A_ROW);
+        let ids = positions.flat_map(|it| *room.id_at(Position::new(it)).as_bytes());
+        ((number as u32).to_be_bytes(), Vec::from_iter(ids))
+    };
+    let rows = room.len().div_ceil(IDS_IN_A_ROW);
+    let mut first = rows;
+    while first > 0 {
+        let (key, ids) = row(room, first - 1);
+        if room.log_mut().get(TABLE, &key)? == Some(ids) {
+            break;
+        }
+        first -= 1;
+    }
+    (first..rows).try_for_each(|number| {
+        let (key, ids) = row(room, number);
+        room.log_mut().put(TABLE, &key, &ids)
+    })
+}
+
+/// What is left of the list, by position.
+pub(crate) fn listed_in(remains: &Remains) -> io::Result<Vec<Option<EventId>>> {
+    let mut listed = Vec::new();
+    remains.each_row(|table, key, ids| {
+        if let (TABLE, Ok(number)) = (table, key.try_into()) {
+            let first = u32::from_be_bytes(number) as usize * IDS_IN_A_ROW;
+            listed.resize(listed.len().max(first + IDS_IN_A_ROW), None);
+            let ids = ids.as_chunks().0.iter().map(|id| Some(EventId::from_bytes(*id)));
+            listed[first..].iter_mut().zip(ids).for_each(|(slot, id)| *slot = id);
+        }
+        Ok(())
+    })?;
+    Ok(listed)
+}
