@@ -13,6 +13,4 @@ replicas were not built, since a replica that lacks the room could only park the
 **Cost.** Sends get 503 while no witness is in reach, even if the feeder is. Witnesses carry all their members' events, and each of those takes one more hop to
 the feeder.
 
-**What is left.** Two faults together still keep an acknowledged event from the room. One witness may lie about saving it, and the member may lose its disk before it has asked another. Or that
-witness may lose its disk while the member is removed from the room: the others cannot tell the event from a backdated one, so it waits for the member's next join. Asking two witnesses
-would make both rarer, and would stop every send while only one is in reach.
+One witness's word [was not enough either](one-witness-acknowledged-an-event.md).

@@ -10,5 +10,4 @@ counts only what they sign afterwards.
 
 **Test.** `holders::tests::witnesses_that_got_a_ban_after_the_member_cannot_move_it_to_heads_without_that_ban`.
 
-**Cost.** Such a move takes a round or two longer. A member that nobody has fed for 30 seconds, or that has just started, still takes any
-signers, since its heads may be lost for good.
+**Cost.** Such a move takes a round or two longer. At first the rule [lapsed at a restart](a-restarted-member-lost-a-ban.md).

@@ -32,34 +32,6 @@ def require_known(server, room, events):
     require(not lost, f"{len(lost)} of the {len(events)} acknowledged messages whose bytes are intact get {lost and server.state(room, lost[0])}")
 
 
-def member_keeps_a_ban_over_its_restart():
-    """A member trusts two of four witnesses, and shows a ban that only two have. It restarts, and reaches only the other
-    two. Its state must not lose the ban. In the control all four have the ban."""
-    room, spammer = Room("F W4 G"), "@spammer:elsewhere.invalid"
-    room.witnesses.append(room.others[1])
-    near, far = room.witnesses[:2] + room.others[:1], room.witnesses[2:] + room.others[2:]
-    member = room.let_in(room.newcomer(["--threshold=2"]))
-    room.links.cut_off(*far * (not CONTROL))
-    time.sleep(1)
-    with set_up():
-        room.await_shown(member, ban := room.admin.set_membership(room.id, spammer, "ban"))
-        eventually(10, lambda: require(member.membership(room.id, spammer) == "ban", "the member lacks the ban"))
-        entries = member.state(room.id).json["entries"]
-        if CONTROL:
-            require_alike(room.residents, room.id, ban)
-        time.sleep(2)
-        member.kill()
-        room.links.cut_off(member, *far)
-        far[0].say(room.id)
-        member.start()
-
-    def check():
-        if (reply := member.state(room.id)).status == 200:
-            require(reply.json["entries"] >= entries, f"the state went from {entries} entries to {reply.json['entries']}, with stale: "
-                                                      f"{reply.json['member']['stale']}")
-    throughout(35, check)
-
-
 @set_up()
 def require_pair(first, second, room):
     second.settle_in(room, [first])
@@ -334,7 +306,7 @@ def one_refusal_does_not_put_a_mirror_in_doubt():
     throughout(45, lambda: require(mirror.ok("the state", in_room(files.id, "state?inline=false")).json["caught_up"], "it says caught_up: false"))
 
 
-run([member_keeps_a_ban_over_its_restart, servers_that_take_each_other_for_removed_find_out,
+run([servers_that_take_each_other_for_removed_find_out,
      removal_that_the_servers_own_events_undo_is_lifted, member_catches_up_where_no_resident_may_send,
      join_is_not_verified_after_a_ban_during_the_fetch, graph_does_not_deny_a_parked_event, banned_server_cannot_end_a_long_wait,
      trickling_contact_costs_a_retry, token_in_a_wide_fork_outlasts_a_restart, machine_that_is_put_back_keeps_a_ban,

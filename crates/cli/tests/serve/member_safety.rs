@@ -12,6 +12,7 @@ use roomstate_node::{LiveRoom, Priority};
 use roomstate_protocol::feed::wire::PageRequest;
 use serde_json::{Value, json};
 
+use crate::federating::metric;
 use crate::harness::{BINARY, Node, eventually, room_path};
 use crate::members::{Harbor, event_id};
 use crate::redacting::{SECRET, disk_has_secret, has_secret};
@@ -223,4 +224,35 @@ fn a_member_gets_over_a_known_loss_once_its_witnesses_confirm_its_feed() {
     member.wait_until_ready();
     assert_eq!(member.get("/_roomstate/v1/status").json["losses"][0]["recovered"], true);
     harbor.say(&member, "new", "still here");
+}
+
+#[test]
+fn a_member_that_restarts_among_witnesses_without_its_ban_keeps_that_ban() {
+    let harbor = Harbor::new(6, "12");
+    let names = Vec::from_iter(harbor.residents.iter().map(|node| node.name.as_str()));
+    let witnesses = harbor.residents[3..5].iter();
+    let member = witnesses.fold(harbor.newcomer(), |node, it| node.with("--witness", &it.name));
+    let mut member = member.with("--threshold", "2").started();
+    harbor.join(&member, "verified");
+    harbor.until_all_agree(&[&member]);
+    eventually(|| harbor.standing(&member)["residents"] == names.len());
+
+    harbor.network.split(names[3..].iter().copied());
+    let host = &harbor.residents[0];
+    let ban = harbor.change(host, "alice", &host.user("spammer"), "ban");
+    eventually(|| harbor.get(&member, "state")["heads"] == json!([ban]));
+    member.kill();
+    harbor.network.split(names[3..].iter().copied().chain([member.name.as_str()]));
+    let far = harbor.say(&harbor.residents[5], "bot", "far");
+    member.start();
+    // Each two questions make an update that could have moved it.
+    eventually(|| {
+        assert_eq!(harbor.get(&member, "state")["heads"], json!([ban]));
+        harbor.residents[3..].iter().map(|it| metric(it, "feed_questions")).sum::<u64>() >= 12
+    });
+
+    harbor.network.split([]);
+    eventually(|| harbor.get(host, &format!("state/{far}"))["status"] == "accepted");
+    harbor.alice_says("merge");
+    harbor.until_all_agree(&[&member]);
 }

@@ -377,8 +377,9 @@ fn without_its_witnesses_a_member_says_that_it_is_stale_and_sends_only_what_cann
     harbor.residents[1].kill();
     eventually(|| harbor.standing(&member)["stale"] == true);
 
-    let own = harbor.say(&member, "new", "mine");
-    harbor.reader().until(&harbor.residents[3], &own);
+    let own = harbor.try_say(&member, "new", "mine");
+    own.assert_error(503, "M_UNKNOWN");
+    harbor.reader().until(&harbor.residents[3], own.json["event_id"].as_str().unwrap());
     let unsigned = harbor.say(&harbor.residents[3], "bot", "unsigned");
     let ours = harbor.get(&member, "state");
     let theirs = harbor.get(&harbor.residents[0], &format!("state?heads={sealed}"));
@@ -386,7 +387,9 @@ fn without_its_witnesses_a_member_says_that_it_is_stale_and_sends_only_what_cann
     harbor.assert_verifies(&member, &ours);
     assert_eq!(ours["member"]["stale"], true);
     let join = json!({"user_id": member.user("second"), "membership": "join"});
-    member.in_room(&harbor.room, "membership", join).assert_error(503, "M_UNKNOWN");
+    let held_back = member.in_room(&harbor.room, "membership", join);
+    held_back.assert_error(503, "M_UNKNOWN");
+    assert!(held_back.json["event_id"].is_null());
 
     harbor.residents[1].start();
     reader.until(&member, &unsigned);

@@ -35,8 +35,8 @@ fn holds(node: &Node, room_id: &str, id: &str) -> bool {
     node.get(&room_path(room_id, &format!("state/{id}"))).json["status"] == "accepted"
 }
 
-/// A member with the users `new` and `ann`. Its feeder and one witness say that they save events
-/// and drop them, and the two other witnesses are busy.
+/// A member with the users `new` and `ann`. Its feeder and two witnesses say that they save events
+/// and drop them, and the third witness is busy.
 fn among_careless_witnesses() -> (Cast, Node) {
     let cast = Cast::new(room_of(20), 1, &[None; 4]);
     let member = cast.newcomer(&Vec::from_iter(cast.rogues[1..].iter().map(|it| &it.name)), 2);
@@ -44,10 +44,10 @@ fn among_careless_witnesses() -> (Cast, Node) {
     let join = json!({"user_id": member.user("ann"), "membership": "join"}).to_string();
     event_id(&patiently(|| member.post(&cast.path("membership"), &join)));
     eventually(|| member.get(&cast.path("state")).json["member"]["unconfirmed"] == 0);
-    for rogue in &cast.rogues[..2] {
+    for rogue in &cast.rogues[..3] {
         rogue.on("deliver", async |_| Json(json!({"saved": 64})).into_response());
     }
-    cast.rogues[2..].iter().for_each(|witness| witness.on("deliver", async |_| not_now()));
+    cast.rogues[3].on("deliver", async |_| not_now());
     (cast, member)
 }
 
@@ -77,6 +77,20 @@ fn a_feeder_s_word_acknowledges_nothing() {
     witness.script.start_over();
     let sent = patiently(|| send(&cast, &member, "new", "precious"));
     assert_eq!(refused.json["event_id"], event_id(&sent));
+}
+
+#[test]
+fn fewer_witnesses_than_the_threshold_acknowledge_nothing() {
+    let (cast, mut member) = among_careless_witnesses();
+    cast.rogues[2].script.start_over();
+    cast.rogues[2].on("deliver", async |_| not_now());
+    send(&cast, &member, "new", "precious").assert_error(503, "M_UNKNOWN");
+
+    // The first witness goes on lying, and the member is gone right after its answer.
+    cast.rogues[3].script.start_over();
+    let sent = event_id(&patiently(|| send(&cast, &member, "new", "precious")));
+    member.kill();
+    eventually(|| holds(&cast.honest[0], &cast.room.manifest.room_id, &sent));
 }
 
 #[test]

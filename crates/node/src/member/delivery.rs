@@ -1,10 +1,13 @@
 //! Handing a member's events to its witnesses, until enough of them have signed for those.
 //!
 //! No other resident gets them. Its word that it has saved an event would be worth nothing, and a
-//! member cannot tell whether it is still in the room.
+//! member cannot tell whether it is still in the room. One witness's word is not enough either: only
+//! among `threshold` of them is one sure to be honest.
 
 use std::io;
 
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use rand::SeedableRng;
 use roomstate_certificate::{At, Link};
 use roomstate_event::json::Raw;
@@ -35,9 +38,9 @@ struct Refusal {
     is_invalid: bool,
 }
 
+/// What `threshold` witnesses have done with some events.
 enum Outcome {
-    SavedBy(ServerName),
-    /// By `threshold` witnesses.
+    Saved,
     Refused(Refusal),
 }
 
@@ -56,17 +59,17 @@ impl View {
 }
 
 impl Member {
-    /// Returns once a witness has saved an event of the outbox.
+    /// Returns once `threshold` witnesses have saved an event of the outbox.
     pub(super) async fn deliver(&self, id: &EventId) -> Result<(), MemberError> {
         let mut failure = "the witnesses refuse it for now".to_owned();
         let delivering = async {
             for _ in 0..ROUNDS {
                 let outbox = self.view.borrow().outbox.clone();
-                let is_unsaved = |it: &Outgoing| it.pdu.id() == *id && it.saved_by.is_empty();
+                let is_unsaved = |it: &Outgoing| it.pdu.id() == *id && !self.is_saved(it);
                 let Some(index) = outbox.iter().position(is_unsaved) else { break };
                 let mut witnesses = Vec::from_iter(self.witnesses());
-                let recipient = self.contacts.lock().recipient.clone();
-                witnesses.sort_by_key(|name| Some(name) != recipient.as_ref());
+                let recipients = self.contacts.lock().recipients.clone();
+                witnesses.sort_by_key(|name| !recipients.contains(name));
                 let offered = self.offer(witnesses, &outbox[..=index], committed(&outbox));
                 if let Err(error) = offered.await {
                     failure = error.to_string();
@@ -74,14 +77,19 @@ impl Member {
             }
         };
         if timeout(TIMERS.member_patience, delivering).await.is_err() {
-            failure = "no witness has answered".into();
+            failure = "they have not answered in time".into();
         }
         self.fate_of(id).unwrap_or(Err(MemberError::Undelivered(*id, failure)))
     }
 
+    fn is_saved(&self, event: &Outgoing) -> bool {
+        let savers = self.witnesses().filter(|witness| event.saved_by.contains(witness));
+        savers.count() >= self.policy.threshold()
+    }
+
     /// Whether an event was saved or given up, unless it is still on its way.
     fn fate_of(&self, id: &EventId) -> Option<Result<(), MemberError>> {
-        let is_unsaved = self.view.borrow().outgoing(id).is_some_and(|it| it.saved_by.is_empty());
+        let is_unsaved = self.view.borrow().outgoing(id).is_some_and(|it| !self.is_saved(it));
         self.failure_of(id).map(Err).or((!is_unsaved).then_some(Ok(())))
     }
 
@@ -90,79 +98,100 @@ impl Member {
         self.given_up.lock().iter().rfind(|(it, _)| it == id).map(|(_, error)| error.clone())
     }
 
-    /// Offers the first events of the outbox until a witness saves them or enough refuse one, and
-    /// notes which it was.
+    /// Offers the first events of the outbox until enough witnesses save them or refuse one.
     async fn offer(
         &self,
         witnesses: Vec<ServerName>,
         events: &[Outgoing],
         committed: usize,
     ) -> Result<(), MemberError> {
-        let ids = Vec::from_iter(events.iter().map(|event| event.pdu.id()));
-        match self.hand_to_any(witnesses, events, committed).await? {
-            Outcome::SavedBy(witness) => {
-                self.contacts.lock().recipient = Some(witness.clone());
-                // In a write, so that no event is given up while it is being acknowledged.
-                self.write(move |_, _, view| {
-                    let saved = view.outbox.iter_mut().filter(|it| ids.contains(&it.pdu.id()));
-                    for event in saved {
-                        event.saved_by.retain(|name| *name != witness);
-                        event.saved_by.push(witness.clone());
-                    }
-                    Ok(())
-                })
-                .await
-            }
-            Outcome::Refused(refusal) => {
-                let was_committed = ids.iter().take(committed).any(|id| *id == refusal.event);
-                // An event that is being made may cite this one.
-                let _turn = self.authoring.lock().await;
-                self.write(move |member, database, view| {
-                    give_up(member, database, view, &refusal, was_committed)
-                })
-                .await
-            }
-        }
+        let Outcome::Refused(refusal) = self.hand_to_enough(witnesses, events, committed).await?
+        else {
+            return Ok(());
+        };
+        let was_committed = events.iter().take(committed).any(|it| it.pdu.id() == refusal.event);
+        // An event that is being made may cite this one.
+        let _turn = self.authoring.lock().await;
+        self.write(move |member, database, view| {
+            give_up(member, database, view, &refusal, was_committed)
+        })
+        .await
     }
 
-    async fn hand_to_any(
+    /// Asks `threshold` witnesses at once, and a further one for each that fails, refuses or is slow.
+    async fn hand_to_enough(
         &self,
         mut untried: Vec<ServerName>,
         events: &[Outgoing],
         committed: usize,
     ) -> Result<Outcome, MemberError> {
-        let mut refusals = Vec::<Refusal>::new();
-        loop {
-            let hand = |witness| self.hand_to(witness, events, committed);
-            let (witness, refusal) =
-                self.ask_in_order(untried.clone(), TIMERS.member_hedge, hand).await?;
-            let Some(refusal) = refusal else { return Ok(Outcome::SavedBy(witness)) };
-            untried.retain(|name| *name != witness);
-            refusals.push(refusal.clone());
-            let alike = Vec::from_iter(refusals.iter().filter(|it| it.event == refusal.event));
-            if alike.len() >= self.policy.threshold() {
-                let is_invalid = alike.iter().all(|it| it.is_invalid);
-                return Ok(Outcome::Refused(Refusal { is_invalid, ..refusal }));
+        untried.retain(|name| !self.services.convictions.is_convicted(name));
+        let (mut untried, threshold) = (untried.into_iter(), self.policy.threshold());
+        let hand = async |witness| (self.hand_to(&witness, events, committed).await, witness);
+        let mut asked = FuturesUnordered::from_iter(untried.by_ref().take(threshold).map(&hand));
+        let (mut savers, mut refusals) = (Vec::new(), Vec::<Refusal>::new());
+        let mut failure = "the witnesses do not agree".to_owned();
+        while savers.len() < threshold {
+            match timeout(TIMERS.member_hedge, asked.next()).await {
+                Ok(Some((Ok(None), witness))) => {
+                    savers.push(witness);
+                    continue;
+                }
+                Ok(Some((Ok(Some(refusal)), _))) => {
+                    refusals.push(refusal.clone());
+                    let alike = refusals.iter().filter(|it| it.event == refusal.event);
+                    if alike.clone().count() >= threshold {
+                        let is_invalid = alike.clone().all(|it| it.is_invalid);
+                        return Ok(Outcome::Refused(Refusal { is_invalid, ..refusal }));
+                    }
+                }
+                Ok(Some((Err(Miss(why)), witness))) => {
+                    failure = format!("{witness} has failed: {why}")
+                }
+                Ok(None) if untried.len() == 0 => return Err(MemberError::Unanswered(failure)),
+                Ok(None) | Err(_) => {}
             }
+            asked.extend(untried.next().map(&hand));
         }
+        self.contacts.lock().recipients = savers;
+        Ok(Outcome::Saved)
     }
 
-    /// Delivers to one witness those of the events that it has not saved.
+    /// Delivers to one witness those of the events that it has not saved, and notes if it saves all.
     async fn hand_to(
         &self,
-        witness: ServerName,
+        witness: &ServerName,
         events: &[Outgoing],
         committed: usize,
     ) -> Result<Option<Refusal>, Miss> {
-        let held = events.iter().take_while(|it| it.saved_by.contains(&witness)).count();
+        let held = events.iter().take_while(|it| it.saved_by.contains(witness)).count();
         let lacking = &events[held..];
+        if lacking.is_empty() {
+            return Ok(None);
+        }
         let events = lacking.iter().map(|event| Raw::from(&event.pdu)).collect();
-        let committed = committed.saturating_sub(held);
-        let delivery = Delivery { events, committed };
-        let request = self.post(&witness, "deliver", &delivery).max_response_bytes(16 << 10);
-        let Receipt { saved, refusal, is_invalid } = request.send().await?.json().await?;
-        let reason = refusal.unwrap_or_default();
-        Ok(lacking.get(saved).map(|event| Refusal { event: event.pdu.id(), reason, is_invalid }))
+        let delivery = Delivery { events, committed: committed.saturating_sub(held) };
+        let request = self.post(witness, "deliver", &delivery).timeout(TIMERS.member_patience);
+        let receipt = request.max_response_bytes(16 << 10).send().await?.json().await?;
+        let Receipt { saved, refusal, is_invalid } = receipt;
+        if let Some(event) = lacking.get(saved).map(|event| event.pdu.id()) {
+            return Ok(Some(Refusal { event, reason: refusal.unwrap_or_default(), is_invalid }));
+        }
+        self.note_saved(witness.clone(), lacking).await?;
+        Ok(None)
+    }
+
+    /// It is a write, so that no event is given up while it is being acknowledged.
+    async fn note_saved(&self, by: ServerName, events: &[Outgoing]) -> Result<(), MemberError> {
+        let ids = Vec::from_iter(events.iter().map(|event| event.pdu.id()));
+        self.write(move |_, _, view| {
+            for event in view.outbox.iter_mut().filter(|it| ids.contains(&it.pdu.id())) {
+                event.saved_by.retain(|name| *name != by);
+                event.saved_by.push(by.clone());
+            }
+            Ok(())
+        })
+        .await
     }
 
     /// Whether the heads lead to an event, as far as a resident says. A lie only makes our next
@@ -221,8 +250,7 @@ fn forget(member: &Inner, database: &mut Database, event: &Outgoing) -> io::Resu
     database.delete(OUTBOX, &member.tables.key(event.pdu.id().as_bytes()))
 }
 
-/// One witness may lie or lose its disk, so each event is offered to one after another until
-/// enough of them have it.
+/// A witness may lie or lose its disk, so each event is offered until enough of them have signed for it.
 pub(super) async fn keep_offering(member: Member) {
     let (mut backoff, mut random) =
         (Backoff::new(&TIMERS.member_offer), Random::from_rng(&mut rand::rng()));
@@ -282,7 +310,7 @@ pub(super) async fn offer_left_over(member: Member) {
     while let Ok(events) = member.read(left_over).await
         && !events.is_empty()
     {
-        let outcome = member.hand_to_any(witnesses.clone(), &events, events.len()).await;
+        let outcome = member.hand_to_enough(witnesses.clone(), &events, events.len()).await;
         let invalid = match outcome {
             Ok(Outcome::Refused(Refusal { event, is_invalid: true, .. })) => Some(event),
             _ => None,

@@ -19,8 +19,8 @@ pub enum MemberError {
     /// No resident or witness has given what was needed. It becomes a 503.
     #[error("{0}")]
     Unanswered(String),
-    /// The event is made, and no witness has said that it has saved it. It becomes a 503.
-    #[error("no witness has saved the event yet, and this server goes on offering it: {1}")]
+    /// The event is made, and too few witnesses have said that they have saved it. It becomes a 503.
+    #[error("too few witnesses have saved the event yet, and this server goes on offering it: {1}")]
     Undelivered(EventId, String),
     /// The event cited an invalid one, and is dropped. It becomes a 503.
     #[error("the event was not sent, because it cites one that is invalid")]

@@ -146,9 +146,10 @@ impl Member {
     /// Finds out which signers of a refused update hold our heads, unless their times count already.
     fn show_heads_to(&self, signers: BTreeSet<ServerName>) {
         let View { progress, recency, ban_holders, .. } = &*self.view.borrow();
-        if ban_holders.allow(Move::Jump, &signers, recency, (now().time, &TIMERS)) {
+        if ban_holders.allow(Move::Jump, &signers) {
             return;
         }
+        self.contacts.lock().needs_ban_holder = recency.is_read_only(now().time, &TIMERS);
         let (member, at) = (self.clone(), progress.at());
         self.spawn(async move {
             let (room_id, timeout) = (member.room_id(), TIMERS.feed_trial);
@@ -182,9 +183,13 @@ impl Inner {
     fn subscription(&self, feeder: &ServerName) -> Subscription {
         let trusted = self.witnesses().filter(|it| !self.services.convictions.is_convicted(it));
         let (trusted, threshold) = (trusted.take(MAX_WITNESSES).collect(), self.policy.threshold());
-        let witnesses = self.contacts.lock().usable(feeder, trusted, threshold);
+        let mut witnesses = self.contacts.lock().usable(feeder, trusted, threshold);
         let fed_until_ms = self.contacts.lock().fed_until_ms;
-        let progress = &self.view.borrow().progress;
+        let View { progress, ban_holders, .. } = &*self.view.borrow();
+        // Our heads may be lost for good, and then only their holders can move us on.
+        if std::mem::take(&mut self.contacts.lock().needs_ban_holder) {
+            ban_holders.narrow(&mut witnesses, threshold);
+        }
         Subscription {
             join: progress.join,
             held: progress.head_ids(),
@@ -437,7 +442,7 @@ async fn try_to_take(
     Ok(age.is_some())
 }
 
-fn signers_of(signatures: &[StatementSignature]) -> BTreeSet<ServerName> {
+pub(super) fn signers_of(signatures: &[StatementSignature]) -> BTreeSet<ServerName> {
     signatures.iter().map(|signature| signature.server.as_str().into()).collect()
 }
 
@@ -490,7 +495,7 @@ fn take(
     let age = clocks.age(&signatures, member.policy.threshold(), now);
     let signers = signers_of(&signatures);
     if view.progress.ending.is_some()
-        || !view.ban_holders.allow(how, &signers, &view.recency, (now.time, &TIMERS))
+        || !view.ban_holders.allow(how, &signers)
         || !view.recency.try_move(now.time, age, how, &TIMERS)
     {
         return Ok(None);

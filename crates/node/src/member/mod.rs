@@ -217,8 +217,7 @@ impl Members {
                 records.transact(|database| tables.discard_timeline(database, &mut progress))?;
             }
             records.transact(|database| tables.store_progress(database, &progress))?;
-            let age = progress.age(&members.services.witnesses.clocks(), policy.threshold());
-            let view = View::new(progress, Recency::restored(now().time, age), outbox);
+            let view = members.restored_view(progress, outbox, &policy);
             members.insert(Member::new(members.services.clone(), policy, create, view));
         }
         Ok(members)
@@ -287,6 +286,16 @@ impl Members {
     /// Every membership, in the order of the rooms' IDs.
     pub fn all(&self) -> Vec<Member> {
         self.by_room.read().values().cloned().collect()
+    }
+
+    fn restored_view(&self, progress: Progress, outbox: Vec<Outgoing>, policy: &Policy) -> View {
+        let signatures = progress.signatures();
+        let age = self.services.witnesses.clocks().age(&signatures, policy.threshold(), now());
+        let mut signers = following::signers_of(&signatures);
+        // The operator gives up a witness that is gone for good by no longer naming it.
+        signers.retain(|name| policy.witnesses().contains(name));
+        let recency = Recency::restored(now().time, age);
+        View { progress, recency, ban_holders: BanHolders::restored(signers), outbox }
     }
 
     fn policy(&self) -> Option<Policy> {

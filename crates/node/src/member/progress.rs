@@ -16,10 +16,8 @@ use std::collections::HashMap;
 use std::io;
 
 use roomstate_certificate::steps::Draft;
-use roomstate_certificate::{At, Checkpoint, Link};
+use roomstate_certificate::{At, Checkpoint, Link, StatementSignature};
 use roomstate_event::{EventId, Pdu, RoomVersion, ServerName, base64};
-use roomstate_federation::now;
-use roomstate_protocol::witness::{Age, Clocks};
 use roomstate_store::Database;
 use serde::{Deserialize, Serialize};
 
@@ -151,11 +149,11 @@ impl Progress {
         At::heads(self.head_ids())
     }
 
-    /// The age of the heads, by the signatures in their certificate.
-    pub fn age(&self, clocks: &Clocks, threshold: usize) -> Age {
+    /// The witnesses' signatures in the certificate of the heads.
+    pub fn signatures(&self) -> Vec<StatementSignature> {
         let bytes = self.certificate.as_deref().and_then(base64::decode).unwrap_or_default();
         let anchors = Draft::from_bytes(&bytes).map(|(draft, _)| draft.plan.anchors);
-        clocks.age(anchors.iter().flatten().flat_map(|it| &it.signatures), threshold, now())
+        anchors.into_iter().flatten().flat_map(|anchor| anchor.signatures).collect()
     }
 
     /// A quiet room brings a fresher certificate for the same heads, which is not worth an fsync.

@@ -33,14 +33,16 @@ pub(super) struct Contacts {
     pub feeder: Option<ServerName>,
     /// The feeder, if it has shown that it may read the room.
     pub proven_feeder: Option<ServerName>,
-    /// The witness that last saved one of our events.
-    pub recipient: Option<ServerName>,
+    /// The witnesses that last saved one of our events.
+    pub recipients: Vec<ServerName>,
     /// The resident that answered last. Its connection is open.
     pub helper: Option<ServerName>,
     /// Up to when a feed has surely brought the unmerged events, in milliseconds since 1970.
     pub fed_until_ms: Option<i64>,
     /// Whether a feeder has said, since the last update, that too few of our witnesses are in the room.
     pub lacks_witnesses: bool,
+    /// Whether the next feed should be signed by a witness that is known to hold our bans.
+    pub needs_ban_holder: bool,
     /// Feeders, each with a witness whose signature it has sent and we could not use, newest first.
     /// Either of the two may be to blame, so it counts for that feeder alone.
     unusable: VecDeque<(ServerName, ServerName)>,

@@ -43,8 +43,8 @@ impl Inner {
 }
 
 impl Member {
-    /// Sends an event as one of this server's users, and returns it once it is durable here and a
-    /// witness has saved it. A request that repeats a `transaction` gets the earlier event.
+    /// Sends an event as one of this server's users, and returns it once it is durable here and
+    /// `threshold` witnesses have saved it. A request that repeats a `transaction` gets the earlier event.
     pub async fn send(&self, draft: Draft, transaction: Option<&str>) -> Result<Pdu, MemberError> {
         if let (None, Some(ending)) = (transaction, self.ending()) {
             return Err((&ending).into());
