@@ -12,4 +12,4 @@ have the only copy of an event. A member removes a damaged `server.db` in the sa
 
 **Cost.** An operator who wants such a file must copy it before accepting the loss.
 
-**What is left.** On a member that does not work yet. Its timeline is emptied after damage, so a later redaction finds no target and erases nothing.
+On a member that [did not work at first](a-members-damaged-file-kept-redacted-words.md).

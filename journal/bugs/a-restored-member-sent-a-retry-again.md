@@ -10,4 +10,4 @@ a new one only once it has fresh heads, and no gap in what has happened since it
 
 **Test.** `sending::a_transaction_id_outlasts_an_old_disk`.
 
-**Cost.** After a start, a send with a new `txn_id` waits or gets 503 until the member has caught up.
+**Cost.** After a start, a send with a new `txn_id` waits or gets 503 until the member has caught up. It has since come to [ask its witnesses instead](a-member-that-joined-again-sent-a-retry-again.md).

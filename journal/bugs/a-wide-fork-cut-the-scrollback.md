@@ -10,4 +10,4 @@ has merged. A member keeps a wide list itself, and puts its hash in the token.
 
 **Test.** `member_timelines::scrolling_back_through_a_wide_fork_loses_nothing`.
 
-**Cost.** New kinds of token. One that a member keeps gets 400 after a restart, or when 8 MiB of newer ones have come.
+**Cost.** New kinds of token. One that a member keeps gets 400 when 8 MiB of newer ones have come, and [at first did after a restart](a-restart-spoilt-a-token-in-a-wide-fork.md).

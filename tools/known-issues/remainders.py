@@ -218,29 +218,6 @@ def trickling_contact_costs_a_retry():
     eventually(80, check)
 
 
-def token_in_a_wide_fork_outlasts_a_restart():
-    """A member's client pages back into a fork of 500 branches, and the member restarts. The client's token must still
-    give the next page. In the control the fork has 100 branches."""
-    room, other = Room(), Hostile()
-    join, auth = other.become_member(room.admin, room.id)
-    events = tips = [other.message(room.id, [join], auth, str(number)) for number in range(100 if CONTROL else 500)]
-    while len(tips) > 1:
-        tips = [other.message(room.id, map(event_id, tips[start:start + 20]), auth) for start in range(0, len(tips), 20)]
-        events = events + tips
-    with set_up():
-        require(other.push(room.admin, events, 20), "the messages are not taken")
-        require_alike(room.residents, room.id, event_id(events[-1]))
-        room.settle()
-    member, paths = room.let_in(), [in_room(room.id, "messages?limit=20")]
-    with set_up():
-        for _ in range(12 - 9 * CONTROL):
-            paths.append(f"{paths[0]}&from={escape(member.ok('a page', paths[-1]).json['next'])}")
-        restart_all([member])
-        room.await_calm(member)
-    for path in reversed(paths):  # an earlier page would teach it the next token
-        member.ok("the next page", path)
-
-
 def put_back_the_machine(server, meanwhile):
     """Stops a server, and gives it the folder and the notes of its age that it had before `meanwhile`. A control keeps its own."""
     stop(server)
@@ -309,5 +286,5 @@ def one_refusal_does_not_put_a_mirror_in_doubt():
 run([servers_that_take_each_other_for_removed_find_out,
      removal_that_the_servers_own_events_undo_is_lifted, member_catches_up_where_no_resident_may_send,
      join_is_not_verified_after_a_ban_during_the_fetch, graph_does_not_deny_a_parked_event, banned_server_cannot_end_a_long_wait,
-     trickling_contact_costs_a_retry, token_in_a_wide_fork_outlasts_a_restart, machine_that_is_put_back_keeps_a_ban,
+     trickling_contact_costs_a_retry, machine_that_is_put_back_keeps_a_ban,
      own_events_that_come_back_name_a_loss, one_refusal_does_not_put_a_mirror_in_doubt], seconds=120)

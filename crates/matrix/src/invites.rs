@@ -270,7 +270,7 @@ pub(crate) async fn invite(
 ) -> Result<Pdu, MatrixError> {
     let key = matrix.signing_key().clone();
     let make = move |room: &mut LiveRoom| {
-        if let Some(event) = roomstate_node::author::already_sent(room, &draft)? {
+        if let Some(event) = roomstate_node::author::already_sent(room, &draft, transaction)? {
             return Ok((event, None));
         }
         let unsigned = room.present().draft(draft)?;

@@ -92,7 +92,7 @@ impl Timeline {
     pub async fn backward(&self, from: Option<Token>, limit: usize) -> Result<Batch, JobError> {
         let from = match (self, from) {
             (Self::Member(member) | Self::Resident(_, Some(member)), Some(Token::Kept(name))) => {
-                Some(Token::Below(member.kept_scrollback(name).ok_or_else(expired)?))
+                Some(Token::Below(member.kept_scrollback(name).await?.ok_or_else(expired)?))
             }
             (_, Some(Token::Member(_) | Token::After(..))) => return Err(wrong_direction()),
             (_, from) => from,
@@ -109,7 +109,7 @@ impl Timeline {
         let next = match below.len() {
             0 => None,
             1..=MAX_LINKS => Some(Token::Below(below)),
-            _ => Some(Token::Kept(member.keep_scrollback(below))),
+            _ => Some(Token::Kept(member.keep_scrollback(below).await?)),
         };
         Ok(Batch { events, next, is_limited: false })
     }

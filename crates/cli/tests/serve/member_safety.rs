@@ -233,9 +233,10 @@ fn a_member_that_restarts_among_witnesses_without_its_ban_keeps_that_ban() {
     let witnesses = harbor.residents[3..5].iter();
     let member = witnesses.fold(harbor.newcomer(), |node, it| node.with("--witness", &it.name));
     let mut member = member.with("--threshold", "2").started();
-    harbor.join(&member, "verified");
+    let join =
+        json!({"user": member.user("new"), "via": [names[0], names[5]], "until": "verified"});
+    assert_eq!(member.in_room(&harbor.room, "join", join).status, 200);
     harbor.until_all_agree(&[&member]);
-    eventually(|| harbor.standing(&member)["residents"] == names.len());
 
     harbor.network.split(names[3..].iter().copied());
     let host = &harbor.residents[0];
@@ -244,15 +245,48 @@ fn a_member_that_restarts_among_witnesses_without_its_ban_keeps_that_ban() {
     member.kill();
     harbor.network.split(names[3..].iter().copied().chain([member.name.as_str()]));
     let far = harbor.say(&harbor.residents[5], "bot", "far");
+    let questions = || metric(&harbor.residents[5], "feed_questions");
+    let before = questions();
     member.start();
     // Each two questions make an update that could have moved it.
     eventually(|| {
         assert_eq!(harbor.get(&member, "state")["heads"], json!([ban]));
-        harbor.residents[3..].iter().map(|it| metric(it, "feed_questions")).sum::<u64>() >= 12
+        questions() >= before + 16
     });
 
     harbor.network.split([]);
     eventually(|| harbor.get(host, &format!("state/{far}"))["status"] == "accepted");
     harbor.alice_says("merge");
     harbor.until_all_agree(&[&member]);
+}
+
+#[test]
+fn a_member_s_damaged_database_goes_once_its_loss_is_accepted_and_a_redaction_is_obeyed() {
+    for accepts_first in [true, false] {
+        let harbor = Harbor::new(4, "12");
+        let (mut member, host) = (harbor.member(), &harbor.residents[0]);
+        let target = harbor.alice_says(SECRET);
+        harbor.reader().until(&member, &harbor.alice_says("a bit flips here"));
+        member.signal("TERM");
+        member.exit_status();
+        let mut bytes = fs::read(member.path("data/server.db")).unwrap();
+        let place = bytes.windows(9).position(|it| it == b"bit flips").unwrap();
+        bytes[place] ^= 1;
+        fs::write(member.path("data/server.db"), bytes).unwrap();
+        member.start();
+        member.wait_until_ready();
+        let accept = |member: &Node| member.post("/_roomstate/v1/losses/accept", "");
+        accepts_first.then(|| accept(&member));
+        assert!(disk_has_secret(&member));
+
+        let redaction = json!({"sender": host.user("alice"), "type": "m.room.redaction", "content": {"redacts": target}});
+        let redaction = event_id(&host.in_room(&harbor.room, "send", redaction));
+        eventually(|| harbor.get(&member, "timeline").to_string().contains(&redaction));
+        if !accepts_first {
+            member.kill();
+            member.start();
+            accept(&member);
+        }
+        eventually(|| !disk_has_secret(&member));
+    }
 }

@@ -239,8 +239,22 @@ fn scrolling_back_through_a_wide_fork_loses_nothing() {
     }
     scene.deliver(0, &mut sketch);
     scene.converge();
-    let member = join_as_member(&scene);
+    let mut member = join_as_member(&scene);
     until_in_step(&scene, &member);
+
+    let page_after = |node: &Node, page: &Value| {
+        let from = page["next"].as_str().map_or(String::new(), |next| format!("&from={next}"));
+        node.get(&scene.path(&format!("messages?limit=30{from}"))).json
+    };
+    let mut pages = vec![Value::Null];
+    (0..8).for_each(|number| pages.push(page_after(&member, &pages[number])));
+    member.kill();
+    member.start();
+    until_in_step(&scene, &member);
+    // Last first, since each page gives the next token anew.
+    for pair in pages.windows(2).rev() {
+        assert_eq!(page_after(&member, &pair[0])["events"], pair[1]["events"]);
+    }
 
     for node in [&scene.residents[0], &member] {
         let (mut query, mut seen) = (Some("limit=30".to_owned()), Vec::new());

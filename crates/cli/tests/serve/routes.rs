@@ -92,6 +92,7 @@ fn requests(subject: &Subject, key: &SigningKey) -> Vec<(String, Method, Audienc
         ("place", Post(json!({"join": last})), Readers),
         ("ancestry", Post(json!({"events": [message], "of": [last]})), Readers),
         ("joined", Post(json!({"join": last})), Others),
+        ("sent", Post(json!({"count": 0})), Others),
         ("deliver", Post(json!({"events": []})), Others),
         ("testimony", Post(json!([message])), Room),
         ("dispute", PostBytes(lie.sign(key).to_bytes()), Room),

@@ -6,6 +6,7 @@ use axum::Json;
 use axum::response::IntoResponse;
 use roomstate_event::{Pdu, Template};
 use roomstate_lab::loopback::copy_folder;
+use roomstate_protocol::feed::wire::MAX_SENT;
 use serde_json::{Value, json};
 
 use crate::harness::{Node, Reply, eventually, room_path};
@@ -164,6 +165,74 @@ fn a_transaction_id_outlasts_an_old_disk() {
     fs::rename(member.path("old"), member.path("data")).unwrap();
     member.start();
     assert_eq!(say_once(&harbor, &member, "once"), first);
+}
+
+#[test]
+fn transaction_ids_outlast_a_lost_disk_and_a_new_join() {
+    let harbor = Harbor::new(4, "12");
+    let mut member = harbor.member();
+    let first = say_once(&harbor, &member, "first");
+    // More than a witness lists at once.
+    std::thread::scope(|scope| {
+        for _ in 0..8 {
+            let say = || patiently(|| harbor.try_say(&member, "new", "between"));
+            scope.spawn(move || (0..MAX_SENT / 8).for_each(|_| drop(event_id(&say()))));
+        }
+    });
+    let last = say_once(&harbor, &member, "last");
+    member.kill();
+    harbor.reader().until(&harbor.residents[0], &last);
+    fs::remove_dir_all(member.path("data")).unwrap();
+    member.start();
+    harbor.join(&member, "verified");
+    assert_eq!(say_once(&harbor, &member, "last"), last);
+    assert_eq!(say_once(&harbor, &member, "first"), first);
+}
+
+#[test]
+fn one_witness_cannot_give_a_transaction_id_another_event() {
+    let cast = Cast::new(room_of(20), 1, &[None; 3]);
+    let mut member = cast.newcomer(&Vec::from_iter(cast.rogues.iter().map(|it| &it.name)), 2);
+    cast.join(&member, &[&cast.honest[0].name], "verified");
+    let first = event_id(&patiently(|| send(&cast, &member, "new", "once")));
+    eventually(|| member.get(&cast.path("state")).json["member"]["unconfirmed"] == 0);
+    let lie = (first.clone(), cast.lie_at().to_string());
+    cast.rogues[0].on("sent", move |exchange| {
+        let (first, other) = lie.clone();
+        exchange.changed(async move |bytes| {
+            *bytes = String::from_utf8_lossy(bytes).replace(&first, &other).into();
+        })
+    });
+    member.kill();
+    fs::remove_dir_all(member.path("data")).unwrap();
+    member.start();
+    cast.join(&member, &[&cast.honest[0].name], "verified");
+    assert_eq!(event_id(&patiently(|| send(&cast, &member, "new", "once"))), first);
+}
+
+#[test]
+fn a_late_retry_of_a_change_that_was_in_force_already_undoes_nothing_after_a_lost_disk() {
+    let harbor = Harbor::new(4, "12");
+    let (mut member, host) = (harbor.member(), &harbor.residents[0]);
+    let levels = json!({"users": {member.user("new"): 50}});
+    let levels = json!({"sender": host.user("alice"), "type": "m.room.power_levels", "state_key": "", "content": levels});
+    harbor.reader().until(&member, &event_id(&host.in_room(&harbor.room, "send", levels)));
+    let set = |node: &Node, user: &str, topic: &str, txn_id: &str| {
+        let topic = json!({"sender": node.user(user), "type": "m.room.topic", "state_key": "", "content": {"topic": topic}, "txn_id": txn_id});
+        event_id(&patiently(|| node.in_room(&harbor.room, "send", topic.clone())))
+    };
+    set(&member, "new", "old", "1");
+    let repeated = set(&member, "new", "old", "2");
+    set(&member, "new", "new", "3");
+    harbor.until_all_agree(&[&member]);
+    member.kill();
+    fs::remove_dir_all(member.path("data")).unwrap();
+    member.start();
+    harbor.join(&member, "verified");
+    assert_eq!(set(&member, "new", "old", "2"), repeated);
+
+    // A resident's transactions come back only in its events, too.
+    assert_ne!(set(host, "alice", "old", "1"), set(host, "alice", "old", "2"));
 }
 
 #[test]

@@ -225,7 +225,7 @@ fn save_once(
     if let Some(event) = retries::event_of(room, transaction)? {
         return Ok(event);
     }
-    let event = match already_sent(room, &draft)? {
+    let event = match already_sent(room, &draft, transaction)? {
         Some(event) => event,
         None => {
             let unsigned = room.present().draft(draft)?;
@@ -252,7 +252,11 @@ fn sign_and_admit(room: &mut LiveRoom, unsigned: Pdu, key: &SigningKey) -> Resul
 }
 
 /// The state event of an earlier request for the same change, if that is still in force.
-pub fn already_sent(room: &mut LiveRoom, draft: &Draft) -> Result<Option<Pdu>, JobError> {
+pub fn already_sent(
+    room: &mut LiveRoom,
+    draft: &Draft,
+    transaction: Option<Transaction>,
+) -> Result<Option<Pdu>, JobError> {
     let Some(state_key) = &draft.state_key else { return Ok(None) };
     room.require_serving()?;
     let state = room.present().state()?;
@@ -264,7 +268,7 @@ pub fn already_sent(room: &mut LiveRoom, draft: &Draft) -> Result<Option<Pdu>, J
     let age_ms = now().unix_ms.abs_diff(event.origin_server_ts());
     let stands = !room.present().has_deferred()
         || u128::from(age_ms) < Timers::DEFAULT.state_retry.as_millis();
-    Ok((is_same && stands).then_some(event))
+    Ok((is_same && stands && retries::may_reuse(&event, transaction)).then_some(event))
 }
 
 /// The error for a key that the room's notaries have not signed. We make no event that the room's

@@ -65,8 +65,18 @@ impl Transaction {
 
     pub(crate) fn of(event: &Pdu) -> Option<Self> {
         let json = event.extra_hash(FIELD).or_else(|| event.extra_field(FIELD))?;
-        let text = roomstate_event::json::string(json)?;
-        Some(Self(URL_SAFE_NO_PAD.decode(&*text).ok()?.try_into().ok()?))
+        Self::from_text(&roomstate_event::json::string(json)?)
+    }
+
+    /// The transaction of an admitted event, if `server` has made that. An event that claims a
+    /// third-party invite can name one of its users without its signature.
+    pub(crate) fn signed_in(event: &Pdu, server: &str) -> Option<Self> {
+        let is_its = event.origin() == server && event.required_signers().any(|it| it == server);
+        Self::of(event).filter(|_| is_its)
+    }
+
+    pub(crate) fn from_text(text: &str) -> Option<Self> {
+        Some(Self(URL_SAFE_NO_PAD.decode(text).ok()?.try_into().ok()?))
     }
 }
 
@@ -82,6 +92,15 @@ pub(crate) fn identify(
     // A state event needs no such memory, since the state shows whether it was sent.
     let is_remembered = txn_id.is_none() && state_key.is_none();
     Ok((transaction, is_remembered.then(|| digest(&(scope, content)))))
+}
+
+/// Whether an equal state event that is in force may answer a request. One with a new transaction
+/// needs an event that carries it, or its retry could not be told after a lost disk. But a user's own
+/// membership that went through another server carries none, and this may be a retry of that request.
+pub(crate) fn may_reuse(in_force: &Pdu, transaction: Option<Transaction>) -> bool {
+    let is_own =
+        in_force.event_type() == "m.room.member" && in_force.state_key() == Some(in_force.sender());
+    transaction.is_none() || is_own && Transaction::of(in_force).is_none()
 }
 
 /// The event that a transaction has made, if the room has it.

@@ -22,8 +22,8 @@ use roomstate_protocol::budget::Cost;
 use roomstate_protocol::feed::publisher::Subscriber;
 use roomstate_protocol::feed::wire::{
     self, AncestryRequest, Changes, ChangesRequest, ChunksRequest, MAX_CHANGES, MAX_CHUNKS,
-    MAX_DELIVERED, MAX_PAGE_STARTS, MAX_WITNESSES, PageRequest, Place, PlaceRequest, Receipt,
-    Subscription,
+    MAX_DELIVERED, MAX_PAGE_STARTS, MAX_SENT, MAX_WITNESSES, PageRequest, Place, PlaceRequest,
+    Receipt, Sent, SentPlace, Subscription,
 };
 use roomstate_protocol::witness::{MAX_QUESTION_HEADS, Question};
 use tokio::sync::oneshot;
@@ -31,6 +31,7 @@ use tokio::time::timeout;
 
 use super::publishing::Application;
 use super::{Feeds, packing};
+use crate::author::Transaction;
 use crate::join::loss_of_membership;
 use crate::join::resident::MatrixRelay;
 use crate::keys::{Unverified, Verified};
@@ -252,6 +253,37 @@ pub(super) async fn ancestry(
         }
     };
     Ok(Json(room.run_as(request.sender(), Priority::Live, job).await?))
+}
+
+/// Tells a server which transactions its own events name. It may have lost them with its disk.
+pub(super) async fn sent(
+    State(feeds): State<Feeds>,
+    Path(room_id): Path<RoomId>,
+    request: Signed,
+) -> Result<Json<Sent>, MatrixError> {
+    let (from, room, asker) = (request.json()?, feeds.room(&room_id)?, request.sender().name);
+    let job = move |room: &mut LiveRoom| list_sent(room, &asker, from);
+    Ok(Json(room.run_as(request.sender(), Priority::Live, job).await?))
+}
+
+fn list_sent(room: &mut LiveRoom, server: &str, from: SentPlace) -> Result<Sent, JobError> {
+    room.require_may_witness()?;
+    let mut all = room.sent_by(server);
+    all.retain(|&event| room.verdict_at(event).is_ok());
+    all.sort_by_cached_key(|&event| (room.timestamp_at(event), room.id_at(event)));
+    let place = |room: &LiveRoom, count: usize| {
+        let last = count.checked_sub(1).and_then(|index| all.get(index));
+        SentPlace { count, last: last.map(|&event| room.id_at(event)) }
+    };
+    let is_in_step = from.count <= all.len() && place(room, from.count) == from;
+    let start = if is_in_step { from.count } else { 0 };
+    let (end, mut transactions) = (all.len().min(start + MAX_SENT), Vec::new());
+    for &position in &all[start..end] {
+        let event = room.event_at(position)?;
+        let transaction = Transaction::signed_in(&event, server);
+        transactions.extend(transaction.map(|it| (it.text(), event.id())));
+    }
+    Ok(Sent { transactions, next: place(room, end), has_more: end < all.len() })
 }
 
 /// Saves a member's own events, as far as the rules allow them now, and passes them on to the

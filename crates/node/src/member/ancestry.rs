@@ -15,7 +15,7 @@ use super::{Inner, Member, MemberError, TIMERS};
 use crate::rooms::membership_of;
 
 const MEMBER: &str = "m.room.member";
-const MAX_ANSWER_BYTES: usize = 16 << 10;
+const MAX_ANSWER_BYTES: usize = 64 << 10;
 
 impl Member {
     /// Whether `user`, whose join this member began with, is in the room now. The member's own state is
@@ -72,7 +72,7 @@ impl Inner {
     }
 
     /// The first answer that `threshold` witnesses give alike.
-    async fn agreed_answer<Response: DeserializeOwned, T: PartialEq>(
+    pub(super) async fn agreed_answer<Response: DeserializeOwned, T: PartialEq>(
         &self,
         endpoint: &str,
         body: &impl Serialize,

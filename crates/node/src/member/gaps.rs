@@ -266,6 +266,7 @@ pub(super) fn leave_unfilled(
     view: &mut View,
 ) -> io::Result<()> {
     view.progress.timeline.skip();
+    view.progress.has_erased = true;
     timeline::prune(member, database, &mut view.progress.timeline, 0)
 }
 

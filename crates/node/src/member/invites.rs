@@ -48,14 +48,14 @@ impl Member {
         transaction: Option<Transaction>,
     ) -> Result<Made, MemberError> {
         let asked_at = now().time;
-        let attempt = async || {
+        let attempt = async |is_sure| {
             let _turn = self.turn_with_empty_outbox().await?;
-            self.make(draft.clone(), transaction).await
+            self.make(draft.clone(), transaction, is_sure).await
         };
-        match attempt().await? {
+        match attempt(false).await? {
             Made::InForce(event) => {
                 self.until_sure_it_stands(&event, asked_at).await?;
-                attempt().await
+                attempt(true).await
             }
             new => Ok(new),
         }

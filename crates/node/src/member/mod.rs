@@ -33,16 +33,16 @@ mod whole_state;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Weak};
 
 use parking_lot::{Mutex, RwLock};
 use roomstate_certificate::{Link, Policy, RoomRef};
 use roomstate_event::{EventId, Pdu, RoomId, ServerName};
 use roomstate_federation::{Client, now};
+use roomstate_protocol::Timers;
 use roomstate_protocol::feed::{BanHolders, Recency};
 use roomstate_protocol::witness::Age;
-use roomstate_protocol::{Time, Timers};
 use roomstate_store::{Cause, Database};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
@@ -125,9 +125,8 @@ pub struct Inner {
     authoring: tokio::sync::Mutex<()>,
     /// The last events that were dropped from the outbox unsaved, and why.
     given_up: Mutex<VecDeque<(EventId, MemberError)>>,
-    /// Whether every transaction ID that has been used is listed, also if the folder is an old one.
+    /// Whether the witnesses have listed in this run all transaction IDs that have been used.
     knows_transactions: AtomicBool,
-    started_at: Time,
     /// The events of entries that were proven lately: the power levels and our users' joins.
     known_entries: Mutex<BTreeMap<(String, String), Pdu>>,
     /// Our users' joins from before the heads last moved to another branch, which may lack them.
@@ -135,8 +134,6 @@ pub struct Inner {
     blank_entries: Mutex<residents::BlankEntries>,
     /// The power levels that redactions have cited lately, newest first.
     cited_levels: Mutex<VecDeque<Pdu>>,
-    /// Where clients go on scrolling back, if that is too much for a token. The newest is first.
-    wide_scrollbacks: Mutex<VecDeque<(roomstate_certificate::Hash, Vec<Link>)>>,
     contacts: Mutex<residents::Contacts>,
     refusals: Refusals,
     /// The copy of the whole state, while one is kept.
@@ -215,6 +212,7 @@ impl Members {
             let (records, tables) = (&members.services.context.records, Tables::of(&create));
             if losses.iter().any(|loss| loss.room_id.is_none() && loss.cause == Cause::Damaged) {
                 records.transact(|database| tables.discard_timeline(database, &mut progress))?;
+                records.transact(|database| transactions::doubt_all(tables, database))?;
             }
             records.transact(|database| tables.store_progress(database, &progress))?;
             let view = members.restored_view(progress, outbox, &policy);
@@ -251,8 +249,6 @@ impl Members {
         );
         power_levels.into_iter().chain([join]).for_each(|event| member.remember_entry(event));
         member.contacts.lock().helper = Some(sender);
-        // A join that is not fresh may have come back from a replica, without what was sent since.
-        member.knows_transactions.store(age.is_some(), Ordering::Relaxed);
         member.store_beginning();
         self.insert(member.clone());
         member.start();
@@ -334,12 +330,10 @@ impl Member {
             authoring: tokio::sync::Mutex::default(),
             given_up: Mutex::default(),
             knows_transactions: AtomicBool::new(false),
-            started_at: now().time,
             known_entries: Mutex::default(),
             blank_entries: Mutex::default(),
             doubted_joins: Mutex::default(),
             cited_levels: Mutex::default(),
-            wide_scrollbacks: Mutex::default(),
             refusals: Refusals::default(),
             whole_state: Mutex::default(),
             erased: tokio::sync::Notify::new(),
@@ -489,8 +483,6 @@ impl Member {
                         }
         };
         self.spawn(taking_part);
-        let member = self.clone();
-        self.spawn(async move { member.learn_transactions().await });
         self.spawn(delivery::keep_offering(self.clone()));
         self.spawn(delivery::offer_left_over(self.clone()));
         self.spawn(redactions::keep_scrubbing(self.clone()));

@@ -21,6 +21,11 @@ impl Outgoing {
         Self { saved_by: vec![by], ..Self::new(pdu) }
     }
 
+    /// Whether a witness has said that it has the event, or may have said so in an earlier run.
+    pub fn may_be_saved(&self) -> bool {
+        self.is_restored || !self.saved_by.is_empty()
+    }
+
     /// Events from the disk, ancestors first. Depths can be equal, since they have a maximum.
     pub fn restored(mut events: Vec<Pdu>) -> Vec<Self> {
         let is_first = |event: &Pdu, among: &[Pdu]| {
@@ -37,7 +42,7 @@ impl Outgoing {
 
 /// How many events, from the first on, may have been acknowledged.
 pub(super) fn acknowledged(outbox: &[Outgoing]) -> usize {
-    let last = outbox.iter().rposition(|event| event.is_restored || !event.saved_by.is_empty());
+    let last = outbox.iter().rposition(Outgoing::may_be_saved);
     last.map_or(0, |last| last + 1)
 }
 

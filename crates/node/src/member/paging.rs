@@ -1,19 +1,23 @@
 //! Pages of old events: for the gaps in the timeline, for scrolling back, and after a removal.
 
 use std::collections::BTreeSet;
+use std::io;
 
 use roomstate_certificate::frame::{self, Age, Frame, SealedEvent};
 use roomstate_certificate::{At, Hash, Link};
 use roomstate_event::{EventId, ServerName};
+use roomstate_federation::now_ms;
 use roomstate_protocol::feed::wire::{MAX_PAGE_STARTS, PageRequest};
+use roomstate_store::Database;
 
-use super::progress::{Progress, ids_of};
+use super::progress::{Progress, SCROLLBACKS, ids_of};
 use super::redactions::Reaches;
 use super::residents::Miss;
-use super::{Member, MemberError};
+use super::{Inner, Member, MemberError};
 
-/// How many links are kept for all clients that scroll back through a wide fork, at 64 bytes each.
-const MOST_KEPT_LINKS: usize = 1 << 17;
+/// How much is kept for all clients that scroll back through a wide fork, at 64 bytes a branch.
+const MOST_KEPT_BYTES: usize = 8 << 20;
+const TIME_BYTES: usize = 8;
 
 /// Which old events are wanted, and under which state.
 pub(super) struct Wanted<'a> {
@@ -47,21 +51,29 @@ impl Member {
         Ok(going_back(from, page.events))
     }
 
-    /// Keeps the place at which a client goes on scrolling back, and returns its name.
-    pub(crate) fn keep_scrollback(&self, links: Vec<Link>) -> Hash {
+    /// Keeps the place at which a client goes on scrolling back, if that is too much for a token, and
+    /// returns its name. Places that were given long ago make room for it.
+    pub(crate) async fn keep_scrollback(&self, links: Vec<Link>) -> Result<Hash, MemberError> {
         let name = Hash::of(&Vec::from_iter(links.iter().map(|link| &link.seal.0[..])));
-        let (mut kept, mut count) = (self.wide_scrollbacks.lock(), 0);
-        kept.retain(|(_, links)| {
-            count += links.len();
-            count <= MOST_KEPT_LINKS
-        });
-        kept.push_front((name, links));
-        name
+        let mut row = now_ms().to_be_bytes().to_vec();
+        row.extend(links.iter().flat_map(|link| [*link.id.as_bytes(), link.seal.0]).flatten());
+        self.write(move |member, database, _| {
+            make_room_for_scrollback(member, database)?;
+            database.put(SCROLLBACKS, &member.tables.key(name.0), &row).map(|()| name)
+        })
+        .await
     }
 
     /// The place with that name, unless it has been forgotten.
-    pub(crate) fn kept_scrollback(&self, name: Hash) -> Option<Vec<Link>> {
-        self.wide_scrollbacks.lock().iter().find(|it| it.0 == name).map(|it| it.1.clone())
+    pub(crate) async fn kept_scrollback(
+        &self,
+        name: Hash,
+    ) -> Result<Option<Vec<Link>>, MemberError> {
+        let key = self.tables.key(name.0);
+        let row = self.read(move |_, database, _| database.get(SCROLLBACKS, &key)).await?;
+        let link = |&[id, seal]: &[_; 2]| Link { id: EventId::from_bytes(id), seal: Hash(seal) };
+        let links = row.as_deref().and_then(|row| row.get(TIME_BYTES..));
+        Ok(links.map(|it| it.as_chunks::<32>().0.as_chunks().0.iter().map(link).collect()))
     }
 
     /// Decides what a page may do to the timeline, beyond what its frame has proven.
@@ -106,6 +118,22 @@ impl Member {
         }
         Ok((page, bytes.len()))
     }
+}
+
+fn make_room_for_scrollback(member: &Inner, database: &mut Database) -> io::Result<()> {
+    let (tag, mut kept, mut bytes) = (member.tables.key([]), BTreeSet::new(), 0);
+    database.each(SCROLLBACKS, |key, row| {
+        if key.starts_with(&tag) {
+            kept.insert((row.first_chunk::<TIME_BYTES>().copied(), key.to_vec(), row.len()));
+        }
+    })?;
+    for (_, key, size) in kept.into_iter().rev() {
+        bytes += size;
+        if bytes > MOST_KEPT_BYTES {
+            database.delete(SCROLLBACKS, &key)?;
+        }
+    }
+    Ok(())
 }
 
 /// The events of a page that began at `from`, newest first, and where the next page begins.

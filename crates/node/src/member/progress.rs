@@ -11,6 +11,7 @@
 //! | `member positions` | an event ID | its position |
 //! | `member redacted` | a target, and the server that it must be from | the position of its redaction |
 //! | `member anchors` | a position | the certificate of the frame that ended there |
+//! | `member scrollbacks` | the name in a token | when it was given, and the links below that place |
 
 use std::collections::HashMap;
 use std::io;
@@ -36,6 +37,7 @@ pub(super) const TIMELINE: &str = "member timeline";
 pub(super) const POSITIONS: &str = "member positions";
 pub(super) const REDACTED: &str = "member redacted";
 pub(super) const ANCHORS: &str = "member anchors";
+pub(super) const SCROLLBACKS: &str = "member scrollbacks";
 
 /// A cursor stays good for this many restarts.
 const MAX_EPOCHS: usize = 64;
@@ -75,6 +77,9 @@ pub(super) struct Progress {
     pub last_readable: Option<(Vec<EventId>, String)>,
     #[serde(default)]
     pub discretion: Discretion,
+    /// Whether it has obeyed or may have missed a redaction, whose target may lie in a damaged copy of the database.
+    #[serde(default)]
+    pub has_erased: bool,
 }
 
 /// Events that the heads lead to, and that the timeline may lack.
@@ -124,6 +129,7 @@ impl Progress {
             ending: None,
             last_readable: None,
             earlier_epochs: Vec::new(),
+            has_erased: false,
             discretion: Discretion::new(beginning.join_rules.as_ref()),
         }
     }
@@ -228,7 +234,7 @@ impl Tables {
 
     /// Deletes the rows of one membership, but for its timeline's.
     pub fn erase(self, database: &mut Database) -> io::Result<()> {
-        let tables = [ROOMS, PROGRESS, OUTBOX, REDACTED];
+        let tables = [ROOMS, PROGRESS, OUTBOX, REDACTED, SCROLLBACKS];
         tables.into_iter().try_for_each(|table| self.retain(database, table, |_| false))
     }
 }

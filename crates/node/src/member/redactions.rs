@@ -68,30 +68,40 @@ impl Member {
     }
 }
 
-/// Gets erased content out of the write-ahead log of the server's records.
+/// Gets erased content out of the write-ahead log of the server's records, and removes their damaged
+/// copies once the loss is accepted.
 pub(super) async fn keep_scrubbing(member: Member) {
+    let context = &member.services.context;
+    let mut losses = context.losses.watch();
     loop {
-        member.erased.notified().await;
+        // What is redacted after the end of a membership is not seen here.
+        if member.ending().is_some() || member.view.borrow().progress.has_erased {
+            let files = context.room_files.clone();
+            let _ = crate::blocking::spawn(move || files.remove_accepted_copies(None)).await;
+        }
+        tokio::select! {
+            () = member.erased.notified() => {}
+            Ok(()) = losses.changed() => continue,
+        }
         tokio::time::sleep(super::TIMERS.scrub_delay).await;
-        if !member.services.context.records.run(Database::scrub).await.unwrap_or(true) {
+        if !context.records.run(Database::scrub).await.unwrap_or(true) {
             member.erased.notify_one();
         }
-        let files = member.services.context.room_files.clone();
-        let _ = crate::blocking::spawn(move || files.remove_accepted_copies(None)).await;
     }
 }
 
-/// Erases a redaction's target, and notes the redaction in case its target comes later.
+/// Erases a redaction's target, and notes the redaction in case its target comes later. Returns
+/// whether it reaches anybody.
 pub(super) fn obey(
     member: &Inner,
     database: &mut Database,
     redaction: &Pdu,
     reach: Reach,
     position: u64,
-) -> io::Result<()> {
-    let Some(target) = redaction.redacts() else { return Ok(()) };
+) -> io::Result<bool> {
+    let Some(target) = redaction.redacts() else { return Ok(false) };
     let origin = match reach {
-        Reach::Nobody => return Ok(()),
+        Reach::Nobody => return Ok(false),
         Reach::OwnServer => redaction.origin(),
         Reach::Anybody => ANY_ORIGIN,
     };
@@ -100,9 +110,10 @@ pub(super) fn obey(
         && erase_if_covered(member, database, &mut entry.event)?
     {
         store(member, database, position, &Entry { is_redacted: true, ..entry })?;
-        member.erased.notify_one();
     }
-    Ok(())
+    // A target that has left the timeline may still be on the disk.
+    member.erased.notify_one();
+    Ok(true)
 }
 
 /// Drops an event's content if a redaction in the timeline covers it, and says whether one does.

@@ -82,20 +82,20 @@ impl Member {
         transaction: Option<Transaction>,
     ) -> Result<Pdu, MemberError> {
         let asked_at = now().time;
-        let attempt = async || {
+        let attempt = async |is_sure| {
             let _turn = self.authoring.lock().await;
             if let Some(earlier) = self.event_of(transaction).await? {
                 return Ok(Made::New(earlier));
             }
-            match self.make(draft.clone(), transaction).await? {
+            match self.make(draft.clone(), transaction, is_sure).await? {
                 Made::New(event) => self.enqueue(event, transaction).await.map(Made::New),
                 in_force => Ok(in_force),
             }
         };
-        let mut made = attempt().await?;
+        let mut made = attempt(false).await?;
         if let Made::InForce(event) = &made {
             self.until_sure_it_stands(event, asked_at).await?;
-            made = attempt().await?;
+            made = attempt(true).await?;
         }
         match made {
             Made::New(event) => Ok(event),
@@ -112,7 +112,7 @@ impl Member {
         asked_at: Time,
     ) -> Result<(), MemberError> {
         let id = event.id();
-        let is_unsent = self.view.borrow().outgoing(&id).is_some_and(|it| it.saved_by.is_empty());
+        let is_unsent = self.view.borrow().outgoing(&id).is_some_and(|it| !it.may_be_saved());
         if is_unsent { Ok(()) } else { self.until_confirmed(&id, asked_at).await }
     }
 
@@ -154,11 +154,13 @@ impl Member {
     }
 
     /// Builds and signs an event on the heads and on our own last event. By its `mark`, this
-    /// server can still tell a retry once it is a resident.
+    /// server can still tell a retry once it is a resident. An equal entry is not sent again before the
+    /// caller `is_sure` that it stands.
     pub(super) async fn make(
         &self,
         draft: Draft,
         mark: Option<Transaction>,
+        is_sure: bool,
     ) -> Result<Made, MemberError> {
         let Draft { sender, event_type, state_key, content } = draft;
         let room_id = self.room_id().into();
@@ -173,7 +175,9 @@ impl Member {
             (entry.event_type(), entry.state_key(), entry.sender(), entry.content())
                 == (sketch.event_type(), sketch.state_key(), sketch.sender(), sketch.content())
         };
-        if let Some(in_force) = entries.iter().find(is_same) {
+        if let Some(in_force) = entries.iter().find(is_same)
+            && (!is_sure || retries::may_reuse(in_force, mark))
+        {
             return Ok(Made::InForce(in_force.clone()));
         }
         template.auth_events = check_with(&sketch, &self.create, &entries)

@@ -322,12 +322,13 @@ fn push(
     entries: impl IntoIterator<Item = Entry>,
     reaches: &Reaches,
 ) -> io::Result<()> {
-    let Progress { timeline: extent, discretion, .. } = &mut view.progress;
+    let Progress { timeline: extent, discretion, has_erased, .. } = &mut view.progress;
     for mut entry in entries {
         discretion.note(&entry.event);
         transactions::note_returned(member, database, &entry.event)?;
         if let Some(&reach) = reaches.get(&entry.event.pdu.id()).filter(|_| entry.event.is_shown) {
-            redactions::obey(member, database, &entry.event.pdu, reach, extent.next)?;
+            *has_erased |=
+                redactions::obey(member, database, &entry.event.pdu, reach, extent.next)?;
         }
         entry.is_redacted = redactions::erase_if_covered(member, database, &mut entry.event)?;
         let key = member.tables.key(entry.event.pdu.id().as_bytes());

@@ -1,18 +1,20 @@
 //! The transaction IDs that a member's users have used. They outlast the membership.
 //!
 //! A row holds when the ID was used, why the witnesses have refused its event if they have, and
-//! that event's ID.
+//! that event's ID. The row without an ID holds how far the witnesses have listed our events.
 
+use std::convert::identity;
 use std::io;
 use std::sync::atomic::Ordering;
 
 use roomstate_certificate::frame::SealedEvent;
 use roomstate_event::{EventId, Pdu};
-use roomstate_federation::{now, now_ms};
+use roomstate_federation::now_ms;
+use roomstate_protocol::feed::wire::{Sent, SentPlace};
 use roomstate_store::Database;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
-use super::progress::{Part, TRANSACTIONS};
+use super::progress::{TRANSACTIONS, Tables};
 use super::{Inner, Member, MemberError, TIMERS, View};
 use crate::author::retries::Transaction;
 
@@ -33,36 +35,56 @@ impl Member {
     }
 
     /// Waits until a transaction that is not listed can be taken for a new one. The folder may have
-    /// been put back, and then the events that it has lost must first come back through the feed.
+    /// been lost or put back, and no feed brings all that it lacks.
     pub(super) async fn until_sure_of(
         &self,
         transaction: Option<Transaction>,
     ) -> Result<(), MemberError> {
-        if transaction.is_none()
-            || self.knows_transactions.load(Ordering::Relaxed)
-            || self.event_of(transaction).await?.is_some()
-        {
+        let is_sure = || self.knows_transactions.load(Ordering::Relaxed) || self.ending().is_some();
+        if transaction.is_none() || is_sure() || self.event_of(transaction).await?.is_some() {
             return Ok(());
         }
+        let learning = async {
+            // The witnesses' lists would differ for as long as new events are on their way.
+            let _turn = self.authoring.lock().await;
+            while !is_sure() {
+                if self.learn_transactions().await.is_err() {
+                    sleep(TIMERS.member_hedge).await;
+                }
+            }
+        };
         let late = |_| {
             MemberError::unanswered(
                 "this server is catching up, and cannot tell yet whether that txn_id has been used",
             )
         };
-        timeout(TIMERS.member_stale, self.learn_transactions()).await.map_err(late)
+        timeout(TIMERS.member_stale, learning).await.map_err(late)
     }
 
-    /// Returns once the timeline has had all that was sent before this member's start.
-    pub(super) async fn learn_transactions(&self) {
-        let has_all = |view: &View| {
-            let has_gap = view.progress.gaps[Part::Recent as usize].is_some();
-            self.knows_transactions.load(Ordering::Relaxed)
-                || view.progress.ending.is_some()
-                || !has_gap && view.recency.age(now().time).complete <= now().since(self.started_at)
+    /// Lists the next of the transactions that the witnesses find in our events.
+    async fn learn_transactions(&self) -> Result<(), MemberError> {
+        let key = self.tables.key([]);
+        let row =
+            self.read(|member, database, _| database.get(TRANSACTIONS, &member.tables.key([])));
+        let from = row.await?.and_then(|row| serde_json::from_slice(&row).ok());
+        let from: SentPlace = from.unwrap_or_default();
+        let Sent { transactions, next, has_more } =
+            self.agreed_answer("sent", &from, identity).await?;
+        let list = move |member: &Inner, database: &mut Database, _: &mut View| {
+            for (text, event) in transactions {
+                note_accepted(member, database, Transaction::from_text(&text), event)?;
+            }
+            database.put(TRANSACTIONS, &key, &serde_json::to_vec(&next)?)
         };
-        self.until(|view| has_all(view).then_some(())).await;
-        self.knows_transactions.store(true, Ordering::Relaxed);
+        self.write(list).await?;
+        self.knows_transactions.store(!has_more, Ordering::Relaxed);
+        Ok(())
     }
+}
+
+/// Has the witnesses list all transactions again, since any row may be lost.
+pub(super) fn doubt_all(tables: Tables, database: &mut Database) -> io::Result<()> {
+    database.delete(TRANSACTIONS, &tables.key([]))
 }
 
 /// Lists a transaction's event.
@@ -83,13 +105,21 @@ pub(super) fn note_returned(
 ) -> io::Result<()> {
     // Frames have no signatures, but the witnesses have checked those that an event needs.
     let own_name = member.services.client.signing_key().server();
-    let is_ours = pdu.origin() == own_name && pdu.required_signers().any(|it| it == own_name);
-    let Some(transaction) = Transaction::of(pdu).filter(|_| is_ours && record.accepted) else {
-        return Ok(());
-    };
+    let transaction = Transaction::signed_in(pdu, own_name).filter(|_| record.accepted);
+    note_accepted(member, database, transaction, pdu.id())
+}
+
+/// An event that is in the room after all takes the place of its refusal.
+fn note_accepted(
+    member: &Inner,
+    database: &mut Database,
+    transaction: Option<Transaction>,
+    event: EventId,
+) -> io::Result<()> {
+    let Some(transaction) = transaction else { return Ok(()) };
     match get(member, database, transaction)? {
         Some((_, None)) => Ok(()),
-        _ => put(member, database, transaction, pdu.id(), ""),
+        _ => put(member, database, transaction, event, ""),
     }
 }
 

@@ -117,6 +117,33 @@ pub struct AncestryRequest {
     pub of_first_loss: bool,
 }
 
+/// The most events that one [`Sent`] covers.
+pub const MAX_SENT: usize = 512;
+
+/// The body of `POST …/sent`, by which a member learns from its witnesses which transaction IDs it has
+/// used. The response is [`Sent`].
+///
+/// It names a place among the asker's own accepted events, which are ordered by their timestamps and
+/// then by their IDs. If a witness counts otherwise, as when it has got an older one since, it begins anew.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct SentPlace {
+    /// How many events lie before the place.
+    pub count: usize,
+    /// The last of them.
+    pub last: Option<EventId>,
+}
+
+/// The transactions of the next [`MAX_SENT`] events.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Sent {
+    /// The hash of each transaction ID, as its event carries it, and that event.
+    pub transactions: Vec<(String, EventId)>,
+    /// The place after those events.
+    pub next: SentPlace,
+    /// Whether further events follow.
+    pub has_more: bool,
+}
+
 /// The body of `POST …/chunks`. The response is a list of chunks, each with its length before it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ChunksRequest {

@@ -432,6 +432,15 @@ impl<L: Log> Room<L> {
         among.filter(|at| history.key_at(at.event()).is_some_and(is_theirs)).collect()
     }
 
+    /// The positions of the events that `server`'s users have sent.
+    pub fn sent_by(&mut self, server: &str) -> Vec<Position> {
+        let (all, history) = (Position::default().until(self.end()), &self.dag.history);
+        let Some(users) = self.dag.servers.users(history.names()).get(server) else {
+            return Vec::new();
+        };
+        all.filter(|at| users.binary_search(&history.sender_at(at.event())).is_ok()).collect()
+    }
+
     /// Whether any event names a user of `server`.
     pub fn has_heard_of(&mut self, server: &str) -> bool {
         self.dag.servers.users(self.dag.history.names()).contains_key(server)

@@ -206,8 +206,9 @@ pub(super) async fn create(
 /// Send an event as one of this server's users
 ///
 /// The server chooses its parents, and answers once it is durable here and on its replicas. If the
-/// state already has this content from this sender, that event is returned. An error with an
-/// `event_id` has left that event behind, and repeating the request has it acknowledged.
+/// state already has this content from this sender, and there is no new `txn_id`, that event is
+/// returned. An error with an `event_id` has left that event behind, and repeating the request has
+/// it acknowledged.
 /// An invite of another server's user is first delivered to that server. A redaction names its
 /// event in `content.redacts`, in every room version.
 #[utoipa::path(
