@@ -4,7 +4,7 @@
 
 **Cause.** A restarted room without replicas served while it consulted the others, a majority of replicas need not include the copy, and nothing outside the folder knew its age.
 
-**Fix.** No room serves before it has caught up, and every replica is heard. Each commit is also counted outside the folder, in `age_notes` or beside the signing key, and a shortfall is a known loss. That note is written before the acknowledgement but is not synced, so a power cut can take back its last seconds.
+**Fix.** No room serves before it has caught up, and every replica is heard. Each commit is also counted outside the folder, in `age_notes` or beside the signing key, and a shortfall is a known loss. That note is [synced](the-note-of-a-folder-s-age-was-not-synced.md) before the acknowledgement.
 
 **Test.** `catching_up::a_folder_that_was_put_back_or_emptied_is_a_known_loss`, `without_replicas_the_first_answer_does_not_end_a_start` and `only_the_operator_gives_up_a_silent_replica_and_only_for_one_run`.
 

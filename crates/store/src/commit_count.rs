@@ -13,8 +13,8 @@
 //! torn write or a flipped bit spoils only one of the two copies.
 //!
 //! A folder that is put back whole brings its old counts along. So each count is also noted outside
-//! the folder, if there is a place for that. A note is not synced: one that a power cut leaves too
-//! low, or that is missing, only fails to tell.
+//! the folder, if there is a place for that. A note is synced like the count, or a power cut
+//! could leave it as old as a copy of the folder. One that is missing only fails to tell.
 
 use std::fs::File;
 use std::io::{self, Read};
@@ -89,20 +89,15 @@ impl CommitCount {
 
     /// Records the count durably.
     pub fn write(&mut self, commits: u64) -> io::Result<()> {
-        self.write_unsynced(commits)?;
-        self.file.sync_data()?;
-        self.note.take_if(|note| note.write_unsynced(commits).inspect_err(warn).is_err());
-        Ok(())
-    }
-
-    fn write_unsynced(&mut self, commits: u64) -> io::Result<()> {
         let bytes = checksum::wrap(CHECKSUM_SEED, &commits.to_le_bytes()).repeat(2);
         #[cfg(unix)]
         std::os::unix::fs::FileExt::write_all_at(&self.file, &bytes, 0)?;
         #[cfg(not(unix))]
         io::Seek::rewind(&mut self.file)
             .and_then(|()| io::Write::write_all(&mut self.file, &bytes))?;
+        self.file.sync_data()?;
         self.recorded = Some(commits);
+        self.note.take_if(|note| note.write(commits).inspect_err(warn).is_err());
         Ok(())
     }
 }
@@ -116,6 +111,18 @@ mod tests {
     use std::fs;
 
     use super::*;
+
+    /// `/dev/null` takes every write, and fails every sync.
+    #[test]
+    #[cfg(target_os = "linux")]
+    fn a_note_counts_only_once_it_is_synced() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut count = CommitCount::open(&folder.path().join("room.db")).unwrap();
+        let file = File::options().write(true).open("/dev/null").unwrap();
+        count.note = Some(Box::new(CommitCount { file, recorded: None, note: None }));
+        count.write(2).unwrap();
+        assert!(!count.is_older_than_noted(1));
+    }
 
     #[test]
     fn neither_a_torn_write_nor_a_flipped_bit_loses_the_count() {
