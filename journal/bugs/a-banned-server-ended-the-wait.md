@@ -4,7 +4,7 @@
 
 **Cause.** The first resident to answer was enough, and the old state said who was a resident.
 
-**Fix.** The room waits for all the servers that it asks, for 10 seconds at most. After a loss it also needs `threshold` of those of its witnesses that hold the room, however long that takes.
+**Fix.** The room waits for all the servers that it asks, for 10 seconds at most. After a loss it also needs `threshold` of those of its witnesses that hold the room, however long that takes, and [the bans that it has noted](a-banned-server-outwaited-the-honest-ones.md).
 
 **Test.** `catching_up::without_replicas_the_first_answer_does_not_end_a_start`, and the table in `protocol/src/readiness.rs`.
 

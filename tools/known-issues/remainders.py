@@ -157,8 +157,8 @@ def graph_does_not_deny_a_parked_event():
     require(reply.status in (200, 409), f"its state gets {server.state(files.id, saved[-1])}, and its graph {reply}")
 
 
-def banned_server_cannot_end_a_long_wait():
-    """A server without replicas is restored from a backup that lacks a ban, while the only other resident is paused. The
+def backup_on_a_new_machine_keeps_a_ban():
+    """A server without replicas loses its folder and its notes, and gets a backup that lacks a ban. The only other resident is paused. The
     banned server says that there is nothing new, and must still be kept out. In the control the folder is kept."""
     first, second, banned = Server("A"), Server("B"), Hostile()
     start_all([first, second])
@@ -172,6 +172,8 @@ def banned_server_cannot_end_a_long_wait():
         first.kill()
     else:
         first.wipe()
+        for notes in FOLDER.glob("roomstate-age-*"):
+            shutil.rmtree(notes)
         tarfile.open(fileobj=io.BytesIO(backup)).extractall(first.data)
     banned.stock_reply = 200, {}, canonical({"heads": [join], "caught_up": True, "epoch": 1, "length": 1, "digest": 0, "contacts": []})
     first.launch()
@@ -251,23 +253,6 @@ def machine_that_is_put_back_keeps_a_ban():
     throughout(25, check)
 
 
-def own_events_that_come_back_name_a_loss():
-    """The whole machine of a server is put back to before its own message, which it then pulls from another resident. It
-    must name the loss, since what nobody else had is gone. In the control it keeps its folder, and must name none."""
-    first, second, said = Server("A"), Server("B"), []
-    start_all([first, second])
-    require_pair(first, second, room := first.create())
-    put_back_the_machine(first, lambda: (said.append(first.say(room)), require_alike([first, second], room, said[0])))
-    with set_up():
-        first.start()
-        require_alike([first, second], room, said[0])
-
-    def check():
-        losses = first.ok("the status", f"{API}/status").json["losses"]
-        require(bool(losses) != CONTROL, f"A has its message, and its losses are {losses}")
-    eventually(10, check)
-
-
 def one_refusal_does_not_put_a_mirror_in_doubt():
     """A server that has only joined refuses the room's mirror everything. The mirror has every event, and must go on saying
     that it has caught up. In the control nothing is refused."""
@@ -285,6 +270,6 @@ def one_refusal_does_not_put_a_mirror_in_doubt():
 
 run([servers_that_take_each_other_for_removed_find_out,
      removal_that_the_servers_own_events_undo_is_lifted, member_catches_up_where_no_resident_may_send,
-     join_is_not_verified_after_a_ban_during_the_fetch, graph_does_not_deny_a_parked_event, banned_server_cannot_end_a_long_wait,
+     join_is_not_verified_after_a_ban_during_the_fetch, graph_does_not_deny_a_parked_event, backup_on_a_new_machine_keeps_a_ban,
      trickling_contact_costs_a_retry, machine_that_is_put_back_keeps_a_ban,
-     own_events_that_come_back_name_a_loss, one_refusal_does_not_put_a_mirror_in_doubt], seconds=120)
+     one_refusal_does_not_put_a_mirror_in_doubt], seconds=120)

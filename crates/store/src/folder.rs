@@ -6,6 +6,7 @@
 //! rooms/HASH.db     one room's events, and whatever was signed about them
 //! *.db-wal          SQLite's write-ahead log, which holds a database's newest commits
 //! *.count           how many commits the database of the same name must have
+//! rooms/HASH.removals  the room's last removals of servers, unless they are noted outside the folder
 //! joins/HASH        the state at a join, until the room has been recomputed
 //! states/HASH.db    a member's copy of the current state, if it keeps one
 //! damaged/          files that failed a checksum, kept for the operator to look at or delete
@@ -21,7 +22,10 @@ use std::{fs, io};
 use roomstate_event::RoomId;
 use sha2::{Digest, Sha256};
 
+use crate::checksum;
 use crate::files::{self, remove_if_there};
+
+const REMOVAL_NOTE_SEED: u32 = u32::from_le_bytes(*b"rem1");
 
 /// The paths of a data folder.
 #[derive(Clone, Debug)]
@@ -54,11 +58,34 @@ impl Folder {
         Some(self.age_notes.as_ref()?.join(database.file_name()?).with_extension("count"))
     }
 
-    /// Removes the notes of all rooms, which are about another folder than this one.
+    /// What was last [noted](Self::set_removal_note) about a room, unless that is lost or damaged.
+    pub fn removal_note(&self, room_id: &RoomId) -> Option<Vec<u8>> {
+        let stored = fs::read(self.removal_note_file(room_id)).ok()?;
+        Some(checksum::unwrap(REMOVAL_NOTE_SEED, &stored).ok()?.to_vec())
+    }
+
+    /// Notes a room's last removals durably, where they outlast its file, and if possible the folder.
+    pub fn set_removal_note(&self, room_id: &RoomId, note: &[u8]) -> io::Result<()> {
+        let path = self.removal_note_file(room_id);
+        let unfinished = path.with_extension("unfinished");
+        let mut file =
+            files::private_file().write(true).create(true).truncate(true).open(&unfinished)?;
+        file.write_all(&checksum::wrap(REMOVAL_NOTE_SEED, note)).and_then(|()| file.sync_all())?;
+        fs::rename(unfinished, &path)?;
+        files::sync_folder_of(&path)
+    }
+
+    pub(crate) fn removal_note_file(&self, room_id: &RoomId) -> PathBuf {
+        let file = self.room_file(room_id);
+        self.age_note(&file).unwrap_or(file).with_extension("removals")
+    }
+
+    /// Removes the notes of all rooms' ages, which are about another folder than this one.
     pub(crate) fn remove_age_notes_of_rooms(&self) -> io::Result<()> {
         let Some(notes) = &self.age_notes else { return Ok(()) };
         for entry in fs::read_dir(notes)? {
             let note = Some(entry?.path())
+                .filter(|it| it.extension().is_some_and(|it| it == "count"))
                 .filter(|it| self.age_note(&self.server_file()).as_ref() != Some(it));
             note.iter().try_for_each(|it| remove_if_there(it))?;
         }

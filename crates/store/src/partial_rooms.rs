@@ -1,6 +1,7 @@
 //! The rooms that have never been whole in this data folder.
 //!
 //! It is these that are listed, so that an imported room is whole, and so is one of an older folder.
+//! Each is also marked in its own file, or losing the list would make it whole. Either one counts.
 
 use std::collections::HashMap;
 use std::io;
@@ -9,7 +10,7 @@ use std::sync::Arc;
 use parking_lot::RwLock;
 use roomstate_event::RoomId;
 
-use crate::Records;
+use crate::{Database, Records};
 
 const TABLE: &str = "partial rooms";
 const POSTED: &[u8] = b"posted";
@@ -62,6 +63,21 @@ impl PartialRooms {
     /// Takes a room off the list.
     pub fn remove(&self, room_id: &RoomId) -> io::Result<()> {
         self.change(room_id, |_| None)
+    }
+
+    /// Has the list and a room's own file agree, if either says that the room is not whole. The
+    /// caller commits the file.
+    pub fn reconcile(&self, room_id: &RoomId, file: &mut Database) -> io::Result<()> {
+        match file.get(TABLE, room_id.as_bytes())? {
+            Some(_) => self.add(room_id),
+            None if self.contains(room_id) => file.put(TABLE, room_id.as_bytes(), b""),
+            None => Ok(()),
+        }
+    }
+
+    /// Takes the mark out of a room's own file. That is to be committed before [`remove`](Self::remove).
+    pub fn unmark(room_id: &RoomId, file: &mut Database) -> io::Result<()> {
+        file.delete(TABLE, room_id.as_bytes())
     }
 
     fn change(

@@ -162,6 +162,7 @@ impl RoomFiles {
         REPLACEMENTS.iter().try_for_each(|it| remove_database(&file.with_extension(it)))?;
         remove_if_there(&CommitCount::path(&file))?;
         self.folder.age_note(&file).iter().try_for_each(|note| remove_if_there(note))?;
+        remove_if_there(&self.folder.removal_note_file(room_id))?;
         self.folder.damaged_copies_of(&file).iter().try_for_each(|copy| remove_if_there(copy))?;
         sync_folder_of(&file)?;
         self.losses.accept(|loss| loss.room_id.as_deref() == Some(room_id))?;

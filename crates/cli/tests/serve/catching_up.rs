@@ -116,6 +116,42 @@ fn half_a_room_is_never_the_present_however_many_replicas_agree_on_it() {
 }
 
 #[test]
+fn half_a_room_stays_half_when_the_server_s_own_file_is_lost() {
+    let mut cast = Cast::new(room_of(20), 1, &[None]);
+    let (room_id, keys) = (cast.room.manifest.room_id.clone(), cast.room.servers.keys());
+    cast.rogues[0].on("packed", async |_| not_now());
+    wipe(&mut cast.honest[0]);
+    let mut node = with_key_outside(cast.honest.remove(0)).with_keys(&keys).started();
+    eventually(|| resolved(&node) == 1);
+    node.kill();
+    for file in ["data/server.db", "data/server.db-wal"] {
+        let _ = fs::remove_file(node.path(file));
+    }
+    node.start();
+    eventually(|| accept_loss(&node).is_object() && node.get("/ready").status == 200);
+    present(&node, &room_id).assert_error(503, "M_UNKNOWN");
+    cast.rogues[0].script.start_over();
+    assert_converge(std::slice::from_ref(&node), &cast.room.events);
+}
+
+#[test]
+fn replicas_that_have_both_lost_a_room_s_file_do_not_call_the_rest_its_present() {
+    let mut nodes = Node::replicas();
+    let room_id = create(&nodes[0], "public");
+    nodes.iter_mut().for_each(lose_the_room_s_file);
+    nodes.iter_mut().for_each(Node::start);
+    for node in &nodes {
+        eventually(|| losses(node)[0]["recovered"] == true);
+        present(node, &room_id).assert_error(503, "M_UNKNOWN");
+    }
+    nodes[0].post("/_roomstate/v1/losses/accept", &json!({"room_id": room_id}).to_string());
+    eventually(|| nodes.iter().all(|node| present(node, &room_id).status == 200));
+    nodes[1].kill();
+    restart(&mut nodes[0]);
+    eventually(|| accept_loss(&nodes[0]).is_object() && present(&nodes[0], &room_id).status == 200);
+}
+
+#[test]
 fn a_copy_counts_only_once_the_room_is_whole_at_its_holder() {
     let mut cast = Cast::new(room_of(20), 1, &[None]);
     let (source, keys) = (&cast.rogues[0], cast.room.servers.keys());
@@ -225,6 +261,69 @@ fn without_replicas_the_first_answer_does_not_end_a_start() {
         informed.start();
         eventually(|| has(&node, &room_id, &sent));
     }
+}
+
+/// A server, another resident, and a third that it has banned since its snapshot. The third does not
+/// know that, like one that hides it. Only the third is running.
+fn after_a_ban(does_the_ban_leave: bool) -> ([Node; 3], String, Reply) {
+    let [mut node, mut other, mut banned] =
+        [(); 3].map(|()| with_key_outside(Node::new()).started());
+    let room_id = create(&node, "public");
+    join(&banned, &room_id, &node);
+    take_snapshot(&mut node);
+    join(&other, &room_id, &node);
+    banned.kill();
+    if !does_the_ban_leave {
+        other.kill();
+    }
+    let ban =
+        json!({"sender": node.user("ada"), "user_id": banned.user("ada"), "membership": "ban"});
+    let ban = node.in_room(&room_id, "membership", ban);
+    eventually(|| !does_the_ban_leave || has(&other, &room_id, &ban));
+    other.kill();
+    put_back(&mut node);
+    banned.start();
+    ([node, other, banned], room_id, ban)
+}
+
+#[test]
+fn a_banned_server_cannot_end_the_wait_for_its_own_ban() {
+    let ([mut node, mut other, _banned], room_id, ban) = after_a_ban(true);
+    for _ in 0..2 {
+        restart(&mut node);
+        throughout_the_wait(|| assert_eq!(say(&node, &room_id).status, 503));
+    }
+    other.start();
+    node.wait_until_ready();
+    assert!(has(&node, &room_id, &ban));
+}
+
+#[test]
+fn a_ban_that_no_remaining_server_has_is_given_up_without_the_operator() {
+    let ([mut node, mut other, _banned], room_id, ban) = after_a_ban(false);
+    other.start();
+    node.start();
+    node.wait_until_ready();
+    assert!(!has(&node, &room_id, &ban));
+}
+
+#[test]
+fn an_own_event_that_comes_back_by_a_pull_names_a_loss_once() {
+    let (mut node, other) = (Node::new().started(), Node::new().started());
+    let room_id = create(&other, "public");
+    join(&node, &room_id, &other);
+    take_snapshot(&mut node);
+    let sent = say(&node, &room_id);
+    eventually(|| has(&other, &room_id, &sent));
+    assert_eq!(losses(&node), json!([]));
+    put_back(&mut node);
+    node.start();
+    eventually(|| has(&node, &room_id, &sent));
+    assert_eq!(losses(&node)[0]["cause"], "old_disk");
+    node.wait_until_ready();
+    accept_loss(&node);
+    restart(&mut node);
+    assert_eq!((say(&node, &room_id).status, losses(&node)), (200, json!([])));
 }
 
 #[test]

@@ -99,6 +99,11 @@ impl KeyStore {
         })))
     }
 
+    /// The key with which this server signs.
+    pub(crate) fn own_key(&self) -> &roomstate_event::SigningKey {
+        self.0.client.signing_key()
+    }
+
     /// The keys of the room that a create event begins. The room need not be held. Everybody who
     /// asks for the same room shares what is learnt, for as long as one of them keeps the result.
     pub fn room(&self, create: &Pdu) -> RoomKeys {

@@ -191,6 +191,7 @@ impl Member {
         }
         template.depth = MAX_DEPTH.min(progress.depth.max(own_last.map_or(0, Pdu::depth)) + 1);
         template.origin_server_ts = now_ms();
+        crate::rooms::excuse_own_events(&self.services.context, self.room_id());
         let unsigned = template.build_for_sending(self.create.version())?;
         let unsigned = mark.map_or(Ok(unsigned.clone()), |it| it.mark(&unsigned))?;
         Ok(Made::New(sign_alone(unsigned, self.services.client.signing_key())?))

@@ -12,10 +12,12 @@ mod handle;
 mod known_residents;
 mod live;
 mod membership;
+mod own_events;
 mod preload;
 mod present;
 
 mod redactions;
+mod removal_note;
 mod resuming;
 mod scrubbing;
 mod slots;
@@ -50,10 +52,12 @@ pub(crate) use self::live::door::{
 };
 pub(crate) use self::live::doubts::{Finding, MAX_NAMED};
 pub use self::membership::{membership_in, membership_of};
+pub(crate) use self::own_events::{excuse_own_events, was_stored_here};
 pub use self::preload::{preload, preload_residents};
 pub use self::present::{Access, Draft, Joiner, Present, StateReset, UndoneEntry};
 
 pub(crate) use self::redactions::{Levels, creators, precede_first_loss, reach_under};
+pub(crate) use self::removal_note::RemovalNote;
 pub use self::resuming::keep_resuming;
 pub use self::scrubbing::{keep_removing_damaged_copies, keep_scrubbing};
 pub use self::standing::{Standing, Summary};
@@ -139,6 +143,7 @@ impl Rooms {
         room.iter().for_each(RoomHandle::close);
         let Context { room_files, partial_rooms, records, .. } = &*self.context;
         KnownResidents::forget(records, room_id)?;
+        own_events::forget_own_events(&self.context, room_id)?;
         let deleted = room_files.delete(room_id).and_then(|()| partial_rooms.remove(room_id));
         deleted.map_err(|error| self.fail(room_id, &error))?;
         tracing::info!(room = room_id.as_str(), "deleted a room");

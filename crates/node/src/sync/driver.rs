@@ -1,9 +1,11 @@
 //! The task that carries out the decisions of one room's sync.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use rand::seq::IteratorRandom;
+use roomstate_event::ServerName;
 use roomstate_federation::{HostPort, now, sleep_until};
 use roomstate_protocol::Time;
 use roomstate_protocol::readiness::{Need, Outcome, Situation};
@@ -13,8 +15,8 @@ use tokio::task::JoinSet;
 
 use super::room::{RoomSync, newest_loss};
 use super::{Syncing, TIMERS, gossip, pull};
-use crate::rooms::{KnownResidents, join_contacts};
-use crate::{JobError, LiveRoom, Priority, Standing, errors};
+use crate::rooms::{KnownResidents, RemovalNote, excuse_own_events, join_contacts};
+use crate::{JobError, LiveRoom, Priority, Standing};
 
 /// The number of joined servers that are looked up at a time, as possible residents.
 pub(super) const GUESSES: usize = 32;
@@ -32,6 +34,8 @@ pub(super) struct Driver {
     new_runs: watch::Receiver<()>,
     /// What is stored of the room's other servers, and when one of them may next be replaced.
     known: (KnownResidents, Time),
+    /// The servers that the room's last removal has left in it, with their last word since a loss.
+    remaining: BTreeMap<ServerName, Option<Outcome>>,
 }
 
 impl Driver {
@@ -44,6 +48,7 @@ impl Driver {
             tasks: JoinSet::new(),
             need: None,
             known: Default::default(),
+            remaining: BTreeMap::new(),
         }
     }
 
@@ -78,6 +83,10 @@ impl Driver {
             };
             if let Some(Input::Synced(report)) = &input {
                 self.remember(report).await;
+                let word = self.remaining.get_mut(&report.name);
+                if let Some(word) = word.filter(|_| report.outcome.has_nothing_more()) {
+                    *word = Some(report.outcome);
+                }
             }
             input.into_iter().for_each(|input| sync.machine.lock().handle(now(), input));
         }
@@ -121,7 +130,11 @@ impl Driver {
     }
 
     /// After a loss the room's own file may name nobody who can bring it back.
-    async fn recall_after_loss(&self) {
+    async fn recall_after_loss(&mut self) {
+        let read = |room: &mut LiveRoom| Ok(RemovalNote::read(&room.context, room.room_id()));
+        let note = self.sync.room.run_admitted(Priority::Live, read).await.unwrap_or_default();
+        self.remaining = note.remaining.into_iter().map(|name| (name, None)).collect();
+        self.remaining.keys().for_each(|name| self.sync.tell(Input::Introduced(name.clone())));
         for name in self.sync.update_known(|_| ()).await.unwrap_or_default().chosen {
             let _ = self.sync.add_contact(&name, None).await;
         }
@@ -149,6 +162,7 @@ impl Driver {
             let _ = self.sync.room.run_admitted(Priority::Live, fall_behind).await;
         }
         if need == Need::Loss {
+            excuse_own_events(self.syncing.context(), self.sync.room.room_id());
             self.recall_after_loss().await;
         }
     }
@@ -185,12 +199,9 @@ impl Driver {
         let (syncing, room) = (self.syncing.clone(), self.sync.room.clone());
         let is_posted = syncing.context().partial_rooms.is_posted(room.room_id());
         if !room.is_whole() && self.sync.machine.lock().is_whole(is_posted) {
-            let (partial_rooms, room_id) =
-                (syncing.context().partial_rooms.clone(), room.room_id().clone());
             let may_take_over = move |room: &mut LiveRoom| syncing.host().may_take_over(room);
             if matches!(room.run_admitted(Priority::Live, may_take_over).await, Ok(true)) {
-                let mark = move || partial_rooms.remove(&room_id).map_err(JobError::unavailable);
-                let _ = errors::blocking_job(mark).await;
+                let _ = room.mark_whole().await;
             }
         }
         if room.is_whole() && matches!(self.need, Some((Need::History, _))) {
@@ -237,6 +248,12 @@ impl Driver {
         }
     }
 
+    /// Whether a removal that has not come back is lost for good. The removed server has no say.
+    fn have_remaining_answered(&self) -> bool {
+        self.remaining.values().all(Option::is_some)
+            && self.remaining.values().any(|it| *it == Some(Outcome::UpToDate { is_whole: true }))
+    }
+
     async fn declare_caught_up(&mut self) {
         let Some((need, serial)) = self.need else { return };
         // A replica may be about to say that our disk has gone back, or to return what it has parked.
@@ -249,13 +266,27 @@ impl Driver {
         }
         let syncing = self.syncing.clone();
         let known = serial.max(self.sync.recovered.load(Ordering::Acquire));
+        let (is_loss, is_alone) =
+            (need == Need::Loss, syncing.context().settings.replica_names().is_empty());
+        // Replicas that have only a part of the room cannot have given back what its file has lost.
+        let lacks_source = is_loss && !is_alone && !self.sync.machine.lock().is_whole(false);
+        let needs_removals = is_loss && is_alone && !self.have_remaining_answered();
         let declare = move |room: &mut LiveRoom| {
-            let is_caught_up = newest_loss(&room.context.losses, room.room_id()) <= known
-                && (!room.is_whole() || syncing.host().may_take_over(room)?);
-            if is_caught_up {
-                room.mark_caught_up();
+            let note = RemovalNote::read(&room.context, room.room_id());
+            if newest_loss(&room.context.losses, room.room_id()) > known
+                || needs_removals && note.names_more_than(room)
+            {
+                return Ok(false);
             }
-            Ok(is_caught_up)
+            if lacks_source {
+                room.mark_partial_if_damaged()?;
+            }
+            if room.is_whole() && !syncing.host().may_take_over(room)? {
+                return Ok(false);
+            }
+            note.forget_lost(room);
+            room.mark_caught_up();
+            Ok(true)
         };
         if matches!(self.sync.room.run_admitted(Priority::Live, declare).await, Ok(true)) {
             self.sync.recovered.fetch_max(serial, Ordering::AcqRel);

@@ -14,20 +14,20 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
-use roomstate_event::{EventId, Keys, Pdu, RoomId, RoomVersion, ServerName, SigningKey, json};
+use roomstate_event::{EventId, Pdu, RoomId, RoomVersion, ServerName};
 use roomstate_federation::now;
 use roomstate_protocol::admission::{Sender, Source};
 use roomstate_protocol::budget::Cost;
 use roomstate_protocol::sync::chunk::{self, Packer};
 use roomstate_room::{Log, Trial};
-use roomstate_store::{Cause, FileLog};
+use roomstate_store::FileLog;
 use tokio::time::sleep;
 
 use super::{Syncing, TIMERS};
 use crate::intake::{self, SCREENING_TIME, weight_of};
 use crate::keys::Verified;
 use crate::pace::Pace;
-use crate::rooms::{close_way_in, entrant, is_in_room, ways_in};
+use crate::rooms::{close_way_in, entrant, is_in_room, was_stored_here, ways_in};
 use crate::{Delivery, JobError, LiveRoom, Priority, RoomHandle, errors};
 
 /// How many strangers one room fetches from at once. Each name and each address has one of these places.
@@ -106,24 +106,11 @@ pub(super) async fn try_overlooked(
     room.spawn(async move {
         let events =
             Vec::from_iter(attempt.verified(events).await.into_iter().map(Verified::into_pdu));
-        let has_own =
-            events.iter().any(|it| *it.origin() == *attempt.syncing.context().settings.name);
-        if !events.is_empty() && attempt.run_and_tell(events).await && has_own {
-            attempt.name_the_loss().await;
+        if !events.is_empty() {
+            attempt.run_and_tell(events).await;
         }
     });
     Ok(())
-}
-
-/// Whether this server has made the event under its present key, and so has once stored it. It signs
-/// some memberships that it never stores: those on another server's template, and invites.
-fn was_stored_here(event: &Pdu, own_key: &SigningKey) -> bool {
-    let mut keys = Keys::default();
-    keys.insert(own_key.server(), own_key.key_id(), own_key.verifying_key());
-    let membership = json::get(event.content(), "membership");
-    let may_be_unstored = event.event_type() == "m.room.member"
-        && (event.state_key() == Some(event.sender()) || membership == Some(r#""invite""#));
-    !may_be_unstored && event.verify_signer(own_key.server(), &keys).is_ok()
 }
 
 type Begun = (Arc<Sender>, Vec<Pdu>);
@@ -169,29 +156,17 @@ impl Attempt {
         Self { scratch_bytes: syncing.scratch_sizes.add(), syncing, room, entrant }
     }
 
-    /// Returns whether the room has taken any of the events.
-    async fn run_and_tell(&self, events: Vec<Pdu>) -> bool {
+    async fn run_and_tell(&self, events: Vec<Pdu>) {
         let (outcome, server) = (self.run(events).await, &self.entrant.name);
         if let Err(error) = &outcome {
             self.syncing.context().metrics.refused_entrants.inc();
             let room = self.room.room_id().as_str();
             tracing::info!(room, %server, %error, "cannot take the ancestors of a stranger's event");
-            return false;
+            return;
         }
         let sync = self.syncing.room(&self.room);
         sync.heard_from(server, true);
         sync.tell_partners();
-        true
-    }
-
-    /// The loss has been made good as far as we can tell, so nothing waits for it.
-    async fn name_the_loss(&self) {
-        let (losses, room_id) =
-            (self.syncing.context().losses.clone(), self.room.room_id().clone());
-        let detail =
-            format!("{} has brought back an event that this server had made", self.entrant.name);
-        let record = move || losses.record_recovered(&room_id, Cause::OldDisk, detail);
-        let _ = errors::blocking_job(move || record().map_err(JobError::unavailable)).await;
     }
 
     async fn run(&self, ways_in: Vec<Pdu>) -> Result<(), JobError> {

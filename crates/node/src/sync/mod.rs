@@ -202,12 +202,7 @@ impl Syncing {
     /// Records that a room has all its history, which has come by other means than a sync. Returns
     /// once the room serves.
     pub async fn declare_whole(&self, room: &RoomHandle) -> Result<(), JobError> {
-        let (partial_rooms, room_id) =
-            (self.context().partial_rooms.clone(), room.room_id().clone());
-        crate::errors::blocking_job(move || {
-            partial_rooms.remove(&room_id).map_err(JobError::unavailable)
-        })
-        .await?;
+        room.mark_whole().await?;
         self.room(room).wake.notify_one();
         let mut summary = room.watch();
         tokio::select! {

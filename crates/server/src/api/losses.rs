@@ -58,20 +58,17 @@ pub(super) async fn accept_losses(
             acceptance.unwrap_or_default()
         }
     };
-    let (losses, partial_rooms) =
-        (server.losses().clone(), server.rooms.context().partial_rooms.clone());
-    let is_for_all = room_id.is_none();
+    let (losses, is_for_all) = (server.losses().clone(), room_id.is_none());
     for room in
         server.rooms().iter().filter(|it| is_for_all || room_id.as_ref() == Some(it.room_id()))
     {
         if room.summary().standing.is_caught_up() {
             room.run_admitted(Priority::Live, LiveRoom::dismiss_doubts).await?;
+        } else if !is_for_all && !room.is_whole() && !room.is_closed() {
+            room.mark_whole().await?;
         }
     }
-    let accept = move || {
-        room_id.iter().try_for_each(|room_id| partial_rooms.remove(room_id))?;
-        losses.accept(|loss: &Loss| is_for_all || loss.room_id == room_id)
-    };
+    let accept = move || losses.accept(|loss: &Loss| is_for_all || loss.room_id == room_id);
     let accepted = errors::blocking(move || accept().map_err(errors::unavailable)).await?;
     let ends_the_wait = is_for_all
         || accepted.iter().any(|it| !it.recovered) && server.losses().outstanding().is_empty();

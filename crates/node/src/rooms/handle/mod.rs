@@ -14,6 +14,7 @@ use roomstate_protocol::Time;
 use roomstate_protocol::admission::Sender;
 use roomstate_protocol::budget::Cost;
 use roomstate_protocol::queue::{Queue, Ticket};
+use roomstate_store::PartialRooms;
 use tokio::sync::{Semaphore, SemaphorePermit, oneshot, watch};
 use tokio_util::sync::CancellationToken;
 
@@ -158,6 +159,17 @@ impl RoomHandle {
     /// Whether the room has ever had all its history here.
     pub fn is_whole(&self) -> bool {
         !self.0.context.partial_rooms.contains(self.room_id())
+    }
+
+    /// Records durably that the room has all its history.
+    pub async fn mark_whole(&self) -> Result<(), JobError> {
+        let (partial_rooms, room_id) =
+            (self.0.context.partial_rooms.clone(), self.room_id().clone());
+        let marked = room_id.clone();
+        let unmark = move |room: &mut LiveRoom| Ok(PartialRooms::unmark(&marked, room.log_mut())?);
+        self.run_admitted(Priority::Live, unmark).await?;
+        let remove = move || partial_rooms.remove(&room_id).map_err(JobError::unavailable);
+        crate::errors::blocking_job(remove).await
     }
 
     /// Whether the room has minutes of history to fetch, and nobody waits for it. Its work then

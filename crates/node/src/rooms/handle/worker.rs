@@ -12,7 +12,8 @@ use roomstate_store::{is_damage, is_unreadable, list_event_ids};
 
 use super::{Job, Reply, Shared};
 use crate::pace::Pace;
-use crate::rooms::{LiveRoom, Standing, Summary};
+use crate::rooms::own_events::expect_own_events;
+use crate::rooms::{LiveRoom, Standing, Summary, removal_note};
 
 /// How long a finished job may be kept waiting so that later ones can share its fsync.
 const GROUPING: RangeInclusive<Duration> = Duration::from_millis(2)..=Duration::from_millis(20);
@@ -129,6 +130,8 @@ fn run_group(shared: &Shared, room: &mut LiveRoom, first: Job) -> io::Result<()>
         room.commit_time = now().since(start);
         metrics.commit_seconds.observe(room.commit_time.as_secs_f64());
     }
+    // After a failure the next group tries again.
+    let _ = removal_note::note_removals(room);
     let summary = room.summary();
     if summary.waiting < shared.summary.borrow().waiting {
         shared.gaps.have_narrowed(room);
@@ -146,6 +149,13 @@ fn load(shared: &Shared) -> io::Result<LiveRoom> {
     let (start, room_id) = (Instant::now(), &shared.room_id);
     let mut room = shared.context.room_files.load(&shared.create)?;
     shared.keys.load(room.log_mut())?;
+    let was_whole = !shared.context.partial_rooms.contains(room_id);
+    shared.context.partial_rooms.reconcile(room_id, room.log_mut())?;
+    if was_whole && shared.context.partial_rooms.contains(room_id) {
+        let standing = Standing::after_restart(&shared.context, room_id);
+        shared.summary.send_modify(|summary| summary.standing = standing);
+    }
+    expect_own_events(&shared.context, room_id).map_err(io::Error::other)?;
     if shared.context.losses.outstanding().iter().any(|it| it.room_id.as_deref() == Some(room_id)) {
         fall_behind(shared);
     }
@@ -162,6 +172,7 @@ fn load(shared: &Shared) -> io::Result<LiveRoom> {
         shared.context.clone(),
         shared.gaps.clone(),
     )?;
+    removal_note::skip_stored(&mut room);
     judge_redactions(&mut room);
     Ok(room)
 }

@@ -11,7 +11,7 @@ use std::time::Duration;
 use roomstate_event::{EventId, Pdu};
 use roomstate_protocol::Timers;
 use roomstate_room::{Position, Room, StateId};
-use roomstate_store::Database;
+use roomstate_store::{Cause, Database, Loss};
 
 use self::door::Door;
 use self::doubts::Doubts;
@@ -109,6 +109,20 @@ impl LiveRoom {
     /// Whether the room has ever had all its history here.
     pub(crate) fn is_whole(&self) -> bool {
         !self.context.partial_rooms.contains(self.room.room_id())
+    }
+
+    /// Takes the room for one that has never been whole here, if its own file has lost something.
+    pub(crate) fn mark_partial_if_damaged(&mut self) -> Result<(), JobError> {
+        let (Context { losses, partial_rooms, .. }, room_id) =
+            (&*self.context, self.room.room_id().clone());
+        let is_damage = |loss: &Loss| {
+            loss.room_id.is_some() && matches!(loss.cause, Cause::Damaged | Cause::CommitsMissing)
+        };
+        if losses.outstanding_in(&room_id).iter().any(is_damage) {
+            partial_rooms.add(&room_id).map_err(JobError::unavailable)?;
+            partial_rooms.reconcile(&room_id, self.room.log_mut())?;
+        }
+        Ok(())
     }
 
     /// Declares that the room has all that it could lack. Unless it is whole, it goes on joining.

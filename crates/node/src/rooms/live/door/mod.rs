@@ -46,6 +46,7 @@ pub(crate) use self::unmet::note_unmet_servers_in;
 pub use self::unmet::{has_unmet_servers, note_all_servers_met};
 use crate::JobError;
 use crate::keys::Verified;
+use crate::rooms::own_events::note_if_lost;
 use crate::rooms::{Context, Entitlement, LiveRoom, Standing};
 
 const TIMERS: Timers = Timers::DEFAULT;
@@ -406,6 +407,9 @@ impl Delivery {
         let id = event.id();
         // Nothing may be built on a copy that other servers cannot read.
         event.check_size()?;
+        if let Some(sender) = self.source.sender().filter(|_| !room.holds(&id)) {
+            note_if_lost(&room.context, event, &sender.name)?;
+        }
         let sender = self.source.sender().filter(|_| role.is_metered()).cloned();
         if sender.is_some() && room.room.is_better_copy(event)? {
             self.bytes_stored += event.to_json().len();
