@@ -43,64 +43,26 @@ def told(servers, room):
     return {label: (it["state_hash"][:6], f"caught_up: {it['caught_up']}") for label, it in answers.items()}
 
 
-def says_removed(server):
-    return server.ok("the status", f"{API}/status").json["rooms"][0]["detail"]["removed_by"]
-
-
-def servers_that_take_each_other_for_removed_find_out():
-    """A moderator gives A a ban of B's only user, and gives B a ban of A's. Within a minute they must have one state, or
-    one must say that it is removed. In the control B gets no ban."""
-    first, second, moderator = Server("A"), Server("B"), Hostile()
-    start_all([first, second])
-    room, user = first.create(), f"@plain:{first.name}"
-    join, _ = moderator.become_member(first, room)
-    require_pair(first, second, room)
-    with set_up():
-        first.set_membership(room, user, "join")
-        levels = first.send(room, "m.room.power_levels", {"users": {moderator.user: 50}}, state_key="")
-        require_alike([first, second], room, fork := first.set_membership(room, first.user, "leave"))
-        bans = [moderator.event(room, "m.room.member", {"membership": "ban"}, [fork], [levels, join, entry_of(first, room, it)], state_key=it)
-                for it in (second.user, user)]
-        moderator.introduce(second, room)
-        # A is paused, so that B cannot hear of its own removal first.
-        first.process.send_signal(signal.SIGSTOP)
-        moderator.push(second, bans[1:] * (not CONTROL))
-        require(CONTROL or within(10, lambda: second.membership(room, user) == "ban"), "B does not take the ban")
-        second.process.send_signal(signal.SIGSTOP)
-        first.process.send_signal(signal.SIGCONT)
-        moderator.push(first, bans[:1])
-        require(within(10, lambda: first.membership(room, second.user) == "ban"), "A does not take the ban")
-        second.process.send_signal(signal.SIGCONT)
-
-    def check():
-        answers = told([first, second], room)
-        require(answers["A"][0] == answers["B"][0] or says_removed(first) or says_removed(second),
-                f"neither says that it is removed, and they differ: {answers}")
-    eventually(60, check)
-
-
-def removal_that_the_servers_own_events_undo_is_lifted():
-    """In a partition, A's moderator bans B's only user. On B an administrator joins, demotes that moderator, which
-    defeats the ban, and leaves. Within a minute of the heal both must have one state. In the control nobody is banned."""
+def removed_server_gets_back_into_a_closed_room():
+    """In a partition, A bans B's only user and closes the room. On B a second user joins and takes a name, which the
+    resolution upholds. Within a minute of the heal both must have one state. In the control the room stays public."""
     first, second, network = Server("A"), Server("B"), Network()
     network.attach(first, second)
     start_all([first, second])
-    room, moderator, boss = first.create(), f"@moderator:{first.name}", f"@boss:{second.name}"
+    room, other = first.create(), f"@other:{second.name}"
     require_pair(first, second, room)
     with set_up():
-        first.set_membership(room, moderator, "join")
-        require_alike([first, second], room, first.send(room, "m.room.power_levels", {"users": {moderator: 50, boss: 100}}, state_key=""))
         network.cut_off(second)
         time.sleep(1)
-        CONTROL or first.set_membership(room, second.user, "ban", sender=moderator)
-        second.set_membership(room, boss, "join")
-        second.send(room, "m.room.power_levels", {"users": {boss: 100}}, state_key="", sender=boss)
-        second.set_membership(room, boss, "leave", sender=boss)
+        first.set_membership(room, second.user, "ban")
+        CONTROL or first.send(room, "m.room.join_rules", {"join_rule": "invite"}, state_key="")
+        second.set_membership(room, other, "join")
+        second.send(room, "m.room.member", {"membership": "join", "displayname": "Other"}, state_key=other, sender=other)
     network.heal()
 
     def check():
         answers = told([first, second], room)
-        require(answers["A"][0] == answers["B"][0], f"they differ: {answers}, and B says removed_by: {says_removed(second)}")
+        require(answers["A"][0] == answers["B"][0], f"they differ: {answers}")
     eventually(60, check)
 
 
@@ -268,8 +230,7 @@ def one_refusal_does_not_put_a_mirror_in_doubt():
     throughout(45, lambda: require(mirror.ok("the state", in_room(files.id, "state?inline=false")).json["caught_up"], "it says caught_up: false"))
 
 
-run([servers_that_take_each_other_for_removed_find_out,
-     removal_that_the_servers_own_events_undo_is_lifted, member_catches_up_where_no_resident_may_send,
+run([removed_server_gets_back_into_a_closed_room, member_catches_up_where_no_resident_may_send,
      join_is_not_verified_after_a_ban_during_the_fetch, graph_does_not_deny_a_parked_event, backup_on_a_new_machine_keeps_a_ban,
      trickling_contact_costs_a_retry, machine_that_is_put_back_keeps_a_ban,
      one_refusal_does_not_put_a_mirror_in_doubt], seconds=120)

@@ -12,6 +12,7 @@ use crate::federating::{federation, metric, start, through};
 use crate::harness::{Node, eventually, room_path};
 use crate::replicating::{create, has, join, restart, say};
 use crate::rogue::{Cast, room_of};
+use crate::scene::Scene;
 use crate::strangers::Stranger;
 
 /// A Matrix server with one user in a room.
@@ -211,6 +212,81 @@ fn a_removed_server_brings_the_event_of_another_that_undoes_its_removal() {
     network.split([]);
     eventually(|| has(&host, &room_id, &sent));
     assert_eq!(entry(&host, &room_id, "m.room.member", &node.user("ada"))["entry"], joined);
+}
+
+/// Has a user of a resident change a membership.
+fn set_membership(scene: &Scene, resident: usize, [sender, user]: [&str; 2], membership: &str) {
+    let body = json!({"sender": sender, "user_id": user, "membership": membership});
+    let reply = scene.residents[resident].in_room(&scene.room_id, "membership", body);
+    assert_eq!(reply.status, 200, "{}", reply.json);
+}
+
+#[test]
+fn a_removed_server_gets_back_in_by_the_join_of_a_user_who_undid_the_removal_and_left() {
+    let scene = Scene::new(2);
+    let (moderator, boss) = (scene.residents[0].user("moderator"), scene.residents[1].user("boss"));
+    set_membership(&scene, 0, [&moderator; 2], "join");
+    scene.set_power(0, json!({&moderator: 50, &boss: 100}));
+    scene.converge();
+    let joined = scene.membership(0, &scene.admin(1));
+    scene.split(&[1]);
+    set_membership(&scene, 0, [&moderator, &scene.admin(1)], "ban");
+    set_membership(&scene, 1, [&boss; 2], "join");
+    let content = json!({"users": {&boss: 100}});
+    let demotion =
+        json!({"sender": boss, "type": "m.room.power_levels", "state_key": "", "content": content});
+    assert_eq!(scene.residents[1].in_room(&scene.room_id, "send", demotion).status, 200);
+    set_membership(&scene, 1, [&boss; 2], "leave");
+    scene.split(&[]);
+    scene.converge();
+    assert_eq!(scene.membership(0, &scene.admin(1)), joined);
+}
+
+/// Two residents with one user each, who have no power, and a moderator. The second has joined
+/// through the first.
+fn two_residents_and_a_moderator() -> (Scene, crate::scene::Player, [String; 2]) {
+    let scene = Scene::new(2);
+    let (moderator, plain) = (scene.add_player(), scene.residents[0].user("plain"));
+    set_membership(&scene, 0, [&plain; 2], "join");
+    scene.set_power(0, json!({&moderator.user: 50}));
+    scene.set_membership(0, &scene.admin(0), "leave");
+    scene.converge();
+    let users = [plain, scene.admin(1)];
+    (scene, moderator, users)
+}
+
+#[test]
+fn servers_that_take_each_other_for_removed_both_learn_of_their_own_removal() {
+    let (mut scene, moderator, users) = two_residents_and_a_moderator();
+    scene.split(&[1]);
+    let bans = [1, 0].map(|resident| {
+        let mut sketch = scene.sketch(1 - resident);
+        let ban = sketch.set_membership(&moderator, sketch.head(), &users[resident], "ban");
+        scene.deliver(1 - resident, &mut sketch);
+        ban
+    });
+    scene.restart_all();
+    scene.split(&[]);
+    eventually(|| scene.detail(0)["removed_by"] == json!([bans[1]]));
+    eventually(|| scene.detail(1)["removed_by"] == json!([bans[0]]));
+    scene.converge();
+}
+
+#[test]
+fn a_server_that_only_its_own_refused_events_keep_in_the_room_is_in_doubt() {
+    let (scene, moderator, [plain, _]) = two_residents_and_a_moderator();
+    scene.split(&[1]);
+    let mut sketch = scene.sketch(1);
+    let ban = sketch.set_membership(&moderator, sketch.head(), &plain, "ban");
+    let rules = ("m.room.join_rules", Some(""));
+    let closing = sketch.write(&moderator, &[ban], rules, json!({"join_rule": "invite"}));
+    scene.deliver(1, &mut sketch);
+    let other = scene.residents[0].user("other");
+    set_membership(&scene, 0, [&other; 2], "join");
+    scene.split(&[]);
+    eventually(|| is_caught_up(&scene.residents[0], &scene.room_id) == Some(false));
+    assert_eq!(is_caught_up(&scene.residents[1], &scene.room_id), Some(true));
+    assert!(!scene.sketch(0).room.heads().contains(&closing));
 }
 
 #[test]

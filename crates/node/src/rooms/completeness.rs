@@ -34,6 +34,8 @@ impl Completeness {
         for server in Vec::from_iter(room.doubts.refusing()) {
             // A mirror has no other way to learn what that server's users have done.
             let matters = is_trusted(room, &server) || !has_had_user(room);
+            // Only our own events can have undone that removal, and those do not count there.
+            let matters = matters || room.doubts.has_shown_removal(&server);
             is_complete &= !(matters && room.present().is_in_room(&server)?);
         }
         Ok(Self { lacking: lacking.len(), is_complete })
@@ -52,6 +54,10 @@ pub(crate) fn note_finding(
     finding: Finding,
 ) -> Result<(), JobError> {
     let is_trusted = is_trusted(room, server);
+    let finding = match finding {
+        Finding::Removal(ids) if !room.present().has_own_removal_among(&ids)? => Finding::Refusal,
+        finding => finding,
+    };
     Ok(room.doubts.note(&mut room.room, (server, is_trusted), finding)?)
 }
 

@@ -3,9 +3,11 @@
 use std::collections::{BTreeSet, HashSet};
 
 use axum::extract::{Path, State};
+use rand::seq::IteratorRandom;
 use roomstate_event::{EventId, Pdu, RoomId};
 use roomstate_federation::{ClientError, MatrixError, Signed};
 use roomstate_protocol::admission::OwnMembership;
+use roomstate_protocol::parents::{Effect, Position};
 use roomstate_protocol::sync::chunk;
 use roomstate_protocol::sync::wire::Heads;
 
@@ -13,7 +15,7 @@ use super::Syncing;
 use super::client::Remote;
 use super::entrants::try_overlooked;
 use crate::rooms::{is_in_room, join_contacts};
-use crate::{JobError, LiveRoom, Priority, RoomHandle, Source};
+use crate::{Access, JobError, LiveRoom, Priority, RoomHandle, Source};
 
 /// The most events in one offer. Even the largest then fit in one request.
 const MAX_OFFERED: usize = 48;
@@ -21,22 +23,36 @@ const MAX_OFFERED: usize = 48;
 const WINDOW: usize = 1024;
 /// The same for events that a server which refuses us may have overlooked.
 const OVERLOOKED_WINDOW: usize = 1 << 16;
+/// How many of the joins that such a server may lack are offered at once. Chance chooses them.
+const MAX_LATER_JOINS: usize = 7;
 
-/// Offers our join to a server which says that we are not in the room, if we know better. We may
-/// be all that is left of a partition's far side, so that nobody else can bring it that join.
-pub(super) async fn offer_join(remote: Remote<'_>) -> Result<(), ClientError> {
-    let events = remote.room.run(Priority::Live, own_join).await?;
-    remote.offer("offer", &events).await
+/// Offers our joins to a server which says that we are not in the room, if we know better. We may
+/// be all that is left of a partition's far side, so that nobody else can bring it those joins.
+pub(super) async fn offer_joins(
+    remote: Remote<'_>,
+    removals: Vec<EventId>,
+) -> Result<(), ClientError> {
+    let name = remote.name.to_owned();
+    let choose = move |room: &mut LiveRoom| own_joins(room, &name, &removals);
+    remote.offer("offer", &remote.room.run(Priority::Live, choose).await?).await
 }
 
-/// One of our joins, after the invites and joins that it rests on.
-fn own_join(room: &mut LiveRoom) -> Result<Vec<Pdu>, JobError> {
+/// Our oldest join in force and some that the `removals` do not lead to, after the invites and joins
+/// that they rest on. A user who has left since may have undone the removal, so its join counts too.
+fn own_joins(room: &mut LiveRoom, to: &str, removals: &[EventId]) -> Result<Vec<Pdu>, JobError> {
     let (name, state) = (room.context.settings.name.clone(), room.present().state()?);
     if !room.present().is_in_room(&name)? {
         return Ok(Vec::new());
     }
-    let joins = room.joins_of(state, &name).into_iter().filter_map(|id| room.position(&id));
-    let (mut wanted, mut events) = (BTreeSet::from_iter(joins.min()), Vec::new());
+    let oldest = room.joins_of(state, &name).into_iter().filter_map(|id| room.position(&id)).min();
+    let mut later = beyond(room, room.end(), removals);
+    later.retain(|&it| room.effect_at(it) == Effect::Joins);
+    let later = room.memberships_among(&name, later.into_iter());
+    let is_reader = room.present().require_full_access(to).is_ok();
+    let count = if is_reader { MAX_LATER_JOINS } else { 0 };
+    let later = later.into_iter().choose_multiple(&mut rand::rng(), count);
+    let (mut wanted, mut events) =
+        (BTreeSet::from_iter(oldest.into_iter().chain(later)), Vec::new());
     while let Some(position) = wanted.pop_last().filter(|_| events.len() < MAX_OFFERED) {
         let event = room.event_at(position)?;
         if event.event_type() == "m.room.member" {
@@ -61,26 +77,65 @@ pub(super) async fn offer_overlooked(
         if present.check_acl(&own).is_err() || !present.is_in_room(&own)? {
             return Ok(Vec::new());
         }
-        let mut events = Vec::new();
-        for id in newest_of_others(room, &removals) {
-            events.extend(room.present().event_for(&name, &id)?);
-        }
-        Ok(events)
+        let candidates = beyond(room, room.end(), &removals);
+        copies_for(room, &name, &candidates)
     };
     remote.offer("overlooked", &remote.room.run(Priority::Live, choose).await?).await
 }
 
-/// Of the accepted events that `known` does not lead to, the newest on each branch and from each
-/// origin. Our own would count for nothing. A membership cannot show that its origin has lost it,
-/// so it does not stand in for other events.
-fn newest_of_others(room: &LiveRoom, known: &[EventId]) -> Vec<EventId> {
+/// Offers a removed server its removal, if it takes us for removed as well. Neither would otherwise
+/// ask the other for anything.
+pub(super) async fn offer_removal(remote: Remote<'_>) -> Result<(), ClientError> {
+    let name = remote.name.to_owned();
+    let find = move |room: &mut LiveRoom| {
+        room.require_serving()?;
+        room.present().access(&name)
+    };
+    let Access::UpTo(tips) = remote.room.run(Priority::Live, find).await? else { return Ok(()) };
+    if !matches!(remote.heads(None).await, Err(ClientError::Refused(it)) if it.status == 403) {
+        return Ok(());
+    }
+    let name = remote.name.to_owned();
+    let choose = move |room: &mut LiveRoom| {
+        let last = tips.iter().filter_map(|id| room.position(id)).max().unwrap_or_default();
+        let end = Position::new(last.index() + 1);
+        let aside = beyond(room, end, &tips);
+        let mut readable = beyond(room, end, &[]);
+        readable.retain(|it| aside.binary_search_by(|other| it.cmp(other)).is_err());
+        copies_for(room, &name, &readable)
+    };
+    remote.offer("overlooked", &remote.room.run(Priority::Backlog, choose).await?).await
+}
+
+/// The last events before `end` that `known` does not lead to, the newest first.
+fn beyond(room: &LiveRoom, end: Position, known: &[EventId]) -> Vec<Position> {
     let mut known = HashSet::<_>::from_iter(known.iter().filter_map(|id| room.position(id)));
-    let (mut covered, mut origins, mut chosen) = (HashSet::new(), HashSet::new(), Vec::new());
-    for position in room.all_positions().rev().take(OVERLOOKED_WINDOW) {
-        if known.remove(&position) {
-            known.extend(room.parents_at(position));
-            continue;
+    let is_beyond = |position: &Position| {
+        let is_known = known.remove(position);
+        if is_known {
+            known.extend(room.parents_at(*position));
         }
+        !is_known
+    };
+    Position::FIRST.until(end).rev().take(OVERLOOKED_WINDOW).filter(is_beyond).collect()
+}
+
+/// The copies that a server gets of [`newest_of_others`].
+fn copies_for(
+    room: &mut LiveRoom,
+    server: &str,
+    candidates: &[Position],
+) -> Result<Vec<Pdu>, JobError> {
+    let ids = newest_of_others(room, candidates);
+    ids.iter().filter_map(|id| room.present().event_for(server, id).transpose()).collect()
+}
+
+/// Of the accepted `candidates`, the newest on each branch and from each origin. Our own would count
+/// for nothing. A membership cannot show that its origin has lost it, so it does not stand in for
+/// other events.
+fn newest_of_others(room: &LiveRoom, candidates: &[Position]) -> Vec<EventId> {
+    let (mut covered, mut origins, mut chosen) = (HashSet::new(), HashSet::new(), Vec::new());
+    for &position in candidates {
         let origin = roomstate_event::server_of(room.sender_at(position));
         let counts =
             origin != Some(&room.context.settings.name) && room.verdict_at(position).is_ok();

@@ -47,10 +47,16 @@ const IDS_PER_CHECK: usize = 1024;
 pub(super) async fn sync_with(syncing: &Syncing, sync: &RoomSync, request: &Request) -> Report {
     let places = if request.is_replica { &syncing.replica_syncs } else { &syncing.remote_syncs };
     let _place = places.acquire().await;
-    let (mut had_finding, mut unusable) = (false, Vec::new());
-    let report = compare_and_pull(syncing, sync, request, (&mut had_finding, &mut unusable)).await;
+    let (mut had_finding, mut named) = (false, Vec::new());
+    let report = compare_and_pull(syncing, sync, request, (&mut had_finding, &mut named)).await;
+    let is_alone = || {
+        sync.residents(syncing.context().settings.replicas.len() + 1)
+            .iter()
+            .all(|it| syncing.context().is_replica(it))
+    };
     let finding = match report.outcome {
-        Outcome::Unhelpful if !unusable.is_empty() => Finding::Gap(unusable),
+        Outcome::Unhelpful if !named.is_empty() => Finding::Gap(named),
+        Outcome::Refused if is_alone() => Finding::Removal(named),
         Outcome::Refused => Finding::Refusal,
         _ if !had_finding => return report,
         Outcome::UpToDate { .. } | Outcome::Absent => Finding::Nothing,
@@ -62,12 +68,13 @@ pub(super) async fn sync_with(syncing: &Syncing, sync: &RoomSync, request: &Requ
     report
 }
 
-/// It also says whether the last sync has left a doubt, and names events that nobody could check.
+/// It also says whether the last sync has left a doubt, and names events: those that nobody could
+/// check, or those that a refusal gives as our removal.
 async fn compare_and_pull(
     syncing: &Syncing,
     sync: &RoomSync,
     request: &Request,
-    (had_finding, unusable): (&mut bool, &mut Vec<EventId>),
+    (had_finding, named): (&mut bool, &mut Vec<EventId>),
 ) -> Report {
     let (room, is_replica) = (&sync.room, request.is_replica);
     let leader = Remote { syncing, room, name: &request.name };
@@ -80,8 +87,11 @@ async fn compare_and_pull(
     let prepared = room.run_admitted(Priority::Live, prepare).await;
     *had_finding = matches!(prepared, Ok((.., true)));
     let (newest, is_metered, blank_acls) = match prepared {
-        // A stranger is told nothing, and is never recommended. If it has a join, it will offer that.
-        Ok((role, ..)) if role.is_stranger() => return Report::new(request, Outcome::Absent),
+        // A stranger is asked for no event, and is never recommended. If it has a join, it will offer that.
+        Ok((role, ..)) if role.is_stranger() => {
+            let _ = offer::offer_removal(leader).await;
+            return Report::new(request, Outcome::Absent);
+        }
         Ok((role, newest, blank_acls, _)) => {
             (newest.filter(|_| !room.is_in_background()), role.is_metered(), blank_acls)
         }
@@ -91,7 +101,7 @@ async fn compare_and_pull(
     let theirs = match leader.heads(newest).await {
         Ok(theirs) => theirs,
         Err(error) => {
-            return Report::new(request, after_refusal(leader, sync, request, error).await);
+            return Report::new(request, after_refusal(leader, sync, request, error, named).await);
         }
     };
     let round_trip = Some(now().since(began.time));
@@ -106,7 +116,7 @@ async fn compare_and_pull(
     driver.payer = is_metered.then(|| leader.name.into());
     let outcome = driver.run().await;
     let ids = BTreeSet::from_iter(driver.insertion.iter().flat_map(|it| &it.unusable));
-    unusable.extend(ids.into_iter().take(MAX_NAMED));
+    named.extend(ids.into_iter().take(MAX_NAMED));
     let (cursor, events) = (driver.pull.cursor(), driver.pull.inserted());
     if events > NEARBY {
         let took_ms = now().since(began.time).as_millis() as u64;
@@ -143,12 +153,12 @@ async fn after_refusal(
     sync: &RoomSync,
     request: &Request,
     error: ClientError,
+    removals: &mut Vec<EventId>,
 ) -> Outcome {
     match error {
         ClientError::Refused(error) if error.status == 404 => Outcome::Absent,
         ClientError::Refused(error) if error.status == 403 => {
             // The refusal is not believed. If we have been removed, the event will show it.
-            let mut removals = Vec::new();
             if error.has(crate::errors::UP_TO)
                 && let Ok(theirs) = remote.heads_as_removed().await
             {
@@ -159,8 +169,8 @@ async fn after_refusal(
                     return outcome;
                 }
             }
-            let _ = offer::offer_join(remote).await;
-            let _ = offer::offer_overlooked(remote, removals).await;
+            let _ = offer::offer_joins(remote, removals.clone()).await;
+            let _ = offer::offer_overlooked(remote, removals.clone()).await;
             Outcome::Refused
         }
         ClientError::Refused(error) if error.has(crate::errors::UNDECIDED) => Outcome::Undecided,

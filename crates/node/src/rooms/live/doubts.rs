@@ -30,8 +30,8 @@ pub(crate) const MAX_NAMED: usize = 8;
 #[derive(Default)]
 pub(crate) struct Doubts {
     gaps: BTreeMap<ServerName, Vec<EventId>>,
-    /// The servers that will not let us read, and since when.
-    refusing: BTreeMap<ServerName, Time>,
+    /// The servers that will not let us read, since when, and whether they have shown a removal.
+    refusing: BTreeMap<ServerName, (Time, bool)>,
     /// The oldest first. Some may have resolved since.
     posted: VecDeque<(EventId, Time)>,
     /// At this length, all of `posted` are looked through.
@@ -46,6 +46,8 @@ pub(crate) enum Finding {
     Gap(Vec<EventId>),
     /// It says that we may not read the room.
     Refusal,
+    /// It says so too, and gives these events as our removal. Nobody but replicas shares the room.
+    Removal(Vec<EventId>),
     /// We have all that it has.
     Nothing,
     /// It has not said.
@@ -78,9 +80,12 @@ impl Doubts {
     ) -> io::Result<()> {
         let has_place = is_trusted || self.gaps.len() + self.refusing.len() < MAX_SERVERS;
         let may_doubt = (has_place || self.concern(server)) && !self.dismissed.0.contains(server);
-        let since = self.refusing.remove(server).unwrap_or(now().time);
+        let since = self.refusing.remove(server).map_or(now().time, |(since, _)| since);
         match finding {
-            Finding::Refusal if may_doubt => _ = self.refusing.insert(server.clone(), since),
+            Finding::Refusal | Finding::Removal(_) if may_doubt => {
+                let has_shown_removal = matches!(finding, Finding::Removal(_));
+                self.refusing.insert(server.clone(), (since, has_shown_removal));
+            }
             Finding::Gap(ids) if may_doubt && self.gaps.get(server) != Some(&ids) => {
                 room.log_mut().put(
                     GAPS_TABLE,
@@ -111,8 +116,13 @@ impl Doubts {
 
     /// The servers that have refused us for longer than our join takes to reach them.
     pub fn refusing(&self) -> impl Iterator<Item = ServerName> {
-        let lasting = self.refusing.iter().filter(|(_, since)| is_overdue(**since));
+        let lasting = self.refusing.iter().filter(|(_, (since, _))| is_overdue(*since));
         lasting.map(|(server, _)| server.clone())
+    }
+
+    /// Whether a server has backed its refusal with an event that removes us.
+    pub fn has_shown_removal(&self, server: &ServerName) -> bool {
+        self.refusing.get(server).is_some_and(|(_, has_shown_removal)| *has_shown_removal)
     }
 
     fn note_posted(

@@ -7,8 +7,8 @@
 use std::collections::VecDeque;
 
 use roomstate_event::{EventId, server_of};
-use roomstate_protocol::parents::{Ancestors, Position};
-use roomstate_room::{Membership, Room};
+use roomstate_protocol::parents::{Ancestors, Effect, Position};
+use roomstate_room::{Membership, Room, SERVER_ACL};
 use roomstate_store::Database;
 
 use super::access::last_whole;
@@ -97,6 +97,22 @@ impl Present<'_> {
             Access::UpTo(events) => events,
             Access::Whole | Access::WorldReadable | Access::None => Vec::new(),
         })
+    }
+
+    /// Whether one of these events is accepted, and kicks or bans a user of ours, or denies this
+    /// server. It need not be in force.
+    pub fn has_own_removal_among(&mut self, ids: &[EventId]) -> Result<bool, JobError> {
+        let name = &*self.context.settings.name;
+        let mut events = Vec::from_iter(ids.iter().filter_map(|id| self.room.position(id)));
+        events.retain(|&it| self.room.effect_at(it) == Effect::Restricts);
+        for &event in &events {
+            if self.room.key_at(event) == Some((SERVER_ACL, ""))
+                && !acl::allows(self.room.event_at(event)?.content(), name)
+            {
+                return Ok(true);
+            }
+        }
+        Ok(!self.room.memberships_among(name, events.into_iter()).is_empty())
     }
 
     /// What a server may read that is not in the room, or that `denying_acl` denies.
