@@ -8,6 +8,6 @@
 **Fix.** Both ask the present: `Present::is_joined` obeys unmerged bans, kicks and leaves, and a room must be allowed by the
 merged and by the unmerged join rules.
 
-**Test.** `reading::a_ban_or_a_leave_that_is_not_merged_stops_a_restricted_join`.
+**Test.** `reading::a_ban_or_a_leave_that_is_not_merged_stops_a_restricted_join` and `join_rules_that_are_not_merged_stop_a_restricted_join`.
 
 **Cost.** None.

@@ -5,9 +5,10 @@ showed only if neither had asked the other in the second after its ban.
 
 **Cause.** A removed server learns of its removal by asking. Nobody asks a stranger, and each was a stranger to the other.
 
-**Fix.** When a contact that was removed has its turn, we ask it for its forward extremities without naming any event. If it refuses us, it is offered its
-removal, which it may read anyway. It takes that like any event that it has overlooked: only if the event's origin is in the room.
+**Fix.** When a contact that another server's event has removed has its turn, it is offered that removal, which it may read anyway. If it takes us for a
+stranger, it treats that like any event that it has overlooked, and takes it if the event's origin is in the room. Otherwise it will pull it. It is still asked
+for nothing.
 
 **Test.** `converging::servers_that_take_each_other_for_removed_both_learn_of_their_own_removal`.
 
-**Cost.** One small request to each removed contact, after pauses that grow to 30 seconds. No new endpoint.
+**Cost.** One request of up to 48 events to each such contact, after pauses that grow to 30 seconds, until other contacts crowd it out. No new endpoint.

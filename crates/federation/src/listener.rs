@@ -281,7 +281,8 @@ impl Shared {
                 (_, Err(_)) if !caller.remote_address_validated() => drop(caller.retry()),
                 (Ok(place), unproven) => {
                     // Counting an address before it is proven would let anybody use up another's.
-                    let owner = self.limits.proxies.owner(caller.remote_address().ip());
+                    let remote = caller.remote_address();
+                    let owner = self.limits.proxies.owner(remote.ip());
                     let share =
                         self.quic_connections.take(owner, caller.remote_address_validated().into());
                     let Some(mut share) = share.filter(|_| self.pacer.resumes_at(owner).is_none())
@@ -298,7 +299,7 @@ impl Shared {
                             && share.grow(uncounted)
                         {
                             shared.pacer.charge(owner, QUIC_HANDSHAKE);
-                            shared.pacer.run(owner, shared.serve_quic(connection)).await;
+                            shared.pacer.run(owner, shared.serve_quic(connection, remote)).await;
                         }
                         drop(place);
                     });
@@ -307,7 +308,9 @@ impl Shared {
         }
     }
 
-    async fn serve_quic(&self, connection: quinn::Connection) {
+    /// Its requests count against the address that the handshake has proven. A caller can move its
+    /// connection to any other by one packet with a forged source.
+    async fn serve_quic(&self, connection: quinn::Connection, remote: SocketAddr) {
         let (mut exchanges, mut active_at) = (FuturesUnordered::new(), Instant::now());
         loop {
             let idle = exchanges.is_empty();
@@ -315,7 +318,7 @@ impl Shared {
                 stream = connection.accept_bi() => {
                     let Ok((output, input)) = stream else { return };
                     let stream = tokio::io::join(input, output);
-                    exchanges.push(self.serve_http(stream, connection.remote_address()));
+                    exchanges.push(self.serve_http(stream, remote));
                 }
                 Some(()) = exchanges.next() => active_at = Instant::now(),
                 () = self.stopping.cancelled(), if idle => return,

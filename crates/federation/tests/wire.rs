@@ -1,11 +1,12 @@
 //! Real listeners and clients on loopback.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::time::Duration;
 
 use axum::Router;
-use axum::extract::Request;
+use axum::extract::{ConnectInfo, Request};
 use axum::middleware::{Next, from_fn};
 use axum::routing::{get, post};
 use futures::FutureExt;
@@ -14,7 +15,7 @@ use parking_lot::Mutex;
 use roomstate_event::{Keys, SigningKey};
 use roomstate_federation::*;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::{TcpListener, TcpStream, UdpSocket};
 use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
 
@@ -363,6 +364,45 @@ async fn the_join_lane_takes_quic_or_tcp_whichever_answers_and_a_proxy_rules_out
 }
 
 #[tokio::test]
+async fn a_quic_connection_that_moves_keeps_the_address_of_its_handshake() {
+    let (identity, any_port) =
+        (Identity::self_signed("127.0.0.1").unwrap(), ([127, 0, 0, 1], 0).into());
+    let mut listener = Listener::bind(any_port, Some(identity), Limits::default()).unwrap();
+    listener.add_quic().unwrap();
+    let target = listener.local_addr().unwrap();
+    let address = async |ConnectInfo(it): ConnectInfo<SocketAddr>| it.ip().to_string();
+    tokio::spawn(listener.serve(Router::new().route("/", get(address)), pending()));
+
+    // A relay for UDP alone, whose packets to the listener come from one of two addresses.
+    let silent = TcpListener::bind(any_port).await.unwrap();
+    let (name, source) = (silent.local_addr().unwrap(), Arc::<AtomicUsize>::default());
+    let (front, chosen) = (UdpSocket::bind(name).await.unwrap(), source.clone());
+    let first = UdpSocket::bind("127.0.0.2:0").await.unwrap();
+    let backs = [first, UdpSocket::bind("127.0.0.3:0").await.unwrap()];
+    tokio::spawn(async move {
+        let (mut packet, mut caller) = ([0; 2048], target);
+        loop {
+            let back = &backs[chosen.load(SeqCst)];
+            tokio::select! { _ = front.readable() => {}, _ = back.readable() => {} }
+            if let Ok((length, from)) = front.try_recv_from(&mut packet) {
+                caller = from;
+                let _ = backs[chosen.load(SeqCst)].send_to(&packet[..length], target).await;
+            }
+            if let Ok((length, _)) = back.try_recv_from(&mut packet) {
+                let _ = front.send_to(&packet[..length], caller).await;
+            }
+        }
+    });
+    let quic = ClientSettings { quic: true, ..trial() };
+    let client = Client::new(key_of("a.example", 1), &quic).unwrap();
+    for number in 0..2 {
+        source.store(number, SeqCst);
+        let request = client.get(&name.to_string(), "/").lane(Lane::Join);
+        assert_eq!(request.send().await.unwrap().bytes().await.unwrap(), "127.0.0.2");
+    }
+}
+
+#[tokio::test]
 async fn a_notary_s_retired_key_vouches_for_nothing_more() {
     let notary = node(1, &[], trial());
     let (ours, old) = (node(2, &[&notary], trial()), key_of(&notary.name, 1));
@@ -376,6 +416,18 @@ async fn a_notary_s_retired_key_vouches_for_nothing_more() {
     let rotated = KeyDocument::publishing(&new, &retired, 2).unwrap();
     assert!(ours.keyring.offer(&rotated.countersigned(&old).unwrap()).await);
     assert!(!ours.keyring.offer(&vouched("after.example")).await);
+}
+
+#[tokio::test]
+async fn a_notary_s_key_that_only_an_import_has_brought_vouches_for_nothing() {
+    let notary = node(1, &[], trial());
+    let stolen = SigningKey::from_seed(&notary.name, "ed25519:old", [9; 32]);
+    let (ours, present) = (node(2, &[&notary], trial()), key_of(&notary.name, 1));
+    let document = KeyDocument::publishing(&key_of("a.example", 3), &[], 1).unwrap();
+    for (key, is_believed) in [(stolen, false), (present, true)] {
+        ours.keyring.pin_for_events(&notary.name, key.key_id(), key.verifying_key());
+        assert_eq!(ours.keyring.offer(&document.countersigned(&key).unwrap()).await, is_believed);
+    }
 }
 
 #[tokio::test]

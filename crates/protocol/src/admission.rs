@@ -118,6 +118,12 @@ pub enum OwnMembership {
 }
 
 impl OwnMembership {
+    /// Whether it gets its server in, or lets it join. Only such an event may bring ancestors, since
+    /// those may hold a backdated join that the resolution upholds.
+    pub fn is_way_in(self) -> bool {
+        matches!(self, Self::Join | Self::Invite)
+    }
+
     /// What kind of membership event of `server`'s own this is, if any.
     pub fn of(event: &Pdu, server: &str) -> Option<Self> {
         let user = event.state_key().filter(|_| event.event_type() == "m.room.member")?;

@@ -267,8 +267,10 @@ fn servers_that_take_each_other_for_removed_both_learn_of_their_own_removal() {
     });
     scene.restart_all();
     scene.split(&[]);
-    eventually(|| scene.detail(0)["removed_by"] == json!([bans[1]]));
-    eventually(|| scene.detail(1)["removed_by"] == json!([bans[0]]));
+    let says = |resident: usize, ban: EventId| {
+        scene.detail(resident)["removed_by"].as_array().is_some_and(|it| it.contains(&json!(ban)))
+    };
+    eventually(|| says(0, bans[1]) && says(1, bans[0]));
     scene.converge();
 }
 

@@ -174,3 +174,35 @@ fn a_later_ban_or_later_power_levels_do_not_make_a_member_obey_a_backdated_redac
         assert_eq!(shown(&scene, &member, &player, ("timeline", &token)), 0);
     }
 }
+
+#[test]
+fn many_later_memberships_do_not_make_a_member_obey_a_backdated_redaction() {
+    let scene = Scene::new(3);
+    let (mut member, player) = (join_as_member(&scene), scene.add_player());
+    scene.converge();
+    scene.set_power(0, json!({&player.user: 50}));
+    scene.set_join_rule("knock");
+    let said = scene.say(0);
+    Reader::new(&scene.room_id).until(&member, &said.to_string());
+    member.kill();
+    let kick = silence(&scene, &player, true);
+    let mut sketch = scene.sketch(0);
+    let redaction =
+        sketch.write(&player, &[said], ("m.room.redaction", None), json!({"redacts": said}));
+    let own = (MEMBER, Some(player.user.as_str()));
+    let mut last = sketch.write(&player, &[kick, redaction], own, json!({"membership": "knock"}));
+    for membership in ["leave", "knock"].repeat(20) {
+        last = sketch.set_membership(&player, last, &player.user, membership);
+    }
+    scene.deliver(0, &mut sketch);
+    scene.converge();
+    member.start();
+    eventually(|| {
+        let state = member.get(&scene.path("state?inline=false")).json;
+        state["heads"] == json!([last]) && state["member"]["has_gap"] == false
+    });
+    assert_eq!(
+        member.get(&scene.path(&format!("events/{said}"))).json["content"]["body"],
+        "secret"
+    );
+}

@@ -2,13 +2,15 @@
 
 use axum::Router;
 use roomstate_certificate::{Claim, Hash, Link, Statement};
-use roomstate_event::{EventId, Pdu, Template};
+use roomstate_event::{EventId, Pdu, RoomVersion, Template};
 use roomstate_federation::{escape, now_ms};
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::federating::import;
 use crate::harness::{Node, eventually, room_path};
+use crate::rogue::{Cast, room_of};
 use crate::scene::{MEMBER, POWER_LEVELS, Player, Scene, Sketch};
+use crate::settling::not_now;
 use crate::strangers::Stranger;
 
 const VISIBILITY: &str = "m.room.history_visibility";
@@ -154,6 +156,152 @@ fn a_second_user_that_was_never_let_in_opens_nothing_by_leaving_on_the_present()
     assert_reads_up_to(&mut scene, &player, ban, secret);
 }
 
+/// A banned player's events from before its ban, which would get a second user in.
+struct Backdated {
+    second: Player,
+    sketch: Sketch,
+    rules: EventId,
+    join: EventId,
+}
+
+impl Backdated {
+    fn under(scene: &Scene, rule: &str) -> Self {
+        let first = scene.add_player();
+        let (rules, mut sketch) = (scene.set_join_rule(rule), scene.sketch(0));
+        let user = format!("@second:{}", first.server.name);
+        let invite = sketch.set_membership(&first, rules, &user, "invite");
+        let second = Player { user, ..first };
+        let join = sketch.set_membership(&second, invite, &second.user, "join");
+        Self { second, sketch, rules, join }
+    }
+
+    /// Bans the first user, and waits until its server may deliver nothing more.
+    fn ban(&self, scene: &Scene) -> EventId {
+        let ban = scene.set_membership(0, &self.second.user.replace("second", "player"), "ban");
+        std::thread::sleep(roomstate_protocol::Timers::DEFAULT.delivery_permit);
+        ban
+    }
+}
+
+/// Sends a transaction, whatever comes of it.
+fn push(server: &Stranger, node: &Node, events: &[Pdu]) {
+    let pdus = events.iter().map(|it| serde_json::from_str::<Value>(&it.to_json()).unwrap());
+    let path = format!("/_matrix/federation/v1/send/{}", rand::random::<u64>());
+    server.is_answered(
+        server.client.put(&node.name, path).json(&json!({"pdus": Vec::from_iter(pdus)})),
+    );
+}
+
+#[test]
+fn a_withdrawn_knock_brings_no_backdated_join_of_another_user() {
+    let mut scene = Scene::new(1);
+    let mut it = Backdated::under(&scene, "knock");
+    let (ban, secret) = (it.ban(&scene), scene.say(0));
+    let third = it.second.user.replace("second", "third");
+    let invite = it.sketch.set_membership(&it.second, it.join, &third, "invite");
+    let (own, levels) = ((&it.second, third.as_str()), entry(&scene, POWER_LEVELS, ""));
+    let knock = forge(&scene, own, "knock", [&[secret], &[levels, it.rules]]);
+    let leave = forge(&scene, own, "leave", [&[invite], &[levels, invite]]);
+    let events = [vec![knock.clone()], it.sketch.take_unsent(), vec![leave]].concat();
+    push(&it.second.server, &scene.residents[0], &events);
+    assert_reads_up_to(&mut scene, &it.second, ban, secret);
+    assert_eq!(scene.membership(0, &third), json!(knock.id()));
+}
+
+#[test]
+fn a_waiting_message_brings_no_backdated_join_once_its_server_is_banned() {
+    let mut scene = Scene::new(1);
+    let mut it = Backdated::under(&scene, "invite");
+    it.sketch.messages(&it.second, it.join, 1);
+    let events = it.sketch.take_unsent();
+    push(&it.second.server, &scene.residents[0], &events[2..]);
+    assert_eq!(scene.residents[0].state_at(&events[2]).status, 409);
+    let (ban, secret) = (it.ban(&scene), scene.say(0));
+    push(&it.second.server, &scene.residents[0], &events);
+    assert_reads_up_to(&mut scene, &it.second, ban, secret);
+}
+
+#[test]
+fn a_knock_that_cites_refused_events_does_not_wait_for_them() {
+    let scene = Scene::new(1);
+    let mut it = Backdated::under(&scene, "knock");
+    it.ban(&scene);
+    let third = it.second.user.replace("second", "third");
+    let auth_events = [entry(&scene, POWER_LEVELS, ""), it.rules];
+    let knock = forge(&scene, (&it.second, &third), "knock", [&[it.join], &auth_events]);
+    let events = [it.sketch.take_unsent(), vec![knock.clone()]].concat();
+    push(&it.second.server, &scene.residents[0], &events);
+    scene.residents[0].state_at(&knock).assert_error(404, "M_NOT_FOUND");
+}
+
+#[test]
+fn a_server_that_lacks_the_history_takes_no_join_from_one_that_may_be_banned() {
+    let cast = Cast::new(room_of(20), 0, &[None]);
+    let (contact, newcomer) = (&cast.rogues[0], cast.newcomer(&[], 0));
+    contact.on("packed", async |_| not_now());
+    cast.join(&newcomer, &[&contact.name], "verified");
+    eventually(|| !contact.script.asked("packed").is_empty());
+    let server = Stranger::serving(Router::new());
+    let user = format!("@banned:{}", server.name);
+    let join = Template {
+        room_id: cast.room.manifest.room_id.clone(),
+        sender: user.clone(),
+        event_type: MEMBER.into(),
+        state_key: Some(user),
+        content: json!({"membership": "join"}).to_string(),
+        prev_events: vec![cast.lie_at()],
+        auth_events: vec![cast.lie_at()],
+        ..Template::default()
+    };
+    let join = join.build(RoomVersion::V12).unwrap().sign(server.client.signing_key());
+    push(&server, &newcomer, std::slice::from_ref(&join));
+    assert_ne!(newcomer.state_at(&join).status, 409, "it waits for the history");
+}
+
+#[test]
+fn a_join_on_an_unmerged_leave_counts_only_if_its_user_could_join_now() {
+    let mut scene = Scene::new(1);
+    let [leaver, invited, honest] = [(); 3].map(|()| scene.add_player());
+    let public = scene.say(0);
+    scene.set_join_rule("invite");
+    let (mut sketch, closed) = move_far_on(&scene, &honest);
+    let secret = sketch.head();
+    let leave = sketch.set_membership(&leaver, public, &leaver.user, "leave");
+    sketch.set_membership(&leaver, leave, &leaver.user, "join");
+    let other_leave = sketch.set_membership(&invited, closed, &invited.user, "leave");
+    let invite = sketch.set_membership(&honest, other_leave, &invited.user, "invite");
+    sketch.set_membership(&invited, invite, &invited.user, "join");
+    scene.deliver(0, &mut sketch);
+    assert!(scene.shows(0, &invited, secret));
+    assert_reads_up_to(&mut scene, &leaver, leave, secret);
+}
+
+#[test]
+fn a_ban_that_only_the_whole_resolution_upholds_is_obeyed() {
+    for extremities in [0, 100] {
+        let mut scene = Scene::new(1);
+        let [boss, rogue, moderator, hostile] = [(); 4].map(|()| scene.add_player());
+        let users = json!({&boss.user: 100, &rogue.user: 75});
+        let mut with_moderator = users.clone();
+        with_moderator[&moderator.user] = json!(50);
+        let (fork, mut sketch) = (scene.set_power(0, with_moderator), scene.sketch(0));
+        let demotion =
+            sketch.write(&rogue, &[fork], (POWER_LEVELS, Some("")), json!({"users": users}));
+        let secret = sketch.messages(&boss, demotion, FAR);
+        scene.deliver(0, &mut sketch);
+        sketch.siblings(&boss, fork, extremities);
+        sketch.set_membership(&boss, fork, &rogue.user, "ban");
+        let ban = sketch.set_membership(&moderator, fork, &hostile.user, "ban");
+        scene.deliver(0, &mut sketch);
+        if extremities == 0 {
+            assert_reads_up_to(&mut scene, &hostile, ban, secret);
+        }
+        // So many are resolved only when somebody asks.
+        eventually(|| scene.membership(0, &hostile.user) == json!(ban));
+        assert!(!scene.shows(0, &hostile, secret));
+    }
+}
+
 #[test]
 fn a_leave_that_is_not_merged_ends_a_server_s_reading() {
     let mut scene = Scene::new(1);
@@ -179,7 +327,7 @@ fn a_creator_who_has_left_does_not_get_in_by_a_second_first_join() {
         content: json!({"room_version": "12"}).to_string(),
         ..Template::default()
     };
-    let create = create.build(roomstate_event::RoomVersion::V12).unwrap();
+    let create = create.build(RoomVersion::V12).unwrap();
     let create = create.sign(creator.server.client.signing_key());
     import(&node, std::slice::from_ref(&create));
     let mut scene = Scene::around(node, create.room_id());
@@ -289,6 +437,31 @@ fn a_ban_or_a_leave_that_is_not_merged_stops_a_restricted_join() {
     sketch.set_membership(&leaver, fork, &leaver.user, "leave");
     scene.deliver(0, &mut sketch);
     assert_eq!(vouches.each_ref().map(|it| it()), [false; 2]);
+}
+
+#[test]
+fn join_rules_that_are_not_merged_stop_a_restricted_join() {
+    let scene = Scene::new(1);
+    let (node, moderator) = (&scene.residents[0], scene.add_player());
+    let (space, guest) =
+        (node.create_room(json!({"creator": scene.admin(0)})), Stranger::serving(Router::new()));
+    let guest = Player { user: format!("@guest:{}", guest.name), server: guest };
+    let join = guest.server.make_join(node, &space, &guest.user).unwrap();
+    guest.server.send_join(node, &join, true).unwrap();
+    let allowing = |room_id: &str| json!({"join_rule": "restricted", "allow": [{"type": "m.room_membership", "room_id": room_id}]});
+    scene.set_power(0, json!({&moderator.user: 50}));
+    scene.send(0, "m.room.join_rules", Some(""), allowing(&space));
+    let (mut sketch, fork) = move_far_on(&scene, &moderator);
+    assert!(scene.offers_join(0, &guest));
+    let rules = sketch.write(
+        &moderator,
+        &[fork],
+        ("m.room.join_rules", Some("")),
+        allowing(&scene.room_id),
+    );
+    scene.deliver(0, &mut sketch);
+    assert!(!scene.offers_join(0, &guest));
+    assert_eq!(scene.detail(0)["restrictions"], json!([rules]));
 }
 
 #[test]

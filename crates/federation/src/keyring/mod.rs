@@ -178,7 +178,7 @@ impl Keyring {
         for notary in &self.0.notaries {
             let ids = document.signature_ids(notary);
             let Some(first) = ids.first() else { continue };
-            if ids.iter().all(|id| self.key(notary, id).is_none()) {
+            if ids.iter().all(|id| !self.is_vouched_for(notary, id)) {
                 self.fetch_directly(notary, first, None).await;
             }
             if document.is_signed_by(notary, &self.unretired_keys(notary)) {
@@ -237,11 +237,20 @@ impl Keyring {
     /// A server's keys without the retired ones, which may have been stolen.
     fn unretired_keys(&self, server: &str) -> Keys {
         let (known, mut unretired) = (self.keys().only_of([server]), Keys::default());
-        let archive = self.0.archive.lock();
-        for (key_id, key) in known.of(server).filter(|(id, _)| !archive.has_retired(server, id)) {
+        let is_retired = |id| self.0.archive.lock().has_retired(server, id);
+        let counts = |id| self.is_vouched_for(server, id) && !is_retired(id);
+        for (key_id, key) in known.of(server).filter(|(id, _)| counts(id)) {
             unretired.insert(server, key_id, *key);
         }
         unretired
+    }
+
+    /// Whether a document or the operator speaks for a key ID. A key that has only come with an import
+    /// may have been retired long ago.
+    fn is_vouched_for(&self, server: &str, key_id: &str) -> bool {
+        let is_pinned = self.0.pinned_for_requests.read().get(server, key_id).is_some();
+        is_pinned
+            || self.0.archive.lock().believed(server).any(|it| it.document.key(key_id).is_some())
     }
 
     fn key(&self, server: &str, key_id: &str) -> Option<VerifyingKey> {

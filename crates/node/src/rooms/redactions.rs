@@ -146,8 +146,8 @@ pub(crate) fn precede_first_loss(
 ) -> Result<Vec<bool>, JobError> {
     let entry = room.position(&entry).ok_or_else(|| room.unknown_event())?;
     let line = std::iter::successors(Some(entry), |&it| room.replaced_at(it));
-    let (line, mut earlier) = (Vec::from_iter(line.skip(1).take(MAX_EARLIER_ENTRIES)), Vec::new());
-    for position in line {
+    let (line, mut earlier) = (Vec::from_iter(line.skip(1)), Vec::new());
+    for &position in line.iter().take(MAX_EARLIER_ENTRIES) {
         earlier.push((position, room.event_at(position)?));
     }
     let (create, mut pairs) = (room.event_at(Position::FIRST)?, Vec::new());
@@ -169,10 +169,13 @@ pub(crate) fn precede_first_loss(
             }
             _ => json::get(entry.content(), "membership") != Some(r#""join""#),
         };
-        pairs.push([
-            position,
-            earlier.iter().take_while(takes_right).last().map_or(entry, |it| it.0),
-        ]);
+        // A kicked user can lengthen the line at will, by knocking. Past what has been read of it, the
+        // entry that had arrived last before the message stands for the rest.
+        let on_arrival = line.partition_point(|&it| it > position);
+        let beyond = line.get(on_arrival).filter(|_| on_arrival >= earlier.len());
+        let beyond = beyond.map(|&it| room.event_at(it).map(|event| (it, event))).transpose()?;
+        let first_loss = earlier.iter().chain(&beyond).take_while(takes_right).last();
+        pairs.push([position, first_loss.map_or(entry, |it| it.0)]);
     }
     Ok(room.precede(&pairs))
 }

@@ -87,6 +87,10 @@ pub(super) async fn try_overlooked(
     let (own_key, entrant) = (syncing.client.signing_key().clone(), sender.clone());
     let begin = move |room: &mut LiveRoom| {
         room.require_serving()?;
+        // A server that is in the room here is pulled from, which needs no trial.
+        if is_in_room(room, &entrant.name)? {
+            return Ok(None);
+        }
         let mut overlooked = Vec::new();
         for event in events.into_iter().filter(|it| it.is_whole()) {
             let may_take = match *event.origin() == *own_key.server() {

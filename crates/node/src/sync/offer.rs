@@ -83,28 +83,34 @@ pub(super) async fn offer_overlooked(
     remote.offer("overlooked", &remote.room.run(Priority::Live, choose).await?).await
 }
 
-/// Offers a removed server its removal, if it takes us for removed as well. Neither would otherwise
+/// Offers a removed server its removal. If it takes us for removed as well, neither would otherwise
 /// ask the other for anything.
 pub(super) async fn offer_removal(remote: Remote<'_>) -> Result<(), ClientError> {
     let name = remote.name.to_owned();
-    let find = move |room: &mut LiveRoom| {
-        room.require_serving()?;
-        room.present().access(&name)
-    };
-    let Access::UpTo(tips) = remote.room.run(Priority::Live, find).await? else { return Ok(()) };
-    if !matches!(remote.heads(None).await, Err(ClientError::Refused(it)) if it.status == 403) {
-        return Ok(());
-    }
-    let name = remote.name.to_owned();
     let choose = move |room: &mut LiveRoom| {
-        let last = tips.iter().filter_map(|id| room.position(id)).max().unwrap_or_default();
-        let end = Position::new(last.index() + 1);
-        let aside = beyond(room, end, &tips);
-        let mut readable = beyond(room, end, &[]);
+        room.require_serving()?;
+        let Access::UpTo(tips) = room.present().access(&name)? else { return Ok(Vec::new()) };
+        let positions = Vec::from_iter(tips.iter().filter_map(|id| room.position(id)));
+        if !positions.iter().any(|&tip| may_be_news(room, tip, &name)) {
+            return Ok(Vec::new());
+        }
+        let end = positions.into_iter().max().unwrap_or_default() + 1;
+        let (aside, mut readable) = (beyond(room, end, &tips), beyond(room, end, &[]));
         readable.retain(|it| aside.binary_search_by(|other| it.cmp(other)).is_err());
         copies_for(room, &name, &readable)
     };
     remote.offer("overlooked", &remote.room.run(Priority::Backlog, choose).await?).await
+}
+
+/// A server knows its own leave, and takes no ban of ours while it has us for removed.
+fn may_be_news(room: &LiveRoom, removal: Position, server: &str) -> bool {
+    match roomstate_event::server_of(room.sender_at(removal)) {
+        Some(origin) if origin == server => room.membership_at(removal).is_none(),
+        origin if origin == Some(&room.context.settings.name) => {
+            room.effect_at(removal) != Effect::Restricts
+        }
+        _ => true,
+    }
 }
 
 /// The last events before `end` that `known` does not lead to, the newest first.
@@ -196,8 +202,7 @@ pub(super) async fn take(
     let room = syncing.held(&room_id, &request.origin)?;
     let events = unpack(&room, &request)?;
     let is_its_way_in = |event: &&Pdu| {
-        let membership = OwnMembership::of(event, &request.origin);
-        matches!(membership, Some(OwnMembership::Join | OwnMembership::Invite))
+        OwnMembership::of(event, &request.origin).is_some_and(OwnMembership::is_way_in)
     };
     let own = Vec::from_iter(events.iter().filter(is_its_way_in).map(Pdu::id));
     syncing.host().submit(Source::Pushed(request.sender()), Priority::Live, events).await?;

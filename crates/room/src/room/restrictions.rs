@@ -161,6 +161,12 @@ impl<L: Log> Room<L> {
         replayed
     }
 
+    /// Makes restrictions of events that have failed in the replay, and that the resolution upholds.
+    pub fn uphold(&self, restrictions: &mut Restrictions, events: &[Position]) {
+        let upheld = Restrictions { passed: events.into(), ..Restrictions::default() };
+        restrictions.add(&self.dag.history, upheld);
+    }
+
     /// The position of the restriction that has taken the place of the state event at `position`.
     pub fn restricted_by(
         &self,

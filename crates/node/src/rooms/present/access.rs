@@ -137,10 +137,10 @@ impl Present<'_> {
         if view.merged.contains(join) {
             return Ok(room.restricted_by(&view.restrictions, join).is_none());
         }
-        let join = self.room.event_at(join)?;
-        match self.check(&join) {
+        let event = self.room.event_at(join)?;
+        match self.check(&event) {
             Err(JobError::Forbidden(_)) => Ok(false),
-            outcome => outcome.map(|()| true),
+            outcome => outcome.and_then(|()| self.passes_after_leaves(join, leaves)),
         }
     }
 

@@ -1,10 +1,14 @@
 //! A real room, as the choice of parents sees it.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use roomstate_protocol::parents::{Ancestors, Effect, Graph, Parents, Position};
 use roomstate_room::{Restrictions, Room, RoomError, StateId};
 use roomstate_store::Database;
+
+/// More forward extremities than this are not resolved only to check a replay.
+const MAX_RESOLVED_EXTREMITIES: usize = 64;
 
 pub(super) struct RoomGraph<'a> {
     pub room: &'a mut Room<Database>,
@@ -17,6 +21,9 @@ pub(super) struct LastReplay {
     parents: Vec<Position>,
     candidates: Vec<Position>,
     restrictions: Arc<Restrictions>,
+    /// The candidates that have failed in it, and those of them that the current state has had.
+    failed: Vec<Position>,
+    upheld: Vec<Position>,
 }
 
 impl RoomGraph<'_> {
@@ -41,14 +48,52 @@ impl RoomGraph<'_> {
         }
         if self.last_replay.parents != parents || self.last_replay.candidates != candidates {
             let state = self.state_after(parents)?;
-            let restrictions = self.room.replay(state, candidates, |event| merged.contains(event));
-            *self.last_replay = LastReplay {
-                parents: parents.to_vec(),
-                candidates: candidates.to_vec(),
-                restrictions: Arc::new(restrictions),
-            };
+            let mut restrictions = self.room.replay(state, candidates, |it| merged.contains(it));
+            self.check_failures(candidates, &restrictions)?;
+            let last = &mut *self.last_replay;
+            self.room.uphold(&mut restrictions, &last.upheld);
+            (last.parents, last.candidates) = (parents.to_vec(), candidates.to_vec());
+            last.restrictions = Arc::new(restrictions);
         }
         Ok(self.last_replay.restrictions.clone())
+    }
+
+    /// A replay is no resolution, and can fail a ban that the merge upholds. So the current state has
+    /// the last word: at once if that is cheap, and otherwise as soon as somebody has asked for it.
+    fn check_failures(
+        &mut self,
+        candidates: &[Position],
+        replayed: &Restrictions,
+    ) -> Result<(), RoomError> {
+        let passed = HashSet::<_>::from_iter(replayed.events());
+        let failed = Vec::from_iter(candidates.iter().copied().filter(|it| !passed.contains(it)));
+        if failed == self.last_replay.failed {
+            return Ok(());
+        }
+        self.last_replay.upheld.retain(|it| failed.contains(it));
+        self.last_replay.failed = failed;
+        let heads = self.room.heads();
+        if !self.last_replay.failed.is_empty()
+            && heads.len() <= MAX_RESOLVED_EXTREMITIES
+            && !self.room.is_large_merge(&heads)?
+        {
+            let current = self.room.state_after(&heads)?;
+            self.uphold_entries_of(current);
+        }
+        Ok(())
+    }
+
+    /// Takes the word of the `current` state on the candidates that have failed. Returns whether that
+    /// changes the restrictions.
+    pub fn uphold_entries_of(&mut self, current: StateId) -> bool {
+        let last = &mut *self.last_replay;
+        let mut upheld = last.failed.clone();
+        upheld.retain(|&it| self.room.is_entry_of(current, it));
+        let is_news = upheld != last.upheld;
+        if is_news {
+            (last.upheld, last.parents) = (upheld, Vec::new());
+        }
+        is_news
     }
 }
 

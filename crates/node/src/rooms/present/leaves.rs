@@ -13,6 +13,9 @@ use roomstate_store::Database;
 use super::Present;
 use crate::JobError;
 
+/// How many of a user's memberships are replayed before a join.
+const MAX_REPLAYED: usize = 16;
+
 /// The leaves that were not merged when the room was loaded, and all since. A new choice of parents
 /// can drop one that is merged.
 pub(super) struct Leaves {
@@ -47,6 +50,27 @@ impl Present<'_> {
         let (view, _) = self.view()?;
         found.retain(|&leave| !view.merged.contains(leave));
         Ok(found)
+    }
+
+    /// Whether an unmerged join also passes now after those of the `leaves` that it builds on. The
+    /// chosen parents still have its user as joined, so it would pass for a change of profile.
+    pub(super) fn passes_after_leaves(
+        &mut self,
+        join: Position,
+        leaves: &[Position],
+    ) -> Result<bool, JobError> {
+        let (view, room) = self.view()?;
+        let earlier = std::iter::successors(room.replaced_at(join), |&it| room.replaced_at(it));
+        let line = Vec::from_iter(earlier.take_while(|&it| !view.merged.contains(it)));
+        let Some(first_leave) = line.iter().rposition(|it| leaves.binary_search(it).is_ok()) else {
+            return Ok(true);
+        };
+        if first_leave >= MAX_REPLAYED {
+            return self.is_public();
+        }
+        let behind = line[..=first_leave].iter().rev().map(|&it| room.event_at(it));
+        let (behind, join) = (behind.collect::<Result<Vec<_>, _>>()?, room.event_at(join)?);
+        Ok(room.check_twice(view.state, &view.restrictions, &behind, &join).is_ok())
     }
 
     /// The first of the `leaves` that ends a join. A later join outlasts a leave that it builds on,

@@ -306,12 +306,7 @@ impl Delivery {
             return Err(refusal.into());
         }
         let must_be_accepted = role.is_outsider() && !self.is_cited(room, role, &event.id());
-        // A stranger's event may yet be rejected, so it brings only the memberships that it rests on.
-        let ancestors = match role.is_stranger() {
-            true => self.dropped.take_memberships_behind(&event),
-            false => self.dropped.take_ancestors_of(&event),
-        };
-        for ancestor in ancestors {
+        for ancestor in self.ancestors_brought_by(room, role, &event)? {
             self.enter(room, role, &ancestor, role.is_stranger())?;
         }
         let inserted = self.enter(room, role, &event, must_be_accepted)?;
@@ -321,6 +316,24 @@ impl Delivery {
             }
             _ => Ok(inserted),
         }
+    }
+
+    /// The refused events that come in after all with one that is admitted. A stranger's event may yet
+    /// be rejected, so it brings only the memberships that it rests on, and only if it is a way in.
+    fn ancestors_brought_by(
+        &mut self,
+        room: &mut LiveRoom,
+        role: Role,
+        event: &Pdu,
+    ) -> Result<Vec<Verified>, JobError> {
+        let Some(stranger) = self.source.sender().filter(|_| role.is_stranger()) else {
+            return Ok(self.dropped.take_ancestors_of(event));
+        };
+        let behind = self.dropped.auth_chain_of(event);
+        Ok(match !behind.is_empty() && roles::is_way_in(room, &stranger.name, event, &behind)? {
+            true => self.dropped.take_memberships_behind(event),
+            false => Vec::new(),
+        })
     }
 
     /// Whether a pull stores an event that fails against its `auth_events`, because it has set
@@ -364,6 +377,18 @@ impl Delivery {
         may_fill_gaps && (self.kind == Kind::Ancestors || room.is_awaited(id))
     }
 
+    /// Whether an event is new state that comes unasked, while the room has only part of its history.
+    /// That part may lack the ban of its deliverer, which a backdated join would then undo.
+    /// A room with assumptions may never have more, and has to follow what it is sent.
+    fn must_await_history(&self, room: &mut LiveRoom, event: &Pdu) -> Result<bool, JobError> {
+        Ok(matches!(self.source, Source::Pushed(_) | Source::Gossiped(_))
+            && self.kind != Kind::Parked
+            && event.state_key().is_some()
+            && !room.is_whole()
+            && !room.holds(&event.id())
+            && !room.gaps.clone().are_assumed(room)?)
+    }
+
     fn decide(
         &self,
         room: &mut LiveRoom,
@@ -376,12 +401,18 @@ impl Delivery {
         let owner = self.sender().map_or("", |sender| &sender.name);
         let is_judged = role != Role::Trusted && !is_known;
         let is_outsider = role.is_outsider();
+        if role != Role::Trusted && self.must_await_history(room, event)? {
+            return Ok(Err(Refusal::CatchingUp));
+        }
         let candidate = Candidate {
             is_known,
             fails_auth_events: is_judged
                 && (event.auth_events().iter().any(|id| self.dropped.is_invalid(id))
                     || matches!(room.check_against_auth_events(event), Some(Err(_)))),
-            lacks_ancestors: is_outsider && self.first_unknown(room, event).is_some(),
+            lacks_ancestors: match role.is_stranger() {
+                true => cited(event).any(|id| room.position(id).is_none() && !room.is_held_up(id)),
+                false => is_outsider && self.first_unknown(room, event).is_some(),
+            },
             membership: is_outsider.then(|| OwnMembership::of(event, owner)).flatten(),
         };
         let passes_now = || {

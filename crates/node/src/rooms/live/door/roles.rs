@@ -121,14 +121,23 @@ pub(super) fn role_by_state(room: &mut LiveRoom, server: &ServerName) -> Result<
 pub(crate) fn ways_in(room: &mut LiveRoom, server: &str) -> Result<Vec<Pdu>, JobError> {
     let mut found = Vec::new();
     for id in Vec::from_iter(room.door.ledger.left_by_outsider(server).take(MAX_ENTRIES_TRIED)) {
-        let (event, mut present) = (room.held(&id)?, room.present());
-        if OwnMembership::of(&event, server).is_some()
-            && is_allowed(present.check_stranger(server, &event, &[]))?
-        {
+        let event = room.held(&id)?;
+        if is_way_in(room, server, &event, &[])? {
             found.push(event);
         }
     }
     Ok(found)
+}
+
+/// Whether an event is a stranger's own join or invite, and passes now given those `supplied`.
+pub(super) fn is_way_in(
+    room: &mut LiveRoom,
+    server: &str,
+    event: &Pdu,
+    supplied: &[Pdu],
+) -> Result<bool, JobError> {
+    Ok(OwnMembership::of(event, server).is_some_and(OwnMembership::is_way_in)
+        && is_allowed(room.present().check_stranger(server, event, supplied))?)
 }
 
 /// The stranger, with the address from which it has offered one of those.

@@ -1,0 +1,13 @@
+# A member obeyed a backdated redaction that residents ignored, after its sender had knocked many times
+
+**How it showed.** A kicked moderator backdated a redaction, and knocked and withdrew 20 times while a member was down. The member erased the message, and every
+resident kept it.
+
+**Cause.** Witnesses looked through 32 memberships for the first that had taken the right. All of those descended from the redaction, and the kick lay beyond
+them.
+
+**Fix.** Past those 32, the entry that had arrived last before the message is looked at too. The same holds for power levels.
+
+**Test.** `evading::many_later_memberships_do_not_make_a_member_obey_a_backdated_redaction`.
+
+**Cost.** A witness lists all earlier entries of that key for each question, and reads one more event for each message.
