@@ -197,10 +197,8 @@ fn many_later_memberships_do_not_make_a_member_obey_a_backdated_redaction() {
     scene.deliver(0, &mut sketch);
     scene.converge();
     member.start();
-    eventually(|| {
-        let state = member.get(&scene.path("state?inline=false")).json;
-        state["heads"] == json!([last]) && state["member"]["has_gap"] == false
-    });
+    Reader::new(&scene.room_id).until(&member, &last.to_string());
+    eventually(|| member.get(&scene.path("state")).json["member"]["has_gap"] == false);
     assert_eq!(
         member.get(&scene.path(&format!("events/{said}"))).json["content"]["body"],
         "secret"

@@ -253,8 +253,17 @@ fn a_server_that_lacks_the_history_takes_no_join_from_one_that_may_be_banned() {
         auth_events: vec![cast.lie_at()],
         ..Template::default()
     };
-    let join = join.build(RoomVersion::V12).unwrap().sign(server.client.signing_key());
-    push(&server, &newcomer, std::slice::from_ref(&join));
+    let sign =
+        |it: &Template| it.build(RoomVersion::V12).unwrap().sign(server.client.signing_key());
+    let prev_events = vec![sign(&join).id()];
+    let message = Template {
+        event_type: "m.room.message".into(),
+        state_key: None,
+        prev_events,
+        ..join.clone()
+    };
+    let join = sign(&join);
+    push(&server, &newcomer, &[join.clone(), sign(&message)]);
     assert_ne!(newcomer.state_at(&join).status, 409, "it waits for the history");
 }
 

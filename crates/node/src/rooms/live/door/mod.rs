@@ -302,7 +302,10 @@ impl Delivery {
             && !self.takes_rejected(room, refusal)?
         {
             room.context.metrics.dropped_events.inc();
-            self.dropped.keep(event, refusal);
+            // Otherwise a message that cites it would bring it in.
+            if !self.must_await_history(room, &event)? {
+                self.dropped.keep(event, refusal);
+            }
             return Err(refusal.into());
         }
         let must_be_accepted = role.is_outsider() && !self.is_cited(room, role, &event.id());
