@@ -19,6 +19,7 @@ pub struct Answer {
     entries: u64,
     seal: Option<String>,
     waiting: Option<usize>,
+    caught_up: Option<bool>,
     certificate: Option<String>,
     checkpoint: Option<Checkpoint>,
     #[serde(default)]
@@ -58,6 +59,7 @@ impl Answer {
             entries: self.entries,
             seals: trusted.chain(self.event_id.zip(self.seal.clone())).collect(),
             waiting: self.waiting,
+            caught_up: self.caught_up,
             proof,
         }
     }

@@ -10,7 +10,8 @@ use roomstate_event::{EventId, Pdu};
 use tokio::time::{Instant, sleep_until};
 
 use super::clients::{Clients, Wanted, in_time};
-use super::record::{Call, Got, Holding, Micros};
+use super::record::{Asked, Call, Got, Holding, Micros};
+use super::reply::parse;
 use super::rooms::TestRoom;
 use crate::api::room_path;
 use crate::testbed::blocking;
@@ -85,8 +86,47 @@ impl Ending<'_> {
                 return Err(format!("in room {room} these have different extremities: {groups:?}"));
             }
             agreed.extend(views.into_keys());
+            for server in self.holders(room).end..self.clients.cast.honest() {
+                self.follows_posted_room(server, room, &agreed[room]).await?;
+            }
         }
         Ok(agreed)
+    }
+
+    /// A newcomer that has joined a posted room has the residents' extremities. If the room's own
+    /// story has removed it, it may say instead that it has not caught up, or refuse.
+    async fn follows_posted_room(
+        &self,
+        server: usize,
+        room: usize,
+        agreed: &str,
+    ) -> Result<(), String> {
+        let is_join = |call: &Call| {
+            (call.server, call.room, &call.asked) == (server, room, &Asked::Join)
+                && call.state().is_some()
+        };
+        if !self.clients.record().calls.iter().any(is_join) {
+            return Ok(());
+        }
+        let got = self.clients.ask(server, room, None, Wanted::None).await;
+        let admits_it = match &got {
+            Got::State(own) if format!("{:?}", own.at) == agreed => return Ok(()),
+            Got::State(own) => own.caught_up == Some(false),
+            other => matches!(other, Got::Forbidden | Got::Busy { .. }),
+        };
+        match admits_it && self.is_out(server, room).await {
+            true => Ok(()),
+            false => Err(format!("in room {room}, the newcomer {server} differs: {got:?}")),
+        }
+    }
+
+    /// Whether the first resident says that a newcomer's user is not joined.
+    async fn is_out(&self, newcomer: usize, room: usize) -> bool {
+        let user = self.clients.user("new", newcomer);
+        let query = format!("entry?type=m.room.member&state_key={user}&inline=false");
+        let path = room_path(&self.clients.rooms[room].id, &query);
+        let entry = self.clients.fetch(0, &path, None).await.and_then(|body| parse(&body));
+        entry.is_ok_and(|it| it["event"]["content"]["membership"] != "join")
     }
 
     /// Exports every room from every holder.

@@ -2,7 +2,8 @@
 //!
 //! No replica covers for this server, so whatever it loses shows. Its one user does one thing at a
 //! time. After each restart, the server must have every event that it has acknowledged, exactly
-//! once, or else name a loss. It may name one only after its disk was damaged.
+//! once, or else name a loss. It may name one only after its disk was damaged, and must not deny an
+//! event before its operator has accepted that loss.
 
 use std::collections::{BTreeSet, HashSet};
 use std::sync::Arc;
@@ -14,10 +15,10 @@ use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng as Random;
 use roomstate_event::{EventId, Keys, Pdu, RoomVersion};
 use serde_json::{Value, json};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use super::cast::Cast;
-use super::clients::Clients;
+use super::clients::{Clients, Wanted};
 use super::fault::Fault;
 use super::promise::Promise;
 use super::record::{Got, Injected};
@@ -37,6 +38,9 @@ const ROOM: usize = 0;
 const ROOMS: &str = "/_roomstate/v1/rooms";
 /// How long the lone server may take to be ready, or to name a loss, on a busy machine.
 const RECOVERY: Duration = Duration::from_secs(25);
+/// How long the operator leaves the first loss alone. A restarted room waits 10 s for other servers.
+const HESITATION: Duration = Duration::from_secs(12);
+const BETWEEN_QUESTIONS: Duration = Duration::from_millis(500);
 
 pub struct Lone {
     /// Its number on the testbed. The visitors come next.
@@ -49,6 +53,8 @@ pub struct Lone {
     visitors: Vec<Arc<Attacker>>,
     acknowledged: Vec<EventId>,
     is_damaged: bool,
+    /// How long the operator has hesitated so far, which is no part of the time for faults.
+    hesitated: Duration,
 }
 
 impl Lone {
@@ -95,6 +101,7 @@ impl Lone {
             visitors,
             acknowledged,
             is_damaged,
+            hesitated: Duration::ZERO,
         })
     }
 
@@ -109,7 +116,7 @@ impl Lone {
             (self.supervisor.clone(), Instant::now() + length, &mut random);
         let mut untried = faults.clone();
         let story = async {
-            while Instant::now() < end || !untried.is_empty() {
+            while Instant::now() < end + self.hesitated || !untried.is_empty() {
                 for _ in 0..random.random_range(1..4) {
                     self.say(&self.message(random)).await;
                 }
@@ -251,6 +258,7 @@ impl Lone {
                 "names a loss, though its disk was not damaged".into(),
             );
         }
+        self.hesitate().await;
         let accept = || async {
             let _ =
                 self.clients.fetch(ONLY, "/_roomstate/v1/losses/accept", Some("{}".into())).await;
@@ -266,6 +274,34 @@ impl Lone {
         clients.create_room(ONLY, version, "public").await?;
         (self.clients, self.acknowledged) = (Arc::new(clients), Vec::new());
         Ok(())
+    }
+
+    /// Questions the server while its loss stands: for long at the first loss, and once at the others.
+    async fn hesitate(&mut self) {
+        let began = Instant::now();
+        let mut false_answer = self.false_answer().await;
+        while false_answer.is_none() && self.hesitated + began.elapsed() < HESITATION {
+            sleep(BETWEEN_QUESTIONS).await;
+            false_answer = self.false_answer().await;
+        }
+        self.hesitated += began.elapsed();
+        if let Some(what) = false_answer {
+            self.blame(Promise::CatchesUpFirst, format!("{what}, before its loss is accepted"));
+        }
+    }
+
+    /// The server may refuse, but neither deny its last acknowledged event nor give a present without it.
+    async fn false_answer(&self) -> Option<&'static str> {
+        let present = self.clients.ask(ONLY, ROOM, None, Wanted::None).await;
+        let last = *self.acknowledged.last()?;
+        match (present, self.clients.ask(ONLY, ROOM, Some(last), Wanted::None).await) {
+            (Got::Unknown, _) => Some("denies its room"),
+            (_, Got::Unknown) => Some("denies an event that it has acknowledged"),
+            (Got::State(_), Got::NotYetResolvable { .. }) => {
+                Some("gives a present without its event")
+            }
+            _ => None,
+        }
     }
 
     /// The room's events, if the server is ready.

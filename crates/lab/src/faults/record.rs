@@ -107,6 +107,8 @@ pub struct State {
     pub seals: Vec<(EventId, String)>,
     /// How many events an answer about the present says that it leaves out.
     pub waiting: Option<usize>,
+    /// Whether an answer about the present says that its server lacks nothing.
+    pub caught_up: Option<bool>,
     pub proof: Proof,
 }
 

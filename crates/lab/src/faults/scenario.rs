@@ -182,9 +182,12 @@ impl Run {
 pub fn judge(clients: &Clients) -> Result<Findings> {
     let (record, made) = (clients.record(), clients.made());
     let mut findings = check::check(&record, &mut oracles(&record, &clients.rooms, &made)?);
-    for room in (0..clients.rooms.len()).filter(|room| clients.rooms[*room].home.is_some()) {
+    for (room, TestRoom { events, home, .. }) in clients.rooms.iter().enumerate() {
         let made = Vec::from_iter(made.iter().filter(|it| it.0 == room).map(|(_, event)| event));
-        check::events::are_as_asked_for(&record, room, &made, &mut findings);
+        check::events::keep_their_content(&record, room, events, &made, &mut findings);
+        if home.is_some() {
+            check::events::are_as_asked_for(&record, room, &made, &mut findings);
+        }
     }
     Ok(findings)
 }

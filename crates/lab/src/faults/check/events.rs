@@ -6,7 +6,7 @@ use roomstate_event::{EventId, Pdu};
 
 use super::{Findings, seconds};
 use crate::faults::promise::Promise;
-use crate::faults::record::{Asked, Call, Got, Micros, Record};
+use crate::faults::record::{Asked, Call, Got, Holding, Micros, Record};
 
 /// A join leaves one event, or two if it needed a second template.
 const MOST_JOIN_EVENTS: usize = 2;
@@ -55,21 +55,34 @@ pub fn are_as_asked_for(record: &Record, room: usize, made: &[&Pdu], findings: &
     retries_leave_one_event(record, events.values().copied(), findings);
 
     let redactions = || made.iter().filter_map(|event| Some((event.id(), event.redacts()?)));
-    let may_be_blank: HashSet<EventId> = redactions().map(|(_, target)| target).collect();
     let saved: HashSet<&EventId> = record.calls.iter().flat_map(Call::saved).collect();
-    for holding in holdings.filter(|_| matches!(record.converged, Some(Ok(_)))) {
+    for holding in holdings {
         let (server, blank) = (holding.server, &holding.blank);
-        if let Some(id) = blank.iter().find(|id| saved.contains(id) && !may_be_blank.contains(id)) {
-            findings.add(
-                Promise::NothingLost,
-                format!("server {server} exports {id} without its content"),
-            );
-        }
         if let Some((_, id)) =
             redactions().find(|(id, target)| saved.contains(id) && !blank.contains(target))
         {
             findings
                 .add(Promise::Erased, format!("server {server} exports the redacted {id} whole"));
+        }
+    }
+}
+
+/// No acknowledged event is exported without its content, unless it was posted so or is redacted.
+pub fn keep_their_content(
+    record: &Record,
+    room: usize,
+    posted: &[Pdu],
+    made: &[&Pdu],
+    findings: &mut Findings,
+) {
+    let mut owed: HashSet<EventId> = record.calls.iter().flat_map(Call::saved).copied().collect();
+    let blank = posted.iter().filter(|it| !it.is_whole()).map(Pdu::id);
+    let redacted = posted.iter().chain(made.iter().copied()).filter_map(Pdu::redacts);
+    blank.chain(redacted).for_each(|id| _ = owed.remove(&id));
+    for Holding { server, blank, .. } in record.holdings.iter().filter(|it| it.room == room) {
+        if let Some(id) = blank.iter().find(|id| owed.contains(id)) {
+            let what = format!("server {server} exports {id} without its content");
+            findings.add(Promise::NothingLost, what);
         }
     }
 }

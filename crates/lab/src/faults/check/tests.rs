@@ -3,7 +3,7 @@
 use roomstate_event::{EventId, Pdu};
 use roomstate_testkit::hostile;
 
-use super::{Oracle, check, check_answers};
+use super::{Findings, Oracle, check, check_answers, events};
 use crate::faults::fault::Fault;
 use crate::faults::promise::Promise;
 use crate::faults::record::*;
@@ -69,8 +69,8 @@ impl Story {
         let (accepted, state_hash, entries) = self.oracle.right(&at).unwrap();
         let asked =
             if let Place::Before(event) = at { Asked::StateAt(event) } else { Asked::Current };
-        let (seals, waiting, proof) = (Vec::new(), Some(0), Proof::Verified);
-        let state = State { at, accepted, state_hash, entries, seals, waiting, proof };
+        let (seals, waiting, caught_up, proof) = (Vec::new(), Some(0), Some(true), Proof::Verified);
+        let state = State { at, accepted, state_hash, entries, seals, waiting, caught_up, proof };
         self.call(server, asked, Got::State(Box::new(state)));
         match &mut self.record.calls.last_mut().unwrap().got {
             Got::State(state) => state,
@@ -235,6 +235,20 @@ fn an_acknowledgement_is_held_to_its_copies() {
     };
     deny_after(&[0], &[Promise::NothingLost]);
     deny_after(&[0, 1], &[]);
+}
+
+#[test]
+fn a_posted_event_without_its_content_is_noticed_whether_or_not_the_servers_agree() {
+    let mut story = Story::new();
+    story.record.converged = Some(Err("other heads".into()));
+    let broken = |story: &Story| {
+        let mut findings = Findings::default();
+        events::keep_their_content(&story.record, 0, &story.events, &[], &mut findings);
+        findings.broken.len()
+    };
+    assert_eq!(broken(&story), 0);
+    story.record.holdings[1].blank.extend([story.events[0].id()]);
+    assert_eq!(broken(&story), 1);
 }
 
 #[test]
