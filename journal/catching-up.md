@@ -43,3 +43,31 @@ Only knowledge from after the backup can tell the runs apart. So [the removals o
   and otherwise waits, says so, and names the command that approves the key.
 - **A removal that only the removed server's own events undo.** Its concurrent event has the same bytes as one that it backdates after the ban.
 - **Whoever has our present key** can make an event that we take for one that we have lost. With a new key, our old events prove no loss.
+
+## An attempt to refute that list
+
+Somebody who had written none of it looked for a way around each case. None was found for a whole case, but two arguments prove less than they say.
+
+**A key that nobody trusted has** also covers an honest X that joins through A while B is cut off, and then vanishes
+([the scenario](../tools/known-issues/attacks.py)). Compare a run in which X is alive, only B cannot reach it, and A has forged its events. B has the same bytes in both.
+
+| What B or A might do | Why it fails |
+|---|---|
+| B takes A's word, at once or after a while, or only for users without power | In the second run B has accepted a forgery, and a reported state never changes. Every server that reaches X rejects it, so B is split from those instead |
+| B rejects the event until the key comes, or leaves it out | The same events then have other states at A and at B, and B's change when the key comes |
+| A builds on no join until every resident has the key | A cannot tell a B that is cut off from one that has vanished, so B's vanishing would stop X |
+| B counts the residents that agree on the key | One operator can have any number of them. Counting only those that B's operator has named is what borrowing does |
+| X signs its key document with the key of its TLS certificate, and A passes that on | This works if X takes part, since B trusts the certificate authorities: they are then the room's notaries. No Synapse signs that, nor a server whose proxy holds that key, and a Synapse builds on such joins. A TLS session alone proves nothing to a third party |
+
+So the room needs a third party that all its servers trust. In a room that we create, that is the default.
+
+**A whole machine without replicas.** The argument is about strangers, for whom nobody can wait. It does not cover a server whose operator has named witnesses
+that hold the room. To wait for those at every start would cost availability, as it does with replicas, and is not impossible.
+
+**A snapshot that is resumed with its memory** is the same run as a pause behind a partition, as long as the network is cut. A server could notice only by asking
+its replicas before every answer, and would then answer nothing in any partition. A jump of the clock is no sign, since a pause has it too, and a snapshot need not.
+
+**A removal that only the removed server's own events undo.** Taking them is what Matrix's resolution would do, and would let the two sides agree. But then any
+server that once had an administrator can undo its ban at any later time, with nobody's help. One of the two promises has to give way.
+
+**Lost copies and a stolen key** stand as they are: the first leaves no disk with the event, and the thief of the second can do all that we can.

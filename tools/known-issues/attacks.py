@@ -19,4 +19,22 @@ def room_without_notaries_is_not_split():
     require_alike(servers, room, a.say(room), patience=40)
 
 
-run([room_without_notaries_is_not_split], seconds=235)
+def vanished_newcomer_stops_no_resident():
+    """In a room that names no notaries, a newcomer joins through A while B is down, and is gone before B is back. B must
+    still resolve what A's user says next. In the control the newcomer stays."""
+    a, b = Server("A"), Server("B")
+    newcomer = Server("N", notaries=[a])  # which gives it the key of B
+    start_all([a, b, newcomer])
+    with set_up():
+        room = a.ok("a new room", f"{API}/rooms", {"creator": a.user, "notaries": []}).json["room_id"]
+        b.settle_in(room, [a])
+        b.kill()
+        newcomer.settle_in(room, [a])
+        said = a.say(room)
+    if not CONTROL:
+        newcomer.wipe()
+    b.start()
+    require_alike([a, b], room, said, patience=40)
+
+
+run([room_without_notaries_is_not_split, vanished_newcomer_stops_no_resident], seconds=235)
