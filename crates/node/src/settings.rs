@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::fs;
 use std::net::SocketAddr;
+use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf, absolute};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -15,6 +16,23 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
 const ENVIRONMENT_PREFIX: &str = "ROOMSTATE_";
+/// Any other number is at least 1.
+const MAY_BE_ZERO: &[&str] = &[
+    "copies",
+    "threads",
+    "witnesses.threshold",
+    "limits.connections_per_address",
+    "limits.requests_per_address",
+    "limits.rooms",
+    "limits.gossip_rooms",
+    "limits.members",
+    "limits.sender_cpu_percent",
+    "limits.sender_kib_per_s",
+    "limits.stranger_waiting_mib",
+    "limits.all_strangers_waiting_mib",
+    "limits.parked_mib",
+    "limits.ancient_merge_s",
+];
 
 /// A server's settings.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -232,38 +250,26 @@ impl Settings {
         self.check_numbers()
     }
 
-    /// Below its range a number keeps the server from working, and above it something overflows.
+    /// Every number in the settings by its name, so that none can be left without a range.
+    fn numbers(&self) -> Result<Vec<(String, Option<u64>)>> {
+        let (mut unvisited, mut numbers) =
+            (vec![(String::new(), serde_json::to_value(self)?)], vec![]);
+        while let Some((name, value)) = unvisited.pop() {
+            match value {
+                Value::Number(number) => numbers.push((name[1..].into(), number.as_u64())),
+                Value::Object(table) => unvisited
+                    .extend(table.into_iter().map(|(key, it)| (format!("{name}.{key}"), it))),
+                _ => {}
+            }
+        }
+        Ok(numbers)
+    }
+
     fn check_numbers(&self) -> Result<()> {
-        const MOST: u64 = u32::MAX as u64;
-        const MOST_MIB: u64 = 1 << 24;
-        let limits = &self.limits;
-        let numbers = [
-            ("threads", self.threads as u64, 0..=1024),
-            ("limits.connections", limits.connections as u64, 1..=1 << 24),
-            ("limits.connections_per_address", limits.connections_per_address as u64, 0..=MOST),
-            ("limits.requests_per_address", limits.requests_per_address as u64, 0..=MOST),
-            ("limits.rooms", limits.rooms as u64, 0..=MOST),
-            ("limits.gossip_rooms", limits.gossip_rooms as u64, 0..=MOST),
-            ("limits.members", limits.members as u64, 0..=MOST),
-            ("limits.timeline_events", limits.timeline_events, 1..=MOST),
-            ("limits.room_queue", limits.room_queue as u64, 1..=MOST),
-            ("limits.intake_events", limits.intake_events.into(), 1..=MOST),
-            ("limits.sender_kib_per_s", limits.sender_kib_per_s as u64, 0..=MOST),
-            ("limits.stranger_waiting_mib", limits.stranger_waiting_mib as u64, 0..=MOST_MIB),
-            (
-                "limits.all_strangers_waiting_mib",
-                limits.all_strangers_waiting_mib as u64,
-                0..=MOST_MIB,
-            ),
-            ("limits.stranger_keys_mib", limits.stranger_keys_mib as u64, 1..=MOST_MIB),
-            ("limits.parked_mib", limits.parked_mib as u64, 0..=MOST_MIB),
-            ("limits.ancient_entries", limits.ancient_entries, 1..=MOST),
-            ("limits.ancient_merge_s", limits.ancient_merge_s, 0..=MOST),
-            ("limits.copy_timeout_ms", limits.copy_timeout_ms, 1..=MOST),
-        ];
-        for (name, number, range) in numbers {
-            let (least, most) = (range.start(), range.end());
-            ensure!(range.contains(&number), "{name} must be at least {least}, and at most {most}");
+        for (name, number) in self.numbers()? {
+            let (least, most) = range_of(&name).into_inner();
+            let is_within = number.is_some_and(|it| (least..=most).contains(&it));
+            ensure!(is_within, "{name} must be at least {least}, and at most {most}");
         }
         Ok(())
     }
@@ -308,6 +314,17 @@ impl WitnessSettings {
         };
         Policy::new(self.servers.clone(), threshold).map(Some).map_err(anyhow::Error::msg)
     }
+}
+
+/// Below its range a number keeps the server from working, and above it something overflows.
+fn range_of(name: &str) -> RangeInclusive<u64> {
+    let most = match name {
+        "threads" => 1024,
+        "limits.connections" => 1 << 24,
+        _ if name.ends_with("_mib") => (usize::MAX as u64 >> 22).min(1 << 24),
+        _ => u32::MAX.into(),
+    };
+    u64::from(!MAY_BE_ZERO.contains(&name))..=most
 }
 
 /// Changes one setting, if there is such a one, and checks at once, so that an error can name it.
@@ -475,6 +492,24 @@ mod tests {
         assert_eq!(it.api_token.as_deref(), Some("123"));
         assert_eq!(it.replicas, ["a:1", "b:2"]);
         assert!(Settings::load(None, [], pairs(&[("limits.typo", "1")])).is_err());
+    }
+
+    #[test]
+    fn every_number_has_a_range() {
+        let check = |name: &str, number: u64| {
+            let overrides = pairs(&[("name", "a.example"), (name, &number.to_string())]);
+            Settings::load(None, [], overrides).and_then(|it| it.check())
+        };
+        let numbers = Settings::default().numbers().unwrap();
+        for (name, default) in &numbers {
+            assert!(
+                check(name, default.unwrap()).is_ok() && check(name, 1 << 44).is_err(),
+                "{name}"
+            );
+        }
+        assert!(MAY_BE_ZERO.iter().all(|name| numbers.iter().any(|it| it.0 == *name)));
+        assert!(check("limits.history_check_mib", 0).is_err());
+        assert!(check("limits.stranger_history_mib", 0).is_err());
     }
 
     #[test]
