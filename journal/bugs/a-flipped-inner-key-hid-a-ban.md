@@ -4,7 +4,7 @@
 
 **Cause.** A restart takes a record that a summary names and that it cannot find for one that was removed. The background check went from leaf to leaf, and so counted the record.
 
-**Fix.** Each search for a range also asks for the record before it, which shows whether the search has passed one over. So the start itself notices. The background check also looks every record up by its key. The free list of a large file is still not checked.
+**Fix.** Each search for a range also asks for the record before it, which shows whether the search has passed one over. So the start itself notices. The background check also looks every record up by its key. [A later fix](a-large-file-s-structure-was-checked-late.md) has the whole structure checked at the start.
 
 **Test.** `a_record_that_a_wrong_inner_key_hides_is_not_taken_for_a_removed_one` in `store`.
 

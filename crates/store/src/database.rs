@@ -47,9 +47,9 @@ const CHECKPOINT: &str = "PRAGMA wal_checkpoint(TRUNCATE)";
 const JOURNAL_PAGES: RangeInclusive<u64> = 64..=1024;
 
 pub(crate) const COUNTS_TABLE: &str = "tally";
-/// Checking a larger file's B-trees would delay the start. There, a wrong inner node comes to light
-/// when a look-up goes through it, or else when the log is checked in the background.
-const MAX_STRUCTURE_CHECK_BYTES: u64 = 64 << 20;
+/// Checking the records of a larger file would delay the start further. Each is checked when it is
+/// read, and all are in the background.
+const MAX_BYTES_CHECKED_AT_ONCE: u64 = 64 << 20;
 
 /// How many records one slice of the log's check reads, in about a millisecond.
 const RECORDS_CHECKED_AT_ONCE: u64 = 2048;
@@ -173,18 +173,19 @@ impl Database {
         Ok(())
     }
 
-    /// Opens the file and reads every row, to find damage now and not when a row is needed. The
-    /// log of a large file is [left for later](Self::check_some_records).
+    /// Opens the file and checks its structure and every row, to find damage now and not when it
+    /// matters. The records of a large file are [left for later](Self::check_some_records).
     pub fn open_checked(path: &Path) -> io::Result<Self> {
         let mut database = Self::open(path)?;
         if database.sum_rows()? != database.counts.row_sum {
             return Err(damage("rows are missing"));
         }
-        if std::fs::metadata(path)?.len() <= MAX_STRUCTURE_CHECK_BYTES {
-            database.query("PRAGMA quick_check(1)", [], |row| match row.get_ref(0) {
-                Ok(finding) if finding.as_str().is_ok_and(|it| it == "ok") => Ok(()),
-                _ => Err(damage("a B-tree is out of order")),
-            })?;
+        // Otherwise a look-up could miss a record, or a write take a page that is in use.
+        database.query("PRAGMA quick_check(1)", [], |row| match row.get_ref(0) {
+            Ok(finding) if finding.as_str().is_ok_and(|it| it == "ok") => Ok(()),
+            _ => Err(damage("a B-tree is out of order")),
+        })?;
+        if std::fs::metadata(path)?.len() <= MAX_BYTES_CHECKED_AT_ONCE {
             database.scan(&mut |_, _| Ok(()))?;
         } else {
             database.unchecked = Some(Unchecked::default());

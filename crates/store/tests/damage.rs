@@ -220,12 +220,36 @@ fn a_record_that_a_wrong_inner_key_hides_is_not_taken_for_a_removed_one() {
     bytes[key + 1] ^= 1;
     fs::write(&path, bytes).unwrap();
 
-    let look_up =
-        Database::open_checked(&path).unwrap().scan_range(hidden..hidden + 1, &mut |_, _| Ok(()));
+    let look_up = Database::open(&path).unwrap().scan_range(hidden..hidden + 1, &mut |_, _| Ok(()));
     assert!(is_damage(&look_up.unwrap_err()));
-    let mut database = Database::open_checked(&path).unwrap();
-    let check = (0..LARGE.0).try_for_each(|_| database.check_some_records());
-    assert!(is_damage(&check.unwrap_err()));
+    assert!(is_damage(&Database::open_checked(&path).unwrap_err()));
+}
+
+#[test]
+fn a_wrong_child_pointer_cell_count_or_free_page_in_a_large_file_is_found_at_once() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("large.db");
+    let mut database = Database::open_unsynced(&path).unwrap();
+    (0..LARGE.0).for_each(|at| assert_eq!(database.append(&large_value(at)).unwrap(), at));
+    (1000..1100).for_each(|at| database.remove(at).unwrap());
+    database.close().unwrap();
+    assert!(Database::open_checked(&path).unwrap().has_unchecked_records());
+
+    let bytes = fs::read(&path).unwrap();
+    let mut pages = (2 * 8192..bytes.len()).step_by(8192);
+    let inner = pages.clone().find(|&it| bytes[it] == 5 && bytes[it + 3] > 0).unwrap();
+    let cell = inner + usize::from(u16::from_be_bytes([bytes[inner + 212], bytes[inner + 213]]));
+    let leaf = pages.rfind(|&it| bytes[it] == 13 && bytes[it + 4] % 2 == 1).unwrap();
+    let free_list = (u32::from_be_bytes(*bytes[32..].first_chunk().unwrap()) as usize - 1) * 8192;
+    let file = fs::File::options().write(true).open(&path).unwrap();
+    let flips = [("child", cell + 3, 2), ("count", leaf + 4, 1), ("free", free_list + 10, 8)];
+    let unnoticed = flips.into_iter().filter(|&(_, at, bit)| {
+        file.write_all_at(&[bytes[at] ^ bit], at as u64).unwrap();
+        let is_noticed = Database::open_checked(&path).is_err_and(|error| is_damage(&error));
+        file.write_all_at(&[bytes[at]], at as u64).unwrap();
+        !is_noticed
+    });
+    assert_eq!(Vec::from_iter(unnoticed), []);
 }
 
 #[test]
@@ -239,7 +263,7 @@ fn damage_to_a_file_of_more_than_64_mib_is_harmless_or_known() {
     assert!(Database::open_checked(&path).unwrap().has_unchecked_records());
     check_large_file(&path).unwrap();
 
-    // The B-trees' inner pages are what only a small file has checked at the start.
+    // The B-trees' inner pages have no checksums.
     let bytes = fs::read(&path).unwrap();
     let pages = || (0..bytes.len()).step_by(8192);
     let inner = pages().filter(|&page| matches!(bytes[page], 2 | 5) && bytes[page + 1] == 0);
