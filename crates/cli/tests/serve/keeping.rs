@@ -329,3 +329,35 @@ fn a_server_that_catches_up_obeys_only_the_redactions_that_came_before_a_ban() {
         assert_eq!(contents, [json!({}), json!({"a": 1})]);
     }
 }
+
+#[test]
+fn what_an_outsider_was_told_is_saved_is_not_judged_by_its_deliverer_again() {
+    let mut node = Node::new().started();
+    let room_id = without_notaries(&node);
+    let [eve, stranger] = [(); 2].map(|()| Attacker::new(&room_id));
+    let join = eve.join(&node);
+    set_membership(&node, &room_id, &eve.user(), "leave");
+    // With an assumption, the room cannot tell who is in it.
+    let beyond_gap = eve.message(&[EventId::from_bytes([1; 32])], &join, 0);
+    node.save(std::slice::from_ref(&beyond_gap));
+    let events = export(&node, &room_id);
+    let mut whole = crate::harness::resolve(&events);
+    let state = whole.state_ids(whole.state_before(&join.id()).unwrap());
+    let path = room_path(&room_id, &format!("assumptions/state/{}", beyond_gap.id()));
+    let assumed = node.try_request("PUT", &path, &[], &json!({"state": state}).to_string());
+    assert_eq!(assumed.unwrap().status, 200);
+    node.kill();
+    node.start();
+    node.wait_until_ready();
+
+    let parent = eve.message(&[join.id()], &join, 0);
+    let relayed = eve.message(&[parent.id()], &join, 0);
+    let rejected = eve.sign(eve.draft(&[parent.id()], &[parent.id()], 0));
+    let child = eve.message(&[rejected.id()], &join, 0);
+    push(&stranger, &node, &relayed);
+    [&rejected, &child].into_iter().for_each(|event| push(&eve, &node, event));
+    node.save(&[parent]);
+    eventually(|| node.state_at(&relayed).status != 409 && node.state_at(&rejected).status != 409);
+    assert_eq!([&relayed, &rejected].map(|it| node.state_at(it).status), [200; 2]);
+    eventually(|| holds(&node, &child));
+}

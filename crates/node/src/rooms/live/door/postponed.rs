@@ -158,12 +158,16 @@ fn judge(
     occasion: Occasion,
 ) -> Result<Option<Turn>, JobError> {
     let id = &event.id();
+    let is_known_server = room.has_heard_of(&entry.sender.name);
     // What cites an outsider's event may be no better. If it is, the event is fetched again.
-    let is_cited = is_cited(room, id) && !entry.must_be_accepted;
-    // The room took it while it could not tell who is in it, and its deliverer has turned out not to be.
+    let is_cited =
+        is_cited(room, id) && (!entry.must_be_accepted || entry.is_acknowledged && is_known_server);
+    // The room took it while it could not tell who is in it, and its deliverer has turned out not to
+    // be. It is too late for that if the deliverer was told that the event is saved.
     let is_from_stranger = entry.must_be_accepted
-        && OwnMembership::of(event, &entry.sender.name).is_none()
-        && !room.has_heard_of(&entry.sender.name);
+        && !entry.is_acknowledged
+        && !is_known_server
+        && OwnMembership::of(event, &entry.sender.name).is_none();
     let is_invalid = !is_cited
         && (is_from_stranger || matches!(room.check_against_auth_events(event), Some(Err(_))));
     if !is_invalid && beside::is_needed(room, event.prev_events())? {
@@ -179,7 +183,8 @@ fn judge(
         return Ok(Some(Turn::after(rest)));
     }
     in_merge_budget(room, event, is_costly, |room| {
-        if is_invalid || entry.must_be_accepted && check_against_own_past(room, event).is_err() {
+        let must_be_accepted = entry.must_be_accepted && !is_cited;
+        if is_invalid || must_be_accepted && check_against_own_past(room, event).is_err() {
             room.context.metrics.dropped_events.inc();
             room.room.discard_postponed(id)
         } else {
