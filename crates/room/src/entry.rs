@@ -190,11 +190,11 @@ pub fn read_judgement(record: &[u8], history: &History) -> Result<Judgement, Dec
     Ok(Judgement { redaction, target, reach: reach_of(input.byte()?)? })
 }
 
-/// The position that a judgement's redaction had in its log, and its reach.
-pub fn read_reach(record: &[u8]) -> Result<(usize, Reach), DecodeError> {
+/// The position that a judgement's redaction had in its log, its target and its reach.
+pub fn read_reach(record: &[u8]) -> Result<(usize, EventId, Reach), DecodeError> {
     let mut input = open(record, JUDGEMENT)?;
-    let (position, _target) = (input.varint()?, input.array::<32>()?);
-    Ok((position as usize, reach_of(input.byte()?)?))
+    let (position, target) = (input.varint()?, EventId::from_bytes(input.array()?));
+    Ok((position as usize, target, reach_of(input.byte()?)?))
 }
 
 fn reach_of(byte: u8) -> Result<Reach, DecodeError> {

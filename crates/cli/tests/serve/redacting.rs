@@ -343,3 +343,24 @@ fn a_damaged_file_goes_once_its_loss_is_accepted_and_a_redaction_is_obeyed() {
     node.save(&[scene.redact_after(&target, CAROL, &target)]);
     eventually(|| !disk_has_secret(&node));
 }
+
+#[test]
+fn a_redaction_that_is_itself_redacted_still_holds_after_one_disk_and_another() {
+    let [mut node, mut replica] = Node::replicas();
+    let alice = node.user("alice");
+    let room_id = node.create_room(json!({"creator": alice, "room_version": "10"}));
+    let send = |kind: &str, content: Value| {
+        let event = json!({"sender": alice, "type": kind, "content": content});
+        node.in_room(&room_id, "send", event).json["event_id"].as_str().unwrap().to_owned()
+    };
+    let target = send("m.room.message", json!({"body": SECRET}));
+    let path = room_path(&room_id, &format!("events/{target}"));
+    let whole = Pdu::parse(&node.get(&path).bytes, RoomVersion::V10).unwrap();
+    let redaction = send("m.room.redaction", json!({"redacts": target, "reason": "spam"}));
+    send("m.room.redaction", json!({"redacts": redaction}));
+    for node in [&mut node, &mut replica] {
+        crate::keeping::replace_disk(node);
+        node.save(std::slice::from_ref(&whole));
+        eventually(|| !has_secret(&node.get(&path).bytes));
+    }
+}

@@ -2,6 +2,9 @@
 //!
 //! Each judges a redaction by what had reached it first. So a server that ignores one asks its
 //! replicas how they have judged it, and obeys it if any of them has.
+//!
+//! Before room version 11, a redaction that is itself redacted names no target. A refilled server
+//! learns that in the same way.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -11,6 +14,7 @@ use roomstate_event::{EventId, RoomId, ServerName};
 use roomstate_federation::{ClientError, MatrixError, Signed};
 use roomstate_protocol::Backoff;
 use roomstate_room::{Position, Reach};
+use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
 use super::client::Remote;
@@ -21,6 +25,15 @@ use crate::{JobError, LiveRoom, Priority, RoomHandle};
 const MAX_ASKED: usize = 256;
 /// A reach is sent as its place in this list.
 const REACHES: [Reach; 3] = [Reach::Nobody, Reach::OwnServer, Reach::Anybody];
+
+/// How a replica has judged a redaction.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+#[serde(untagged)]
+pub(super) enum Judged {
+    Reach(usize),
+    /// Its copy no longer names the target.
+    WithTarget(usize, EventId),
+}
 
 /// The redactions that we ignore, by the replicas that have yet to say how they have judged them.
 #[derive(Default)]
@@ -56,10 +69,9 @@ async fn compare(remote: Remote<'_>) -> Result<bool, ClientError> {
         move |room: &mut LiveRoom| Ok(room.with_slot(|it, room| unconfirmed(it, room, &replica)));
     for ids in remote.room.run(Priority::Bulk, list).await?.chunks(MAX_ASKED) {
         let request = remote.syncing.client.post(remote.name, remote.path("redactions"));
-        let theirs: Vec<Option<usize>> =
+        let theirs: Vec<Option<Judged>> =
             request.json(&ids).timeout(TIMERS.sync_request).send().await?.json().await?;
-        let reaches = theirs.into_iter().map(|it| REACHES.get(it?).copied());
-        let judged = ids.iter().zip(reaches).filter_map(|(id, reach)| Some((*id, reach?)));
+        let judged = ids.iter().zip(theirs).filter_map(|(id, judged)| Some((*id, judged?)));
         let (judged, replica) = (Vec::from_iter(judged), name.clone());
         is_settled &= judged.len() == ids.len();
         remote.room.run(Priority::Bulk, move |room| adopt(room, &replica, judged)).await?;
@@ -78,12 +90,19 @@ fn unconfirmed(all: &mut Unconfirmed, room: &LiveRoom, replica: &ServerName) -> 
 fn adopt(
     room: &mut LiveRoom,
     replica: &ServerName,
-    judged: Vec<(EventId, Reach)>,
+    judged: Vec<(EventId, Judged)>,
 ) -> Result<(), JobError> {
     for (id, theirs) in judged {
         let Some(redaction) = room.position(&id) else { continue };
-        if room.reach_at(redaction)?.is_some_and(|ours| ours < theirs) {
-            room.judge(redaction, theirs)?;
+        let (theirs, target) = match theirs {
+            Judged::Reach(reach) => (reach, None),
+            Judged::WithTarget(reach, target) => (reach, Some(target)),
+        };
+        let theirs = REACHES.get(theirs).copied().unwrap_or(Reach::Nobody);
+        if room.reach_at(redaction)?.is_some_and(|ours| ours < theirs)
+            && let Some(target) = room.target_at(redaction)?.or(target)
+        {
+            room.judge_naming(redaction, target, theirs)?;
         }
         room.slot::<Unconfirmed>().0.by_replica.get_mut(replica).map(|it| it.remove(&redaction));
     }
@@ -95,19 +114,23 @@ pub(super) async fn serve(
     State(syncing): State<Syncing>,
     Path(room_id): Path<RoomId>,
     request: Signed,
-) -> Result<Json<Vec<Option<usize>>>, MatrixError> {
+) -> Result<Json<Vec<Option<Judged>>>, MatrixError> {
     if !syncing.context().settings.is_replica(&request.origin) {
         return Err(MatrixError::forbidden("only a replica may ask that"));
     }
     let (ids, room): (Vec<EventId>, _) =
         (request.json()?, syncing.held(&room_id, &request.origin)?);
-    let read = move |room: &mut LiveRoom| {
-        let mut reaches = Vec::new();
-        for id in ids.iter().take(MAX_ASKED) {
-            let reach = room.position(id).map(|it| room.reach_at(it)).transpose()?.flatten();
-            reaches.push(REACHES.iter().position(|it| Some(*it) == reach));
-        }
-        Ok(reaches)
-    };
+    let read =
+        move |room: &mut LiveRoom| ids.iter().take(MAX_ASKED).map(|id| judged(room, id)).collect();
     Ok(Json(room.run(Priority::Bulk, read).await?))
+}
+
+fn judged(room: &mut LiveRoom, id: &EventId) -> Result<Option<Judged>, JobError> {
+    let Some(position) = room.position(id) else { return Ok(None) };
+    let reach = room.reach_at(position)?;
+    let Some(reach) = REACHES.iter().position(|it| Some(*it) == reach) else { return Ok(None) };
+    Ok(Some(match (room.event_at(position)?.is_whole(), room.target_at(position)?) {
+        (false, Some(target)) => Judged::WithTarget(reach, target),
+        _ => Judged::Reach(reach),
+    }))
 }

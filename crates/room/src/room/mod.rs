@@ -268,8 +268,12 @@ impl Dag {
         }
         // A redacted copy of a redaction names its target too, from room version 11 on.
         let is_news = is_first_copy || !pdu.version().updated_redaction();
-        if is_news && pdu.redacts().is_some() && self.history.verdict(event).is_ok() {
-            self.redactions.unjudged.insert(event);
+        if is_news && pdu.event_type() == "m.room.redaction" && self.history.verdict(event).is_ok()
+        {
+            match pdu.redacts() {
+                Some(_) => _ = self.redactions.unjudged.insert(event),
+                None => self.redactions.limited.extend((!pdu.is_whole()).then_some((event, None))),
+            }
         }
     }
 

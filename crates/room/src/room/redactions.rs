@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 
 use hashbrown::HashMap;
 use roomstate_event::{EventId, Pdu, server_of};
-use roomstate_resolve::Event;
+use roomstate_resolve::{Event, World};
 use smallvec::SmallVec;
 
 use super::Dag;
@@ -22,7 +22,10 @@ pub(crate) struct Redactions {
     /// The obeyed redactions by their target, which need not have arrived.
     obeyed: HashMap<EventId, SmallVec<[(Event, Reach); 1]>>,
     /// The redactions that were judged not to reach everybody, with their targets, in that order.
-    limited: Vec<(Event, EventId)>,
+    /// Those that have come without a target are among them.
+    pub limited: Vec<(Event, Option<EventId>)>,
+    /// The targets of obeyed redactions before room version 11, whose redacted copies name none.
+    targets: HashMap<Event, EventId>,
     /// The events whose content has followed their redacted copy, in that order.
     pub made_whole: Vec<Event>,
     erasures: u64,
@@ -43,11 +46,21 @@ impl<L: Log> Room<L> {
     /// Settles how far the redaction at a position reaches. If its target is within reach, that is
     /// erased now, or else when it arrives. A later judgement can only make it reach further.
     pub fn judge(&mut self, position: Position, reach: Reach) -> Result<(), RoomError> {
-        let redaction = position.event();
-        let Some(target) = self.read_pdu(redaction)?.redacts() else {
-            self.dag.redactions.unjudged.remove(&redaction);
+        let Some(target) = self.target_at(position)? else {
+            self.dag.redactions.unjudged.remove(&position.event());
             return Ok(());
         };
+        self.judge_naming(position, target, reach)
+    }
+
+    /// The same, given its target, which a redaction that is itself redacted may no longer name.
+    pub fn judge_naming(
+        &mut self,
+        position: Position,
+        target: EventId,
+        reach: Reach,
+    ) -> Result<(), RoomError> {
+        let redaction = position.event();
         let judgement = Judgement { redaction, target, reach };
         entry::write_judgement(&mut self.buffer, &judgement);
         self.log.append(&self.buffer)?;
@@ -55,14 +68,20 @@ impl<L: Log> Room<L> {
         self.erase(target)
     }
 
+    /// The target of the redaction at a position, if it is known.
+    pub fn target_at(&mut self, position: Position) -> Result<Option<EventId>, RoomError> {
+        let named = self.read_pdu(position.event())?.redacts();
+        Ok(named.or(self.dag.redactions.targets.get(&position.event()).copied()))
+    }
+
     /// How far the redaction at a position was judged to reach, if it has been judged.
     pub fn reach_at(&mut self, position: Position) -> Result<Option<Reach>, RoomError> {
         let redaction = position.event();
-        let (target, redactions) = (self.read_pdu(redaction)?.redacts(), &self.dag.redactions);
-        let Some(target) = target.filter(|_| !redactions.unjudged.contains(&redaction)) else {
+        let (target, redactions) = (self.target_at(position)?, &self.dag.redactions);
+        if redactions.unjudged.contains(&redaction) {
             return Ok(None);
-        };
-        let obeyed = redactions.obeyed.get(&target).into_iter().flatten();
+        }
+        let obeyed = target.and_then(|it| redactions.obeyed.get(&it)).into_iter().flatten();
         let reach = obeyed.filter(|(it, _)| *it == redaction).map(|(_, reach)| *reach).max();
         Ok(Some(reach.unwrap_or(Reach::Nobody)))
     }
@@ -77,7 +96,9 @@ impl<L: Log> Room<L> {
                 .is_some_and(|it| dag.is_within_reach(target, dag.origin_of(it)))
         };
         let new = limited.iter().skip(std::mem::replace(searched, limited.len()));
-        new.filter(|(_, target)| !is_reached(target)).map(|(it, _)| Position::of(*it)).collect()
+        new.filter(|(_, target)| !target.as_ref().is_some_and(is_reached))
+            .map(|(it, _)| Position::of(*it))
+            .collect()
     }
 
     /// Erases whatever the stored judgements cover. An older file under a newer write-ahead log can
@@ -182,11 +203,16 @@ impl Dag {
 
     pub fn note_judgement(&mut self, Judgement { redaction, target, reach }: Judgement) {
         self.redactions.unjudged.remove(&redaction);
-        self.redactions.limited.extend((reach != Reach::Anybody).then_some((redaction, target)));
+        self.redactions
+            .limited
+            .extend((reach != Reach::Anybody).then_some((redaction, Some(target))));
         if reach == Reach::Nobody {
             return;
         }
         self.redactions.obeyed.entry(target).or_default().push((redaction, reach));
+        if !self.history.version().updated_redaction() {
+            self.redactions.targets.insert(redaction, target);
+        }
         // No whole copy of the target is wanted any more, unless it is an ACL.
         if let Some(event) = self.history.find(&target)
             && self.history.key_at(event).map(|key| self.history.names().name(key)) != Some(ACL)
