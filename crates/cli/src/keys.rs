@@ -1,6 +1,7 @@
 //! `roomstate keys`: an operator's decisions about other servers' keys.
 
 use std::fmt::{self, Display, Formatter};
+use std::io::{Write, stdout};
 use std::path::PathBuf;
 use std::process::ExitCode;
 
@@ -77,10 +78,16 @@ pub fn run(args: Args) -> Result<ExitCode> {
     };
     match &args.action {
         Action::Fetch(args) => return fetch_keys::run(args),
-        Action::Approve(choice) => println!("{}", post("keys/approve", &choice.request(None))?),
+        Action::Approve(choice) => {
+            writeln!(stdout(), "{}", post("keys/approve", &choice.request(None))?)?
+        }
         Action::Appoint { choice, room } => {
             let answer = post("keys/appoint", &choice.request(room.as_ref()))?;
-            answer["appointments"].as_array().into_iter().flatten().for_each(|it| println!("{it}"));
+            answer["appointments"]
+                .as_array()
+                .into_iter()
+                .flatten()
+                .try_for_each(|it| writeln!(stdout(), "{it}"))?;
             tell(format_args!(
                 "The residents of {} rooms held here are being told. For any other room, give the \
                  lines above to one of its residents with `roomstate keys add`.",
@@ -89,7 +96,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         }
         Action::Add { room_id, file } => {
             let lines = String::from_utf8(files::read(file)?)?;
-            println!("{}", post(&format!("rooms/{}/keys", escape(room_id)), &lines)?);
+            writeln!(stdout(), "{}", post(&format!("rooms/{}/keys", escape(room_id)), &lines)?)?;
         }
     }
     Ok(ExitCode::SUCCESS)

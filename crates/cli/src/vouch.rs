@@ -1,6 +1,7 @@
 //! `roomstate witness`, `checkpoint` and `key`: what certificates of steps start from, made
 //! offline.
 
+use std::io::Write;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
@@ -118,7 +119,7 @@ pub fn key(args: KeyArgs) -> Result<ExitCode> {
     ensure!(is_there, "{} already has another key called {}", key.server(), key.key_id());
     match &args.add_to {
         Some(path) => files::write(path, (keys.to_json() + "\n").as_bytes())?,
-        None => println!("{}", keys.to_json()),
+        None => writeln!(std::io::stdout(), "{}", keys.to_json())?,
     }
     Ok(ExitCode::SUCCESS)
 }

@@ -14,7 +14,7 @@ impl<'a> HostPort<'a> {
     pub fn parse(name: &'a str) -> Option<Self> {
         let (host, port) = match name.rsplit_once(':') {
             Some((host, port)) if !name.ends_with(']') => {
-                port.bytes().all(|byte| byte.is_ascii_digit()).then_some(())?;
+                (port.len() <= 5 && port.bytes().all(|byte| byte.is_ascii_digit())).then_some(())?;
                 (host, Some(port.parse().ok()?))
             }
             _ => (name, None),
@@ -51,5 +51,10 @@ mod tests {
         for bad in ["", ":80", "a:", "a:+1", "a:99999", "::1", "a/b", "a@b", "a\r\nb", "[a]"] {
             assert_eq!(parts(bad), None, "{bad:?}");
         }
+    }
+
+    #[test]
+    fn a_port_has_at_most_five_digits() {
+        assert!(HostPort::parse("a:08448").is_some() && HostPort::parse("a:008448").is_none());
     }
 }

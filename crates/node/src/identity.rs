@@ -44,7 +44,7 @@ fn cannot_use(path: &Path) -> String {
 ///
 /// A key file has no checksum, so it is compared with the key of the last run. The data folder's
 /// own key is replaced if it is missing or damaged, which is a known loss. A file that the operator
-/// keeps elsewhere is never touched: if it is damaged, the server does not start.
+/// keeps elsewhere is never touched: if it is damaged or out of reach, the server does not start.
 pub(crate) fn open_server_key(
     server: &ServerName,
     path: &Path,
@@ -64,6 +64,15 @@ pub(crate) fn open_server_key(
             remove_if_there(path)?;
         }
     }
+    // Whoever removes the key to get a new one leaves the file of its succession beside it.
+    let is_there = |file: &Path| file.try_exists().unwrap_or(true);
+    let is_in_reach = is_there(path) || is_there(&path.with_added_extension("succession"));
+    ensure!(
+        is_in_reach || last.is_none() || path == folder.signing_key(),
+        "the signing key {0} is missing. Is its volume mounted? If it is gone for good, make a new \
+         one with: roomstate key {0} --name {server}",
+        path.display(),
+    );
     let key = load_or_create_key(server, path)?;
     let public = PublicHalf::of(&key);
     if last.as_ref() != Some(&public) {

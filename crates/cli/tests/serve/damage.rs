@@ -279,6 +279,21 @@ fn a_damaged_key_outside_the_folder_stops_the_start() {
 }
 
 #[test]
+fn a_key_on_a_volume_that_is_not_mounted_stops_the_start() {
+    let node = Node::new();
+    let (volume, key_file) = (node.path("volume"), node.path("volume/signing.key"));
+    fs::create_dir(&volume).unwrap();
+    let mut node = node.with("--signing-key", key_file.to_str().unwrap()).started();
+    node.kill();
+    fs::rename(&volume, node.path("unmounted")).unwrap();
+    fs::create_dir(&volume).unwrap();
+    let mut server = node.command().spawn().unwrap();
+    eventually(|| key_file.exists() || server.try_wait().unwrap().is_some());
+    let _ = server.kill();
+    assert_eq!((server.wait().unwrap().code(), key_file.exists()), (Some(2), false));
+}
+
+#[test]
 fn no_other_user_can_read_the_folder() {
     let room = hostile::room(6, RoomVersion::V12);
     let mut node = Node::new().with_keys(&room.keys);

@@ -623,3 +623,31 @@ fn an_event_whose_hash_leaves_out_its_origin_is_read_as_it_was_signed() {
         assert_eq!((run.code, &run.answer(id)["status"]), (0, &json!("accepted")));
     }
 }
+
+#[test]
+fn a_key_that_cannot_be_printed_is_an_error() {
+    let (node, mut command) = (Node::new(), std::process::Command::new(BINARY));
+    command.arg("key").arg(node.path("new.key")).args(["--name", "a.example"]);
+    let full = std::fs::File::create("/dev/full").unwrap();
+    assert_eq!(command.stdout(full).output().unwrap().status.code(), Some(2));
+}
+
+/// A known issue, which no fix can close: see `journal/bugs/an-oversized-event-stays-unreadable.md`.
+#[test]
+#[should_panic(expected = "another server refuses what an earlier version has signed")]
+fn an_event_that_an_earlier_version_signed_too_large_reaches_other_servers() {
+    let key = SigningKey::from_seed("a.example", "long_name", [1; 32]);
+    let small = create_event(&key, "11", RoomVersion::V11, 10_000).to_json().len();
+    // From version 11 on, redaction leaves all of a create event.
+    let too_large = create_event(&key, "11", RoomVersion::V11, MAX_EVENT_BYTES + 10_001 - small);
+    let mut keys = roomstate_event::Keys::default();
+    keys.insert(key.server(), key.key_id(), key.verifying_key());
+    let [old, other] = [(); 2].map(|()| Node::new().with_keys(&keys));
+    plant(&old, std::slice::from_ref(&too_large));
+    let [old, other] = [old, other].map(Node::started);
+    let exported = old.get(&room_path(too_large.room_id(), "export"));
+    assert_eq!((old.state_at(&too_large).status, exported.status), (200, 200));
+    other.post("/_roomstate/v1/events", str::from_utf8(&exported.bytes).unwrap());
+    let status = other.state_at(&too_large).status;
+    assert_eq!(status, 200, "another server refuses what an earlier version has signed");
+}
