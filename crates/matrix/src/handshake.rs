@@ -85,9 +85,9 @@ pub async fn change_through(
         }
     }
     let error = all_failed(&format!("the {}", change.as_str()), &failures);
-    // If the inviting server refuses the rejection for good, the invite is forgotten here all the
-    // same.
-    if change == Change::Leave && error.status.is_client_error() {
+    // The invite is forgotten here all the same. Otherwise servers that never answer could keep the
+    // table of invites full for good.
+    if change == Change::Leave {
         super::invites::close_invites(matrix, room_id, user).await?;
     }
     Err(error)

@@ -248,6 +248,9 @@ pub(super) async fn note_withdrawals(
 }
 
 async fn forget(matrix: &Matrix, keys: Vec<Key>) -> Result<(), MatrixError> {
+    if keys.is_empty() {
+        return Ok(());
+    }
     for key in keys {
         matrix.invites.0.lock().remove(&key);
         matrix
@@ -257,6 +260,9 @@ async fn forget(matrix: &Matrix, keys: Vec<Key>) -> Result<(), MatrixError> {
             .run(move |it| copied::delete(it, INVITES, key.join("\n").as_bytes()))
             .await?;
     }
+    // The answer to an invite cannot be taken back for want of a copy. The replicas are told until
+    // they have heard, and at worst a lost disk makes the invite show again.
+    let _ = matrix.replicas.save_records(None).await;
     Ok(())
 }
 

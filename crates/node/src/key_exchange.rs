@@ -1,5 +1,7 @@
 //! Residents hand each other a room's key documents and appointments.
 
+use std::collections::BTreeSet;
+
 use axum::extract::{FromRef, Path, Request, State};
 use axum::middleware::Next;
 use axum::response::Response;
@@ -8,6 +10,8 @@ use axum::{Json, Router};
 use roomstate_event::RoomId;
 use roomstate_federation::{Authorization, Keyring, MatrixError, Signed, unescape};
 use roomstate_protocol::{Backoff, Timers};
+use roomstate_room::Position;
+use roomstate_store::{Loss, Losses};
 
 use crate::directory::Directory;
 use crate::keys::{DocumentPage, DocumentQuery, KeyStore, MissingKey};
@@ -19,6 +23,7 @@ use crate::{JobError, Priority, RoomHandle};
 const MAX_APPOINTMENTS: usize = 256;
 /// How many residents are told of a new appointment. Each tells as many more.
 const TOLD_RESIDENTS: usize = 16;
+const EVENTS_READ_AT_ONCE: usize = 1024;
 
 /// Takes and hands out rooms' key documents. Cheap to clone.
 #[derive(Clone)]
@@ -126,5 +131,54 @@ pub async fn complete_documents(store: KeyStore, room: RoomHandle) {
         }
         let pause = backoff.fail(&mut rand::rng());
         tokio::time::sleep(pause).await;
+    }
+}
+
+/// After each loss, seeks the keys that the room's events were signed with and that have gone.
+/// Nothing else would while their servers still answer, since a stored event is not checked again.
+pub async fn seek_lost_keys(losses: Losses, room: RoomHandle) {
+    let (mut losses, mut last) = (losses.watch(), None);
+    let concerns = |it: &&Loss| it.room_id.as_ref().is_none_or(|id| id == room.room_id());
+    let newest = |list: &Vec<Loss>| list.iter().filter(concerns).map(|it| it.serial).max();
+    let (mut wanted, mut backoff) = (Vec::new(), Backoff::new(&Timers::DEFAULT.key_search));
+    loop {
+        let loss = newest(&losses.borrow_and_update());
+        if loss > last
+            && let Ok(unknown) = keys_unknown_in(&room).await
+        {
+            (last, wanted) = (loss, unknown);
+        }
+        if !wanted.is_empty() {
+            let lacking = room.keys().seek(wanted.clone(), None).await;
+            wanted.iter().for_each(|key| room.keys().keep_documents_of(&key.server));
+            // Every commit saves what the room's keys have gained.
+            let _ = room.run_admitted(Priority::Bulk, |_| Ok(())).await;
+            wanted = lacking;
+        }
+        let (pause, is_done) = (backoff.fail(&mut rand::rng()), wanted.is_empty() && loss <= last);
+        tokio::select! {
+            biased;
+            Ok(()) = losses.changed() => backoff.reset(),
+            () = tokio::time::sleep(pause), if !is_done => {}
+            else => return,
+        }
+    }
+}
+
+async fn keys_unknown_in(room: &RoomHandle) -> Result<Vec<MissingKey>, JobError> {
+    let (mut unknown, mut first) = (BTreeSet::new(), Position::FIRST);
+    loop {
+        let keys = room.keys().clone();
+        let read = move |room: &mut crate::LiveRoom| {
+            let positions = first.until(room.end()).take(EVENTS_READ_AT_ONCE);
+            let events = positions.map(|it| room.event_at(it)).collect::<Result<Vec<_>, _>>()?;
+            Ok((events.len(), keys.unknown_keys(events.iter().collect())))
+        };
+        let (count, keys) = room.run_admitted(Priority::Bulk, read).await?;
+        unknown.extend(keys);
+        if count < EVENTS_READ_AT_ONCE {
+            return Ok(unknown.into_iter().collect());
+        }
+        first = first + count;
     }
 }

@@ -8,7 +8,7 @@ use futures::{StreamExt, stream};
 use roomstate_federation::{Identity, Listener, Proxies};
 use roomstate_node::intake::keep_evicting;
 use roomstate_node::join::resident::Resident;
-use roomstate_node::key_exchange::{complete_documents, prepare_for_join};
+use roomstate_node::key_exchange::{complete_documents, prepare_for_join, seek_lost_keys};
 use roomstate_node::rooms::{
     keep_removing_damaged_copies, keep_resuming, keep_scrubbing, keep_warming_up,
 };
@@ -128,6 +128,8 @@ fn start_tasks(server: &Arc<Server>) {
     server.spawn(keys.clone().run());
     let keys = keys.clone();
     rooms.for_each_room(move |room| complete_documents(keys.clone(), room));
+    let losses = rooms.context().losses.clone();
+    rooms.for_each_room(move |room| seek_lost_keys(losses.clone(), room));
     let convictions = server.witness.convictions().clone();
     server.spawn(keep_evicting(rooms.clone(), move |name: &str| convictions.is_convicted(name)));
 

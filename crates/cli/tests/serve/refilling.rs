@@ -1,14 +1,16 @@
 //! What is stored beside the events is copied to the replicas too, and comes back from them.
 
 use std::fs;
+use std::time::Duration;
 
-use roomstate_event::{EventId, SigningKey, Template};
+use roomstate_event::{EventId, Keys, SigningKey, Template};
 use roomstate_federation::escape;
+use roomstate_lab::loopback::Network;
 use serde_json::{Value, json};
 
 use crate::abusing::export;
 use crate::attacker::Attacker;
-use crate::federating::through;
+use crate::federating::{federation, start, through};
 use crate::harness::{Node, eventually, room_path};
 use crate::keeping::{API, pair, replace_disk, wipe, without_notaries};
 use crate::replicating::{create, join, restart};
@@ -36,6 +38,11 @@ fn text(node: &Node, path: &str) -> String {
 
 /// Flips a bit wherever one of a server's databases has this text, and starts the server again.
 fn damage(node: &mut Node, file: &std::path::Path, text: &str) {
+    damage_and_launch(node, file, text);
+    node.wait_until_ready();
+}
+
+fn damage_and_launch(node: &mut Node, file: &std::path::Path, text: &str) {
     node.signal("TERM");
     node.exit_status();
     // Opening a database moves all that its write-ahead log has into the file.
@@ -47,7 +54,6 @@ fn damage(node: &mut Node, file: &std::path::Path, text: &str) {
     places.into_iter().for_each(|at| bytes[at + 3] ^= 1);
     fs::write(file, bytes).unwrap();
     node.start();
-    node.wait_until_ready();
 }
 
 fn public_key(of: &Attacker) -> String {
@@ -277,4 +283,56 @@ fn our_earlier_key_comes_back_long_after_it_was_replaced() {
     node.start();
     node.wait_until_ready();
     assert_eq!(export(&node, &room_id), events);
+}
+
+#[test]
+fn a_repaired_server_without_replicas_seeks_the_keys_that_it_has_lost() {
+    for has_notaries in [false, true] {
+        let mut node = Node::new().started();
+        let room_id = if has_notaries { create(&node, "public") } else { without_notaries(&node) };
+        let signer = Attacker::new(&room_id);
+        let (join, key) = (signer.join(&node), public_key(&signer));
+        // Nothing else makes the server ask one that has left for its key.
+        let kick =
+            json!({"sender": node.user("ada"), "user_id": join.sender(), "membership": "leave"});
+        assert_eq!(node.in_room(&room_id, "membership", kick).status, 200);
+        let (file, path) = match has_notaries {
+            true => (node.room_file(), room_path(&room_id, "keys")),
+            false => (node.path("data/server.db"), format!("{API}/keys")),
+        };
+        damage_and_launch(&mut node, &file, &key);
+        eventually(|| text(&node, &path).contains(&key));
+    }
+}
+
+#[test]
+fn a_join_that_claims_a_copy_and_a_declined_invite_are_on_the_replica_before_the_answer() {
+    // The replica hears nothing in the background within this time.
+    let network = Network::new(|_, _| Duration::from_millis(100)).unwrap();
+    let nodes = federation(2, &Keys::default(), |_, _| true);
+    let mut nodes = start(nodes.into_iter().map(|node| through(&network, node)));
+    let (node, host) = (&mut nodes[0], Node::new().started());
+    let [declined, joined] = ["invite", "public"].map(|rule| create(&host, rule));
+    eventually(|| invite(&host, &declined, &node.user("bo")) == 200);
+    let leave = json!({"user_id": node.user("bo"), "membership": "leave"});
+    assert_eq!(node.in_room(&declined, "membership", leave).status, 200);
+    replace_disk(node);
+    let has_invite = !invites(node).is_empty();
+
+    let request = json!({"via": [host.name], "until": "verified"});
+    let copies = node.in_room(&joined, "join?stream=false", request).json["copies"].take();
+    replace_disk(node);
+    let is_kept = copies == 0 || node.get(&room_path(&joined, "join")).status == 200;
+    assert_eq!((has_invite, is_kept), (false, true));
+}
+
+#[test]
+fn an_invite_can_be_declined_although_its_server_has_gone() {
+    let (host, node) = (Node::new().started(), Node::new().started());
+    let room_id = create(&host, "invite");
+    assert_eq!(invite(&host, &room_id, &node.user("bo")), 200);
+    drop(host);
+    let leave = json!({"user_id": node.user("bo"), "membership": "leave"});
+    assert_eq!(node.in_room(&room_id, "membership", leave).status, 502);
+    assert_eq!(invites(&node).len(), 0);
 }

@@ -367,3 +367,50 @@ fn a_fraud_proof_about_an_invented_room_is_not_kept() {
         node.start();
     }
 }
+
+#[test]
+fn forgetting_a_join_keeps_the_events_that_were_posted_meanwhile() {
+    let mut cast = Cast::new(room_of(20), 2, &[]);
+    let (node, via) = (cast.newcomer(&[&cast.honest[1].name], 1), cast.honest[0].name.clone());
+    cast.join(&node, &[&via], "whole_state");
+    cast.honest.iter_mut().for_each(Node::kill);
+    let request = json!({"user": node.user("new"), "via": [via], "until": "resident"}).to_string();
+    std::thread::scope(|scope| {
+        scope.spawn(|| node.try_request("POST", &cast.path("join"), &[], &request).is_some());
+        eventually(|| node.get(&cast.path("export?partial=true")).status == 200);
+        node.save(&cast.room.events[1..3]);
+        assert_eq!(node.try_request("DELETE", &cast.path("join"), &[], "").unwrap().status, 200);
+    });
+    assert_eq!(node.state_at(&cast.room.events[2]).status, 200);
+    assert_eq!(node.get(&cast.path("state")).status, 503);
+}
+
+#[test]
+fn a_join_that_a_stop_cuts_short_is_not_answered_with_an_earlier_stage() {
+    let cast = Cast::new(room_of(20), 0, &[None]);
+    let contact = &cast.rogues[0];
+    ["heads", "log", "packed"].into_iter().for_each(|it| contact.on(it, |_| pending()));
+    let node = cast.newcomer(&[&contact.name], 1);
+    let request = json!({"via": [contact.name], "until": "resident"}).to_string();
+    let answer = std::thread::scope(|scope| {
+        let asking = scope
+            .spawn(|| node.try_request("POST", &cast.path("join?stream=false"), &[], &request));
+        eventually(|| node.get(&cast.path("join")).status == 200);
+        node.signal("TERM");
+        asking.join().unwrap()
+    });
+    // The server may also be gone before it has answered, or have got the history elsewhere.
+    assert!(answer.is_none_or(|it| it.status == 503 || it.json["stage"] == "resident"));
+}
+
+#[test]
+fn a_copy_of_the_state_that_a_promotion_has_left_goes_at_the_next_start() {
+    let cast = Cast::new(room_of(20), 2, &[]);
+    let mut node = cast.newcomer(&[&cast.honest[1].name], 1);
+    cast.join(&node, &[&cast.honest[0].name], "resident");
+    node.kill();
+    let left = node.path("data/states").join(node.room_file().file_name().unwrap());
+    std::fs::write(&left, "").unwrap();
+    node.start();
+    eventually(|| !left.exists());
+}

@@ -226,6 +226,11 @@ impl Joins {
     /// Takes up the joins that a restart has interrupted, and begins those of `auto_join`.
     pub fn resume(self: &Arc<Self>, plain: Arc<dyn PlainJoins>) -> Result<(), JobError> {
         for saved in saved::all(&self.rooms.context().losses)? {
+            if saved.status.stage == Stage::Resident {
+                // Nothing erases redacted content from a copy that the promotion has left behind.
+                let copy = self.rooms.context().folder.current_state_file(&saved.status.room_id);
+                crate::member::remove_whole_state(&copy).map_err(JobError::unavailable)?;
+            }
             self.take_up(plain.clone(), saved);
         }
         for entry in &self.rooms.context().settings.auto_join {
@@ -294,8 +299,7 @@ impl Joins {
             join.update(|saved| saved.status.error = Some("the join is forgotten".into()));
             join.ended.cancel();
         }
-        // Without its join, half a history would pass for the room after a restart.
-        if self.rooms.get(room_id).is_some_and(|it| it.summary().standing == Standing::Joining) {
+        if self.has_only_fetched_part_of(room_id).await {
             let (rooms, room_id) = (self.rooms.clone(), room_id.to_owned());
             let delete = move || {
                 rooms.delete(&room_id)?;
@@ -319,6 +323,16 @@ impl Joins {
         };
         let was_stored = self.parts.records.run(delete).await?;
         (was_stored || join.is_some()).then_some(()).ok_or(JoinError::NotFound)
+    }
+
+    /// Whether a room has no more than what a join has fetched. What the operator has posted was
+    /// acknowledged, and goes only with a deletion.
+    async fn has_only_fetched_part_of(&self, room_id: &RoomId) -> bool {
+        let room = self.rooms.get(room_id).filter(|it| it.summary().standing == Standing::Joining);
+        let Some(room) = room else { return false };
+        let has_posted =
+            room.run_admitted(Priority::Live, |room| Ok(crate::rooms::has_unmet_servers(room)?));
+        !has_posted.await.unwrap_or(false)
     }
 
     /// Refuses if state resolution has undone the join by which this server got the room. Residents

@@ -8,7 +8,7 @@ use axum::body::Body;
 use axum::extract::{Path, Query, State};
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
-use futures::StreamExt;
+use futures::{FutureExt, Stream, StreamExt};
 use roomstate_api::overview::Convicted;
 use roomstate_certificate::chunk::Range;
 use roomstate_event::json::Raw;
@@ -68,11 +68,15 @@ pub(super) async fn join(
         }
         statuses => (statuses?.boxed(), None),
     };
-    let statuses = statuses.take_until(server.stop().requested()).map(move |status| {
-        further.clone().map_or(status.clone(), |it| it.with_progress_of(status))
-    });
+    let statuses = match further {
+        Some(further) => statuses.map(move |it| further.clone().with_progress_of(it)).boxed(),
+        None => with_copies_of_the_record(server.clone(), statuses).boxed(),
+    };
+    let statuses = statuses.take_until(server.stop().requested());
     if stream == Some(false) {
         let last = statuses.fold(None, |_, status| std::future::ready(Some(status))).await;
+        let is_final = |it: &JoinStatus| it.stage >= until || it.error.is_some();
+        let last = last.filter(|it| is_final(it) || !server.stop().is_requested());
         let last = last.ok_or_else(|| errors::unavailable("the server is stopping"))?;
         return Ok(Json(last).into_response());
     }
@@ -80,6 +84,22 @@ pub(super) async fn join(
         Ok::<_, Infallible>(serde_json::to_string(&status).unwrap_or_default() + "\n")
     });
     Ok(([(CONTENT_TYPE, "application/x-ndjson")], Body::from_stream(lines)).into_response())
+}
+
+/// A join claims only the copies that its record has too. Without that, a server that has lost its
+/// disk would get the join event back, and not know that it is in the room.
+fn with_copies_of_the_record(
+    server: Arc<Server>,
+    statuses: impl Stream<Item = JoinStatus>,
+) -> impl Stream<Item = JoinStatus> {
+    let placed = async move { server.replicas().save_records(None).await.unwrap_or(0) }.shared();
+    statuses.then(move |status| {
+        let placed = placed.clone();
+        async move {
+            let copies = if status.copies > 0 { placed.await.min(status.copies) } else { 0 };
+            JoinStatus { copies, ..status }
+        }
+    })
 }
 
 /// Where a join stands
@@ -112,7 +132,8 @@ pub(super) async fn status(
 ///
 /// It stops the join and deletes what is stored of it, the join events of failed requests included,
 /// so that the next request starts afresh. The user does not leave the room by this. A history
-/// that is only partly fetched goes with the join, and a room that has caught up stays.
+/// that is only partly fetched goes with the join, unless other servers' events were posted to it.
+/// A room that has caught up stays.
 #[utoipa::path(
     delete,
     path = "/_roomstate/v1/rooms/{room_id}/join",

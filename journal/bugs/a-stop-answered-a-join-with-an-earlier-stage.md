@@ -1,0 +1,11 @@
+# At a stop, a join got 200 with a stage before the one that it had asked for
+
+**How it showed.** `POST …/join?stream=false` for the stage `resident` got 200 with `whole_state` and no `error`, when the server got SIGTERM meanwhile.
+
+**Cause.** The stop ended the list of statuses, and the last one so far was taken for the answer.
+
+**Fix.** That request gets 503. The join goes on after the restart, as before.
+
+**Test.** `rejoining::a_join_that_a_stop_cuts_short_is_not_answered_with_an_earlier_stage`.
+
+**Cost.** None.
