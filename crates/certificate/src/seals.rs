@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 
 use roomstate_event::codec::{DecodeError, Reader, Write};
-use roomstate_event::{EventId, Keys, SignatureError, SigningKey};
+use roomstate_event::{EventId, Keys, SignatureError, SigningKey, VerifyingKey};
 use roomstate_trie::Hash;
 
 use crate::statement::Purpose;
@@ -37,8 +37,12 @@ pub struct SealsSignature {
 impl Seals {
     /// Checks one signature.
     pub fn check(&self, signed: &SealsSignature, keys: &Keys) -> Result<(), SignatureError> {
+        self.signer(signed, keys).map(drop)
+    }
+
+    fn signer(&self, signed: &SealsSignature, keys: &Keys) -> Result<VerifyingKey, SignatureError> {
         let digest = digest(self.create, self.covered_by(1, &[signed]).iter());
-        signed.signature.check(keys, Purpose::Seals, digest)
+        signed.signature.signer(keys, Purpose::Seals, digest)
     }
 
     /// The links that at least `threshold` of these signatures claim to cover.
@@ -56,13 +60,14 @@ impl Seals {
         (policy, keys): (&Policy, &Keys),
         is_excluded: impl Fn(&str) -> bool,
     ) -> Vec<Link> {
-        let mut signers = BTreeSet::new();
+        // Names that share a key are one witness, as in a certificate.
+        let (mut signers, mut used_keys) = (BTreeSet::new(), BTreeSet::new());
         let counts = |signed: &&SealsSignature| {
             let server = signed.signature.server.as_str();
             policy.witnesses().contains(server)
                 && !is_excluded(server)
                 && signers.insert(server.to_owned())
-                && self.check(signed, keys).is_ok()
+                && self.signer(signed, keys).is_ok_and(|key| used_keys.insert(*key.as_bytes()))
         };
         self.covered_by(policy.threshold(), &Vec::from_iter(signatures.iter().filter(counts)))
     }
@@ -160,6 +165,18 @@ mod tests {
         for second in ["a", "c", "stranger"] {
             assert_eq!(vouched(&all, &[signed("a", 0..10), signed(second, 0..10)]), []);
         }
+    }
+
+    #[test]
+    fn two_names_with_one_key_are_one_witness() {
+        let (all, mut keys) = (seals(), Keys::default());
+        let signatures = ["a", "b"].map(|server| {
+            let key = SigningKey::from_seed(server, "a", [1; 32]);
+            keys.insert(server, key.key_id(), key.verifying_key());
+            SealsSignature::new(all.create, &[Some(all.links[0])], &key)
+        });
+        let policy = Policy::new(WITNESSES.map(Into::into), 2).unwrap();
+        assert_eq!(all.vouched(&signatures, (&policy, &keys), |_| false), []);
     }
 
     #[test]

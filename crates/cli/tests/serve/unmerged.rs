@@ -119,3 +119,25 @@ fn a_member_goes_on_talking_when_the_room_moves_to_a_branch_that_lacks_its_join(
     let sent = member.in_room(&scene.room_id, "send", message);
     assert_eq!(sent.status, 200, "{}", sent.json);
 }
+
+#[test]
+fn a_member_gives_no_certificate_that_rests_on_two_witnesses_with_one_key() {
+    let mut scene = Scene::new(3);
+    let twin = through(&scene.network, Node::new());
+    std::fs::copy(scene.residents[2].path("data/signing.key"), twin.path("twin.key")).unwrap();
+    let key = twin.path("twin.key").display().to_string();
+    scene.join_as_resident(twin.with("--signing-key", &key).started(), 0);
+    let old = scene.say(0);
+    (0..NEAR / 8).for_each(|_| _ = scene.say(0));
+    scene.converge();
+    let member = join_as_member(&scene);
+    let (new, mut reader) = (scene.say(0), Reader::new(&scene.room_id));
+    reader.until(&member, &new.to_string());
+    scene.converge();
+    scene.residents[1].kill();
+    let answer = member.get(&scene.path(&format!("state/{old}")));
+    if answer.status != 503 {
+        let witnesses = Vec::from_iter(scene.residents[1..].iter().map(|it| &it.name));
+        crate::members::assert_verifies(&member, &witnesses, &answer.json);
+    }
+}

@@ -7,8 +7,8 @@ use bytes::Bytes;
 use futures::stream::FuturesUnordered;
 use futures::{Stream, StreamExt};
 use parking_lot::RwLock;
-use roomstate_certificate::{At, JoinProof, Policy, Seals, Statement};
-use roomstate_event::{RoomId, ServerName, base64};
+use roomstate_certificate::{At, JoinProof, Policy, Seals, Signed, Statement};
+use roomstate_event::{RoomId, ServerName, VerifyingKey, base64};
 use roomstate_federation::{Client, ClientError, Keyring, Lane, escape, now};
 use roomstate_protocol::witness::{
     Clocks, JoinProofResponse, MAX_REPLY_BYTES, Question, WitnessReply,
@@ -110,7 +110,27 @@ impl WitnessClient {
             let reply = self.ask(&witness, inquiry).await;
             (witness, reply)
         };
-        witnesses.into_iter().map(ask).collect::<FuturesUnordered<_>>()
+        let mut heard = Vec::new();
+        let replies = witnesses.into_iter().map(ask).collect::<FuturesUnordered<_>>();
+        replies.map(move |(witness, reply)| {
+            let once = |it: WitnessReply| self.count_once(&mut heard, &it.signed).map(|()| it);
+            (witness, reply.and_then(once))
+        })
+    }
+
+    /// Refuses a statement that has been `heard` under the same key. A verifier counts names that share
+    /// a key as one witness, so a certificate with both would not hold.
+    fn count_once(
+        &self,
+        heard: &mut Vec<(Statement, Option<VerifyingKey>)>,
+        Signed { statement, signature }: &Signed,
+    ) -> Result<(), ClientError> {
+        let said = (statement.clone(), statement.signer(signature, &self.keyring.keys()));
+        if heard.contains(&said) {
+            return Err(bad_response("another witness has signed that with the same key"));
+        }
+        heard.push(said);
+        Ok(())
     }
 
     /// Asks the witnesses of a policy, but for `inquiry.via` and any that are convicted, until
@@ -151,9 +171,10 @@ impl WitnessClient {
         let witnesses = self.eligible(policy, inquiry.via);
         let mut asking =
             FuturesUnordered::from_iter(witnesses.map(|it| self.join_proof(it, inquiry)));
-        let mut proofs = Vec::<JoinProof>::new();
+        let (mut proofs, mut heard) = (Vec::<JoinProof>::new(), Vec::new());
         while let Some(proof) = asking.next().await {
-            let Ok(proof) = proof else { continue };
+            let is_new = |it: &JoinProof| self.count_once(&mut heard, &it.signed).is_ok();
+            let Some(proof) = proof.ok().filter(is_new) else { continue };
             let said = (proof.members, proof.signed.statement.clone());
             let agrees = |it: &JoinProof| (it.members, &it.signed.statement) == (said.0, &said.1);
             proofs.push(proof);
