@@ -3,13 +3,16 @@
 
 A state's hash covers event IDs, and a *blank* copy, whose content hash fails, has the ID of the
 whole one. Synapse takes a blank copy for a redacted event and keeps it for good. It silently drops
-an event whose signature is spoilt, and with it all that have that event in their auth chain.
+an event whose signature is spoilt, and with it all that have that event in their auth chain. A copy
+that junk signatures have made too large passes every check, and then fails the whole join.
 """
 
 import hashlib
 import json
 from collections.abc import Iterable
 
+from canonicaljson import encode_canonical_json
+from synapse.api.constants import MAX_PDU_SIZE
 from synapse.crypto.event_signing import check_event_content_hash, compute_content_hash
 from synapse.util.async_helpers import concurrently_execute
 from synapse.util.iterutils import batch_iter
@@ -19,6 +22,7 @@ from unpaddedbase64 import decode_base64
 from . import database
 
 EVENTS_AT_ONCE = 2000
+REDACTION = "m.room.redaction"
 
 
 class Copies:
@@ -31,6 +35,7 @@ class Copies:
         self.sound: set[str] = set()
 
     async def add_checked(self, events: list):
+        events = await self._api.defer_to_thread(list, filter(is_storable, events))
         whole = await self._api.defer_to_thread(list, filter(check_event_content_hash, events))
         for event in events:
             self.events.setdefault(event.event_id, event)
@@ -68,7 +73,10 @@ class Copies:
 
 
 class Stored:
-    """What Synapse's database has of some events. Those that it lacks are in none of the sets."""
+    """What Synapse's database has of some events. Those that it lacks are in none of the sets.
+
+    An event whose redaction it obeys is blank, although its row stays whole for some days.
+    """
 
     def __init__(self):
         self.whole: set[str] = set()
@@ -81,6 +89,9 @@ class Stored:
         for batch in batch_iter(event_ids, EVENTS_AT_ONCE):
             rows = await pool.runInteraction("roomstate_read_events", database.read_events, batch)
             await api.defer_to_thread(stored._sort, rows)
+            redacted = await read_redacted(api, batch)
+            stored.whole -= redacted
+            stored.blank |= redacted
         return stored
 
     def has_all(self, event_ids: Iterable[str], redacted: set[str]) -> bool:
@@ -93,20 +104,23 @@ class Stored:
             kind.add(event_id)
 
 
+def is_storable(event) -> bool:
+    return len(encode_canonical_json(event.get_pdu_json())) <= MAX_PDU_SIZE
+
+
 def is_whole(text: str) -> bool:
     event = json.loads(text)
     name, digest = compute_content_hash(event, hashlib.sha256)
     return digest == decode_base64(event["hashes"][name])
 
 
-async def restore_content(api, room_id: str, copies: Copies, event_ids: Iterable[str]) -> set[str]:
+async def restore_content(api, room_id: str, copies: Copies, event_ids: Iterable[str]):
     """Puts whole copies in the place of stored blank ones, which Synapse itself never does.
 
-    Returns those that it has left blank because Synapse holds their redaction.
+    Those whose redaction Synapse obeys stay blank.
     """
     store, whole = api._hs.get_datastores().main, copies.sound.intersection(event_ids)
     blank = copies.held((await Stored.read(api, whole & copies.events.keys())).blank)
-    redacted = await read_redacted(api, [event.event_id for event in blank])
 
     def overwrite(txn, events):
         for event in events:
@@ -114,12 +128,17 @@ async def restore_content(api, room_id: str, copies: Copies, event_ids: Iterable
             store.invalidate_get_event_cache_after_txn(txn, event.event_id)
         store._invalidate_caches_for_room_events_and_stream(txn, room_id)
 
-    for batch in batch_iter((it for it in blank if it.event_id not in redacted), EVENTS_AT_ONCE):
-        await store.db_pool.runInteraction("roomstate_restore_content", overwrite, batch)
-    return redacted
+    for batch in batch_iter(blank, EVENTS_AT_ONCE):
+        redacted = await read_redacted(api, [event.event_id for event in batch])
+        if events := [event for event in batch if event.event_id not in redacted]:
+            await store.db_pool.runInteraction("roomstate_restore_content", overwrite, events)
 
 
 async def read_redacted(api, event_ids: list[str]) -> set[str]:
     """Those of these events whose redaction Synapse obeys."""
-    events = await api._hs.get_datastores().main.get_events_as_list(event_ids)
+    store = api._hs.get_datastores().main
+    targets = await store.db_pool.runInteraction(
+        "roomstate_read_redaction_targets", database.read_redaction_targets, event_ids
+    )
+    events = await store.get_events_as_list(targets)
     return {event.event_id for event in events if event.internal_metadata.redacted_by}

@@ -75,6 +75,13 @@ def read_events(txn, event_ids: list[str]) -> list[tuple[str, str, bool]]:
     return [(event_id, json, event_id in rejected) for event_id, json in txn]
 
 
+def read_redaction_targets(txn, event_ids: list[str]) -> list[str]:
+    """Those of these events of which a redaction is stored. Synapse need not obey it."""
+    clause, arguments = make_in_list_sql_clause(txn.database_engine, "redacts", event_ids)
+    txn.execute(f"SELECT DISTINCT redacts FROM redactions WHERE {clause}", arguments)
+    return [event_id for (event_id,) in txn]
+
+
 def read_room_id(txn, event_id: str) -> str | None:
     txn.execute("SELECT room_id FROM events WHERE event_id = ?", (event_id,))
     return (txn.fetchone() or (None,))[0]

@@ -18,9 +18,10 @@ from pathlib import Path
 import attr
 import roomstate
 from synapse.api.errors import Codes, SynapseError
+from synapse.events import make_event_from_dict
 
 from .config import Config
-from .copies import Copies, Stored, restore_content
+from .copies import REDACTION, Copies, Stored, is_storable, restore_content
 from .internals import Overlay
 from .metrics import Metrics
 from .whole_states import WholeStates
@@ -54,6 +55,9 @@ class Answer:
     witnesses: list[str]
     # The events that may be blank.
     redacted: set[str] = field(default_factory=set)
+
+    def cited(self) -> list[str]:
+        return [*self.state.values(), *self.join.auth_event_ids()]
 
     def leads_to(self, after) -> bool:
         """Whether this is the state after the join."""
@@ -153,6 +157,8 @@ class Joins:
         async def send_and_note(*arguments, **named):
             response = await client._do_send_join(*arguments, **named)
             given[:] = response.state
+            if self._config.is_on and response.event:
+                return attr.evolve(response, event=countersigned(pdu, response.event))
             return response
 
         overlay = Overlay(client, _do_send_join=send_and_note)
@@ -187,8 +193,7 @@ class Joins:
 
         Returns the new answer to `send_join`, and why it may still lack some.
         """
-        join, copies, doubt = result.event, Copies(self._api), None
-        proven = [*answer.state.values(), *join.auth_event_ids()]
+        join, proven, copies, doubt = result.event, answer.cited(), Copies(self._api), None
 
         async def ask(witness: str) -> bool:
             # Until a witness has the join, it shows this server no event.
@@ -204,9 +209,9 @@ class Joins:
                 await self._witnesses.ask_in_turn(proof.witnesses, ask)
             except Unvouched as error:
                 doubt = error
-        state, needed = await self._in_thread(usable_part, given, copies, proven)
+        state, needed = await self._in_thread(usable_part, given, copies, answer)
         answer.redacted |= needed - copies.sound
-        answer.redacted |= await restore_content(self._api, join.room_id, copies, needed)
+        await restore_content(self._api, join.room_id, copies, needed)
         return attr.evolve(result, state=state, auth_chain=copies.held(needed)), doubt
 
     async def _keep(self, join, proof: Proof):
@@ -225,7 +230,7 @@ class Joins:
 
     async def _check_stored(self, answer: Answer):
         """Only what Synapse has stored decides whether a join is called verified."""
-        join, event_ids = answer.join, answer.state.values()
+        join, event_ids = answer.join, [*answer.state.values(), answer.join.event_id]
         states = self._hs.get_storage_controllers().state
         after = await states.get_state_ids_for_event(join.event_id, await_full_state=False)
         stored = await Stored.read(self._api, event_ids)
@@ -241,6 +246,17 @@ class Joins:
             logger.warning("Synapse lacks a part of the proven state of %s", join.room_id)
 
 
+def countersigned(join, echo):
+    """Our own copy of the join. A server's copy is good only for a restricted room's signature."""
+    fields, signatures = join.get_pdu_json(), echo.get_pdu_json()["signatures"]
+    authoriser = str(join.content.get("join_authorised_via_users_server", "")).partition(":")[2]
+    theirs = {name: keys for name, keys in signatures.items() if name == authoriser}
+    fields["signatures"] = theirs | dict(fields["signatures"])
+    signed = make_event_from_dict(fields, join.room_version, join.internal_metadata.get_dict())
+    # Without a signature that it needs, Synapse goes on to the next server.
+    return signed if is_storable(signed) else join
+
+
 def has_proven_hash(given: list, result, proof: Proof) -> bool:
     if not all(event.is_state() for event in given):
         return False
@@ -254,12 +270,15 @@ def proven_part(given: list, is_partial: bool) -> dict:
     return {(event.type, event.state_key): event.event_id for event in proven}
 
 
-def usable_part(given: list, copies: Copies, proven: list[str]) -> tuple[list, set[str]]:
+def usable_part(given: list, copies: Copies, answer: Answer) -> tuple[list, set[str]]:
     """The events of the state that are to be stored, and the IDs of those and their auth chain.
 
-    A member that is neither proven nor whole is left to the last step.
+    A member that is neither proven nor whole is left to the last step. The auth events of such
+    members and of the join are the contact's word, and a redaction among them would blank an entry.
     """
-    needed = copies.with_auth_chain(proven)
+    needed = copies.with_auth_chain(answer.cited())
     event_ids = [event.event_id for event in given]
     usable = [it for it in event_ids if it in needed or not copies.lacking([it])]
-    return copies.held(usable), needed | copies.with_auth_chain(usable)
+    needed |= copies.with_auth_chain(usable)
+    redactions = {it.event_id for it in copies.held(needed) if it.type == REDACTION}
+    return copies.held(usable), needed - redactions.difference(answer.state.values())

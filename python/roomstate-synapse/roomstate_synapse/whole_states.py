@@ -20,7 +20,7 @@ from twisted.internet import defer
 
 from . import database
 from .config import Config
-from .copies import Copies, Stored, restore_content
+from .copies import REDACTION, Copies, Stored, restore_content
 from .internals import Overlay
 from .metrics import Metrics
 from .witnesses import PendingProofs, Proof, Unvouched, Witnesses, is_not_found
@@ -180,19 +180,18 @@ class WholeStates:
             await make_deferred_yieldable(ended)
 
     async def _attempt(self, dest: str, join) -> Attempt:
-        """Keeps blank state events out of the database, where they could get others rejected."""
-        receiving, blank = self._receiving, set()
+        """Keeps blank state events out of the database, where they could get others rejected.
 
-        def is_wanted(event) -> bool:
-            # A redaction that the server names among the auth events would blank an entry.
-            return event.type != "m.room.redaction" or event.event_id in join.prev_event_ids()
+        Redactions stay out too, which would blank an entry although the room never obeyed them.
+        """
+        receiving, blank = self._receiving, set()
 
         async def store_unless_blank(room_id: str, events):
             events = list(events)
             found = (it for it in events if it.is_state() and not check_event_content_hash(it))
             blank.update(await self._in_thread(set, (it.event_id for it in found)))
             if self._config.is_on:
-                events = [it for it in events if it.event_id not in blank and is_wanted(it)]
+                events = [it for it in events if it.event_id not in blank and it.type != REDACTION]
             return await receiving._auth_and_persist_outliers(room_id, events)
 
         overlay = Overlay(receiving, _auth_and_persist_outliers=store_unless_blank)
@@ -260,7 +259,7 @@ class WholeStates:
     async def _store(self, join, state: dict, copies: Copies, redacted: set[str]):
         """Like Synapse, this leaves out of the state what cannot be stored, as for a lost key."""
         needed = await self._in_thread(copies.with_auth_chain, state.values())
-        redacted = redacted | await restore_content(self._api, join.room_id, copies, needed)
+        await restore_content(self._api, join.room_id, copies, needed)
         await self._receiving._auth_and_persist_outliers(join.room_id, copies.held(needed))
         stored = await Stored.read(self._api, state.values())
         self._note(join, is_verified=stored.has_all(state.values(), redacted))

@@ -2,17 +2,26 @@
 """What a real Synapse stores at a verified join. The other servers and the hash are stood in for."""
 
 from contextlib import asynccontextmanager
+from pathlib import Path
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock, patch
 
-from harness import ADMIN, MEMBER, Room, SynapseTest, blanked, in_reactor, parse
-from roomstate_synapse import whole_states
+from harness import ADMIN, MEMBER, Room, SynapseTest, blanked, in_reactor, key_of, parse
+from roomstate_synapse import Roomstate, whole_states, witnesses
+from signedjson.sign import sign_json
 from synapse.api.errors import HttpResponseException, SynapseError
 from synapse.federation.transport.client import SendJoinResponse, StateRequestResponse
+from synapse.module_api.errors import ConfigError
 from twisted.internet.defer import Deferred
 
 TROLL = "@troll:far.test"
 ENCRYPTION = {"algorithm": "m.megolm.v1.aes-sha2"}
+
+
+def padded(event: dict) -> dict:
+    """A copy that is too large for Synapse, although its hash and its signatures hold."""
+    junk = {"junk.test": {"ed25519:a": "A" * 70_000}}
+    return event | {"signatures": event["signatures"] | junk}
 
 
 class Remote:
@@ -25,6 +34,8 @@ class Remote:
         self.named: list[str] = []
         # By endpoint: what it does first.
         self.before = {}
+        # What it makes of the join that it gives back.
+        self.echo = lambda join: join
 
     def blank(self, *labels: str):
         self.copies |= {label: blanked(self.copies[label]) for label in labels}
@@ -37,12 +48,17 @@ class Remote:
         await self.before.get(endpoint, AsyncMock())()
         return getattr(self, endpoint)(*arguments)
 
-    def send_join(self, omit_members: bool):
+    def send_join(self, join: dict, omit_members: bool):
         self.has_join, is_partial = True, omit_members and self.omits_members
         labels = [it for key, it in self.state.items() if not (is_partial and key[0] == MEMBER)]
-        state = self.read(labels + self.named)
+        state, join = self.read(labels + self.named), self.echo(join)
         return SendJoinResponse(
-            self.chain(), state, {}, members_omitted=is_partial, servers_in_room=["contact"]
+            self.chain(),
+            state,
+            join,
+            event=parse(join),
+            members_omitted=is_partial,
+            servers_in_room=["contact"],
         )
 
     def state_ids(self, event_id: str):
@@ -109,26 +125,37 @@ class JoinTest(SynapseTest):
         def ask(server: str, *question):
             return self.servers[server].answer(*question)
 
-        template = self.room.place(["parent"], ["create", "levels", "rules"])
+        self.template = template = self.room.place(["parent"], ["create", "levels", "rules"])
         template |= {"type": MEMBER, "sender": self.user, "state_key": self.user, "content": {}}
         template["content"]["membership"] = "join"
         return SimpleNamespace(
             make_membership_event=AsyncMock(return_value={"event": template, "room_version": "10"}),
-            send_join_v2=lambda destination, omit_members, **_: ask(
-                destination, "send_join", omit_members
+            send_join_v2=lambda destination, content, omit_members, **_: ask(
+                destination, "send_join", content, omit_members
             ),
             get_room_state_ids=lambda server, _room, event_id: ask(server, "state_ids", event_id),
             get_room_state=lambda _version, server, _room, event: ask(server, "whole_state", event),
             get_event=lambda server, event_id, timeout: ask(server, "event", event_id),
         )
 
-    async def begin_join(self):
+    async def begin_join(self, contacts=("contact",)):
         joining = self.own.hs.get_federation_handler()
-        await joining.do_invite_join(["contact"], self.room.id, self.user, {})
+        await joining.do_invite_join(contacts, self.room.id, self.user, {"displayname": "Own"})
 
-    async def join(self):
-        await self.begin_join()
+    async def join(self, contacts=("contact",)):
+        await self.begin_join(contacts)
         await self.wait_for_members()
+
+    async def stored_join(self):
+        state = await self.own.current_state(self.room)
+        return await self.own.store.get_event(state[MEMBER, self.user])
+
+    def add_redaction(self, **fields):
+        """Only the contact has it. Its sender may have lost the power long ago."""
+        fields |= {"type": "m.room.redaction", "redacts": self.room.ids["encryption"]}
+        self.room.add("redaction", fields, prev="bob")
+        self.room.state.pop(("m.room.redaction", ""), None)
+        self.contact.copies["redaction"] = self.room.events["redaction"]
 
     async def wait_for_members(self):
         await self.wait_until(
@@ -256,6 +283,100 @@ class SendJoin(JoinTest):
         await self.assert_has_state(blank={"encryption"})
         self.assert_counts("incomplete", "incomplete")
 
+    @in_reactor
+    async def test_our_own_join_is_stored_as_we_made_it(self):
+        for spoil in (blanked, padded, lambda join: join | {"junk": 1}):
+            self.setUp()
+            await self.start()
+            self.contact.echo = spoil
+            await self.join()
+            self.assertEqual((await self.stored_join()).content.get("displayname"), "Own")
+            self.assert_counts()
+
+    @in_reactor
+    async def test_it_keeps_the_signature_that_a_restricted_room_needs(self):
+        await self.start()
+        self.template["content"]["join_authorised_via_users_server"] = ADMIN
+        self.contact.echo = lambda join: sign_json(blanked(join), "home.test", key_of("home.test"))
+        self.servers["home.test"] = self.contact
+        await self.join(["home.test"])
+        join = (await self.stored_join()).get_pdu_json()
+        self.assertIn("home.test", join["signatures"])
+        self.assertEqual(join["content"].get("displayname"), "Own")
+
+    @in_reactor
+    async def test_a_blank_join_is_not_called_verified_in_shadow_mode(self):
+        await self.start(mode="shadow")
+        self.contact.echo = blanked
+        await self.join()
+        self.assert_counts(join="incomplete")
+
+    @in_reactor
+    async def test_copies_that_are_too_large_are_replaced(self):
+        for omits_members in (True, False):
+            self.setUp()
+            await self.start()
+            self.contact.named, self.contact.omits_members = ["bob"] * omits_members, omits_members
+            for liar in (self.contact, self.w1):
+                liar.copies |= {it: padded(liar.copies[it]) for it in ("encryption", "bob")}
+            await self.join()
+            await self.assert_has_state()
+            self.assert_counts()
+
+    @in_reactor
+    async def test_a_redaction_that_a_false_member_cites_is_not_stored(self):
+        await self.start()
+        # Synapse takes only state events in an answer to `send_join`.
+        self.add_redaction(state_key="")
+        ghost = "@ghost:far.test"
+        self.room.member("ghost", ghost, ghost, "join", "create levels redaction")
+        del self.room.state[MEMBER, ghost]
+        self.contact.copies["ghost"], self.contact.named = self.room.events["ghost"], ["ghost"]
+        await self.join()
+        await self.assert_has_state()
+        self.assert_counts()
+
+    @in_reactor
+    async def test_nor_is_one_that_the_template_cites(self):
+        await self.start()
+        self.add_redaction(state_key="")
+        honest = self.contact.chain
+        self.contact.chain = lambda: honest() + self.contact.read(["redaction"])
+        self.template["auth_events"].append(self.room.ids["redaction"])
+        with self.assertRaises(SynapseError):
+            await self.begin_join()
+        self.template["auth_events"].pop()
+        await self.join()
+        await self.assert_has_state()
+
+    @in_reactor
+    async def test_an_unknown_room_version_makes_it_ask_the_next_server(self):
+        await self.start()
+        transport = self.own.hs.get_federation_client().transport_layer
+        transport.make_membership_event = AsyncMock(
+            side_effect=[{"event": dict(self.template), "room_version": it} for it in ("5", "10")]
+        )
+        await self.join(["w1", "contact"])
+        self.assert_counts()
+
+    @in_reactor
+    async def test_a_join_whose_proof_cannot_be_saved_is_refused(self):
+        await self.start()
+        with patch.object(witnesses, "write_durably", side_effect=OSError("disk full")):
+            with self.assertRaisesRegex(SynapseError, "Cannot verify.*disk full"):
+                await self.begin_join()
+        self.assertFalse(await self.own.current_state(self.room))
+
+    @in_reactor
+    async def test_a_saved_proof_that_cannot_be_read_stops_the_start(self):
+        synapse = await self.synapse(None)
+        folder = Path(synapse.hs.config.media.media_store_path).parent / "roomstate/joins"
+        folder.mkdir(parents=True)
+        (folder / "cut.json").write_text('{"event_id": ')
+        config = {"mode": "on", "witnesses": ["w1"], "unverifiable": "refuse"}
+        with self.assertRaisesRegex(ConfigError, "cut.json is unusable"):
+            Roomstate(Roomstate.parse_config(config), synapse.hs.get_module_api())
+
 
 class Members(JoinTest):
     @in_reactor
@@ -272,6 +393,29 @@ class Members(JoinTest):
         self.contact.before["state_ids"] = begin_to_lie
         await self.join()
         await self.assert_has_state()
+
+    @in_reactor
+    async def test_nor_is_one_that_the_contact_has_made_the_parent_of_the_join(self):
+        await self.start()
+        self.add_redaction()
+        self.template["prev_events"] = [self.room.ids["redaction"]]
+        await self.join()
+        await self.assert_has_state()
+        self.assert_counts()
+
+    @in_reactor
+    async def test_a_redaction_that_synapse_obeys_counts_only_if_the_witnesses_do(self):
+        for is_obeyed in (False, True):
+            self.setUp()
+            await self.start()
+            self.add_redaction()
+            async with self.before_the_members_come():
+                redaction = parse(self.room.events["redaction"])
+                await self.own.handler._auth_and_persist_outliers(self.room.id, [redaction])
+                for witness in (self.w1, self.w2):
+                    witness.blank(*["encryption"] * is_obeyed)
+            await self.assert_has_state(blank={"encryption"})
+            self.assert_counts(whole="verified" if is_obeyed else "incomplete")
 
     def add_member_with_lost_key(self):
         self.room.member("lost", "@eve:gone.test", "@eve:gone.test", "join", "create levels rules")
