@@ -13,7 +13,7 @@ use utoipa::ToSchema;
 
 use crate::excerpt::predecessor;
 use crate::repair::{Repair, membership, repairs};
-use crate::rollback::{Cause, Undone};
+use crate::rollback::{Cause, Undone, lifts_removal};
 use crate::sentences::why_undone;
 use crate::{ExplainError, Findings, Inquiry, Question};
 
@@ -302,7 +302,8 @@ fn states_of_parents(room: &impl RoomView, parents: &[Event]) -> Vec<StateId> {
 }
 
 /// The parents' entries that give way to nothing, to an entry that they had replaced, or in a
-/// merge to an unrelated one that no parent has. They are grouped by key.
+/// merge to an unrelated one that no parent has or that lifts a removal. They are
+/// grouped by key.
 fn backward_changes(
     history: &mut History,
     parents: &[StateId],
@@ -322,9 +323,12 @@ fn backward_changes(
     let goes_back = |&(key, (old, new)): &(_, Loss)| match new {
         None => true,
         Some(new) if descends(history, old, new) => true,
+        Some(_) if footing == Footing::AfterGap => false,
         Some(new) => {
-            let is_revived = footing != Footing::AfterGap && lacking[&key] == parents.len();
-            is_revived && !descends(history, new, old)
+            let is_revived = lacking[&key] == parents.len();
+            let is_lifted =
+                lifts_removal(&history.auth_fields_at(old), &history.auth_fields_at(new));
+            (is_revived || is_lifted) && !descends(history, new, old)
         }
     };
     let mut changes = Vec::from_iter(changes.into_iter().filter(goes_back));

@@ -1,13 +1,13 @@
 //! Telling a state reset from a merge that does its job.
 //!
 //! A key *goes backwards* if a parent's entry gives way to one that it had replaced, to one from a
-//! fork that had lost before, or to nothing. The lost entry is *overruled* if it was refused for
-//! something that its own branch had not heard of, such as a ban on the other side. Otherwise the
-//! key is *reset*.
+//! fork that had lost before, or to nothing, and if a ban or a kick is evaded. The lost
+//! entry is *overruled* if it was refused for something that its own branch had not heard of, such
+//! as a ban on the other side. Otherwise the key is *reset*.
 
 use hashbrown::HashMap;
 use roomstate_resolve::{Event, World};
-use roomstate_rules::{Key, Rule, check};
+use roomstate_rules::{AuthFields, Key, Membership, Rule, check};
 
 use crate::RollbackKind;
 use crate::excerpt::NotCopied;
@@ -94,7 +94,11 @@ impl<'a> RolledBackKeys<'a> {
         for event in losers {
             match winner {
                 Some(winner) if self.had_replaced(winner, event)? => {}
-                Some(winner) if !self.had_replaced(event, winner)? => unrelated.push(event),
+                Some(winner)
+                    if !self.had_replaced(event, winner)? && !self.is_evaded(event, winner)? =>
+                {
+                    unrelated.push(event);
+                }
                 _ => undone.push(event),
             }
         }
@@ -107,6 +111,30 @@ impl<'a> RolledBackKeys<'a> {
         let mut found = Vec::from_iter(found);
         found.sort_unstable_by_key(|it| (it.kind(), std::cmp::Reverse(it.lost)));
         Ok(found)
+    }
+
+    /// Whether `lost` is a ban or a kick, and nothing like it has passed on the branch of `winner`.
+    /// That is no contest between two changes: the target needs no power to write such a branch.
+    fn is_evaded(&self, lost: Event, winner: Event) -> Result<bool, NotCopied> {
+        let Replay { excerpt, turns, .. } = self.replay;
+        let removal = excerpt.row(lost)?;
+        if !lifts_removal(&removal.auth_fields, &excerpt.row(winner)?.auth_fields) {
+            return Ok(false);
+        }
+        let (mut at, mut before_lost) = (Some(winner), removal.replaced);
+        while let Some(event) = at.filter(|_| at != before_lost) {
+            if let Some(later) = before_lost.filter(|&it| it > event) {
+                before_lost = excerpt.row(later)?.replaced;
+                continue;
+            }
+            let row = excerpt.row(event)?;
+            let passed = self.replay.place(event).is_some_and(|it| turns[it].check.verdict.is_ok());
+            if passed && severity(&row.auth_fields) >= severity(&removal.auth_fields) {
+                return Ok(false);
+            }
+            at = row.replaced;
+        }
+        Ok(true)
     }
 
     /// Puts back what a refused event cites wherever it read news from another branch. If the rules
@@ -181,5 +209,19 @@ impl<'a> RolledBackKeys<'a> {
         }
         self.known.insert([newer, older], at == Some(older));
         Ok(at == Some(older))
+    }
+}
+
+/// Whether `lost` is a ban or a kick, and `winner` gives its target another membership.
+pub fn lifts_removal(lost: &AuthFields, winner: &AuthFields) -> bool {
+    severity(lost) > 0 && winner.membership() != lost.membership()
+}
+
+/// A ban is more than a kick, and all else is nothing.
+fn severity(event: &AuthFields) -> u8 {
+    match event.membership() {
+        Some(Membership::Ban) => 2,
+        Some(Membership::Leave) if event.key() != Some(event.sender()) => 1,
+        _ => 0,
     }
 }

@@ -52,7 +52,7 @@ pub(crate) fn why_undone(room: &mut impl RoomView, undone: Undone) -> Result<Str
              where {}",
             rule.reason()
         ),
-        Cause::Order => "although it broke no rule, because state resolution replayed an older \
+        Cause::Order => "although it broke no rule, because state resolution replayed another \
                          event after it"
             .into(),
         Cause::Gap => "because the state that another server gave after a gap lacks it".into(),

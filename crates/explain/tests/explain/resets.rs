@@ -343,3 +343,62 @@ fn a_reset_is_found_however_many_heads_there_are() {
         assert_eq!(reset.why.contains("too many"), have_own_states, "{}", reset.why);
     }
 }
+
+#[test]
+fn a_ban_or_kick_that_gives_way_to_its_user_s_own_backdated_event_is_undone() {
+    for (removal, own) in [("ban", "join"), ("ban", "leave"), ("leave", "join")] {
+        for heads in [0, 300] {
+            let mut script = room(RoomVersion::V10);
+            let (lost, [old, demotion]) =
+                deed_and_demotion(&mut script, |it| set_carol(it, BOB, removal));
+            for number in 0..heads {
+                script.head = old;
+                script.join(&format!("@u{number}:a.test"));
+            }
+            script.head = old;
+            set_carol(&mut script, CAROL, "leave");
+            set_carol(&mut script, CAROL, "join");
+            let backdated = set_carol(&mut script, CAROL, own);
+            if heads == 0 {
+                let explanation = merge(&mut script, &[backdated, demotion]);
+                assert_eq!(rollback(contest(&explanation, MEMBER, CAROL)).unwrap().1, lost);
+            }
+            let reset = reset_of(&mut script, lost).expect("the removal is undone");
+            assert_eq!((reset.winner, reset.in_effect), (Some(backdated), true));
+            assert_eq!(reset.repairs[0].content.get(), json!({"membership": removal}).to_string());
+        }
+    }
+}
+
+#[test]
+fn a_removal_that_another_branch_has_made_too_is_not_undone() {
+    let others: [(_, &[_]); 4] = [
+        ("ban", &[(ALICE, "ban")]),
+        ("ban", &[(ALICE, "ban"), (ALICE, "leave"), (CAROL, "join")]),
+        ("leave", &[(ALICE, "leave"), (CAROL, "join")]),
+        ("leave", &[(CAROL, "leave")]),
+    ];
+    for (removal, other) in others {
+        let mut script = room(RoomVersion::V10);
+        let (lost, [old, demotion]) =
+            deed_and_demotion(&mut script, |it| set_carol(it, BOB, removal));
+        script.head = old;
+        for (sender, membership) in other {
+            set_carol(&mut script, sender, membership);
+        }
+        script.add(script.message(&[script.head, demotion]));
+        assert_eq!(reset_of(&mut script, lost), None, "{removal} beside {other:?}");
+    }
+}
+
+#[test]
+fn a_former_moderator_s_backdated_ban_and_unban_do_not_hide_an_undone_ban() {
+    let mut script = room(RoomVersion::V10);
+    let (lost, [old, demotion]) = deed_and_demotion(&mut script, |it| set_carol(it, BOB, "ban"));
+    script.head = old;
+    for (sender, membership) in [(BOB, "ban"), (BOB, "leave"), (CAROL, "join")] {
+        set_carol(&mut script, sender, membership);
+    }
+    script.add(script.message(&[script.head, demotion]));
+    assert!(reset_of(&mut script, lost).is_some_and(|it| it.in_effect));
+}
