@@ -25,9 +25,11 @@ const TABLES: &str = "
     CREATE TABLE partial_state_rooms (room_id TEXT);
     CREATE TABLE events (stream_ordering INTEGER PRIMARY KEY, topological_ordering BIGINT, event_id TEXT UNIQUE, room_id TEXT, outlier BOOL);
     CREATE INDEX events_in_order ON events (room_id, topological_ordering, stream_ordering);
-    CREATE TABLE event_json (event_id TEXT UNIQUE, json TEXT);
+    CREATE TABLE event_json (event_id TEXT UNIQUE, room_id TEXT, json TEXT);
     CREATE TABLE rejections (event_id TEXT UNIQUE);
     CREATE TABLE event_to_state_groups (event_id TEXT UNIQUE, state_group BIGINT);
+    CREATE INDEX events_of_group ON event_to_state_groups (state_group);
+    CREATE TABLE local_current_membership (room_id TEXT, membership TEXT);
     CREATE TABLE event_forward_extremities (event_id TEXT, room_id TEXT);
     CREATE TABLE current_state_events (event_id TEXT, room_id TEXT, type TEXT, state_key TEXT);
     CREATE INDEX current_state_of_room ON current_state_events (room_id);
@@ -160,6 +162,7 @@ impl RoomWithGaps {
         let (room_id, version) = (self.events[0].room_id().to_string(), self.events[0].version());
         database.execute_batch("BEGIN")?;
         insert(database, "rooms", params![room_id, version.as_str()])?;
+        insert(database, "local_current_membership", params![room_id, "join"])?;
         for (server, key_id, key) in keys.iter() {
             insert(database, "server_signature_keys", params![server, key_id, key.as_bytes()])?;
         }
@@ -205,7 +208,7 @@ impl GroupWriter<'_> {
             let unsigned = serde_json::json!({"replaces_state": history.id(replaced)});
             json.insert_str(1, &format!(r#""unsigned":{unsigned},"#));
         }
-        insert(self.database, "event_json", params![id, json])?;
+        insert(self.database, "event_json", params![id, room_id, json])?;
         if history.verdict(event).is_err() {
             insert(self.database, "rejections", params![id])?;
         }

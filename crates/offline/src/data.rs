@@ -13,7 +13,7 @@ use roomstate_store::import::{
     EventsFile, Import, Imported, KeepRedacted, LineError, Observer, Stage, parse_exported,
 };
 
-use crate::{InputError, Problems};
+use crate::{InputError, MissingRows, Problems};
 
 /// A room that is smaller than this is not worth starting threads for.
 const SMALL_ROOM_BYTES: u64 = 256 << 10;
@@ -31,6 +31,9 @@ pub struct RoomData {
     pub(crate) names: Vec<(String, EventId)>,
     /// For a database: the events that it holds as no outliers.
     pub(crate) timeline: Option<Vec<EventId>>,
+    /// For a database: the version in its table of rooms, and what its tables lack.
+    pub(crate) listed_version: Option<RoomVersion>,
+    pub(crate) missing_rows: MissingRows,
 }
 
 /// A room of a database, before it is read.
@@ -106,7 +109,19 @@ struct Listener<'a> {
 impl RoomData {
     pub(crate) fn new(events: EventsFile, locations: Locations) -> Self {
         let (room_id, own_keys, stored, state_responses, names, timeline) = Default::default();
-        Self { events, locations, room_id, own_keys, stored, state_responses, names, timeline }
+        let (listed_version, missing_rows) = Default::default();
+        Self {
+            events,
+            locations,
+            room_id,
+            own_keys,
+            stored,
+            state_responses,
+            names,
+            timeline,
+            listed_version,
+            missing_rows,
+        }
     }
 
     /// The size of its events, which progress is measured against.

@@ -33,6 +33,9 @@ pub enum InputError {
     /// No room has this ID, name or alias, or several have.
     #[error("the database does not have exactly one room that is called {0}")]
     UnknownRoom(String),
+    /// The table of rooms lacks this ID, although other tables may have it.
+    #[error("the database's table `rooms` does not have {0}")]
+    UnlistedRoom(String),
     /// Synapse has joined the room quickly, and is still fetching its state.
     #[error("Synapse has only a part of this room's state so far")]
     PartialState,
@@ -64,7 +67,7 @@ impl InputError {
     pub fn is_about_one_room(&self) -> bool {
         match self {
             Self::Import(error) => !matches!(error, ImportError::Io(_) | ImportError::Room(_)),
-            other => matches!(other, Self::PartialState | Self::NoCreate),
+            other => matches!(other, Self::PartialState | Self::NoCreate | Self::UnlistedRoom(_)),
         }
     }
 

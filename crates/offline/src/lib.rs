@@ -10,6 +10,7 @@ mod data;
 mod dump;
 mod error;
 mod input;
+mod missing_rows;
 mod opened;
 mod problems;
 mod synapse;
@@ -19,6 +20,7 @@ pub use data::{Options, RoomData, RoomListing};
 pub use dump::{ListedEntry, read_state_list};
 pub use error::InputError;
 pub use input::Input;
+pub use missing_rows::MissingRows;
 pub use opened::{OpenedRoom, StoredFaults};
 pub use problems::Problems;
 

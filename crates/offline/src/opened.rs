@@ -10,7 +10,7 @@ use roomstate_room::{Answer, RoomError, RoomView};
 use roomstate_store::FileLog;
 use roomstate_store::import::{Imported, KeepRedacted, Lack, Stage};
 
-use crate::{Assumptions, InputError, Options, Problems, RoomData};
+use crate::{Assumptions, InputError, MissingRows, Options, Problems, RoomData};
 
 /// All that could be made of one room's input.
 pub struct OpenedRoom {
@@ -18,6 +18,8 @@ pub struct OpenedRoom {
     pub room: Option<Reconstruction<FileLog>>,
     /// Whether every event's signatures were checked.
     pub is_verified: bool,
+    /// What a database lacks, so that it cannot all be compared with its events.
+    pub missing_rows: MissingRows,
     /// What was left out. Its room has moved into the reconstruction.
     left_out: Imported<FileLog>,
     /// For a database: the events whose rows cannot be read, and those that are no outliers.
@@ -63,9 +65,19 @@ impl OpenedRoom {
         let is_verified = !options.unverified && left_out.unchecked.is_empty();
         let (unreadable_rows, timeline) =
             (data.unreadable_rows(&left_out).collect(), data.timeline.take());
+        let mut missing_rows = std::mem::take(&mut data.missing_rows);
         let Some(room) = left_out.room.take() else {
-            return Ok(Self { room: None, is_verified, left_out, unreadable_rows, timeline });
+            return Ok(Self {
+                room: None,
+                is_verified,
+                missing_rows,
+                left_out,
+                unreadable_rows,
+                timeline,
+            });
         };
+        missing_rows
+            .add("rooms", data.listed_version.is_some_and(|it| it != room.version()).into());
         let is_absent = |id: &&EventId| !room.has(id) && !left_out.redacted_copies.contains_key(id);
         if let Some(&id) = copies.iter().find(is_absent) {
             return Err(InputError::NoCopy(id));
@@ -81,7 +93,14 @@ impl OpenedRoom {
                 _ => {}
             }
         }
-        Ok(Self { room: Some(room), is_verified, left_out, unreadable_rows, timeline })
+        Ok(Self {
+            room: Some(room),
+            is_verified,
+            missing_rows,
+            left_out,
+            unreadable_rows,
+            timeline,
+        })
     }
 
     /// The answer at an event without any assumption. It is never [`Answer::Unknown`].

@@ -5,7 +5,7 @@ use std::collections::HashSet;
 use anyhow::Result;
 use roomstate_event::{EventId, RoomId};
 use roomstate_explain::{Reset, ResetKind, describe, resets, room_name};
-use roomstate_offline::{InputError, OpenedRoom, RoomListing, StoredFaults};
+use roomstate_offline::{InputError, MissingRows, OpenedRoom, RoomListing, StoredFaults};
 use roomstate_room::reconstruction::{Discrepancy, Reconstruction, WrongEntry};
 use roomstate_room::{Footing, RoomView};
 use roomstate_store::FileLog;
@@ -47,6 +47,7 @@ pub enum Finding {
         unreadable: usize,
         /// Entries of stored states whose events cannot be judged.
         entries: usize,
+        missing_rows: MissingRows,
     },
     Skipped {
         reason: String,
@@ -99,8 +100,9 @@ impl RoomAudit {
     pub fn of(mut opened: OpenedRoom) -> Result<Self> {
         let StoredFaults { states, verdicts, unjudged } = opened.stored_faults()?;
         let (events, unreadable) = (opened.unexamined(), opened.unreadable());
-        let incomplete = (events + unreadable + unjudged.len() > 0)
-            .then_some(Finding::Incomplete { events, unreadable, entries: unjudged.len() });
+        let (entries, missing_rows) = (unjudged.len(), opened.missing_rows.clone());
+        let incomplete = (events + unreadable + entries > 0 || !missing_rows.is_empty())
+            .then_some(Finding::Incomplete { events, unreadable, entries, missing_rows });
         let room = opened.room.as_mut().ok_or(InputError::NoCreate)?;
         let present = room.present()?;
         let mut found = resets(room, &present.heads, present.state)?;

@@ -78,7 +78,7 @@ impl Display for Finding {
                     None => write!(f, "rejected {}. The rules accept it.", Printable(event)),
                 }
             }
-            Self::Incomplete { events, unreadable, entries } => {
+            Self::Incomplete { events, unreadable, entries, missing_rows } => {
                 write!(f, "  {} Nothing can be said of:", style("INCOMPLETE").yellow().bold())?;
                 let parts = [
                     (Count(*events, "event"), "without a state. For a dump, give --assumptions"),
@@ -86,7 +86,8 @@ impl Display for Finding {
                     (Count(*entries, "entry"), "of stored states, whose events cannot be judged"),
                 ];
                 let mut parts = parts.iter().filter(|(count, _)| count.0 > 0);
-                parts.try_for_each(|(count, what)| write!(f, "\n    {count} {what}"))
+                parts.try_for_each(|(count, what)| write!(f, "\n    {count} {what}"))?;
+                if missing_rows.is_empty() { Ok(()) } else { write!(f, "\n    {missing_rows}") }
             }
             Self::Skipped { reason } => {
                 write!(f, "  {} {}", style("NOT AUDITED").yellow().bold(), Printable(reason))

@@ -103,6 +103,7 @@ pub fn compare(args: &super::Args, names: [&str; 2], theirs: &str) -> Result<Rep
     if heads.is_empty() {
         report.set_heads_unknown();
     }
+    report.set_missing_rows(0, super::missing_rows(&search.ours));
     report.set_stored_wrongly(0, super::stored_wrongly(&mut search.ours)?);
     report.states_compared =
         Some(search.probes.values().filter(|it| **it != Probe::Unknown).count());

@@ -12,7 +12,7 @@ use std::process::ExitCode;
 
 use anyhow::{Result, bail};
 use roomstate_event::EventId;
-use roomstate_offline::Input;
+use roomstate_offline::{Input, MissingRows};
 
 use self::report::{DifferingEntry, Finding, Report, StoredWrongly};
 use crate::api::Api;
@@ -107,9 +107,18 @@ fn between_our_own(args: &Args, names: [&str; 2]) -> Result<Result<Report, ExitC
     let labels = (is_assumed, a.is_verified() && b.is_verified());
     let compare = if is_assumed { assumed::compare } else { seals::compare };
     let faults = [stored_wrongly(&mut a)?, stored_wrongly(&mut b)?];
+    let missing = [&a, &b].map(missing_rows);
     let mut report = compare(names.map(Input::label), [a, b])?.labelled(labels);
+    (0..).zip(missing).for_each(|(side, rows)| report.set_missing_rows(side, rows));
     (0..).zip(faults).for_each(|(side, faults)| report.set_stored_wrongly(side, faults));
     Ok(Ok(report))
+}
+
+fn missing_rows(source: &Source) -> MissingRows {
+    match source {
+        Source::File(opened) => opened.missing_rows.clone(),
+        Source::Server(..) => MissingRows::default(),
+    }
 }
 
 /// What a side has stored wrongly, if it is a database.

@@ -4,6 +4,7 @@ use std::fmt::{self, Display, Formatter};
 
 use console::style;
 use roomstate_event::{EventId, RoomId};
+use roomstate_offline::MissingRows;
 use serde::Serialize;
 
 use crate::output::{Count, KeyName, Missing, Printable, Waiting};
@@ -40,7 +41,8 @@ pub enum Finding {
     Same,
     /// One side lacks events that the other has, or events wait for some that neither has.
     LacksEvents,
-    /// A Matrix server has not told its forward extremities, so it may have newer events.
+    /// A Matrix server has not told its forward extremities, so it may have newer events. Or a
+    /// database lacks rows.
     Incomplete,
     /// Whether or not one also lacks events.
     ComputedDifferently,
@@ -56,6 +58,8 @@ pub struct Side {
     pub lacks: Option<Gap>,
     #[serde(skip_serializing_if = "Option::is_none")]
     stored_wrongly: Option<StoredWrongly>,
+    #[serde(skip_serializing_if = "MissingRows::is_empty")]
+    missing_rows: MissingRows,
 }
 
 /// How often a database has stored something else than its own events give.
@@ -108,8 +112,17 @@ impl Side {
     }
 
     pub fn unknown(name: &str) -> Self {
-        let (resolved, waiting, unresolved, lacks, stored_wrongly) = Default::default();
-        Self { name: name.into(), resolved, waiting, unresolved, lacks, stored_wrongly }
+        let (resolved, waiting, unresolved, lacks, stored_wrongly, missing_rows) =
+            Default::default();
+        Self {
+            name: name.into(),
+            resolved,
+            waiting,
+            unresolved,
+            lacks,
+            stored_wrongly,
+            missing_rows,
+        }
     }
 }
 
@@ -141,6 +154,13 @@ impl Report {
         if faults.is_some() {
             (self.status, self.sides[side].stored_wrongly) = (Finding::ComputedDifferently, faults);
         }
+    }
+
+    pub fn set_missing_rows(&mut self, side: usize, rows: MissingRows) {
+        if matches!(self.status, Finding::Same) && !rows.is_empty() {
+            self.status = Finding::Incomplete;
+        }
+        self.sides[side].missing_rows = rows;
     }
 
     pub fn set_heads_unknown(&mut self) {
@@ -188,6 +208,10 @@ impl Display for Report {
         for (letter, side) in LETTERS.iter().zip(&self.sides) {
             side.lacks.iter().try_for_each(|gap| write_gap(f, *letter, gap))?;
             side.stored_wrongly.iter().try_for_each(|it| write_stored_wrongly(f, *letter, it))?;
+            if !side.missing_rows.is_empty() {
+                let warning = format!("INCOMPLETE: {letter} has {}.", side.missing_rows);
+                write!(f, "\n\n{}", style(warning).yellow().bold())?;
+            }
         }
         let agreement = match (self.status, self.states_compared) {
             (Finding::Same, None) => {
@@ -206,7 +230,8 @@ impl Display for Report {
             (None, _) => write!(f, "\n\n{}", style::<String>(agreement).green())?,
         }
         self.compared.iter().try_for_each(|&compared| self.write_entries(f, compared))?;
-        if let Finding::Incomplete = self.status {
+        let has_all_rows = self.sides.iter().all(|it| it.missing_rows.is_empty());
+        if matches!(self.status, Finding::Incomplete) && has_all_rows {
             let warning = "INCOMPLETE: the Matrix server would not tell its forward extremities, so it may have newer events.";
             write!(f, "\n\n{}", style(warning).yellow().bold())?;
         }

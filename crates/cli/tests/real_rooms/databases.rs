@@ -241,3 +241,71 @@ fn diff_tells_of_a_database_that_has_not_stored_what_its_events_give() {
     assert_eq!(found, json!([1, null, {"states": 1, "verdicts": 0}]));
     assert!(desk.run("diff db sound").stdout.contains("A has not stored what its events give"));
 }
+
+#[test]
+fn no_table_loses_rows_unnoticed() {
+    let newest = "WHERE event_id IN (SELECT event_id FROM event_forward_extremities)";
+    let rules = "WHERE event_id IN (SELECT event_id FROM current_state_events \
+                 WHERE type = 'm.room.join_rules')";
+    for (damage, table) in [
+        ("DELETE FROM event_to_state_groups".into(), "event_to_state_groups"),
+        (format!("DELETE FROM event_to_state_groups {newest}"), "event_to_state_groups"),
+        ("DELETE FROM current_state_events".into(), "current_state_events"),
+        ("DELETE FROM event_forward_extremities".into(), "event_forward_extremities"),
+        (format!("UPDATE events SET outlier = 1 {newest}"), "event_forward_extremities"),
+        (format!("DELETE FROM events {newest}"), "events"),
+        (format!("DELETE FROM events {rules}"), "events"),
+        ("UPDATE rooms SET room_version = '10'".into(), "rooms"),
+    ] {
+        let (desk, _) = sound_database();
+        std::fs::copy(desk.0.path().join("db"), desk.0.path().join("sound")).unwrap();
+        change(&desk, &damage);
+        let found = findings(&desk, "incomplete");
+        assert!(found.iter().any(|it| it["missing_rows"][table].is_u64()), "{damage}: {found:?}");
+        assert!(desk.run("audit db").stdout.contains(table), "{damage}");
+        for command in ["audit db", "diff sound db", "diff db sound", "diff db db"] {
+            assert_ne!(desk.run(command).code, 0, "{command} after {damage}");
+        }
+    }
+}
+
+#[test]
+fn a_room_is_audited_as_long_as_any_table_has_it() {
+    for damage in ["DELETE FROM rooms", "DELETE FROM events"] {
+        let (desk, _) = sound_database();
+        change(&desk, damage);
+        let run = desk.run("audit db --json");
+        assert_eq!((run.code, &run.answers()[0]["room_id"]), (3, &json!("!room:a.example")));
+    }
+}
+
+#[test]
+fn what_synapse_itself_leaves_out_is_not_missing() {
+    let (desk, story) = sound_database();
+    // A join that failed, an outlier, and a room that the last user has left.
+    change(&desk, "INSERT INTO rooms VALUES ('!failed:a.example', '11')");
+    let power = format!("WHERE event_id = '{}'", story.power.id());
+    change(&desk, &format!("UPDATE events SET outlier = 1 {power}"));
+    change(&desk, &format!("DELETE FROM event_to_state_groups {power}"));
+    change(&desk, "UPDATE local_current_membership SET membership = 'leave'");
+    for table in ["current_state_events", "event_forward_extremities"] {
+        change(&desk, &format!("DELETE FROM {table}"));
+        let codes = ["audit db", "diff db db --room !room:a.example"].map(|it| desk.run(it).code);
+        assert_eq!(codes, [0, 0]);
+    }
+}
+
+#[test]
+fn nothing_is_left_beside_a_stopped_synapse_s_file_and_a_started_one_s_log_is_read() {
+    let (desk, _) = sound_database();
+    let path = desk.0.path().join("db");
+    let start = || rusqlite::Connection::open(&path).unwrap();
+    start().execute_batch("PRAGMA journal_mode = WAL").unwrap();
+    assert_eq!(desk.run("audit db").code, 0);
+    assert!(["db-wal", "db-shm"].iter().all(|it| !desk.0.path().join(it).exists()));
+
+    let mut input = roomstate_offline::Input::open(&[path.display().to_string()]).unwrap();
+    let synapse = start();
+    synapse.execute("INSERT INTO events VALUES (NULL, 1, '$1', '!new:a.example', 0)", []).unwrap();
+    assert_eq!(input.rooms().unwrap().len(), 2);
+}

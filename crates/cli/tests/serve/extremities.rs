@@ -59,6 +59,23 @@ fn assert_proves(certificate: &[u8], answer: &Value) {
 }
 
 #[test]
+fn explain_exits_with_3_if_it_leaves_forward_extremities_out() {
+    for (siblings, code) in [(2, 0), (300, 3)] {
+        let story = Story::new(VERSION, ROOM_ID, 0);
+        let mut events = Vec::from(story.events().map(Pdu::clone));
+        let sibling = |it: usize| by_alice(&story, story.merge.id(), it, Some(it.to_string()));
+        events.extend((0..siblings).map(sibling));
+        let node = holding(&events);
+        let url = format!("http://{}", node.api);
+        let run = Command::new(BINARY).args(["explain", &url, "--json"]).output().unwrap();
+        let answer: Value = serde_json::from_slice(&run.stdout).unwrap();
+        assert!(answer["waiting"].as_u64() <= Some(0));
+        let found = (run.status.code(), answer["unmerged"].as_u64() > Some(0));
+        assert_eq!(found, (Some(code), code == 3));
+    }
+}
+
+#[test]
 fn the_current_state_has_a_certificate_with_any_number_of_siblings() {
     // The last has more heads than fit in one frame of the usual size.
     for (siblings, every_nth_is_state) in [(2000, 1), (16_500, 1), (33_000, 1000)] {

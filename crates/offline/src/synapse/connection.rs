@@ -1,6 +1,8 @@
 //! A connection to SQLite or PostgreSQL that cannot write.
 
-use std::time::Duration;
+use std::io::Read;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
 
 use postgres::fallible_iterator::FallibleIterator;
 use rusqlite::OpenFlags;
@@ -10,10 +12,19 @@ use crate::InputError;
 
 /// How long to wait for a server, or for Synapse to release a lock on its file.
 const PATIENCE: Duration = Duration::from_secs(30);
+/// The "file format write version" in the header of such an SQLite file.
+const WITH_WRITE_AHEAD_LOG: u8 = 2;
 
 pub enum Connection {
-    Sqlite(rusqlite::Connection),
+    Sqlite(SqliteFile),
     Postgres(Box<postgres::Client>),
+}
+
+pub struct SqliteFile {
+    connection: rusqlite::Connection,
+    path: PathBuf,
+    /// When it was last written, if Synapse was stopped when it was opened.
+    stopped: Option<SystemTime>,
 }
 
 /// One row. A column that is null, or of another type, reads as empty or zero.
@@ -25,10 +36,7 @@ pub trait Row {
 
 impl Connection {
     pub fn sqlite(path: &str) -> Result<Self, InputError> {
-        let flags = OpenFlags::SQLITE_OPEN_READ_ONLY | OpenFlags::SQLITE_OPEN_NO_MUTEX;
-        let connection = rusqlite::Connection::open_with_flags(path, flags).map_err(failure)?;
-        connection.busy_timeout(PATIENCE).map_err(failure)?;
-        Ok(Self::Sqlite(connection))
+        SqliteFile::open(std::fs::canonicalize(path).map_err(failure)?).map(Self::Sqlite)
     }
 
     /// Takes the password from `PGPASSWORD` if the URL has none, and uses the local socket if it
@@ -51,12 +59,20 @@ impl Connection {
         &mut self,
         read: impl FnOnce(&mut Self) -> Result<T, InputError>,
     ) -> Result<T, InputError> {
+        if let Self::Sqlite(file) = self
+            && file.is_outdated()
+        {
+            *file = SqliteFile::open(file.path.clone())?;
+        }
         self.execute(match self {
             Self::Sqlite(_) => "BEGIN",
             Self::Postgres(_) => "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY",
         })?;
         let outcome = read(self);
         let ended = self.execute("ROLLBACK");
+        if matches!(self, Self::Sqlite(file) if file.is_outdated()) {
+            return Err(InputError::Database("Synapse has started meanwhile, so try again".into()));
+        }
         outcome.and_then(|outcome| ended.map(|()| outcome))
     }
 
@@ -68,7 +84,7 @@ impl Connection {
         mut visit: impl FnMut(&dyn Row) -> Result<(), InputError>,
     ) -> Result<(), InputError> {
         match self {
-            Self::Sqlite(connection) => {
+            Self::Sqlite(SqliteFile { connection, .. }) => {
                 let mut statement = connection.prepare(query).map_err(failure)?;
                 let mut rows =
                     statement.query(rusqlite::params_from_iter(parameters)).map_err(failure)?;
@@ -103,10 +119,42 @@ impl Connection {
 
     fn execute(&mut self, statement: &str) -> Result<(), InputError> {
         match self {
-            Self::Sqlite(connection) => connection.execute_batch(statement).map_err(failure),
+            Self::Sqlite(file) => file.connection.execute_batch(statement).map_err(failure),
             Self::Postgres(client) => client.batch_execute(statement).map_err(failure),
         }
     }
+}
+
+impl SqliteFile {
+    /// Even a reader makes a write-ahead log and its index if there are none. They would belong to
+    /// our user, and lock Synapse out. So a file without a log is read as one that cannot change.
+    fn open(path: PathBuf) -> Result<Self, InputError> {
+        let stopped = stopped_since(&path);
+        let bytes = path.as_os_str().as_encoded_bytes();
+        let escaped = String::from_iter(bytes.iter().map(|byte| format!("%{byte:02x}")));
+        let uri = format!("file:{escaped}?immutable={}", stopped.is_some());
+        let flags = OpenFlags::SQLITE_OPEN_READ_ONLY
+            | OpenFlags::SQLITE_OPEN_NO_MUTEX
+            | OpenFlags::SQLITE_OPEN_URI;
+        let connection = rusqlite::Connection::open_with_flags(uri, flags).map_err(failure)?;
+        connection.busy_timeout(PATIENCE).map_err(failure)?;
+        Ok(Self { connection, path, stopped })
+    }
+
+    /// Whether it has changed after all, which SQLite then takes no care of.
+    fn is_outdated(&self) -> bool {
+        self.stopped.is_some() && stopped_since(&self.path) != self.stopped
+    }
+}
+
+/// When a database was last written, if it uses a write-ahead log and nobody has that open.
+fn stopped_since(path: &Path) -> Option<SystemTime> {
+    let (mut file, mut header) = (std::fs::File::open(path).ok()?, [0; 19]);
+    file.read_exact(&mut header).ok()?;
+    let mut log = path.as_os_str().to_owned();
+    log.push("-wal");
+    let is_stopped = header[18] == WITH_WRITE_AHEAD_LOG && !Path::new(&log).exists();
+    file.metadata().ok()?.modified().ok().filter(|_| is_stopped)
 }
 
 impl Row for rusqlite::Row<'_> {

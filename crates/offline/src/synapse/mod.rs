@@ -1,6 +1,7 @@
 //! Synapse's database: a room's events, keys, rejections and stored states.
 
 mod connection;
+mod missing_rows;
 mod state_groups;
 
 use std::collections::HashMap;
@@ -25,7 +26,7 @@ const ROOMS: &str = "\
 const EVENTS: &str = "\
     SELECT e.event_id, j.json, g.state_group, r.event_id, CASE WHEN e.outlier THEN 'yes' END
     FROM events e
-    LEFT JOIN event_json j ON j.event_id = e.event_id
+    LEFT JOIN event_json j ON j.event_id = e.event_id AND j.room_id = e.room_id
     LEFT JOIN event_to_state_groups g ON g.event_id = e.event_id
     LEFT JOIN rejections r ON r.event_id = e.event_id
     WHERE e.room_id = $1
@@ -66,17 +67,26 @@ impl Synapse {
         Ok(Self { connection, keys: keys.into(), rooms })
     }
 
-    /// The rooms with their sizes, the largest first.
+    /// The rooms with their sizes, the largest first. A row of `rooms` alone is what a failed join
+    /// leaves, and a room without one cannot be read.
     pub fn rooms(&mut self) -> Result<Vec<RoomListing>, InputError> {
-        let query = "SELECT room_id, COUNT(*) FROM events GROUP BY room_id";
+        let query = "SELECT room_id, 0 FROM event_forward_extremities \
+                     UNION SELECT room_id, 0 FROM current_state_events \
+                     UNION SELECT room_id, COUNT(*) FROM events GROUP BY room_id ORDER BY 2";
         let sizes = self.connection.in_snapshot(|connection| {
             connection.rows(query, &[], |row| (RoomId::from(row.text(0)), row.integer(1) as u64))
         })?;
-        let sizes: HashMap<_, _> = sizes.into_iter().collect();
+        let mut sizes: HashMap<_, _> = sizes.into_iter().collect();
         let sized = self.rooms.iter().filter_map(|Known { listing, .. }| {
-            Some(RoomListing { events: *sizes.get(&listing.room_id)?, ..listing.clone() })
+            Some(RoomListing { events: sizes.remove(&listing.room_id)?, ..listing.clone() })
         });
         let mut rooms = Vec::from_iter(sized);
+        rooms.extend(sizes.into_iter().map(|(room_id, events)| RoomListing {
+            room_id,
+            room_version: String::new(),
+            name: None,
+            events,
+        }));
         rooms.sort_by(|a, b| b.events.cmp(&a.events).then_with(|| a.room_id.cmp(&b.room_id)));
         Ok(rooms)
     }
@@ -89,7 +99,8 @@ impl Synapse {
             return Err(ImportError::Version(error).into());
         }
         let data = self.connection.in_snapshot(|connection| read_room(connection, &room_id))?;
-        Ok(RoomData { room_id: Some(room_id.into()), own_keys: Some(self.keys.clone()), ..data })
+        let (own_keys, listed_version) = (Some(self.keys.clone()), room_version.parse().ok());
+        Ok(RoomData { room_id: Some(room_id.into()), own_keys, listed_version, ..data })
     }
 
     /// A room's ID comes before any name, since strangers choose those.
@@ -102,6 +113,7 @@ impl Synapse {
         };
         match (&Vec::from_iter(self.rooms.iter().filter(is_called))[..], wanted) {
             ([only], _) => Ok(&only.listing),
+            ([], Some(id)) if id.starts_with('!') => Err(InputError::UnlistedRoom(id.into())),
             (all, None) => Err(InputError::WhichRoom(all.len())),
             (_, Some(name)) => Err(InputError::UnknownRoom(name.into())),
         }
@@ -164,11 +176,16 @@ fn read_room(connection: &mut Connection, room_id: &str) -> Result<RoomData, Inp
     let current = connection.rows(query, &[room_id], |row| {
         stored.groups.number(event_id(row.text(0)), Some((row.text(1), row.text(2))))
     })?;
+    let lost = missing_rows::lost_events(connection, room_id)?;
+    let mut missing = missing_rows::in_room(connection, room_id, &stored, &timeline, &current)?;
+    missing.add("events", lost.len());
+    // To every command, these are events that cannot be read.
+    ids.extend(lost);
     // Synapse empties it when its last user leaves.
     let is_known = !current.is_empty() && !stored.extremities.is_empty();
     stored.current = is_known.then(|| stored.groups.add_list(current));
     let data = RoomData::new(spool.finish()?, Locations::Database(ids));
-    Ok(RoomData { stored, timeline: Some(timeline), ..data })
+    Ok(RoomData { stored, timeline: Some(timeline), missing_rows: missing, ..data })
 }
 
 /// A damaged ID becomes one that no event has.

@@ -1,0 +1,26 @@
+//! What a database lacks.
+
+use std::collections::BTreeMap;
+use std::fmt::{self, Display, Formatter};
+
+/// By table, at least how many rows of one room are absent or unusable.
+#[derive(Clone, Debug, Default, serde::Serialize)]
+pub struct MissingRows(BTreeMap<&'static str, usize>);
+
+impl MissingRows {
+    /// Whether nothing is missing.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub(crate) fn add(&mut self, table: &'static str, rows: usize) {
+        self.0.extend((rows > 0).then_some((table, rows)));
+    }
+}
+
+impl Display for MissingRows {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let tables = self.0.iter().map(|(table, rows)| format!("{table} (at least {rows})"));
+        write!(f, "rows that are missing or unusable in {}", Vec::from_iter(tables).join(", "))
+    }
+}
