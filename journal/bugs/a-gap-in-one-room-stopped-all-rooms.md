@@ -16,4 +16,4 @@ whole transaction, and so does a roomstate server.
 
 **Cost.** A new table, `to_refetch`. A room whose gap never closes asks for its newest events again, in the end every
 ten minutes. The events of a room that this release cannot read are
-dropped, like those of a room that is not held.
+[fetched once it can](an-unreadable-room-lost-what-was-pushed.md).

@@ -14,4 +14,5 @@ server that is gone.
 
 **Cost.** A new table, `unmet_servers`. After an import of a room in which we have had a user, each server in it gets
 one request, at most 64 a second. One that is gone is asked again, in the end every ten minutes, and until it has left
-all roomstate servers are asked again after each restart. A room that an earlier version has imported has no note.
+all roomstate servers are asked again after each restart. Rooms that an earlier version has imported
+[get their note at the first start](a-room-imported-earlier-sent-to-no-synapse.md).

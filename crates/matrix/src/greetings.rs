@@ -5,10 +5,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use futures::future::join_all;
 use futures::{StreamExt, stream};
 use roomstate_event::ServerName;
 use roomstate_federation::{HostPort, now};
-use roomstate_node::rooms::{has_unmet_servers, note_all_servers_met};
+use roomstate_node::rooms::{has_unmet_servers, note_all_servers_met, note_unmet_servers};
 use roomstate_node::{Commit, JobError, LiveRoom, Priority, RoomHandle, Source};
 use roomstate_protocol::{Backoff, Time, Timers};
 use tokio::time::{sleep, timeout};
@@ -21,9 +22,29 @@ use super::roster::roster;
 const TIMERS: Timers = Timers::DEFAULT;
 /// How many servers of one room are greeted at once.
 const GREETED_AT_ONCE: usize = 32;
+/// Has a row once the rooms that an earlier version left in the folder have their notes.
+const TABLE: &str = "older rooms noted";
+
+/// Begins to greet in every room. `found` are those that the folder had at the start.
+pub(super) async fn start(matrix: Matrix, found: Vec<RoomHandle>) {
+    let _ = note_older_rooms(&matrix, found).await;
+    matrix.rooms.clone().for_each_room(move |room| keep_greeting(matrix.clone(), room));
+}
+
+/// Earlier versions did not note what the operator had brought, so any of their rooms may be such.
+async fn note_older_rooms(matrix: &Matrix, found: Vec<RoomHandle>) -> Result<(), JobError> {
+    let records = &matrix.rooms.context().records;
+    if records.run(|it| it.get(TABLE, &[])).await?.is_some() {
+        return Ok(());
+    }
+    let note = |room: &mut LiveRoom| Ok(note_unmet_servers(room)?);
+    let noted = join_all(found.iter().map(|room| room.run_admitted(Priority::Bulk, note))).await;
+    noted.into_iter().collect::<Result<(), _>>()?;
+    records.run(|it| it.put(TABLE, &[], &[])).await
+}
 
 /// Greets a room's unmet servers, and again after growing pauses those that have not answered.
-pub(super) async fn keep_greeting(matrix: Matrix, room: RoomHandle) {
+async fn keep_greeting(matrix: Matrix, room: RoomHandle) {
     let (mut commits, mut summary) = (room.commits(), room.watch());
     let mut retries = BTreeMap::<ServerName, (Backoff, Time)>::new();
     while summary.wait_for(|it| it.standing.is_serving()).await.is_ok() {

@@ -26,6 +26,7 @@ mod roster;
 mod state;
 mod transactions;
 mod unknown_join;
+mod unreadable_rooms;
 mod wire;
 
 use std::ops::Deref;
@@ -127,10 +128,15 @@ impl Matrix {
     pub fn start(&self) {
         let matrix = self.clone();
         self.rooms.for_each_room(move |room| followers::keep_watching(matrix.clone(), room));
+        self.spawn(greetings::start(self.clone(), self.rooms.all()));
         let matrix = self.clone();
-        self.rooms.for_each_room(move |room| greetings::keep_greeting(matrix.clone(), room));
-        let matrix = self.clone();
-        self.rooms.for_each_room(move |room| refetch::resume(matrix.clone(), room));
+        self.rooms.for_each_room(move |room| {
+            let matrix = matrix.clone();
+            async move {
+                let _ = unreadable_rooms::hand_over(&matrix, &room).await;
+                refetch::resume(matrix, room).await;
+            }
+        });
         self.spawn(followers::resume(self.clone()));
     }
 

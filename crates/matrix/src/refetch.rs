@@ -49,6 +49,18 @@ pub(super) async fn resume(matrix: Matrix, room: RoomHandle) {
     }
 }
 
+/// Adds to a sender's row, before the room's tasks are started.
+pub(super) fn add(
+    room: &mut LiveRoom,
+    name: &ServerName,
+    new: Vec<EventId>,
+) -> Result<(), JobError> {
+    let mut ids = read(room, name)?;
+    ids.retain(|id| !new.contains(id));
+    ids.extend(new);
+    write(room, name, &ids[ids.len().saturating_sub(MAX_KEPT)..])
+}
+
 /// Returns whether the row is new.
 fn note(room: &mut LiveRoom, name: &ServerName, events: &[Pdu]) -> Result<bool, JobError> {
     let mut ids = read(room, name)?;

@@ -13,7 +13,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 
 use super::wire::{MAX_PDUS, Transaction};
-use super::{Matrix, refetch, unknown_join};
+use super::{Matrix, refetch, unknown_join, unreadable_rooms};
 
 /// What Synapse allows a transaction: 50 events and 100 EDUs of 64 KiB each, and some more.
 pub(super) const MAX_BYTES: usize = 200 << 16;
@@ -34,7 +34,11 @@ pub(super) async fn receive(
     matrix.outbox.heard_from(&request.origin);
     super::invites::note_withdrawals(&matrix, &request.origin, &pdus).await?;
     let mut results = Results::new();
-    for (room, events) in by_room(&matrix, &pdus)?.into_values() {
+    let ByRoom { held, unreadable } = by_room(&matrix, &pdus)?;
+    for (room_id, events) in unreadable {
+        unreadable_rooms::note(&matrix, &room_id, &request.origin, events).await?;
+    }
+    for (room, events) in held.into_values() {
         results.extend(take_in(&matrix, &room, &request, events).await?);
     }
     let results = results.into_iter().map(|(id, result)| {
@@ -47,7 +51,11 @@ pub(super) async fn receive(
     Ok(Json(json!({"pdus": serde_json::Map::from_iter(results), "roomstate": true})))
 }
 
-type ByRoom = BTreeMap<RoomId, (RoomHandle, Vec<Pdu>)>;
+#[derive(Default)]
+struct ByRoom {
+    held: BTreeMap<RoomId, (RoomHandle, Vec<Pdu>)>,
+    unreadable: BTreeMap<RoomId, Vec<String>>,
+}
 
 /// An event that is malformed, or of a room that is not held, has no ID to report it under.
 fn by_room(matrix: &Matrix, pdus: &[Raw]) -> Result<ByRoom, MatrixError> {
@@ -56,7 +64,7 @@ fn by_room(matrix: &Matrix, pdus: &[Raw]) -> Result<ByRoom, MatrixError> {
         room_id: RoomId,
     }
 
-    let mut rooms = ByRoom::new();
+    let mut rooms = ByRoom::default();
     for json in pdus.iter().map(|it| it.get()) {
         let Ok(Addressed { room_id }) = roomstate_event::json::from_str(json) else { continue };
         let room = match matrix.room(&room_id) {
@@ -65,11 +73,14 @@ fn by_room(matrix: &Matrix, pdus: &[Raw]) -> Result<ByRoom, MatrixError> {
             }
             Err(error) if error.retry_after().is_none() => continue,
             // No retry mends that, and each would hold up the sender's other rooms.
-            Err(_) if matrix.rooms.context().losses.unreadable(&room_id).is_some() => continue,
+            Err(_) if matrix.rooms.context().losses.unreadable(&room_id).is_some() => {
+                rooms.unreadable.entry(room_id).or_default().push(json.into());
+                continue;
+            }
             other => other?,
         };
         if let Ok(event) = Pdu::parse(json.as_bytes(), room.version()) {
-            rooms.entry(room_id).or_insert((room, Vec::new())).1.push(event);
+            rooms.held.entry(room_id).or_insert((room, Vec::new())).1.push(event);
         }
     }
     Ok(rooms)

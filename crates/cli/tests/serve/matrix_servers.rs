@@ -8,6 +8,7 @@ use axum::extract::{Path, Query, State};
 use axum::routing::{get, put};
 use axum::{Json, Router};
 use roomstate_event::{EventId, Keys, Pdu, RoomVersion};
+use roomstate_store::Database;
 use serde_json::{Value, json};
 
 use crate::federating::through;
@@ -172,6 +173,77 @@ fn a_message_that_comes_before_its_server_s_join_has_resolved_is_fetched_afterwa
         node.start();
         wait_for(&node, &events[1]);
     }
+}
+
+#[test]
+fn what_is_pushed_while_a_room_cannot_be_read_is_fetched_once_it_can() {
+    let (home, mut node) = (Homeserver::new(), Node::new().started());
+    let [mut unreadable, mut healthy] = [0, 1].map(|_| home.join_new_room(&node));
+    let mut newest = Vec::new();
+    for sketch in [&mut unreadable, &mut healthy] {
+        let join = sketch.take_unsent();
+        home.push(&node, &join);
+        wait_for(&node, &join[0]);
+        // Two branches, so that no one event brings all the others.
+        let other = sketch.write(&home.player, &[join[0].id()], ("m", None), json!({}));
+        let mut events = sketch.take_unsent();
+        sketch.write(&home.player, &[join[0].id()], ("n", None), json!({}));
+        events.extend(sketch.take_unsent());
+        assert_eq!(events[0].id(), other);
+        newest.extend(events);
+    }
+    node.kill();
+    let room_id = unreadable.room.room_id().as_bytes();
+    let create = replace_row(&node, "create", room_id, Some(b"of a later release"));
+    node.start();
+    home.hold(&newest);
+    newest.iter().for_each(|event| home.push(&node, std::slice::from_ref(event)));
+    wait_for(&node, &newest[3]);
+    assert_eq!(node.state_at(&newest[0]).status, 503);
+
+    node.kill();
+    replace_row(&node, "create", room_id, create.as_deref());
+    node.start();
+    newest.iter().for_each(|event| wait_for(&node, event));
+}
+
+fn open_folder(node: &Node) -> roomstate_store::Store {
+    roomstate_store::Store::open(&node.path("data"), Some(&node.name), |it| panic!("{it}")).unwrap()
+}
+
+/// Replaces or deletes a row of a stopped node's `server.db`, and returns the old value.
+fn replace_row(node: &Node, table: &str, key: &[u8], value: Option<&[u8]>) -> Option<Vec<u8>> {
+    let store = open_folder(node);
+    let replace = |records: &mut Database| {
+        let old = records.get(table, key)?;
+        match value {
+            Some(value) => records.put(table, key, value).map(|()| old),
+            None => records.delete(table, key).map(|()| old),
+        }
+    };
+    store.records.transact(replace).unwrap()
+}
+
+#[test]
+fn a_room_that_an_earlier_version_has_imported_finds_its_matrix_servers() {
+    let (home, mut keys) = (Homeserver::new(), Keys::default());
+    let key = home.player.server.client.signing_key();
+    keys.insert(key.server(), key.key_id(), key.verifying_key());
+    let mut node = Node::new().with_keys(&keys).started();
+    let mut sketch = home.join_new_room(&node);
+    let room_id = sketch.room.room_id().to_owned();
+    node.kill();
+
+    // The join gets into the file, and nothing notes how.
+    let store = open_folder(&node);
+    let mut room = store.room_files.load(&store.room_files.find().unwrap()[0]).unwrap();
+    room.insert(&sketch.take_unsent()[0]).unwrap();
+    room.log_mut().commit().unwrap();
+    drop((room, store));
+    replace_row(&node, "older rooms noted", b"", None);
+    node.start();
+    let message = say(&node, &room_id);
+    eventually(|| home.has(message));
 }
 
 #[test]

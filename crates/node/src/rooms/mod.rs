@@ -22,6 +22,7 @@ mod resuming;
 mod scrubbing;
 mod slots;
 mod standing;
+pub mod unread_events;
 mod warming;
 
 use std::collections::BTreeMap;
@@ -45,7 +46,8 @@ pub use self::handle::RoomHandle;
 pub(crate) use self::known_residents::KnownResidents;
 pub use self::live::LiveRoom;
 pub use self::live::door::{
-    Delivery, Gaps, add_join_contact, has_unmet_servers, note_all_servers_met, role_as_source,
+    Delivery, Gaps, add_join_contact, has_unmet_servers, note_all_servers_met, note_unmet_servers,
+    role_as_source,
 };
 pub(crate) use self::live::door::{
     Preparation, add_sponsor, close_way_in, entrant, is_in_room, join_contacts, ways_in,
@@ -143,6 +145,7 @@ impl Rooms {
         room.iter().for_each(RoomHandle::close);
         let Context { room_files, partial_rooms, records, .. } = &*self.context;
         KnownResidents::forget(records, room_id)?;
+        records.transact(|it| crate::rooms::unread_events::forget(it, room_id))?;
         own_events::forget_own_events(&self.context, room_id)?;
         let deleted = room_files.delete(room_id).and_then(|()| partial_rooms.remove(room_id));
         deleted.map_err(|error| self.fail(room_id, &error))?;

@@ -43,7 +43,7 @@ use self::sponsors::Sponsors;
 pub(crate) use self::sponsors::add_sponsor;
 use self::turn::Turn;
 pub(crate) use self::unmet::note_unmet_servers_in;
-pub use self::unmet::{has_unmet_servers, note_all_servers_met};
+pub use self::unmet::{has_unmet_servers, note_all_servers_met, note_unmet_servers};
 use crate::JobError;
 use crate::keys::Verified;
 use crate::rooms::own_events::note_if_lost;

@@ -16,7 +16,7 @@ const TABLE: &str = "unmet_servers";
 struct IsNoted(bool);
 
 /// Makes the note. It is committed together with the events.
-pub(super) fn note_unmet_servers(room: &mut LiveRoom) -> io::Result<()> {
+pub fn note_unmet_servers(room: &mut LiveRoom) -> io::Result<()> {
     let (IsNoted(is_noted), room) = room.slot();
     if std::mem::replace(is_noted, true) { Ok(()) } else { note_unmet_servers_in(room.log_mut()) }
 }

@@ -1,0 +1,45 @@
+//! Events that are pushed for a room which this release cannot read.
+//!
+//! Asking for a retry would hold up the sender's other rooms, and what is answered is never sent
+//! again. So their IDs are [saved](unread_events), and they are [fetched](refetch) once the room opens.
+
+use roomstate_event::{RoomId, ServerName};
+use roomstate_federation::MatrixError;
+use roomstate_node::rooms::unread_events;
+use roomstate_node::{JobError, Priority, RoomHandle, errors};
+
+use super::{Matrix, refetch};
+
+/// Saves that these events are to be fetched from their sender. An error has a retry hint.
+pub(super) async fn note(
+    matrix: &Matrix,
+    room_id: &RoomId,
+    sender: &ServerName,
+    events: Vec<String>,
+) -> Result<(), MatrixError> {
+    let (context, room_id, sender) =
+        (matrix.rooms.context().clone(), room_id.clone(), sender.clone());
+    errors::blocking(move || {
+        unread_events::note(&context.records, &room_id, &sender, &events)?;
+        // If the room has opened meanwhile, it may have looked for its notes already.
+        match context.losses.unreadable(&room_id) {
+            Some(_) => Ok(()),
+            None => Err(errors::unavailable("that room is being opened")),
+        }
+    })
+    .await
+}
+
+/// Moves the notes for a room that has just been opened into its own file.
+pub(super) async fn hand_over(matrix: &Matrix, room: &RoomHandle) -> Result<(), JobError> {
+    // Only a room that has been loaded is no longer taken for unreadable.
+    room.run_admitted(Priority::Bulk, |_| Ok(())).await?;
+    let (records, room_id) = (&matrix.rooms.context().records, room.room_id().clone());
+    for sender in records.run(move |it| unread_events::senders(it, &room_id)).await? {
+        let (room_id, name, version) = (room.room_id().clone(), sender.clone(), room.version());
+        let ids = records.run(move |it| unread_events::ids(it, &room_id, &name, version)).await?;
+        room.run_admitted(Priority::Bulk, move |room| refetch::add(room, &sender, ids)).await?;
+    }
+    let room_id = room.room_id().clone();
+    records.run(move |it| unread_events::forget(it, &room_id)).await
+}

@@ -1,0 +1,101 @@
+//! The IDs of events that were pushed for a room which this release cannot read.
+//!
+//! They are kept in `server.db`, since that room's file cannot be written. An ID depends on the
+//! room's version, which may be unreadable too, so each version's is kept.
+
+use std::collections::BTreeMap;
+use std::io;
+
+use roomstate_event::{EventId, Pdu, RoomId, RoomVersion, ServerName};
+use roomstate_store::Database;
+
+use crate::JobError;
+use crate::records::Records;
+
+/// By room and sender, a list of [`Ids`], the newest last.
+const TABLE: &str = "unreadable room events";
+/// How many events are kept for one sender. Older ones come as ancestors of the newer ones.
+const MAX_KEPT: usize = 256;
+/// Nobody can tell which senders are in such a room. Beyond this many, the next is asked to retry.
+const MAX_SENDERS: usize = 4096;
+
+/// One event's ID under each room version in which it is well-formed.
+type Ids = BTreeMap<String, EventId>;
+
+/// Saves the IDs of these events. It blocks, and an error has a retry hint.
+pub fn note(
+    records: &Records,
+    room_id: &RoomId,
+    sender: &str,
+    events: &[String],
+) -> Result<(), JobError> {
+    let events = Vec::from_iter(events.iter().filter_map(|json| ids_and_parents(json)));
+    if events.is_empty() || records.transact(|it| add(it, room_id, sender, events))? {
+        return Ok(());
+    }
+    Err(JobError::overloaded("too many servers send to a room that cannot be read"))
+}
+
+/// The servers that have sent something.
+pub fn senders(records: &mut Database, room_id: &RoomId) -> io::Result<Vec<ServerName>> {
+    let (first, mut names) = (key(room_id, ""), Vec::new());
+    let end = [&first[..], &[u8::MAX]].concat();
+    records.each_in(TABLE, &first[..]..&end[..], |key, _| {
+        names.push(String::from_utf8_lossy(&key[first.len()..]).as_ref().into());
+    })?;
+    Ok(names)
+}
+
+/// What one of them has sent, the newest last.
+pub fn ids(
+    records: &mut Database,
+    room_id: &RoomId,
+    sender: &str,
+    version: RoomVersion,
+) -> io::Result<Vec<EventId>> {
+    let noted = read(records, &key(room_id, sender))?;
+    Ok(noted.iter().filter_map(|it| it.get(version.as_str()).copied()).collect())
+}
+
+/// Deletes all that is noted for a room.
+pub fn forget(records: &mut Database, room_id: &RoomId) -> io::Result<()> {
+    senders(records, room_id)?.iter().try_for_each(|it| records.delete(TABLE, &key(room_id, it)))
+}
+
+/// `None` if it is malformed under every version.
+fn ids_and_parents(json: &str) -> Option<(Ids, Vec<EventId>)> {
+    let parsed = RoomVersion::ALL.into_iter().filter_map(|it| Pdu::parse(json.as_bytes(), it).ok());
+    let parsed = Vec::from_iter(parsed);
+    let ids = parsed.iter().map(|it| (it.version().to_string(), it.id())).collect();
+    Some((ids, parsed.first()?.prev_events().into()))
+}
+
+/// Returns whether there was space.
+fn add(
+    records: &mut Database,
+    room_id: &RoomId,
+    sender: &str,
+    events: Vec<(Ids, Vec<EventId>)>,
+) -> io::Result<bool> {
+    let key = key(room_id, sender);
+    let mut noted = read(records, &key)?;
+    if noted.is_empty() && senders(records, room_id)?.len() >= MAX_SENDERS {
+        return Ok(false);
+    }
+    for (ids, parents) in events {
+        noted.retain(|it| *it != ids && !it.values().any(|id| parents.contains(id)));
+        noted.push(ids);
+    }
+    let newest = &noted[noted.len().saturating_sub(MAX_KEPT)..];
+    records.put(TABLE, &key, &serde_json::to_vec(newest)?).map(|()| true)
+}
+
+fn read(records: &mut Database, key: &[u8]) -> io::Result<Vec<Ids>> {
+    let row = records.get(TABLE, key)?;
+    Ok(row.and_then(|json| serde_json::from_slice(&json).ok()).unwrap_or_default())
+}
+
+/// No text has the byte between the two.
+fn key(room_id: &RoomId, sender: &str) -> Vec<u8> {
+    [room_id.as_bytes(), &[u8::MAX], sender.as_bytes()].concat()
+}

@@ -1,0 +1,15 @@
+# Events that Synapse pushed for an unreadable room got 200 and were dropped
+
+**How it showed.** A room could not be read, as after a return to an older release. Synapse's transactions were answered,
+so that its other rooms went on. Once the room was readable again, those events were missing until a later one cited them.
+
+**Cause.** Events that are put off are noted in their room's file, and this room had none that could be written.
+
+**Fix.** They are noted in `server.db` before the answer: for each sender, the IDs of the newest 256 that no later one
+cites. Each room version's ID is kept, since the version may be unreadable too. When the room opens, the notes move into its file, and the
+events are fetched with their ancestors.
+
+**Test.** `crates/cli/tests/serve/matrix_servers.rs`: `what_is_pushed_while_a_room_cannot_be_read_is_fetched_once_it_can`.
+
+**Cost.** A new table, `unreadable room events`. Nobody can tell a stranger from a server in such a room, so once 4,096
+servers have notes in it, the transaction of a further one gets 429.
