@@ -5,7 +5,7 @@ use std::collections::HashSet;
 use roomstate_event::EventId;
 use roomstate_resolve::Event;
 use roomstate_room::assumed::Standing;
-use roomstate_room::reconstruction::{Discrepancy, Reconstruction, WrongEntry};
+use roomstate_room::reconstruction::{Discrepancy, InDoubt, Reconstruction, WrongEntry};
 use roomstate_room::{Answer, RoomError, RoomView};
 use roomstate_store::FileLog;
 use roomstate_store::import::{Imported, KeepRedacted, Lack, Stage};
@@ -36,6 +36,8 @@ pub struct StoredFaults {
     pub verdicts: Vec<Event>,
     /// Stored entries that may well be right. The source has their events, which cannot be judged.
     pub unjudged: Vec<WrongEntry>,
+    /// Where the source may be right by content that it has pruned since. No fault there is listed.
+    pub after_pruning: InDoubt,
 }
 
 impl OpenedRoom {
@@ -171,6 +173,9 @@ impl OpenedRoom {
         }
         faults.verdicts = room.disputed_verdicts();
         faults.verdicts.retain(|event| !in_doubt.contains(event));
-        Ok(faults)
+        let doubt = room.in_doubt_by_pruning(&faults.verdicts, &faults.states)?;
+        faults.verdicts.retain(|&event| !doubt.contains(Some(event)));
+        faults.states.retain(|it| !doubt.contains(it.events.first().copied()));
+        Ok(StoredFaults { after_pruning: doubt, ..faults })
     }
 }

@@ -47,6 +47,8 @@ pub enum Finding {
         unreadable: usize,
         /// Entries of stored states whose events cannot be judged.
         entries: usize,
+        /// States that may differ from the stored ones only because events have been pruned.
+        after_pruning: usize,
         missing_rows: MissingRows,
     },
     Skipped {
@@ -98,11 +100,20 @@ pub struct Totals {
 impl RoomAudit {
     /// Audits one room.
     pub fn of(mut opened: OpenedRoom) -> Result<Self> {
-        let StoredFaults { states, verdicts, unjudged } = opened.stored_faults()?;
+        let StoredFaults { states, verdicts, unjudged, after_pruning: doubt } =
+            opened.stored_faults()?;
         let (events, unreadable) = (opened.unexamined(), opened.unreadable());
         let (entries, missing_rows) = (unjudged.len(), opened.missing_rows.clone());
-        let incomplete = (events + unreadable + entries > 0 || !missing_rows.is_empty())
-            .then_some(Finding::Incomplete { events, unreadable, entries, missing_rows });
+        let after_pruning = doubt.count();
+        let incomplete = (events + unreadable + entries + after_pruning > 0
+            || !missing_rows.is_empty())
+        .then_some(Finding::Incomplete {
+            events,
+            unreadable,
+            entries,
+            after_pruning,
+            missing_rows,
+        });
         let room = opened.room.as_mut().ok_or(InputError::NoCreate)?;
         let present = room.present()?;
         let mut found = resets(room, &present.heads, present.state)?;
@@ -112,6 +123,7 @@ impl RoomAudit {
             let is_left_out = it.kind == ResetKind::Gap && it.winner.is_none();
             !(is_left_out && unjudged.contains(&(it.event_type.clone(), it.state_key.clone())))
         });
+        found.retain(|it| !doubt.contains(it.at.and_then(|id| room.events().find(&id))));
         let mut findings = Vec::from_iter(found.into_iter().map(Finding::StateReset));
         for discrepancy in states {
             findings.push(Finding::WrongState(WrongState::of(

@@ -78,12 +78,16 @@ impl Display for Finding {
                     None => write!(f, "rejected {}. The rules accept it.", Printable(event)),
                 }
             }
-            Self::Incomplete { events, unreadable, entries, missing_rows } => {
+            Self::Incomplete { events, unreadable, entries, after_pruning, missing_rows } => {
                 write!(f, "  {} Nothing can be said of:", style("INCOMPLETE").yellow().bold())?;
                 let parts = [
                     (Count(*events, "event"), "without a state. For a dump, give --assumptions"),
                     (Count(*unreadable, "event"), "that cannot be read"),
                     (Count(*entries, "entry"), "of stored states, whose events cannot be judged"),
+                    (
+                        Count(*after_pruning, "state"),
+                        "after a verdict that rests on pruned content",
+                    ),
                 ];
                 let mut parts = parts.iter().filter(|(count, _)| count.0 > 0);
                 parts.try_for_each(|(count, what)| write!(f, "\n    {count} {what}"))?;

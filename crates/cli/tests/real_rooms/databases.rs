@@ -4,6 +4,7 @@
 use roomstate_event::{Pdu, RoomVersion};
 use roomstate_lab::gaps::{RoomWithGaps, create_database};
 use roomstate_testkit::generate::{Recipe, Shape, generate};
+use roomstate_testkit::script::{ALICE, BOB, MEMBER, POWER_LEVELS, Script};
 use serde_json::{Value, json};
 
 use crate::support::Story;
@@ -308,4 +309,38 @@ fn nothing_is_left_beside_a_stopped_synapse_s_file_and_a_started_one_s_log_is_re
     let synapse = start();
     synapse.execute("INSERT INTO events VALUES (NULL, 1, '$1', '!new:a.example', 0)", []).unwrap();
     assert_eq!(input.rooms().unwrap().len(), 2);
+}
+
+#[test]
+fn a_verdict_that_rests_on_pruned_levels_is_not_called_wrong() {
+    let guest = "@guest:b.test";
+    for deed in ["accepted invite", "rejected invite", "levels", "topic"] {
+        let mut script = Script::new(RoomVersion::V10);
+        script.join(BOB);
+        let (of_bob, invite) = if deed == "accepted invite" { (-5, -10) } else { (50, 100) };
+        let levels = json!({"users": {ALICE: 100, BOB: of_bob}, "invite": invite});
+        script.add(script.state(ALICE, POWER_LEVELS, "", levels.clone()));
+        let pruned = script.fixture.pdus.last().unwrap().redacted();
+        let done = script.add(match deed {
+            "levels" => script.state(BOB, POWER_LEVELS, "", levels),
+            "topic" => script.state(BOB, "m.room.topic", "", json!({})),
+            _ => script.state(BOB, MEMBER, guest, json!({"membership": "invite"})),
+        });
+        script.join(guest);
+
+        let (desk, mut room) = (Desk::new(), RoomWithGaps::new(script.fixture.pdus, 0).unwrap());
+        let database = create_database(&desk.0.path().join("db")).unwrap();
+        room.write_to(&database, &script.fixture.keys).unwrap();
+        assert_eq!(desk.run("audit db").code, 0);
+        let (json, id) = (pruned.to_json(), pruned.id());
+        change(&desk, &format!("UPDATE event_json SET json = '{json}' WHERE event_id = '{id}'"));
+        if deed == "topic" {
+            assert_eq!(desk.run("audit db").code, 0);
+            change(&desk, &format!("INSERT INTO rejections VALUES ('{done}')"));
+            assert_eq!(findings(&desk, "wrong_verdict").len(), 1);
+            continue;
+        }
+        assert_eq!([desk.run("audit db").code, desk.run("diff db db").code], [3, 3], "{deed}");
+        assert_eq!(findings(&desk, "incomplete")[0]["after_pruning"], 3, "{deed}");
+    }
 }

@@ -6,6 +6,7 @@
 
 mod build;
 mod compare;
+mod pruned;
 mod stored;
 
 use std::collections::BTreeSet;
@@ -18,6 +19,7 @@ use roomstate_resolve::{Event, Events, Fork, History, StateId, World};
 use roomstate_trie::Hash;
 
 pub use self::compare::{Discrepancy, WrongEntry};
+pub use self::pruned::InDoubt;
 pub use self::stored::{EntryNumber, Group, StateGroups, Stored, StoredEntry, StoredState};
 use crate::assumed::hashing::{Hasher, state_hashes};
 use crate::assumed::{Assumed, Place, Standing, Subject};
