@@ -1,14 +1,16 @@
 # A join was withdrawn for a second, although nothing had undone it
 
-**How it showed.** In one run of the promise check, seed 5130308, a newcomer that had just become a resident said that state resolution had undone its join. The
-room had always been public.
+**How it showed.** In one run of the promise check, seed 5130308, a newcomer that had become a resident 13 ms before said that state resolution had undone its
+join. The room had always been public.
 
-**Cause.** By reading: the server read its current state, and then asked whether the join was merged. Each question chooses the parents anew, so the join could
-be merged between the two. An old state without the join then passed for one that had resolved it away.
+**Cause.** While a backlog comes in, a room keeps its chosen parents. A newcomer had chosen the create event, and could be caught up while it still
+expected more of its backlog, as when its contact was amid one too. For up to 6 seconds its present was then the empty room, which no join passes.
 
-**Fix.** It asks whether the join is merged first.
+At first this was put down to a timer that ends between two questions of one job, and their order was changed. The bug could still be shown after that.
+The order is kept, but no test shows that it matters. Any failure of the check, and not only a refusal, also counted as the loss of the membership.
 
-**Test.** None of its own, since it needs a timer to end between two lines of one job. Line 24 of the promise check shows it if it comes back. The cause is
-therefore not confirmed.
+**Fix.** A room that has caught up chooses its parents anew. Only a refusal withdraws a join, and after any other failure the check is repeated.
+
+**Test.** `member_joins::a_join_is_not_taken_for_undone_while_the_parents_are_from_before_a_backlog`.
 
 **Cost.** None.

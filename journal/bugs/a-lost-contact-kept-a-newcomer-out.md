@@ -10,4 +10,4 @@ next join leaves its holders out. If the history comes after all, the join holds
 
 **Test.** `member_joins::a_join_whose_history_only_a_lost_contact_has_is_withdrawn_and_made_again_through_another`.
 
-**Cost.** A new value of `withdrawn`, and a second join event. A hostile holder that keeps good events trickling in puts the withdrawal off.
+**Cost.** A new value of `withdrawn`, and a second join event. [A trickle of events](a-trickle-of-history-kept-a-newcomer-out.md) was mended later.

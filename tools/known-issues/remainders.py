@@ -1,6 +1,5 @@
 """Damaged and old disks, removals, members and joins."""
 import io
-import itertools
 import json
 import shutil
 import signal
@@ -89,25 +88,6 @@ def member_catches_up_where_no_resident_may_send():
     eventually(45, check)
 
 
-def join_is_not_verified_after_a_ban_during_the_fetch():
-    """A newcomer without witnesses is verified, and its contact is too busy to send the history. Its user is banned.
-    Asking to join again must not give "verified". In the control the history has come."""
-    contact, newcomer, links = Server("A"), Server("N"), Links()
-    links.attach(contact, newcomer)
-    busy = () if CONTROL else ("log", "packed")
-    Front(links, newcomer, contact).meddle = lambda endpoint, _, forward: (503, b"{}") if endpoint in busy else endpoint in STREAMED and forward()
-    start_all([contact, newcomer])
-    room = contact.create()
-    with set_up():
-        require((join := newcomer.join(room, [contact], "resident" if CONTROL else "verified")).reached("verified"), f"the join: {join}")
-        contact.set_membership(room, newcomer.user, "ban")
-
-    def check():
-        join = newcomer.join(room, [contact], patience=10)
-        require(not join.reached("verified"), f"the contact has the user as {contact.membership(room, newcomer.user)}, and a join gets {join}")
-    eventually(30, check)
-
-
 def graph_does_not_deny_a_parked_event():
     """An event is acknowledged before its room's create event has come. The inspector's graph must not say that there is
     no such event or room. In the control its ancestors are there."""
@@ -145,41 +125,6 @@ def backup_on_a_new_machine_keeps_a_ban():
         require(reply.status != 200 or b"SECRET" not in banned.read(first, room, [reply.json["event_id"]]),
                 f"A has the user as {reply.status == 200 and first.membership(room, banned.user)}, and shows its server a new message")
     throughout(30, check)
-
-
-def trickling_contact_costs_a_retry():
-    """A contact serves a join on 100 messages that only it has, and then admits to one more event in each round. The
-    newcomer has no witnesses, and must get in through its other contact. In the control it hands out none."""
-    honest, slow, newcomer, links = Server("A"), Server("B"), Server("N"), Links()
-    links.attach(honest, slow, newcomer)
-    front, lengths = Front(links, newcomer, slow), itertools.count(10)
-    start_all([honest, slow, newcomer])
-    room = honest.ok("a new room", f"{API}/rooms", {"creator": honest.user, "join_rule": "public", "notaries": []}).json["room_id"]
-    require_pair(honest, slow, room)
-
-    def meddle(endpoint, _, forward):
-        if endpoint == "packed" and CONTROL:
-            return 503, b"{}"
-        if endpoint == "heads" and (answer := forward())[0] == 200:
-            time.sleep(3)
-            return 200, canonical(json.loads(answer[1]) | {"length": next(lengths)})
-        return endpoint in STREAMED and forward()
-
-    front.meddle = meddle
-    with set_up():
-        newcomer.settle_in(honest.create(), [honest])  # so that it knows A's key
-        links.separate([honest], [slow, newcomer])
-        time.sleep(1)
-        for _ in range(100):
-            slow.say(room)
-        require((join := newcomer.join(room, [honest, slow])).reached("verified"), f"the join: {join}")
-    links.broken = {(honest.port, slow.port), (slow.port, honest.port)}
-
-    def check():
-        join = newcomer.join(room, [honest], "resident", 3)
-        require(join.reached("resident"), f"asking again through A gives {join}, with {join.last.get('events_fetched')} events fetched, "
-                                          f"and A has the user as {honest.membership(room, newcomer.user)}")
-    eventually(80, check)
 
 
 def put_back_the_machine(server, meanwhile):
@@ -231,6 +176,6 @@ def one_refusal_does_not_put_a_mirror_in_doubt():
 
 
 run([removed_server_gets_back_into_a_closed_room, member_catches_up_where_no_resident_may_send,
-     join_is_not_verified_after_a_ban_during_the_fetch, graph_does_not_deny_a_parked_event, backup_on_a_new_machine_keeps_a_ban,
-     trickling_contact_costs_a_retry, machine_that_is_put_back_keeps_a_ban,
+     graph_does_not_deny_a_parked_event, backup_on_a_new_machine_keeps_a_ban,
+     machine_that_is_put_back_keeps_a_ban,
      one_refusal_does_not_put_a_mirror_in_doubt], seconds=120)

@@ -270,8 +270,8 @@ timers! {
     history_per_event: Duration = Duration::from_micros(15),
     /// A newcomer offers its join to further residents after these pauses, until two have it.
     join_spreading: RangeInclusive<Duration> = secs(2)..=secs(600),
-    /// A join without witnesses is given up as lost if twice in a row nothing of its history has come
-    /// for this long, and other residents lack its parents.
+    /// A join without witnesses is given up as lost if twice in a row its history is late after this
+    /// long, and other residents lack its parents. They are asked as often whether its user is in.
     join_stall: Duration = secs(20),
     /// A room of `auto_join` may not exist yet, or not be open to this server for days.
     automatic_joins: RangeInclusive<Duration> = secs(1)..=secs(600),

@@ -2,18 +2,21 @@
 
 use std::future::pending;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::time::{Duration, Instant};
 
-use axum::response::IntoResponse;
+use axum::response::{IntoResponse, Response};
 use roomstate_event::{Pdu, RoomVersion, SigningKey, Template};
 use roomstate_federation::MatrixError;
+use roomstate_node::{Draft, Priority, Source};
+use roomstate_protocol::Timers;
 use serde_json::{Value, json};
+use tokio::runtime::Runtime;
 
-use crate::harness::{Node, Reply, eventually};
+use crate::harness::{Node, Reply, eventually, resolve};
 use crate::joining::last_status;
 use crate::members::{Harbor, Reader};
-use crate::rogue::{Cast, room_of};
+use crate::rogue::{Cast, Exchange, room_of};
 use crate::scene::Scene;
 use crate::settling::not_now;
 use crate::unmerged::join_as_member;
@@ -217,4 +220,161 @@ fn a_member_goes_on_if_another_user_s_join_crosses_its_last_user_s_leave() {
 
     scene.residents[0].save(&[join.build(RoomVersion::V12).unwrap().sign(&key)]);
     eventually(|| member.get(&scene.path("state")).status == 200);
+}
+
+/// A newcomer without witnesses, whose only contact gives it no history, and the status of its join.
+fn amid_the_fetch(cast: &Cast) -> (Node, Value) {
+    let (contact, node) = (&cast.rogues[0], cast.newcomer(&[], 0));
+    ["log", "packed"].into_iter().for_each(|endpoint| contact.on(endpoint, async |_| not_now()));
+    let status = cast.join(&node, &[&contact.name], "verified");
+    (node, status)
+}
+
+/// Has the room's creator ban or kick the user of a join, at the first rogue.
+fn remove(cast: &Cast, status: &Value, membership: &str) {
+    let draft = Draft {
+        sender: cast.room.events[0].sender().into(),
+        event_type: "m.room.member".into(),
+        state_key: status["user"].as_str().map(Into::into),
+        content: json!({"membership": membership}).to_string(),
+    };
+    let room = cast.rogues[0].server().rooms().remove(0);
+    let drafting = room.run(Priority::Live, |room| room.present().draft(draft));
+    let event = Runtime::new().unwrap().block_on(drafting).unwrap();
+    save_at_rogue(cast, vec![signed_by_creator(cast, event)]);
+}
+
+fn save_at_rogue(cast: &Cast, events: Vec<Pdu>) {
+    let saving = cast.rogues[0].server().intake().submit(Source::Operator, Priority::Live, events);
+    assert!(Runtime::new().unwrap().block_on(saving).unwrap().iter().all(Result::is_ok));
+}
+
+fn signed_by_creator(cast: &Cast, event: Pdu) -> Pdu {
+    let keys = cast.room.servers.signing_keys();
+    event.sign(keys.iter().find(|key| *key.server() == *cast.room.events[0].origin()).unwrap())
+}
+
+/// A line of the creator's messages after the generated room, dated long ago.
+fn old_messages(cast: &Cast, count: usize) -> Vec<Pdu> {
+    let (mut room, create) = (resolve(&cast.room.events), &cast.room.events[0]);
+    let mut message = Template {
+        room_id: create.room_id().into(),
+        sender: create.sender().into(),
+        event_type: "m.room.message".into(),
+        content: "{}".into(),
+        prev_events: room.heads(),
+        ..Template::default()
+    };
+    let state = room.state_after(&message.prev_events).unwrap();
+    message.auth_events = room.auth_events_for(state, &message.build(create.version()).unwrap());
+    let next = || {
+        let event = signed_by_creator(cast, message.build(create.version()).unwrap());
+        message.prev_events = vec![event.id()];
+        event
+    };
+    std::iter::repeat_with(next).take(count).collect()
+}
+
+/// Changes one field of what a rogue says about its log.
+async fn heads_with(exchange: Exchange, field: &str, value: Value) -> Response {
+    let change = async |bytes: &mut Vec<u8>| {
+        let mut heads: Value = serde_json::from_slice(bytes).unwrap();
+        heads[field] = value;
+        *bytes = heads.to_string().into();
+    };
+    exchange.changed(change).await
+}
+
+fn ask_again(cast: &Cast, node: &Node) -> Reply {
+    let (via, mut reply) = ([&cast.rogues[0].name], None);
+    eventually(|| reply.insert(cast.ask_to_join(node, &via, "verified")).status != 503);
+    reply.unwrap()
+}
+
+#[test]
+fn a_user_who_is_removed_during_the_fetch_is_not_told_verified_for_the_old_join() {
+    let cast = Cast::new(room_of(20), 0, &[None]);
+    let (node, first) = amid_the_fetch(&cast);
+    assert_eq!(last_status(&ask_again(&cast, &node))["event_id"], first["event_id"]);
+    remove(&cast, &first, "leave");
+    assert_ne!(last_status(&ask_again(&cast, &node))["event_id"], first["event_id"]);
+    remove(&cast, &first, "ban");
+    ask_again(&cast, &node).assert_error(403, "M_FORBIDDEN");
+}
+
+#[test]
+fn a_repeated_join_gets_a_retry_hint_while_no_resident_says_that_the_user_is_in() {
+    let cast = Cast::new(room_of(20), 0, &[None]);
+    let (node, _) = amid_the_fetch(&cast);
+    cast.rogues[0].on("joined", async |_| not_now());
+    let reply = cast.ask_to_join(&node, &[&cast.rogues[0].name], "verified");
+    assert_eq!((reply.status, reply.retry_after), (503, true));
+}
+
+#[test]
+fn a_join_is_withdrawn_during_the_fetch_while_the_residents_say_that_its_user_is_out() {
+    let cast = Cast::new(room_of(20), 0, &[None]);
+    let (mut node, _) = amid_the_fetch(&cast);
+    cast.rogues[0].on("joined", async |_| "false".into_response());
+    eventually(|| node.get(&cast.path("join")).json["withdrawn"] == "removed");
+
+    node.kill();
+    cast.rogues[0].script.start_over();
+    node.start();
+    eventually(|| node.get(&cast.path("join")).json["stage"] == "resident");
+    assert!(node.get(&cast.path("join")).json["withdrawn"].is_null());
+}
+
+#[test]
+fn a_request_that_waits_for_the_history_hears_of_a_ban_in_it() {
+    let cast = Cast::new(room_of(20), 0, &[None]);
+    let (contact, node) = (&cast.rogues[0], cast.newcomer(&[], 0));
+    ["log", "packed"].into_iter().for_each(|endpoint| contact.on(endpoint, async |_| not_now()));
+    std::thread::scope(|scope| {
+        let joining = scope.spawn(|| cast.join(&node, &[&contact.name], "resident"));
+        eventually(|| node.get(&cast.path("join")).json["stage"] == "whole_state");
+        remove(&cast, &node.get(&cast.path("join")).json, "ban");
+        contact.script.start_over();
+        assert_eq!(joining.join().unwrap()["withdrawn"], "removed");
+    });
+}
+
+#[test]
+fn a_join_whose_only_holder_lets_its_history_trickle_is_withdrawn() {
+    let mut cast = Cast::new(room_of(20), 0, &[]);
+    let other = cast.hermit(cast.room.events.len(), None);
+    let admitted = AtomicUsize::new(10);
+    cast.room.events.extend(old_messages(&cast, 400));
+    let slow = cast.hermit(cast.room.events.len(), None);
+    slow.on("heads", move |exchange| {
+        let length = admitted.fetch_add(1, Ordering::Relaxed);
+        async move {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            heads_with(exchange, "length", length.into()).await
+        }
+    });
+    other.on("make_join", |_| pending());
+    other.on("heads", async |_| not_now());
+    let node = cast.newcomer(&[], 0);
+    cast.join(&node, &[&slow.name, &other.name], "verified");
+    eventually(|| node.get(&cast.path("join")).json["withdrawn"] == "lost");
+}
+
+#[test]
+fn a_join_is_not_taken_for_undone_while_the_parents_are_from_before_a_backlog() {
+    let cast = Cast::new(room_of(3000), 0, &[None]);
+    let (contact, (node, _)) = (&cast.rogues[0], amid_the_fetch(&cast));
+    // A backlog that does not end in the present may be only the half that the contact has so far.
+    save_at_rogue(&cast, old_messages(&cast, 1));
+    contact.on("heads", |exchange| heads_with(exchange, "amid_backlog", true.into()));
+    let asked = contact.script.asked("heads").len();
+    eventually(|| contact.script.asked("heads").len() > asked);
+    ["log", "packed"].into_iter().for_each(|endpoint| contact.on(endpoint, Exchange::answer));
+
+    let mut status = cast.join(&node, &[&contact.name], "resident");
+    let began = Instant::now();
+    while began.elapsed() < Timers::DEFAULT.backlog_silence {
+        assert_eq!((&status["stage"], &status["error"]), (&json!("resident"), &Value::Null));
+        status = node.get(&cast.path("join")).json;
+    }
 }

@@ -90,6 +90,6 @@ async fn report_removal(join: &Join, by: Option<String>) {
 
 async fn report_return(join: &Join) {
     if join.status().is_some_and(|status| status.may_be_reinstated()) {
-        let _ = join.save(|it| (it.status.withdrawn, it.status.error) = (None, None)).await;
+        join.reinstate().await;
     }
 }

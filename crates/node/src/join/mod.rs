@@ -23,6 +23,7 @@ mod saved;
 mod stages;
 mod state_file;
 mod status;
+mod unwitnessed;
 mod upkeep;
 mod verified;
 mod whole_state;
@@ -128,14 +129,15 @@ impl Joins {
         self.residency.replicas.require_heard().await?;
         let wish = request.until;
         let user = request.user.clone().unwrap_or_else(|| format!("@roomstate:{}", self.name()));
-        let via = request.via.clone();
+        let via = request.via.iter().filter(|name| self.is_contact(name)).take(MAX_CONTACTS);
+        let via = Vec::from_iter(via.cloned());
         // A member whose witnesses are of no use cannot tell, and this is its way out.
         if let (Ok(join), Some(Stage::Resident)) = (self.get(room_id), wish)
             && join.saved().is_some_and(|it| it.status.user == user && it.until < Stage::Resident)
         {
             join.save(|saved| saved.until = Stage::Resident).await?;
         }
-        let lapsed = self.lapsed_join(room_id, &user).await?;
+        let lapsed = self.lapsed_join(room_id, &user, &via).await?;
         let (join, saved) = loop {
             let no_deletion = self.deleting.read().await;
             let join =
@@ -185,6 +187,7 @@ impl Joins {
         &self,
         room_id: &RoomId,
         user: &str,
+        via: &[ServerName],
     ) -> Result<Option<Arc<Join>>, JobError> {
         let Ok(join) = self.get(room_id) else { return Ok(None) };
         let saved =
@@ -197,7 +200,10 @@ impl Joins {
                 let look = move |room: &mut LiveRoom| loss_of_membership(room, &event);
                 room.run(Priority::Join, look).await?.is_none()
             }
-            // Its user can do nothing yet, and the end of stage 3 looks the membership up.
+            (None, _) if matches!(saved.status.stage, Stage::Verified | Stage::WholeState) => {
+                unwitnessed::is_joined(&self.parts.client, &saved, via).await?
+            }
+            // An unverified join claims nothing, and that of a deleted room gives way.
             (None, _) => true,
         };
         Ok((!is_in).then_some(join))
@@ -212,9 +218,7 @@ impl Joins {
     ) -> Result<(), JobError> {
         let room = self.rooms.get(room_id).filter(|it| !it.summary().standing.is_serving());
         let Some(room) = room else { return Ok(()) };
-        let is_contact =
-            |name: &&ServerName| HostPort::parse(name).is_some() && *name != self.name();
-        for name in via.iter().filter(is_contact).take(MAX_CONTACTS) {
+        for name in via {
             self.residency.sync.room(&room).add_contact(name, None).await?;
         }
         let (mut summary, patience) = (room.watch(), 2 * Timers::DEFAULT.consult_residents);
@@ -397,7 +401,7 @@ impl Joins {
         if earlier.is_none() && matches!(standing, Some(Standing::Current | Standing::Consulting)) {
             return Err(JoinError::Held);
         }
-        let is_contact = |name: &ServerName| HostPort::parse(name).is_some() && name != self.name();
+        let is_contact = |name| self.is_contact(name);
         if !(1..=MAX_CONTACTS).contains(&request.via.len()) || !request.via.iter().all(is_contact) {
             return Err(JoinError::Contacts);
         }
@@ -426,6 +430,10 @@ impl Joins {
         } else if let Some(forgotten) = earlier {
             forgotten.ended.cancel();
         }
+    }
+
+    fn is_contact(&self, name: &ServerName) -> bool {
+        HostPort::parse(name).is_some() && name != self.name()
     }
 
     fn name(&self) -> &str {

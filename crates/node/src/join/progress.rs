@@ -159,4 +159,10 @@ impl Join {
         };
         let _ = self.save(record).await;
     }
+
+    /// Says that a withdrawn join holds again.
+    pub(super) async fn reinstate(&self) {
+        tracing::info!(room = %self.room_id, "the user is in the room again");
+        let _ = self.save(|it| (it.status.withdrawn, it.status.error) = (None, None)).await;
+    }
 }

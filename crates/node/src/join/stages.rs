@@ -14,7 +14,7 @@ use super::newcomer::holders_of;
 use super::{
     Join, JoinError, JoinRequest, JoinStatus, Joins, SavedJoin, Stage, VerifiedJoin, Withdrawal,
 };
-use super::{membership, newcomer, residency, upkeep, whole_state};
+use super::{membership, newcomer, residency, unwitnessed, upkeep, whole_state};
 use crate::member::{Beginning, Member, Seed, remove_whole_state};
 use crate::{JobError, errors};
 
@@ -202,8 +202,16 @@ pub(super) async fn carry_on(joins: Arc<Joins>, plain: Arc<dyn PlainJoins>, join
     let upkeep = async {
         if let Ok(verified) = saved.verified_join() {
             let fraud = upkeep::watch_for_fraud(parts.disputes.convictions(), &join, &verified);
-            let loss = upkeep::watch_for_loss(parts, &join, &verified);
-            tokio::join!(upkeep::spread(parts, &joins.members, &join, &verified), fraud, loss);
+            let fate = async {
+                if verified.sealed.is_none() && saved.status.stage < Stage::Resident {
+                    let loss = unwitnessed::watch_for_loss(parts, &join, &verified);
+                    tokio::join!(
+                        loss,
+                        unwitnessed::watch_for_removal(&parts.client, &join, &verified)
+                    );
+                }
+            };
+            tokio::join!(upkeep::spread(parts, &joins.members, &join, &verified), fraud, fate);
         }
     };
     let membership = async {
@@ -305,6 +313,12 @@ async fn stages_2_and_3(
     if is_right {
         if let Some(member) = joins.members.get(&join.room_id) {
             member.handed_over().await;
+        }
+        // Whoever waits for this stage hears nothing after it, and the user may be out by now.
+        if let Some(room) = joins.rooms.get(&join.room_id)
+            && join.status().is_some_and(|it| it.withdrawn != Some(Withdrawal::Refuted))
+        {
+            let _ = upkeep::check_membership(&room, join, &verified.join).await;
         }
         reach(join, Stage::Resident).await?;
     }

@@ -3,7 +3,6 @@
 
 use std::collections::BTreeMap;
 
-use futures::future::join_all;
 use roomstate_certificate::Conviction;
 use roomstate_event::{EventId, Pdu, ServerName};
 use roomstate_protocol::Timers;
@@ -69,39 +68,6 @@ async fn report(join: &Join, held_by: Vec<ServerName>, refused_by: Vec<String>) 
     let _ = join.save(record).await;
 }
 
-/// Withdraws a join on the `history` basis whose parents nobody has but the contacts that took it, if
-/// those do not give them. They may be lost, or have made an event that no resident takes.
-pub(super) async fn watch_for_loss(parts: &Parts, join: &Join, verified: &VerifiedJoin) {
-    let is_open = |it: &JoinStatus| it.stage < Stage::Resident && it.withdrawn.is_none();
-    let mut was_stalled = false;
-    while let Some(before) = join.status().filter(|it| verified.sealed.is_none() && is_open(it)) {
-        sleep(Timers::DEFAULT.join_stall).await;
-        let Some(status) = join.status().filter(is_open) else { return };
-        let fetched = |it: &JoinStatus| (it.entries_fetched, it.events_fetched);
-        let is_stalled = (fetched(&status) == fetched(&before) || !status.missing_keys.is_empty())
-            && do_others_lack_its_parents(parts, verified, &status.held_by).await;
-        if is_stalled && was_stalled && join.status().is_some_and(|it| is_open(&it)) {
-            let holders = status.held_by.join(", ");
-            let reason = format!("only {holders} took the join, and its history does not come");
-            return join.withdraw(Withdrawal::Lost, reason).await;
-        }
-        was_stalled = is_stalled;
-    }
-}
-
-/// Whether some of the residents that do not hold the join lack its parents, and none takes it.
-async fn do_others_lack_its_parents(
-    parts: &Parts,
-    verified: &VerifiedJoin,
-    holders: &[ServerName],
-) -> bool {
-    let others = verified.residents.iter().filter(|name| !holders.contains(name));
-    let answers =
-        join_all(others.map(|it| client::send_join(&parts.client, it, &verified.join))).await;
-    answers.iter().all(Result::is_err)
-        && answers.iter().any(|answer| matches!(answer, Err(Failure::LacksParents(_))))
-}
-
 /// Withdraws the join if fraud proofs leave it without a basis before stage 3 has confirmed it.
 ///
 /// A proof mostly refutes an earlier seal, and not the very statement of stage 1. One convicted
@@ -135,23 +101,32 @@ pub(super) async fn watch_for_fraud(
 pub(super) async fn watch_membership(room: &RoomHandle, join: &Join, event: &Pdu) {
     let mut changes = room.watch();
     loop {
-        let event = event.clone();
-        let look = move |room: &mut LiveRoom| loss_of_membership(room, &event);
-        match room.run_admitted(Priority::Live, look).await {
-            Ok(loss)
-                if loss.as_ref().map(|it| it.0) == join.status().and_then(|it| it.withdrawn) => {}
-            Ok(Some((withdrawal, reason))) => join.withdraw(withdrawal, reason).await,
-            Ok(None) => {
-                tracing::info!(room = %join.room_id, "the user is in the room again");
-                let _ = join.save(|it| (it.status.withdrawn, it.status.error) = (None, None)).await;
-            }
-            Err(error) => tracing::debug!(room = %join.room_id, %error, "cannot read the present"),
-        }
+        let is_settled = check_membership(room, join, event).await.is_ok();
         sleep(Timers::DEFAULT.membership_check).await;
-        if changes.changed().await.is_err() {
+        if changes.has_changed().is_err() || is_settled && changes.changed().await.is_err() {
             return;
         }
     }
+}
+
+/// Makes the join's status say whether the room has its user now.
+pub(super) async fn check_membership(
+    room: &RoomHandle,
+    join: &Join,
+    event: &Pdu,
+) -> Result<(), JobError> {
+    let event = event.clone();
+    let look = move |room: &mut LiveRoom| loss_of_membership(room, &event);
+    let loss = room.run_admitted(Priority::Live, look).await.inspect_err(|error| {
+        tracing::debug!(room = %join.room_id, %error, "cannot read the present");
+    })?;
+    if loss.as_ref().map(|it| it.0) != join.status().and_then(|it| it.withdrawn) {
+        match loss {
+            Some((withdrawal, reason)) => join.withdraw(withdrawal, reason).await,
+            None => join.reinstate().await,
+        }
+    }
+    Ok(())
 }
 
 /// How the user of a join has come to be out of the room, unless that user is in it.
@@ -173,9 +148,14 @@ pub(crate) fn loss_of_membership(
     let is_join = |event: &Pdu| {
         event.state_key() == Some(user) && membership_of(event).as_deref() == Some("join")
     };
-    let is_on_its_way = removal.is_none() && !is_merged && room.present().check(join).is_ok();
-    if is_on_its_way || entry.as_ref().is_some_and(is_join) {
+    if entry.as_ref().is_some_and(is_join) {
         return Ok(None);
+    }
+    if removal.is_none() && !is_merged {
+        match room.present().check(join) {
+            Err(JobError::Forbidden(_)) => {}
+            is_on_its_way => return is_on_its_way.map(|()| None),
+        }
     }
     let cited = entry.iter().flat_map(|entry| entry.auth_events());
     let follows_a_join = cited.filter_map(|id| room.held(id).ok()).any(|event| is_join(&event));

@@ -3,6 +3,7 @@
 //! Its room is then one that is very far behind, so [`sync`](crate::sync) makes the other decisions.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use roomstate_event::ServerName;
 
@@ -10,6 +11,13 @@ use crate::{Time, Timers};
 
 /// The history behind a state of this many entries takes seconds at least.
 pub const LARGE_STATE: u64 = 20_000;
+/// Far less than an honest resident sends, and than a newcomer recomputes.
+const SLOWEST_HISTORY_BYTES_PER_SECOND: u64 = 100_000;
+
+/// How long a history may take to come again, whose certificate in stage 1 had so many bytes.
+pub fn time_for_history(certificate_bytes: u64) -> Duration {
+    Duration::from_secs(certificate_bytes / SLOWEST_HISTORY_BYTES_PER_SECOND)
+}
 
 /// Whether a newcomer becomes a resident whatever its operator wishes, or else only by default.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -103,8 +111,6 @@ impl Acquaintances<'_> {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use super::*;
 
     #[test]

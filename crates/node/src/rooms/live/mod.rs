@@ -131,6 +131,9 @@ impl LiveRoom {
             self.standing = Standing::Joining;
         } else if !self.standing.is_caught_up() {
             tracing::info!(room = self.room_id().as_str(), events = self.len(), "caught up");
+            if self.standing != Standing::Consulting {
+                self.present().leave_the_past();
+            }
             self.standing = Standing::Current;
         }
     }

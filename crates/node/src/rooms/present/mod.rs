@@ -318,6 +318,14 @@ impl Present<'_> {
         self.memory.parents.note_backlog(now().time, more);
     }
 
+    /// Moves to the heaviest branch, for a room that has just caught up. A backlog would keep the
+    /// parents where they were before it, which may be at the create event.
+    pub(super) fn leave_the_past(&mut self) {
+        let (parents, mut graph) = self.parts();
+        parents.note_backlog(now().time, false);
+        parents.choose(now().time, &mut graph);
+    }
+
     /// Whether more of a backlog is expected.
     pub fn is_amid_backlog(&self) -> bool {
         self.memory.parents.is_amid_backlog(now().time)

@@ -1,0 +1,122 @@
+//! A join without witnesses, until its history has come. This server is then neither a member nor a
+//! resident, and has only the residents' word for what has become of the join.
+
+use futures::StreamExt;
+use futures::future::join_all;
+use futures::stream::FuturesUnordered;
+use roomstate_event::{Pdu, ServerName};
+use roomstate_federation::{Client, ClientError, Lane, now};
+use roomstate_protocol::Timers;
+use roomstate_protocol::feed::wire::PlaceRequest;
+use roomstate_protocol::join::Failure;
+use roomstate_protocol::join::residency::time_for_history;
+use tokio::time::sleep;
+
+use super::parts::Parts;
+use super::{Join, JoinStatus, SavedJoin, Stage, VerifiedJoin, Withdrawal, client};
+use crate::{JobError, room_path};
+
+const MAX_ANSWER_BYTES: usize = 1024;
+
+/// Whether the user of a join is in the room, for a request that names the contacts `via`. One
+/// resident's no is enough, since that only leads to a new join, which is verified like the first.
+pub(super) async fn is_joined(
+    client: &Client,
+    saved: &SavedJoin,
+    via: &[ServerName],
+) -> Result<bool, JobError> {
+    let (join, _) = saved.events()?;
+    let named = via.iter().filter(|name| !saved.residents.contains(name));
+    let questions = saved.residents.iter().chain(named).map(|name| ask(client, name, &join));
+    let (mut answers, mut has_heard) = (FuturesUnordered::from_iter(questions), false);
+    while let Some(answer) = answers.next().await {
+        match answer {
+            Ok(false) => return Ok(false),
+            Ok(true) => has_heard = true,
+            Err(_) => {}
+        }
+    }
+    match has_heard {
+        true => Ok(true),
+        false => Err(JobError::unavailable(
+            "this server is fetching the room, and no resident says whether the user is still in it",
+        )),
+    }
+}
+
+/// Withdraws the join while every resident that answers says that its user is out.
+pub(super) async fn watch_for_removal(client: &Client, join: &Join, verified: &VerifiedJoin) {
+    let is_fetching = |it: &JoinStatus| it.stage < Stage::Resident;
+    while join.status().is_some_and(|it| is_fetching(&it)) {
+        sleep(Timers::DEFAULT.join_stall).await;
+        let (mut deniers, mut is_in) = (Vec::new(), false);
+        // The contacts come last, and nearly always the first of them settles it.
+        for resident in verified.residents.iter().rev() {
+            match ask(client, resident, &verified.join).await {
+                Ok(true) => is_in = true,
+                Ok(false) => deniers.push(resident.as_str()),
+                Err(_) => {}
+            }
+            if is_in {
+                break;
+            }
+        }
+        let Some(status) = join.status().filter(is_fetching) else { return };
+        if is_in && status.may_be_reinstated() {
+            join.reinstate().await;
+        } else if !is_in && !deniers.is_empty() && status.withdrawn.is_none() {
+            let (user, deniers) = (status.user, deniers.join(", "));
+            let reason = format!("{user} is no longer in the room, by the word of {deniers}");
+            join.withdraw(Withdrawal::Removed, reason).await;
+        }
+    }
+}
+
+async fn ask(client: &Client, resident: &str, join: &Pdu) -> Result<bool, ClientError> {
+    let request = client.post(resident, room_path(join.room_id(), "joined")).lane(Lane::Join);
+    let request = request.json(&PlaceRequest { join: join.id() });
+    let request = request.timeout(Timers::DEFAULT.member_stale);
+    request.max_response_bytes(MAX_ANSWER_BYTES).send().await?.json().await
+}
+
+/// Withdraws a join whose parents other residents lack, if those that took it do not give them in
+/// time. They may be lost or hostile, or have made an event that no resident takes.
+pub(super) async fn watch_for_loss(parts: &Parts, join: &Join, verified: &VerifiedJoin) {
+    let is_open = |it: &JoinStatus| it.stage < Stage::Resident && it.withdrawn.is_none();
+    let fetched = |it: &JoinStatus| (it.entries_fetched, it.events_fetched);
+    let (began, mut was_late) = (now().time, false);
+    while let Some(before) = join.status().filter(|it| it.stage < Stage::Resident) {
+        sleep(Timers::DEFAULT.join_stall).await;
+        let Some(SavedJoin { status, contacts, .. }) = join.saved() else { return };
+        // Progress alone shows nothing, since a hostile holder can keep a trickle up for ever.
+        let is_late = fetched(&status) == fetched(&before)
+            || !status.missing_keys.is_empty()
+            || now().time.since(began) > time_for_history(status.certificate_bytes);
+        let is_late = is_late
+            && is_open(&status)
+            && do_others_lack_its_parents(parts, verified, &status.held_by, &contacts).await;
+        if is_late && was_late && join.status().is_some_and(|it| is_open(&it)) {
+            let holders = status.held_by.join(", ");
+            let reason = format!("only {holders} took the join, and its history does not come");
+            return join.withdraw(Withdrawal::Lost, reason).await;
+        }
+        was_late = is_late;
+    }
+}
+
+/// Whether some of the residents that do not hold the join lack its parents, and none takes it. A
+/// hostile holder can name residents that take anything, so none outweighs one of the `contacts`.
+async fn do_others_lack_its_parents(
+    parts: &Parts,
+    verified: &VerifiedJoin,
+    holders: &[ServerName],
+    contacts: &[ServerName],
+) -> bool {
+    let others = Vec::from_iter(verified.residents.iter().filter(|name| !holders.contains(name)));
+    let offers = others.iter().map(|name| client::send_join(&parts.client, name, &verified.join));
+    let answers = join_all(offers).await;
+    let is_taken = answers.iter().any(Result::is_ok);
+    others.iter().zip(&answers).any(|(name, answer)| {
+        matches!(answer, Err(Failure::LacksParents(_))) && (!is_taken || contacts.contains(name))
+    })
+}
