@@ -1,11 +1,12 @@
 //! One host's share of a storm, from starting its servers to its last record.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
 use futures::future::{FutureExt, join_all, pending};
+use roomstate_event::EventId;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use super::clock::Clock;
@@ -16,15 +17,16 @@ use super::network::Network;
 use super::observe::Observer;
 use super::probe::Prober;
 use super::process::{Process, sent_by_machine_mib};
-use super::records::{Ending, Goals, Record, Recorder, Usage};
+use super::records::{Current, Ending, Goals, Record, Recorder, Usage};
 
 /// The time for gossip links to form, which residents have had for long when a real storm comes.
 const WARM_UP: Duration = Duration::from_secs(3);
-/// How long the last events get to spread before the servers must agree.
-const SETTLING: Duration = Duration::from_secs(30);
+/// The servers are promised to agree this long after the last fault.
+const SETTLING: Duration = Duration::from_secs(120);
 /// The same across hosts, from the deadline on. Nearly all joins have ended long before.
 pub const LAST_WAIT: Duration = Duration::from_secs(10);
 const MEASURING_INTERVAL: Duration = Duration::from_secs(1);
+const CURRENT: &str = "state?inline=false";
 
 pub struct Host<'a> {
     pub yard: Yard<'a>,
@@ -139,7 +141,7 @@ impl Host<'_> {
             match self.share {
                 // No host knows whether the others still need its servers.
                 Some(_) => sleep_until(deadline + LAST_WAIT).await,
-                None => drop(timeout(SETTLING, self.until_level(fleet, readers)).await),
+                None => self.settle(fleet, readers).await,
             }
         };
         let mut observers: Vec<_> = schedule
@@ -159,19 +161,44 @@ impl Host<'_> {
         observers
     }
 
-    /// Returns once the honest servers that hold the room have had as many events for a while, and
-    /// every member has been shown the messages that it is due.
-    async fn until_level(&self, fleet: &Fleet, readers: &Readers) {
-        let mut last = HashSet::new();
+    async fn settle(&self, fleet: &Fleet, readers: &Readers) {
+        let began = Instant::now();
+        match timeout(SETTLING, self.until_all_agree(fleet, readers)).await {
+            Ok(()) => eprintln!("all agree after {:.0?}", began.elapsed()),
+            Err(_) => eprintln!("the servers have not come to agree in {SETTLING:?}"),
+        }
+    }
+
+    /// Returns once the honest servers in the room have had one state for a second, and every member
+    /// has been shown the messages that it is due. That residents have as many events is not enough:
+    /// they may be about to merge extremities for which a feed has no room.
+    async fn until_all_agree(&self, fleet: &Fleet, readers: &Readers) {
+        let mut last = None;
         loop {
             let counts = join_all(self.honest(fleet).map(|(_, it)| it.api.resolved())).await;
             let counts: HashSet<_> = counts.into_iter().flatten().collect();
-            if counts.len() == 1 && counts == last && readers.have_all(self.yard.cast) {
+            let agreed = match counts.len() == 1 && readers.have_all(self.yard.cast) {
+                true => self.agreed_state(fleet).await,
+                false => None,
+            };
+            if agreed.is_some() && agreed == last {
                 return;
             }
-            last = counts;
+            last = agreed;
             sleep(Duration::from_secs(1)).await;
         }
+    }
+
+    /// The heads and the state hash of all honest servers in the room, if none is stale or differs.
+    async fn agreed_state(&self, fleet: &Fleet) -> Option<(BTreeSet<EventId>, String)> {
+        let residents = self.yard.cast.schedule.residents;
+        let states = self.honest(fleet).map(async |(&server, process)| {
+            let is_in = server < residents || process.api.get_bytes("join").await.is_ok();
+            let state = process.api.get::<Current>(CURRENT).await.ok().filter(Current::is_fresh);
+            is_in.then(|| state.map(|it| (BTreeSet::from_iter(it.heads), it.state_hash)))
+        });
+        let mut states = BTreeSet::from_iter(join_all(states).await.into_iter().flatten());
+        states.pop_first().filter(|_| states.is_empty())?
     }
 
     fn honest<'a>(&self, fleet: &'a Fleet) -> impl Iterator<Item = (&'a usize, &'a Process)> {
@@ -189,9 +216,10 @@ impl Host<'_> {
     }
 
     async fn record_endings(&self, fleet: &Fleet) {
-        let endings = self.honest(fleet).map(async |(&server, process)| Ending {
-            server,
-            state: process.api.get("state?inline=false").await.ok(),
+        let endings = self.honest(fleet).map(async |(&server, process)| {
+            let state = process.api.get(CURRENT).await;
+            let error = state.as_ref().err().map(ToString::to_string);
+            Ending { server, state: state.ok(), error }
         });
         join_all(endings).await.into_iter().for_each(|it| self.recorder.write(&Record::Ending(it)));
     }

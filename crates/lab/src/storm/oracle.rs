@@ -83,15 +83,6 @@ impl Oracle {
         Ok(Current { heads, state_hash: self.room.state_hash(state).to_string(), member: None })
     }
 
-    /// Whether the state after these heads has that hash. A member's heads are its feeder's choice.
-    pub fn confirms(&mut self, Current { heads, state_hash, .. }: &Current) -> Result<bool> {
-        if heads.is_empty() || !heads.iter().all(|id| self.holds(id)) {
-            return Ok(false);
-        }
-        let state = self.room.state_after(heads)?;
-        Ok(self.room.state_hash(state).to_string() == *state_hash)
-    }
-
     /// How a timeline must show an accepted message with this text.
     pub fn fingerprint(&mut self, id: &EventId, body: &str) -> Result<Option<u64>> {
         Ok(match self.room.answer(id)? {

@@ -171,18 +171,16 @@ impl Sorted {
         Ok(all)
     }
 
-    /// A resident must end with all forward extremities. A member must end with the right state
-    /// for heads that its witnesses call complete.
+    /// Residents and members must end with all forward extremities, and none may be stale.
     fn disagreeing(&mut self, mut all: BTreeSet<usize>, oracle: &mut Oracle) -> Result<Vec<usize>> {
         let truth = oracle.current()?;
-        for Ending { server, state } in std::mem::take(&mut self.endings) {
+        for Ending { server, state, .. } in std::mem::take(&mut self.endings) {
             let Some(mut state) = state else { continue };
             state.heads.sort_unstable();
-            let agrees = match &state.member {
-                Some(member) => !member.stale && oracle.confirms(&state)?,
-                None => state.heads == truth.heads && state.state_hash == truth.state_hash,
-            };
-            if agrees {
+            if state.is_fresh()
+                && state.heads == truth.heads
+                && state.state_hash == truth.state_hash
+            {
                 all.remove(&server);
             }
         }

@@ -168,6 +168,9 @@ pub struct Timeline {
 pub struct Ending {
     pub server: usize,
     pub state: Option<Current>,
+    /// Why it gave none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub error: Option<String>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -177,6 +180,12 @@ pub struct Current {
     /// Only a member has it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub member: Option<Membership>,
+}
+
+impl Current {
+    pub fn is_fresh(&self) -> bool {
+        self.member.as_ref().is_none_or(|member| !member.stale)
+    }
 }
 
 #[derive(Debug, Serialize, Deserialize)]
