@@ -12,5 +12,5 @@ leave out.
 **Test.** `member_timelines::a_member_gets_the_state_of_a_quiet_room_with_more_forward_extremities_than_a_feed_has_heads` and
 `a_member_says_how_many_forward_extremities_its_heads_leave_out`.
 
-**Cost.** One dummy event for every 19 extremities, and a new last field in a feed's update. If neither the feeder nor a witness has a user
-who may send events, the member can only say `unmerged` until somebody speaks.
+**Cost.** One dummy event for every 19 extremities, and a new last field in a feed's update. Rooms in which no resident's user may
+send them are [another entry](a-crowded-room-in-which-nobody-may-speak-left-members-behind.md).

@@ -65,26 +65,27 @@ def removed_server_gets_back_into_a_closed_room():
     eventually(60, check)
 
 
-def member_catches_up_where_no_resident_may_send():
-    """40 users join on one parent in a room where no resident's user may send messages, and it falls quiet. The member
-    must come to the residents' state. In the control the users may send."""
-    room, other = Room(), Hostile()
-    member = room.let_in()
+def member_catches_up_where_no_resident_has_a_user():
+    """A member's feeder and its witness are replicas that mirror a room, and have no users. 40 state events are sent on one
+    parent, and the room falls quiet. The member must come to their state. In the control there are 10."""
+    room = HandMade()
+    files, fork, shared = room.write(), room.heads, len(room.lines)
+    feeder, witness = mirrors = [Server(label, data=files.imported) for label in "AB"]
+    for mirror in mirrors:
+        mirror.name_as("peer", mirrors)
+    member = Server("M", witnesses=[witness], keys=files.keys)
+    start_all([*mirrors, member])
+    for number in range(10 if CONTROL else 40):
+        room.heads = fork
+        room.add("org.example.entry", {}, room.auth, state_key=str(number))
     with set_up():
-        room.set_levels(events_default=0 if CONTROL else 50)
-        room.admin.set_membership(room.id, f"@plain:{room.admin.name}", "join")
-        room.admin.set_membership(room.id, room.admin.user, "leave")
-        join, _ = other.become_member(room.admin, room.id)
-        users = [f"@u{number}:{other.name}" for number in range(40)]
-        joins = [other.event(room.id, "m.room.member", {"membership": "join"}, [join], other.join_auth[:-1], sender=user, state_key=user)
-                 for user in users]
-        require(other.push(room.admin, joins), "the joins are not taken")
-        eventually(20, lambda: require(all(it.membership(room.id, users[-1]) == "join" for it in room.residents), "no joins"))
+        require((join := member.join(files.id, [feeder])).reached("verified"), f"the join: {join}")
+        require(len(feeder.post(room.lines[shared:])) == len(room.lines) - shared, "the events are not taken")
 
     def check():
-        ours, theirs = (it.ok("the state", in_room(room.id, "state?inline=false")).json for it in (member, room.admin))
+        ours, theirs = (it.ok("the state", in_room(files.id, "state?inline=false")).json for it in (member, feeder))
         require(ours["state_hash"] == theirs["state_hash"],
-                f"the residents have {theirs['entries']} entries, and the member {ours['entries']}, with unmerged: {ours.get('unmerged')}")
+                f"the mirrors have {theirs['entries']} entries, and the member {ours['entries']}, with unmerged: {ours.get('unmerged')}")
     eventually(45, check)
 
 
@@ -175,7 +176,7 @@ def one_refusal_does_not_put_a_mirror_in_doubt():
     throughout(45, lambda: require(mirror.ok("the state", in_room(files.id, "state?inline=false")).json["caught_up"], "it says caught_up: false"))
 
 
-run([removed_server_gets_back_into_a_closed_room, member_catches_up_where_no_resident_may_send,
+run([removed_server_gets_back_into_a_closed_room, member_catches_up_where_no_resident_has_a_user,
      graph_does_not_deny_a_parked_event, backup_on_a_new_machine_keeps_a_ban,
      machine_that_is_put_back_keeps_a_ban,
      one_refusal_does_not_put_a_mirror_in_doubt], seconds=120)

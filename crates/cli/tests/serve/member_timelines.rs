@@ -10,6 +10,7 @@ use roomstate_event::{EventId, Template};
 use roomstate_lab::loopback::{Network, copy_folder};
 use roomstate_node::{LiveRoom, Priority};
 use roomstate_protocol::feed::wire::PageRequest;
+use roomstate_room::Position;
 use serde_json::{Value, json};
 
 use crate::federating::through;
@@ -18,7 +19,7 @@ use crate::joining::last_status;
 use crate::members::{Harbor, Reader, event_id};
 use crate::redacting::{SECRET, has_secret};
 use crate::rogue::{Cast, Rogue, room_of};
-use crate::scene::{Player, Scene, Sketch};
+use crate::scene::{MEMBER, Player, Scene, Sketch};
 use crate::unmerged::join_as_member;
 
 fn state(scene: &Scene, node: &Node) -> Value {
@@ -60,18 +61,80 @@ fn a_member_gets_the_state_of_a_quiet_room_with_more_forward_extremities_than_a_
 }
 
 #[test]
-fn a_member_says_how_many_forward_extremities_its_heads_leave_out() {
+fn a_member_gets_the_state_of_a_crowded_room_in_which_no_resident_may_send_messages() {
     let scene = Scene::new(4);
     let (member, player) = (join_as_member(&scene), scene.add_player());
+    for resident in 1..4 {
+        let profile = json!({"membership": "join", "displayname": "Quiet"});
+        scene.send(resident, MEMBER, Some(&scene.admin(resident)), profile);
+    }
     scene.converge();
-    // Only the player may speak, so no resident can merge.
     let levels = json!({"users": {&player.user: 50}, "events_default": 50});
     scene.send(0, "m.room.power_levels", Some(""), levels);
     scene.set_membership(0, &scene.admin(0), "leave");
     let mut sketch = scene.sketch(0);
-    sketch.siblings(&player, sketch.head(), 30);
+    sketch.siblings(&player, sketch.head(), 70);
     scene.deliver(1, &mut sketch);
-    eventually(|| state(&scene, &member)["unmerged"] == 11);
+    eventually(|| {
+        let (ours, theirs) = (state(&scene, &member), state(&scene, &scene.residents[1]));
+        ours["heads"] == theirs["heads"] && ours["unmerged"] == 0
+    });
+    let content = |resident| {
+        let path = format!("entry?type={MEMBER}&state_key={}", scene.admin(resident));
+        scene.residents[1].get(&scene.path(&path)).json["event"]["content"].take()
+    };
+    assert_eq!(content(0)["membership"], "leave");
+    (1..4).for_each(|resident| assert_eq!(content(resident)["displayname"], "Quiet"));
+}
+
+#[test]
+fn the_creator_sends_dummy_events_although_another_server_has_sent_its_join() {
+    let scene = Scene::new(1);
+    let (player, mut sketch) = (scene.add_player(), scene.sketch(0));
+    let (head, create) = (sketch.head(), sketch.room.id_at(Position::FIRST));
+    let forged = sketch.set_membership(&player, create, &scene.admin(0), "join");
+    let fork = sketch.write(&player, &[head, forged], ("m.room.message", None), json!({}));
+    sketch.siblings(&player, fork, 30);
+    scene.deliver(0, &mut sketch);
+    assert_eq!(scene.membership(0, &scene.admin(0)), json!(forged));
+
+    let question = json!({"feed": {"heads": [fork], "unmerged": []}});
+    eventually(|| {
+        let request =
+            player.server.client.post(&scene.residents[0].name, scene.remote_path("statement"));
+        let _ = player.server.fetch(request.json(&question));
+        state(&scene, &scene.residents[0])["heads"].as_array().is_some_and(|it| it.len() < 30)
+    });
+    assert_eq!(scene.membership(0, &scene.admin(0)), json!(forged));
+}
+
+#[test]
+fn a_member_says_how_many_forward_extremities_its_heads_leave_out() {
+    // These residents have no users, so none can merge.
+    let cast = Cast::new(room_of(20), 2, &[]);
+    let member = cast.newcomer(&[&cast.honest[1].name], 1);
+    cast.join(&member, &[&cast.honest[0].name], "verified");
+    let (mut room, create) =
+        (Sketch::of(&cast.honest[0], &cast.room.manifest.room_id).room, &cast.room.events[0]);
+    let mut message = Template {
+        room_id: create.room_id().into(),
+        sender: create.sender().into(),
+        event_type: "m.room.message".into(),
+        content: "{}".into(),
+        prev_events: room.heads(),
+        ..Template::default()
+    };
+    let before = room.state_after(&message.prev_events).unwrap();
+    message.auth_events = room.auth_events_for(before, &message.build(create.version()).unwrap());
+    let keys = cast.room.servers.signing_keys();
+    let key = keys.iter().find(|key| *key.server() == *create.origin()).unwrap();
+    let siblings = (0..30).map(|number| {
+        message.origin_server_ts = roomstate_federation::now_ms() + number;
+        message.content = json!({"n": number}).to_string();
+        message.build(create.version()).unwrap().sign(key)
+    });
+    cast.honest[0].save(&Vec::from_iter(siblings));
+    eventually(|| member.get(&cast.path("state?inline=false")).json["unmerged"] == 11);
 }
 
 /// A member that has a message of the admin's, and a player who may try to redact it.
