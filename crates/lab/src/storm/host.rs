@@ -1,13 +1,13 @@
 //! One host's share of a storm, from starting its servers to its last record.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::BTreeSet;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, SystemTime};
 
-use anyhow::Result;
-use futures::future::{FutureExt, join_all, pending};
+use anyhow::{Context, Result, anyhow, ensure};
+use futures::future::{FutureExt, join_all, pending, try_join_all};
 use roomstate_event::EventId;
-use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use super::clock::Clock;
 use super::drive::Driver;
@@ -21,8 +21,10 @@ use super::records::{Current, Ending, Goals, Record, Recorder, Usage};
 
 /// The time for gossip links to form, which residents have had for long when a real storm comes.
 const WARM_UP: Duration = Duration::from_secs(3);
-/// The servers are promised to agree this long after the last fault.
-const SETTLING: Duration = Duration::from_secs(120);
+/// How long the last events get to spread before the residents must agree, and members be fresh.
+const SETTLING: Duration = Duration::from_secs(30);
+/// Members are promised the residents' heads this long after the last fault.
+const MERGING: Duration = Duration::from_secs(120);
 /// The same across hosts, from the deadline on. Nearly all joins have ended long before.
 pub const LAST_WAIT: Duration = Duration::from_secs(10);
 const MEASURING_INTERVAL: Duration = Duration::from_secs(1);
@@ -161,44 +163,62 @@ impl Host<'_> {
         observers
     }
 
+    /// That residents have the same events is not the end: they may be about to merge extremities
+    /// for which a feed has no room.
     async fn settle(&self, fleet: &Fleet, readers: &Readers) {
         let began = Instant::now();
-        match timeout(SETTLING, self.until_all_agree(fleet, readers)).await {
+        match self.until_agreed(fleet, readers, |it| it.member.is_none(), began + SETTLING).await {
+            Ok(()) => eprintln!("the residents agree after {:.0?}", began.elapsed()),
+            Err(why) => self.recorder.trouble(format!("after {SETTLING:?}, {why}")),
+        }
+        match self.until_agreed(fleet, readers, |_| true, began + MERGING).await {
             Ok(()) => eprintln!("all agree after {:.0?}", began.elapsed()),
-            Err(_) => eprintln!("the servers have not come to agree in {SETTLING:?}"),
+            Err(why) => eprintln!("after {MERGING:?}, {why}"),
         }
     }
 
-    /// Returns once the honest servers in the room have had one state for a second, and every member
-    /// has been shown the messages that it is due. That residents have as many events is not enough:
-    /// they may be about to merge extremities for which a feed has no room.
-    async fn until_all_agree(&self, fleet: &Fleet, readers: &Readers) {
+    /// Waits until the states that `count` have been one and the same for a second.
+    async fn until_agreed(
+        &self,
+        fleet: &Fleet,
+        readers: &Readers,
+        counts: fn(&Current) -> bool,
+        deadline: Instant,
+    ) -> Result<()> {
         let mut last = None;
         loop {
-            let counts = join_all(self.honest(fleet).map(|(_, it)| it.api.resolved())).await;
-            let counts: HashSet<_> = counts.into_iter().flatten().collect();
-            let agreed = match counts.len() == 1 && readers.have_all(self.yard.cast) {
-                true => self.agreed_state(fleet).await,
-                false => None,
-            };
-            if agreed.is_some() && agreed == last {
-                return;
+            match self.agreed_state(fleet, readers, counts).await {
+                Ok(state) if Some(&state) == last.as_ref() => return Ok(()),
+                Err(why) if Instant::now() >= deadline => return Err(why),
+                Ok(_) if Instant::now() >= deadline => return Ok(()),
+                outcome => last = outcome.ok(),
             }
-            last = agreed;
-            sleep(Duration::from_secs(1)).await;
+            sleep_until(deadline.min(Instant::now() + Duration::from_secs(1))).await;
         }
     }
 
-    /// The heads and the state hash of all honest servers in the room, if none is stale or differs.
-    async fn agreed_state(&self, fleet: &Fleet) -> Option<(BTreeSet<EventId>, String)> {
-        let residents = self.yard.cast.schedule.residents;
+    /// The heads and the hash of the states that `count`, if every honest server in the room has a
+    /// fresh state, and every member has been shown the messages that it is due.
+    async fn agreed_state(
+        &self,
+        fleet: &Fleet,
+        readers: &Readers,
+        counts: fn(&Current) -> bool,
+    ) -> Result<(BTreeSet<EventId>, String)> {
+        ensure!(readers.have_all(self.yard.cast), "a timeline lacks messages");
         let states = self.honest(fleet).map(async |(&server, process)| {
-            let is_in = server < residents || process.api.get_bytes("join").await.is_ok();
-            let state = process.api.get::<Current>(CURRENT).await.ok().filter(Current::is_fresh);
-            is_in.then(|| state.map(|it| (BTreeSet::from_iter(it.heads), it.state_hash)))
+            let is_resident = server < self.yard.cast.schedule.residents;
+            if !is_resident && process.api.get_bytes("join").await.is_err() {
+                return Ok(None);
+            }
+            let state = process.api.get::<Current>(CURRENT).await;
+            let state = state.map_err(|error| anyhow!("server {server} has no state: {error}"))?;
+            ensure!(state.is_fresh(), "server {server} is stale");
+            Ok(counts(&state).then(|| (BTreeSet::from_iter(state.heads), state.state_hash)))
         });
-        let mut states = BTreeSet::from_iter(join_all(states).await.into_iter().flatten());
-        states.pop_first().filter(|_| states.is_empty())?
+        let mut states = BTreeSet::from_iter(try_join_all(states).await?.into_iter().flatten());
+        ensure!(states.len() == 1, "there are {} different states", states.len());
+        states.pop_first().context("there is no state")
     }
 
     fn honest<'a>(&self, fleet: &'a Fleet) -> impl Iterator<Item = (&'a usize, &'a Process)> {
