@@ -31,7 +31,7 @@ Only knowledge from after the backup can tell the runs apart. So [the removals o
 
 ## What stays impossible
 
-- **A whole machine without replicas is put back**, and every honest server that its old state names is silent for 10 seconds, or there is none.
+- **A whole machine without replicas, and without witnesses in the room, is put back**, and every honest server that its old state names is silent for 10 seconds, or there is none.
   Its disk has the same bytes, and it gets the same messages, as at a restart among vanished strangers. Whatever waited in the first case would wait
   in the second, and then any server could stop our restarts by joining and vanishing.
 - **A backup is restored without its notes**, on a server without replicas or witnesses, and only a server that hides its own ban answers for 10 seconds. Those are the two runs above.
@@ -42,6 +42,9 @@ Only knowledge from after the backup can tell the runs apart. So [the removals o
   If B takes the event, any neighbour can forge any server's events. If it does not, X can split the room. So B asks its notaries, replicas and witnesses,
   and otherwise waits, says so, and names the command that approves the key.
 - **A removal that only the removed server's own events undo.** Its concurrent event has the same bytes as one that it backdates after the ban.
+- **A mirror with which no server of the room shares is refused by one.** Either that server is honest, has joined through another that has since left, and holds a ban.
+  Or it is hostile, has joined through its own other name, and holds nothing new. The mirror has the same events and gets the same refusal in both, and an honest server may show it nothing more.
+  If it says that it has caught up, it witnesses a state without the ban. So it says that it has not. A user in the room cures that, and `roomstate accept-loss` dismisses the server.
 - **Whoever has our present key** can make an event that we take for one that we have lost. With a new key, our old events prove no loss.
 
 ## An attempt to refute that list

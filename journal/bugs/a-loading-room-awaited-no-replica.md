@@ -6,6 +6,6 @@
 
 **Fix.** Until its sync has begun, a room that is behind names every replica.
 
-**Test.** That test, unchanged. It shows the fault only when the loading is slow.
+**Test.** `catching_up::a_room_that_is_still_loading_names_every_replica_as_awaited`, in which the loading never ends.
 
 **Cost.** None.

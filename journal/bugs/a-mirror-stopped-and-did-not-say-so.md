@@ -8,4 +8,4 @@
 
 **Test.** `converging::a_mirror_follows_the_server_that_joined_through_it_or_says_that_it_cannot`.
 
-**Cost.** Any server of the room can put a mirror in doubt by refusing it. A witness should therefore have a user in the room.
+**Cost.** Any server of the room can put a mirror in doubt by refusing it, [unless another shares with it](one-refusal-put-a-mirror-in-doubt.md). A witness should therefore have a user in the room.

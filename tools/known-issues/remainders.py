@@ -6,7 +6,7 @@ import signal
 import tarfile
 import time
 
-from lib.federation import API, Network, RoomFiles, Server, escape, in_room, require_alike, restart_all, start_all
+from lib.federation import API, Network, Server, escape, in_room, require_alike, restart_all, start_all
 from lib.hostile import Hostile, canonical, event_id
 from lib.hand_made import HandMade
 from lib.members import Front, Links, Room
@@ -89,17 +89,6 @@ def member_catches_up_where_no_resident_has_a_user():
     eventually(45, check)
 
 
-def graph_does_not_deny_a_parked_event():
-    """An event is acknowledged before its room's create event has come. The inspector's graph must not say that there is
-    no such event or room. In the control its ancestors are there."""
-    files = RoomFiles.generated(0.001)
-    server = Server("A", keys=files.keys).start()
-    with set_up():
-        require(saved := server.post(files.lines[:100 * CONTROL] + [files.lines[100]]), "the event is not acknowledged")
-    reply = server.call(in_room(files.id, f"graph?at={escape(saved[-1])}"))
-    require(reply.status in (200, 409), f"its state gets {server.state(files.id, saved[-1])}, and its graph {reply}")
-
-
 def backup_on_a_new_machine_keeps_a_ban():
     """A server without replicas loses its folder and its notes, and gets a backup that lacks a ban. The only other resident is paused. The
     banned server says that there is nothing new, and must still be kept out. In the control the folder is kept."""
@@ -162,7 +151,7 @@ def machine_that_is_put_back_keeps_a_ban():
 
 
 def one_refusal_does_not_put_a_mirror_in_doubt():
-    """A server that has only joined refuses the room's mirror everything. The mirror has every event, and must go on saying
+    """The room's one live server, which has only joined, refuses the room's mirror everything. The mirror has every event, and must go on saying
     that it has caught up. In the control nothing is refused."""
     files, links = HandMade().write(), Links()
     mirror, other = Server("M", data=files.imported), Server("R", keys=files.keys)
@@ -177,6 +166,6 @@ def one_refusal_does_not_put_a_mirror_in_doubt():
 
 
 run([removed_server_gets_back_into_a_closed_room, member_catches_up_where_no_resident_has_a_user,
-     graph_does_not_deny_a_parked_event, backup_on_a_new_machine_keeps_a_ban,
+     backup_on_a_new_machine_keeps_a_ban,
      machine_that_is_put_back_keeps_a_ban,
      one_refusal_does_not_put_a_mirror_in_doubt], seconds=120)

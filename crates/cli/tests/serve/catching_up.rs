@@ -86,6 +86,11 @@ fn no_endpoint_denies_a_parked_event() {
             "history?at=",
             "state_ids?at=",
             "events/",
+            "search?at=",
+            "explain?at=",
+            "graph?at=",
+            "gaps/",
+            "assumed?at=",
         ] {
             let reply = node.get(&room_path(create.room_id(), &format!("{path}{}", join.id())));
             reply.assert_error(409, "M_NOT_YET_RESOLVABLE");
@@ -211,6 +216,21 @@ fn only_the_operator_gives_up_a_silent_replica_and_only_for_one_run() {
         nodes[0].wait_until_ready();
         eventually(|| say(&nodes[0], &room_id).json["copies"] == 1);
     }
+}
+
+/// The count of the room's commits is a pipe, so that its loading never ends.
+#[test]
+fn a_room_that_is_still_loading_names_every_replica_as_awaited() {
+    let [mut node, replica] = Node::replicas();
+    create(&node, "public");
+    node.kill();
+    let count = node.room_file().with_extension("count");
+    fs::remove_file(&count).unwrap();
+    assert!(std::process::Command::new("mkfifo").arg(count).status().unwrap().success());
+    node.launch();
+    // Only a server that has its replica's list of rooms denies one.
+    eventually(|| present(&node, "!other:example.org").status == 404);
+    assert_eq!(node.get("/ready").json["awaited_peers"], json!([replica.name]));
 }
 
 #[test]

@@ -1,7 +1,9 @@
 //! Honest servers come to one state, and one that cannot says so.
 
 use axum::Router;
+use axum::response::IntoResponse;
 use roomstate_event::{EventId, Keys, Pdu, RoomVersion, Template};
+use roomstate_federation::MatrixError;
 use roomstate_node::sync::chunk::Packer;
 use serde_json::{Value, json};
 
@@ -45,6 +47,25 @@ impl Visitor {
         };
         change(&mut template);
         template.build(RoomVersion::V12).unwrap().sign(self.server.client.signing_key())
+    }
+
+    /// Two chains of joins that grow in turn, with a message hanging off each join.
+    fn flood(&self, parent: EventId, levels: EventId, rules: EventId) -> Vec<Pdu> {
+        let (mut tips, mut events) = ([parent; 2], Vec::new());
+        for number in 0..16_000 {
+            let user = format!("@{number}:{}", self.server.name);
+            let join = self.event(tips[number % 2], levels, |it| {
+                (it.event_type, it.state_key) = ("m.room.member".into(), Some(user.clone()));
+                (it.sender, it.auth_events) = (user.clone(), vec![levels, rules]);
+                it.content = r#"{"membership":"join"}"#.into();
+            });
+            tips[number % 2] = join.id();
+            let message = self.event(join.id(), levels, |it| {
+                (it.sender, it.auth_events) = (user, vec![levels, join.id()]);
+            });
+            events.extend([join, message]);
+        }
+        events
     }
 }
 
@@ -328,6 +349,77 @@ fn a_mirror_follows_the_server_that_joined_through_it_or_says_that_it_cannot() {
     assert_eq!(mirror.get("/ready").status, 200);
 }
 
+/// The second server has not joined through a mirror, and so refuses both. The first refuses one.
+#[test]
+fn a_refusal_puts_mirrors_in_doubt_only_once_no_server_of_the_room_shares_with_them() {
+    let cast = Cast::new(room_of(20), 2, &[]);
+    let (mirrors, room_id) = (&cast.honest, &cast.room.manifest.room_id);
+    let [mut first, second] = [(); 2].map(|()| cast.newcomer(&[], 0));
+    join(&first, room_id, &mirrors[0]);
+    join(&second, room_id, &first);
+    let is_refused = |mirror: &Node| {
+        let status = mirror.get("/_roomstate/v1/status").json;
+        status["rooms"][0]["refused_by"].to_string().contains(&second.name)
+    };
+    eventually(|| is_refused(&mirrors[0]));
+    let all_say = |it| mirrors.iter().all(|mirror| is_caught_up(mirror, room_id) == Some(it));
+    eventually(|| all_say(true));
+    throughout_the_wait(|| assert!(all_say(true)));
+    first.kill();
+    eventually(|| is_caught_up(&mirrors[0], room_id) == Some(false));
+}
+
+#[test]
+fn the_refusal_of_a_contact_without_a_user_puts_a_resident_in_doubt() {
+    let cast = Cast::new(room_of(20), 0, &[None]);
+    let (contact, room_id) = (&cast.rogues[0], &cast.room.manifest.room_id);
+    let node = cast.newcomer(&[], 0);
+    cast.join(&node, &[&contact.name], "resident");
+    contact.on("heads", async |_| MatrixError::forbidden("not in this room").into_response());
+    eventually(|| is_caught_up(&node, room_id) == Some(false));
+    contact.script.start_over();
+    eventually(|| is_caught_up(&node, room_id) == Some(true));
+}
+
+fn with_witness(node: Node, witness: &Node) -> Node {
+    node.with("--witness", &witness.name).with("--threshold", "1")
+}
+
+/// After a loss the witness is asked, and it refuses a server that has no user.
+#[test]
+fn a_witness_s_refusal_does_not_put_a_resident_s_replica_in_doubt() {
+    let host = Node::new().started();
+    let room_id = create(&host, "public");
+    let nodes = federation(2, &Keys::default(), |_, _| true);
+    let mut nodes = start(nodes.into_iter().map(|node| with_witness(node, &host)));
+    join(&nodes[0], &room_id, &host);
+    eventually(|| is_caught_up(&nodes[1], &room_id) == Some(true));
+    nodes[1].kill();
+    std::fs::write(nodes[1].path("data/rebuilding"), "").unwrap();
+    nodes[1].start();
+    nodes[1].wait_until_ready();
+    throughout_the_wait(|| assert_eq!(is_caught_up(&nodes[1], &room_id), Some(true)));
+}
+
+#[test]
+fn a_restarted_server_is_in_doubt_until_its_witnesses_have_answered() {
+    let mut host = Node::new().started();
+    let mut node = with_witness(Node::new(), &host).started();
+    let room_id = create(&host, "public");
+    join(&node, &room_id, &host);
+    take_snapshot(&mut node);
+    let sent = say(&host, &room_id);
+    eventually(|| has(&node, &room_id, &sent));
+    host.kill();
+    put_back(&mut node);
+    node.start();
+    node.wait_until_ready();
+    assert_eq!(is_caught_up(&node, &room_id), Some(false));
+    host.start();
+    eventually(|| is_caught_up(&node, &room_id) == Some(true));
+    assert!(has(&node, &room_id, &sent));
+}
+
 #[test]
 fn only_a_limit_that_the_operator_can_raise_ends_the_fetching_of_a_far_side() {
     let network = network();
@@ -368,26 +460,13 @@ fn a_ban_on_a_lagging_branch_stays_in_the_current_state_however_slow_that_is() {
     for _ in 0..2000 {
         events.push(flooder.event(events.last().unwrap().id(), fork, |_| ()));
     }
-    let mut tips = [events.last().unwrap().id(); 2];
+    let tip = events.last().unwrap().id();
     events.push(moderator.event(fork, fork, |it| {
         (it.event_type, it.state_key) = ("m.room.member".into(), Some(victim.user.clone()));
         it.content = r#"{"membership":"ban"}"#.into();
         it.auth_events.push(victim.join.id());
     }));
-    // Two chains of joins grow in turn, and a message hangs off each join.
-    for number in 0..16_000 {
-        let user = format!("@{number}:{}", flooder.server.name);
-        let join = flooder.event(tips[number % 2], fork, |it| {
-            (it.event_type, it.state_key) = ("m.room.member".into(), Some(user.clone()));
-            (it.sender, it.auth_events) = (user.clone(), vec![fork, rules]);
-            it.content = r#"{"membership":"join"}"#.into();
-        });
-        tips[number % 2] = join.id();
-        let message = flooder.event(join.id(), fork, |it| {
-            (it.sender, it.auth_events) = (user, vec![fork, join.id()]);
-        });
-        events.extend([join, message]);
-    }
+    events.extend(flooder.flood(tip, fork, rules));
     crate::federating::import(&node, &events);
     eventually(|| {
         let answer = entry(&node, &room_id, "m.room.member", &victim.user);
@@ -395,6 +474,37 @@ fn a_ban_on_a_lagging_branch_stays_in_the_current_state_however_slow_that_is() {
         assert!(matches!(membership, Some("ban") | None), "{answer}");
         membership.is_some()
     });
+}
+
+#[test]
+fn a_topic_that_the_current_state_has_shown_stays_in_it_however_slow_that_is() {
+    let mut node = Node::new().started();
+    let room_id = create(&node, "public");
+    let [moderator, flooder] = [(); 2].map(|()| Visitor::joining(&node, &room_id));
+    let users = json!({"users": {&moderator.user: 50}});
+    let fork = set_state(&node, &room_id, "m.room.power_levels", users);
+    let rules = id_in(&entry(&node, &room_id, "m.room.join_rules", "")["entry"]);
+    let mut events = vec![flooder.event(fork, fork, |_| ())];
+    for _ in 0..2000 {
+        events.push(flooder.event(events.last().unwrap().id(), fork, |_| ()));
+    }
+    let tip = events.last().unwrap().id();
+    let topic = moderator.event(fork, fork, |it| {
+        (it.event_type, it.state_key) = ("m.room.topic".into(), Some(String::new()));
+    });
+    let is_shown = |node: &Node| {
+        let answer = entry(node, &room_id, "m.room.topic", "");
+        assert!(answer["errcode"].is_string() || answer["entry"] == json!(topic.id()), "{answer}");
+        answer["entry"].is_string()
+    };
+    events.push(topic.clone());
+    crate::federating::import(&node, &std::mem::take(&mut events));
+    eventually(|| is_shown(&node));
+    events.extend(flooder.flood(tip, fork, rules));
+    crate::federating::import(&node, &events);
+    eventually(|| is_shown(&node));
+    restart(&mut node);
+    eventually(|| is_shown(&node));
 }
 
 #[test]

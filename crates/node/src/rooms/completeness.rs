@@ -22,6 +22,7 @@ impl Completeness {
     /// Of the room as it stands now.
     pub fn of(room: &mut LiveRoom) -> Result<Self, JobError> {
         let mut is_complete = room.require_serving().is_ok()
+            && !room.doubts.awaits_witnesses
             && !has_lost_its_place(room)?
             && !room.has_overdue_posted()?;
         let mut lacking = HashSet::new();
@@ -32,14 +33,54 @@ impl Completeness {
             }
         }
         for server in Vec::from_iter(room.doubts.refusing()) {
-            // A mirror has no other way to learn what that server's users have done.
-            let matters = is_trusted(room, &server) || !has_had_user(room);
-            // Only our own events can have undone that removal, and those do not count there.
-            let matters = matters || room.doubts.has_shown_removal(&server);
-            is_complete &= !(matters && room.present().is_in_room(&server)?);
+            is_complete &= !refusal_matters(room, &server)?;
         }
         Ok(Self { lacking: lacking.len(), is_complete })
     }
+}
+
+fn refusal_matters(room: &mut LiveRoom, server: &ServerName) -> Result<bool, JobError> {
+    let (own_name, is_in_room) =
+        (room.context.settings.name.clone(), room.present().is_in_room(server)?);
+    // A mirror has no other way to learn what that server's users have done.
+    if !has_had_user(room) {
+        return Ok(is_in_room);
+    }
+    // Only our own events can have undone that removal, and those do not count there.
+    if is_in_room && room.doubts.has_shown_removal(server) {
+        return Ok(true);
+    }
+    let is_trusted = is_trusted(room, server);
+    let mut present = room.present();
+    let is_mirror = !present.has_had_user(server) && present.check_acl(server).is_ok();
+    // Everybody refuses a server that is in the room only through its replica.
+    Ok(is_trusted && (is_in_room || is_mirror) && present.is_in_room(&own_name)?)
+}
+
+/// Whether this server is a mirror that follows the room all the same, whoever refuses it: through
+/// one of the `sharing` servers that is in the room, or through a replica that does.
+pub(crate) fn is_followed_through(
+    room: &mut LiveRoom,
+    sharing: &[ServerName],
+) -> Result<bool, JobError> {
+    // No honest server shares any other room with a mirror.
+    if sharing.is_empty() || has_had_user(room) || !room.present().is_open_to_mirrors()? {
+        return Ok(false);
+    }
+    for server in sharing {
+        if room.context.is_replica(server) || room.present().is_in_room(server)? {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+/// Forgets who has refused a mirror, if it [follows the room](is_followed_through) all the same.
+pub(crate) fn excuse_refusals(room: &mut LiveRoom, sharing: &[ServerName]) -> Result<(), JobError> {
+    if room.doubts.has_refusals() && is_followed_through(room, sharing)? {
+        room.doubts.forget_refusals();
+    }
+    Ok(())
 }
 
 /// Whether an earlier sync with this server has left something to doubt.

@@ -38,7 +38,9 @@ use tokio::sync::mpsc;
 
 pub use self::commits::{Commit, Commits};
 pub use self::completeness::Completeness;
-pub(crate) use self::completeness::{has_finding, has_lost_its_place, note_finding};
+pub(crate) use self::completeness::{
+    excuse_refusals, has_finding, has_lost_its_place, is_followed_through, note_finding,
+};
 pub use self::context::Context;
 pub(crate) use self::context::ParkedEvents;
 pub(crate) use self::freshness::freshness_of;

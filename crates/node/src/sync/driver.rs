@@ -36,6 +36,9 @@ pub(super) struct Driver {
     known: (KnownResidents, Time),
     /// The servers that the room's last removal has left in it, with their last word since a loss.
     remaining: BTreeMap<ServerName, Option<Outcome>>,
+    /// The witnesses that held the room before the start and have not answered since, and how many
+    /// of them still have to.
+    unheard_witnesses: (Vec<ServerName>, usize),
 }
 
 impl Driver {
@@ -49,6 +52,7 @@ impl Driver {
             need: None,
             known: Default::default(),
             remaining: BTreeMap::new(),
+            unheard_witnesses: Default::default(),
         }
     }
 
@@ -59,6 +63,7 @@ impl Driver {
         let mut new_runs = self.new_runs.clone();
         let _ = summary.wait_for(|it| it.loaded).await;
         self.recall_residents().await;
+        self.recall_witnesses().await;
         loop {
             let standing = summary.borrow_and_update().standing;
             self.follow_standing(standing).await;
@@ -83,6 +88,7 @@ impl Driver {
             };
             if let Some(Input::Synced(report)) = &input {
                 self.remember(report).await;
+                self.hear_witness(report).await;
                 let word = self.remaining.get_mut(&report.name);
                 if let Some(word) = word.filter(|_| report.outcome.has_nothing_more()) {
                     *word = Some(report.outcome);
@@ -111,6 +117,41 @@ impl Driver {
         for (name, is_chosen) in answering.chain(contacts) {
             self.sync.tell(if is_chosen { Input::Chosen(name) } else { Input::Introduced(name) });
         }
+    }
+
+    /// A whole machine may have been put back. A stranger must not hold up a start, but the witnesses
+    /// are the operator's choice, so the present is in doubt until enough of them have answered.
+    async fn recall_witnesses(&mut self) {
+        let is_restart = self.sync.room.summary().standing == Standing::Consulting;
+        let policy = self.syncing.context().settings.witnesses.policy().ok().flatten();
+        let Some(policy) = policy.filter(|_| is_restart) else { return };
+        let KnownResidents { chosen, answering } = &self.known.0;
+        let has_held = |name: &&ServerName| chosen.contains(name) || answering.contains(name);
+        let names = Vec::from_iter(policy.witnesses().iter().filter(has_held).cloned());
+        names.iter().for_each(|name| self.sync.tell(Input::Chosen(name.clone())));
+        let needed = policy.threshold().min(names.len());
+        self.unheard_witnesses = (names, needed);
+        self.tell_of_witnesses().await;
+    }
+
+    async fn hear_witness(&mut self, report: &Report) {
+        let (names, needed) = &mut self.unheard_witnesses;
+        if *needed > 0 && report.outcome.has_nothing_more() && names.contains(&report.name) {
+            names.retain(|name| *name != report.name);
+            *needed -= 1;
+            if *needed == 0 {
+                self.tell_of_witnesses().await;
+            }
+        }
+    }
+
+    async fn tell_of_witnesses(&self) {
+        let awaits = self.unheard_witnesses.1 > 0;
+        let tell = move |room: &mut LiveRoom| {
+            room.set_awaits_witnesses(awaits);
+            Ok(())
+        };
+        let _ = self.sync.room.run_admitted(Priority::Live, tell).await;
     }
 
     /// Stores the name of a resident that has handed the room over.

@@ -22,8 +22,8 @@ use super::{Syncing, TIMERS, log, missing, offer};
 use crate::intake::SCREENING_TIME;
 use crate::keys::Verified;
 use crate::rooms::{
-    Finding, MAX_NAMED, Preparation, add_join_contact, add_sponsor, has_finding, is_in_room,
-    note_finding, role_as_source,
+    Finding, MAX_NAMED, Preparation, add_join_contact, add_sponsor, excuse_refusals, has_finding,
+    is_in_room, note_finding, role_as_source,
 };
 use crate::{Delivery, JobError, LiveRoom, Priority, Source};
 use roomstate_protocol::admission::Sender;
@@ -63,7 +63,12 @@ pub(super) async fn sync_with(syncing: &Syncing, sync: &RoomSync, request: &Requ
         _ => Finding::Silence,
     };
     let name = request.name.clone();
-    let note = move |room: &mut LiveRoom| note_finding(room, &name, finding);
+    let mut sources = if report.outcome == Outcome::Refused { sync.sources() } else { Vec::new() };
+    sources.retain(|it| *it != name);
+    let note = move |room: &mut LiveRoom| {
+        note_finding(room, &name, finding)?;
+        excuse_refusals(room, &sources)
+    };
     let _ = sync.room.run_admitted(Priority::Live, note).await;
     report
 }
@@ -78,8 +83,9 @@ async fn compare_and_pull(
 ) -> Report {
     let (room, is_replica) = (&sync.room, request.is_replica);
     let leader = Remote { syncing, room, name: &request.name };
-    let name = request.name.clone();
+    let (name, sources) = (request.name.clone(), sync.sources());
     let prepare = move |room: &mut LiveRoom| {
+        excuse_refusals(room, &sources)?;
         let blank_acls = room.present().acls_without_content().unwrap_or_default();
         let newest = log::newest(room, is_replica);
         Ok((role_as_source(room, &name)?, newest, blank_acls, has_finding(room, &name)))
@@ -106,6 +112,9 @@ async fn compare_and_pull(
     };
     let round_trip = Some(now().since(began.time));
     theirs.run.iter().filter(|_| is_replica).for_each(|run| syncing.runs.note(&request.name, *run));
+    if is_replica {
+        sync.note_source_of(&request.name, theirs.has_source);
+    }
     take_referrals(sync, &request.name, &theirs).await;
     // An ACL must be in force before the events that follow it are here to be read.
     if !blank_acls.is_empty() {

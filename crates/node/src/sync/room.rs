@@ -1,6 +1,6 @@
 //! One room's sync: the handle that other parts use. `driver` carries out its decisions.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
@@ -21,6 +21,8 @@ pub struct RoomSync {
     pub(super) room: RoomHandle,
     records: Records,
     replicas: Vec<ServerName>,
+    /// Those of them that have last said that a server in the room shares with them.
+    replicas_with_source: Mutex<BTreeSet<ServerName>>,
     pub(super) machine: Mutex<protocol::RoomSync>,
     /// Only the busiest rooms have a mesh. The others rely on comparing.
     pub(super) gossip: Mutex<Option<Gossip>>,
@@ -54,6 +56,7 @@ impl RoomSync {
             room: room.clone(),
             records: context.records.clone(),
             replicas,
+            replicas_with_source: Mutex::default(),
             machine: Mutex::new(machine),
             gossip: Mutex::default(),
             matrix_holders: MatrixHolders::default(),
@@ -123,6 +126,21 @@ impl RoomSync {
     /// The contacts that have said, when last asked, that this server is not in the room.
     pub fn refusing(&self) -> Vec<ServerName> {
         self.names(Contacts::refusing)
+    }
+
+    /// The contacts that shared the room when last asked, but for replicas that have no
+    /// source of their own.
+    pub(super) fn sources(&self) -> Vec<ServerName> {
+        let (mut names, with_source) =
+            (self.names(Contacts::sharing), self.replicas_with_source.lock());
+        names.retain(|name| !self.replicas.contains(name) || with_source.contains(name));
+        names
+    }
+
+    pub(super) fn note_source_of(&self, replica: &ServerName, has_source: bool) {
+        let mut names = self.replicas_with_source.lock();
+        names.remove(replica);
+        names.extend(has_source.then(|| replica.clone()));
     }
 
     /// Names a server that speaks only Matrix as likely to have what events wait for.

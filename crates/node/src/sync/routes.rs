@@ -125,6 +125,10 @@ async fn serve_heads(
         sync.heard_from(&request.origin, false);
     }
     let contacts = sync.residents(SHARED_CONTACTS);
+    let is_replica = |name: &_| syncing.context().is_replica(name);
+    let mut sources = if is_replica(&request.origin) { sync.sources() } else { Vec::new() };
+    // Replicas must not vouch for each other in a circle.
+    sources.retain(|name| !is_replica(name));
     let describe = move |mut reader: Reader| {
         if !as_removed {
             reader.room.present().require_full_access(reader.name)?;
@@ -151,7 +155,8 @@ async fn serve_heads(
         let is_whole = is_replica && room.is_whole() && !has_lost;
         let posted_waiting = if is_replica { room.posted_waiting()? } else { Vec::new() };
         let run = is_replica.then_some(syncing.runs.own);
-        let heads = Heads { is_whole, run, posted_waiting, ..heads };
+        let has_source = crate::rooms::is_followed_through(room, &sources)?;
+        let heads = Heads { is_whole, has_source, run, posted_waiting, ..heads };
         let waiting = if is_replica { log::waiting_digest(room) } else { 0 };
         let (amid_backlog, followers) =
             (room.present().is_amid_backlog(), syncing.host().followers_digest(room)?);

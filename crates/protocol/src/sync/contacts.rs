@@ -87,6 +87,11 @@ impl Contacts {
         names
     }
 
+    /// The contacts that have handed events over, and shared the room when last asked.
+    pub fn sharing(&self) -> Vec<ServerName> {
+        self.named(|it| it.is_proven && it.is_sharing()).collect()
+    }
+
     /// The contacts that have said, when last asked, that we are not in the room.
     pub fn refusing(&self) -> Vec<ServerName> {
         self.named(|it| it.outcome == Some(Outcome::Refused)).collect()

@@ -27,6 +27,9 @@ pub struct Heads {
     /// For a replica, whether the room has been whole there, and is not known to have lost anything.
     #[serde(default)]
     pub is_whole: bool,
+    /// For a replica, whether it is a mirror with which a server in the room shares.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_source: bool,
     /// For a replica, a random number that changes with each start.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub run: Option<u32>,

@@ -17,6 +17,7 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::Error;
 use super::place::{parked_in, parse_event_id};
+use super::unresolvable::NotYetResolvable;
 use crate::Server;
 use crate::assumed::{Listed, Proposed};
 
@@ -143,7 +144,10 @@ pub(super) async fn list(
     path = "/_roomstate/v1/rooms/{room_id}/gaps/{event_id}",
     operation_id = "get_gaps",
     params(("room_id" = String, Path), ("event_id" = String, Path)),
-    responses((status = 200, description = "What the event waits for", body = Gaps))
+    responses(
+        (status = 200, description = "What the event waits for", body = Gaps),
+        (status = 409, description = "The event is saved, and waits for its key or its room", body = NotYetResolvable)
+    )
 )]
 pub(super) async fn gaps(
     State(server): State<Arc<Server>>,
@@ -176,6 +180,7 @@ pub(super) async fn gaps(
         (status = 200, description = "The assumption is saved", body = Assumption),
         (status = 400, description = "There is no need, or that is not the event", body = Error),
         (status = 403, description = "The copy is not validly signed", body = Error),
+        (status = 409, description = "The event is saved, and waits for its key or its room", body = NotYetResolvable),
         (status = 502, description = "The server in `from` did not give it", body = Error)
     )
 )]

@@ -179,7 +179,10 @@ pub(super) struct Matches {
     path = "/_roomstate/v1/rooms/{room_id}/graph",
     operation_id = "get_graph",
     params(("room_id" = String, Path), Focus),
-    responses((status = 200, description = "The events around that one", body = Graph))
+    responses(
+        (status = 200, description = "The events around that one", body = Graph),
+        (status = 409, description = "The event is saved, and waits for its key or its room", body = NotYetResolvable)
+    )
 )]
 pub(super) async fn graph(
     State(server): State<Arc<Server>>,

@@ -19,6 +19,9 @@ use crate::Server;
 /// A link spells out at most this many heads, which keeps it within the 8 KiB that proxies take.
 pub(super) const MAX_HEADS_IN_LINK: usize = 64;
 
+/// A stand-in's link has to spell all its heads out.
+const MAX_HEADS_IN_STAND_IN: usize = 2 * MAX_HEADS_IN_LINK;
+
 /// Has `waiting` in an answer that is no JSON object.
 pub(super) const WAITING_HEADER: HeaderName = HeaderName::from_static("roomstate-waiting");
 
@@ -58,7 +61,8 @@ pub(super) struct Present {
     #[schema(required = false)]
     pub caught_up: bool,
     /// How many forward extremities `heads` leave out. It is 0, unless resolving them all takes
-    /// long. Meanwhile `heads` are the parents that a new event would get, and the restrictions in force.
+    /// long. Meanwhile `heads` are the parents that a new event would get, the restrictions in force, and
+    /// what earlier answers have shown.
     #[schema(required = false)]
     pub unmerged: usize,
     /// In that case, the path of the state of all forward extremities. It waits for the answer.
@@ -130,6 +134,9 @@ impl Place {
                 At::Event(_) => false,
                 At::Heads(heads) => proving::is_slow_to_merge(room, heads)?,
             };
+            if let Some(moment) = moment.filter(|_| parked.is_some() && !awaits_merge) {
+                room.note_shown(at.events(), moment);
+            }
             let present = parked.map(|parked| Present::of_resident(room, parked)).transpose()?;
             Ok((at, moment, awaits_merge, present))
         };
@@ -149,7 +156,7 @@ impl Place {
                 outcome?;
                 located.look_for_state_reset().await.map(|()| located)
             }
-            Err(_) => located.on_parents_and_restrictions(server).await,
+            Err(_) => located.on_stand_in(server).await,
         }
     }
 
@@ -186,8 +193,19 @@ impl Located {
         }
         if self.awaits_merge {
             server.proving.merge_beside(&self.room, self.at.events().into()).await?;
+            self.note_shown().await?;
         }
         Ok(())
+    }
+
+    async fn note_shown(&self) -> Result<(), JobError> {
+        let Some(moment) = self.moment.filter(|_| self.present.is_some()) else { return Ok(()) };
+        let at = self.at.clone();
+        let note = move |room: &mut LiveRoom| {
+            room.note_shown(at.events(), moment);
+            Ok(())
+        };
+        self.room.run(Priority::Live, note).await
     }
 
     /// Has the room report a state reset that this current state shows, unless it has moved on.
@@ -209,15 +227,13 @@ impl Located {
         Ok(self.on_only(parents))
     }
 
-    /// The same with the restrictions that those parents lack, so that no ban drops out of an answer
-    /// because some member has made the whole state slow. It refuses if that state is slow too.
-    async fn on_parents_and_restrictions(self, server: &Server) -> Result<Self, MatrixError> {
+    /// The same with what those parents lack of the restrictions and of earlier answers, so that nothing
+    /// drops out because some member has made the whole state slow. It refuses if that state is slow too.
+    async fn on_stand_in(self, server: &Server) -> Result<Self, MatrixError> {
         let choose = |room: &mut LiveRoom| {
-            let (mut heads, restrictions) =
-                (room.present().parents()?, room.present().restrictions()?);
-            heads.extend(&restrictions);
-            let heads = At::heads(heads).events().to_vec();
-            let is_slow = !restrictions.is_empty() && proving::is_slow_to_merge(room, &heads)?;
+            let heads = At::heads(room.stand_in_heads()?).events().to_vec();
+            let has_more = heads.len() > room.present().parents()?.len();
+            let is_slow = has_more && proving::is_slow_to_merge(room, &heads)?;
             Ok((heads, is_slow))
         };
         let (heads, awaits_merge) = self.room.run(Priority::Live, choose).await?;
@@ -226,6 +242,9 @@ impl Located {
         let patience = Timers::DEFAULT.whole_state_patience;
         let refusal =
             errors::unavailable("the current state is being worked out").with("whole", whole);
+        if located.at.events().len() > MAX_HEADS_IN_STAND_IN {
+            return Err(refusal);
+        }
         tokio::time::timeout(patience, located.work_out(server)).await.map_err(|_| refusal)??;
         Ok(located)
     }

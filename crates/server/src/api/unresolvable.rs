@@ -1,6 +1,12 @@
 //! The answer for an event whose ancestors have not all come.
 
-use axum::http::StatusCode;
+use std::sync::Arc;
+
+use axum::extract::rejection::RawPathParamsRejection;
+use axum::extract::{Query, RawPathParams, Request, State};
+use axum::http::{Method, StatusCode};
+use axum::middleware::Next;
+use axum::response::Response;
 use roomstate_event::{EventId, RoomId};
 use roomstate_federation::{KeyName, MatrixError};
 use roomstate_node::{JobError, LiveRoom, Priority, RoomHandle, errors};
@@ -93,6 +99,39 @@ pub(super) async fn minding_parked<T, F: Future<Output = Result<T, MatrixError>>
         once_resolved(server, room_id, id, |_, _| Ok(())).await?.map_err(|it| it.answer)?;
     }
     look_up().await
+}
+
+/// Stands before every endpoint, so that none says 404 about a parked event that its address names.
+pub(super) async fn never_deny_parked(
+    State(server): State<Arc<Server>>,
+    path: Result<RawPathParams, RawPathParamsRejection>,
+    request: Request,
+    next: Next,
+) -> Result<Response, MatrixError> {
+    // This comes first, since an event leaves there only after it has entered its room.
+    let parked = path.ok().and_then(|path| parked_event_named_by(&server, &path, &request));
+    let response = next.run(request).await;
+    let Some((room_id, id)) = parked.filter(|_| response.status() == StatusCode::NOT_FOUND) else {
+        return Ok(response);
+    };
+    once_resolved(&server, &room_id, id, |_, _| Ok(())).await?.map_err(|it| it.answer)?;
+    Err(errors::unavailable("the event has only just entered its room"))
+}
+
+fn parked_event_named_by(
+    server: &Server,
+    path: &RawPathParams,
+    request: &Request,
+) -> Option<(RoomId, EventId)> {
+    // What a deletion does not find is not the event.
+    let names_room =
+        |(name, _): &(&str, _)| *name == "room_id" && request.method() != Method::DELETE;
+    let room_id = RoomId::from(path.iter().find(names_room)?.1);
+    let Query::<Vec<(String, String)>>(query) = Query::try_from_uri(request.uri()).ok()?;
+    let values = path.iter().map(|it| it.1).chain(query.iter().flat_map(|it| it.1.split(',')));
+    let mut ids = values.filter_map(|value| value.parse().ok());
+    let id = ids.find(|id| server.intake().parked.holds(&room_id, id))?;
+    Some((room_id, id))
 }
 
 /// Why there is no answer yet.

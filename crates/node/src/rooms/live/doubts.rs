@@ -36,6 +36,8 @@ pub(crate) struct Doubts {
     posted: VecDeque<(EventId, Time)>,
     /// At this length, all of `posted` are looked through.
     next_pruning: usize,
+    /// Whether too few of the witnesses that held the room have answered since the start.
+    pub awaits_witnesses: bool,
     /// What the operator has told us to disregard, until the room is next loaded.
     dismissed: (HashSet<ServerName>, HashSet<EventId>),
 }
@@ -125,6 +127,14 @@ impl Doubts {
         self.refusing.get(server).is_some_and(|(_, has_shown_removal)| *has_shown_removal)
     }
 
+    pub fn has_refusals(&self) -> bool {
+        !self.refusing.is_empty()
+    }
+
+    pub fn forget_refusals(&mut self) {
+        self.refusing.clear();
+    }
+
     fn note_posted(
         &mut self,
         room: &mut Room<Database>,
@@ -189,9 +199,15 @@ impl LiveRoom {
             .any(|it| is_overdue(it.1)))
     }
 
+    /// Says whether the room's witnesses have yet to show that its disk is not an old one.
+    pub(crate) fn set_awaits_witnesses(&mut self, awaits: bool) {
+        self.doubts.awaits_witnesses = awaits;
+    }
+
     /// Disregards all present causes for doubt, because the operator has accepted them as a loss.
     pub fn dismiss_doubts(&mut self) -> Result<(), JobError> {
         let (doubts, log) = (&mut self.doubts, self.room.log_mut());
+        doubts.awaits_witnesses = false;
         for server in std::mem::take(&mut doubts.gaps).into_keys() {
             log.delete(GAPS_TABLE, server.as_bytes())?;
             doubts.dismissed.0.insert(server);

@@ -2,6 +2,7 @@
 
 pub(super) mod door;
 pub(super) mod doubts;
+mod shown;
 
 use std::io;
 use std::ops::{Deref, DerefMut, Range};
@@ -15,6 +16,7 @@ use roomstate_store::{Cause, Database, Loss};
 
 use self::door::Door;
 use self::doubts::Doubts;
+use self::shown::Shown;
 use super::present::{self, Present, PresentMemory};
 use super::slots::Slots;
 use super::{Context, Gaps, Source, Standing, Summary};
@@ -29,6 +31,7 @@ pub struct LiveRoom {
     pub(super) door: Door,
     pub(super) doubts: Doubts,
     present: PresentMemory,
+    shown: Shown,
     incarnation: u64,
     /// Who delivered the events that have resolved since the last commit.
     pub(super) deliveries: Vec<(Range<Position>, Source)>,
@@ -51,6 +54,7 @@ impl LiveRoom {
             door: Door::load(&mut room, &context)?,
             doubts: Doubts::load(&mut room)?,
             present: PresentMemory::load(&mut room, &context.settings.name),
+            shown: Shown::after_load(&room),
             room,
             standing,
             incarnation: rand::random(),

@@ -257,8 +257,12 @@ impl Present<'_> {
     fn is_our_mirror(&mut self, server: &str) -> Result<bool, JobError> {
         Ok(self.join_contacts.get(server) == Some(&None)
             && !self.has_had_user(server)
-            && self.is_public()?
-            && !self.was_ever_hidden()?)
+            && self.is_open_to_mirrors()?)
+    }
+
+    /// Whether anybody who joins gets the whole history.
+    pub fn is_open_to_mirrors(&mut self) -> Result<bool, JobError> {
+        Ok(self.is_public()? && !self.was_ever_hidden()?)
     }
 
     /// Refuses a server unless it may read the whole room.
