@@ -218,7 +218,8 @@ impl Server {
         draft: Draft,
         txn_id: Option<&str>,
     ) -> Result<(Pdu, usize), AuthorError> {
-        self.author.send(room, draft, txn_id, &self.matrix).await
+        let save_elsewhere = |event| async move { self.joins.save_as_a_member_would(&event).await };
+        self.author.send(room, draft, txn_id, &self.matrix, save_elsewhere).await
     }
 
     /// Has other servers fetch our key before this server stops for good, since nobody could check

@@ -5,11 +5,12 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use axum::response::IntoResponse;
+use parking_lot::Mutex;
 use roomstate_certificate::frame::Age;
-use roomstate_event::{EventId, Template};
+use roomstate_event::{EventId, Pdu, Template};
 use roomstate_lab::loopback::{Network, copy_folder};
 use roomstate_node::{LiveRoom, Priority};
-use roomstate_protocol::feed::wire::PageRequest;
+use roomstate_protocol::feed::wire::{Message, PageRequest};
 use roomstate_room::Position;
 use serde_json::{Value, json};
 
@@ -20,6 +21,8 @@ use crate::members::{Harbor, Reader, event_id};
 use crate::redacting::{SECRET, has_secret};
 use crate::rogue::{Cast, Rogue, room_of};
 use crate::scene::{MEMBER, Player, Scene, Sketch};
+use crate::sending::patiently;
+use crate::settling::not_now;
 use crate::unmerged::join_as_member;
 
 fn state(scene: &Scene, node: &Node) -> Value {
@@ -467,4 +470,114 @@ fn a_page_that_a_ban_overtakes_shows_none_of_the_banned_user_s_messages() {
     eventually(|| !it.has_gap());
     let timeline = it.member.get(&it.cast.path("timeline?limit=500")).json["events"].to_string();
     assert!(!timeline.contains(&format!(r#""event_id":"{}""#, it.said[0])));
+}
+
+/// Has the room's creator send so many messages side by side.
+fn side_by_side(cast: &Cast, count: usize) -> Vec<EventId> {
+    let export = String::from_utf8(cast.honest[0].get(&cast.path("export")).bytes).unwrap();
+    let create = &cast.room.events[0];
+    let parse = |line: &str| Pdu::parse(line.as_bytes(), create.version()).unwrap();
+    let mut room = resolve(&Vec::from_iter(export.lines().map(parse)));
+    let mut template = Template {
+        room_id: create.room_id().into(),
+        sender: create.sender().into(),
+        event_type: "m.room.message".into(),
+        content: "{}".into(),
+        prev_events: room.heads(),
+        origin_server_ts: roomstate_federation::now_ms(),
+        ..Template::default()
+    };
+    let state = room.state_after(&template.prev_events).unwrap();
+    template.auth_events = room.auth_events_for(state, &template.build(create.version()).unwrap());
+    let keys = cast.room.servers.signing_keys();
+    let key = keys.iter().find(|key| *key.server() == *create.origin()).unwrap();
+    let events = (0..count).map(|number| {
+        template.content = json!({"body": "side by side", "number": number}).to_string();
+        template.build(create.version()).unwrap().sign(key)
+    });
+    let events = Vec::from_iter(events);
+    cast.honest[0].save(&events);
+    events.iter().map(Pdu::id).collect()
+}
+
+#[test]
+fn a_feeder_cannot_show_events_again_that_have_left_the_timeline() {
+    let cast = Cast::new(room_of(20), 1, &[None]);
+    let (feeder, room_id) = (&cast.rogues[0], &cast.room.manifest.room_id);
+    let (recorded, replays) = (Arc::new(Mutex::new(Vec::new())), Arc::new(AtomicBool::new(false)));
+    let shared = (recorded.clone(), replays.clone());
+    feeder.on("feed", move |exchange| {
+        let ((recorded, replays), mut has_heads) = (shared.clone(), false);
+        exchange.feed(move |message| {
+            has_heads |= matches!(message, Message::Update(..));
+            match message {
+                Message::Unmerged(..) => recorded.lock().push(message.clone()),
+                Message::Heartbeat if has_heads && replays.load(Ordering::Relaxed) => {
+                    return recorded.lock().pop().unwrap_or(message);
+                }
+                _ => {}
+            }
+            message
+        })
+    });
+    let member = Node::new().with("--witness", &cast.honest[0].name);
+    let member = member.with("--set", "limits.timeline_events=220");
+    let member = member.with_keys(&cast.room.servers.keys()).started();
+    cast.join(&member, &[&feeder.name], "verified");
+    let message = json!({"sender": member.user("new"), "type": "m.room.message", "content": {}});
+    let say = || event_id(&patiently(|| member.post(&cast.path("send"), &message.to_string())));
+    let heads = |node: &Node| node.get(&cast.path("state?inline=false")).json["heads"].take();
+    let mut reader = Reader::new(room_id);
+    reader.until(&member, &say());
+    side_by_side(&cast, 200).iter().for_each(|id| reader.until(&member, &id.to_string()));
+    // Most of them leave the timeline before they are merged.
+    for _ in 0..5 {
+        reader.until(&member, &Vec::from_iter((0..50).map(|_| say()))[49]);
+    }
+    eventually(|| {
+        reader.until(&member, &say());
+        heads(&cast.honest[0]).as_array().is_some_and(|heads| heads.len() == 1)
+    });
+    eventually(|| member.get(&cast.path("state")).json["member"]["has_gap"] == false);
+    reader.until(&member, &say());
+    assert_eq!(reader.bodies().len(), 200);
+
+    assert!(!recorded.lock().is_empty());
+    replays.store(true, Ordering::Relaxed);
+    eventually(|| recorded.lock().is_empty());
+    reader.until(&member, &say());
+    assert_eq!(reader.bodies().len(), 200);
+}
+
+#[test]
+fn a_member_whose_witness_falls_silent_right_after_telling_of_a_kick_still_shows_that_kick() {
+    let cast = Cast::new(room_of(20), 1, &[None]);
+    let witness = &cast.rogues[0];
+    let member = cast.newcomer(&[&witness.name], 1);
+    cast.join(&member, &[&cast.honest[0].name], "verified");
+    eventually(|| member.get(&cast.path("state")).json["member"]["unconfirmed"] == 0);
+    let (has_told, refused) = (Arc::new(AtomicBool::new(false)), Arc::new(AtomicBool::new(false)));
+    for endpoint in ["place", "statement"] {
+        let shared = (has_told.clone(), refused.clone());
+        witness.on(endpoint, move |exchange| {
+            let (has_told, refused) = shared.clone();
+            async move {
+                if has_told.load(Ordering::Relaxed) {
+                    refused.fetch_or(endpoint == "place", Ordering::Relaxed);
+                    return not_now();
+                }
+                let note = async |bytes: &mut Vec<u8>| {
+                    has_told.fetch_or(bytes.starts_with(br#"{"removed""#), Ordering::Relaxed);
+                };
+                exchange.changed(note).await
+            }
+        });
+    }
+    let kick = cast.set_entry("m.room.member", &member.user("new"), json!({"membership": "leave"}));
+    eventually(|| refused.load(Ordering::Relaxed));
+
+    witness.script.start_over();
+    eventually(|| !member.get(&cast.path("join")).json["withdrawn"].is_null());
+    assert_eq!(member.get(&cast.path("join")).json["withdrawn"], "removed");
+    Reader::new(&cast.room.manifest.room_id).until(&member, &kick.to_string());
 }

@@ -9,6 +9,7 @@ use roomstate_lab::loopback::copy_folder;
 use roomstate_protocol::feed::wire::MAX_SENT;
 use serde_json::{Value, json};
 
+use crate::federating::through;
 use crate::harness::{Node, Reply, eventually, room_path};
 use crate::members::{Harbor, event_id};
 use crate::prying::request;
@@ -21,7 +22,7 @@ fn message(sender: &str, body: &str) -> Value {
 }
 
 /// Repeats a request for as long as it is told to.
-fn patiently(mut request: impl FnMut() -> Reply) -> Reply {
+pub fn patiently(mut request: impl FnMut() -> Reply) -> Reply {
     let mut reply = None;
     eventually(|| !reply.insert(request()).retry_after);
     reply.unwrap()
@@ -92,6 +93,24 @@ fn fewer_witnesses_than_the_threshold_acknowledge_nothing() {
     let sent = event_id(&patiently(|| send(&cast, &member, "new", "precious")));
     member.kill();
     eventually(|| holds(&cast.honest[0], &cast.room.manifest.room_id, &sent));
+}
+
+#[test]
+fn a_server_that_was_meant_to_be_a_member_acknowledges_nothing_on_its_own_disk_alone() {
+    let harbor = Harbor::new(1, "12");
+    let (host, witness_without_the_room) = (&harbor.residents[0], Node::new().started());
+    let node = Node::new().with("--witness", &witness_without_the_room.name);
+    let node = through(&harbor.network, node).started();
+    assert_eq!(harbor.join(&node, "verified")["basis"], "history");
+    eventually(|| harbor.get(&node, "join")["stage"] == "resident");
+    let saved = say_once(&harbor, &node, "saved");
+    assert!(holds(host, &harbor.room, &saved));
+
+    harbor.network.split([node.name.as_str()]);
+    let alone = harbor.try_say(&node, "new", "alone");
+    assert!(alone.retry_after, "{}", alone.json);
+    harbor.join(&node, "resident");
+    assert_eq!(alone.json["event_id"], harbor.say(&node, "new", "alone"));
 }
 
 #[test]

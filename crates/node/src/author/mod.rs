@@ -133,13 +133,15 @@ impl Author {
     /// Sends an event as one of this server's users, and returns it once it is acknowledged, with
     /// the number of its copies.
     ///
-    /// A retry acknowledges the event of the earlier request instead.
-    pub async fn send(
+    /// A retry acknowledges the event of the earlier request instead. One that no replica has
+    /// waits for `without_copies`.
+    pub async fn send<F: Future<Output = Result<(), JobError>>>(
         &self,
         room: &RoomHandle,
         draft: Draft,
         txn_id: Option<&str>,
         memberships: &impl Memberships,
+        without_copies: impl FnOnce(Pdu) -> F,
     ) -> Result<(Pdu, usize), AuthorError> {
         self.require_own_user(&draft.sender)?;
         room.keys().certify_own_key().await.map_err(uncertified)?;
@@ -158,7 +160,10 @@ impl Author {
         };
         let acknowledge = async {
             memberships.settle_invites(room, &event).await?;
-            self.replicas.save_copies_with_past(&event).await
+            match self.replicas.save_copies_with_past(&event).await? {
+                0 => without_copies(event.clone()).await.map(|()| 0),
+                copies => Ok(copies),
+            }
         };
         match acknowledge.await {
             Ok(copies) => Ok((event, copies)),

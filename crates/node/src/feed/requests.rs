@@ -279,7 +279,8 @@ fn list_sent(room: &mut LiveRoom, server: &str, from: SentPlace) -> Result<Sent,
     let start = if is_in_step { from.count } else { 0 };
     let (end, mut transactions) = (all.len().min(start + MAX_SENT), Vec::new());
     for &position in &all[start..end] {
-        let event = room.event_at(position)?;
+        // Witnesses must list alike, also if only some of them have the whole copy.
+        let event = room.event_at(position)?.redacted();
         let transaction = Transaction::signed_in(&event, server);
         transactions.extend(transaction.map(|it| (it.text(), event.id())));
     }

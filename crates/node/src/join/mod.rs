@@ -21,6 +21,7 @@ mod residency;
 pub mod resident;
 mod saved;
 mod stages;
+mod stand_in;
 mod state_file;
 mod status;
 mod unwitnessed;
@@ -177,6 +178,9 @@ impl Joins {
         let until = wish.unwrap_or(stages::last_stage(&saved.status, None).max(saved.until));
         if saved.until < until {
             join.save(|saved| saved.until = until).await?;
+        }
+        if saved.stands_in_for_member && wish == Some(Stage::Resident) {
+            join.save(|saved| saved.stands_in_for_member = false).await?;
         }
         Ok(join.statuses(saved.status, until))
     }

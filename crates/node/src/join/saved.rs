@@ -27,6 +27,9 @@ pub struct SavedJoin {
     /// Whether no request has said how far the join is to go.
     #[serde(default)]
     pub(super) is_until_open: bool,
+    /// Whether this server becomes a resident only because its witnesses have not vouched.
+    #[serde(default)]
+    pub(super) stands_in_for_member: bool,
     room_version: u8,
     /// The signed join and the signed create event, as JSON.
     join: String,
@@ -48,6 +51,7 @@ impl SavedJoin {
             status: JoinStatus::unverified(join, sender),
             until: Stage::Resident,
             is_until_open: false,
+            stands_in_for_member: false,
             room_version: join.version().number(),
             join: join.to_json(),
             create: create.to_json(),

@@ -162,6 +162,10 @@ impl NewJoin {
             .unwrap_or(0);
         saved.status.advice = saved.status.witnesses.is_empty().then(|| HISTORY_ADVICE.into());
         saved.until = last_stage(&saved.status, self.request.until);
+        let has_witnesses = joins.parts.policy.is_some();
+        let meant =
+            stage_for(Residence::of(has_witnesses, saved.status.entries), self.request.until);
+        saved.stands_in_for_member = meant < saved.until;
         Ok(saved)
     }
 }
@@ -177,7 +181,11 @@ fn count_join(joins: &Joins, outcome: &Result<SavedJoin, JoinError>) {
 
 /// How far a join goes, given its user's wish.
 pub(super) fn last_stage(status: &JoinStatus, wish: Option<Stage>) -> Stage {
-    match Residence::of(!status.witnesses.is_empty(), status.entries) {
+    stage_for(Residence::of(!status.witnesses.is_empty(), status.entries), wish)
+}
+
+fn stage_for(residence: Residence, wish: Option<Stage>) -> Stage {
+    match residence {
         Residence::Required => Stage::Resident,
         Residence::ByDefault => wish.unwrap_or(Stage::Resident),
         Residence::OnRequest => wish.unwrap_or(Stage::Verified),

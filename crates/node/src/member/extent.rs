@@ -1,5 +1,6 @@
 //! Positions in a member's timeline.
 
+use roomstate_event::Pdu;
 use serde::{Deserialize, Serialize};
 
 /// Which positions a timeline holds.
@@ -10,6 +11,9 @@ pub(super) struct Extent {
     pub epoch: u32,
     pub first: u64,
     pub next: u64,
+    /// The newest timestamp among the events that have left it, or the time at which they did.
+    #[serde(default)]
+    pub forgotten_until_ms: i64,
 }
 
 /// A place in a member's timeline.
@@ -22,7 +26,12 @@ pub struct Cursor {
 
 impl Extent {
     pub fn new() -> Self {
-        Self { epoch: rand::random(), first: 0, next: 0 }
+        Self { epoch: rand::random(), first: 0, next: 0, forgotten_until_ms: 0 }
+    }
+
+    /// Whether it may have had this event, and no longer knows.
+    pub fn may_have_forgotten(&self, event: &Pdu) -> bool {
+        event.origin_server_ts() <= self.forgotten_until_ms
     }
 
     /// Leaves a position empty, so that a client which passes it is told that events are missing.

@@ -8,7 +8,7 @@
 //! | `member left over` | an event ID | the same, from before the last join |
 //! | `member transactions` | a hash of a transaction ID | when it was used, any refusal, and its event |
 //! | `member timeline` | a position | an event with its record |
-//! | `member positions` | an event ID | its position |
+//! | `member positions` | an event ID | its position, which outlasts an event that is merged late |
 //! | `member redacted` | a target, and the server that it must be from | the position of its redaction |
 //! | `member anchors` | a position | the certificate of the frame that ended there |
 //! | `member scrollbacks` | the name in a token | when it was given, and the links below that place |
@@ -234,7 +234,7 @@ impl Tables {
 
     /// Deletes the rows of one membership, but for its timeline's.
     pub fn erase(self, database: &mut Database) -> io::Result<()> {
-        let tables = [ROOMS, PROGRESS, OUTBOX, REDACTED, SCROLLBACKS];
+        let tables = [ROOMS, PROGRESS, OUTBOX, POSITIONS, REDACTED, SCROLLBACKS];
         tables.into_iter().try_for_each(|table| self.retain(database, table, |_| false))
     }
 }

@@ -38,6 +38,10 @@ pub(super) async fn read_to_the_end(member: &Member, mut last_readable: Vec<Vec<
     last_readable.retain(|last| (1..=MAX_QUESTION_HEADS).contains(&last.len()));
     last_readable.dedup();
     let page = best_last_page(member, &last_readable).await;
+    // Once the witnesses are back in reach, the feed's silence has them asked again.
+    if page.is_none() && !last_readable.is_empty() && member.has_place().await.is_err() {
+        return;
+    }
     let own_name = member.services.client.signing_key().server();
     let is_removal = |pdu: &&Pdu| {
         pdu.event_type() == "m.room.server_acl"

@@ -6,6 +6,7 @@ use std::io;
 use roomstate_certificate::Link;
 use roomstate_certificate::frame::SealedEvent;
 use roomstate_event::{EventId, server_of};
+use roomstate_federation::now_ms;
 use roomstate_store::Database;
 
 use super::ending::{Ending, Handover};
@@ -36,7 +37,7 @@ impl Member {
         limit: u64,
     ) -> Result<TimelinePage, MemberError> {
         self.read(move |member, database, view| {
-            let Extent { epoch, first, next } = view.progress.timeline;
+            let Extent { epoch, first, next, .. } = view.progress.timeline;
             let wanted = match from {
                 Some(from) => {
                     Some(from.position).filter(|it| view.progress.owns(from) && *it <= next)
@@ -188,7 +189,10 @@ fn end_timeline(
 ) -> io::Result<()> {
     let (is_limited, mut unseen) = (lacking.len() >= LARGEST_GAP, Vec::new());
     for id in lacking {
-        let is_new = Row::of(member, database, &id)?.is_none_or(|row| row.is_blank());
+        let is_new = match Row::of(member, database, &id)? {
+            Some(row) => row.is_blank(),
+            None => !has_left_early(member, database, &id)?,
+        };
         unseen.extend(is_new.then_some(id));
     }
     let extent = &mut view.progress.timeline;
@@ -218,7 +222,11 @@ pub(super) fn append(
     let (mut new, mut merged, mut repeats) = (Vec::new(), Vec::new(), HashSet::new());
     for event in events {
         match Row::of(member, database, &event.pdu.id())? {
-            None => new.push(event),
+            None => {
+                let is_shown =
+                    event.is_shown && !has_left_early(member, database, &event.pdu.id())?;
+                new.push(SealedEvent { is_shown, ..event });
+            }
             Some(row) if row.is_unmerged() => merged.push((row, event)),
             // A resident had blanked it. Clients get it again.
             Some(row) if row.is_blank() && event.pdu.is_whole() => {
@@ -251,8 +259,8 @@ pub(super) fn append(
     unknown_among(member, database, cited)
 }
 
-/// A frame's events, but for those that may be history from before the join, which a feeder can prove
-/// as well as news. If the heads need them, they come in a gap, where the witnesses are asked.
+/// A frame's events, but for those that may be history from before the join or the timeline's start, which
+/// a feeder can prove as well as news. If the heads need them, they come in a gap, where the witnesses are asked.
 pub(super) fn without_possible_replays(
     member: &Inner,
     database: &mut Database,
@@ -261,12 +269,14 @@ pub(super) fn without_possible_replays(
 ) -> io::Result<Vec<SealedEvent>> {
     let (mut kept, mut ids) = (Vec::new(), HashSet::<EventId>::from_iter(progress.head_ids()));
     for event in events {
-        let mut is_news = event.pdu.origin_server_ts() >= progress.joined_ms;
-        for parent in event.pdu.prev_events() {
-            is_news =
-                is_news || ids.contains(parent) || position_of(member, database, parent)?.is_some();
+        let parents = event.pdu.prev_events();
+        let mut is_recent = event.pdu.origin_server_ts() >= progress.joined_ms;
+        for parent in parents {
+            is_recent = is_recent || position_of(member, database, parent)?.is_some();
         }
-        if is_news {
+        if is_recent && !progress.timeline.may_have_forgotten(&event.pdu)
+            || parents.iter().any(|parent| ids.contains(parent))
+        {
             ids.insert(event.pdu.id());
             kept.push(event);
         }
@@ -284,7 +294,9 @@ pub(super) fn append_unmerged(
 ) -> io::Result<()> {
     let (anchor, mut new) = (view.progress.timeline.next, Vec::new());
     for event in events {
-        if position_of(member, database, &event.pdu.id())?.is_none() {
+        if !view.progress.timeline.may_have_forgotten(&event.pdu)
+            && position_of(member, database, &event.pdu.id())?.is_none()
+        {
             new.push(Entry {
                 event,
                 anchor,
@@ -353,6 +365,12 @@ pub(super) fn unknown_among(
     Ok(unknown)
 }
 
+/// Whether an event without a row has left the timeline before or soon after it was merged. Only such
+/// a one keeps its position.
+fn has_left_early(member: &Inner, database: &mut Database, id: &EventId) -> io::Result<bool> {
+    Ok(position_of(member, database, id)?.is_some())
+}
+
 /// Deletes the oldest events, until `keep` are left.
 pub(super) fn prune(
     member: &Inner,
@@ -361,9 +379,18 @@ pub(super) fn prune(
     keep: u64,
 ) -> io::Result<()> {
     while extent.next - extent.first > keep {
-        if let Some(Entry { event, .. }) = entry_at(member, database, extent.first)? {
+        if let Some(Entry { event, anchor, is_unmerged, .. }) =
+            entry_at(member, database, extent.first)?
+        {
+            // One event that is dated far ahead must not put all later ones in doubt.
+            let sent_ms = event.pdu.origin_server_ts().min(now_ms());
+            extent.forgotten_until_ms = extent.forgotten_until_ms.max(sent_ms);
             redactions::forget(member, database, &event.pdu, extent.first)?;
-            if position_of(member, database, &event.pdu.id())? == Some(extent.first) {
+            // The frame that merges it, or a gap that is open by then, brings it a second time.
+            let may_return =
+                is_unmerged || keep > 0 && anchor.saturating_sub(extent.first) > keep / 2;
+            if !may_return && position_of(member, database, &event.pdu.id())? == Some(extent.first)
+            {
                 database.delete(POSITIONS, &member.tables.key(event.pdu.id().as_bytes()))?;
             }
         }

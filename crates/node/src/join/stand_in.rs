@@ -1,0 +1,47 @@
+//! A server that was meant to be a member, and is a resident because its witnesses did not vouch.
+//!
+//! Its operator has no reason to give it replicas, since a member's events do not depend on its own
+//! disk. So neither may this server's.
+
+use std::collections::BTreeSet;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use roomstate_event::json::Raw;
+use roomstate_event::{Pdu, ServerName};
+use roomstate_protocol::Timers;
+use roomstate_protocol::feed::wire::{Delivery, Receipt};
+
+use super::Joins;
+use crate::{JobError, room_path};
+
+impl Joins {
+    /// If this server stands in for a member, has a witness or a contact save one of its events.
+    /// The witnesses alone would not do, since they may never hold the room.
+    pub async fn save_as_a_member_would(&self, event: &Pdu) -> Result<(), JobError> {
+        let saved = self.get(&event.room_id().into()).ok().and_then(|join| join.saved());
+        let Some(saved) = saved.filter(|it| it.stands_in_for_member) else { return Ok(()) };
+        let witnesses = &self.rooms.context().settings.witnesses.servers;
+        let mut others = BTreeSet::from_iter(witnesses.iter().chain(&saved.contacts).cloned());
+        others.extend(saved.status.held_by);
+        others.retain(|name| name != self.name());
+        let mut asked =
+            FuturesUnordered::from_iter(others.iter().map(|it| self.is_saved_by(it, event)));
+        while let Some(is_saved) = asked.next().await {
+            if is_saved {
+                return Ok(());
+            }
+        }
+        Err(JobError::overloaded(
+            "no witness or contact has saved a copy. To do without, join with `until: resident`",
+        ))
+    }
+
+    async fn is_saved_by(&self, server: &ServerName, event: &Pdu) -> bool {
+        let delivery = Delivery { events: vec![Raw::from(event)], committed: 1 };
+        let request = self.parts.client.post(server, room_path(event.room_id(), "deliver"));
+        let request = request.json(&delivery).timeout(Timers::DEFAULT.member_patience);
+        let receipt = async { request.max_response_bytes(16 << 10).send().await?.json().await };
+        receipt.await.is_ok_and(|Receipt { saved, .. }| saved > 0)
+    }
+}
