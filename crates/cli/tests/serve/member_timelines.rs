@@ -14,11 +14,11 @@ use roomstate_protocol::feed::wire::{Message, PageRequest};
 use roomstate_room::Position;
 use serde_json::{Value, json};
 
-use crate::federating::through;
+use crate::federating::{import, through};
 use crate::harness::{Node, eventually, resolve};
 use crate::joining::last_status;
 use crate::members::{Harbor, Reader, event_id};
-use crate::redacting::{SECRET, has_secret};
+use crate::redacting::{SECRET, disk_has_secret, has_secret};
 use crate::rogue::{Cast, Rogue, room_of};
 use crate::scene::{MEMBER, Player, Scene, Sketch};
 use crate::sending::patiently;
@@ -266,6 +266,32 @@ fn after_a_new_join_an_old_token_is_limited_and_state_that_was_redacted_meanwhil
     let from = scene.path(&format!("timeline?from={}", token.as_str().unwrap()));
     assert_eq!(member.get(&from).json["limited"], true);
     assert!(!has_secret(&member.get(&scene.path("entry?type=m.room.topic")).bytes));
+}
+
+#[test]
+fn state_that_was_redacted_in_a_gap_too_large_to_fill_is_fetched_anew() {
+    let scene = Scene::new(3);
+    let topic = scene.send(0, "m.room.topic", Some(""), json!({"topic": SECRET}));
+    let (mut member, player) = (join_as_member(&scene), scene.add_player());
+    let via = [&scene.residents[0].name];
+    let join = json!({"user": member.user("new"), "via": via, "until": "whole_state"});
+    last_status(&member.in_room(&scene.room_id, "join", join));
+    until_in_step(&scene, &member);
+    member.kill();
+    let redaction = scene.send(0, "m.room.redaction", None, json!({"redacts": topic}));
+    let mut sketch = scene.sketch(0);
+    sketch.messages(&player, redaction, 45_000);
+    let events = sketch.take_unsent();
+    scene.residents.iter().for_each(|resident| import(resident, &events));
+    member.start();
+    until_in_step(&scene, &member);
+    for endpoint in ["entry", "join/state"] {
+        eventually(|| {
+            let answer = member.get(&scene.path(&format!("{endpoint}?type=m.room.topic")));
+            answer.status == 200 && !has_secret(&answer.bytes)
+        });
+    }
+    eventually(|| !disk_has_secret(&member));
 }
 
 #[test]

@@ -280,33 +280,10 @@ async fn stages_2_and_3(
     verified: &VerifiedJoin,
 ) -> Result<(), JobError> {
     join.until(|saved| saved.until >= Stage::WholeState).await;
-    let path = joins.rooms.context().folder.state_file(&join.room_id);
-    let copy = joins.rooms.context().folder.current_state_file(&join.room_id);
     let stage_2 = async {
-        // Residents refuse the chunks to a server that is out of the room.
-        let state = loop {
-            join.until(|saved| saved.status.withdrawn.is_none()).await;
-            tokio::select! {
-                state = whole_state::fetch(&joins.parts, path.clone(), join, verified) => break state?,
-                () = join.until(|saved| saved.status.withdrawn.is_some()) => {}
-            }
-        };
-        *join.state_file.lock() = Some(state.clone());
-        reach(join, Stage::WholeState).await?;
-        if let Some(member) = joins.members.get(&join.room_id) {
-            let erasing = whole_state::keep_erasing(state.clone(), &member);
-            let seed: Seed = Arc::new(move |take: &mut dyn FnMut(_) -> _| state.each(take));
-            let copying = async {
-                tokio::select! {
-                    biased;
-                    _ = join.until(|saved| saved.until > Stage::WholeState) => {}
-                    () = member.keep_whole_state(copy.clone(), verified.join.prev_events().into(), seed) => {}
-                }
-                Ok(())
-            };
-            tokio::try_join!(erasing, copying)?;
+        loop {
+            keep_whole_state(joins, join, verified).await?;
         }
-        std::future::pending().await
     };
     let stage_3 = async {
         give_stage_2_its_head_start(join).await;
@@ -316,8 +293,7 @@ async fn stages_2_and_3(
     let is_right = tokio::select! { failed = stage_2 => failed, settled = stage_3 => settled }?;
     // The files are removed first, since nothing would remove them after the last stage is saved.
     // Readers that have them open can go on.
-    let remove = move || remove_if_there(&path).and_then(|()| remove_whole_state(&copy));
-    errors::blocking_job(move || remove().map_err(JobError::unavailable)).await?;
+    remove_state_files(joins, join).await?;
     if is_right {
         if let Some(member) = joins.members.get(&join.room_id) {
             member.handed_over().await;
@@ -332,6 +308,58 @@ async fn stages_2_and_3(
     }
     *join.state_file.lock() = None;
     Ok(())
+}
+
+/// Fetches the state at the join, and keeps it and a copy of the current state. It returns when a gap
+/// may have hidden redactions of their events, and the next call then begins anew.
+async fn keep_whole_state(
+    joins: &Joins,
+    join: &Join,
+    verified: &VerifiedJoin,
+) -> Result<(), JobError> {
+    if let Some(member) = joins.members.get(&join.room_id).filter(Member::has_outdated_state_files)
+    {
+        *join.state_file.lock() = None;
+        remove_state_files(joins, join).await?;
+        member.note_state_files_removed().await?;
+    }
+    let path = joins.rooms.context().folder.state_file(&join.room_id);
+    let copy = joins.rooms.context().folder.current_state_file(&join.room_id);
+    // Residents refuse the chunks to a server that is out of the room.
+    let state = loop {
+        join.until(|saved| saved.status.withdrawn.is_none()).await;
+        tokio::select! {
+            state = whole_state::fetch(&joins.parts, path.clone(), join, verified) => break state?,
+            () = join.until(|saved| saved.status.withdrawn.is_some()) => {}
+        }
+    };
+    *join.state_file.lock() = Some(state.clone());
+    reach(join, Stage::WholeState).await?;
+    let Some(member) = joins.members.get(&join.room_id) else {
+        return std::future::pending().await;
+    };
+    let erasing = whole_state::keep_erasing(state.clone(), &member);
+    let seed: Seed = Arc::new(move |take: &mut dyn FnMut(_) -> _| state.each(take));
+    let copying = async {
+        tokio::select! {
+            biased;
+            _ = join.until(|saved| saved.until > Stage::WholeState) => {}
+            () = member.keep_whole_state(copy, verified.join.prev_events().into(), seed) => {}
+        }
+        std::future::pending().await
+    };
+    tokio::select! {
+        failed = erasing => failed,
+        never = copying => never,
+        () = member.until_state_files_are_outdated() => Ok(()),
+    }
+}
+
+async fn remove_state_files(joins: &Joins, join: &Join) -> Result<(), JobError> {
+    let folder = &joins.rooms.context().folder;
+    let (path, copy) = (folder.state_file(&join.room_id), folder.current_state_file(&join.room_id));
+    let remove = move || remove_if_there(&path).and_then(|()| remove_whole_state(&copy));
+    errors::blocking_job(move || remove().map_err(JobError::unavailable)).await
 }
 
 async fn give_stage_2_its_head_start(join: &Join) {

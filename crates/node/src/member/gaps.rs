@@ -266,7 +266,7 @@ pub(super) fn leave_unfilled(
     view: &mut View,
 ) -> io::Result<()> {
     view.progress.timeline.skip();
-    view.progress.has_erased = true;
+    (view.progress.has_erased, view.progress.outdates_state_files) = (true, true);
     timeline::prune(member, database, &mut view.progress.timeline, 0)
 }
 

@@ -80,6 +80,9 @@ pub(super) struct Progress {
     /// Whether it has obeyed or may have missed a redaction, whose target may lie in a damaged copy of the database.
     #[serde(default)]
     pub has_erased: bool,
+    /// Whether a gap has been left unfilled since the files of the whole state were begun.
+    #[serde(default)]
+    pub outdates_state_files: bool,
 }
 
 /// Events that the heads lead to, and that the timeline may lack.
@@ -130,6 +133,7 @@ impl Progress {
             last_readable: None,
             earlier_epochs: Vec::new(),
             has_erased: false,
+            outdates_state_files: false,
             discretion: Discretion::new(beginning.join_rules.as_ref()),
         }
     }

@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
 use super::residents::Miss;
-use super::{Chunk, Cursor, Member, MemberError, TIMERS, View};
+use super::{Chunk, Cursor, Inner, Member, MemberError, TIMERS, View};
 use crate::blocking;
 
 /// The event of each entry by its path: the ID, and then the event as a chunk packs it.
@@ -94,6 +94,25 @@ impl Member {
                 sleep(pause).await;
             }
         }
+    }
+
+    /// Whether the files of the whole state may hold content that was redacted in an unfilled gap.
+    pub(crate) fn has_outdated_state_files(&self) -> bool {
+        self.view.borrow().progress.outdates_state_files
+    }
+
+    /// Waits until that is so.
+    pub(crate) async fn until_state_files_are_outdated(&self) {
+        self.until(|view| view.progress.outdates_state_files.then_some(())).await;
+    }
+
+    /// Says that those files are gone.
+    pub(crate) async fn note_state_files_removed(&self) -> Result<(), MemberError> {
+        let note = |_: &Inner, _: &mut Database, view: &mut View| {
+            view.progress.outdates_state_files = false;
+            Ok(())
+        };
+        self.write(note).await
     }
 
     /// Waits until the feed is ahead of the copy, and brings the copy there.
@@ -197,7 +216,7 @@ impl Member {
         ranges: &[Range],
     ) -> Result<Vec<Option<Chunk>>, MemberError> {
         let copy = self.whole_state.lock().upgrade();
-        if let Some(copy) = copy {
+        if let Some(copy) = copy.filter(|_| !self.has_outdated_state_files()) {
             let wanted = ranges.to_vec();
             if let Ok(Some(chunks)) = with(&copy, move |it| it.chunks(state_hash, &wanted)).await {
                 // The copy began with the word of whichever resident gave each part of it.
