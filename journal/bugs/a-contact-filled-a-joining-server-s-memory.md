@@ -15,5 +15,5 @@ The estimate goes by what the rules keep. One by the length of contents let a me
 `crates/node/src/join/history_memory.rs`, and `costly::a_fraud_proof_is_refused_before_its_few_bytes_unfold_into_much_memory`.
 For the padding, `invites::a_history_counts_as_the_memory_that_the_rules_keep_of_it`.
 
-**Cost.** A join without witnesses of a room with more than about three million events needs a higher `limits.history_check_mib`. A newcomer
+**Cost.** A join without witnesses of a room with more than about 2.3 million events needs a higher `limits.history_check_mib`. The full room, of 2,216,895, fits into the default of 1,024 and not into 900. A newcomer
 does not learn of a conviction whose proof is larger than about 20 MB. The resident that made it keeps it.

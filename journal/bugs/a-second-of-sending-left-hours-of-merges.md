@@ -15,7 +15,4 @@ ancestor, so a chain cannot hide behind one.
 **Cost.** An honest server with several such merges in a row has to send the later ones again, and a pull pauses at them. A waiting event's
 row in the room's file has a new field, which older versions pass over.
 
-**Still open.** A merge whose far parent has not come yet cannot be measured, so a member gets around the limit by sending that parent last.
-Counting every such merge as the worst would refuse an honest Synapse whenever it is a few events ahead, and events that are acknowledged
-cannot be dropped once their cost shows. Those merges take their turns within the member's budget, and no roomstate server builds on them.
-`merges-before-their-ancient-parent-are-limited` in [the known issues](../../tools/known-issues/README.md) shows it.
+A member could still get around the limit [by sending the far parent last](merges-before-their-far-parent-escaped-the-limit.md).

@@ -13,4 +13,4 @@ turns by address as before. In the same attack the ban took a second.
 **Test.** `all_addresses_that_push_merges_get_a_quarter_of_the_turns_beside_a_server_that_we_fetch_from` in `crates/protocol/src/merges.rs`.
 
 **Cost.** During a heal, a large merge that a Synapse has pushed waits for up to three of other residents. Hostile servers that have their
-merges pulled from them still have a place for each name.
+merges fetched from them were [another bug](fetched-merges-held-back-a-ban.md).

@@ -63,6 +63,7 @@ where
         let body = read_body(body, max_bytes).await?;
         claim.check((&parts, &body), &keyring, &keys)?;
         crate::caller::note_signer(&claim.origin);
+        keyring.client().note_address(&claim.origin, sender_address(&parts.extensions));
         let agent = text(&parts.headers, header::USER_AGENT.as_str());
         Ok(Self {
             origin: claim.origin,

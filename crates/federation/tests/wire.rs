@@ -247,6 +247,28 @@ async fn a_staple_is_kept_even_if_its_key_is_known_so_that_it_can_travel_on() {
     assert_eq!(resident.keyring.notarised(&newcomer.name).len(), 1);
 }
 
+#[tokio::test]
+async fn nobody_can_pad_the_document_that_a_server_staples() {
+    let mut notary = node(1, &[], trial());
+    let (newcomer, resident) = (node(2, &[&notary], trial()), node(3, &[&notary], trial()));
+    let own = KeyDocument::publishing(&key_of(&newcomer.name, 2), &[], now_ms() + (1 << 30));
+    let sign = |it: KeyDocument, key| it.countersigned(&key).unwrap();
+    let junk = (0..100).map(|number| key_of(&format!("{number}.example"), 9));
+    let padded = junk.fold(sign(own.unwrap(), key_of(&notary.name, 1)), sign);
+    for node in [&newcomer, &resident] {
+        node.keyring.prepare_for_answer(&notary.name).await;
+    }
+    newcomer.keyring.offer(&padded).await;
+    notary.serving.abort();
+    let _ = (&mut notary.serving).await;
+
+    tokio::spawn(newcomer.keyring.clone().keep_stapled());
+    newcomer.keyring.until_stapled().await;
+    echo(&newcomer.client, &resident.name).await.unwrap();
+    assert!(resident.keyring.stapled_by(&newcomer.name).unwrap().json().len() < 1000);
+    assert_eq!(resident.keyring.notarised(&newcomer.name).len(), 1);
+}
+
 /// A proxy that reports the target of each tunnel.
 async fn proxy() -> (String, mpsc::UnboundedReceiver<String>) {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();

@@ -46,9 +46,12 @@ pub struct Budget {
     tidy_at: usize,
 }
 
-#[derive(Debug, PartialEq, Eq, Hash)]
-pub(crate) enum Account {
+/// What costs are counted against.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Account {
+    /// A server name, of which anybody can make more.
     Name(ServerName),
+    /// An address, with all the names at it.
     Address(IpAddr),
 }
 

@@ -2,13 +2,14 @@
 //!
 //! A stream holds a few bytes for every event of its room for as long as its reader takes. So the
 //! limit is on the events of all streams together, one remote server gets only a few streams, and
-//! a reader that has stalled gives way.
+//! a stream gives way if it has stalled, if it has had all the time that a check may take, or if its
+//! address has more than its share.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use roomstate_event::ServerName;
-
+use crate::admission::Sender;
+use crate::budget::Account;
 use crate::{Time, Timers};
 
 /// The events of all streams together, which take about 300 MB. That is 16 streams of a room with
@@ -24,6 +25,7 @@ pub struct HistoryStreams<T> {
     streams: BTreeMap<StreamId, Stream<T>>,
     opened: u64,
     stall: Duration,
+    stay: Duration,
 }
 
 /// Names a stream. It is never used again.
@@ -32,8 +34,9 @@ pub struct StreamId(u64);
 
 #[derive(Debug)]
 struct Stream<T> {
-    reader: Option<ServerName>,
+    reader: Option<Sender>,
     events: usize,
+    opened_at: Time,
     /// Since when it has waited for its reader. It is `None` while the next piece is being made.
     paused: Option<(Time, T)>,
 }
@@ -41,27 +44,27 @@ struct Stream<T> {
 impl<T> HistoryStreams<T> {
     /// No stream is open.
     pub fn new(timers: &Timers) -> Self {
-        Self { streams: BTreeMap::new(), opened: 0, stall: timers.history_reader_stall }
+        let (stall, stay) = (timers.history_reader_stall, timers.history_check);
+        Self { streams: BTreeMap::new(), opened: 0, stall, stay }
     }
 
     /// Opens a stream about a room of so many events, unless there is no place for it. `reader` is
     /// `None` for a client of the local API.
-    pub fn open(
-        &mut self,
-        now: Time,
-        reader: Option<ServerName>,
-        events: usize,
-    ) -> Option<StreamId> {
+    pub fn open(&mut self, now: Time, reader: Option<Sender>, events: usize) -> Option<StreamId> {
         let events = events.clamp(MIN_EVENTS_PER_STREAM, MAX_EVENTS);
-        let is_same_reader = |stream: &Stream<T>| reader.is_some() && stream.reader == reader;
+        let is_same_reader = |stream: &Stream<T>| {
+            stream.reader.as_ref().zip(reader.as_ref()).is_some_and(|(a, b)| a.name == b.name)
+        };
         if self.streams.values().filter(|it| is_same_reader(it)).count() >= MAX_PER_REMOTE_SERVER {
             self.close_stalled(now, is_same_reader)?;
         }
         while self.streams.values().map(|it| it.events).sum::<usize>() + events > MAX_EVENTS {
-            self.close_stalled(now, |_| true)?;
+            let closed = self.close_stalled(now, |_| true).or_else(|| self.close_overdue(now));
+            closed.or_else(|| self.close_one_of_many(reader.as_ref()))?;
         }
         self.opened += 1;
-        self.streams.insert(StreamId(self.opened), Stream { reader, events, paused: None });
+        let stream = Stream { reader, events, opened_at: now, paused: None };
+        self.streams.insert(StreamId(self.opened), stream);
         Some(StreamId(self.opened))
     }
 
@@ -82,6 +85,26 @@ impl<T> HistoryStreams<T> {
         self.streams.remove(&id);
     }
 
+    /// Closes the oldest remote stream, if no honest server would still be reading it.
+    fn close_overdue(&mut self, now: Time) -> Option<()> {
+        let (&id, oldest) = self.streams.iter().find(|(_, it)| it.reader.is_some())?;
+        (now.since(oldest.opened_at) >= self.stay).then(|| self.close(id))
+    }
+
+    /// Closes the newest stream of the address that has most, if it then has no fewer than `reader`.
+    fn close_one_of_many(&mut self, reader: Option<&Sender>) -> Option<()> {
+        let mut held = BTreeMap::<_, Vec<_>>::new();
+        for (id, stream) in &self.streams {
+            stream
+                .reader
+                .iter()
+                .for_each(|it| held.entry(Account::scarcest(it)).or_default().push(*id));
+        }
+        let own = reader.and_then(|it| held.get(&Account::scarcest(it))).map_or(0, Vec::len);
+        let most = held.into_values().max_by_key(Vec::len).filter(|most| most.len() > own + 1)?;
+        most.last().map(|id| self.close(*id))
+    }
+
     /// Closes the stream among some that has stalled for longest, if any has.
     fn close_stalled(&mut self, now: Time, among: impl Fn(&Stream<T>) -> bool) -> Option<()> {
         let candidates = self.streams.iter().filter(|(_, stream)| among(stream));
@@ -97,7 +120,7 @@ mod tests {
 
     const LARGE_ROOM: usize = 2_000_000;
 
-    fn server(number: usize) -> Option<ServerName> {
+    fn server(number: usize) -> Option<Sender> {
         Some(format!("{number}.test").into())
     }
 
@@ -110,6 +133,21 @@ mod tests {
         assert!(streams.open(Time::ZERO, server(1), LARGE_ROOM).is_some());
         streams.close(opened[0]);
         assert!(streams.open(Time::ZERO, server(0), LARGE_ROOM).is_some());
+    }
+
+    #[test]
+    fn slow_readers_give_way_if_their_address_has_many_places_or_their_time_is_over() {
+        let (timers, start) = (Timers::DEFAULT, Time::ZERO);
+        let mut streams = HistoryStreams::<()>::new(&timers);
+        let mut is_let_in = |now, name: usize, address: u8| {
+            let reader =
+                Sender { name: name.to_string().into(), address: Some([address; 4].into()) };
+            streams.open(now, Some(reader), LARGE_ROOM).is_some()
+        };
+        assert_eq!((100..200).filter(|&name| is_let_in(start, name, 0)).count(), 16);
+        assert!((1..16).all(|other| is_let_in(start, other.into(), other)));
+        assert!(!is_let_in(start, 100, 0) && !is_let_in(start, 16, 16));
+        assert!(is_let_in(start + timers.history_check, 16, 16));
     }
 
     #[test]

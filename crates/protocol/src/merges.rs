@@ -4,12 +4,15 @@
 //! room has two lanes, and works on one merge at a time in each. The merges of a heal therefore
 //! never wait for one with an ancient parent.
 //!
-//! The servers that pay for merges stand in line, with one place each. So a server's merge waits for
+//! The servers that pay for merges stand in line, with one place for each address. So a server's merge waits for
 //! one merge of each other server of its kind at most, however many those have asked for.
 //!
 //! What is pushed to a resident is new work for all the others, once that resident has built on it. So
 //! it gets one turn in four while we have yet to catch up with what we fetch. Otherwise each resident
 //! could be kept busy with merges of its own, and fall ever further behind the others.
+//!
+//! Nothing tells a hostile server that we fetch from apart from an honest one that has been sent its
+//! merges. So a resident builds on one maker's merges only as fast as all others can follow.
 
 use std::cmp::Reverse;
 use std::collections::HashMap;
@@ -25,6 +28,9 @@ use crate::{Time, Timers};
 /// How many merges of servers that we fetch from go before one of a server that has pushed its own.
 const FETCHED_PER_PUSHED: u32 = 3;
 
+/// New events build on a maker's merges while those take no more than one part in so many of the time.
+const BUILT_ON_DIVISOR: u32 = 20;
+
 /// How far apart the parents of a large merge are.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Lane {
@@ -39,9 +45,10 @@ pub enum Lane {
 pub enum Need {
     /// A request, which its sender can repeat.
     Question,
-    /// An event that its origin has delivered, and that no server is known to need.
+    /// An event that its origin is delivering, and can deliver again.
     Event,
-    /// An event that some server has resolved. If we rested, we would fall behind that server.
+    /// An event that waits here, and that some server has resolved or says that it has. If we rested,
+    /// the little work that may wait would keep the state changing for minutes.
     ResolvedElsewhere,
     /// The same, and others wait for it. This only orders the merges of one payer.
     Awaited,
@@ -56,15 +63,23 @@ pub struct Request {
     pub need: Need,
     /// The server that signed the event, or asked the question.
     pub origin: ServerName,
-    /// The server whose place in line and whose budget the merge takes.
+    /// The server whose budget the merge takes.
     pub payer: Sender,
+    /// Whose place in line it takes. That is the payer's address, if we know it.
+    pub place: Account,
+    /// Who answers for its being made. That is the origin's address, if we know it.
+    pub maker: Account,
     /// The events to merge.
     pub parents: Vec<EventId>,
 }
 
 /// One room's lanes.
 #[derive(Debug, Default)]
-pub struct MergeLanes([Turns; 2]);
+pub struct MergeLanes {
+    lanes: [Turns; 2],
+    /// When each maker's merges will have been no more than its share of the time.
+    paid_off_at: HashMap<Account, Time>,
+}
 
 #[derive(Debug, Default)]
 struct Turns {
@@ -111,7 +126,7 @@ impl Lane {
 impl MergeLanes {
     /// How long a merge in this lane has to wait because of earlier ones. Zero if it does not.
     pub fn rest(&self, now: Time, lane: Lane, need: Need, origin: &str) -> Duration {
-        let turns = &self.0[lane as usize];
+        let turns = &self.lanes[lane as usize];
         let own = turns.resting.get(origin).copied().unwrap_or_default();
         match need {
             Need::Question | Need::Event => turns.rests_until.max(own).since(now),
@@ -127,10 +142,10 @@ impl MergeLanes {
         if !rest.is_zero() {
             return rest;
         }
-        let turns = &mut self.0[request.lane as usize];
+        let turns = &mut self.lanes[request.lane as usize];
         turns.places_given += 1;
         let last = Place { number: turns.places_given, is_wanted: true };
-        let place = turns.line.entry(Account::scarcest(&request.payer)).or_insert(last);
+        let place = turns.line.entry(request.place.clone()).or_insert(last);
         place.is_wanted = true;
         let is_due = request.is_pushed() == (turns.since_pushed >= FETCHED_PER_PUSHED);
         let rank = (
@@ -147,31 +162,50 @@ impl MergeLanes {
 
     /// Whether [`begin_next`](Self::begin_next) has a merge to give.
     pub fn has_next(&self) -> bool {
-        self.0.iter().any(|turns| turns.next.is_some())
+        self.lanes.iter().any(|turns| turns.next.is_some())
     }
 
     /// A merge to work out now. Its lane is busy until [`end`](Self::end).
     pub fn begin_next(&mut self) -> Option<Request> {
-        let turns = self.0.iter_mut().find(|turns| turns.next.is_some())?;
+        let turns = self.lanes.iter_mut().find(|turns| turns.next.is_some())?;
         let (_, request) = turns.next.take()?;
         turns.is_busy = true;
         turns.since_pushed =
             if request.is_pushed() { 0 } else { turns.since_pushed.saturating_add(1) };
-        turns.line.remove(&Account::scarcest(&request.payer));
+        turns.line.remove(&request.place);
         turns.line.retain(|_, place| std::mem::take(&mut place.is_wanted));
         Some(request)
     }
 
     /// Frees the lane of a merge that has been worked out.
     pub fn end(&mut self, now: Time, request: &Request, took: Duration, timers: &Timers) {
-        self.0[request.lane as usize].is_busy = false;
-        self.charge(now, request.lane, &request.origin, took, timers);
+        self.lanes[request.lane as usize].is_busy = false;
+        self.charge(now, request.lane, (request.need, &request.origin), took, timers);
+        self.paid_off_at.retain(|_, at| *at > now);
+        let paid_off_at = self.paid_off_at.entry(request.maker.clone()).or_insert(now);
+        *paid_off_at = *paid_off_at + took * BUILT_ON_DIVISOR;
     }
 
-    /// Begins the rests after some work.
-    pub fn charge(&mut self, now: Time, lane: Lane, origin: &str, took: Duration, timers: &Timers) {
-        let (turns, [shared, own]) = (&mut self.0[lane as usize], lane.rests());
-        turns.rests_until = turns.rests_until.max(now + took * shared);
+    /// For how long nobody should build on a maker's next large merge, since it has made too many.
+    pub fn excess(&self, now: Time, maker: &Account, timers: &Timers) -> Duration {
+        let debt = self.paid_off_at.get(maker).map_or(Duration::ZERO, |at| at.since(now));
+        debt.saturating_sub(timers.budget_burst)
+    }
+
+    /// Begins the rests after some work. Work that takes no rest itself makes only its origin rest, or
+    /// a supply of it would keep all other events waiting.
+    pub fn charge(
+        &mut self,
+        now: Time,
+        lane: Lane,
+        (need, origin): (Need, &str),
+        took: Duration,
+        timers: &Timers,
+    ) {
+        let (turns, [shared, own]) = (&mut self.lanes[lane as usize], lane.rests());
+        if need < Need::ResolvedElsewhere {
+            turns.rests_until = turns.rests_until.max(now + took * shared);
+        }
         turns.resting.retain(|_, until| *until > now);
         let until = turns.resting.entry(origin.into()).or_default();
         *until = (*until).max(now + timers.shortest_merge_rest.max(took * own));
@@ -184,7 +218,7 @@ impl MergeLanes {
 /// in bytes would let one second of sending leave hours of it.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct WaitingWork {
-    /// That of the deliverer's address, or of its name if it has none.
+    /// That of the deliverer's address, or of its name if we know none.
     pub own: u64,
     /// That of the whole room.
     pub all: u64,
@@ -195,12 +229,48 @@ impl WaitingWork {
     const PER_ADDRESS: u64 = 1 << 19;
     const PER_ROOM: u64 = 8 * Self::PER_ADDRESS;
 
+    /// Counts one merge.
+    pub fn add(&mut self, work: u64, is_own: bool) {
+        self.own += work * u64::from(is_own);
+        self.all += work;
+    }
+
     /// Whether the deliverer may add a merge. One that has none waiting always may, so that every
     /// merge gets in some time, whatever the others send.
     pub fn has_room(self, source: &Source) -> bool {
         // An honest relay passes on what several hostile addresses have got in at its end.
         let share = if matches!(source, Source::Pushed(_)) { 1 } else { RELAY_DIVISOR.into() };
         self.own == 0 || self.own < share * Self::PER_ADDRESS && self.all < Self::PER_ROOM
+    }
+}
+
+/// The work of the merges whose cost has shown only when their last ancestor came, by deliverer.
+///
+/// In a chain of such merges only one ever lacks nothing, so what counts is how many have had their turn.
+#[derive(Debug, Default)]
+pub struct HiddenWork(HashMap<Account, (u64, Time)>);
+
+impl HiddenWork {
+    /// Whether another of a deliverer's merges may have a turn.
+    pub fn has_room(&mut self, now: Time, deliverer: &Account, timers: &Timers) -> bool {
+        self.0.retain(|_, (_, since)| now.since(*since) < timers.unacknowledged_waiting);
+        let limit = u64::from(RELAY_DIVISOR) * WaitingWork::PER_ADDRESS;
+        self.0.get(deliverer).is_none_or(|(work, _)| *work < limit)
+    }
+
+    /// Counts a large merge, by its distance from the present.
+    pub fn add(&mut self, now: Time, deliverer: Account, work: u64) {
+        self.0.entry(deliverer).or_insert((0, now)).0 += work;
+    }
+
+    /// Counts a smaller merge, by the time that it took.
+    pub fn add_time(&mut self, now: Time, deliverer: Account, took: Duration) {
+        self.add(now, deliverer, took.as_millis() as u64 * WaitingWork::PER_ADDRESS / 2000);
+    }
+
+    /// Lets a deliverer begin anew, because it has brought what others wait for, and so is still there.
+    pub fn renew(&mut self, deliverer: &Account) {
+        self.0.remove(deliverer);
     }
 }
 
@@ -222,15 +292,34 @@ mod tests {
     const SECOND: Duration = Duration::from_secs(1);
 
     fn request(lane: Lane, need: Need, origin: &str) -> Request {
-        Request { lane, need, origin: origin.into(), payer: origin.into(), parents: Vec::new() }
+        let [place, maker] = [(); 2].map(|()| Account::Name(origin.into()));
+        let (origin, payer) = (origin.into(), origin.into());
+        Request { lane, need, origin, payer, place, maker, parents: Vec::new() }
+    }
+
+    fn paid_by(payer: Sender, request: &Request) -> Request {
+        let place = payer.address.map_or(Account::Name(payer.name.clone()), Account::Address);
+        Request { payer, place, ..request.clone() }
+    }
+
+    #[test]
+    fn a_maker_s_merges_are_built_on_for_a_twentieth_of_the_time_after_a_burst() {
+        let (mut lanes, timers) = (MergeLanes::default(), &Timers::DEFAULT);
+        let [eve, ada] = ["eve", "ada"].map(|it| request(Lane::Ordinary, Need::Awaited, it));
+        lanes.end(Time::ZERO, &ada, 3 * SECOND, timers);
+        lanes.end(Time::ZERO, &eve, 100 * SECOND, timers);
+        let excess =
+            |after| [&eve, &ada].map(|it| lanes.excess(Time::ZERO + after, &it.maker, timers));
+        assert_eq!(excess(Duration::ZERO), [1940 * SECOND, Duration::ZERO]);
+        assert_eq!(excess(1940 * SECOND), [Duration::ZERO; 2]);
     }
 
     #[test]
     fn ancient_merges_take_a_tenth_of_the_time_and_one_origin_a_fortieth() {
         let (mut lanes, now) = (MergeLanes::default(), Time::ZERO);
-        lanes.charge(now, Lane::Ancient, "eve", SECOND, &Timers::DEFAULT);
+        lanes.charge(now, Lane::Ancient, (Need::Event, "eve"), SECOND, &Timers::DEFAULT);
         // Later work that was quick does not shorten the rest.
-        lanes.charge(now, Lane::Ancient, "eve", Duration::ZERO, &Timers::DEFAULT);
+        lanes.charge(now, Lane::Ancient, (Need::Event, "eve"), Duration::ZERO, &Timers::DEFAULT);
         let rests = |need| ["eve", "ada"].map(|it| lanes.rest(now, Lane::Ancient, need, it));
         assert_eq!([rests(Need::Question), rests(Need::Event)], [[39 * SECOND, 9 * SECOND]; 2]);
         assert_eq!(
@@ -275,6 +364,15 @@ mod tests {
     }
 
     #[test]
+    fn merges_that_take_no_rest_make_no_other_origin_rest() {
+        let mut lanes = MergeLanes::default();
+        let hostile = request(Lane::Ancient, Need::Awaited, "eve");
+        lanes.end(Time::ZERO, &hostile, SECOND, &Timers::DEFAULT);
+        let rests = ["eve", "ada"].map(|it| lanes.rest(Time::ZERO, Lane::Ancient, Need::Event, it));
+        assert_eq!(rests, [39 * SECOND, Duration::ZERO]);
+    }
+
+    #[test]
     fn a_payer_s_oldest_merge_goes_first() {
         let mut lanes = MergeLanes::default();
         let [old, new] = ["eve", "mallory"].map(|origin| Request {
@@ -292,7 +390,7 @@ mod tests {
         let mut lanes = MergeLanes::default();
         let fetched = request(Lane::Ordinary, Need::Awaited, "ada");
         let pushed = (0..8).map(|it| Sender { name: "eve".into(), address: Some([it; 4].into()) });
-        let pushed = Vec::from_iter(pushed.map(|payer| Request { payer, ..fetched.clone() }));
+        let pushed = Vec::from_iter(pushed.map(|payer| paid_by(payer, &fetched)));
         let served = Vec::from_iter((0..32).map(|_| {
             pushed.iter().chain([&fetched]).for_each(|it| _ = lanes.ask(Time::ZERO, it.clone()));
             let next = lanes.begin_next().unwrap();
@@ -308,10 +406,10 @@ mod tests {
     fn merges_before(payer: &Sender, hostile: impl Fn(usize) -> Vec<Sender>) -> usize {
         let (mut lanes, now) = (MergeLanes::default(), Time::ZERO);
         let ours = request(Lane::Ancient, Need::ResolvedElsewhere, "ada");
-        let ours = Request { payer: payer.clone(), ..ours };
+        let ours = paid_by(payer.clone(), &ours);
         let is_ours = |round: &usize| {
             let flood = hostile(*round).into_iter();
-            let flood = flood.map(|payer| Request { payer, need: Need::Awaited, ..ours.clone() });
+            let flood = flood.map(|payer| Request { need: Need::Awaited, ..paid_by(payer, &ours) });
             for request in flood.clone().chain([ours.clone()]).chain(flood) {
                 lanes.ask(now, request);
             }

@@ -108,7 +108,7 @@ pub fn room_with_an_ancient_member(node: &Node) -> (String, Member, EventId) {
     (room_id, eve, head)
 }
 
-/// Each decoy rests its origin for a second, and they came first.
+/// The decoys came first.
 #[test]
 fn decoys_on_an_ancient_parent_do_not_hold_up_an_event_that_another_waits_for() {
     let mut node = Node::new().with("--set", "limits.ancient_entries=20").started();
@@ -147,7 +147,7 @@ fn costly_events_that_one_resident_was_made_to_hurry_do_not_clog_another() {
     eventually(|| resolved(&second).map(|count| count + 20) >= resolved(&first));
 }
 
-/// An event waits for one parent at a time, and each of these would rest its origin for a second.
+/// An event waits for one parent at a time.
 #[test]
 fn each_postponed_parent_of_an_event_gets_its_turn_as_the_event_moves_on_to_it() {
     let node = Node::new().with("--set", "limits.ancient_entries=20").started();

@@ -508,6 +508,37 @@ fn a_topic_that_the_current_state_has_shown_stays_in_it_however_slow_that_is() {
 }
 
 #[test]
+fn the_explanation_of_a_state_with_too_many_heads_has_a_ban_on_a_lagging_branch() {
+    let node = Node::new().started();
+    let room_id = create(&node, "public");
+    let [moderator, victim, flooder] = [(); 3].map(|()| Visitor::joining(&node, &room_id));
+    let users = json!({"users": {&moderator.user: 50}});
+    let fork = set_state(&node, &room_id, "m.room.power_levels", users);
+    let mut events = vec![flooder.event(fork, fork, |_| ())];
+    for _ in 0..2000 {
+        events.push(flooder.event(events.last().unwrap().id(), fork, |_| ()));
+    }
+    let tip = events.last().unwrap().id();
+    for number in 0..300 {
+        events.push(flooder.event(tip, fork, |it| it.content = json!({"n": number}).to_string()));
+    }
+    let ban = moderator.event(fork, fork, |it| {
+        (it.event_type, it.state_key) = ("m.room.member".into(), Some(victim.user.clone()));
+        it.content = r#"{"membership":"ban"}"#.into();
+        it.auth_events.push(victim.join.id());
+    });
+    events.push(ban.clone());
+    crate::federating::import(&node, &events);
+    let question = format!("explain?type=m.room.member&state_key={}", victim.user);
+    eventually(|| {
+        let reply = node.get(&room_path(&room_id, &question));
+        let is_answered = reply.status == 200;
+        assert!(!is_answered || reply.json.to_string().contains(&ban.id().to_string()));
+        is_answered
+    });
+}
+
+#[test]
 fn every_absent_ancestor_is_missing_although_another_only_waits() {
     let node = Node::new().started();
     let room_id = create(&node, "public");

@@ -7,13 +7,14 @@ use axum::Router;
 use futures::FutureExt;
 use parking_lot::Mutex;
 use roomstate_event::codec::Write;
-use roomstate_event::{EventId, Pdu, RoomVersion, SigningKey};
+use roomstate_event::{EventId, Pdu, RoomVersion, SigningKey, Template};
 use roomstate_federation::{Gossip, KeyDocument, Validation, escape};
 use roomstate_node::sync::chunk::Packer;
 use roomstate_protocol::keys::RetiredKey;
 use serde_json::json;
 
 use crate::abusing::{Member, export, room_with_an_ancient_member, send};
+use crate::admitting::holds;
 use crate::attacker::Attacker;
 use crate::federating::metric;
 use crate::harness::{Node, eventually, room_path};
@@ -69,6 +70,115 @@ fn only_a_few_seconds_of_merges_can_be_left_waiting_and_the_others_get_in_later(
     eventually(|| node.state_at(&events[events.len() - 1]).status == 200);
 }
 
+/// The room of an ancient member, a second member that hands out events, and that one's join.
+fn room_with_a_far_parent(node: &Node) -> (String, Attacker, Pdu, Pdu) {
+    let (room_id, eve, _) = room_with_an_ancient_member(node);
+    let member = Attacker::new(&room_id);
+    let join = member.join(node);
+    (room_id, member, join, eve.message(vec![eve.join.id()]))
+}
+
+/// A line of merges that all cite `far`.
+fn merges_with(far: &Pdu, member: &Attacker, join: &Pdu, count: usize) -> Vec<Pdu> {
+    let mut last = join.id();
+    let next = |_| {
+        let merge = member.message(&[last, far.id()], join, 0);
+        last = merge.id();
+        merge
+    };
+    (0..count).map(next).collect()
+}
+
+/// How many events are acknowledged, until a transaction is refused.
+fn acknowledged(member: &Attacker, node: &Node, events: &[Pdu]) -> usize {
+    events.chunks(50).take_while(|part| send(&member.server, node, part).is_ok()).count() * 50
+}
+
+#[test]
+fn merges_that_come_before_their_far_parent_are_acknowledged_only_up_to_the_limit() {
+    let mut node = Node::new().with("--set", "limits.ancient_entries=20").started();
+    let (_, member, join, far) = room_with_a_far_parent(&node);
+    let merges = merges_with(&far, &member, &join, 600);
+    // Neither sending them again nor a restart gets the others acknowledged.
+    for _ in 0..2 {
+        assert_eq!([(); 2].map(|()| acknowledged(&member, &node, &merges)), [450; 2]);
+        node.kill();
+        node.start();
+        node.wait_until_ready();
+    }
+    member.send_all(&node, &[far]);
+    eventually(|| holds(&node, &merges[449]));
+    member.send_all(&node, &merges);
+    eventually(|| holds(&node, &merges[599]));
+}
+
+/// With a second's rest after each, these would keep the state changing for over six minutes.
+#[test]
+fn merges_that_nothing_cites_are_worked_out_without_a_rest_once_they_are_acknowledged() {
+    let node = Node::new().with("--set", "limits.ancient_entries=20").started();
+    let (room_id, eve, head) = room_with_an_ancient_member(&node);
+    let old = export(&node, &room_id).split_off(10);
+    let merges = Vec::from_iter(old[..400].iter().map(|it| eve.message(vec![it.id(), head])));
+    merges.chunks(50).for_each(|part| drop(send(&eve.stranger, &node, part).unwrap()));
+    eventually(|| node.get(&room_path(&room_id, "state?inline=false")).json["waiting"] == 0);
+}
+
+#[test]
+fn merges_are_parked_only_up_to_the_limit() {
+    let node = Node::new().with("--set", "limits.ancient_entries=20").started();
+    let (_, member, join, far) = room_with_a_far_parent(&node);
+    let unpublished = SigningKey::from_seed(&member.server.name, "later", [1; 32]);
+    let merge = |_| member.draft(&[join.id(), far.id()], &[join.id()], 0).build(RoomVersion::V12);
+    let merges = Vec::from_iter((0..600).map(|number| merge(number).unwrap().sign(&unpublished)));
+    assert_eq!(acknowledged(&member, &node, &merges), 450);
+}
+
+#[test]
+fn fetched_merges_whose_far_parent_comes_last_go_on_only_while_somebody_has_them() {
+    let node = Node::new().with("--set", "limits.ancient_entries=20").started();
+    let (_, member, join, far) = room_with_a_far_parent(&node);
+    let merges = merges_with(&far, &member, &join, 2200);
+    let bait = member.message(&[merges[2199].id()], &join, 0);
+    let missing = || node.state_at(&bait).json["missing"].take();
+    member.offer_ancestors(&merges);
+    member.send_all(&node, std::slice::from_ref(&bait));
+    eventually(|| missing() == json!([far.id()]));
+
+    member.offer_ancestors(&[]);
+    member.send_all(&node, &[far]);
+    eventually(|| holds(&node, &bait) || missing()[0].is_string());
+    assert!(!holds(&node, &bait));
+    member.offer_ancestors(&merges);
+    eventually(|| holds(&node, &bait));
+}
+
+#[test]
+fn nobody_builds_on_a_steady_supply_of_large_merges() {
+    let cast = Cast::new(room_of(30_000), 1, &[]);
+    let (node, room_id) = (&cast.honest[0], &cast.room.manifest.room_id);
+    let [member, relay] = [(); 2].map(|()| Attacker::new(room_id));
+    let [_, join] = [&relay, &member].map(|it| it.join(node));
+    let user = json!({"user_id": node.user("ada"), "membership": "join"});
+    assert_eq!(node.in_room(room_id, "membership", user).status, 200);
+    // None is ancient, and they are too far apart for one merge to be like the last.
+    let old = [0, 1, 2, 3, 4].map(|it| cast.room.events[100 + 6000 * it].id());
+    let (mut last, mut subsets) = (join.clone(), (1..32).cycle());
+    let mut is_built_on = |merges| {
+        for subset in subsets.by_ref().take(merges) {
+            let far = (0..5).filter(|bit| subset >> bit & 1 == 1).map(|bit| old[bit]);
+            let merge = member.message(&Vec::from_iter(far.chain([last.id()])), &join, 0);
+            last = member.message(&[merge.id()], &join, 0);
+            relay.send_all(node, &[merge, last.clone()]);
+        }
+        eventually(|| holds(node, &last));
+        let said = say(node, room_id).json["event_id"].take();
+        let said = node.get(&cast.path(&format!("events/{}", said.as_str().unwrap())));
+        String::from_utf8(said.bytes).unwrap().contains(&last.id().to_string())
+    };
+    assert!(is_built_on(1));
+    eventually(|| !is_built_on(20));
+}
+
 #[test]
 fn a_room_that_is_catching_up_spends_no_time_on_merges_that_it_does_not_need_for_that() {
     let mut nodes = Node::replicas()
@@ -105,23 +215,50 @@ fn a_history_is_given_up_when_its_check_takes_too_much_memory() {
     assert_eq!(cast.join(&enough, &via, "verified")["basis"], json!("history"));
 }
 
+/// Has the node believe ten keys of a server under each of ten IDs, and signs under all those IDs.
+fn under_many_keys(node: &Node, server: &str) -> impl Fn(Template) -> Pdu {
+    let key = move |id: u8, seed: u8| SigningKey::from_seed(server, &format!("k{id}"), [seed; 32]);
+    for key in (0..10).flat_map(|id| (0..10).map(move |seed| key(id, seed))) {
+        let choice = json!({"server": server, "key_id": key.key_id(), "key": key.verifying_key()});
+        assert_eq!(node.post("/_roomstate/v1/keys/approve", &choice.to_string()).status, 200);
+    }
+    move |draft| (0..10).fold(draft.build(RoomVersion::V12).unwrap(), |it, id| it.sign(&key(id, 9)))
+}
+
 /// At the price of one check each, these events would never use up the budget.
 #[test]
 fn a_stranger_pays_for_every_key_under_which_its_signatures_are_tried() {
     let node = Node::new().with("--set", "limits.sender_cpu_percent=1").started();
     let room_id = node.create_room(json!({"creator": node.user("ada"), "notaries": []}));
     let stranger = Attacker::new(&room_id);
-    let name = &stranger.server.name;
-    let key = |id: u8, seed: u8| SigningKey::from_seed(name, &format!("k{id}"), [seed; 32]);
-    for key in (0..10).flat_map(|id| (0..10).map(move |seed| key(id, seed))) {
-        let choice = json!({"server": name, "key_id": key.key_id(), "key": key.verifying_key()});
-        assert_eq!(node.post("/_roomstate/v1/keys/approve", &choice.to_string()).status, 200);
-    }
     let create = EventId::from_room_id(&room_id).unwrap();
-    let event = stranger.draft(&[create], &[], 0).build(RoomVersion::V12).unwrap();
-    let event = (0..10).fold(event, |event, id| event.sign(&key(id, 9)));
+    let event = under_many_keys(&node, &stranger.server.name)(stranger.draft(&[create], &[], 0));
     let outcome = send(&stranger.server, &node, &vec![event; 50]);
     assert_eq!(outcome, Err("429 M_LIMIT_EXCEEDED".into()));
+}
+
+/// Nor would these, which are fetched as the ancestors of its join.
+#[test]
+fn a_stranger_pays_for_those_keys_too_if_its_events_are_fetched() {
+    let node = Node::new().with("--set", "limits.sender_cpu_percent=2").started();
+    let room_id = node.create_room(json!({"creator": node.user("ada"), "notaries": []}));
+    let stranger = Attacker::new(&room_id);
+    let (sign, join) = (under_many_keys(&node, &stranger.server.name), stranger.make_join(&node));
+    let mut parents = join.prev_events().to_vec();
+    let ancestors = [(); 100].map(|()| {
+        let event = sign(stranger.draft(&parents, &[], 0));
+        parents = vec![event.id()];
+        event
+    });
+    stranger.offer_ancestors(&ancestors);
+    let join = stranger.sign(Template {
+        event_type: "m.room.member".into(),
+        state_key: Some(stranger.user()),
+        content: join.content().into(),
+        ..stranger.draft(&parents, join.auth_events(), 0)
+    });
+    stranger.offer(&node, &[join]);
+    eventually(|| metric(&node, "over_budget_total") > 0);
 }
 
 /// A message with key documents that nobody has signed, each with a hundred keys.
@@ -180,6 +317,21 @@ fn a_neighbour_pays_for_the_key_documents_in_its_gossip() {
         speaking.publish(with_junk_documents(16, &join));
         metric(&node, "over_budget_total") > 0
     });
+}
+
+/// An honest neighbour relays messages as they came, so hostile ones can make it send such gossip.
+#[test]
+fn costly_gossip_from_a_neighbour_holds_up_none_of_its_other_events() {
+    let node = Node::new().with("--set", "limits.sender_cpu_percent=2").started();
+    let room_id = node.create_room(json!({"creator": node.user("ada")}));
+    let relay = Attacker::new(&room_id);
+    let (join, speaking) = (relay.join(&node), relay.start_gossip());
+    eventually(|| {
+        speaking.dial(speaking.permit(&node.name));
+        speaking.publish(with_junk_documents(16, &join));
+        metric(&node, "over_budget_total") > 0
+    });
+    send(&relay.server, &node, &[relay.message(&[join.id()], &join, 0)]).unwrap();
 }
 
 #[test]

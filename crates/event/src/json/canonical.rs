@@ -1,14 +1,16 @@
 //! One pass from any JSON text to its canonical form.
 //!
 //! Tokens are copied as they are read. An object whose keys turn out to be in order, as nearly all
-//! are, needs nothing more; any other is sorted in the output when it closes.
+//! are, needs nothing more; any other is noted, and all those are put in order in one more pass.
+//! Sorting each as it closes would go through its contents again for every object around it.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use smallvec::SmallVec;
 
 use super::strings::{string, string_end, write_string};
-use super::{JsonError, MAX_INTEGER, into_text, members, object};
+use super::{JsonError, MAX_INTEGER, into_text};
 
 /// Whether the text had only numbers that canonical JSON allows.
 pub(super) enum Numbers {
@@ -23,9 +25,33 @@ pub(super) fn rewrite(text: &[u8], max_nesting: usize) -> Result<(String, Number
         None => JsonError::Truncated,
     })?;
     let out = Vec::with_capacity(text.len());
-    let mut rewriter = Rewriter { text, at: 0, out, numbers: Numbers::Canonical };
+    let (keys, unsorted) = Default::default();
+    let mut rewriter = Rewriter { text, at: 0, out, numbers: Numbers::Canonical, keys, unsorted };
     rewriter.document(max_nesting)?;
-    Ok((into_text(rewriter.out), rewriter.numbers))
+    Ok((in_order(into_text(rewriter.out), &rewriter.unsorted), rewriter.numbers))
+}
+
+/// By where they start in the output, the objects whose keys may be out of order or repeated. Each has
+/// its end, and its members in order.
+type Unsorted = BTreeMap<usize, (usize, Vec<Range<usize>>)>;
+
+fn in_order(text: String, unsorted: &Unsorted) -> String {
+    if unsorted.is_empty() {
+        return text;
+    }
+    let (mut out, mut left) = (String::with_capacity(text.len()), vec![("", 0..text.len())]);
+    while let Some((punctuation, part)) = left.pop() {
+        out.push_str(punctuation);
+        let Some((&start, (end, members))) = unsorted.range(part.clone()).next() else {
+            out.push_str(&text[part]);
+            continue;
+        };
+        out.push_str(&text[part.start..start]);
+        left.push(("}", *end..part.end));
+        let members = members.iter().cloned().enumerate().rev();
+        left.extend(members.map(|(number, member)| (if number == 0 { "{" } else { "," }, member)));
+    }
+    out
 }
 
 struct Rewriter<'a> {
@@ -33,6 +59,9 @@ struct Rewriter<'a> {
     at: usize,
     out: Vec<u8>,
     numbers: Numbers,
+    /// Where the keys of the open objects are in the output.
+    keys: SmallVec<[Range<usize>; 24]>,
+    unsorted: Unsorted,
 }
 
 /// An array or object that has been opened and not yet closed.
@@ -40,6 +69,8 @@ struct Open<'a> {
     closer: u8,
     /// Where it starts in the output.
     start: usize,
+    /// How many of the rewriter's keys belong to the objects around it.
+    outer_keys: usize,
     last_key: Option<&'a [u8]>,
     /// False if its keys may be out of order or repeated.
     in_order: bool,
@@ -72,8 +103,9 @@ impl<'a> Rewriter<'a> {
                 }
                 self.expect(open.closer)?;
                 if !open.in_order {
-                    self.sort_object(open.start);
+                    self.note_unsorted(open);
                 }
+                self.keys.truncate(open.outer_keys);
                 stack.pop();
             }
         }
@@ -84,7 +116,8 @@ impl<'a> Rewriter<'a> {
             return Err(self.unexpected());
         }
         // Escapes do not sort as what they stand for, so such a key leaves the order in doubt.
-        let key = self.string()?;
+        let (start, key) = (self.out.len(), self.string()?);
+        self.keys.push(start..self.out.len());
         open.in_order &= open.last_key < key;
         open.last_key = key;
         self.expect(b':')
@@ -95,7 +128,8 @@ impl<'a> Rewriter<'a> {
             Some(b'"') => drop(self.string()?),
             Some(opener @ (b'[' | b'{')) => {
                 let closer = if opener == b'[' { b']' } else { b'}' };
-                let open = Open { closer, start: self.out.len(), last_key: None, in_order: true };
+                let (start, outer_keys) = (self.out.len(), self.keys.len());
+                let open = Open { closer, start, outer_keys, last_key: None, in_order: true };
                 self.copy(1);
                 return Ok(Some(open));
             }
@@ -145,12 +179,18 @@ impl<'a> Rewriter<'a> {
         Ok(())
     }
 
-    /// Sorts the object that the output ends with. Of equal keys, the last stays.
-    fn sort_object(&mut self, start: usize) {
-        let unsorted = into_text(self.out.split_off(start));
+    /// Notes the order of the object that the output ends with. Of equal keys, the last stays.
+    fn note_unsorted(&mut self, open: &Open) {
+        let (keys, end) = (&self.keys[open.outer_keys..], self.out.len());
+        let ends = keys.iter().skip(1).map(|next| next.start - 1).chain([end - 1]);
         let mut sorted = BTreeMap::new();
-        sorted.extend(members(&unsorted));
-        self.out.extend_from_slice(object(sorted.into_iter()).as_bytes());
+        for (key, end) in keys.iter().zip(ends) {
+            sorted.insert(
+                str::from_utf8(&self.out[key.clone()]).ok().and_then(string),
+                key.start..end,
+            );
+        }
+        self.unsorted.insert(open.start, (end, sorted.into_values().collect()));
     }
 
     /// The next byte that is not white space.

@@ -107,6 +107,11 @@ impl Pdu {
         self.id
     }
 
+    /// About how many bytes this copy holds. Its content may be the least of that.
+    pub fn size_bytes(&self) -> usize {
+        self.text.len() + size_of_val(&self.signatures[..])
+    }
+
     /// The room version that the event was read under.
     #[inline]
     pub fn version(&self) -> RoomVersion {

@@ -45,6 +45,23 @@ fn scrambled(value: &Value) -> String {
     }
 }
 
+/// The quickest of several tries is compared, and reading the contents once for each level took
+/// many times as long.
+#[test]
+fn sorting_nested_objects_costs_little_more_than_sorting_one() {
+    let time_for = |levels: usize| {
+        let contents = format!("[{}0]", "0,".repeat(100_000));
+        let text = [r#"{"b":0,"a":"#.repeat(levels), contents, "}".repeat(levels)].concat();
+        let once = |_| {
+            let began = std::time::Instant::now();
+            assert!(json::canonical(text.as_bytes()).unwrap().starts_with(r#"{"a":"#));
+            began.elapsed()
+        };
+        (0..50).map(once).min().unwrap()
+    };
+    assert!(time_for(125) < 5 * time_for(1));
+}
+
 #[test]
 fn canonical_forms() {
     for (input, expected) in [

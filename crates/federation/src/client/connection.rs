@@ -1,5 +1,6 @@
 //! One connection: TCP, TLS and the HTTP version that the remote server chose, or else QUIC.
 
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -101,7 +102,7 @@ impl Connector {
         let (caller, name) = (self.quic.as_ref()?, HostPort::parse(&endpoint.authority)?);
         let address = *self.dialer.addresses(&endpoint.host, endpoint.port).await.ok()?.first()?;
         let sender = Sender::Quic(caller.call(address, name.bare_host()).await.ok()?);
-        Some(Connection { sender, authority: endpoint.authority.clone() })
+        Some(Connection { sender, authority: endpoint.authority.clone(), address: address.ip() })
     }
 
     /// Connects over TCP, in two round trips: the first request leaves with the end of the TLS
@@ -114,7 +115,7 @@ impl Connector {
         let name = HostPort::parse(&endpoint.authority)
             .and_then(|name| name.bare_host().to_owned().try_into().ok())
             .ok_or(ClientError::BadName)?;
-        let stream = self.dialer.dial(&endpoint.host, endpoint.port).await?;
+        let (stream, address) = self.dialer.dial(&endpoint.host, endpoint.port).await?;
         let tls = if lane.is_some() { &self.any_version } else { &self.http1_only };
         let stream = tls.connect(name, stream).await?;
         let sender = if stream.get_ref().1.alpn_protocol() == Some(tls::HTTP2) {
@@ -133,7 +134,7 @@ impl Connector {
             tokio::spawn(driver.with_upgrades());
             Sender::Http1(sender)
         };
-        Ok(Connection { sender, authority: endpoint.authority.clone() })
+        Ok(Connection { sender, authority: endpoint.authority.clone(), address })
     }
 }
 
@@ -141,6 +142,7 @@ impl Connector {
 pub(super) struct Connection {
     sender: Sender,
     authority: String,
+    pub address: IpAddr,
 }
 
 enum Sender {
@@ -157,7 +159,7 @@ impl Connection {
             Sender::Http2(sender) => Sender::Http2(sender.clone()),
             Sender::Quic(connection) => Sender::Quic(connection.clone()),
         };
-        Some(Self { sender, authority: self.authority.clone() })
+        Some(Self { sender, authority: self.authority.clone(), address: self.address })
     }
 
     pub fn is_closed(&self) -> bool {

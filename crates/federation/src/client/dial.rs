@@ -25,7 +25,7 @@ pub(super) struct Dialer {
 
 impl Dialer {
     /// Connects to the very addresses that were checked, so a second DNS answer changes nothing.
-    pub async fn dial(&self, host: &str, port: u16) -> Result<TcpStream, ClientError> {
+    pub async fn dial(&self, host: &str, port: u16) -> Result<(TcpStream, IpAddr), ClientError> {
         let mut attempts: FuturesUnordered<_> = self
             .addresses(host, port)
             .await?
@@ -36,7 +36,7 @@ impl Dialer {
         let mut failure = ClientError::PrivateAddress;
         while let Some(attempt) = attempts.next().await {
             match attempt {
-                Ok(stream) => return Ok(stream),
+                Ok(dialled) => return Ok(dialled),
                 Err(error) => failure = error,
             }
         }
@@ -55,7 +55,7 @@ impl Dialer {
         &self,
         address: SocketAddr,
         delay: Duration,
-    ) -> Result<TcpStream, ClientError> {
+    ) -> Result<(TcpStream, IpAddr), ClientError> {
         if !delay.is_zero() {
             tokio::time::sleep(delay).await;
         }
@@ -64,7 +64,7 @@ impl Dialer {
             None => TcpStream::connect(address).await?,
         };
         stream.set_nodelay(true)?;
-        Ok(stream)
+        Ok((stream, address.ip()))
     }
 }
 

@@ -7,6 +7,7 @@ mod dns;
 mod pool;
 mod request;
 
+use std::net::IpAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -21,7 +22,7 @@ use roomstate_event::SigningKey;
 use self::connection::Connector;
 use self::pool::Pool;
 pub use self::request::{Request, Response};
-use crate::{KeyDocument, MatrixError};
+use crate::{ClientAddress, KeyDocument, MatrixError, Proxies};
 
 /// How this server reaches others. The default is what the open internet needs.
 #[derive(Clone, Debug, Default)]
@@ -170,6 +171,17 @@ impl Client {
                 pool.give_back(&server, lane, connection);
             }
         });
+    }
+
+    /// The address at which a server has last answered us or asked us, if it has done either.
+    pub fn address_of(&self, server: &str, proxies: &Proxies) -> Option<ClientAddress> {
+        let address = *self.0.pool.met.lock().get(server)?;
+        Some(address.map(|it| proxies.owner(it)).unwrap_or_default())
+    }
+
+    /// Notes where a server's signed request has come from.
+    pub(crate) fn note_address(&self, server: &str, address: Option<IpAddr>) {
+        self.0.pool.met.lock().put(server.to_owned(), address);
     }
 
     /// How many connections the pool holds open.

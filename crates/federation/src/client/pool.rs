@@ -1,5 +1,6 @@
 //! Connections kept for reuse. Their number follows recent use, not the federation's size.
 
+use std::net::IpAddr;
 use std::num::NonZeroUsize;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -17,6 +18,7 @@ use super::{ClientError, Lane};
 
 const MAX_SLOTS: NonZeroUsize = NonZeroUsize::new(128).unwrap();
 const MAX_ENDPOINTS: NonZeroUsize = NonZeroUsize::new(1024).unwrap();
+const MAX_MET: NonZeroUsize = NonZeroUsize::new(16_384).unwrap();
 /// HTTP/1.1 carries one request at a time, so such a remote server gets several connections.
 const MAX_KEPT_PER_SLOT: usize = 4;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -32,6 +34,8 @@ pub(super) struct Pool {
     connector: Connector,
     slots: Mutex<LruCache<(String, Lane), SharedSlot>>,
     endpoints: Mutex<LruCache<String, (Endpoint, Instant)>>,
+    /// Where each server has last answered us or asked us, if that is known.
+    pub met: Mutex<LruCache<String, Option<IpAddr>>>,
 }
 
 type SharedSlot = Arc<Mutex<Slot>>;
@@ -50,6 +54,7 @@ impl Pool {
             connector,
             slots: Mutex::new(LruCache::new(MAX_SLOTS)),
             endpoints: Mutex::new(LruCache::new(MAX_ENDPOINTS)),
+            met: Mutex::new(LruCache::new(MAX_MET)),
         });
         tokio::spawn(close_idle(Arc::downgrade(&pool)));
         pool
@@ -110,6 +115,7 @@ impl Pool {
             let (connection, endpoint) = first_to_answer(endpoints, connect).await?;
             // Only an endpoint that works is remembered.
             self.endpoints.lock().put(server.to_owned(), (endpoint, found_at));
+            self.met.lock().put(server.to_owned(), Some(connection.address));
             Ok(connection)
         };
         timeout(CONNECT_TIMEOUT, opening).await?

@@ -134,6 +134,10 @@ impl Keyring {
         self.0.client.signing_key()
     }
 
+    pub(crate) fn client(&self) -> &Client {
+        &self.0.client
+    }
+
     /// Whether the operator has pinned or approved a key of this server.
     pub fn has_pinned(&self, server: &str) -> bool {
         self.0.pinned.read().knows(server)

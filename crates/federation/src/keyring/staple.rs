@@ -65,7 +65,9 @@ impl Keyring {
             // Each at its own pace, so that one which is out of reach holds up no other.
             let asking = self.notaries().map(|notary| self.get_notarised_by(notary).boxed());
             let (document, ..) = select_all(asking).await;
-            self.0.client.staple(&document);
+            // Others refuse every request whose headers are too long.
+            let signers = self.keys().only_of(self.notaries().chain([self.own_name()]));
+            self.0.client.staple(&document.with_signatures_under(&signers).unwrap_or(document));
             self.0.stapling.is_done.send_replace(true);
             sleep(Timers::DEFAULT.staple_lifetime).await;
         }

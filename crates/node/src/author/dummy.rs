@@ -159,7 +159,7 @@ impl Author {
                 room.require_merged(&parents, key.server().into())?;
                 let unsigned = draft_dummy(room, senders, parents)?;
                 let event = sign_and_admit(room, unsigned, &key)?;
-                room.present().hold_back(&event);
+                room.present().hold_back(&event, Duration::ZERO);
                 Ok(())
             };
             match room.run(Priority::Bulk, merge).await {

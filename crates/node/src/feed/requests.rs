@@ -180,7 +180,7 @@ pub(super) async fn history(
     require_at_most(at.events().len(), MAX_QUESTION_HEADS, "heads")?;
     until_resolved(&room, at.events().into()).await?;
     let (sender, asked) = (request.sender(), at.clone());
-    let reader = Reader::Member(sender.name.clone());
+    let reader = Reader::Member(sender.clone());
     let check = move |room: &mut LiveRoom| require_readable(room, &sender, &asked);
     room.run_as(request.sender(), Priority::Live, check).await?;
     Ok(feeds.proving.stream_history(&room, at, reader).await?)

@@ -19,7 +19,6 @@ use roomstate_event::{EventId, Pdu, RoomId};
 use roomstate_federation::now;
 use roomstate_protocol::Timers;
 use roomstate_protocol::admission::Role;
-use roomstate_protocol::budget::Cost;
 use roomstate_room::Inserted;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
@@ -65,7 +64,7 @@ impl Incoming {
     fn weight(&self) -> usize {
         match self {
             Self::Json(json) => weight_of(json.len()),
-            Self::Parsed(event) => weight_of(event.content().len()),
+            Self::Parsed(event) => weight_of(event.size_bytes()),
         }
     }
 
@@ -154,10 +153,8 @@ impl Intake {
     ) -> Result<Outcomes, JobError> {
         let events: Vec<Incoming> = events.into_iter().map(Into::into).collect();
         let weight = events.iter().map(Incoming::weight).sum();
-        if let Source::Pushed(sender) | Source::Gossiped(sender) = &source {
-            let (context, time) = (self.rooms.context(), SCREENING_TIME * weight as u32);
-            context.check_budget(sender)?;
-            context.charge(sender, Cost { time, bytes: 0 });
+        if let Source::Pushed(_) | Source::Gossiped(_) = &source {
+            self.rooms.context().charge_for_reading(&source, SCREENING_TIME * weight as u32)?;
         }
         let permit = self.reserve(priority, weight).await?;
         let intake = self.clone();
@@ -213,21 +210,22 @@ impl Intake {
         let is_handed_back = priority == Priority::Bulk
             && matches!(&source, Source::Pushed(sender) if self.settings().is_replica(&sender.name));
         for (index, it) in unverified {
-            let claim = match self.check_unverified(&source, priority, &it.event).await {
-                Ok(Some(role)) if role.is_stranger() => {
+            let (claim, work) = match self.check_unverified(&source, priority, &it.event).await {
+                Ok(Some((role, _))) if role.is_stranger() => {
                     of_strangers.push((index, it.event));
                     continue;
                 }
-                Ok(Some(Role::InRoom)) => Entitlement::Member,
-                Ok(None) if is_handed_back => Entitlement::Saved,
-                Ok(_) => Entitlement::Unknown,
+                Ok(Some((Role::InRoom, work))) => (Entitlement::Member, work),
+                Ok(Some((_, work))) => (Entitlement::Unknown, work),
+                Ok(None) if is_handed_back => (Entitlement::Saved, 0),
+                Ok(None) => (Entitlement::Unknown, 0),
                 Err(error) => {
                     outcomes[index] = Err(error);
                     continue;
                 }
             };
             indices.push(index);
-            to_park.push((it, events[index].json(), claim));
+            to_park.push((it, events[index].json(), claim, work));
         }
         if !of_strangers.is_empty() {
             let (indices, events): (Vec<_>, Vec<_>) = of_strangers.into_iter().unzip();
@@ -264,13 +262,13 @@ impl Intake {
     }
 
     /// Refuses a remote server's event that its room would not take once the key has come, and
-    /// otherwise says what that server is to the room.
+    /// otherwise says what that server is to the room, and how much work the event may be.
     async fn check_unverified(
         &self,
         source: &Source,
         priority: Priority,
         event: &Pdu,
-    ) -> Result<Option<Role>, JobError> {
+    ) -> Result<Option<(Role, u64)>, JobError> {
         let room = self.remote_server(source).and_then(|_| self.rooms.get(&event.room_id().into()));
         let Some(room) = room else { return Ok(None) };
         let (event, delivery) = (event.clone(), Delivery::new(source.clone()));
@@ -331,6 +329,12 @@ pub(crate) fn weight_of(bytes: usize) -> usize {
     1 + bytes / 4096
 }
 
+/// What an event's further signature checks take. Each hashes the whole event, and is made again to
+/// note which key has signed.
+pub(crate) fn time_for_checks(event: &Pdu, checks: usize) -> Duration {
+    SCREENING_TIME * (2 * checks * weight_of(event.signed_bytes().len())) as u32
+}
+
 /// Offers the events that are ready to their rooms, and returns the others with their indices.
 async fn insert(
     delivery: impl Fn() -> Delivery,
@@ -385,7 +389,7 @@ pub async fn deliver(
 ) -> Result<Vec<Result<Inserted, JobError>>, JobError> {
     let (mut events, mut outcomes) = (VecDeque::from(events), Vec::new());
     while !events.is_empty() {
-        let weight = events.iter().map(|event| weight_of(event.content().len())).sum();
+        let weight = events.iter().map(|event| weight_of(event.size_bytes())).sum();
         let sender = delivery.sender().cloned();
         let job = move |room: &mut LiveRoom| {
             let began = now().time;

@@ -14,6 +14,7 @@ use rand::SeedableRng;
 use roomstate_event::{EventId, Pdu, RoomId, ServerName};
 use roomstate_federation::{KeyName, now, sleep_until};
 use roomstate_protocol::keys::Searches;
+use roomstate_protocol::merges::WaitingWork;
 use roomstate_protocol::{Backoff, Random, Time, Timers};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
@@ -69,6 +70,8 @@ struct Index {
     /// How often the entries cite each event.
     citations: HashMap<EventId, usize>,
     by_awaits: BTreeMap<(RoomId, Awaits), BTreeSet<Name>>,
+    /// The entries that count as work.
+    costly: BTreeSet<Name>,
     trusted_bytes: usize,
 }
 
@@ -89,6 +92,9 @@ struct Entry {
     source: Source,
     stranger: Option<ServerName>,
     bytes: usize,
+    /// What it counts for as [`WaitingWork`], if it may be a large merge.
+    #[serde(default)]
+    work: u64,
 }
 
 /// The parked events of one room.
@@ -134,11 +140,11 @@ impl Parked {
         &self,
         source: &Source,
         stranger: Option<Arc<str>>,
-        events: Vec<(ParkedEvent, Bytes, Entitlement)>,
+        events: Vec<(ParkedEvent, Bytes, Entitlement, u64)>,
     ) -> Result<Outcomes, JobError> {
         let outcomes = self.context.records.transact(|records| {
             let mut outcomes = Outcomes::new();
-            for (ParkedEvent { event, awaits }, json, claim) in events {
+            for (ParkedEvent { event, awaits }, json, claim, work) in events {
                 let (name, id) = (Name::from(Sha256::digest(&json)), event.id());
                 let entry = Entry {
                     id,
@@ -150,6 +156,7 @@ impl Parked {
                     source: source.clone(),
                     stranger: stranger.as_deref().map(Into::into),
                     bytes: json.len(),
+                    work,
                 };
                 let mut index = self.index.lock();
                 // The operator's word for an event outranks a stranger's: it may start a room.
@@ -157,7 +164,9 @@ impl Parked {
                 // A replica that hands it back does not, or the stranger would regain its allowance.
                 let outranks = stranger.is_none() && !matches!(claim, Entitlement::Saved);
                 if held.is_none_or(|held| held.stranger.is_some() && outranks) {
-                    if !self.charge(&index, &entry, claim) {
+                    if !self.has_room_for_work(&index, &entry)
+                        || !self.charge(&index, &entry, claim)
+                    {
                         let message = "too many events are waiting for a key or a create event";
                         outcomes.push(Err(JobError::overloaded(message)));
                         continue;
@@ -174,6 +183,16 @@ impl Parked {
         });
         self.changed.notify_one();
         outcomes
+    }
+
+    fn has_room_for_work(&self, index: &Index, entry: &Entry) -> bool {
+        let account_of = |it: &Entry| it.source.sender().map(|it| self.context.account_of(it));
+        let others = index.costly.iter().map(|name| &index.entries[name]);
+        let mut work = WaitingWork::default();
+        for other in others.filter(|it| entry.work > 0 && it.room_id == entry.room_id) {
+            work.add(other.work, account_of(other) == account_of(entry));
+        }
+        work.has_room(&entry.source)
     }
 
     fn charge(&self, index: &Index, entry: &Entry, claim: Entitlement) -> bool {
@@ -427,11 +446,13 @@ impl Index {
             .or_default()
             .insert(name);
         self.trusted_bytes += if entry.stranger.is_none() { entry.bytes } else { 0 };
+        self.costly.extend((entry.work > 0).then_some(name));
         self.entries.insert(name, entry);
     }
 
     fn remove(&mut self, name: &Name) -> Option<Entry> {
         let entry = self.entries.remove(name)?;
+        self.costly.remove(name);
         self.trusted_bytes -= if entry.stranger.is_none() { entry.bytes } else { 0 };
         for id in &entry.cited {
             let others = self.citations.remove(id).and_then(|count| count.checked_sub(1));

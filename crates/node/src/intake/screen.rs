@@ -3,11 +3,10 @@
 use std::sync::Arc;
 
 use roomstate_event::{EventError, Pdu, RoomVersion, json};
-use roomstate_protocol::budget::Cost;
 use roomstate_room::HistoryError;
 
 use super::parked::{Awaits, ParkedEvent};
-use super::{Incoming, Intake, SCREENING_TIME, Source, weight_of};
+use super::{Incoming, Intake, Source, time_for_checks};
 use crate::keys::{RoomKeys, Unverified, Verified};
 use crate::{JobError, Priority, RoomHandle, Standing, errors};
 
@@ -149,14 +148,9 @@ impl Intake {
         keys: &RoomKeys,
         event: &Pdu,
     ) -> Result<(), JobError> {
-        let Some(sender) = source.sender() else { return Ok(()) };
         let checks = keys.further_checks(std::slice::from_ref(event));
         if checks > FREE_CHECKS {
-            // Each check hashes the whole event, and is made again to note which key has signed.
-            let checks = 2 * checks * weight_of(event.signed_bytes().len());
-            let (context, time) = (self.rooms.context(), SCREENING_TIME * checks as u32);
-            context.check_budget(sender)?;
-            context.charge(sender, Cost { time, bytes: 0 });
+            self.rooms.context().charge_for_reading(source, time_for_checks(event, checks))?;
         }
         Ok(())
     }

@@ -130,18 +130,21 @@ impl RoomKeys {
 
     /// Those of a server's events that are validly signed, in order. The keys that they lack are
     /// sought first. `run` does the checks, which block, on a thread of the caller's choice.
+    /// An event is left out unless the deliverer `can_afford` its checks under the keys known by then.
     pub(crate) async fn verify_all_seeking<
         F: Future<Output = Vec<Result<Verified, Unverified>>>,
     >(
         &self,
-        events: Vec<Pdu>,
+        mut events: Vec<Pdu>,
         deliverer: &str,
+        can_afford: impl Fn(&Pdu) -> bool,
         run: impl Fn(Checks) -> F,
     ) -> Vec<Verified> {
-        let events: Arc<[Pdu]> = events.into();
         let is_crowded = || self.notarised().is_some_and(|room| room.read().is_crowded());
         // In a crowded room, each document that is sought pushes another out.
         if is_crowded() {
+            events.retain(&can_afford);
+            let events = Arc::<[Pdu]>::from(&events[..]);
             let (room, all) = (self.clone(), events.clone());
             let outcomes = run(Box::new(move || room.verify_all(&all))).await;
             let outcomes =
@@ -155,6 +158,8 @@ impl RoomKeys {
         let own = self.store.own_sources();
         own.seek(own.unknown_keys(create), Some(deliverer)).await;
         self.seek(self.unknown_keys(others), Some(deliverer)).await;
+        events.retain(&can_afford);
+        let events: Arc<[Pdu]> = events.into();
         let tried =
             self.with_keys(|keys| keys.only_of(events.iter().flat_map(Pdu::required_signers)));
         let (room, all) = (self.clone(), events.clone());
@@ -162,7 +167,9 @@ impl RoomKeys {
         let errors = outcomes.iter().filter_map(|outcome| outcome.as_ref().err());
         let bad = errors.filter(|error| matches!(error, Unverified::Bad(_)));
         let disputed = BTreeSet::from_iter(bad.filter_map(|error| self.key_wanted_by(error)));
-        if disputed.len() > self.seek(disputed.into_iter().collect(), Some(deliverer)).await.len() {
+        if disputed.len() > self.seek(disputed.into_iter().collect(), Some(deliverer)).await.len()
+            && events.iter().zip(&outcomes).all(|(event, it)| it.is_ok() || can_afford(event))
+        {
             let (room, all) = (self.clone(), events.clone());
             outcomes = run(Box::new(move || room.verify_again(&all, outcomes, &tried))).await;
         }

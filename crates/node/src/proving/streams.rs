@@ -7,8 +7,9 @@ use axum::body::Body;
 use futures::TryStreamExt;
 use parking_lot::Mutex;
 use roomstate_certificate::At;
-use roomstate_event::{Keys, ServerName};
+use roomstate_event::Keys;
 use roomstate_federation::now;
+use roomstate_protocol::admission::Sender;
 use roomstate_protocol::history_streams::{HistoryStreams, StreamId};
 use roomstate_room::HistoryProver;
 
@@ -20,9 +21,9 @@ pub enum Reader {
     /// A client of the local API. Its certificate is unsigned, so it does not need our key.
     Local,
     /// Another server, to which we are accountable by our signature.
-    Remote(ServerName),
+    Remote(Sender),
     /// A member, which checks the certificate and hands it to its own client. That is unsigned too.
-    Member(ServerName),
+    Member(Sender),
 }
 
 /// One open stream. Dropping it frees its place.
@@ -74,7 +75,8 @@ impl Proving {
 impl Stream {
     async fn next_piece(self) -> Result<Option<(Vec<u8>, Self)>, JobError> {
         let prover = self.streams.lock().resume(self.id);
-        let mut prover = prover.ok_or_else(|| JobError::overloaded("the reader has stalled"))?;
+        let mut prover =
+            prover.ok_or_else(|| JobError::overloaded("it is another reader's turn"))?;
         let (keys, incarnation) = (self.keys.clone(), self.incarnation);
         let job = move |room: &mut LiveRoom| {
             room.require_incarnation(incarnation)?;

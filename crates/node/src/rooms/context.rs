@@ -1,14 +1,15 @@
 //! What all of a server's rooms and parts share: its settings, its data folder and its budgets.
 
 use std::sync::{Arc, OnceLock, Weak};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use roomstate_event::{EventId, RoomId, ServerName};
-use roomstate_federation::{Carrier, Client, ClientSettings, now};
+use roomstate_federation::{Carrier, Client, ClientSettings, Proxies, now};
 use roomstate_protocol::Timers;
-use roomstate_protocol::admission::Sender;
+use roomstate_protocol::admission::{Sender, Source};
 use roomstate_protocol::allowance::Allowance;
-use roomstate_protocol::budget::{Budget, Cost};
+use roomstate_protocol::budget::{Account, Budget, Cost};
 use roomstate_store::{Folder, Losses, PartialRooms, RoomFiles, Store};
 
 use super::Priority;
@@ -44,6 +45,12 @@ pub struct Context {
     pub(crate) budget: Mutex<Budget>,
     /// For transfers of whole states and histories, which must not use up a sender's other budget.
     pub(super) bulk_budget: Mutex<Budget>,
+    /// For reading gossip. A relay cannot help what its neighbours' messages cost to read, so that must
+    /// not use up the budget within which we pull from it.
+    gossip_budget: Mutex<Budget>,
+    /// These tell at which address a server was met.
+    client: Client,
+    proxies: Proxies,
     /// What `/metrics` reports.
     pub metrics: Metrics,
     /// To stop the server, or to wait for that.
@@ -82,6 +89,9 @@ impl Context {
         let context = Self {
             budget: budget(Timers::DEFAULT.budget_burst),
             bulk_budget: budget(Timers::DEFAULT.bulk_budget_burst),
+            gossip_budget: budget(Timers::DEFAULT.budget_burst),
+            client: client.clone(),
+            proxies: Proxies::parse(&limits.proxies)?,
             settings,
             folder,
             records,
@@ -112,7 +122,37 @@ impl Context {
         priority: Priority,
         sender: &Sender,
     ) -> Result<(), JobError> {
-        let wait = self.budget_for(priority).lock().wait(now().time, sender);
+        self.check(self.budget_for(priority), sender)
+    }
+
+    /// Charges for reading and checking what a remote server delivers, before that is done. It
+    /// refuses with a retry hint instead while that server has used up its budget.
+    pub(crate) fn charge_for_reading(
+        &self,
+        source: &Source,
+        time: Duration,
+    ) -> Result<(), JobError> {
+        let Some(sender) = source.sender().filter(|it| !self.is_replica(&it.name)) else {
+            return Ok(());
+        };
+        let is_gossip = matches!(source, Source::Gossiped(_));
+        let budget = if is_gossip { &self.gossip_budget } else { &self.budget };
+        let sender = self.with_address(sender);
+        self.check(budget, &sender)?;
+        budget.lock().charge(now().time, &sender, Cost { time, bytes: 0 });
+        Ok(())
+    }
+
+    /// Charges for taking in a neighbour's message, which cannot be refused.
+    pub(crate) fn charge_for_receiving(&self, neighbour: &Sender, time: Duration) {
+        let neighbour = self.with_address(neighbour);
+        if !self.is_replica(&neighbour.name) {
+            self.gossip_budget.lock().charge(now().time, &neighbour, Cost { time, bytes: 0 });
+        }
+    }
+
+    fn check(&self, budget: &Mutex<Budget>, sender: &Sender) -> Result<(), JobError> {
+        let wait = budget.lock().wait(now().time, sender);
         let Some(retry_after) = wait.filter(|_| !self.is_replica(&sender.name)) else {
             return Ok(());
         };
@@ -131,6 +171,23 @@ impl Context {
     /// The parked events, once they have been read.
     pub(crate) fn parked(&self) -> Option<Arc<dyn ParkedEvents>> {
         self.parked.get()?.upgrade()
+    }
+
+    /// The account of which a server cannot simply make more: that of the address from which it has
+    /// come, or at which we have met it, and otherwise that of its name.
+    pub(crate) fn account_of(&self, server: &Sender) -> Account {
+        Account::scarcest(&self.with_address(server))
+    }
+
+    fn with_address(&self, server: &Sender) -> Sender {
+        let met = || self.client.address_of(&server.name, &self.proxies)?.0;
+        Sender { name: server.name.clone(), address: server.address.or_else(met) }
+    }
+
+    /// That account, if the server has answered us or asked us.
+    pub(crate) fn account_if_met(&self, server: &str) -> Option<Account> {
+        let address = self.client.address_of(server, &self.proxies)?.0;
+        Some(address.map_or_else(|| Account::Name(server.into()), Account::Address))
     }
 
     /// Whether the operator has listed a server as a replica, which is trusted with everything.

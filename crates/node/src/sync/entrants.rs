@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use roomstate_event::{EventId, Pdu, RoomId, RoomVersion, ServerName};
 use roomstate_federation::now;
 use roomstate_protocol::admission::{Sender, Source};
-use roomstate_protocol::budget::Cost;
+use roomstate_protocol::budget::{Account, Cost};
 use roomstate_protocol::sync::chunk::{self, Packer};
 use roomstate_room::{Log, Trial};
 use roomstate_store::FileLog;
@@ -47,9 +47,9 @@ struct Entrants {
     timeouts: HashMap<ServerName, u32>,
 }
 
-/// The size of each attempt's scratch file, in all rooms.
+/// The size of each attempt's scratch file, in all rooms, with its stranger's address.
 #[derive(Default)]
-pub(super) struct ScratchSizes(Mutex<Vec<Weak<AtomicUsize>>>);
+pub(super) struct ScratchSizes(Mutex<Vec<(Account, Weak<AtomicUsize>)>>);
 
 /// One stranger's attempt to get in. All of its work is at that stranger's expense. It goes on for as
 /// long as new ancestors come.
@@ -140,24 +140,29 @@ fn take_place(room: &mut LiveRoom, entrant: Sender) -> Option<Arc<Sender>> {
 }
 
 impl ScratchSizes {
-    fn add(&self) -> Arc<AtomicUsize> {
+    fn add(&self, entrant: &Sender) -> Arc<AtomicUsize> {
         let (mut all, size) = (self.0.lock(), Arc::default());
-        all.retain(|it| it.strong_count() > 0);
-        all.push(Arc::downgrade(&size));
+        all.retain(|(_, size)| size.strong_count() > 0);
+        all.push((Account::scarcest(entrant), Arc::downgrade(&size)));
         size
     }
 
-    /// Whether all files together are over the limit, and this one has more than its share.
-    fn is_too_large(&self, bytes: usize, limit: usize) -> bool {
-        let sizes = Vec::from_iter(self.0.lock().iter().filter_map(Weak::upgrade));
-        sizes.iter().map(|it| it.load(Ordering::Relaxed)).sum::<usize>() > limit
-            && bytes * sizes.len() > limit
+    /// Whether all files together are over the limit, and this stranger's address has more than its
+    /// share. Shares by file would let one stranger crowd out others, by trying many rooms.
+    fn is_too_large(&self, entrant: &Sender, limit: usize) -> bool {
+        let mut held = HashMap::<_, usize>::new();
+        for (account, size) in self.0.lock().iter() {
+            let Some(size) = size.upgrade() else { continue };
+            *held.entry(account.clone()).or_default() += size.load(Ordering::Relaxed);
+        }
+        let own = held.get(&Account::scarcest(entrant)).copied().unwrap_or(0);
+        held.values().sum::<usize>() > limit && own * held.len() > limit
     }
 }
 
 impl Attempt {
     fn new(syncing: Syncing, room: RoomHandle, entrant: Arc<Sender>) -> Self {
-        Self { scratch_bytes: syncing.scratch_sizes.add(), syncing, room, entrant }
+        Self { scratch_bytes: syncing.scratch_sizes.add(&entrant), syncing, room, entrant }
     }
 
     async fn run_and_tell(&self, events: Vec<Pdu>) {
@@ -230,9 +235,9 @@ impl Attempt {
     }
 
     fn note_growth(&self, more: usize) -> Result<(), JobError> {
-        let bytes = self.scratch_bytes.fetch_add(more, Ordering::Relaxed) + more;
+        self.scratch_bytes.fetch_add(more, Ordering::Relaxed);
         let limit = self.syncing.context().settings.limits.stranger_history_mib << 20;
-        match self.syncing.scratch_sizes.is_too_large(bytes, limit) {
+        match self.syncing.scratch_sizes.is_too_large(&self.entrant, limit) {
             true => Err(JobError::overloaded("they take more than `limits.stranger_history_mib`")),
             false => Ok(()),
         }
@@ -301,7 +306,7 @@ impl Attempt {
     }
 
     async fn verified(&self, events: Vec<Pdu>) -> Vec<Verified> {
-        let weight: usize = events.iter().map(|event| weight_of(event.content().len())).sum();
+        let weight: usize = events.iter().map(|event| weight_of(event.size_bytes())).sum();
         let cost = Cost { time: SCREENING_TIME * weight as u32, bytes: 0 };
         self.syncing.context().charge(&self.entrant, cost);
         self.syncing.keep_verified(self.room.keys(), events, &self.entrant.name, Pace::Full).await
@@ -365,4 +370,23 @@ impl Scratch {
 /// A failure of the scratch file is none of the room's own storage.
 fn unusable(error: impl std::fmt::Display) -> JobError {
     JobError::unavailable(format!("the scratch file: {error}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_stranger_that_tries_many_rooms_has_one_share_of_the_scratch_files() {
+        let sizes = ScratchSizes::default();
+        let [hostile, honest] =
+            [1, 2].map(|it| Sender { name: "any".into(), address: Some([it; 4].into()) });
+        let files = [[(&hostile, 9); 10].as_slice(), &[(&honest, 40)]].concat();
+        let _open = Vec::from_iter(files.into_iter().map(|(entrant, bytes)| {
+            let size = sizes.add(entrant);
+            size.store(bytes, Ordering::Relaxed);
+            size
+        }));
+        assert_eq!([&hostile, &honest].map(|it| sizes.is_too_large(it, 100)), [true, false]);
+    }
 }

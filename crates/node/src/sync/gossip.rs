@@ -16,7 +16,6 @@ use roomstate_event::{EventId, MAX_EVENT_BYTES, Pdu, RoomId, RoomVersion, Server
 use roomstate_federation::{
     Gossip, GossipMessage, KeyDocument, MAX_MESSAGE_BYTES, Validation, now,
 };
-use roomstate_protocol::budget::Cost;
 use roomstate_protocol::sync::chunk::{self, Packer};
 use roomstate_room::{Inserted, Position};
 use tokio::time::{sleep, timeout};
@@ -234,9 +233,11 @@ async fn read_charged(
     message: Vec<u8>,
 ) -> Result<Option<(Vec<KeyDocument>, Vec<Pdu>)>, JobError> {
     let (context, neighbour) = (syncing.context(), from.as_str().into());
-    let charge = |time| context.charge(&neighbour, Cost { time, bytes: 0 });
-    charge(RECEIVING_TIME_PER_BYTE * message.len() as u32);
-    match context.check_budget(&neighbour) {
+    context.charge_for_receiving(&neighbour, RECEIVING_TIME_PER_BYTE * message.len() as u32);
+    let Some((documents, _)) = split_message(&message) else { return Ok(None) };
+    let checks = documents.iter().map(|json| json.len().div_ceil(KEY_BYTES_PER_CHECK));
+    let time = SCREENING_TIME * checks.sum::<usize>() as u32;
+    match context.charge_for_reading(&Source::Gossiped(neighbour), time) {
         Err(error) if error.retry_after() > Some(TIMERS.budget_burst) => return Ok(None),
         Err(error) => {
             sync.heard_from(from, true);
@@ -244,9 +245,6 @@ async fn read_charged(
         }
         Ok(()) => {}
     }
-    let Some((documents, _)) = split_message(&message) else { return Ok(None) };
-    let checks = documents.iter().map(|json| json.len().div_ceil(KEY_BYTES_PER_CHECK));
-    charge(SCREENING_TIME * checks.sum::<usize>() as u32);
     let (version, room_id) = (sync.room.version(), sync.room.room_id().to_owned());
     errors::blocking_job(move || Ok(read_message(&message, version, &room_id))).await
 }

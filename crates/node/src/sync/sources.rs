@@ -14,12 +14,16 @@ use tokio::time::{Instant, sleep};
 use super::chunk::MAX_EVENTS;
 use super::client::Remote;
 use super::{Syncing, TIMERS};
-use crate::intake::weight_of;
+use crate::Source;
+use crate::intake::{time_for_checks, weight_of};
 use crate::keys::{RoomKeys, Verified};
 use crate::pace::Pace;
 use crate::rooms::role_as_source;
 use crate::{JobError, LiveRoom, Priority, RoomHandle, errors};
 
+/// A stored copy has few signatures, and says which key has made each. An event that takes more checks
+/// than this is paid for beforehand, by whoever has brought it.
+const USUAL_CHECKS: usize = 16;
 /// The leader, whose log is being read, and the helpers that probably have the same events.
 pub(super) struct Sources {
     syncing: Syncing,
@@ -161,7 +165,7 @@ impl Sources {
             // A chunk that got too large ends early, and the rest takes another request.
             let last = events.last().and_then(|last| wanted.iter().position(|id| *id == last.id()));
             wanted = last.map_or(&[], |last| &wanted[last + 1..]);
-            let weight = events.iter().map(|event| weight_of(event.content().len())).sum();
+            let weight = events.iter().map(|event| weight_of(event.size_bytes())).sum();
             self.checks.fetch_add(weight, Ordering::Relaxed);
             received.extend(events);
         }
@@ -197,7 +201,14 @@ impl Syncing {
         if events.is_empty() {
             return Vec::new();
         }
-        keys.verify_all_seeking(events, carrier, |checks| async move {
+        let source = Source::Fetched(carrier.into());
+        let can_afford = |event: &Pdu| match keys.further_checks(std::slice::from_ref(event)) {
+            ..=USUAL_CHECKS => true,
+            checks => {
+                self.context().charge_for_reading(&source, time_for_checks(event, checks)).is_ok()
+            }
+        };
+        keys.verify_all_seeking(events, carrier, can_afford, |checks| async move {
             // The turn goes with the work, which runs on even if our caller does not wait for it.
             let turn = self.checking.clone().acquire_owned().await;
             let check = move || {

@@ -128,6 +128,20 @@ impl KeyDocument {
         Self::parse(&json::with_member(self.json(), "signatures", &all))
     }
 
+    /// The same document with only the signatures that hold under `keys`. Anybody can add others.
+    pub fn with_signatures_under(&self, keys: &Keys) -> Option<Self> {
+        let (message, mut kept) = (signable_json(self.json().as_bytes()).ok()?, json!({}));
+        for signer in keys.servers() {
+            for (id, text) in self.signatures_of(signer) {
+                let Some(bytes) = base64::decode_array(&text) else { continue };
+                if keys.signer(Signature::new(signer, &id, &bytes), message.as_bytes()).is_ok() {
+                    kept[signer][id] = base64::encode(bytes).into();
+                }
+            }
+        }
+        Self::parse(&json::with_member(self.json(), "signatures", &kept.to_string()))
+    }
+
     /// When the document expires.
     pub fn valid_until_ms(&self) -> i64 {
         self.0.valid_until_ms

@@ -521,10 +521,21 @@ impl Parents {
     /// Keeps new events off costly merges, for which other servers may have had no turn yet, and off
     /// all that descends from them. It must be called before the next choice.
     pub fn hold_back(&mut self, now: Time, room: &impl Graph, merges: &[Position]) {
+        self.hold_back_for(now, room, merges, Duration::ZERO);
+    }
+
+    /// Does that for `at_least` so long, if that is longer than usual.
+    pub fn hold_back_for(
+        &mut self,
+        now: Time,
+        room: &impl Graph,
+        merges: &[Position],
+        at_least: Duration,
+    ) {
         self.observe(now, room);
         self.costly_merges += merges.len() as u64;
         let unmerged = merges.iter().copied().filter(|&merge| !self.merged.contains(merge));
-        let until = now + self.timers.costly_deferral;
+        let until = now + self.timers.costly_deferral.max(at_least);
         unmerged.clone().for_each(|merge| self.held_back.insert(merge, until));
         self.held_back.retrace(room, &self.merged, unmerged.min().unwrap_or(room.end()));
     }

@@ -8,7 +8,7 @@ use std::net::IpAddr;
 use roomstate_event::ServerName;
 
 use crate::admission::Sender;
-use crate::budget::NAMES_PER_ADDRESS;
+use crate::budget::{Account, NAMES_PER_ADDRESS};
 use crate::{Now, Time, Timers};
 
 const MAX_READERS: usize = 8;
@@ -18,7 +18,8 @@ const MAX_WAITING: usize = 4096;
 #[derive(Default)]
 pub struct Readers {
     places: BTreeMap<ServerName, Asker>,
-    waiting: BTreeMap<ServerName, Asker>,
+    /// One for each address, so that no supply of names goes before an honest server.
+    waiting: BTreeMap<Account, Asker>,
 }
 
 #[derive(Clone, Copy)]
@@ -56,26 +57,41 @@ impl Readers {
             self.places.values().filter(|it| address.is_some() && it.address == address);
         if neighbours.count() >= NAMES_PER_ADDRESS as usize {
             return false;
-        } else if self.places.len() == most {
-            let waiter = self.waiting.entry(name.into()).or_insert(new);
-            waiter.asked_at = now.time;
-            if now.since(waiter.since) < timers.reader_wait {
-                if self.waiting.len() > MAX_WAITING {
-                    remove_least(&mut self.waiting, |it| it.asked_at);
-                }
-                return false;
+        }
+        let account = Account::scarcest(reader);
+        let waiter = self.waiting.entry(account.clone()).or_insert(new);
+        waiter.asked_at = now.time;
+        if !self.is_due(now, &account, most, timers) {
+            if self.waiting.len() > MAX_WAITING {
+                remove_least(&mut self.waiting, |it| it.asked_at);
             }
+            return false;
+        }
+        if self.places.len() == most {
             remove_least(&mut self.places, |it| it.since);
         }
-        self.waiting.remove(name);
+        self.waiting.remove(&account);
         self.places.insert(name.into(), new);
         true
     }
+
+    /// Whether there is a place for a waiter. Those that have waited long go in order, and may also
+    /// take the place of a reader that has stayed as long.
+    fn is_due(&self, now: Now, account: &Account, most: usize, timers: &Timers) -> bool {
+        let is_overdue = |it: &Asker| it.asked_at.since(it.since) >= timers.reader_wait;
+        let is_still_there = |it: &Asker| now.since(it.asked_at) < timers.reader_wait;
+        let waiter = &self.waiting[account];
+        let ahead = self.waiting.values().filter(|it| it.since < waiter.since);
+        let ahead = ahead.filter(|it| is_overdue(it) && is_still_there(it)).count();
+        let has_stayed =
+            |it: &&Asker| is_overdue(waiter) && now.since(it.since) >= timers.reader_wait;
+        ahead < most - self.places.len() + self.places.values().filter(has_stayed).count()
+    }
 }
 
-fn remove_least(askers: &mut BTreeMap<ServerName, Asker>, time_of: fn(&Asker) -> Time) {
+fn remove_least<K: Clone + Ord>(askers: &mut BTreeMap<K, Asker>, time_of: fn(&Asker) -> Time) {
     let least = askers.iter().min_by_key(|(_, asker)| time_of(asker));
-    least.map(|(name, _)| name.clone()).map(|name| askers.remove(&name));
+    least.map(|(key, _)| key.clone()).map(|key| askers.remove(&key));
 }
 
 #[cfg(test)]
@@ -118,6 +134,22 @@ mod tests {
             (0..MAX_READERS).filter(|it| admit(readers, it, is_in_demand, 0)).count()
         };
         assert_eq!([false, true, false].map(admitted), [MAX_READERS, 1, MAX_READERS]);
+    }
+
+    #[test]
+    fn names_that_take_turns_leave_another_reader_a_whole_stay_at_a_witness_in_demand() {
+        let readers = &mut Readers::default();
+        let mut is_let_in = |second: u64| {
+            let now = Now::default() + Duration::from_secs(second);
+            for name in 0..100 {
+                let address = Some([10, 0, 0, name % 2].into());
+                let hostile = Sender { name: name.to_string().into(), address };
+                readers.admit(now, &hostile, true, &Timers::DEFAULT);
+            }
+            second > 0 && admit(readers, "honest", true, second)
+        };
+        let first = (0..200).find(|&second| is_let_in(second)).unwrap();
+        assert!((first + 1..first + 60).all(is_let_in));
     }
 
     #[test]

@@ -79,8 +79,8 @@ impl<L: Log> Room<L> {
     /// How many entries from the present the farthest of these events is, among those that have
     /// resolved. It is 0 if that is less than makes a merge large.
     pub fn distance_from_present(&mut self, parents: &[EventId]) -> Result<u64, RoomError> {
-        let Ancient { limit, largest, present, .. } = self.dag.ancient;
-        let least = limit.unwrap_or(u64::MAX).min(LARGE_MERGE as u64 / 2);
+        let (Ancient { largest, present, .. }, least) = (&self.dag.ancient, self.least_distance());
+        let (largest, present) = (*largest, *present);
         if largest < least {
             return Ok(0);
         }
@@ -92,6 +92,16 @@ impl<L: Log> Room<L> {
             farthest = farthest.max(distances[0].min(distances[1]));
         }
         Ok(if farthest < least { 0 } else { farthest })
+    }
+
+    /// The least distance that makes a merge large.
+    pub fn least_distance(&self) -> u64 {
+        self.dag.ancient.limit.unwrap_or(u64::MAX).min(LARGE_MERGE as u64 / 2)
+    }
+
+    /// The entries of the largest state so far. No two states are farther apart in size.
+    pub fn most_entries(&self) -> u64 {
+        self.dag.ancient.largest
     }
 
     /// Whether merging these resolved events is worth [detaching](Self::detach_merge). It no longer

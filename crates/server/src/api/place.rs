@@ -221,13 +221,17 @@ impl Located {
         Ok(())
     }
 
-    /// The parents that a new event would get, in place of all forward extremities.
+    /// The parents that a new event would get and the restrictions in force, in place of all forward
+    /// extremities.
     pub async fn on_chosen_parents(self) -> Result<Self, MatrixError> {
-        let parents = self.room.run(Priority::Live, |room| room.present().parents()).await?;
-        Ok(self.on_only(parents))
+        let choose = |room: &mut LiveRoom| {
+            Ok([room.present().parents()?, room.present().restrictions()?].concat())
+        };
+        let heads = self.room.run(Priority::Live, choose).await?;
+        Ok(self.on_only(heads))
     }
 
-    /// The same with what those parents lack of the restrictions and of earlier answers, so that nothing
+    /// The same with what those parents lack of earlier answers, so that nothing
     /// drops out because some member has made the whole state slow. It refuses if that state is slow too.
     async fn on_stand_in(self, server: &Server) -> Result<Self, MatrixError> {
         let choose = |room: &mut LiveRoom| {

@@ -201,7 +201,7 @@ async fn serve_history(
 ) -> Result<Body, MatrixError> {
     let room = resident.directory.room(&room_id)?;
     room.run_for(&request.origin, Priority::Live, |room| room.require_serving()).await?;
-    let reader = Reader::Remote(request.origin.clone());
+    let reader = Reader::Remote(request.sender());
     Ok(resident.proving.stream_history(&room, At::Event(id), reader).await?)
 }
 

@@ -15,6 +15,7 @@ mod removal;
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
+use std::time::Duration;
 
 use rand::SeedableRng;
 use roomstate_event::{EventId, Pdu, ServerName};
@@ -283,14 +284,14 @@ impl Present<'_> {
         self.memory.parents.note_join(now().time);
     }
 
-    /// Keeps new events off a costly merge and its descendants for a while, since other servers may
-    /// have had no turn for it yet.
-    pub fn hold_back(&mut self, merge: &Pdu) {
+    /// Keeps new events off a costly merge and its descendants for a while, and `at_least` so long,
+    /// since other servers may have had no turn for it yet.
+    pub fn hold_back(&mut self, merge: &Pdu, at_least: Duration) {
         if let Some(event) =
             self.room.position(&merge.id()).filter(|_| merge.prev_events().len() > 1)
         {
             let (parents, graph) = self.parts();
-            parents.hold_back(now().time, &graph, &[event]);
+            parents.hold_back_for(now().time, &graph, &[event], at_least);
             self.memory.stored = None;
         }
     }

@@ -6,10 +6,10 @@
 
 use std::time::Duration;
 
-use roomstate_event::{EventId, RoomId};
+use roomstate_event::{EventId, Pdu, RoomId};
 use roomstate_federation::now;
 use roomstate_protocol::admission::{Sender, Source};
-use roomstate_protocol::budget::Cost;
+use roomstate_protocol::budget::{Account, Cost};
 use roomstate_protocol::merges::{Lane, Need, Request};
 use roomstate_room::{Detached, Resolution};
 
@@ -67,8 +67,9 @@ pub(super) fn ask(
     need: Need,
 ) -> Result<Duration, JobError> {
     let lane = if room.is_costly(parents)? { Lane::Ancient } else { Lane::Ordinary };
+    let (place, maker) = (room.context.account_of(payer), maker_of(room, origin, payer));
     let (origin, payer) = (origin.into(), payer.clone());
-    let request = Request { lane, need, origin, payer, parents: parents.to_vec() };
+    let request = Request { lane, need, origin, payer, place, maker, parents: parents.to_vec() };
     let wait = room.door.lanes.ask(now().time, request);
     if room.door.lanes.has_next() {
         room.door.wake_at(Some(now().time));
@@ -77,6 +78,29 @@ pub(super) fn ask(
         room.present().expect_merge();
     }
     Ok(wait)
+}
+
+/// A name that we have never met costs nothing, so whoever brings its merges answers for them.
+fn maker_of(room: &LiveRoom, origin: &str, payer: &Sender) -> Account {
+    room.context.account_if_met(origin).unwrap_or_else(|| room.context.account_of(payer))
+}
+
+/// For how long nobody should build on an event, if it is a large merge and its maker has made too many.
+pub(super) fn excess(
+    room: &mut LiveRoom,
+    event: &Pdu,
+    payer: &Sender,
+) -> Result<Duration, JobError> {
+    let parents = event.prev_events();
+    if parents.len() < 2 {
+        return Ok(Duration::ZERO);
+    }
+    let excess =
+        room.door.lanes.excess(now().time, &maker_of(room, event.origin(), payer), &TIMERS);
+    // One that is like an earlier merge was cheap for us, but need not be so for others.
+    let counts = !excess.is_zero()
+        && (room.door.large_merges.contains(parents) || room.distance_from_present(parents)? > 0);
+    Ok(if counts { excess } else { Duration::ZERO })
 }
 
 /// A merge whose turn has come.

@@ -13,7 +13,7 @@ const MAX_BYTES: usize = 8 << 20;
 /// A pull sets this many events aside. They fit in [`MAX_BYTES`], so none is forgotten, and they are
 /// fewer than one chunk, so even the shortest pull gets further.
 const MAX_IN_A_PULL: usize = 64;
-/// About what an event takes in memory beside its content.
+/// About what an event takes in memory beside its bytes.
 const EVENT_OVERHEAD_BYTES: usize = 1024;
 /// A stranger's membership is checked given this many of the events behind it at most.
 const MAX_SUPPLIED: usize = 32;
@@ -96,5 +96,28 @@ impl Dropped {
 }
 
 fn weight_of(event: &Pdu) -> usize {
-    event.content().len() + EVENT_OVERHEAD_BYTES
+    event.size_bytes() + EVENT_OVERHEAD_BYTES
+}
+
+#[cfg(test)]
+mod tests {
+    use roomstate_event::RoomVersion;
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn padding_outside_the_content_counts_towards_what_is_kept() {
+        let mut dropped = Dropped::default();
+        for depth in 0..1000 {
+            let event = json!({
+                "room_id": "!a:a", "sender": "@a:a", "type": "a", "content": {}, "depth": depth,
+                "prev_events": [], "auth_events": [], "origin_server_ts": 0, "signatures": {},
+                "hashes": {"sha256": "A".repeat(43), "padding": "x".repeat(60_000)},
+            });
+            let event = Pdu::parse(event.to_string().as_bytes(), RoomVersion::V11).unwrap();
+            dropped.keep(Verified::own(event), Refusal::FailsAuthEvents);
+            assert!(dropped.copies.len() * 60_000 < 2 * MAX_BYTES);
+        }
+    }
 }

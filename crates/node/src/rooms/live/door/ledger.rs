@@ -44,6 +44,9 @@ pub(super) struct Entry {
     /// What it counts for as [`WaitingWork`].
     #[serde(default)]
     pub work: u64,
+    /// Whether it may turn out to be more work than that, when its ancestors have come.
+    #[serde(default)]
+    pub is_unmeasured: bool,
     /// An event that nobody was told is saved expires.
     pub is_acknowledged: bool,
     /// The event of a server outside the room is dropped if it turns out to be rejected.
@@ -61,6 +64,8 @@ pub(super) struct Ledger {
     from_outsiders: BTreeSet<(ServerName, Option<EventId>)>,
     /// The entries that count as work.
     costly: BTreeSet<EventId>,
+    /// The entries that are acknowledged although they are unmeasured.
+    unmeasured: BTreeSet<EventId>,
 }
 
 impl Ledger {
@@ -69,8 +74,8 @@ impl Ledger {
         room.log_mut().each(TABLE, |id, json| {
             stored.extend(id.try_into().ok().zip(serde_json::from_slice::<Entry>(json).ok()));
         })?;
-        let (entries, from_outsiders, costly) = Default::default();
-        let mut ledger = Self { context, entries, from_outsiders, costly };
+        let (entries, from_outsiders, costly, unmeasured) = Default::default();
+        let mut ledger = Self { context, entries, from_outsiders, costly, unmeasured };
         for (id, entry) in stored.into_iter().map(|(id, it)| (EventId::from_bytes(id), it)) {
             if room.is_waiting(&id) {
                 ledger.context.allowance.lock().charge(
@@ -102,22 +107,35 @@ impl Ledger {
     }
 
     /// The work that waits, as far as it counts against another merge from `sender`.
-    ///
-    /// What was pushed counts for a while although it lacks ancestors, or a chain could hide behind one
-    /// missing event. What was fetched does not, or it could keep out the very ancestors that it lacks.
     pub fn waiting_work(&self, room: &Room<Database>, sender: &Sender) -> WaitingWork {
-        let mut work = WaitingWork::default();
-        for (id, (entry, expiry)) in
-            self.costly.iter().flat_map(|id| self.entries.get_key_value(id))
-        {
-            let is_own = entry.sender.address == sender.address
-                && (sender.address.is_some() || entry.sender.name == sender.name);
-            let is_held_up = room.is_held_up(id);
-            let is_hidden = entry.is_acknowledged && now().time < *expiry;
-            work.own += entry.work * u64::from(is_own && (is_held_up || is_hidden));
-            work.all += entry.work * u64::from(is_held_up);
+        let held_up = self.costly.iter().filter(|id| room.is_held_up(id));
+        self.add_up(held_up, sender, |entry| entry.work)
+    }
+
+    /// The same for the acknowledged events that are unmeasured, if each is the `worst`.
+    pub fn unmeasured_work(&self, sender: &Sender, worst: u64) -> WaitingWork {
+        self.add_up(self.unmeasured.iter(), sender, |_| worst)
+    }
+
+    fn add_up<'a>(
+        &self,
+        ids: impl Iterator<Item = &'a EventId>,
+        sender: &Sender,
+        work_of: impl Fn(&Entry) -> u64,
+    ) -> WaitingWork {
+        let (mut work, own) = (WaitingWork::default(), self.context.account_of(sender));
+        for entry in ids.filter_map(|id| self.get(id)) {
+            work.add(work_of(entry), self.context.account_of(&entry.sender) == own);
         }
         work
+    }
+
+    /// Notes the work of an event whose ancestors have come. A restart measures it again.
+    pub fn note_measured(&mut self, id: EventId, work: u64) {
+        if let Some((entry, _)) = self.entries.get_mut(&id) {
+            (entry.work, entry.is_unmeasured) = (work, false);
+            self.costly.insert(id);
+        }
     }
 
     /// Takes an event off the list of those [that a server has left](Self::left_by_outsider).
@@ -163,6 +181,7 @@ impl Ledger {
     pub fn remove(&mut self, room: &mut Room<Database>, id: &EventId) -> io::Result<()> {
         let Some((entry, _)) = self.entries.remove(id) else { return Ok(()) };
         self.costly.remove(id);
+        self.unmeasured.remove(id);
         self.context.allowance.lock().refund(&entry.sender.name, entry.bytes);
         entry.entrant.iter().chain([&entry.sender]).for_each(|it| self.unlist(&it.name, *id));
         room.postpone_woken(!self.entries.is_empty());
@@ -182,6 +201,7 @@ impl Ledger {
             self.from_outsiders.insert((entry.sender.name.clone(), Some(id)));
         }
         self.costly.extend((entry.work > 0).then_some(id));
+        self.unmeasured.extend((entry.is_acknowledged && entry.is_unmeasured).then_some(id));
         self.entries.insert(id, (entry, expiry));
         expiry
     }
@@ -217,7 +237,12 @@ pub(super) fn insert_waiting(
             room.door.ledger.get(&id).filter(|held| !held.is_acknowledged).cloned();
         if let Some(held) = unacknowledged.filter(|_| entry.is_acknowledged) {
             let must_be_accepted = held.must_be_accepted && entry.must_be_accepted;
-            let held = Entry { is_acknowledged: true, must_be_accepted, ..held };
+            // Whoever is told that an unmeasured event is saved must have had room for it.
+            let payer = if held.is_unmeasured { &entry } else { &held };
+            let (sender, origin) = (payer.sender.clone(), payer.origin.clone());
+            context.allowance.lock().refund(&held.sender.name, held.bytes);
+            context.allowance.lock().charge(&sender.name, held.bytes, Entitlement::Saved);
+            let held = Entry { sender, origin, is_acknowledged: true, must_be_accepted, ..held };
             room.door.ledger.put(&mut room.room, id, held)?;
         }
         return Ok(room.room.insert(event)?);

@@ -13,6 +13,7 @@ mod roles;
 mod sponsors;
 mod turn;
 mod unmet;
+mod work;
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::io;
@@ -25,7 +26,7 @@ use roomstate_protocol::admission::{
     self, Candidate, OwnMembership, Refusal, Role, Sender, Source,
 };
 use roomstate_protocol::budget::Cost;
-use roomstate_protocol::merges::{Lane, MergeLanes, Need};
+use roomstate_protocol::merges::{HiddenWork, Lane, MergeLanes, Need};
 use roomstate_protocol::{Time, Timers};
 use roomstate_room::{Inserted, Room};
 use roomstate_store::Database;
@@ -55,6 +56,7 @@ const TIMERS: Timers = Timers::DEFAULT;
 pub(crate) struct Door {
     ledger: Ledger,
     lanes: MergeLanes,
+    hidden_work: HiddenWork,
     /// The parents that were found to be large merges, for as long as events are postponed.
     large_merges: HashSet<Vec<EventId>>,
     /// How many merges have been worked out beside the room.
@@ -79,6 +81,7 @@ impl Door {
         Ok(Self {
             ledger,
             lanes: MergeLanes::default(),
+            hidden_work: HiddenWork::default(),
             large_merges: HashSet::new(),
             merges_adopted: 0,
             roles: Roles::load(room)?,
@@ -126,6 +129,8 @@ pub struct Delivery {
     bytes_stored: usize,
     /// Whether a merge has been refused for its work. Its descendants would wait for it in vain.
     has_put_off: bool,
+    /// Whether a merge waits without an acknowledgement for its work. Its descendants get none either.
+    has_withheld: bool,
 }
 
 /// What an event needs before it can be admitted without keeping the room for long.
@@ -151,7 +156,7 @@ impl Delivery {
     /// Events in any order. One that lacks ancestors, or is a costly merge, waits in the room.
     pub fn new(source: Source) -> Self {
         let (kind, dropped) = (Kind::AnyOrder, Dropped::default());
-        Self { source, kind, dropped, bytes_stored: 0, has_put_off: false }
+        Self { source, kind, dropped, bytes_stored: 0, has_put_off: false, has_withheld: false }
     }
 
     /// Events that come after their ancestors. A large or costly merge waits in the room if we have
@@ -254,15 +259,26 @@ impl Delivery {
     }
 
     /// Refuses an event that the room would not take even with good signatures, so that nobody
-    /// gets around the door by signing with a key that is unknown here. Returns the deliverer's role.
+    /// gets around the door by signing with a key that is unknown here. Returns the deliverer's
+    /// role, and the work that the event counts for while it is parked.
     pub(crate) fn check_unverified(
         &self,
         room: &mut LiveRoom,
         event: &Pdu,
-    ) -> Result<Role, JobError> {
+    ) -> Result<(Role, u64), JobError> {
         let role = self.role(room)?;
         self.decide(room, role, event)??;
-        Ok(role)
+        let Some(sender) = self.sender().filter(|_| role.is_metered() && !role.is_stranger())
+        else {
+            return Ok((role, 0));
+        };
+        let parents = event.prev_events();
+        let may_be_large = parents.len() > 1 || room.distance_from_present(parents)? > 0;
+        let worst = if may_be_large { work::worst(room) } else { 0 };
+        let has_room = worst == 0
+            || work::has_room(room, &self.source, sender)
+                && work::may_acknowledge(room, &self.source, sender)?;
+        if has_room { Ok((role, worst)) } else { Err(work::too_much()) }
     }
 
     fn admit_metered(
@@ -314,9 +330,11 @@ impl Delivery {
         }
         let inserted = self.enter(room, role, &event, must_be_accepted)?;
         match self.source {
-            Source::Pushed(_) if room.door.is_expiring(&event.id()) => {
-                Err(Refusal::AncestorsMissing.into())
-            }
+            Source::Pushed(_) if room.door.is_expiring(&event.id()) => Err(if self.has_withheld {
+                work::too_much()
+            } else {
+                Refusal::AncestorsMissing.into()
+            }),
             _ => Ok(inserted),
         }
     }
@@ -459,6 +477,7 @@ impl Delivery {
                     origin,
                     bytes,
                     work: 0,
+                    is_unmeasured: false,
                     is_acknowledged,
                     must_be_accepted,
                     entrant: None,
@@ -488,6 +507,9 @@ impl Delivery {
         entry: Entry,
     ) -> Result<Inserted, JobError> {
         let is_complete = cited(event).all(|id| room.position(id).is_some());
+        if is_complete && room.is_awaited(&event.id()) && !room.is_waiting(&event.id()) {
+            room.door.hidden_work.renew(&room.context.account_of(&entry.sender));
+        }
         let is_costly = is_complete && room.is_costly(event.prev_events())?;
         let may_queue =
             matches!(self.kind, Kind::AnyOrder | Kind::Ancestors | Kind::Tried | Kind::Parked)
@@ -497,12 +519,12 @@ impl Delivery {
             if !may_queue {
                 room.require_merged(event.prev_events(), entry.sender.clone())?;
             }
-            let retry_after = ancient_rest(room, event, Need::Event, is_costly);
+            let retry_after = ancient_rest(room, event, is_costly);
             if !retry_after.is_zero() {
                 let reason = "merges with ancient parents take turns".into();
                 return Err(JobError::Overloaded { reason, retry_after });
             }
-            return in_merge_budget(room, event, is_costly, |room| {
+            return in_merge_budget(room, event, (&entry.sender, Need::Event), is_costly, |room| {
                 if entry.must_be_accepted {
                     check_against_own_past(room, event)?;
                 }
@@ -515,32 +537,36 @@ impl Delivery {
             Role::Undecided if !room.has_heard_of(&entry.sender.name) => Entitlement::Unknown,
             _ => Entitlement::Member,
         };
-        let work = self.admit_work(room, event, &entry.sender, is_costly)?;
-        ledger::insert_waiting(room, event, Entry { work, ..entry }, claim)
+        let entry = self.admit_work(room, event, entry)?;
+        ledger::insert_waiting(room, event, entry, claim)
     }
 
-    /// The work that an event will take once it has waited. It refuses with a retry hint if the
-    /// deliverer has left as much of that as it may.
+    /// Fills in the work that an event will take once it has waited. It refuses with a retry hint,
+    /// or withholds the acknowledgement, if the deliverer has left as much of that as it may.
     fn admit_work(
         &mut self,
         room: &mut LiveRoom,
         event: &Pdu,
-        sender: &Sender,
-        is_costly: bool,
-    ) -> Result<u64, JobError> {
-        let parents = event.prev_events();
-        if room.is_waiting(&event.id()) {
-            return Ok(0);
+        mut entry: Entry,
+    ) -> Result<Entry, JobError> {
+        let (id, may_refuse) = (event.id(), self.kind != Kind::Parked);
+        if room.is_waiting(&id) {
+            let held = room.door.ledger.get(&id).filter(|held| !held.is_acknowledged);
+            entry.is_unmeasured = held.is_some_and(|held| held.is_unmeasured);
+        } else {
+            (entry.work, entry.is_unmeasured) = work::measure(room, event)?;
+            self.has_put_off |=
+                may_refuse && entry.work > 0 && !work::has_room(room, &self.source, &entry.sender);
+            if self.has_put_off {
+                return Err(work::too_much());
+            }
         }
-        let may_be_large = is_costly || parents.len() > 1;
-        let work = if may_be_large { room.distance_from_present(parents)? } else { 0 };
-        self.has_put_off |= work > 0
-            && self.kind != Kind::Parked
-            && !room.door.ledger.waiting_work(&room.room, sender).has_room(&self.source);
-        match self.has_put_off {
-            true => Err(JobError::overloaded("too many large merges are waiting for their turn")),
-            false => Ok(work),
-        }
+        self.has_withheld |= may_refuse
+            && entry.is_acknowledged
+            && entry.is_unmeasured
+            && !work::may_acknowledge(room, &self.source, &entry.sender)?;
+        entry.is_acknowledged &= !self.has_withheld;
+        Ok(entry)
     }
 }
 
@@ -563,31 +589,36 @@ fn needs_merge_beside(room: &mut LiveRoom, event: &Pdu) -> Result<bool, JobError
 }
 
 /// How long an event on one ancient parent has to wait. A merge has had its turn beside the room.
-fn ancient_rest(room: &LiveRoom, event: &Pdu, need: Need, is_costly: bool) -> Duration {
+fn ancient_rest(room: &LiveRoom, event: &Pdu, is_costly: bool) -> Duration {
     let merges_beside = room.standing() != Standing::Joining;
     match is_costly && !(merges_beside && room.is_merge(event.prev_events())) {
-        true => room.door.lanes.rest(now().time, Lane::Ancient, need, event.origin()),
+        true => room.door.lanes.rest(now().time, Lane::Ancient, Need::Event, event.origin()),
         false => Duration::ZERO,
     }
 }
 
-/// Runs the work that resolves an event, and charges the merge budget if the event is costly.
+/// Runs the work that resolves an event, and charges the merge budget if the event is costly. New
+/// events are kept off it then, and also if its maker has made too many large merges.
 fn in_merge_budget<T>(
     room: &mut LiveRoom,
     event: &Pdu,
+    (payer, need): (&Sender, Need),
     is_costly: bool,
-    work: impl FnOnce(&mut LiveRoom) -> T,
-) -> T {
+    work: impl FnOnce(&mut LiveRoom) -> Result<T, JobError>,
+) -> Result<T, JobError> {
+    let excess = beside::excess(room, event, payer)?;
     let (began, outcome) = (now().time, work(room));
     if is_costly {
         room.door.lanes.charge(
             now().time,
             Lane::Ancient,
-            event.origin(),
+            (need, event.origin()),
             now().since(began),
             &TIMERS,
         );
-        room.present().hold_back(event);
+    }
+    if is_costly || !excess.is_zero() {
+        room.present().hold_back(event, excess);
     }
     outcome
 }

@@ -16,7 +16,7 @@ use roomstate_protocol::merges::Need;
 use super::beside::{self, Begun};
 use super::sponsors::Sponsor;
 use super::turn::Turn;
-use super::{Entry, TIMERS, ancient_rest, check_against_own_past, in_merge_budget};
+use super::{Entry, TIMERS, check_against_own_past, in_merge_budget, work};
 use crate::{JobError, LiveRoom, Standing};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -60,8 +60,7 @@ fn resume(room: &mut LiveRoom, began: Time, occasion: Occasion) -> Result<(), Jo
             _ if now().since(began) >= TIMERS.delivery_slice => Some(Turn::after(Duration::ZERO)),
             (_, Some(entry)) => {
                 let event = room.held(&id)?;
-                let is_own = entry.sender.name == *event.origin();
-                let need = if is_own { Need::Event } else { need_of_resolved(room, &id) };
+                let need = need_of_resolved(room, &id);
                 resume_charged(room, &event, &entry, (&entry.sender, need), occasion)?
             }
         };
@@ -120,12 +119,12 @@ fn need_of_resolved(room: &LiveRoom, id: &EventId) -> Need {
 /// Resolves an event for which no remote server answers, or returns when to look at it again.
 fn resume_trusted(room: &mut LiveRoom, id: &EventId) -> Result<Option<Turn>, JobError> {
     let event = room.held(id)?;
+    let (payer, need) = (event.origin().into(), need_of_resolved(room, id));
     if beside::is_needed(room, event.prev_events())? {
-        let need = need_of_resolved(room, id);
-        return ask_for_merge(room, &event, &event.origin().into(), need).map(Some);
+        return ask_for_merge(room, &event, &payer, need).map(Some);
     }
     let is_costly = room.require_serving().is_ok() && room.is_costly(event.prev_events())?;
-    in_merge_budget(room, &event, is_costly, |room| room.room.resume(id))?;
+    in_merge_budget(room, &event, (&payer, need), is_costly, |room| Ok(room.room.resume(id)?))?;
     Ok(None)
 }
 
@@ -170,27 +169,34 @@ fn judge(
         && OwnMembership::of(event, &entry.sender.name).is_none();
     let is_invalid = !is_cited
         && (is_from_stranger || matches!(room.check_against_auth_events(event), Some(Err(_))));
-    if !is_invalid && beside::is_needed(room, event.prev_events())? {
+    let is_large = !is_invalid && beside::is_needed(room, event.prev_events())?;
+    let is_costly = !is_invalid && room.is_costly(event.prev_events())?;
+    if !work::admit_woken(room, event, entry, is_large || is_costly)? {
+        room.room.discard_postponed(id)?;
+        room.door.ledger.remove(&mut room.room, id)?;
+        return Ok(None);
+    }
+    if is_large {
         // The pull asks for the merges that the room needs to catch up. No other may prolong that.
         if room.standing() == Standing::Behind {
             return Ok(Some(Turn::after(TIMERS.retry_hint)));
         }
         return ask_for_merge(room, event, payer, need).map(Some);
     }
-    let is_costly = !is_invalid && room.is_costly(event.prev_events())?;
-    let rest = ancient_rest(room, event, need, is_costly);
-    if !rest.is_zero() || is_costly && occasion != Occasion::OwnJob {
-        return Ok(Some(Turn::after(rest)));
+    if is_costly && occasion != Occasion::OwnJob {
+        return Ok(Some(Turn::after(Duration::ZERO)));
     }
-    in_merge_budget(room, event, is_costly, |room| {
+    let began = now().time;
+    in_merge_budget(room, event, (payer, need), is_costly, |room| {
         let must_be_accepted = entry.must_be_accepted && !is_cited;
         if is_invalid || must_be_accepted && check_against_own_past(room, event).is_err() {
             room.context.metrics.dropped_events.inc();
-            room.room.discard_postponed(id)
+            Ok(room.room.discard_postponed(id)?)
         } else {
-            room.room.resume(id)
+            Ok(room.room.resume(id)?)
         }
     })?;
+    work::charge_woken(room, entry, now().since(began));
     room.door.ledger.remove(&mut room.room, id)?;
     Ok(None)
 }
@@ -206,6 +212,6 @@ fn ask_for_merge(
     payer: &Sender,
     need: Need,
 ) -> Result<Turn, JobError> {
-    let wait = beside::ask(room, event.prev_events(), event.origin(), payer, need)?;
-    Ok(if wait.is_zero() { Turn::AfterMerge } else { Turn::after(wait) })
+    beside::ask(room, event.prev_events(), event.origin(), payer, need)?;
+    Ok(Turn::AfterMerge)
 }

@@ -5,7 +5,7 @@
 //! server's later events would wait too, its bans included.
 //!
 //! So a server whose events are held up here is a *sponsor* of whichever postponed event blocks them.
-//! That event then also has the sponsor's budget and place, and takes no rest. A sponsor only ever adds a
+//! That event then also has the sponsor's budget and place. A sponsor only ever adds a
 //! way for an event to go on, so no server can make the events of another wait for it.
 
 use std::collections::VecDeque;

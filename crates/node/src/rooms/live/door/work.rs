@@ -1,0 +1,99 @@
+//! How much work remote servers may leave waiting in a room.
+//!
+//! A merge can be measured once its parents have resolved, and a hostile server can send those last.
+//! What is acknowledged is never dropped, so a merge that lacks an ancestor is acknowledged only
+//! while its deliverer has room for the worst. Further ones wait without an acknowledgement. If those
+//! turn out to be too much work they are dropped, and fetched again from whoever still has them.
+
+use std::time::Duration;
+
+use roomstate_event::Pdu;
+use roomstate_federation::now;
+use roomstate_protocol::admission::{Sender, Source};
+use roomstate_protocol::budget::Account;
+
+use super::{Entry, TIMERS, cited};
+use crate::rooms::Standing;
+use crate::{JobError, LiveRoom};
+
+/// A room that is being joined is taken to have at least so many entries, until its history has come.
+const ENTRIES_WHILE_JOINING: u64 = 1 << 15;
+/// In a room of fewer entries, the allowance in bytes leaves no more than some seconds of merges.
+const FEW_ENTRIES: u64 = 1024;
+
+pub(super) fn too_much() -> JobError {
+    JobError::overloaded("too many large merges are waiting for their turn")
+}
+
+/// The work of an event as far as it shows now, and whether more may show when its ancestors come.
+pub(super) fn measure(room: &mut LiveRoom, event: &Pdu) -> Result<(u64, bool), JobError> {
+    let parents = event.prev_events();
+    if cited(event).any(|id| room.position(id).is_none()) {
+        let distance = room.distance_from_present(parents)?;
+        let is_merge = parents.len() > 1;
+        return Ok((if is_merge { distance } else { 0 }, is_merge || distance > 0));
+    }
+    let is_large = room.is_costly(parents)? || super::beside::is_needed(room, parents)?;
+    Ok((if is_large { of_large_merge(room, event)? } else { 0 }, false))
+}
+
+/// Two states of one size can be far apart too.
+fn of_large_merge(room: &mut LiveRoom, event: &Pdu) -> Result<u64, JobError> {
+    Ok(room.distance_from_present(event.prev_events())?.max(room.least_distance()))
+}
+
+/// What an event counts for that cannot be measured yet.
+pub(super) fn worst(room: &LiveRoom) -> u64 {
+    match room.most_entries() {
+        entries if room.standing() == Standing::Joining => entries.max(ENTRIES_WHILE_JOINING),
+        ..FEW_ENTRIES => 0,
+        entries => entries,
+    }
+}
+
+/// Whether a deliverer may add a merge that has been measured.
+pub(super) fn has_room(room: &LiveRoom, source: &Source, sender: &Sender) -> bool {
+    room.door.ledger.waiting_work(&room.room, sender).has_room(source)
+}
+
+/// Whether a deliverer may be told that one more event is saved which cannot be measured yet.
+pub(super) fn may_acknowledge(
+    room: &mut LiveRoom,
+    source: &Source,
+    sender: &Sender,
+) -> Result<bool, JobError> {
+    let worst = worst(room);
+    // Above a gap that the operator has bridged, every event waits for good.
+    Ok(worst == 0
+        || room.door.ledger.unmeasured_work(sender, worst).has_room(source)
+        || room.gaps.clone().are_assumed(room)?)
+}
+
+/// Whether an event may have its turn, now that its ancestors have come. A large merge is counted.
+pub(super) fn admit_woken(
+    room: &mut LiveRoom,
+    event: &Pdu,
+    entry: &Entry,
+    is_large: bool,
+) -> Result<bool, JobError> {
+    let Some(deliverer) = hidden_by(room, entry) else { return Ok(true) };
+    let has_room = room.door.hidden_work.has_room(now().time, &deliverer, &TIMERS);
+    if has_room && is_large {
+        let work = of_large_merge(room, event)?;
+        room.door.ledger.note_measured(event.id(), work);
+        room.door.hidden_work.add(now().time, deliverer, work);
+    }
+    Ok(has_room)
+}
+
+/// Counts the time that a smaller merge has taken in its turn.
+pub(super) fn charge_woken(room: &mut LiveRoom, entry: &Entry, took: Duration) {
+    if let Some(deliverer) = hidden_by(room, entry) {
+        room.door.hidden_work.add_time(now().time, deliverer, took);
+    }
+}
+
+/// The deliverer of an event whose work no limit has counted yet.
+fn hidden_by(room: &LiveRoom, entry: &Entry) -> Option<Account> {
+    (entry.is_unmeasured && !entry.is_acknowledged).then(|| room.context.account_of(&entry.sender))
+}
