@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
+use axum::Router;
 use axum::response::{IntoResponse, Response};
 use roomstate_event::{Pdu, RoomVersion, SigningKey, Template};
 use roomstate_federation::MatrixError;
@@ -17,8 +18,9 @@ use crate::harness::{Node, Reply, eventually, resolve};
 use crate::joining::last_status;
 use crate::members::{Harbor, Reader};
 use crate::rogue::{Cast, Exchange, room_of};
-use crate::scene::Scene;
+use crate::scene::{Player, Scene};
 use crate::settling::not_now;
+use crate::strangers::Stranger;
 use crate::unmerged::join_as_member;
 
 /// Asks until the answer is no retry hint.
@@ -376,5 +378,26 @@ fn a_join_is_not_taken_for_undone_while_the_parents_are_from_before_a_backlog() 
     while began.elapsed() < Timers::DEFAULT.backlog_silence {
         assert_eq!((&status["stage"], &status["error"]), (&json!("resident"), &Value::Null));
         status = node.get(&cast.path("join")).json;
+    }
+}
+
+#[test]
+fn a_server_whose_join_has_lost_on_another_branch_may_read_why_and_nothing_later() {
+    for (distance, is_ban) in [(1, false), (1100, false), (1100, true)] {
+        let scene = Scene::new(1);
+        let (talker, server) = (scene.add_player(), Stranger::serving(Router::new()));
+        let late = Player { user: format!("@late:{}", server.name), server };
+        let fork = scene.sketch(0).head();
+        let cause = match is_ban {
+            true => scene.set_membership(0, &late.user, "ban"),
+            false => scene.set_join_rule("invite"),
+        };
+        let (later, mut sketch) = (scene.say(0), scene.sketch(0));
+        assert!(!scene.shows(0, &late, cause));
+        sketch.messages(&talker, later, distance);
+        scene.deliver(0, &mut sketch);
+        sketch.set_membership(&late, fork, &late.user, "join");
+        scene.deliver(0, &mut sketch);
+        assert!(scene.shows(0, &late, cause) && !scene.shows(0, &late, later));
     }
 }

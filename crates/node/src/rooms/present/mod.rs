@@ -71,6 +71,8 @@ pub(super) struct PresentMemory {
     acls_made_whole: u64,
     /// For some servers, how far the log has been searched for a user of theirs, and with what result.
     past_users: HashMap<String, (Position, bool)>,
+    /// The same for their accepted joins.
+    past_joins: HashMap<String, (Position, bool)>,
     visibility: access::VisibilityHistory,
     late_removals: late_removals::LateRemovals,
     leaves: leaves::Leaves,
@@ -132,6 +134,7 @@ impl PresentMemory {
             revisions: 0,
             acls_made_whole: 0,
             past_users: HashMap::new(),
+            past_joins: HashMap::new(),
             visibility: access::VisibilityHistory::default(),
             late_removals: late_removals::LateRemovals::default(),
             readers: removal::Readers::default(),

@@ -6,7 +6,7 @@
 
 use std::collections::VecDeque;
 
-use roomstate_event::{EventId, server_of};
+use roomstate_event::{EventId, json, server_of};
 use roomstate_protocol::parents::{Ancestors, Effect, Position};
 use roomstate_room::{Membership, Room, SERVER_ACL};
 use roomstate_store::Database;
@@ -139,12 +139,51 @@ impl Present<'_> {
                 None => None,
             });
         }
+        if tips.is_empty() && self.has_accepted_join(server) {
+            tips = self.what_shut_out(server, first_acl)?;
+        }
         keep_newest(&mut tips);
         let late = &mut self.memory.late_removals;
         let in_time = |tip| late.stand_in(self.room, server, first_merge, tip);
         let mut tips = Vec::from_iter(tips.into_iter().filter_map(in_time));
         keep_newest(&mut tips);
         Ok(if tips.is_empty() { Access::None } else { Access::UpTo(self.ids(&tips)) })
+    }
+
+    /// Whether the log has a join of the server, be it one that was never in our present.
+    fn has_accepted_join(&mut self, server: &str) -> bool {
+        if !self.has_had_user(server) {
+            return false;
+        }
+        let (searched, has_join) = self.memory.past_joins.entry(server.into()).or_default();
+        let unsearched = std::mem::replace(searched, self.room.end()).until(self.room.end());
+        let memberships = self.room.memberships_among(server, unsearched);
+        *has_join |= memberships.into_iter().any(|it| self.room.effect_at(it) == Effect::Joins);
+        *has_join
+    }
+
+    /// What has won over a join on another branch. Such a join may be backdated, so this is only an
+    /// event whose past was open to anybody: the rule that closed the room, or a ban or an ACL before that.
+    fn what_shut_out(
+        &mut self,
+        server: &str,
+        first_acl: Option<Position>,
+    ) -> Result<Vec<Position>, JobError> {
+        let rules = self.settings("m.room.join_rules")?;
+        let (mut rule, mut closing) =
+            (rules.last().and_then(|it| self.room.position(&it.id())), None);
+        while let Some(event) = rule
+            && json::get(self.room.event_at(event)?.content(), "join_rule") != Some(r#""public""#)
+        {
+            (rule, closing) = (self.room.replaced_at(event), Some(event));
+        }
+        if rule.is_none() {
+            return Ok(Vec::new());
+        }
+        let (view, room) = self.view()?;
+        let mut bans = room.memberships_of(view.state, server);
+        bans.retain(|&it| room.membership_at(it) == Some(Membership::Ban));
+        Ok(Vec::from_iter(bans.into_iter().chain(first_acl).chain(closing).min()))
     }
 
     /// The first unmerged event before `end` that ends a user's last join. `entry` is that user's.

@@ -1,0 +1,14 @@
+# A server whose join had lost on another branch never learnt of it
+
+**How it showed.** By reading, and then in a run. B joined on one side of a partition, while the other side made the room invite-only and sent 1,300 messages. After
+the heal the other servers did not have B's user in the room. B still did, and its join was not withdrawn.
+
+**Cause.** A server that is out may read up to what removed it. That was found from its entry in the present state, or noted when a merge took the entry
+away. This join was on a branch that the others left or never chose, so there was neither, and B was given nothing.
+
+**Fix.** A server with an accepted join and nothing else to read gets the rule that closed the room, or an earlier ban or ACL of it. A join can be
+backdated, so this holds only for a room that is or was public, and gives nothing from after it was closed.
+
+**Test.** `member_joins::a_server_whose_join_has_lost_on_another_branch_may_read_why_and_nothing_later`.
+
+**Cost.** A server that gets a backdated join into a room can read the part of it that was public, up to its ban if it has one.
