@@ -3,6 +3,7 @@
 use std::fs;
 use std::time::{Duration, Instant};
 
+use axum::Router;
 use roomstate_event::{Keys, RoomVersion};
 use roomstate_lab::loopback::{Network, copy_folder};
 use roomstate_protocol::Timers;
@@ -14,6 +15,7 @@ use crate::harness::{Node, Reply, eventually, room_path};
 use crate::replicating::{create, has, join, restart, say};
 use crate::rogue::{Cast, room_of};
 use crate::settling::not_now;
+use crate::strangers::Stranger;
 
 pub fn network() -> Network {
     Network::new(|_, _| Duration::ZERO).unwrap()
@@ -173,6 +175,35 @@ fn a_copy_counts_only_once_the_room_is_whole_at_its_holder() {
     assert!(save().is_err());
     source.script.start_over();
     eventually(|| save().is_ok());
+}
+
+#[test]
+fn a_copy_from_before_its_sender_s_last_start_is_refused() {
+    let (room, sender) = (hostile::room(3, RoomVersion::V12), Stranger::serving(Router::new()));
+    let node = Node::new().with_keys(&room.keys).with("--replica", &sender.name).started();
+    let start =
+        |term| sender.get(&node, &format!("/_roomstate/v1/rooms?after=&seen=0&term={term}"));
+    let copy = |term| {
+        let request = sender.client.post(&node.name, format!("/_roomstate/v1/copies?term={term}"));
+        sender.is_answered(request.bytes(room.pdus[0].to_json()))
+    };
+    // The last request is as late as the copy.
+    assert!([7, 3, 7].into_iter().all(|term| start(term).is_ok()));
+    assert!(!copy(7));
+    assert_ne!(node.state_at(&room.pdus[0]).status, 200);
+    assert!(copy(3));
+}
+
+#[test]
+fn a_server_whose_term_a_late_request_has_ended_begins_another() {
+    let cast = Cast::new(room_of(20), 1, &[None]);
+    let (server, runtime) = (cast.rogues[0].server(), tokio::runtime::Runtime::new().unwrap());
+    let path = "/_roomstate/v1/rooms?after=&seen=0&term=7";
+    runtime
+        .block_on(async { server.client().get(&cast.honest[0].name, path).send().await })
+        .unwrap();
+    let copy = [cast.room.events.last().unwrap().to_json().into()];
+    eventually(|| runtime.block_on(server.replicas().save_copies(&copy)).is_ok());
 }
 
 #[test]

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use axum::extract::{Query, State};
+use axum::http::StatusCode;
 use axum::routing::post;
 use axum::{Json, Router};
 use bytes::Bytes;
@@ -142,8 +143,15 @@ impl Replicas {
     async fn save_at(&self, name: &ServerName, path: &str, body: Bytes) -> Result<(), ClientError> {
         let is_whole_here = |id: &RoomId| self.0.rooms.get(id).is_some_and(|it| it.is_whole());
         for path in [path.to_owned(), format!("{path}&awaits_whole=true")] {
-            let request = self.0.client.post(name, path).bytes(body.clone());
-            let Receipt { partial } = request.send().await?.json().await?;
+            let (term, joint) =
+                (self.0.fence.own_term(), if path.contains('?') { '&' } else { '?' });
+            let request = self.0.client.post(name, format!("{path}{joint}term={term}"));
+            let response = request.bytes(body.clone()).send().await;
+            if matches!(&response, Err(ClientError::Refused(it)) if it.status == StatusCode::CONFLICT)
+            {
+                self.0.fence.renew(term);
+            }
+            let Receipt { partial } = response?.json().await?;
             if !partial.iter().any(is_whole_here) {
                 return Ok(());
             }
@@ -207,6 +215,9 @@ struct CopyQuery {
     /// The answer is to wait a little for the events' rooms to be whole here.
     #[serde(default)]
     awaits_whole: bool,
+    /// The sender's [term](super::fence).
+    #[serde(default)]
+    term: u32,
 }
 
 /// Says that events are saved.
@@ -220,7 +231,7 @@ struct Receipt {
 /// Succeeds only if every event is durable here, and the sender could get it back.
 async fn save(
     State(replicas): State<Replicas>,
-    Query(CopyQuery { with_past, awaits_whole }): Query<CopyQuery>,
+    Query(CopyQuery { with_past, awaits_whole, term }): Query<CopyQuery>,
     request: Signed,
 ) -> Result<Json<Receipt>, MatrixError> {
     if !replicas.0.context.settings.is_replica(&request.origin) {
@@ -239,7 +250,11 @@ async fn save(
         }
     }
     let source = Source::Pushed(request.sender());
+    let pass = replicas.0.fence.enter(&request.origin, term).await.ok_or_else(|| {
+        MatrixError::new(StatusCode::CONFLICT, "M_UNKNOWN", "your server has started anew since")
+    })?;
     let outcomes = replicas.host().submit_json(source, Priority::Live, events.clone()).await?;
+    drop(pass);
     let saved = outcomes.into_iter().collect::<Result<Vec<_>, _>>()?;
     replicas.note_disk_change();
     // A copy is of no use without its key, and the sender may be the last server that has it.

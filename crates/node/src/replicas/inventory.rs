@@ -37,6 +37,8 @@ struct PageQuery {
     /// The asker's new [`DiskGeneration`].
     run: Option<u32>,
     tick: Option<u64>,
+    /// The asker's [term](super::fence).
+    term: Option<u32>,
 }
 
 #[derive(Default, Deserialize, Serialize)]
@@ -308,8 +310,12 @@ async fn read_page(
     let generation = generations.for_replica(name).await?;
     let generation =
         generation.map(|DiskGeneration { run, tick }| format!("&run={run}&tick={tick}"));
-    let path =
-        format!("{PATH}?seen={seen}&after={}{}", escape(after), generation.unwrap_or_default());
+    let term = replicas.0.fence.own_term();
+    let path = format!(
+        "{PATH}?seen={seen}&term={term}&after={}{}",
+        escape(after),
+        generation.unwrap_or_default()
+    );
     let request = replicas.0.client.get(name, path).timeout(Timers::DEFAULT.sync_request);
     let began = now().time;
     let page: Page =
@@ -350,10 +356,14 @@ pub(super) fn routes() -> Router<Replicas> {
 /// Lists the rooms that the asker may read: for a replica, all of them.
 async fn serve_rooms(
     State(replicas): State<Replicas>,
-    Query(PageQuery { after, seen, run, tick }): Query<PageQuery>,
+    Query(PageQuery { after, seen, run, tick, term }): Query<PageQuery>,
     request: Signed,
 ) -> Result<Json<Page>, MatrixError> {
     let (sender, origin) = (request.sender(), request.origin);
+    // Whatever the asker takes from us after this, no earlier copy of its own can come behind it.
+    if let Some(term) = term {
+        replicas.0.fence.enter(&origin, term).await;
+    }
     let (mut rooms, generations) = (replicas.0.rooms.all(), &replicas.0.generations);
     let is_complete = replicas.has_room_list();
     let mut page = Page { version: UNSEEN, is_complete, ..Page::default() };

@@ -5,6 +5,7 @@
 
 mod agreement;
 pub mod copies;
+mod fence;
 mod generations;
 mod inventory;
 mod records;
@@ -29,6 +30,7 @@ use roomstate_store::copied::Row;
 use tokio::sync::{Notify, watch};
 
 use self::agreement::Agreement;
+use self::fence::Fence;
 use self::generations::Generations;
 use crate::rooms::{Context, Rooms};
 use crate::sync::Syncing;
@@ -55,6 +57,7 @@ struct Shared {
     /// Whether the operator has just given up the replicas that are awaited.
     is_giving_up: AtomicBool,
     agreement: Agreement,
+    fence: Fence,
     generations: Generations,
     taken: records::Taken,
     /// The replicas whose lists of rooms are to be read again, although they have not changed.
@@ -108,6 +111,7 @@ impl Replicas {
         let (are_heard, heard) = watch::channel(names.is_empty());
         let syncing = Syncing::new(rooms.clone(), client.clone(), keyring.clone(), heard);
         Self(Arc::new(Shared {
+            fence: Fence::new(syncing.runs.own, context.settings.replica_names()),
             generations: Generations::new(context.clone(), syncing.runs.own),
             agreement: Agreement::load(context.clone()),
             is_giving_up: AtomicBool::new(false),
