@@ -103,6 +103,8 @@ timers! {
     crowded_feed: RangeInclusive<Duration> = secs(30)..=secs(60),
     /// It then sends its dummy events this far apart.
     dummy_event_pause: Duration = millis(200),
+    /// It stops when it has neither fed nor witnessed a feed for this long, which is four idle rounds.
+    feed_abandoned: Duration = secs(10),
     /// A far branch or a restriction waits at most this long and one quiet period. With
     /// `merge_overdue` that stays under the 30 seconds in which templates must descend from a ban.
     longest_deferral: Duration = secs(15),

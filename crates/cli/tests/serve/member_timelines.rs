@@ -64,6 +64,25 @@ fn a_member_gets_the_state_of_a_quiet_room_with_more_forward_extremities_than_a_
 }
 
 #[test]
+fn dummy_events_end_when_the_last_member_has_gone() {
+    let scene = Scene::new(3);
+    let (mut member, player) = (join_as_member(&scene), scene.add_player());
+    scene.converge();
+    let mut sketch = scene.sketch(0);
+    sketch.siblings(&player, sketch.head(), 12_000);
+    scene.deliver(0, &mut sketch);
+    let heads = || state(&scene, &scene.residents[0])["heads"].as_array().map(Vec::len);
+    eventually(|| heads().is_some_and(|it| it < 12_000));
+    member.kill();
+    eventually(|| {
+        let before = heads();
+        std::thread::sleep(Duration::from_secs(5));
+        before.is_some() && heads() == before
+    });
+    eventually(|| heads() > Some(19));
+}
+
+#[test]
 fn a_member_gets_the_state_of_a_crowded_room_in_which_no_resident_may_send_messages() {
     let scene = Scene::new(4);
     let (member, player) = (join_as_member(&scene), scene.add_player());

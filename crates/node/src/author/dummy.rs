@@ -13,7 +13,6 @@ use rand::Rng;
 use roomstate_event::{EventId, MAX_PREV_EVENTS, Pdu, SigningKey, json};
 use roomstate_federation::now;
 use roomstate_protocol::Timers;
-use roomstate_protocol::feed::wire::MAX_HEADS;
 use roomstate_protocol::merges::ancient_merge_delay;
 use tokio::time::{sleep, timeout};
 
@@ -98,18 +97,17 @@ impl Author {
         }
     }
 
-    /// Goes on for as long as that helps. It does not if many residents merge at once, or if
-    /// extremities come as fast as they go.
+    /// Goes on for as long as that helps a member. It does not if many residents merge at once, or
+    /// if extremities come as fast as they go.
     async fn merge_crowd(&self, room: &RoomHandle, draft: Drafter) -> Result<(), JobError> {
         room.keys().certify_own_key().await.map_err(uncertified)?;
         let mut most = usize::MAX;
         loop {
             let key = self.key.clone();
             let merge = move |room: &mut LiveRoom| {
-                let extremities = room.present().note_feed();
-                if extremities <= MAX_HEADS || extremities > most {
+                let Some(extremities) = room.present().crowd().filter(|it| *it <= most) else {
                     return Ok(None);
-                }
+                };
                 let (senders, parents) = (senders(room)?, room.present().parents_for_crowd()?);
                 if parents.len() < 2 {
                     return Ok(None);

@@ -60,8 +60,8 @@ pub(super) struct PresentMemory {
     parents: Parents,
     last_replay: LastReplay,
     lacks_dummy_sender: bool,
-    /// Whether a feed has lately had too few heads for all forward extremities.
-    has_crowded_feed: bool,
+    /// When a feed last had too few heads for all forward extremities, while that still matters.
+    crowded_feed_at: Option<Time>,
     view: Option<View>,
     /// When the parents were last stored, and how many events the room had then.
     stored: Option<(Time, Position)>,
@@ -103,7 +103,7 @@ impl PresentMemory {
     }
 
     pub(super) fn has_crowded_feed(&self) -> bool {
-        self.has_crowded_feed
+        self.crowded_feed_at.is_some()
     }
 
     pub(super) fn ancient_round(&self) -> Option<u64> {
@@ -129,7 +129,7 @@ impl PresentMemory {
             last_replay,
             view: view.flatten(),
             lacks_dummy_sender: false,
-            has_crowded_feed: false,
+            crowded_feed_at: None,
             stored: None,
             revisions: 0,
             acls_made_whole: 0,
@@ -188,13 +188,20 @@ impl Present<'_> {
         Ok((!parents.is_empty()).then_some(parents))
     }
 
-    /// Says that a member depends on a feed of this room. Returns how many forward extremities that
-    /// should have as its heads.
-    pub fn note_feed(&mut self) -> usize {
+    /// Says that a member depends on a feed of this room.
+    pub fn note_feed(&mut self) {
+        self.memory.crowded_feed_at = Some(now().time);
+        self.crowd();
+    }
+
+    /// The number of forward extremities, if a member depends on a feed that has too few heads for
+    /// them.
+    pub fn crowd(&mut self) -> Option<usize> {
         let (parents, graph) = self.parts();
         let extremities = parents.unmerged(&graph, &[]).len();
-        self.memory.has_crowded_feed = extremities > MAX_HEADS;
-        extremities
+        let fed_at = &mut self.memory.crowded_feed_at;
+        fed_at.take_if(|at| extremities <= MAX_HEADS || now().since(*at) > TIMERS.feed_abandoned);
+        fed_at.map(|_| extremities)
     }
 
     /// The `prev_events` for a dummy event that makes the forward extremities fewer.
