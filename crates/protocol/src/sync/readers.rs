@@ -141,7 +141,8 @@ mod tests {
         let readers = &mut Readers::default();
         let mut is_let_in = |second: u64| {
             let now = Now::default() + Duration::from_secs(second);
-            for name in 0..100 {
+            // One name reads all the time, and in each second another has waited long enough.
+            for name in [100, (second % 70) as u8] {
                 let address = Some([10, 0, 0, name % 2].into());
                 let hostile = Sender { name: name.to_string().into(), address };
                 readers.admit(now, &hostile, true, &Timers::DEFAULT);
