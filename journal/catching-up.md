@@ -64,8 +64,8 @@ Somebody who had written none of it looked for a way around each case. None was 
 
 So the room needs a third party that all its servers trust. In a room that we create, that is the default.
 
-**A whole machine without replicas.** The argument is about strangers, for whom nobody can wait. It does not cover a server whose operator has named witnesses
-that hold the room. To wait for those at every start would cost availability, as it does with replicas, and is not impossible.
+**A whole machine without replicas.** The argument is about strangers, for whom nobody can wait. It did not cover a server whose operator has named witnesses
+that hold the room. That case has since been closed, and the list above leaves it out.
 
 **A snapshot that is resumed with its memory** is the same run as a pause behind a partition, as long as the network is cut. A server could notice only by asking
 its replicas before every answer, and would then answer nothing in any partition. A jump of the clock is no sign, since a pause has it too, and a snapshot need not.
