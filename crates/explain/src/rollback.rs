@@ -212,9 +212,12 @@ impl<'a> RolledBackKeys<'a> {
     }
 }
 
-/// Whether `lost` is a ban or a kick, and `winner` gives its target another membership.
+/// Whether `lost` is a ban and `winner` is none, or `lost` is a kick and `winner` a join.
 pub fn lifts_removal(lost: &AuthFields, winner: &AuthFields) -> bool {
-    severity(lost) > 0 && winner.membership() != lost.membership()
+    match lost.membership() {
+        Some(Membership::Ban) => winner.membership() != Some(Membership::Ban),
+        _ => severity(lost) > 0 && winner.membership() == Some(Membership::Join),
+    }
 }
 
 /// A ban is more than a kick, and all else is nothing.

@@ -392,6 +392,23 @@ fn a_removal_that_another_branch_has_made_too_is_not_undone() {
 }
 
 #[test]
+fn a_kick_is_not_undone_while_its_user_stays_out() {
+    for (other, heads) in [("invite", 0), ("invite", 300), ("ban", 0), ("ban", 300)] {
+        let mut script = room(RoomVersion::V10);
+        let old = script.head;
+        let kick = set_carol(&mut script, ALICE, "leave");
+        for number in 0..heads {
+            script.head = old;
+            script.join(&format!("@u{number}:a.test"));
+        }
+        script.head = old;
+        set_carol(&mut script, CAROL, "leave");
+        set_carol(&mut script, BOB, other);
+        assert_eq!(reset_of(&mut script, kick), None, "{other} beside {heads} joins");
+    }
+}
+
+#[test]
 fn a_former_moderator_s_backdated_ban_and_unban_do_not_hide_an_undone_ban() {
     let mut script = room(RoomVersion::V10);
     let (lost, [old, demotion]) = deed_and_demotion(&mut script, |it| set_carol(it, BOB, "ban"));
