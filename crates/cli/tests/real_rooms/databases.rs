@@ -212,7 +212,10 @@ fn events_that_have_lost_their_stored_states_after_a_gap_are_not_passed_over() {
     assert_eq!(findings(&desk, "incomplete"), [] as [Value; 0]);
     change(&desk, "DELETE FROM event_to_state_groups");
     assert_eq!(findings(&desk, "incomplete").len(), 1);
+    // Only a room without a local member can be all outliers.
     change(&desk, "UPDATE events SET outlier = 1");
+    change(&desk, "UPDATE local_current_membership SET membership = 'invite'");
+    change(&desk, "DELETE FROM current_state_events");
     assert_eq!(findings(&desk, "incomplete"), [] as [Value; 0]);
 }
 
@@ -254,6 +257,7 @@ fn no_table_loses_rows_unnoticed() {
         ("DELETE FROM current_state_events".into(), "current_state_events"),
         ("DELETE FROM event_forward_extremities".into(), "event_forward_extremities"),
         (format!("UPDATE events SET outlier = 1 {newest}"), "event_forward_extremities"),
+        ("UPDATE events SET outlier = 1".into(), "event_forward_extremities"),
         (format!("DELETE FROM events {newest}"), "events"),
         (format!("DELETE FROM events {rules}"), "events"),
         ("UPDATE rooms SET room_version = '10'".into(), "rooms"),
@@ -311,6 +315,18 @@ fn nothing_is_left_beside_a_stopped_synapse_s_file_and_a_started_one_s_log_is_re
     assert_eq!(input.rooms().unwrap().len(), 2);
 }
 
+fn database_of(script: Script) -> Desk {
+    let (desk, mut room) = (Desk::new(), RoomWithGaps::new(script.fixture.pdus, 0).unwrap());
+    let database = create_database(&desk.0.path().join("db")).unwrap();
+    room.write_to(&database, &script.fixture.keys).unwrap();
+    desk
+}
+
+fn store_copy(desk: &Desk, copy: &Pdu) {
+    let (json, id) = (copy.to_json(), copy.id());
+    change(desk, &format!("UPDATE event_json SET json = '{json}' WHERE event_id = '{id}'"));
+}
+
 #[test]
 fn a_verdict_that_rests_on_pruned_levels_is_not_called_wrong() {
     let guest = "@guest:b.test";
@@ -328,12 +344,9 @@ fn a_verdict_that_rests_on_pruned_levels_is_not_called_wrong() {
         });
         script.join(guest);
 
-        let (desk, mut room) = (Desk::new(), RoomWithGaps::new(script.fixture.pdus, 0).unwrap());
-        let database = create_database(&desk.0.path().join("db")).unwrap();
-        room.write_to(&database, &script.fixture.keys).unwrap();
+        let desk = database_of(script);
         assert_eq!(desk.run("audit db").code, 0);
-        let (json, id) = (pruned.to_json(), pruned.id());
-        change(&desk, &format!("UPDATE event_json SET json = '{json}' WHERE event_id = '{id}'"));
+        store_copy(&desk, &pruned);
         if deed == "topic" {
             assert_eq!(desk.run("audit db").code, 0);
             change(&desk, &format!("INSERT INTO rejections VALUES ('{done}')"));
@@ -343,4 +356,51 @@ fn a_verdict_that_rests_on_pruned_levels_is_not_called_wrong() {
         assert_eq!([desk.run("audit db").code, desk.run("diff db db").code], [3, 3], "{deed}");
         assert_eq!(findings(&desk, "incomplete")[0]["after_pruning"], 3, "{deed}");
     }
+}
+
+/// Bob invites a guest, who `joins` so many times, while another branch raises the level for
+/// invites. Returns that event as pruning leaves it.
+fn invite_beside_stricter_levels(joins: usize, is_merged: bool) -> (Desk, Pdu) {
+    let (guest, mut script) = ("@guest:b.test", Script::new(RoomVersion::V10));
+    let levels = |invite: i64| json!({"users": {ALICE: 100}, "invite": invite});
+    script.join(BOB);
+    script.join(guest);
+    script.add(script.state(guest, MEMBER, guest, json!({"membership": "leave"})));
+    script.add(script.state(ALICE, "m.room.join_rules", "", json!({"join_rule": "invite"})));
+    let fork = script.add(script.state(ALICE, POWER_LEVELS, "", levels(0)));
+    let stricter = script.add(script.state(ALICE, POWER_LEVELS, "", levels(50)));
+    let pruned = script.fixture.pdus.last().unwrap().redacted();
+    script.head = fork;
+    script.add(script.state(ALICE, "m.room.topic", "", json!({})));
+    script.add(script.state(BOB, MEMBER, guest, json!({"membership": "invite"})));
+    (0..joins).for_each(|_| _ = script.join(guest));
+    if is_merged {
+        script.add(script.message(&[script.head, stricter]));
+    }
+    (database_of(script), pruned)
+}
+
+#[test]
+fn a_merge_that_rests_on_pruned_levels_is_not_called_wrong() {
+    for (joins, is_merged) in [(0, true), (0, false), (1, true), (2, false)] {
+        let (desk, pruned) = invite_beside_stricter_levels(joins, is_merged);
+        assert!(findings(&desk, "wrong_state").is_empty());
+        store_copy(&desk, &pruned);
+        assert_eq!([desk.run("audit db").code, desk.run("diff db db").code], [3, 3], "{joins}");
+        let in_doubt = 1 + usize::from(is_merged);
+        assert_eq!(findings(&desk, "incomplete")[0]["after_pruning"], in_doubt, "{joins}");
+    }
+}
+
+#[test]
+fn pruned_levels_excuse_no_entry_of_a_merge_that_does_not_rest_on_them() {
+    let (desk, pruned) = invite_beside_stricter_levels(0, false);
+    store_copy(&desk, &pruned);
+    // The invite is stored as the pruned levels give it, and the topic is lost.
+    let topic = "type = 'm.room.topic'";
+    let invite = "SELECT event_id FROM event_json WHERE json LIKE '%\"membership\":\"invite\"%'";
+    let update = format!("UPDATE current_state_events SET event_id = ({invite})");
+    change(&desk, &format!("{update} WHERE state_key = '@guest:b.test'"));
+    change(&desk, &format!("DELETE FROM current_state_events WHERE {topic}"));
+    assert_eq!(findings(&desk, "wrong_state").len(), 1);
 }

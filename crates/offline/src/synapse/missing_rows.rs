@@ -22,7 +22,7 @@ pub fn in_room(
     let stateless = timeline.iter().filter(|id| !stored.states.contains_key(*id));
     missing.add("event_to_state_groups", stateless.count());
     // Synapse may delete the current state and the extremities of a room that it has left.
-    if timeline.is_empty() || current.is_empty() && !has_local_member(connection, room_id)? {
+    if current.is_empty() && !has_local_member(connection, room_id)? {
         return Ok(missing);
     }
     missing.add("current_state_events", current.is_empty().into());

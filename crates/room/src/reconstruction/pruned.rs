@@ -74,8 +74,16 @@ impl<L: Log> Reconstruction<L> {
 
     /// A merge may check an entry against any other, however far apart the two are.
     fn may_be_replayed_otherwise(&self, id: &EventId) -> bool {
-        let event = self.events().find(id);
-        event.is_some_and(|event| self.copies.values().any(|copy| self.depends_on(event, copy)))
+        let mut events = std::iter::successors(self.events().find(id), |&it| self.let_in_by(it));
+        events.any(|event| self.copies.values().any(|copy| self.depends_on(event, copy)))
+    }
+
+    /// For a join, the earlier membership that it cites. It may fall if that does.
+    fn let_in_by(&self, event: Event) -> Option<Event> {
+        let history = self.events();
+        let is_join = history.auth_fields_at(event).membership() == Some(Membership::Join);
+        let mut cited = history.auth_of(event).iter().copied();
+        cited.find(|&it| is_join && history.key_at(it) == history.key_at(event))
     }
 
     fn depends_on(&self, event: Event, copy: &Pdu) -> bool {
