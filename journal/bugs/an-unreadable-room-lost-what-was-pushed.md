@@ -11,5 +11,5 @@ events are fetched with their ancestors.
 
 **Test.** `crates/cli/tests/serve/matrix_servers.rs`: `what_is_pushed_while_a_room_cannot_be_read_is_fetched_once_it_can`.
 
-**Cost.** A new table, `unreadable room events`. Nobody can tell a stranger from a server in such a room, so once 4,096
-servers have notes in it, the transaction of a further one gets 429.
+**Cost.** A new table, `unreadable room events`. Nobody can tell a stranger from a server in such a room, so its notes
+[have a limit](strangers-filled-an-unreadable-room-s-notes.md), beyond which a server that shares no other room gets 429.

@@ -33,13 +33,17 @@ pub(super) async fn start(matrix: Matrix, found: Vec<RoomHandle>) {
 
 /// Earlier versions did not note what the operator had brought, so any of their rooms may be such.
 async fn note_older_rooms(matrix: &Matrix, found: Vec<RoomHandle>) -> Result<(), JobError> {
-    let records = &matrix.rooms.context().records;
+    let (records, losses) = (&matrix.rooms.context().records, &matrix.rooms.context().losses);
     if records.run(|it| it.get(TABLE, &[])).await?.is_some() {
         return Ok(());
     }
     let note = |room: &mut LiveRoom| Ok(note_unmet_servers(room)?);
     let noted = join_all(found.iter().map(|room| room.run_admitted(Priority::Bulk, note))).await;
     noted.into_iter().collect::<Result<(), _>>()?;
+    // A room that cannot be read gets its note at a later start.
+    if losses.all().iter().flat_map(|it| &it.room_id).any(|it| losses.unreadable(it).is_some()) {
+        return Ok(());
+    }
     records.run(|it| it.put(TABLE, &[], &[])).await
 }
 

@@ -73,6 +73,10 @@ impl Outbox {
         self.rooms.lock().get(room.room_id()).is_some_and(|it| it.names.contains(name))
     }
 
+    pub fn sends_any_room_to(&self, name: &ServerName) -> bool {
+        self.rooms.lock().values().any(|it| it.names.contains(name))
+    }
+
     fn destination(&self, name: &str) -> Arc<Destination> {
         let mut destinations = self.destinations.lock();
         let destination = destinations.get(name).and_then(Weak::upgrade).unwrap_or_default();

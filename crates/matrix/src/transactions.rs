@@ -35,11 +35,12 @@ pub(super) async fn receive(
     super::invites::note_withdrawals(&matrix, &request.origin, &pdus).await?;
     let mut results = Results::new();
     let ByRoom { held, unreadable } = by_room(&matrix, &pdus)?;
-    for (room_id, events) in unreadable {
-        unreadable_rooms::note(&matrix, &room_id, &request.origin, events).await?;
-    }
     for (room, events) in held.into_values() {
         results.extend(take_in(&matrix, &room, &request, events).await?);
+    }
+    // This comes second, since it matters whether those rooms have made the sender a follower.
+    for (room_id, events) in unreadable {
+        unreadable_rooms::note(&matrix, &room_id, &request.origin, events).await?;
     }
     let results = results.into_iter().map(|(id, result)| {
         (

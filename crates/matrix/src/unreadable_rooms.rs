@@ -10,6 +10,10 @@ use roomstate_node::{JobError, Priority, RoomHandle, errors};
 
 use super::{Matrix, refetch};
 
+/// Nobody can tell which senders are in such a room. Once its notes are this large, which is about
+/// an event from each of 4,000 servers, a server that shares no other room is asked to retry.
+const MAX_BYTES: usize = 2 << 20;
+
 /// Saves that these events are to be fetched from their sender. An error has a retry hint.
 pub(super) async fn note(
     matrix: &Matrix,
@@ -17,10 +21,12 @@ pub(super) async fn note(
     sender: &ServerName,
     events: Vec<String>,
 ) -> Result<(), MatrixError> {
+    // Strangers can use up the space, and a retry must not hold up a room that we can read.
+    let limit = (!matrix.outbox.sends_any_room_to(sender)).then_some(MAX_BYTES);
     let (context, room_id, sender) =
         (matrix.rooms.context().clone(), room_id.clone(), sender.clone());
     errors::blocking(move || {
-        unread_events::note(&context.records, &room_id, &sender, &events)?;
+        unread_events::note(&context.records, &room_id, &sender, &events, limit)?;
         // If the room has opened meanwhile, it may have looked for its notes already.
         match context.losses.unreadable(&room_id) {
             Some(_) => Ok(()),

@@ -207,6 +207,43 @@ fn what_is_pushed_while_a_room_cannot_be_read_is_fetched_once_it_can() {
     newest.iter().for_each(|event| wait_for(&node, event));
 }
 
+#[test]
+fn strangers_that_push_for_an_unreadable_room_hold_up_no_other() {
+    let (home, mut node) = (Homeserver::new(), Node::new().started());
+    let [mut unreadable, mut healthy] = [0, 1].map(|_| home.join_new_room(&node));
+    for sketch in [&mut unreadable, &mut healthy] {
+        let join = sketch.take_unsent();
+        home.push(&node, &join);
+        wait_for(&node, &join[0]);
+    }
+    let [put_off, message] =
+        [&mut unreadable, &mut healthy].map(|it| home.write_messages(it, 1, 0));
+    home.hold(&put_off);
+    // This makes it a follower, if its join has not.
+    home.push(&node, &message);
+    node.kill();
+    let room_id = unreadable.room.room_id().as_bytes();
+    let create = replace_row(&node, "create", room_id, Some(b"of a later release"));
+    let fill = |records: &mut Database| {
+        (0..4096).try_for_each(|number| {
+            let key = [room_id, &[u8::MAX], format!("{number}.test").as_bytes()].concat();
+            records.put("unreadable room events", &key, format!("{:512}", "[]").as_bytes())
+        })
+    };
+    open_folder(&node).records.transact(fill).unwrap();
+    node.start();
+    home.push(&node, &put_off);
+    let stranger = Homeserver::new();
+    eventually(|| {
+        stranger.send(&node, &transaction(&put_off)).is_err_and(|it| it.starts_with("429"))
+    });
+
+    node.kill();
+    replace_row(&node, "create", room_id, create.as_deref());
+    node.start();
+    wait_for(&node, &put_off[0]);
+}
+
 fn open_folder(node: &Node) -> roomstate_store::Store {
     roomstate_store::Store::open(&node.path("data"), Some(&node.name), |it| panic!("{it}")).unwrap()
 }
@@ -226,6 +263,15 @@ fn replace_row(node: &Node, table: &str, key: &[u8], value: Option<&[u8]>) -> Op
 
 #[test]
 fn a_room_that_an_earlier_version_has_imported_finds_its_matrix_servers() {
+    upgrade_with_an_imported_room(false);
+}
+
+#[test]
+fn an_older_room_finds_its_matrix_servers_although_it_was_unreadable_at_the_upgrade() {
+    upgrade_with_an_imported_room(true);
+}
+
+fn upgrade_with_an_imported_room(is_unreadable_at_first: bool) {
     let (home, mut keys) = (Homeserver::new(), Keys::default());
     let key = home.player.server.client.signing_key();
     keys.insert(key.server(), key.key_id(), key.verifying_key());
@@ -241,6 +287,13 @@ fn a_room_that_an_earlier_version_has_imported_finds_its_matrix_servers() {
     room.log_mut().commit().unwrap();
     drop((room, store));
     replace_row(&node, "older rooms noted", b"", None);
+    if is_unreadable_at_first {
+        let create = replace_row(&node, "create", room_id.as_bytes(), Some(b"unreadable"));
+        node.start();
+        say(&node, &node.create_room(json!({"creator": node.user("admin")})));
+        node.kill();
+        replace_row(&node, "create", room_id.as_bytes(), create.as_deref());
+    }
     node.start();
     let message = say(&node, &room_id);
     eventually(|| home.has(message));

@@ -16,33 +16,30 @@ use crate::records::Records;
 const TABLE: &str = "unreadable room events";
 /// How many events are kept for one sender. Older ones come as ancestors of the newer ones.
 const MAX_KEPT: usize = 256;
-/// Nobody can tell which senders are in such a room. Beyond this many, the next is asked to retry.
-const MAX_SENDERS: usize = 4096;
 
 /// One event's ID under each room version in which it is well-formed.
 type Ids = BTreeMap<String, EventId>;
 
-/// Saves the IDs of these events. It blocks, and an error has a retry hint.
+/// Saves the IDs of these events, unless the room's notes have `max_bytes` and would grow. It blocks,
+/// and an error has a retry hint.
 pub fn note(
     records: &Records,
     room_id: &RoomId,
     sender: &str,
     events: &[String],
+    max_bytes: Option<usize>,
 ) -> Result<(), JobError> {
     let events = Vec::from_iter(events.iter().filter_map(|json| ids_and_parents(json)));
-    if events.is_empty() || records.transact(|it| add(it, room_id, sender, events))? {
+    if events.is_empty() || records.transact(|it| add(it, room_id, sender, events, max_bytes))? {
         return Ok(());
     }
-    Err(JobError::overloaded("too many servers send to a room that cannot be read"))
+    Err(JobError::overloaded("too much has been sent to a room that cannot be read"))
 }
 
 /// The servers that have sent something.
 pub fn senders(records: &mut Database, room_id: &RoomId) -> io::Result<Vec<ServerName>> {
-    let (first, mut names) = (key(room_id, ""), Vec::new());
-    let end = [&first[..], &[u8::MAX]].concat();
-    records.each_in(TABLE, &first[..]..&end[..], |key, _| {
-        names.push(String::from_utf8_lossy(&key[first.len()..]).as_ref().into());
-    })?;
+    let mut names = Vec::new();
+    each(records, room_id, |name, _| names.push(String::from_utf8_lossy(name).as_ref().into()))?;
     Ok(names)
 }
 
@@ -76,18 +73,35 @@ fn add(
     room_id: &RoomId,
     sender: &str,
     events: Vec<(Ids, Vec<EventId>)>,
+    max_bytes: Option<usize>,
 ) -> io::Result<bool> {
     let key = key(room_id, sender);
     let mut noted = read(records, &key)?;
-    if noted.is_empty() && senders(records, room_id)?.len() >= MAX_SENDERS {
-        return Ok(false);
-    }
+    let count = noted.len();
     for (ids, parents) in events {
         noted.retain(|it| *it != ids && !it.values().any(|id| parents.contains(id)));
         noted.push(ids);
     }
     let newest = &noted[noted.len().saturating_sub(MAX_KEPT)..];
+    if let Some(max_bytes) = max_bytes.filter(|_| newest.len() > count) {
+        let mut bytes = 0;
+        each(records, room_id, |_, row| bytes += row.len())?;
+        if bytes >= max_bytes {
+            return Ok(false);
+        }
+    }
     records.put(TABLE, &key, &serde_json::to_vec(newest)?).map(|()| true)
+}
+
+/// Visits each sender's name and row.
+fn each(
+    records: &mut Database,
+    room_id: &RoomId,
+    mut visit: impl FnMut(&[u8], &[u8]),
+) -> io::Result<()> {
+    let first = key(room_id, "");
+    let end = [&first[..], &[u8::MAX]].concat();
+    records.each_in(TABLE, &first[..]..&end[..], |key, row| visit(&key[first.len()..], row))
 }
 
 fn read(records: &mut Database, key: &[u8]) -> io::Result<Vec<Ids>> {
