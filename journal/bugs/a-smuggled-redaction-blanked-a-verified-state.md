@@ -16,5 +16,6 @@ sent to Synapse in a transaction, or that it fetches later, is still Synapse's t
 `test_nor_is_one_that_the_template_cites`, `test_nor_is_one_that_the_contact_has_made_the_parent_of_the_join` and
 `test_a_redaction_that_synapse_obeys_counts_only_if_the_witnesses_do`.
 
-**Cost.** If the join's parent is a redaction, the members come from the witnesses. A true redaction that reaches Synapse
+**Cost.** If the join's parent is a redaction, the members come from the witnesses, and a target that Synapse holds
+from an earlier stay keeps its content until Synapse fetches that history. A true redaction that reaches Synapse
 before it reaches the witnesses can have a state counted as `incomplete`.
