@@ -4,7 +4,7 @@
 
 **Cause.** The deliverer was judged a second time when the event woke.
 
-**Fix.** An acknowledged event is dropped only if it is rejected, and not even then if it is cited and its deliverer has ever had a user in the room. A server that never had one still cannot have rejected events stored by citing them itself, since anybody could then fill the disk. Such an event is fetched again from a server in the room that builds on it.
+**Fix.** An acknowledged event is dropped only if it is rejected, and not even then if it is cited. [A later fix](a-relayed-event-was-dropped-although-cited.md) took out an exception for servers that never had a user in the room.
 
 **Test.** `keeping::what_an_outsider_was_told_is_saved_is_not_judged_by_its_deliverer_again`.
 

@@ -110,6 +110,20 @@ impl Database {
         Ok(Self::over(connection, path).stored_counts()?.commits)
     }
 
+    /// Whether the file alone is undamaged and has more commits than these. Nothing is written.
+    pub(crate) fn is_whole_and_newer(path: &Path, commits: u64) -> bool {
+        // SQLite ignores the write-ahead log of an immutable file.
+        let bytes = path.as_os_str().as_encoded_bytes().iter();
+        let escaped = String::from_iter(bytes.map(|byte| format!("%{byte:02x}")));
+        let flags = OpenFlags::SQLITE_OPEN_READ_ONLY | OpenFlags::SQLITE_OPEN_URI;
+        let opened = Connection::open_with_flags(format!("file:{escaped}?immutable=1"), flags);
+        let Ok(mut alone) = opened.map(|it| Self::over(it, path)) else { return false };
+        alone.counts = alone.stored_counts().unwrap_or_default();
+        alone.counts.commits > commits
+            && alone.check_rows_and_structure().is_ok()
+            && alone.scan(&mut |_, _| Ok(())).is_ok()
+    }
+
     fn connect(path: &Path) -> io::Result<Self> {
         // SQLite would make a file that everybody can read. Its log gets the file's rights.
         match private_file().write(true).create_new(true).open(path) {
@@ -177,20 +191,24 @@ impl Database {
     /// matters. The records of a large file are [left for later](Self::check_some_records).
     pub fn open_checked(path: &Path) -> io::Result<Self> {
         let mut database = Self::open(path)?;
-        if database.sum_rows()? != database.counts.row_sum {
-            return Err(damage("rows are missing"));
-        }
-        // Otherwise a look-up could miss a record, or a write take a page that is in use.
-        database.query("PRAGMA quick_check(1)", [], |row| match row.get_ref(0) {
-            Ok(finding) if finding.as_str().is_ok_and(|it| it == "ok") => Ok(()),
-            _ => Err(damage("a B-tree is out of order")),
-        })?;
+        database.check_rows_and_structure()?;
         if std::fs::metadata(path)?.len() <= MAX_BYTES_CHECKED_AT_ONCE {
             database.scan(&mut |_, _| Ok(()))?;
         } else {
             database.unchecked = Some(Unchecked::default());
         }
         Ok(database)
+    }
+
+    fn check_rows_and_structure(&mut self) -> io::Result<()> {
+        if self.sum_rows()? != self.counts.row_sum {
+            return Err(damage("rows are missing"));
+        }
+        // Otherwise a look-up could miss a record, or a write take a page that is in use.
+        self.query("PRAGMA quick_check(1)", [], |row| match row.get_ref(0) {
+            Ok(finding) if finding.as_str().is_ok_and(|it| it == "ok") => Ok(()),
+            _ => Err(damage("a B-tree is out of order")),
+        })
     }
 
     /// Whether some of the log has not been read since the file was opened.

@@ -12,9 +12,11 @@ use std::collections::{BTreeSet, HashMap};
 use std::path::Path;
 use std::{fs, io};
 
-use crate::Folder;
+use crate::checksum::place_of_row;
+use crate::database::COUNTS_TABLE;
 use crate::files::journal_of;
-use crate::pages::{PAGE_BYTES, number_at};
+use crate::pages::{self, PAGE_BYTES, number_at};
+use crate::{Folder, record_counts};
 
 const HEADER_BYTES: usize = 32;
 const FRAME_HEADER_BYTES: usize = 24;
@@ -65,6 +67,18 @@ impl Journal {
     /// The page that a frame holds.
     pub fn page(&self, frame: usize) -> &[u8] {
         &self.bytes[self.frames[frame].offset + FRAME_HEADER_BYTES..][..PAGE_BYTES]
+    }
+
+    /// The highest number of a commit that can be read in any frame, whatever lies before that.
+    pub fn last_commit(&self) -> Option<u64> {
+        let cells = (0..self.frames.len()).flat_map(|it| pages::cells(self.page(it), |_| None));
+        let commits = cells.filter_map(|cell| {
+            let [table, key, stored] = cell.columns()?;
+            (table == COUNTS_TABLE.as_bytes() && key == record_counts::ROWS[1]).then_some(())?;
+            let value = crate::checksum::unwrap(place_of_row(COUNTS_TABLE, key), stored).ok()?;
+            Some(u64::from_le_bytes(*value.first_chunk()?))
+        });
+        commits.max()
     }
 
     /// The newest version of a page.

@@ -39,7 +39,7 @@ impl Remains {
         let mut remains = Self { file, journal, row_pages: Vec::new(), records: Vec::new() };
         for page in remains.journal.versions(bytes.div_ceil(PAGE_BYTES as u64) as u32) {
             // A sector that cannot be read costs only itself.
-            let cells = remains.cells(page).or_else(|_| remains.cells(page)).unwrap_or_default();
+            let cells = remains.cells(page).unwrap_or_default();
             match cells.first().map(|cell| cell.place) {
                 Some(Some(_)) => records.extend(found_in(page, &cells)),
                 Some(None) => remains.row_pages.push(page),
@@ -95,17 +95,22 @@ impl Remains {
 
     /// It is short or empty where the file ends.
     fn page(&self, version: Version) -> io::Result<Vec<u8>> {
-        let mut page = Vec::with_capacity(PAGE_BYTES);
         match (version, self.file.as_ref()) {
-            (Version::Frame(frame), _) => page.extend(self.journal.page(frame)),
-            (Version::File(number @ 1..), Some(mut file)) => {
-                file.seek(SeekFrom::Start(u64::from(number - 1) * PAGE_BYTES as u64))?;
-                file.take(PAGE_BYTES as u64).read_to_end(&mut page)?;
-            }
-            (Version::File(_), _) => {}
+            (Version::Frame(frame), _) => Ok(self.journal.page(frame).into()),
+            (Version::File(number @ 1..), Some(file)) => read_page(file, number),
+            (Version::File(_), _) => Ok(Vec::new()),
         }
-        Ok(page)
     }
+}
+
+/// What cannot be read is left out of the repair, so one failure is not the end.
+fn read_page(mut file: impl Read + Seek, number: u32) -> io::Result<Vec<u8>> {
+    let mut read = || {
+        let mut page = Vec::with_capacity(PAGE_BYTES);
+        file.seek(SeekFrom::Start(u64::from(number - 1) * PAGE_BYTES as u64))?;
+        file.by_ref().take(PAGE_BYTES as u64).read_to_end(&mut page).map(|_| page)
+    };
+    read().or_else(|_| read())
 }
 
 /// A damaged record's place may be what is damaged, so it is put beside its intact neighbours.
@@ -125,4 +130,31 @@ fn intact(cell: &Cell) -> Option<(u64, &[u8])> {
     // Zeros pass for an empty record at the first place.
     let record = checksum::unwrap(place_of_record(place), stored).ok()?;
     Some((place, record)).filter(|_| place > 0 || !record.is_empty())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    struct FailsOnce(bool);
+
+    impl Read for FailsOnce {
+        fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+            match std::mem::take(&mut self.0) {
+                true => Err(io::Error::other("input/output error")),
+                false => io::repeat(7).read(buffer),
+            }
+        }
+    }
+
+    impl Seek for FailsOnce {
+        fn seek(&mut self, _: SeekFrom) -> io::Result<u64> {
+            Ok(0)
+        }
+    }
+
+    #[test]
+    fn one_failed_read_costs_no_page() {
+        assert!(read_page(FailsOnce(true), 1).unwrap() == [7; PAGE_BYTES]);
+    }
 }

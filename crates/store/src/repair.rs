@@ -9,6 +9,7 @@ use roomstate_room::{Log, Room, RoomError, Salvage, is_derived};
 use crate::commit_count::CommitCount;
 use crate::database::COUNTS_TABLE;
 use crate::files::{journal_of, remove_database, remove_if_there, sync_folder_of};
+use crate::journal::Journal;
 use crate::{Cause, Database, Folder, Remains, event_ids};
 
 /// The extensions of a database's replacement while it is being written, and once it is complete.
@@ -20,15 +21,31 @@ struct CommitsMissing(String);
 
 /// Opens and checks a database of the data folder. It counts as damaged if SQLite would drop commits
 /// from its write-ahead log, which is then left as it is.
-pub(crate) fn open_undamaged(file: &Path) -> io::Result<Database> {
+pub(crate) fn open_undamaged(folder: &Folder, file: &Path) -> io::Result<Database> {
     finish(file)?;
     if fs::metadata(journal_of(file)).is_ok_and(|it| it.len() > 0) {
-        let (commits, count) = (Database::peek_commits(file)?, CommitCount::open(file)?);
-        if let Some(shortfall) = count.shortfall(commits).filter(|_| count.is_readable()) {
-            return Err(io::Error::new(io::ErrorKind::InvalidData, CommitsMissing(shortfall)));
-        }
+        check_journal(folder, file)?;
     }
-    Database::open_checked(file)
+    let database = Database::open_checked(file)?;
+    // A repair may have begun after a failed read. Nothing erases redacted content from its copy.
+    remove_database(&file.with_extension(REPLACEMENTS[0]))?;
+    Ok(database)
+}
+
+fn check_journal(folder: &Folder, file: &Path) -> io::Result<()> {
+    let journal = Journal::read(file)?;
+    let logged = journal.last_commit();
+    if logged.is_some_and(|commits| Database::is_whole_and_newer(file, commits)) {
+        tracing::warn!(file = %file.display(), "setting aside a write-ahead log that is older than its database");
+        journal.keep(folder, file);
+        return remove_if_there(&journal_of(file)).and_then(|()| sync_folder_of(file));
+    }
+    let (commits, count) = (Database::peek_commits(file)?, CommitCount::open(file)?);
+    // A file that the operator has brought has no count.
+    match count.shortfall(commits).filter(|_| count.is_readable() || logged > Some(commits)) {
+        Some(lack) => Err(io::Error::new(io::ErrorKind::InvalidData, CommitsMissing(lack))),
+        None => Ok(()),
+    }
 }
 
 /// What the loss is called that this damage leads to.

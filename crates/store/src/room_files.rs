@@ -16,7 +16,7 @@ use crate::copied::{self, DELETED_ROOMS};
 use crate::files::{remove_database, remove_if_there, sync_folder_of};
 use crate::journal::Journal;
 use crate::repair::{REPLACEMENTS, cause_of, open_undamaged, repair, rescue_events, room_in};
-use crate::{Cause, Database, Folder, Losses, Records, is_damage, list_event_ids};
+use crate::{Cause, Database, Folder, Loss, Losses, Records, is_damage, list_event_ids};
 
 /// Create events, by room ID. They are kept both in the server's records and in each room's file:
 /// a room whose file is lost is then still known and fetched again, and a room's file that was
@@ -217,10 +217,21 @@ impl RoomFiles {
         };
         match (&room, self.losses.unreadable(&room_id)) {
             (Err(error), _) if is_unreadable(error) => self.note_unreadable(&room_id, error)?,
-            (Ok(_), Some(past)) => drop(self.losses.accept(|loss| *loss == past)?),
+            (Ok(_), Some(past)) => self.note_readable(&room_id, &past)?,
             _ => {}
         }
         room
+    }
+
+    /// No loss waits for a room that cannot be read, so it has yet to catch up after those that ended.
+    fn note_readable(&self, room_id: &RoomId, unreadable: &Loss) -> io::Result<()> {
+        for loss in self.losses.all() {
+            let is_here = loss.room_id.as_ref().is_none_or(|it| it == room_id);
+            if is_here && loss.recovered && loss.cause != Cause::SigningKey {
+                self.losses.record(Some(room_id), loss.cause, loss.detail)?;
+            }
+        }
+        self.losses.accept(|loss| loss == unreadable).map(drop)
     }
 
     fn note_unreadable(&self, room_id: &RoomId, why: &dyn Display) -> io::Result<()> {
@@ -244,7 +255,7 @@ impl RoomFiles {
 
     fn restore(&self, create: &Pdu) -> io::Result<Room<Database>> {
         let file = self.folder.room_file(&create.room_id().into());
-        let mut database = open_undamaged(&file)?;
+        let mut database = open_undamaged(&self.folder, &file)?;
         let count = CommitCount::open_in(&self.folder, &file)?;
         if let Some(shortfall) = count.shortfall(database.commits()) {
             let detail = format!("{} {shortfall}", self.folder.within(&file).display());

@@ -3,7 +3,10 @@
 use std::path::Path;
 use std::{fs, io};
 
+use roomstate_event::RoomId;
+
 use crate::commit_count::{self, CommitCount};
+use crate::copied::DELETED_ROOMS;
 use crate::files::{self, sync_folder_of};
 use crate::format::{self, Format};
 use crate::losses::{has_lost_everywhere, record_in};
@@ -126,15 +129,25 @@ fn check_restored_keys(folder: &Folder) -> io::Result<()> {
 
 fn open_or_repair(folder: &Folder) -> io::Result<Database> {
     let file = folder.server_file();
-    match open_undamaged(&file) {
+    match open_undamaged(folder, &file) {
         Err(damage) if is_damage(&damage) => {
             let detail = format!("server.db was set aside, because {damage}");
             repair(folder, &file, |_, mut rescued| {
                 record_in(&mut rescued, None, cause_of(&damage), detail)?;
+                forget_open_deletions(folder, &mut rescued)?;
                 rescued.commit()
             })?;
             Database::open_checked(&file)
         }
         other => other,
     }
+}
+
+/// A salvaged row may be older than its room's file, which must not be deleted on its word. Such a
+/// deletion was undone since, or never acknowledged, or comes back from a replica.
+fn forget_open_deletions(folder: &Folder, rescued: &mut Database) -> io::Result<()> {
+    let mut rooms = Vec::new();
+    rescued.each(DELETED_ROOMS, |id, _| rooms.push(RoomId::from(&*String::from_utf8_lossy(id))))?;
+    rooms.retain(|room_id| folder.room_file(room_id).exists());
+    rooms.iter().try_for_each(|room_id| rescued.delete(DELETED_ROOMS, room_id.as_bytes()))
 }

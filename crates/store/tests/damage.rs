@@ -448,3 +448,86 @@ fn the_commits_after_a_flipped_bit_in_the_server_s_log_count_deletions_included(
     assert!(["gone", "first", "large"].map(get) == expected);
     assert_eq!(store.losses.all()[0].cause, Cause::CommitsMissing);
 }
+
+#[test]
+fn an_older_log_beside_a_newer_file_costs_nothing() {
+    let events = chain(40);
+    let (older, mut image) = (large_image(&events[..16], true), large_image(&events, false));
+    image.extend(older.into_iter().filter(|(name, _)| name.extension().unwrap() == "db-wal"));
+    let folder = unpack(&image);
+    assert_eq!(count_kept(folder.path(), &events), (40, 40));
+    assert_eq!(open(folder.path()).losses.all(), []);
+}
+
+#[test]
+fn a_damaged_log_is_salvaged_although_its_count_is_lost_too() {
+    let events = chain(40);
+    let mut image = large_image(&events, true);
+    image.retain(|name, _| name.extension().unwrap() != "count");
+    let logs = image.iter_mut().filter(|(name, _)| name.extension().unwrap() == "db-wal");
+    // This is in the first frame's checksum.
+    logs.for_each(|(_, log)| log[50] ^= 1);
+    assert_eq!(count_kept(unpack(&image).path(), &events), (40, 40));
+}
+
+/// How many events of a [`large_image`] its room has, and how many `server.db` has.
+fn count_kept(folder: &Path, events: &[Pdu]) -> (usize, usize) {
+    let store = open(folder);
+    let room = store.room_files.load(&events[0]).unwrap();
+    let row = |event: &Pdu| store.records.transact(|it| it.get("table", event.id().as_bytes()));
+    (room.len(), events.iter().filter_map(|it| row(it).unwrap()).count())
+}
+
+#[test]
+fn a_repair_does_not_delete_a_room_again_that_was_brought_back() {
+    let (events, folder) = (events(), tempfile::tempdir().unwrap());
+    let store = open(folder.path());
+    // These put the deletions on another page than the list of rooms and the record counts.
+    for table in ["d", "s"] {
+        let fill = |it: &mut Database| (0..40).try_for_each(|key| it.put(table, &[key], &[7; 900]));
+        store.records.transact(fill).unwrap();
+    }
+    store.room_files.delete(&events[0].room_id().into()).unwrap();
+    let log = Path::new("server.db-wal");
+    let undone_from = image_of(folder.path())[log].len();
+    store.room_files.add(&events[0]).unwrap();
+    let mut room = store.room_files.load(&events[0]).unwrap();
+    events.iter().try_for_each(|event| room.insert(event).map(drop)).unwrap();
+    room.log_mut().commit().unwrap();
+    let whole = image_of(folder.path());
+    for frame in (undone_from..whole[log].len()).step_by(8192 + 24) {
+        let mut image = whole.clone();
+        image.get_mut(log).unwrap()[frame + 24..][..4096].fill(0);
+        let folder = unpack(&image);
+        let store = open(folder.path());
+        let creates = store.room_files.find().unwrap();
+        let kept = creates.first().map(|it| store.room_files.load(it).unwrap().len());
+        assert_eq!(kept, Some(events.len()), "zeros in the frame at {frame}");
+    }
+}
+
+#[test]
+fn an_unfinished_repair_leaves_no_copy_once_the_file_proves_sound() {
+    let events = events();
+    let mut image = images(&events).remove(COMMITS);
+    let databases = image.iter().filter(|(name, _)| name.extension().unwrap() == "db");
+    let copies = databases.map(|(name, bytes)| (name.with_extension("rescued"), bytes.clone()));
+    let copies = Image::from_iter(copies);
+    image.extend(copies.clone());
+    let folder = unpack(&image);
+    assert_eq!(inspect(folder.path(), &events), (true, vec![]));
+    assert!(!copies.keys().any(|name| folder.path().join(name).exists()));
+}
+
+#[test]
+fn a_loss_that_ended_while_its_room_was_unreadable_is_outstanding_once_that_is_read() {
+    let events = events();
+    let folder = unpack(&images(&events)[COMMITS]);
+    let (store, room_id) = (open(folder.path()), events[0].room_id().into());
+    for cause in [Cause::Damaged, Cause::Unreadable] {
+        store.losses.record(Some(&room_id), cause, String::new()).unwrap();
+    }
+    store.losses.mark_recovered(store.losses.all()[0].serial).unwrap();
+    drop(store);
+    assert_eq!(inspect(folder.path(), &events).1, [Cause::Damaged]);
+}

@@ -356,8 +356,13 @@ fn what_an_outsider_was_told_is_saved_is_not_judged_by_its_deliverer_again() {
     let child = eve.message(&[rejected.id()], &join, 0);
     push(&stranger, &node, &relayed);
     [&rejected, &child].into_iter().for_each(|event| push(&eve, &node, event));
+    let relayed_rejected = eve.sign(eve.draft(&[parent.id()], &[parent.id()], 1));
+    let other_child = eve.message(&[relayed_rejected.id()], &join, 0);
+    push(&stranger, &node, &relayed_rejected);
+    push(&eve, &node, &other_child);
     node.save(&[parent]);
-    eventually(|| node.state_at(&relayed).status != 409 && node.state_at(&rejected).status != 409);
-    assert_eq!([&relayed, &rejected].map(|it| node.state_at(it).status), [200; 2]);
-    eventually(|| holds(&node, &child));
+    let saved = [&relayed, &rejected, &relayed_rejected];
+    eventually(|| saved.iter().all(|it| node.state_at(it).status != 409));
+    assert_eq!(saved.map(|it| node.state_at(it).status), [200; 3]);
+    eventually(|| holds(&node, &child) && holds(&node, &other_child));
 }

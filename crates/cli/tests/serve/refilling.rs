@@ -327,6 +327,23 @@ fn a_join_that_claims_a_copy_and_a_declined_invite_are_on_the_replica_before_the
 }
 
 #[test]
+fn an_invite_to_a_room_that_has_gone_is_closed_on_the_replica_before_the_answer() {
+    let network = Network::new(|_, _| Duration::from_millis(100)).unwrap();
+    let nodes = federation(2, &Keys::default(), |_, _| true);
+    let mut nodes = start(nodes.into_iter().map(|node| through(&network, node)));
+    let (node, host) = (&mut nodes[0], Node::new().started());
+    let room_id = create(&host, "invite");
+    eventually(|| invite(&host, &room_id, &node.user("bo")) == 200);
+    // With no leave to copy, nothing else makes the answer wait for the replica.
+    assert_eq!(delete(&host, &room_id), 200);
+    let leave = json!({"user_id": node.user("bo"), "membership": "leave"});
+    assert_ne!(node.in_room(&room_id, "membership", leave).status, 200);
+    assert_eq!(invites(node).len(), 0);
+    replace_disk(node);
+    assert_eq!(invites(node).len(), 0);
+}
+
+#[test]
 fn an_invite_can_be_declined_although_its_server_has_gone() {
     let (host, node) = (Node::new().started(), Node::new().started());
     let room_id = create(&host, "invite");

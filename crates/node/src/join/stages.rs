@@ -15,7 +15,7 @@ use super::{
     Join, JoinError, JoinRequest, JoinStatus, Joins, SavedJoin, Stage, VerifiedJoin, Withdrawal,
 };
 use super::{membership, newcomer, residency, unwitnessed, upkeep, whole_state};
-use crate::member::{Beginning, Member, Seed, remove_whole_state};
+use crate::member::{Beginning, Member, Seed, remove_whole_state, seed_while_there};
 use crate::{JobError, errors};
 
 const HISTORY_ADVICE: &str = "No witnesses vouched, so this server must recompute the room before \
@@ -340,6 +340,7 @@ async fn keep_whole_state(
     };
     let erasing = whole_state::keep_erasing(state.clone(), &member);
     let seed: Seed = Arc::new(move |take: &mut dyn FnMut(_) -> _| state.each(take));
+    let seed = seed_while_there(path.clone(), seed);
     let copying = async {
         tokio::select! {
             biased;

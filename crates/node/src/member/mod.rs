@@ -57,7 +57,7 @@ use self::outgoing::Outgoing;
 use self::progress::{Part, Progress, Tables};
 pub use self::residents::Chunk;
 use self::whole_state::WholeState;
-pub(crate) use self::whole_state::{Seed, remove_whole_state};
+pub(crate) use self::whole_state::{Seed, remove_whole_state, seed_while_there};
 use crate::author::retries::Refusals;
 use crate::keys::RoomKeys;
 use crate::rooms::Context;

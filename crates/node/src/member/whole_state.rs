@@ -36,7 +36,7 @@ const HINTS: usize = 3;
 const REQUESTS_AT_ONCE: usize = 4;
 const TRIES: usize = 8;
 
-/// The state that a copy starts from, in parts.
+/// The state that a copy starts from, in parts. If it fails, no copy is left.
 pub(crate) type Seed =
     Arc<dyn Fn(&mut dyn FnMut(Vec<Pdu>) -> io::Result<()>) -> io::Result<()> + Send + Sync>;
 
@@ -227,6 +227,12 @@ impl Member {
     }
 }
 
+/// A seed that fails once its file is gone. Nobody waits for the making of a copy, so whoever removes
+/// that file and then the copy may be too early for the second.
+pub(crate) fn seed_while_there(file: PathBuf, seed: Seed) -> Seed {
+    Arc::new(move |take| seed(take).and_then(|()| std::fs::metadata(&file).map(drop)))
+}
+
 /// Removes the copy that [`Member::keep_whole_state`] has kept in a file.
 pub(crate) fn remove_whole_state(file: &FilePath) -> io::Result<()> {
     let mut log = file.as_os_str().to_owned();
@@ -253,9 +259,13 @@ impl WholeState {
         }
         remove_whole_state(file)?;
         let mut copy = empty()?;
-        seed(&mut |events| {
+        let seeded = seed(&mut |events| {
             events.into_iter().try_for_each(|event| copy.write(row_of(event)).map(drop))
-        })?;
+        });
+        if let Err(error) = seeded {
+            drop(copy);
+            return remove_whole_state(file).and(Err(error));
+        }
         let mark = Mark { state_hash: copy.index.state_hash().0, ..blank };
         copy.commit(mark, false).map(|()| copy)
     }
@@ -395,4 +405,21 @@ async fn with<T: Send + 'static>(
 ) -> Result<T, Miss> {
     let copy = copy.clone();
     Ok(blocking::spawn(move || work(&mut copy.lock())).await??)
+}
+
+#[cfg(test)]
+mod tests {
+    use roomstate_event::RoomVersion;
+
+    use super::*;
+
+    #[test]
+    fn no_copy_is_left_if_its_seed_has_been_removed_meanwhile() {
+        let folder = tempfile::tempdir().unwrap();
+        let (create, room_id) = (EventId::from_bytes([1; 32]), "!room:example.org".into());
+        let room = RoomRef { create, version: RoomVersion::V11, room_id };
+        let seed = seed_while_there(folder.path().join("removed"), Arc::new(|_| Ok(())));
+        assert!(WholeState::open(&folder.path().join("copy.db"), room, Vec::new(), &seed).is_err());
+        assert_eq!(std::fs::read_dir(folder.path()).unwrap().count(), 0);
+    }
 }

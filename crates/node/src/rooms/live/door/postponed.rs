@@ -157,15 +157,14 @@ fn judge(
     occasion: Occasion,
 ) -> Result<Option<Turn>, JobError> {
     let id = &event.id();
-    let is_known_server = room.has_heard_of(&entry.sender.name);
-    // What cites an outsider's event may be no better. If it is, the event is fetched again.
-    let is_cited =
-        is_cited(room, id) && (!entry.must_be_accepted || entry.is_acknowledged && is_known_server);
+    // What cites an outsider's event may be no better. If it is, the event is fetched again, but
+    // nobody need still have one that we said is saved.
+    let is_cited = is_cited(room, id) && (!entry.must_be_accepted || entry.is_acknowledged);
     // The room took it while it could not tell who is in it, and its deliverer has turned out not to
     // be. It is too late for that if the deliverer was told that the event is saved.
     let is_from_stranger = entry.must_be_accepted
         && !entry.is_acknowledged
-        && !is_known_server
+        && !room.has_heard_of(&entry.sender.name)
         && OwnMembership::of(event, &entry.sender.name).is_none();
     let is_invalid = !is_cited
         && (is_from_stranger || matches!(room.check_against_auth_events(event), Some(Err(_))));
