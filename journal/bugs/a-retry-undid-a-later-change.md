@@ -5,8 +5,8 @@ A retry of the second request banned the user anew. A member that became a resid
 
 **Cause.** Transaction IDs come back in the events that carry them, and no event carried the second.
 
-**Fix.** A request with a new transaction ID makes an event of its own, even if an equal one is in force. Only a user's own membership that went through another server is
-still returned: that path ignores the ID, so the request may be its retry.
+**Fix.** A request with a new transaction ID makes an event of its own, even if an equal one is in force. At first a user's own membership
+[was an exception](a-retry-of-a-join-undid-a-leave.md).
 
 **Test.** `sending::a_late_retry_of_a_change_that_was_in_force_already_undoes_nothing_after_a_lost_disk`.
 

@@ -6,7 +6,7 @@ It acknowledged a message within 12 ms and lost its disk, and no other server ha
 **Cause.** A member's acknowledgement waits for other servers, and a resident's only for its replicas. Its operator had asked for the one, and got the other.
 
 **Fix.** The join notes that it was meant to make a member. Such a server acknowledges an event that no replica has only once one of its witnesses or of the join's contacts
-has saved it. Waiting for `threshold` witnesses would stop it for good if they never hold the room, which is one reason for such a join. A join with `until: resident` ends this.
+has saved it, or [else another resident](a-stand-in-could-not-send-without-its-contact.md). Waiting for `threshold` witnesses would stop it for good if they never hold the room, which is one reason for such a join. A join with `until: resident` ends this.
 
 **Test.** `sending::a_server_that_was_meant_to_be_a_member_acknowledges_nothing_on_its_own_disk_alone`.
 

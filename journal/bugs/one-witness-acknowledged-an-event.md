@@ -12,4 +12,5 @@ the member's disk or on its place there. Letting a removed server deliver its ol
 
 **Cost.** A send takes as long as the slowest of `threshold` witnesses, and each of them gets a request. While fewer are in reach sends get 503 at once, where one witness
 used to be enough for 30 seconds. The event is still made and offered, and a retry acknowledges it. With `threshold = 1` nothing changes: that operator relies on one
-witness's disk. `copies` stays 0, since witnesses are no replicas.
+witness's disk. If that is lost while the member is kicked, the member keeps the event, and it reaches the room after the next join.
+`copies` stays 0, since witnesses are no replicas and a member's replicas do not hold the room. The event outlasts the member's disk all the same.

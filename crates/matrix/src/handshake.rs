@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use roomstate_event::json::{self, Raw};
 use roomstate_event::{EventId, Pdu, RoomId, ServerName};
 use roomstate_federation::{ClientError, MatrixError, escape, now_ms};
+use roomstate_node::author::Transaction;
 use roomstate_node::join::client::ask_for_template;
 use roomstate_node::{Priority, RoomHandle, Source};
 use roomstate_protocol::Timers;
@@ -57,6 +58,7 @@ pub async fn change_through(
     user: &str,
     change: Change,
     content: &str,
+    transaction: Option<Transaction>,
 ) -> Result<(Pdu, Vec<Stripped>), MatrixError> {
     matrix.author.require_own_user(user)?;
     let is_held = matrix.rooms.get(room_id).is_some();
@@ -68,6 +70,9 @@ pub async fn change_through(
         let handshake = Handshake { matrix, resident: &resident, room_id, user, change };
         let attempt = async {
             let Proposal { event, by_roomstate } = handshake.propose(content).await?;
+            let marked = transaction.map(|it| it.mark(&event)?.try_sign(matrix.signing_key()));
+            let event = marked.unwrap_or(Ok(event));
+            let event = event.map_err(|error| ClientError::BadRequest(error.to_string()))?;
             Ok((handshake.send(event).await?, by_roomstate))
         };
         match attempt.await {

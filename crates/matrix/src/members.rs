@@ -66,7 +66,8 @@ async fn change_own(
         (Err(MemberError::Forbidden(_)), Some(change)) => {
             let residents = member.residents().into_iter();
             let via = Vec::from_iter(residents.chain(inviters));
-            Ok(change_through(matrix, &via, room_id, user, change, &content).await?.0)
+            let mark = member.transaction_of(&draft, txn_id)?;
+            Ok(change_through(matrix, &via, room_id, user, change, &content, mark).await?.0)
         }
         (sent, _) => {
             let event = sent?;

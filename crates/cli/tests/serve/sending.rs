@@ -114,6 +114,23 @@ fn a_server_that_was_meant_to_be_a_member_acknowledges_nothing_on_its_own_disk_a
 }
 
 #[test]
+fn a_server_that_was_meant_to_be_a_member_goes_on_sending_when_its_contact_is_gone() {
+    let mut harbor = Harbor::new(1, "12");
+    let witness_without_the_room = Node::new().started();
+    let node = Node::new().with("--witness", &witness_without_the_room.name);
+    let node = through(&harbor.network, node).started();
+    harbor.join(&node, "verified");
+    eventually(|| harbor.get(&node, "join")["stage"] == "resident");
+    let later = through(&harbor.network, Node::new()).started();
+    harbor.join(&later, "resident");
+    harbor.reader().until(&node, &harbor.say(&later, "new", "hello"));
+    harbor.reader().until(&later, &say_once(&harbor, &node, "before"));
+
+    harbor.residents[0].kill();
+    assert!(holds(&later, &harbor.room, &say_once(&harbor, &node, "after")));
+}
+
+#[test]
 fn acknowledged_events_outlast_a_lost_copy_and_the_kick_of_one_sender() {
     for restarts in [false, true] {
         let (cast, mut member) = among_careless_witnesses();
@@ -252,6 +269,45 @@ fn a_late_retry_of_a_change_that_was_in_force_already_undoes_nothing_after_a_los
 
     // A resident's transactions come back only in its events, too.
     assert_ne!(set(host, "alice", "old", "1"), set(host, "alice", "old", "2"));
+}
+
+fn change_own(harbor: &Harbor, node: &Node, membership: &str, txn_id: Option<&str>) -> String {
+    let change = json!({"user_id": node.user("ann"), "membership": membership, "txn_id": txn_id});
+    event_id(&patiently(|| node.in_room(&harbor.room, "membership", change.clone())))
+}
+
+#[test]
+fn a_late_retry_of_a_repeated_join_undoes_no_leave_after_a_lost_disk() {
+    let harbor = Harbor::new(4, "12");
+    let mut member = harbor.member();
+    change_own(&harbor, &member, "join", None);
+    let repeated = change_own(&harbor, &member, "join", Some("1"));
+    change_own(&harbor, &member, "leave", None);
+    harbor.until_all_agree(&[&member]);
+    member.kill();
+    fs::remove_dir_all(member.path("data")).unwrap();
+    member.start();
+    harbor.join(&member, "verified");
+    assert_eq!(change_own(&harbor, &member, "join", Some("1")), repeated);
+}
+
+#[test]
+fn a_retry_of_a_join_that_a_resident_has_vouched_for_makes_no_second_event() {
+    let harbor = Harbor::new(4, "12");
+    let (member, host) = (harbor.member(), &harbor.residents[0]);
+    let lobby = host.create_room(json!({"creator": host.user("alice"), "room_version": "12"}));
+    let enter = json!({"user": member.user("ann"), "via": [host.name], "until": "resident"});
+    crate::joining::last_status(&member.in_room(&lobby, "join", enter));
+    let allow = json!([{"type": "m.room_membership", "room_id": lobby}]);
+    let content = json!({"join_rule": "restricted", "allow": allow});
+    let rules = json!({"sender": host.user("alice"), "type": "m.room.join_rules", "state_key": "", "content": content});
+    event_id(&host.in_room(&harbor.room, "send", rules));
+    harbor.until_all_agree(&[&member]);
+
+    let join = change_own(&harbor, &member, "join", Some("1"));
+    assert_eq!(change_own(&harbor, &member, "join", Some("1")), join);
+    change_own(&harbor, &member, "leave", None);
+    assert_eq!(change_own(&harbor, &member, "join", Some("1")), join);
 }
 
 #[test]

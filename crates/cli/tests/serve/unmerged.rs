@@ -74,6 +74,26 @@ fn a_member_shows_messages_before_they_are_merged_and_not_again_afterwards() {
 }
 
 #[test]
+fn a_lagging_message_is_merged_in_a_quiet_room_so_that_no_feeder_can_leave_it_out() {
+    let scene = Scene::new(3);
+    let (_member, player) = (join_as_member(&scene), scene.add_player());
+    scene.converge();
+    let mut sketch = scene.sketch(0);
+    let fork = sketch.head();
+    let last = sketch.messages(&player, fork, 2 * NEAR);
+    scene.deliver(0, &mut sketch);
+    scene.converge();
+    let late = sketch.write(&player, &[fork], ("m.room.message", None), json!({"body": "late"}));
+    scene.deliver(0, &mut sketch);
+
+    // A witness calls a feed's heads complete if those lead to its own.
+    let heads = || scene.residents[1].get(&scene.path("state?inline=false")).json["heads"].take();
+    eventually(|| heads().as_array().is_some_and(|it| !it.contains(&json!(last.to_string()))));
+    let merge = heads()[0].as_str().unwrap().parse().unwrap();
+    assert!(scene.sketch(1).descends(&[merge], late));
+}
+
+#[test]
 fn nobody_shows_an_unmerged_message_that_evades_a_ban_or_a_closed_door() {
     let scene = Scene::new(3);
     let member = join_as_member(&scene);
@@ -101,6 +121,31 @@ fn nobody_shows_an_unmerged_message_that_evades_a_ban_or_a_closed_door() {
         fair.iter().chain([&last]).for_each(|id| reader.until(node, id));
         assert!(!reader.bodies().contains(&"hello"));
     }
+}
+
+#[test]
+fn a_member_that_is_removed_on_a_branch_without_a_ban_shows_no_message_that_evades_it() {
+    let scene = Scene::new(3);
+    let (mut member, mut reader) = (join_as_member(&scene), Reader::new(&scene.room_id));
+    let (moderator, troll) = (scene.add_player(), scene.add_player());
+    scene.converge();
+    scene.set_power(0, json!({&moderator.user: 50}));
+    let mut sketch = scene.sketch(0);
+    let fork = sketch.head();
+    reader.until(&member, &scene.set_membership(0, &troll.user, "ban").to_string());
+    member.kill();
+
+    let mut say = |player, parent, body: &str| {
+        sketch.write(player, &[parent], ("m.room.message", None), json!({"body": body}))
+    };
+    let evading = say(&troll, fork, "evading");
+    let fair = say(&moderator, evading, "fair");
+    let removal = sketch.set_membership(&moderator, fair, &member.user("new"), "ban").to_string();
+    scene.deliver(0, &mut sketch);
+    scene.converge();
+    member.start();
+    reader.until(&member, &removal);
+    assert_eq!(reader.bodies(), ["fair"]);
 }
 
 #[test]

@@ -4,8 +4,9 @@
 //! Merging an ancient branch costs every server about as much as the whole room, so no user's event
 //! does that. And in a large room, feeds and templates leave all far branches to events, and users'
 //! events leave the other side of a partition, so that it can be merged beside the room.
-//! Last, a feed has only so many heads, and in a quiet room nothing else would merge the rest. If
-//! none of our users may send messages, one of them repeats its join for that, which needs no power.
+//! Last, a feed has only so many heads, and its feeder may leave far branches out. In a quiet room
+//! nothing else would merge those. If none of our users may send messages, one of them repeats its
+//! join for that, which needs no power.
 
 use std::time::Duration;
 
@@ -77,8 +78,9 @@ impl Author {
         }
     }
 
-    /// Sends dummy events while the room has more forward extremities than a feed has heads. Each
-    /// resident waits for a time of its own, so that one goes first and the others stand back.
+    /// Sends dummy events while the room has more forward extremities than a feed has heads, or one that
+    /// is overdue. Each resident waits for a time of its own, so that one goes first and the others
+    /// stand back.
     pub async fn keep_merging_crowds(self, room: RoomHandle) {
         let mut summary = room.watch();
         while summary.wait_for(|it| it.has_crowded_feed).await.is_ok() {
@@ -119,7 +121,7 @@ impl Author {
             let Some(before) = room.run_admitted(Priority::Live, merge).await? else {
                 return Ok(());
             };
-            most = before - MAX_PREV_EVENTS / 2;
+            most = before.saturating_sub(MAX_PREV_EVENTS / 2);
             sleep(Timers::DEFAULT.dummy_event_pause).await;
         }
     }

@@ -256,13 +256,14 @@ fn sign_and_admit(room: &mut LiveRoom, unsigned: Pdu, key: &SigningKey) -> Resul
     Ok(event)
 }
 
-/// The state event of an earlier request for the same change, if that is still in force.
+/// The state event of an earlier request for the same change, if that is still in force. A request
+/// with a new transaction needs an event that carries it, or its retry could not be told after a lost disk.
 pub fn already_sent(
     room: &mut LiveRoom,
     draft: &Draft,
     transaction: Option<Transaction>,
 ) -> Result<Option<Pdu>, JobError> {
-    let Some(state_key) = &draft.state_key else { return Ok(None) };
+    let (Some(state_key), None) = (&draft.state_key, transaction) else { return Ok(None) };
     room.require_serving()?;
     let state = room.present().state()?;
     let Some(id) = room.get(state, &draft.event_type, state_key) else { return Ok(None) };
@@ -273,7 +274,7 @@ pub fn already_sent(
     let age_ms = now().unix_ms.abs_diff(event.origin_server_ts());
     let stands = !room.present().has_deferred()
         || u128::from(age_ms) < Timers::DEFAULT.state_retry.as_millis();
-    Ok((is_same && stands && retries::may_reuse(&event, transaction)).then_some(event))
+    Ok((is_same && stands).then_some(event))
 }
 
 /// The error for a key that the room's notaries have not signed. We make no event that the room's

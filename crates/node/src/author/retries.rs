@@ -94,15 +94,6 @@ pub(crate) fn identify(
     Ok((transaction, is_remembered.then(|| digest(&(scope, content)))))
 }
 
-/// Whether an equal state event that is in force may answer a request. One with a new transaction
-/// needs an event that carries it, or its retry could not be told after a lost disk. But a user's own
-/// membership that went through another server carries none, and this may be a retry of that request.
-pub(crate) fn may_reuse(in_force: &Pdu, transaction: Option<Transaction>) -> bool {
-    let is_own =
-        in_force.event_type() == "m.room.member" && in_force.state_key() == Some(in_force.sender());
-    transaction.is_none() || is_own && Transaction::of(in_force).is_none()
-}
-
 /// The event that a transaction has made, if the room has it.
 pub(super) fn event_of(
     room: &mut LiveRoom,

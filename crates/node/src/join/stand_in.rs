@@ -15,26 +15,43 @@ use roomstate_protocol::feed::wire::{Delivery, Receipt};
 use super::Joins;
 use crate::{JobError, room_path};
 
+/// How many of the room's other residents are asked when no witness or contact answers.
+const OTHER_RESIDENTS: usize = 8;
+
 impl Joins {
-    /// If this server stands in for a member, has a witness or a contact save one of its events.
-    /// The witnesses alone would not do, since they may never hold the room.
+    /// If this server stands in for a member, has a witness or a contact save one of its events, or
+    /// else another resident. The witnesses may never hold the room, and the contacts may be gone.
     pub async fn save_as_a_member_would(&self, event: &Pdu) -> Result<(), JobError> {
-        let saved = self.get(&event.room_id().into()).ok().and_then(|join| join.saved());
+        let room_id = event.room_id().into();
+        let saved = self.get(&room_id).ok().and_then(|join| join.saved());
         let Some(saved) = saved.filter(|it| it.stands_in_for_member) else { return Ok(()) };
         let witnesses = &self.rooms.context().settings.witnesses.servers;
-        let mut others = BTreeSet::from_iter(witnesses.iter().chain(&saved.contacts).cloned());
-        others.extend(saved.status.held_by);
-        others.retain(|name| name != self.name());
-        let mut asked =
-            FuturesUnordered::from_iter(others.iter().map(|it| self.is_saved_by(it, event)));
-        while let Some(is_saved) = asked.next().await {
-            if is_saved {
-                return Ok(());
-            }
+        let mut chosen = BTreeSet::from_iter(witnesses.iter().chain(&saved.contacts).cloned());
+        chosen.extend(saved.status.held_by);
+        let residents = || {
+            let sync = self.rooms.get(&room_id).map(|room| self.residency.sync.room(&room));
+            let residents = sync.into_iter().flat_map(|it| it.residents(OTHER_RESIDENTS));
+            residents.filter(|name| !chosen.contains(name)).collect()
+        };
+        if self.is_saved_by_any(&chosen, event).await
+            || self.is_saved_by_any(&residents(), event).await
+        {
+            return Ok(());
         }
         Err(JobError::overloaded(
-            "no witness or contact has saved a copy. To do without, join with `until: resident`",
+            "no other server has saved a copy. To do without, join with `until: resident`",
         ))
+    }
+
+    async fn is_saved_by_any(&self, servers: &BTreeSet<ServerName>, event: &Pdu) -> bool {
+        let others = servers.iter().filter(|name| *name != self.name());
+        let mut asked = FuturesUnordered::from_iter(others.map(|it| self.is_saved_by(it, event)));
+        while let Some(is_saved) = asked.next().await {
+            if is_saved {
+                return true;
+            }
+        }
+        false
     }
 
     async fn is_saved_by(&self, server: &ServerName, event: &Pdu) -> bool {

@@ -27,7 +27,7 @@ impl Member {
         let event = match self.event_of(transaction).await? {
             Some(earlier) => earlier,
             None => match self.make_on_heads(draft, transaction).await? {
-                Made::InForce(event) => self.reuse(event, transaction).await?,
+                Made::InForce(event) => event,
                 Made::New(event) => {
                     let event = countersign(event).await?;
                     let _turn = self.turn_with_empty_outbox().await?;

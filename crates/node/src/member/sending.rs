@@ -67,6 +67,15 @@ impl Member {
         }
     }
 
+    /// The transaction of a request that another server is to take. Its event should carry that.
+    pub fn transaction_of(
+        &self,
+        draft: &Draft,
+        txn_id: Option<&str>,
+    ) -> Result<Option<Transaction>, MemberError> {
+        Ok(self.identify(draft, txn_id)?.0)
+    }
+
     pub(super) fn identify(
         &self,
         draft: &Draft,
@@ -97,10 +106,8 @@ impl Member {
             self.until_sure_it_stands(event, asked_at).await?;
             made = attempt(true).await?;
         }
-        match made {
-            Made::New(event) => Ok(event),
-            Made::InForce(event) => self.reuse(event, transaction).await,
-        }
+        let (Made::New(event) | Made::InForce(event)) = made;
+        Ok(event)
     }
 
     /// Waits until our view of an entry can answer a request for the same change. Others may have
@@ -130,18 +137,6 @@ impl Member {
             }
         });
         timeout(TIMERS.member_patience, confirmed).await.map_err(|_| Hold::Stale)?
-    }
-
-    /// Makes an event that is in force the answer to a transaction, so that a late retry undoes nothing.
-    pub(super) async fn reuse(
-        &self,
-        event: Pdu,
-        transaction: Option<Transaction>,
-    ) -> Result<Pdu, MemberError> {
-        self.write(move |member, database, _| {
-            transactions::note(member, database, transaction, event.id()).map(|()| event)
-        })
-        .await
     }
 
     pub(super) async fn own_event(&self, id: EventId) -> Result<Pdu, MemberError> {
@@ -176,7 +171,7 @@ impl Member {
                 == (sketch.event_type(), sketch.state_key(), sketch.sender(), sketch.content())
         };
         if let Some(in_force) = entries.iter().find(is_same)
-            && (!is_sure || retries::may_reuse(in_force, mark))
+            && (!is_sure || mark.is_none())
         {
             return Ok(Made::InForce(in_force.clone()));
         }

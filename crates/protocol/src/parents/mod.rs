@@ -509,6 +509,12 @@ impl Parents {
         self.extend(room, MAX_PREV_EVENTS - 1, if merges { Far::All } else { Far::None })
     }
 
+    /// Whether the last choice left a far branch that even a feed should have merged by now. In a quiet
+    /// room no event does, and until then a witness cannot tell a member that its feed lacks the branch.
+    pub fn has_overdue_branch(&self, now: Time, room: &mut impl Graph) -> bool {
+        !self.deferred.is_empty() && self.is_merge_due(now, room, self.timers.feed_merge_overdue)
+    }
+
     /// The forward extremities that a feed's `heads` leave out, and that its members should see
     /// before they are merged, oldest first. The other side of a partition comes with its merge.
     pub fn unmerged(&self, room: &impl Graph, heads: &[Position]) -> Vec<Position> {

@@ -32,7 +32,7 @@ pub(super) struct ChangeMembership {
     #[serde(default)]
     #[schema(value_type = Vec<String>)]
     via: Vec<ServerName>,
-    /// As for sending an event. It has no effect on a change that goes through another server.
+    /// As for sending an event. It has no effect on a change with `via`, or on one that declines an invite to a room that this server is not in.
     #[serde(alias = "transaction_id")]
     #[schema(min_length = 1, max_length = 255)]
     txn_id: Option<String>,
@@ -98,6 +98,7 @@ pub(super) async fn change(
         &user_id,
         change,
         &content,
+        None,
     )
     .await?;
     let copied = server.replicas().save_copies(&[event.to_json().into()]).await;

@@ -60,7 +60,7 @@ pub(super) struct PresentMemory {
     parents: Parents,
     last_replay: LastReplay,
     lacks_dummy_sender: bool,
-    /// When a feed last had too few heads for all forward extremities, while that still matters.
+    /// When a feed last had too few heads or an overdue branch, while that still matters.
     crowded_feed_at: Option<Time>,
     view: Option<View>,
     /// When the parents were last stored, and how many events the room had then.
@@ -195,12 +195,14 @@ impl Present<'_> {
     }
 
     /// The number of forward extremities, if a member depends on a feed that has too few heads for
-    /// them.
+    /// them, or that could leave an overdue one out.
     pub fn crowd(&mut self) -> Option<usize> {
-        let (parents, graph) = self.parts();
+        let (parents, mut graph) = self.parts();
         let extremities = parents.unmerged(&graph, &[]).len();
+        let is_crowded =
+            extremities > MAX_HEADS || parents.has_overdue_branch(now().time, &mut graph);
         let fed_at = &mut self.memory.crowded_feed_at;
-        fed_at.take_if(|at| extremities <= MAX_HEADS || now().since(*at) > TIMERS.feed_abandoned);
+        fed_at.take_if(|at| !is_crowded || now().since(*at) > TIMERS.feed_abandoned);
         fed_at.map(|_| extremities)
     }
 
