@@ -29,15 +29,31 @@ pub enum Token {
     /// A position in a member's timeline.
     Member(Cursor),
     /// Just after this event in a resident's log, with the log's fingerprint there. A log that was
-    /// refilled has its events in another order, and so another fingerprint. The last number says how
-    /// many of the events that got their content late the client has been given.
-    After(EventId, u32, usize),
+    /// refilled has its events in another order, and so another fingerprint.
+    After(EventId, u32, LateContent),
     /// These events and their ancestors, going backwards.
     Below(Vec<Link>),
     /// The same for more events than a token can name. The member keeps them under this hash.
     Kept(Hash),
     /// This event and all before it in a resident's log, with the log's fingerprint there.
     UpTo(EventId, u32),
+}
+
+/// What a client has been given of the events that got their content late.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct LateContent {
+    /// How many of them.
+    given: usize,
+    /// The room's latest known loss when the client began. An event that came back blank after a later
+    /// one may be an event that the client had whole.
+    loss_ms: u64,
+}
+
+impl LateContent {
+    fn at_present(room: &LiveRoom) -> Self {
+        let loss_ms = room.context.losses.latest_in(room.room_id());
+        Self { given: room.made_whole(0).len(), loss_ms }
+    }
 }
 
 /// Some events, and where to go on from.
@@ -80,7 +96,7 @@ impl Timeline {
             }
             (Self::Resident(room, _), from) => {
                 let after = match from {
-                    Some(Token::After(id, print, made_whole)) => Some((id, print, made_whole)),
+                    Some(Token::After(id, print, late)) => Some((id, print, late)),
                     _ => None,
                 };
                 Ok(room.run(Priority::Live, move |room| after_event(room, after, limit)).await?)
@@ -160,18 +176,19 @@ impl Watch {
 
 fn after_event(
     room: &mut LiveRoom,
-    after: Option<(EventId, u32, usize)>,
+    after: Option<(EventId, u32, LateContent)>,
     limit: usize,
 ) -> Result<Batch, JobError> {
     room.require_serving()?;
     let wanted = after.and_then(|(id, ..)| room.position(&id)).map(|position| position + 1);
-    let made_whole = room.made_whole(0).len();
+    let mut late = LateContent::at_present(room);
     let is_limited = after.map(|(_, print, _)| print) != wanted.map(|end| fingerprint(room, end))
-        || after.is_some_and(|(.., given)| given > made_whole);
-    if let Some(after) = after.filter(|_| !is_limited)
-        && let Some(batch) = with_late_content(room, after, limit)?
-    {
-        return Ok(batch);
+        || after.is_some_and(|(.., theirs)| theirs.given > late.given);
+    if let Some(after @ (.., theirs)) = after.filter(|_| !is_limited) {
+        if let Some(batch) = with_late_content(room, after, limit)? {
+            return Ok(batch);
+        }
+        late.loss_ms = theirs.loss_ms;
     }
     let start = wanted.unwrap_or(room.end().back(limit));
     let end = room.end().min(start + limit);
@@ -181,14 +198,14 @@ fn after_event(
         if room.end() - start <= RECENT { (Age::New, room.end()) } else { (Age::Old, end) };
     let mut events = judge(room, start.until(judged_to), age)?;
     events.truncate(end - start);
-    let next = Some(Token::After(room.id_at(end.back(1)), fingerprint(room, end), made_whole));
+    let next = Some(Token::After(room.id_at(end.back(1)), fingerprint(room, end), late));
     Ok(Batch { events, next, is_limited })
 }
 
 /// The events that a client has passed, and that have got their content since, if there are any.
 fn with_late_content(
     room: &mut LiveRoom,
-    (last, print, given): (EventId, u32, usize),
+    (last, print, LateContent { given, loss_ms }): (EventId, u32, LateContent),
     limit: usize,
 ) -> Result<Option<Batch>, JobError> {
     let passed = room.position(&last);
@@ -197,7 +214,9 @@ fn with_late_content(
     let (positions, counts): (Vec<_>, Vec<_>) = late.take(limit).unzip();
     let Some(&given) = counts.last() else { return Ok(None) };
     let events = judge(room, positions, Age::Old)?;
-    Ok(Some(Batch { events, next: Some(Token::After(last, print, given)), is_limited: false }))
+    let late = LateContent { given, ..LateContent::at_present(room) };
+    let next = Some(Token::After(last, print, late));
+    Ok(Some(Batch { events, next, is_limited: loss_ms != late.loss_ms }))
 }
 
 /// The fingerprint of the log up to `end`.
@@ -228,7 +247,7 @@ fn handed_over(
         true => {
             let length = room.position(&handover.newest).map_or(0, |position| position.index() + 1);
             let print = fingerprint(room, Position::new(length));
-            Token::After(handover.newest, print, room.made_whole(0).len())
+            Token::After(handover.newest, print, LateContent::at_present(room))
         }
     };
     let events = judge(room, positions, Age::Old)?;
@@ -295,8 +314,13 @@ impl fmt::Display for Token {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Member(Cursor { epoch, position }) => write!(f, "m{epoch}.{position}"),
-            Self::After(id, print, 0) => write!(f, "r{}.{print:x}", &id.to_string()[1..]),
-            Self::After(id, print, given) => write!(f, "{}.{given}", Self::After(*id, *print, 0)),
+            Self::After(id, print, late) => {
+                write!(f, "r{}.{print:x}", &id.to_string()[1..])?;
+                match late {
+                    LateContent { given: 0, loss_ms: 0 } => Ok(()),
+                    LateContent { given, loss_ms } => write!(f, ".{given}.{loss_ms:x}"),
+                }
+            }
             Self::UpTo(id, print) => write!(f, "u{}.{print:x}", &id.to_string()[1..]),
             Self::Kept(name) => write!(f, "k{name}"),
             Self::Below(links) => {
@@ -322,9 +346,12 @@ impl FromStr for Token {
             }
             ("r", rest) => {
                 let (id, print) = rest.split_once('.')?;
-                let (print, given) = print.split_once('.').unwrap_or((print, "0"));
+                let (print, late) = print.split_once('.').unwrap_or((print, "0"));
+                let (given, loss_ms) = late.split_once('.').unwrap_or((late, "0"));
+                let loss_ms = u64::from_str_radix(loss_ms, 16).ok()?;
+                let late = LateContent { given: given.parse().ok()?, loss_ms };
                 let print = u32::from_str_radix(print, 16).ok()?;
-                Some(Self::After(format!("${id}").parse().ok()?, print, given.parse().ok()?))
+                Some(Self::After(format!("${id}").parse().ok()?, print, late))
             }
             ("u", rest) => {
                 let (id, print) = rest.split_once('.')?;

@@ -101,6 +101,31 @@ fn a_flipped_bit_costs_one_event_and_a_second_one_does_not_replace_the_first_fil
 }
 
 #[test]
+fn a_timeline_says_limited_when_it_may_repeat_a_message_that_came_back_blank_after_a_loss() {
+    let (mut node, events) = stopped_with_messages();
+    let last = events.last().unwrap();
+    let timeline = |node: &Node, from: &str| {
+        node.get(&room_path(last.room_id(), &format!("timeline?{from}"))).json
+    };
+    let after = |page: &serde_json::Value| format!("from={}", page["next"].as_str().unwrap());
+    node.start();
+    node.wait_until_ready();
+    let before = timeline(&node, "limit=1");
+    stop(&mut node);
+    flip_bits_in(&node.room_file(), b"<199>");
+    start_and_accept_the_loss(&mut node);
+    crate::federating::import(&node, &[last.redacted()]);
+    let quiet = timeline(&node, &after(&before));
+    assert_eq!((&quiet["limited"], &quiet["events"]), (&json!(false), &json!([])));
+
+    node.save(std::slice::from_ref(last));
+    let repeated = timeline(&node, &after(&quiet));
+    assert_eq!(repeated["events"][0]["event_id"], last.id().to_string());
+    assert_eq!(repeated["limited"], true);
+    assert_eq!(timeline(&node, &after(&repeated))["limited"], false);
+}
+
+#[test]
 fn a_lost_page_costs_only_its_own_events() {
     let (mut node, events) = stopped_with_messages();
     let mut bytes = fs::read(node.room_file()).unwrap();
