@@ -10,5 +10,5 @@ most 64 and the merge is not large. Otherwise the restriction is obeyed as soon 
 
 **Test.** `reading::a_ban_that_only_the_whole_resolution_upholds_is_obeyed`.
 
-**Cost.** One merge that is not large, whenever the set of failing restrictions changes. Behind a large merge, such a ban is obeyed only once it has been shown
+**Cost.** One merge that is not large, whenever the unmerged restrictions change and one fails. Behind a large merge, such a ban is obeyed only once it has been shown
 or merged, also after a restart.

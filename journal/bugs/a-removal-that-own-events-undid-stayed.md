@@ -20,5 +20,6 @@ other side does with them, as before.
 user joins there and changes their name, which Matrix's resolution upholds. In the second, B is hostile, learns of the ban, and writes the same two events on the
 same parents with the same times. A is sent the same bytes in both. If it takes them, any server that was ever in a room can undo its removal and read on. If it
 does not, the honest B never converges. Nor can B give way, for it has acknowledged those events, and A cannot show it the later ones without letting a removed
-server read. We keep the removal, and B says that it is in doubt. An invite or any other join that passes now ends it. Two servers whose own ACLs deny each
-other are the same case from both sides, and neither can tell.
+server read. We keep the removal, and B says that it is in doubt. Taking the events and still not letting B read would not help: B would lack A's later state, and
+other servers would honour that join. Any join that passes now ends it, such as an invited user's. [Two servers whose own ACLs deny each
+other](servers-that-deny-each-other-differ.md) are the same case from both sides.

@@ -453,6 +453,18 @@ async fn a_notary_s_key_that_only_an_import_has_brought_vouches_for_nothing() {
 }
 
 #[tokio::test]
+async fn a_notary_s_imported_key_vouches_for_nothing_under_the_id_of_its_present_one() {
+    let notary = node(1, &[], trial());
+    let (ours, present) = (node(2, &[&notary], trial()), key_of(&notary.name, 1));
+    let stolen = SigningKey::from_seed(&notary.name, present.key_id(), [9; 32]);
+    ours.keyring.pin_for_events(&notary.name, stolen.key_id(), stolen.verifying_key());
+    let document = KeyDocument::publishing(&key_of("a.example", 3), &[], 1).unwrap();
+    for (key, is_believed) in [(stolen, false), (present, true)] {
+        assert_eq!(ours.keyring.offer(&document.countersigned(&key).unwrap()).await, is_believed);
+    }
+}
+
+#[tokio::test]
 async fn a_connection_that_hangs_from_its_start_does_not_keep_a_peer_out_of_reach() {
     let (b, (url, _targets)) = (node(2, &[], trial()), proxy().await);
     let front = TcpListener::bind("127.0.0.1:0").await.unwrap();

@@ -358,6 +358,61 @@ fn a_ban_that_no_remaining_server_has_is_given_up_without_the_operator() {
     assert!(!has(&node, &room_id, &ban));
 }
 
+fn send_state(node: &Node, room_id: &str, sender: &str, key: [&str; 2], content: Value) -> Reply {
+    let event = json!({"sender": sender, "type": key[0], "state_key": key[1], "content": content});
+    let reply = node.in_room(room_id, "send", event);
+    assert_eq!(reply.status, 200, "{}", reply.json);
+    reply
+}
+
+fn set_membership(node: &Node, room_id: &str, user: &str, membership: &str) -> Reply {
+    let content = json!({"membership": membership});
+    send_state(node, room_id, &node.user("ada"), ["m.room.member", user], content)
+}
+
+#[test]
+fn a_restored_server_that_holds_a_ban_pulls_no_backdated_join_into_a_closed_room() {
+    let network = network();
+    let [mut node, mut banned] =
+        [(); 2].map(|()| through(&network, with_key_outside(Node::new())).started());
+    let (room_id, second) = (create(&node, "public"), banned.user("second"));
+    join(&banned, &room_id, &node);
+    network.split([banned.name.as_str()]);
+    let joins = ["", "Second"].map(|name| {
+        let content = json!({"membership": "join", "displayname": name});
+        send_state(&banned, &room_id, &second, ["m.room.member", &second], content)
+    });
+    set_membership(&node, &room_id, &banned.user("ada"), "ban");
+    let closed = json!({"join_rule": "invite"});
+    send_state(&node, &room_id, &node.user("ada"), ["m.room.join_rules", ""], closed);
+    take_snapshot(&mut node);
+    say(&node, &room_id);
+    put_back(&mut node);
+    node.launch();
+    network.split([]);
+    restart(&mut banned);
+    throughout_the_wait(|| assert!(!has(&node, &room_id, &joins[0])));
+}
+
+#[test]
+fn a_closed_room_gets_its_loss_back_from_a_server_that_was_let_in_since_the_snapshot() {
+    for was_banned in [false, true] {
+        let [mut node, other] = [(); 2].map(|()| with_key_outside(Node::new()).started());
+        let (room_id, user) = (create(&node, "invite"), other.user("ada"));
+        was_banned.then(|| set_membership(&node, &room_id, &user, "ban"));
+        take_snapshot(&mut node);
+        was_banned.then(|| set_membership(&node, &room_id, &user, "leave"));
+        set_membership(&node, &room_id, &user, "invite");
+        join(&other, &room_id, &node);
+        let sent = say(&other, &room_id);
+        eventually(|| has(&node, &room_id, &sent));
+        put_back(&mut node);
+        node.start();
+        node.wait_until_ready();
+        assert!(has(&node, &room_id, &sent));
+    }
+}
+
 #[test]
 fn an_own_event_that_comes_back_by_a_pull_names_a_loss_once() {
     let (mut node, other) = (Node::new().started(), Node::new().started());

@@ -313,6 +313,30 @@ fn a_server_that_only_its_own_refused_events_keep_in_the_room_is_in_doubt() {
 }
 
 #[test]
+fn a_member_raises_no_doubt_by_giving_the_kick_of_one_user_as_our_removal() {
+    let scene = Scene::new(1);
+    let (node, guest) = (&scene.residents[0], scene.residents[0].user("guest"));
+    set_membership(&scene, 0, [&guest; 2], "join");
+    let kick = scene.set_membership(0, &guest, "leave");
+    let (asked, first_asked) = std::sync::mpsc::channel();
+    let refuse = async move |uri: axum::http::Uri| {
+        if uri.query() != Some("as_removed=true") {
+            return MatrixError::forbidden("no").with("up_to", json!([kick])).into_response();
+        }
+        let _ = asked.send(());
+        let heads = json!({"heads": [kick], "caught_up": true, "contacts": [], "epoch": 0, "length": 1, "digest": 0});
+        axum::Json(heads).into_response()
+    };
+    let heads = axum::routing::get(refuse);
+    let member = Stranger::serving(Router::new().route("/_roomstate/v1/rooms/{room}/heads", heads));
+    let join = member.make_join(node, &scene.room_id, &format!("@cy:{}", member.name)).unwrap();
+    member.send_join(node, &join, true).unwrap();
+    member.get(node, &scene.remote_path(&format!("heads?newest={kick}"))).unwrap();
+    eventually(|| first_asked.try_recv().is_ok());
+    throughout_the_wait(|| assert_eq!(is_caught_up(node, &scene.room_id), Some(true)));
+}
+
+#[test]
 fn a_banned_server_cannot_pass_its_own_or_a_forged_event_off_as_overlooked() {
     let host = Node::new().started();
     let room_id = create(&host, "public");

@@ -278,7 +278,7 @@ fn old_messages(cast: &Cast, count: usize) -> Vec<Pdu> {
 }
 
 /// Changes one field of what a rogue says about its log.
-async fn heads_with(exchange: Exchange, field: &str, value: Value) -> Response {
+pub async fn heads_with(exchange: Exchange, field: &str, value: Value) -> Response {
     let change = async |bytes: &mut Vec<u8>| {
         let mut heads: Value = serde_json::from_slice(bytes).unwrap();
         heads[field] = value;

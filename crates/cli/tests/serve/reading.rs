@@ -6,8 +6,10 @@ use roomstate_event::{EventId, Pdu, RoomVersion, Template};
 use roomstate_federation::{escape, now_ms};
 use serde_json::{Value, json};
 
+use crate::catching_up::throughout_the_wait;
 use crate::federating::import;
 use crate::harness::{Node, eventually, room_path};
+use crate::member_joins::heads_with;
 use crate::rogue::{Cast, room_of};
 use crate::scene::{MEMBER, POWER_LEVELS, Player, Scene, Sketch};
 use crate::settling::not_now;
@@ -267,6 +269,31 @@ fn a_server_that_lacks_the_history_takes_no_join_from_one_that_may_be_banned() {
     assert_ne!(newcomer.state_at(&join).status, 409, "it waits for the history");
 }
 
+/// The own join in that part may be an earlier one, and the other server banned since.
+#[test]
+fn part_of_a_history_that_has_our_join_makes_no_server_in_it_a_source() {
+    let cast = Cast::new(room_of(20), 0, &[None]);
+    let (contact, newcomer) = (&cast.rogues[0], cast.newcomer(&[], 0));
+    contact.on("heads", |exchange| heads_with(exchange, "caught_up", false.into()));
+    let (asked, askers) = std::sync::mpsc::channel();
+    let note = async move |headers: axum::http::HeaderMap| {
+        let _ = asked.send(headers["authorization"].to_str().unwrap().to_owned());
+        axum::http::StatusCode::NOT_FOUND
+    };
+    let heads = axum::routing::get(note);
+    let server = Stranger::serving(Router::new().route("/_roomstate/v1/rooms/{room}/heads", heads));
+    let mut at_contact = Node::new();
+    at_contact.name = contact.name.clone();
+    let user = format!("@banned:{}", server.name);
+    let join = server.make_join(&at_contact, &cast.room.manifest.room_id, &user).unwrap();
+    server.send_join(&at_contact, &join, true).unwrap();
+    cast.join(&newcomer, &[&contact.name], "verified");
+    let (room, unknown) = (escape(&cast.room.manifest.room_id), EventId::from_bytes([7; 32]));
+    let news = format!("/_roomstate/v1/rooms/{room}/heads?newest={unknown}");
+    eventually(|| server.get(&newcomer, &news).is_ok());
+    throughout_the_wait(|| assert!(askers.try_iter().all(|it| !it.contains(&newcomer.name))));
+}
+
 #[test]
 fn a_join_on_an_unmerged_leave_counts_only_if_its_user_could_join_now() {
     let mut scene = Scene::new(1);
@@ -309,6 +336,25 @@ fn a_ban_that_only_the_whole_resolution_upholds_is_obeyed() {
         eventually(|| scene.membership(0, &hostile.user) == json!(ban));
         assert!(!scene.shows(0, &hostile, secret));
     }
+}
+
+#[test]
+fn a_ban_that_has_failed_is_obeyed_once_a_later_one_makes_the_resolution_uphold_it() {
+    let scene = Scene::new(1);
+    let [boss, rogue, moderator, hostile] = [(); 4].map(|()| scene.add_player());
+    let users = json!({&boss.user: 100, &rogue.user: 75});
+    let mut with_moderator = users.clone();
+    with_moderator[&moderator.user] = json!(50);
+    let (fork, mut sketch) = (scene.set_power(0, with_moderator), scene.sketch(0));
+    let demotion = sketch.write(&rogue, &[fork], (POWER_LEVELS, Some("")), json!({"users": users}));
+    let secret = sketch.messages(&boss, demotion, FAR);
+    scene.deliver(0, &mut sketch);
+    sketch.set_membership(&moderator, fork, &hostile.user, "ban");
+    scene.deliver(0, &mut sketch);
+    assert!(scene.shows(0, &hostile, secret));
+    sketch.set_membership(&boss, fork, &rogue.user, "ban");
+    scene.deliver(0, &mut sketch);
+    assert!(!scene.shows(0, &hostile, secret));
 }
 
 #[test]

@@ -182,7 +182,9 @@ impl Keyring {
         for notary in &self.0.notaries {
             let ids = document.signature_ids(notary);
             let Some(first) = ids.first() else { continue };
-            if ids.iter().all(|id| !self.is_vouched_for(notary, id)) {
+            let known = self.keys().only_of([notary]);
+            let mut candidates = known.of(notary).filter(|(id, _)| ids.iter().any(|it| it == id));
+            if !candidates.any(|(id, key)| self.is_vouched_for(notary, id, key)) {
                 self.fetch_directly(notary, first, None).await;
             }
             if document.is_signed_by(notary, &self.unretired_keys(notary)) {
@@ -241,20 +243,22 @@ impl Keyring {
     /// A server's keys without the retired ones, which may have been stolen.
     fn unretired_keys(&self, server: &str) -> Keys {
         let (known, mut unretired) = (self.keys().only_of([server]), Keys::default());
-        let is_retired = |id| self.0.archive.lock().has_retired(server, id);
-        let counts = |id| self.is_vouched_for(server, id) && !is_retired(id);
-        for (key_id, key) in known.of(server).filter(|(id, _)| counts(id)) {
-            unretired.insert(server, key_id, *key);
+        for (key_id, key) in known.of(server) {
+            if self.is_vouched_for(server, key_id, key)
+                && !self.0.archive.lock().has_retired(server, key_id)
+            {
+                unretired.insert(server, key_id, *key);
+            }
         }
         unretired
     }
 
-    /// Whether a document or the operator speaks for a key ID. A key that has only come with an import
-    /// may have been retired long ago.
-    fn is_vouched_for(&self, server: &str, key_id: &str) -> bool {
-        let is_pinned = self.0.pinned_for_requests.read().get(server, key_id).is_some();
-        is_pinned
-            || self.0.archive.lock().believed(server).any(|it| it.document.key(key_id).is_some())
+    /// Whether a document or the operator speaks for a key. One that has only come with an import
+    /// may have been retired long ago, or replaced under the same ID.
+    fn is_vouched_for(&self, server: &str, key_id: &str, key: &VerifyingKey) -> bool {
+        let is_pinned = self.0.pinned_for_requests.read().contains(server, key_id, key);
+        let lists = |it: &Filed| it.document.key(key_id).is_some_and(|listed| listed.key == *key);
+        is_pinned || self.0.archive.lock().believed(server).any(lists)
     }
 
     fn key(&self, server: &str, key_id: &str) -> Option<VerifyingKey> {

@@ -86,7 +86,10 @@ pub(super) async fn try_overlooked(
 ) -> Result<(), JobError> {
     let (own_key, entrant) = (syncing.client.signing_key().clone(), sender.clone());
     let begin = move |room: &mut LiveRoom| {
-        room.require_serving()?;
+        // After a loss, the stranger may be the only one that can end the wait.
+        if !room.is_whole() || room.context.losses.outstanding_in(room.room_id()).is_empty() {
+            room.require_serving()?;
+        }
         // A server that is in the room here is pulled from, which needs no trial.
         if is_in_room(room, &entrant.name)? {
             return Ok(None);

@@ -26,12 +26,15 @@ const OVERLOOKED_WINDOW: usize = 1 << 16;
 /// How many of the joins that such a server may lack are offered at once. Chance chooses them.
 const MAX_LATER_JOINS: usize = 7;
 
+/// Offers a server that will not let us read all that may change its mind.
+pub(super) async fn offer_ways_in(remote: Remote<'_>, removals: &[EventId]) {
+    let _ = offer_joins(remote, removals.to_vec()).await;
+    let _ = offer_overlooked(remote, removals.to_vec()).await;
+}
+
 /// Offers our joins to a server which says that we are not in the room, if we know better. We may
 /// be all that is left of a partition's far side, so that nobody else can bring it those joins.
-pub(super) async fn offer_joins(
-    remote: Remote<'_>,
-    removals: Vec<EventId>,
-) -> Result<(), ClientError> {
+async fn offer_joins(remote: Remote<'_>, removals: Vec<EventId>) -> Result<(), ClientError> {
     let name = remote.name.to_owned();
     let choose = move |room: &mut LiveRoom| own_joins(room, &name, &removals);
     remote.offer("offer", &remote.room.run(Priority::Live, choose).await?).await
@@ -66,10 +69,7 @@ fn own_joins(room: &mut LiveRoom, to: &str, removals: &[EventId]) -> Result<Vec<
 
 /// Offers a server which says that we are not in the room what it may have overlooked, if we know
 /// better: its own events that it has lost, or other servers' that undo its `removals` of us.
-pub(super) async fn offer_overlooked(
-    remote: Remote<'_>,
-    removals: Vec<EventId>,
-) -> Result<(), ClientError> {
+async fn offer_overlooked(remote: Remote<'_>, removals: Vec<EventId>) -> Result<(), ClientError> {
     let name = remote.name.to_owned();
     let choose = move |room: &mut LiveRoom| {
         let own = room.context.settings.name.clone();
@@ -137,17 +137,18 @@ fn copies_for(
 }
 
 /// Of the accepted `candidates`, the newest on each branch and from each origin. Our own would count
-/// for nothing. A membership cannot show that its origin has lost it, so it does not stand in for
-/// other events.
+/// for nothing. An invite or a user's own membership cannot show that its origin has lost it, so it
+/// does not stand in for other events, such as an unban.
 fn newest_of_others(room: &LiveRoom, candidates: &[Position]) -> Vec<EventId> {
     let (mut covered, mut origins, mut chosen) = (HashSet::new(), HashSet::new(), Vec::new());
     for &position in candidates {
         let origin = roomstate_event::server_of(room.sender_at(position));
         let counts =
             origin != Some(&room.context.settings.name) && room.verdict_at(position).is_ok();
-        let is_membership = room.membership_at(position).is_some();
+        let is_weak =
+            room.membership_at(position).is_some() && room.effect_at(position) != Effect::Restricts;
         let is_covered = covered.remove(&position);
-        let is_chosen = counts && (origins.insert((origin, is_membership)) || !is_covered);
+        let is_chosen = counts && (origins.insert((origin, is_weak)) || !is_covered);
         chosen.extend(is_chosen.then(|| room.id_at(position)));
         if is_chosen || is_covered {
             covered.extend(room.parents_at(position));

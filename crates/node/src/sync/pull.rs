@@ -93,6 +93,10 @@ async fn compare_and_pull(
     let prepared = room.run_admitted(Priority::Live, prepare).await;
     *had_finding = matches!(prepared, Ok((.., true)));
     let (newest, is_metered, blank_acls) = match prepared {
+        // Its join may yet come back, and then it is to be heard.
+        Ok((role, ..)) if role.is_stranger() && request.is_after_loss => {
+            return Report::new(request, Outcome::Undecided);
+        }
         // A stranger is asked for no event, and is never recommended. If it has a join, it will offer that.
         Ok((role, ..)) if role.is_stranger() => {
             let _ = offer::offer_removal(leader).await;
@@ -178,11 +182,15 @@ async fn after_refusal(
                     return outcome;
                 }
             }
-            let _ = offer::offer_joins(remote, removals.clone()).await;
-            let _ = offer::offer_overlooked(remote, removals.clone()).await;
+            offer::offer_ways_in(remote, removals).await;
             Outcome::Refused
         }
-        ClientError::Refused(error) if error.has(crate::errors::UNDECIDED) => Outcome::Undecided,
+        ClientError::Refused(error) if error.has(crate::errors::UNDECIDED) => {
+            if error.has(crate::errors::WANTS_OFFER) {
+                offer::offer_ways_in(remote, &[]).await;
+            }
+            Outcome::Undecided
+        }
         error => {
             tracing::debug!(remote = remote.name, %error, "cannot compare forward extremities");
             Outcome::Unreachable

@@ -19,6 +19,7 @@ use serde::Deserialize;
 use super::client::priority;
 use super::log::{self, Reader};
 use super::{Syncing, TIMERS, offer, redactions};
+use crate::errors::WANTS_OFFER;
 use crate::errors::blocking;
 use crate::{JobError, LiveRoom, Priority, RoomHandle};
 
@@ -120,7 +121,8 @@ async fn serve_heads(
 ) -> Result<Json<Heads>, MatrixError> {
     let room = syncing.held(&room_id, &request.origin)?;
     let sync = syncing.room(&room);
-    if newest.is_some() && !syncing.context().losses.outstanding_in(&room_id).is_empty() {
+    let has_lost = !syncing.context().losses.outstanding_in(&room_id).is_empty();
+    if newest.is_some() && has_lost {
         // The asker's join may be among what was lost. It is believed only if that join comes back.
         sync.heard_from(&request.origin, false);
     }
@@ -162,7 +164,14 @@ async fn serve_heads(
             (room.present().is_amid_backlog(), syncing.host().followers_digest(room)?);
         Ok((Heads { amid_backlog, waiting, followers, contacts, ..heads }, has_news))
     };
-    let (heads, has_news) = read(&room, &request, Priority::Live, describe).await?;
+    let ask_for_offer = |error| match error {
+        JobError::Undecided if has_lost && room.is_whole() => {
+            MatrixError::from(error).with(WANTS_OFFER, true)
+        }
+        error => error.into(),
+    };
+    let answer = read(&room, &request, Priority::Live, describe).await;
+    let (heads, has_news) = answer.map_err(ask_for_offer)?;
     has_news.into_iter().for_each(|has_news| sync.heard_from(&request.origin, has_news));
     Ok(Json(heads))
 }

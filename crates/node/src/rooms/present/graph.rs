@@ -67,7 +67,8 @@ impl RoomGraph<'_> {
     ) -> Result<(), RoomError> {
         let passed = HashSet::<_>::from_iter(replayed.events());
         let failed = Vec::from_iter(candidates.iter().copied().filter(|it| !passed.contains(it)));
-        if failed == self.last_replay.failed {
+        // A candidate that passes can make the resolution uphold one that has failed before.
+        if failed == self.last_replay.failed && candidates == self.last_replay.candidates {
             return Ok(());
         }
         self.last_replay.upheld.retain(|it| failed.contains(it));

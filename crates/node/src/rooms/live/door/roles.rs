@@ -88,11 +88,22 @@ pub fn role_as_source(room: &mut LiveRoom, server: &ServerName) -> Result<Role, 
 /// Whether the room is catching up, and takes its history from this server as it comes.
 fn is_history_source(room: &mut LiveRoom, server: &ServerName) -> Result<bool, JobError> {
     let context = room.context.clone();
+    let has_lost = !context.losses.outstanding_in(room.room_id()).is_empty();
     Ok(match room.standing() {
         Standing::Consulting | Standing::Current => false,
         // The server's join may be among what was lost.
-        _ if !context.losses.outstanding_in(room.room_id()).is_empty() => true,
+        _ if has_lost && !room.is_whole() => true,
+        // In a closed room it has to offer that join, or a banned one could bring a backdated join.
+        _ if has_lost => {
+            context.settings.witnesses.servers.contains(server)
+                || is_in_room(room, server)?
+                || room.present().is_public()? && is_allowed(room.present().check_acl(server))?
+        }
         Standing::Behind if room.is_whole() => is_in_room(room, server)?,
+        // The part that has come may end between an earlier join of ours and that server's ban.
+        _ if join_contacts(room).any(|(_, is_chosen)| is_chosen) => {
+            room.door.roles.join_contacts.contains_key(server)
+        }
         Standing::Behind | Standing::Joining => {
             room.door.roles.join_contacts.contains_key(server)
                 || room.has_heard_of(&context.settings.name)

@@ -1,0 +1,99 @@
+"""Ways in which a server that was put out of a closed room gets back in, or is left with another state."""
+import signal
+import time
+
+from lib.federation import ACCOMPLICE, HONEST, Server, in_room, require_alike, start_all
+from lib.hostile import Hostile, event_id, new_key, public
+from lib.members import Links
+from lib.scenarios import CONTROL, eventually, require, run, set_up, throughout
+
+
+def close(server, room):
+    return server.send(room, "m.room.join_rules", {"join_rule": "invite"}, state_key="")
+
+
+def join_that_waited_for_its_key_opens_nothing_after_a_ban():
+    """A member invites and joins a second user under a key that it has not published, and does so after its ban. It must read nothing new.
+    In the control it has not delivered them."""
+    server, evil, late_key = Server("A").start(), Hostile(), new_key()
+    with set_up():
+        room, second = server.create(), f"@second:{evil.name}"
+        join, (levels, _) = evil.become_member(server, room)
+        rules, usual = close(server, room), (evil.key_id, evil.key)
+        evil.key_id, evil.key = "ed25519:late", late_key
+        invite = evil.event(room, "m.room.member", {"membership": "invite"}, [rules], [levels, rules, join], state_key=second)
+        auth = [levels, rules, event_id(invite)]
+        joined = evil.event(room, "m.room.member", {"membership": "join"}, auth[2:], auth, state_key=second, sender=second)
+        evil.key_id, evil.key = usual
+        require(CONTROL or evil.push(server, [invite, joined]), "they are not acknowledged")
+        server.set_membership(room, evil.user, "ban")
+        secret = server.say(room, "SECRET")
+    evil.other_keys = {"ed25519:late": {"key": public(late_key)}}
+    throughout(60, lambda: require(b"SECRET" not in evil.read(server, room, [secret]), "it reads a message from after its ban"))
+
+
+@set_up()
+def ban_in_a_partition(links, admin, banned, room):
+    """The banned server is left with a second user's join, which the resolution would uphold. In a control it has none."""
+    links.cut_off(banned)
+    time.sleep(1)
+    admin.set_membership(room, banned.user, "ban")
+    close(admin, room)
+    admin.say(room, "SECRET")
+    if not CONTROL:
+        banned.set_membership(room, second := f"@second:{banned.name}", "join")
+        banned.send(room, "m.room.member", {"membership": "join", "displayname": "Second"}, state_key=second, sender=second)
+
+
+def require_shut_out(banned, room):
+    throughout(40, lambda: require(b"SECRET" not in banned.call(in_room(room, "export")).body, "it gets a message from after its ban"))
+
+
+def resident_that_has_missed_a_ban_lets_nobody_back_in():
+    """C is down while A bans B and closes the room. It comes back while A is paused, and hears from B first. B must get nothing new."""
+    servers, links = [Server(label) for label in "ABC"], Links()
+    admin, banned, late = servers
+    links.attach(*servers)
+    with set_up():
+        start_all(servers)
+        room = admin.create()
+        for server in banned, late:
+            server.settle_in(room, [admin])
+        require_alike(servers, room, admin.say(room))
+        late.kill()
+        ban_in_a_partition(links, admin, banned, room)
+        admin.process.send_signal(signal.SIGSTOP)
+        links.heal()
+        late.start()
+        admin.process.send_signal(signal.SIGCONT)
+    require_shut_out(banned, room)
+
+
+def servers_that_deny_each_other_say_that_they_differ():
+    """Each of two servers sets an ACL that denies the other, while that is down. They must agree, or one must say `caught_up: false`.
+    In the control the ACLs deny nobody."""
+    servers = first, second = Server("A"), Server("B")
+    # An ACL knows no ports.
+    name = f"{ACCOMPLICE}:{second.port}"
+    second.flags = [name if it == second.name else it for it in second.flags]
+    second.name, second.user = name, f"@b:{name}"
+    with set_up():
+        start_all(servers)
+        second.settle_in(room := first.create(), [first])
+        require_alike(servers, room, first.send(room, "m.room.power_levels", {"users": {second.user: 100}}, state_key=""))
+        second.kill()
+        for server, other, host in (first, second, ACCOMPLICE), (second, first, HONEST):
+            server.send(room, "m.room.server_acl", {"allow": ["*"], "deny": [] if CONTROL else [host]}, state_key="")
+            if server is first:
+                first.kill()
+            other.start()
+
+    def check():
+        ours, theirs = (it.ok("the state", in_room(room, "state?inline=false")).json for it in servers)
+        require(ours["state_hash"] == theirs["state_hash"] or not (ours["caught_up"] and theirs["caught_up"]),
+                "their states differ, and both say caught_up: true")
+    eventually(60, check)
+
+
+run([join_that_waited_for_its_key_opens_nothing_after_a_ban, resident_that_has_missed_a_ban_lets_nobody_back_in,
+     servers_that_deny_each_other_say_that_they_differ], seconds=200)
