@@ -1,13 +1,15 @@
-# `audit` takes a joined room that has lost its rows in two tables for one that was left
+# `audit` took a joined room that had lost its rows in two tables for one that was left
 
 **How it showed.** A joined room's rows were deleted from `current_state_events` and from `local_current_membership`. `audit` and `diff` exited with 0.
 
-**Cause.** Synapse itself empties the current state of a room that it has left, and only the second table [tells the two
-apart](an-audit-passed-a-database-that-lacked-rows.md).
+**Cause.** Synapse itself empties the current state of a room that it has left, and only the second table [told the two
+apart](an-audit-passed-a-database-that-lacked-rows.md). The absence of its rows is no proof of damage, since a merge can remove a room's last local membership.
 
-**Fix.** None yet, and none has been tried. The absence of all rows in the second table would be no proof, since a state reset can remove a room's last local
-membership. What is left to try is to learn the server's name from `users`, and to look for a joined user of it in the state at the stored forward extremities.
+**Fix.** The events must bear out that the room was left. The server's name is learnt from `users`. If one of its users is joined in the resolution of the forward
+extremities, the current state is reported as missing. Without stored extremities, the newest events stand in for them. A room with neither extremities nor any
+event but outliers is passed as before, since an invite or a failed join leaves just that.
 
-**Test.** `tools/known-issues/databases.py`: `audit-misses-no-lost-current-state`, which is expected to fail.
+**Test.** `crates/cli/tests/real_rooms/databases.rs`: `a_room_that_has_lost_its_current_state_and_local_members_is_not_taken_for_a_left_one`, and against false
+alarms `a_room_counts_as_left_if_its_forward_extremities_resolve_to_no_local_join`.
 
-**Cost.** None.
+**Cost.** For a room that was left, the role must be able to read the column `name` of `users`, and the room's state is listed once more.

@@ -20,6 +20,7 @@ const MOST_DELTAS: u32 = 100;
 
 const TABLES: &str = "
     PRAGMA journal_mode = OFF; PRAGMA synchronous = OFF;
+    CREATE TABLE users (name TEXT);
     CREATE TABLE rooms (room_id TEXT PRIMARY KEY, room_version TEXT);
     CREATE TABLE room_stats_state (room_id TEXT, name TEXT, canonical_alias TEXT);
     CREATE TABLE partial_state_rooms (room_id TEXT);
@@ -162,6 +163,7 @@ impl RoomWithGaps {
         let (room_id, version) = (self.events[0].room_id().to_string(), self.events[0].version());
         database.execute_batch("BEGIN")?;
         insert(database, "rooms", params![room_id, version.as_str()])?;
+        insert(database, "users", params![self.events[0].sender().to_string()])?;
         insert(database, "local_current_membership", params![room_id, "join"])?;
         for (server, key_id, key) in keys.iter() {
             insert(database, "server_signature_keys", params![server, key_id, key.as_bytes()])?;

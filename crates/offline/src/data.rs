@@ -34,6 +34,8 @@ pub struct RoomData {
     /// For a database: the version in its table of rooms, and what its tables lack.
     pub(crate) listed_version: Option<RoomVersion>,
     pub(crate) missing_rows: MissingRows,
+    /// For a database whose tables say that it has left the room: the name of its server.
+    pub(crate) left_by: Option<String>,
 }
 
 /// A room of a database, before it is read.
@@ -109,7 +111,7 @@ struct Listener<'a> {
 impl RoomData {
     pub(crate) fn new(events: EventsFile, locations: Locations) -> Self {
         let (room_id, own_keys, stored, state_responses, names, timeline) = Default::default();
-        let (listed_version, missing_rows) = Default::default();
+        let (listed_version, missing_rows, left_by) = Default::default();
         Self {
             events,
             locations,
@@ -121,6 +123,7 @@ impl RoomData {
             timeline,
             listed_version,
             missing_rows,
+            left_by,
         }
     }
 

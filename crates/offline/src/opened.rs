@@ -6,7 +6,7 @@ use roomstate_event::EventId;
 use roomstate_resolve::Event;
 use roomstate_room::assumed::Standing;
 use roomstate_room::reconstruction::{Discrepancy, InDoubt, Reconstruction, WrongEntry};
-use roomstate_room::{Answer, RoomError, RoomView};
+use roomstate_room::{Answer, Membership, RoomError, RoomView};
 use roomstate_store::FileLog;
 use roomstate_store::import::{Imported, KeepRedacted, Lack, Stage};
 
@@ -87,13 +87,16 @@ impl OpenedRoom {
         progress(Stage::CrossingGaps, data.bytes());
         data.store_responses(&room, room.version());
         let copies = std::mem::take(&mut left_out.redacted_copies).into_values();
-        let room = Reconstruction::new(room, data.stored, copies)?;
+        let mut room = Reconstruction::new(room, data.stored, copies)?;
         for (at, standing) in room.unusable() {
             match standing {
                 Standing::Unusable(flaw) => return Err(InputError::Unusable(*at, *flaw)),
                 Standing::Incomplete(missing) => problems.note_incomplete_state(*at, missing),
                 _ => {}
             }
+        }
+        if let Some(server) = &data.left_by {
+            missing_rows.add("current_state_events", has_joined_user(&mut room, server)?.into());
         }
         Ok(Self {
             room: Some(room),
@@ -178,4 +181,15 @@ impl OpenedRoom {
         faults.states.retain(|it| !doubt.contains(it.events.first().copied()));
         Ok(StoredFaults { after_pruning: doubt, ..faults })
     }
+}
+
+/// Whether the room's events give a current state in which a user of this server is joined.
+fn has_joined_user(room: &mut Reconstruction<FileLog>, server: &str) -> Result<bool, RoomError> {
+    let state = room.present()?.state;
+    let (entries, history) = (room.list(state), room.events());
+    let is_local = |user: &str| user.split_once(':').is_some_and(|it| it.1 == server);
+    let local = entries.iter().filter(|it| is_local(&it.1)).filter_map(|it| history.find(&it.2));
+    Ok(local
+        .map(|it| history.auth_fields_at(it))
+        .any(|it| it.membership() == Some(Membership::Join)))
 }

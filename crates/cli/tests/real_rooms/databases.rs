@@ -216,6 +216,7 @@ fn events_that_have_lost_their_stored_states_after_a_gap_are_not_passed_over() {
     change(&desk, "UPDATE events SET outlier = 1");
     change(&desk, "UPDATE local_current_membership SET membership = 'invite'");
     change(&desk, "DELETE FROM current_state_events");
+    change(&desk, "DELETE FROM event_forward_extremities");
     assert_eq!(findings(&desk, "incomplete"), [] as [Value; 0]);
 }
 
@@ -292,11 +293,52 @@ fn what_synapse_itself_leaves_out_is_not_missing() {
     let power = format!("WHERE event_id = '{}'", story.power.id());
     change(&desk, &format!("UPDATE events SET outlier = 1 {power}"));
     change(&desk, &format!("DELETE FROM event_to_state_groups {power}"));
+    change(&desk, "UPDATE users SET name = '@gone:c.example'");
     change(&desk, "UPDATE local_current_membership SET membership = 'leave'");
     for table in ["current_state_events", "event_forward_extremities"] {
         change(&desk, &format!("DELETE FROM {table}"));
         let codes = ["audit db", "diff db db --room !room:a.example"].map(|it| desk.run(it).code);
         assert_eq!(codes, [0, 0]);
+    }
+}
+
+#[test]
+fn a_room_that_has_lost_its_current_state_and_local_members_is_not_taken_for_a_left_one() {
+    for (damage, table) in [
+        ("DELETE FROM local_current_membership", "current_state_events"),
+        ("DELETE FROM event_forward_extremities", "current_state_events"),
+        ("UPDATE events SET outlier = 1", "current_state_events"),
+        ("DELETE FROM users", "users"),
+    ] {
+        let (desk, _) = sound_database();
+        change(&desk, "DELETE FROM current_state_events");
+        change(&desk, "UPDATE local_current_membership SET membership = 'leave'");
+        change(&desk, damage);
+        assert_eq!([desk.run("audit db").code, desk.run("diff db db").code], [3, 3], "{damage}");
+        assert_eq!(findings(&desk, "incomplete")[0]["missing_rows"][table], 1, "{damage}");
+    }
+}
+
+#[test]
+fn a_room_counts_as_left_if_its_forward_extremities_resolve_to_no_local_join() {
+    // Bob's join stays in one branch. The other removes him, or has him lose to new join rules.
+    for (rival, has_left) in [("leave", true), ("ban", true), ("rules", true), ("topic", false)] {
+        let mut script = Script::new(RoomVersion::V10);
+        let (before, joined) = (script.head, script.join(BOB));
+        script.add(script.message(&[joined]));
+        script.head = if matches!(rival, "leave" | "ban") { joined } else { before };
+        script.add(match rival {
+            "leave" => script.state(BOB, MEMBER, BOB, json!({"membership": "leave"})),
+            "ban" => script.state(ALICE, MEMBER, BOB, json!({"membership": "ban"})),
+            "rules" => script.state(ALICE, "m.room.join_rules", "", json!({"join_rule": "invite"})),
+            _ => script.state(ALICE, "m.room.topic", "", json!({})),
+        });
+        let desk = database_of(script);
+        change(&desk, &format!("UPDATE users SET name = '{BOB}'"));
+        for table in ["current_state_events", "local_current_membership"] {
+            change(&desk, &format!("DELETE FROM {table}"));
+        }
+        assert_eq!(findings(&desk, "incomplete").is_empty(), has_left, "{rival}");
     }
 }
 

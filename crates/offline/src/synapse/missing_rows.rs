@@ -10,27 +10,34 @@ use super::connection::Connection;
 use super::event_id;
 use crate::{InputError, MissingRows};
 
-/// `timeline` has the events that are no outliers, and `current` the stored current state.
+/// `timeline` has the events that are no outliers, and `current` the stored current state. If the
+/// tables say that Synapse has left the room, its name is returned too. The events must bear that out.
 pub fn in_room(
     connection: &mut Connection,
     room_id: &str,
     stored: &Stored,
     timeline: &[EventId],
     current: &[EntryNumber],
-) -> Result<MissingRows, InputError> {
+) -> Result<(MissingRows, Option<String>), InputError> {
     let mut missing = MissingRows::default();
     let stateless = timeline.iter().filter(|id| !stored.states.contains_key(*id));
     missing.add("event_to_state_groups", stateless.count());
     // Synapse may delete the current state and the extremities of a room that it has left.
     if current.is_empty() && !has_local_member(connection, room_id)? {
-        return Ok(missing);
+        // An invite or a failed join leaves only outliers, which may have an old join among them.
+        if timeline.is_empty() && stored.extremities.is_empty() {
+            return Ok((missing, None));
+        }
+        let server = server_name(connection)?;
+        missing.add("users", server.is_none().into());
+        return Ok((missing, server));
     }
     missing.add("current_state_events", current.is_empty().into());
     let mut unusable = HashSet::<_>::from_iter(&stored.extremities);
     timeline.iter().for_each(|id| _ = unusable.remove(id));
     let unusable = unusable.len() + usize::from(stored.extremities.is_empty());
     missing.add("event_forward_extremities", unusable);
-    Ok(missing)
+    Ok((missing, None))
 }
 
 /// The events that have a stored state or are forward extremities, but have no row in `events`.
@@ -51,4 +58,11 @@ fn has_local_member(connection: &mut Connection, room_id: &str) -> Result<bool, 
     let query = "SELECT room_id FROM local_current_membership \
                  WHERE room_id = $1 AND membership = 'join' LIMIT 1";
     Ok(!connection.rows(query, &[room_id], |_| ())?.is_empty())
+}
+
+/// Synapse does not store its name, but all of its users have it.
+fn server_name(connection: &mut Connection) -> Result<Option<String>, InputError> {
+    let users =
+        connection.rows("SELECT name FROM users LIMIT 1", &[], |row| row.text(0).to_owned())?;
+    Ok(users.first().and_then(|user| Some(user.split_once(':')?.1.into())))
 }

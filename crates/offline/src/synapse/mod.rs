@@ -177,7 +177,8 @@ fn read_room(connection: &mut Connection, room_id: &str) -> Result<RoomData, Inp
         stored.groups.number(event_id(row.text(0)), Some((row.text(1), row.text(2))))
     })?;
     let lost = missing_rows::lost_events(connection, room_id)?;
-    let mut missing = missing_rows::in_room(connection, room_id, &stored, &timeline, &current)?;
+    let (mut missing, left_by) =
+        missing_rows::in_room(connection, room_id, &stored, &timeline, &current)?;
     missing.add("events", lost.len());
     // To every command, these are events that cannot be read.
     ids.extend(lost);
@@ -185,7 +186,7 @@ fn read_room(connection: &mut Connection, room_id: &str) -> Result<RoomData, Inp
     let is_known = !current.is_empty() && !stored.extremities.is_empty();
     stored.current = is_known.then(|| stored.groups.add_list(current));
     let data = RoomData::new(spool.finish()?, Locations::Database(ids));
-    Ok(RoomData { stored, timeline: Some(timeline), missing_rows: missing, ..data })
+    Ok(RoomData { stored, timeline: Some(timeline), missing_rows: missing, left_by, ..data })
 }
 
 /// A damaged ID becomes one that no event has.
