@@ -400,9 +400,9 @@ fn a_verdict_that_rests_on_pruned_levels_is_not_called_wrong() {
     }
 }
 
-/// Bob invites a guest, who `joins` so many times, while another branch raises the level for
+/// Bob invites a guest, who then takes these `steps`, while another branch raises the level for
 /// invites. Returns that event as pruning leaves it.
-fn invite_beside_stricter_levels(joins: usize, is_merged: bool) -> (Desk, Pdu) {
+fn invite_beside_stricter_levels(steps: &[&str], is_merged: bool) -> (Desk, Pdu) {
     let (guest, mut script) = ("@guest:b.test", Script::new(RoomVersion::V10));
     let levels = |invite: i64| json!({"users": {ALICE: 100}, "invite": invite});
     script.join(BOB);
@@ -415,7 +415,9 @@ fn invite_beside_stricter_levels(joins: usize, is_merged: bool) -> (Desk, Pdu) {
     script.head = fork;
     script.add(script.state(ALICE, "m.room.topic", "", json!({})));
     script.add(script.state(BOB, MEMBER, guest, json!({"membership": "invite"})));
-    (0..joins).for_each(|_| _ = script.join(guest));
+    for step in steps {
+        script.add(script.state(guest, MEMBER, guest, json!({"membership": step})));
+    }
     if is_merged {
         script.add(script.message(&[script.head, stricter]));
     }
@@ -424,19 +426,26 @@ fn invite_beside_stricter_levels(joins: usize, is_merged: bool) -> (Desk, Pdu) {
 
 #[test]
 fn a_merge_that_rests_on_pruned_levels_is_not_called_wrong() {
-    for (joins, is_merged) in [(0, true), (0, false), (1, true), (2, false)] {
-        let (desk, pruned) = invite_beside_stricter_levels(joins, is_merged);
+    for (steps, is_merged) in [
+        (&[][..], true),
+        (&[], false),
+        (&["join"], true),
+        (&["join", "join"], false),
+        (&["leave"], true),
+        (&["join", "leave"], false),
+    ] {
+        let (desk, pruned) = invite_beside_stricter_levels(steps, is_merged);
         assert!(findings(&desk, "wrong_state").is_empty());
         store_copy(&desk, &pruned);
-        assert_eq!([desk.run("audit db").code, desk.run("diff db db").code], [3, 3], "{joins}");
+        assert_eq!([desk.run("audit db").code, desk.run("diff db db").code], [3, 3], "{steps:?}");
         let in_doubt = 1 + usize::from(is_merged);
-        assert_eq!(findings(&desk, "incomplete")[0]["after_pruning"], in_doubt, "{joins}");
+        assert_eq!(findings(&desk, "incomplete")[0]["after_pruning"], in_doubt, "{steps:?}");
     }
 }
 
 #[test]
 fn pruned_levels_excuse_no_entry_of_a_merge_that_does_not_rest_on_them() {
-    let (desk, pruned) = invite_beside_stricter_levels(0, false);
+    let (desk, pruned) = invite_beside_stricter_levels(&[], false);
     store_copy(&desk, &pruned);
     // The invite is stored as the pruned levels give it, and the topic is lost.
     let topic = "type = 'm.room.topic'";

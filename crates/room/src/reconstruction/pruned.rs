@@ -78,12 +78,13 @@ impl<L: Log> Reconstruction<L> {
         events.any(|event| self.copies.values().any(|copy| self.depends_on(event, copy)))
     }
 
-    /// For a join, the earlier membership that it cites. It may fall if that does.
+    /// For a user's own membership, the earlier one that it cites. It may fall if that does.
     fn let_in_by(&self, event: Event) -> Option<Event> {
         let history = self.events();
-        let is_join = history.auth_fields_at(event).membership() == Some(Membership::Join);
+        let fields = history.auth_fields_at(event);
+        let is_own = fields.key() == Some(fields.sender());
         let mut cited = history.auth_of(event).iter().copied();
-        cited.find(|&it| is_join && history.key_at(it) == history.key_at(event))
+        cited.find(|&it| is_own && history.key_at(it) == history.key_at(event))
     }
 
     fn depends_on(&self, event: Event, copy: &Pdu) -> bool {
