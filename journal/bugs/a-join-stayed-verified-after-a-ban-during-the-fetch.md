@@ -15,4 +15,4 @@ The room is asked before the last stage is reported.
 `a_join_is_withdrawn_during_the_fetch_while_the_residents_say_that_its_user_is_out` and `a_request_that_waits_for_the_history_hears_of_a_ban_in_it`.
 
 **Cost.** A repeated request during the fetch waits for the residents, 5 seconds at most, and gets 503 while none is in reach. A resident that
-lies can make it sign a needless join. If all residents in reach lie, they can hide a ban, as they can in any join without witnesses.
+lies can make it sign a needless join for each such request. If all residents in reach lie, they can hide a ban, as they can in any join without witnesses.

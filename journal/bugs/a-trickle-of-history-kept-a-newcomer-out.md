@@ -9,7 +9,8 @@ that, even one that the hostile contact had named.
 **Fix.** Stage 1 has shown how large the history is, so it is also late once it has taken a second for each 100 kB. A resident that takes
 the join no longer outweighs a contact of the user's that lacks its parents.
 
-**Test.** `member_joins::a_join_whose_only_holder_lets_its_history_trickle_is_withdrawn`.
+**Test.** `member_joins::a_join_whose_only_holder_lets_its_history_trickle_is_withdrawn` and
+`residents_that_a_holder_names_do_not_outweigh_a_contact_that_lacks_the_join_s_parents`.
 
 **Cost.** A very slow honest fetch is reported as `lost` if another contact lacks the join's parents all the while. The fetch goes on, and
 the join holds again when it ends.

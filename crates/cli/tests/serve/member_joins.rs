@@ -11,6 +11,7 @@ use roomstate_event::{Pdu, RoomVersion, SigningKey, Template};
 use roomstate_federation::MatrixError;
 use roomstate_node::{Draft, Priority, Source};
 use roomstate_protocol::Timers;
+use roomstate_protocol::join::Welcome;
 use serde_json::{Value, json};
 use tokio::runtime::Runtime;
 
@@ -363,6 +364,31 @@ fn a_join_whose_only_holder_lets_its_history_trickle_is_withdrawn() {
 }
 
 #[test]
+fn residents_that_a_holder_names_do_not_outweigh_a_contact_that_lacks_the_join_s_parents() {
+    let mut cast = Cast::new(room_of(20), 0, &[]);
+    let other = cast.hermit(cast.room.events.len(), None);
+    cast.room.events.extend(old_messages(&cast, 1));
+    // One accomplice becomes the second holder, and the other takes the join when it is asked.
+    let gang = [(); 3].map(|()| cast.hermit(cast.room.events.len(), None));
+    for (rogue, endpoint) in gang.iter().flat_map(|it| [(it, "log"), (it, "packed")]) {
+        rogue.on(endpoint, async |_| not_now());
+    }
+    let accomplices = [1, 2].map(|it| gang[it].name.as_str().into());
+    gang[0].on("join", move |exchange| {
+        let residents = accomplices.to_vec();
+        exchange.changed(async move |bytes| {
+            *bytes = Welcome { residents, ..Welcome::from_bytes(bytes).unwrap() }.to_bytes();
+        })
+    });
+    other.on("make_join", |_| pending());
+    other.on("heads", async |_| not_now());
+    let node = cast.newcomer(&[], 0);
+    cast.join(&node, &[&gang[0].name, &other.name], "verified");
+    eventually(|| node.get(&cast.path("join")).json["withdrawn"] == "lost");
+    assert!(gang.iter().all(|it| !it.script.asked("join").is_empty()));
+}
+
+#[test]
 fn a_join_is_not_taken_for_undone_while_the_parents_are_from_before_a_backlog() {
     let cast = Cast::new(room_of(3000), 0, &[None]);
     let (contact, (node, _)) = (&cast.rogues[0], amid_the_fetch(&cast));
@@ -400,4 +426,35 @@ fn a_server_whose_join_has_lost_on_another_branch_may_read_why_and_nothing_later
         scene.deliver(0, &mut sketch);
         assert!(scene.shows(0, &late, cause) && !scene.shows(0, &late, later));
     }
+}
+
+#[test]
+fn a_server_whose_join_has_crossed_an_acl_may_read_that_and_nothing_later() {
+    let scene = Scene::new(1);
+    let (admin, server) = (scene.add_player(), Stranger::serving(Router::new()));
+    let late = Player { user: format!("@late:{}", server.name), server };
+    let (fork, mut sketch) = (scene.set_power(0, json!({&admin.user: 100})), scene.sketch(0));
+    let kind = ("m.room.server_acl", Some(""));
+    let acl = sketch.write(&admin, &[fork], kind, json!({"allow": ["elsewhere"]}));
+    scene.deliver(0, &mut sketch);
+    assert!(!scene.shows(0, &late, acl));
+    let join = sketch.set_membership(&late, fork, &late.user, "join");
+    let later = sketch.write(&admin, &[acl, join], ("m.room.message", None), json!({}));
+    scene.deliver(0, &mut sketch);
+    eventually(|| scene.shows(0, &late, acl));
+    assert!(!scene.shows(0, &late, later));
+}
+
+#[test]
+fn a_kicked_server_that_buries_its_kick_under_knocks_does_not_pass_for_one_whose_join_has_lost() {
+    let scene = Scene::new(1);
+    let player = scene.add_player();
+    scene.set_membership(0, &player.user, "leave");
+    let (secret, rule) = (scene.say(0), scene.set_join_rule("knock"));
+    let mut sketch = scene.sketch(0);
+    (0..300).fold(rule, |last, _| sketch.set_membership(&player, last, &player.user, "knock"));
+    scene.deliver(0, &mut sketch);
+    assert!(!scene.shows(0, &player, secret));
+    scene.set_membership(0, &player.user, "ban");
+    assert!(!scene.shows(0, &player, secret));
 }

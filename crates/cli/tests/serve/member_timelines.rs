@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use axum::response::IntoResponse;
 use parking_lot::Mutex;
@@ -10,6 +10,7 @@ use roomstate_certificate::frame::Age;
 use roomstate_event::{EventId, Pdu, Template};
 use roomstate_lab::loopback::{Network, copy_folder};
 use roomstate_node::{LiveRoom, Priority};
+use roomstate_protocol::Timers;
 use roomstate_protocol::feed::wire::{Message, PageRequest};
 use roomstate_room::Position;
 use serde_json::{Value, json};
@@ -20,7 +21,7 @@ use crate::joining::last_status;
 use crate::members::{Harbor, Reader, event_id};
 use crate::redacting::{SECRET, disk_has_secret, has_secret};
 use crate::rogue::{Cast, Rogue, room_of};
-use crate::scene::{MEMBER, Player, Scene, Sketch};
+use crate::scene::{Player, Scene, Sketch};
 use crate::sending::patiently;
 use crate::settling::not_now;
 use crate::unmerged::join_as_member;
@@ -83,30 +84,33 @@ fn dummy_events_end_when_the_last_member_has_gone() {
 }
 
 #[test]
-fn a_member_gets_the_state_of_a_crowded_room_in_which_no_resident_may_send_messages() {
-    let scene = Scene::new(4);
-    let (member, player) = (join_as_member(&scene), scene.add_player());
-    for resident in 1..4 {
-        let profile = json!({"membership": "join", "displayname": "Quiet"});
-        scene.send(resident, MEMBER, Some(&scene.admin(resident)), profile);
-    }
-    scene.converge();
-    let levels = json!({"users": {&player.user: 50}, "events_default": 50});
+fn a_resident_that_may_not_send_messages_leaves_a_crowd_unmerged_and_undoes_no_kick() {
+    let scene = Scene::new(1);
+    let (moderator, user) = (scene.add_player(), format!("@plain:{}", scene.residents[0].name));
+    let join = json!({"user_id": user, "sender": user, "membership": "join"});
+    assert_eq!(scene.residents[0].in_room(&scene.room_id, "membership", join).status, 200);
+    let levels = json!({"users": {&moderator.user: 50}, "events_default": 50});
     scene.send(0, "m.room.power_levels", Some(""), levels);
-    scene.set_membership(0, &scene.admin(0), "leave");
+    let fork = scene.set_membership(0, &scene.admin(0), "leave");
     let mut sketch = scene.sketch(0);
-    sketch.siblings(&player, sketch.head(), 70);
-    scene.deliver(1, &mut sketch);
-    eventually(|| {
-        let (ours, theirs) = (state(&scene, &member), state(&scene, &scene.residents[1]));
-        ours["heads"] == theirs["heads"] && ours["unmerged"] == 0
-    });
-    let content = |resident| {
-        let path = format!("entry?type={MEMBER}&state_key={}", scene.admin(resident));
-        scene.residents[1].get(&scene.path(&path)).json["event"]["content"].take()
-    };
-    assert_eq!(content(0)["membership"], "leave");
-    (1..4).for_each(|resident| assert_eq!(content(resident)["displayname"], "Quiet"));
+    sketch.siblings(&moderator, fork, 30);
+    scene.deliver(0, &mut sketch);
+    let kick = sketch.set_membership(&moderator, fork, &user, "leave");
+
+    let began = Instant::now();
+    while began.elapsed() < 3 * *Timers::DEFAULT.merge_quiet_period.end() {
+        ask_as_feeder(&scene, &moderator, fork);
+        std::thread::sleep(Duration::from_secs(1));
+    }
+    scene.deliver(0, &mut sketch);
+    eventually(|| scene.membership(0, &user) == json!(kick));
+}
+
+/// Asks the first resident to witness a feed, so that it takes a member to depend on it.
+fn ask_as_feeder(scene: &Scene, player: &Player, head: EventId) {
+    let request =
+        player.server.client.post(&scene.residents[0].name, scene.remote_path("statement"));
+    let _ = player.server.fetch(request.json(&json!({"feed": {"heads": [head], "unmerged": []}})));
 }
 
 #[test]
@@ -120,11 +124,8 @@ fn the_creator_sends_dummy_events_although_another_server_has_sent_its_join() {
     scene.deliver(0, &mut sketch);
     assert_eq!(scene.membership(0, &scene.admin(0)), json!(forged));
 
-    let question = json!({"feed": {"heads": [fork], "unmerged": []}});
     eventually(|| {
-        let request =
-            player.server.client.post(&scene.residents[0].name, scene.remote_path("statement"));
-        let _ = player.server.fetch(request.json(&question));
+        ask_as_feeder(&scene, &player, fork);
         state(&scene, &scene.residents[0])["heads"].as_array().is_some_and(|it| it.len() < 30)
     });
     assert_eq!(scene.membership(0, &scene.admin(0)), json!(forged));

@@ -5,30 +5,24 @@
 //! does that. And in a large room, feeds and templates leave all far branches to events, and users'
 //! events leave the other side of a partition, so that it can be merged beside the room.
 //! Last, a feed has only so many heads, and its feeder may leave far branches out. In a quiet room
-//! nothing else would merge those. If none of our users may send messages, one of them repeats its
-//! join for that, which needs no power.
+//! nothing else would merge those.
 
 use std::time::Duration;
 
 use rand::Rng;
-use roomstate_event::{EventId, MAX_PREV_EVENTS, Pdu, SigningKey, json};
+use roomstate_event::{EventId, MAX_PREV_EVENTS, Pdu, SigningKey};
 use roomstate_federation::now;
 use roomstate_protocol::Timers;
 use roomstate_protocol::merges::ancient_merge_delay;
 use tokio::time::{sleep, timeout};
 
 use super::{Author, sign_and_admit, uncertified};
-use crate::rooms::membership_of;
 use crate::{Draft, JobError, LiveRoom, Priority, RoomHandle};
 
 const DUMMY_EVENT: &str = "org.matrix.dummy_event";
-const MEMBER: &str = "m.room.member";
 /// How many of our users in the room are tried as the sender. Most likely all of them may send it,
 /// or none.
 const SENDERS_TRIED: usize = 8;
-
-/// Makes an event of one of these users on these parents.
-type Drafter = fn(&mut LiveRoom, Vec<String>, Vec<EventId>) -> Result<Pdu, JobError>;
 
 impl Author {
     /// Sends a dummy event whenever one is wanted. After a failure, events, feeds and templates
@@ -86,13 +80,7 @@ impl Author {
         while summary.wait_for(|it| it.has_crowded_feed).await.is_ok() {
             let longest = rand::rng().random_range(Timers::DEFAULT.crowded_feed);
             let _ = timeout(longest, until_quiet(&room)).await;
-            let mut outcome = self.merge_crowd(&room, draft_dummy).await;
-            if matches!(outcome, Err(JobError::Forbidden(_))) {
-                // Residents that may send dummy events go first.
-                sleep(*Timers::DEFAULT.merge_quiet_period.end()).await;
-                outcome = self.merge_crowd(&room, draft_dummy_or_join).await;
-            }
-            if let Err(error) = outcome {
+            if let Err(error) = self.merge_crowd(&room).await {
                 tracing::info!(room = %room.room_id(), %error, "cannot merge forward extremities");
                 sleep(error.retry_after().unwrap_or(*Timers::DEFAULT.retry.end())).await;
             }
@@ -101,7 +89,7 @@ impl Author {
 
     /// Goes on for as long as that helps a member. It does not if many residents merge at once, or
     /// if extremities come as fast as they go.
-    async fn merge_crowd(&self, room: &RoomHandle, draft: Drafter) -> Result<(), JobError> {
+    async fn merge_crowd(&self, room: &RoomHandle) -> Result<(), JobError> {
         room.keys().certify_own_key().await.map_err(uncertified)?;
         let mut most = usize::MAX;
         loop {
@@ -115,7 +103,7 @@ impl Author {
                     return Ok(None);
                 }
                 room.require_merged(&parents, key.server().into())?;
-                let unsigned = draft(room, senders, parents)?;
+                let unsigned = draft_dummy(room, senders, parents)?;
                 sign_and_admit(room, unsigned, &key).map(|_| Some(extremities))
             };
             let Some(before) = room.run_admitted(Priority::Live, merge).await? else {
@@ -216,6 +204,7 @@ fn senders(room: &mut LiveRoom) -> Result<Vec<String>, JobError> {
     joins.map(|id| Ok(room.held(&id)?.state_key().unwrap_or_default().into())).collect()
 }
 
+/// A repeated join would need no power to send messages, but it undoes a concurrent kick or leave.
 fn draft_dummy(
     room: &mut LiveRoom,
     senders: Vec<String>,
@@ -230,36 +219,4 @@ fn draft_dummy(
         }
     }
     Err(JobError::forbidden("no user of this server may send it"))
-}
-
-fn draft_dummy_or_join(
-    room: &mut LiveRoom,
-    senders: Vec<String>,
-    parents: Vec<EventId>,
-) -> Result<Pdu, JobError> {
-    let dummy = draft_dummy(room, senders.clone(), parents.clone());
-    if matches!(dummy, Err(JobError::Forbidden(_))) {
-        for user in senders {
-            if let Some(draft) = repeated_join(room, user, &parents)? {
-                return room.present().draft_on(parents, draft);
-            }
-        }
-    }
-    dummy
-}
-
-/// A join that changes nothing. There is none if the user is out, now or after those parents.
-fn repeated_join(
-    room: &mut LiveRoom,
-    user: String,
-    parents: &[EventId],
-) -> Result<Option<Draft>, JobError> {
-    let state = room.state_after(parents)?;
-    let entry = room.get(state, MEMBER, &user).map(|id| room.held(&id)).transpose()?;
-    let join = entry.filter(|it| membership_of(it).as_deref() == Some("join"));
-    let (Some(join), true) = (join, room.present().is_joined(&user)?) else { return Ok(None) };
-    // That would need the authoriser's signature again.
-    let content = json::without_members(join.content(), &["join_authorised_via_users_server"]);
-    let state_key = Some(user.clone());
-    Ok(Some(Draft { sender: user, event_type: MEMBER.into(), state_key, content }))
 }

@@ -189,9 +189,17 @@ impl Present<'_> {
             return Ok(Vec::new());
         }
         let (view, room) = self.view()?;
-        let mut bans = room.memberships_of(view.state, server);
-        bans.retain(|&it| room.membership_at(it) == Some(Membership::Ban));
-        Ok(Vec::from_iter(bans.into_iter().chain(first_acl).chain(closing).min()))
+        let entries = room.memberships_of(view.state, server);
+        // With knocks of its own, a server can bury the kick up to which it may read.
+        let is_own_knock_or_leave = |event| {
+            server_of(room.sender_at(event)) == Some(server)
+                && room.membership_at(event) != Some(Membership::Join)
+        };
+        if entries.iter().any(|&entry| memberships(room, entry).any(is_own_knock_or_leave)) {
+            return Ok(Vec::new());
+        }
+        let is_ban = |&it: &Position| room.membership_at(it) == Some(Membership::Ban);
+        Ok(Vec::from_iter(entries.into_iter().filter(is_ban).chain(first_acl).chain(closing).min()))
     }
 
     /// The first unmerged event before `end` that ends a user's last join. `entry` is that user's.
