@@ -364,6 +364,26 @@ fn a_join_whose_only_holder_lets_its_history_trickle_is_withdrawn() {
 }
 
 #[test]
+fn a_join_that_was_given_up_as_lost_holds_again_if_its_history_comes_after_a_restart() {
+    let mut cast = Cast::new(room_of(20), 0, &[]);
+    let other = cast.hermit(cast.room.events.len(), None);
+    cast.room.events.extend(old_messages(&cast, 1));
+    let busy = cast.hermit(cast.room.events.len(), None);
+    ["log", "packed"].into_iter().for_each(|endpoint| busy.on(endpoint, async |_| not_now()));
+    other.on("make_join", |_| pending());
+    other.on("heads", async |_| not_now());
+    let mut node = cast.newcomer(&[], 0);
+    cast.join(&node, &[&busy.name, &other.name], "verified");
+    eventually(|| node.get(&cast.path("join")).json["withdrawn"] == "lost");
+
+    node.kill();
+    busy.script.start_over();
+    node.start();
+    eventually(|| node.get(&cast.path("join")).json["stage"] == "resident");
+    assert!(node.get(&cast.path("join")).json["withdrawn"].is_null());
+}
+
+#[test]
 fn residents_that_a_holder_names_do_not_outweigh_a_contact_that_lacks_the_join_s_parents() {
     let mut cast = Cast::new(room_of(20), 0, &[]);
     let other = cast.hermit(cast.room.events.len(), None);

@@ -249,7 +249,11 @@ async fn reside_if_never_fed(member: &Member, join: &Join) {
 
 async fn later_stages(joins: &Joins, plain: &dyn PlainJoins, join: &Join) {
     let mut pauses = Backoff::new(&Timers::DEFAULT.retry);
-    let goes_on = |it: &SavedJoin| it.status.error.is_none() && it.status.stage < Stage::Resident;
+    // The history of a join that is given up as lost may yet come, and then the join holds again.
+    let is_lost = |it: &SavedJoin| it.status.withdrawn == Some(Withdrawal::Lost);
+    let goes_on = |it: &SavedJoin| {
+        (it.status.error.is_none() || is_lost(it)) && it.status.stage < Stage::Resident
+    };
     loop {
         join.until(|it| it.status.stage == Stage::Resident || !it.status.may_be_reinstated()).await;
         let Some(saved) = join.saved().filter(goes_on) else { return };
@@ -271,6 +275,7 @@ async fn later_stages(joins: &Joins, plain: &dyn PlainJoins, join: &Join) {
             tracing::error!(room = %join.room_id, %error, "the join cannot go on until a restart");
         }
         join.update(|saved| saved.status.error = Some(MatrixError::from(error).message));
+        join.until(|it| !is_lost(it)).await;
     }
 }
 
