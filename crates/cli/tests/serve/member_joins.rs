@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use axum::Router;
 use axum::response::{IntoResponse, Response};
-use roomstate_event::{Pdu, RoomVersion, SigningKey, Template};
+use roomstate_event::{EventId, Pdu, RoomVersion, SigningKey, Template};
 use roomstate_federation::MatrixError;
 use roomstate_node::{Draft, Priority, Source};
 use roomstate_protocol::Timers;
@@ -15,11 +15,12 @@ use roomstate_protocol::join::Welcome;
 use serde_json::{Value, json};
 use tokio::runtime::Runtime;
 
+use crate::federating::resolved;
 use crate::harness::{Node, Reply, eventually, resolve};
 use crate::joining::last_status;
 use crate::members::{Harbor, Reader};
 use crate::rogue::{Cast, Exchange, room_of};
-use crate::scene::{Player, Scene};
+use crate::scene::{Player, Scene, Sketch};
 use crate::settling::not_now;
 use crate::strangers::Stranger;
 use crate::unmerged::join_as_member;
@@ -444,8 +445,17 @@ fn a_server_whose_join_has_lost_on_another_branch_may_read_why_and_nothing_later
         scene.deliver(0, &mut sketch);
         sketch.set_membership(&late, fork, &late.user, "join");
         scene.deliver(0, &mut sketch);
-        assert!(scene.shows(0, &late, cause) && !scene.shows(0, &late, later));
+        assert_reads_up_to(&scene, &sketch, &late, [cause, later]);
     }
+}
+
+/// An import is acknowledged once it is saved, which may be before its events are resolved.
+#[track_caller]
+fn assert_reads_up_to(scene: &Scene, sketch: &Sketch, late: &Player, [cause, later]: [EventId; 2]) {
+    assert!(!scene.shows(0, late, later), "it reads on");
+    eventually(|| resolved(&scene.residents[0]) == sketch.room.len());
+    assert!(scene.shows(0, late, cause), "it cannot read the cause");
+    assert!(!scene.shows(0, late, later), "it reads on");
 }
 
 #[test]
@@ -461,8 +471,7 @@ fn a_server_whose_join_has_crossed_an_acl_may_read_that_and_nothing_later() {
     let join = sketch.set_membership(&late, fork, &late.user, "join");
     let later = sketch.write(&admin, &[acl, join], ("m.room.message", None), json!({}));
     scene.deliver(0, &mut sketch);
-    eventually(|| scene.shows(0, &late, acl));
-    assert!(!scene.shows(0, &late, later));
+    assert_reads_up_to(&scene, &sketch, &late, [acl, later]);
 }
 
 #[test]
@@ -474,6 +483,7 @@ fn a_kicked_server_that_buries_its_kick_under_knocks_does_not_pass_for_one_whose
     let mut sketch = scene.sketch(0);
     (0..300).fold(rule, |last, _| sketch.set_membership(&player, last, &player.user, "knock"));
     scene.deliver(0, &mut sketch);
+    eventually(|| resolved(&scene.residents[0]) == sketch.room.len());
     assert!(!scene.shows(0, &player, secret));
     scene.set_membership(0, &player.user, "ban");
     assert!(!scene.shows(0, &player, secret));
