@@ -10,4 +10,4 @@ The witnesses then call the feeder's heads outdated, and the member looks for an
 
 **Test.** `unmerged::a_lagging_message_is_merged_in_a_quiet_room_so_that_no_feeder_can_leave_it_out`.
 
-**Cost.** A dummy event or two in a quiet room with members, also when the feeder is honest. Witnesses without a user in the room cannot send it.
+**Cost.** A dummy event or two in a quiet room with members, also when the feeder is honest. Witnesses without a user who may send messages cannot send it.
