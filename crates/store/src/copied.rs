@@ -87,6 +87,12 @@ pub fn delete(records: &mut Database, table: &str, key: &[u8]) -> io::Result<()>
     Row { version: next_version(records)?, is_deleted: true, ..Row::own(table, key) }.store(records)
 }
 
+/// Whether one of our own rows is remembered as deleted.
+pub fn is_deleted(records: &mut Database, table: &str, key: &[u8]) -> io::Result<bool> {
+    let stored = records.get(VERSIONS_TABLE, &Row::own(table, key).name())?;
+    Ok(stored.as_deref().and_then(Stamp::read).is_some_and(|(stamp, _)| stamp.is_deleted))
+}
+
 /// Takes a row from a replica, and says whether it was newer than ours.
 pub fn merge(records: &mut Database, row: &Row) -> io::Result<bool> {
     let held = records.get(row.stamp_table(), &row.name())?;
@@ -135,6 +141,27 @@ pub fn list(
         }
     }
     Ok(rows)
+}
+
+/// Stores any row of a damaged database. They must come from the oldest page to the newest, since
+/// a row may be from an older page than its stamp.
+pub(crate) fn salvage(
+    rescued: &mut Database,
+    table: &str,
+    key: &[u8],
+    value: &[u8],
+) -> io::Result<()> {
+    let stamp = Stamp::read(value).filter(|_| table == VERSIONS_TABLE);
+    match stamp.and_then(|(stamp, _)| Row::without_value(key, stamp)) {
+        Some(row) if row.is_deleted => rescued.delete(&row.table, &row.key)?,
+        // Its value may have been replaced since, so a replica's copy of this version has to win.
+        Some(row) if [ASSUMPTIONS, INVITES].contains(&&*row.table) => {
+            let doubted = Stamp { version: row.version.saturating_sub(1), is_deleted: false };
+            return rescued.put(table, key, &doubted.to_bytes());
+        }
+        _ => {}
+    }
+    rescued.put(table, key, value)
 }
 
 /// Gives the rows of an older version of this program their first version. A row that damage has

@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 
 use roomstate_event::{Pdu, RoomVersion, SigningKey, Template};
 use roomstate_room::{Log, Room};
+use roomstate_store::copied::{self, ASSUMPTIONS};
 use roomstate_store::{Cause, Database, Store, StoreError, is_damage, list_event_ids};
 
 const NAME: &str = "example.org";
@@ -530,4 +531,58 @@ fn a_loss_that_ended_while_its_room_was_unreadable_is_outstanding_once_that_is_r
     store.losses.mark_recovered(store.losses.all()[0].serial).unwrap();
     drop(store);
     assert_eq!(inspect(folder.path(), &events).1, [Cause::Damaged]);
+}
+
+/// Makes two changes to an assumption, and gives the folder once for each frame of the second
+/// change, with that frame damaged. The assumption and its version are on different pages.
+fn after_a_damaged_change(
+    changes: [fn(&mut Database) -> std::io::Result<()>; 2],
+) -> (copied::Row, Vec<Image>) {
+    let (folder, log) = (tempfile::tempdir().unwrap(), Path::new("server.db-wal"));
+    let store = open(folder.path());
+    for table in ["b", "s"] {
+        let fill = |it: &mut Database| (0..40).try_for_each(|key| it.put(table, &[key], &[7; 900]));
+        store.records.transact(fill).unwrap();
+    }
+    store.records.transact(changes[0]).unwrap();
+    let changed_from = image_of(folder.path())[log].len();
+    store.records.transact(changes[1]).unwrap();
+    let whole = image_of(folder.path());
+    let frames = (changed_from..whole[log].len()).step_by(8192 + 24);
+    let images = frames.map(|frame| {
+        let mut image = whole.clone();
+        image.get_mut(log).unwrap()[frame + 24..][..8192].fill(0);
+        image
+    });
+    let mut rows = store.records.transact(|it| copied::list(it, b"", None, usize::MAX)).unwrap();
+    (rows.remove(0), images.collect())
+}
+
+fn assume_old(records: &mut Database) -> std::io::Result<()> {
+    copied::put(records, ASSUMPTIONS, b"key", b"old")
+}
+
+fn assumption_in(store: &Store) -> Option<Vec<u8>> {
+    store.records.transact(|it| it.get(ASSUMPTIONS, b"key")).unwrap()
+}
+
+#[test]
+fn a_repair_brings_back_no_row_whose_deletion_is_on_an_intact_page() {
+    let (_, images) =
+        after_a_damaged_change([assume_old, |it| copied::delete(it, ASSUMPTIONS, b"key")]);
+    let is_back = |image: &&Image| assumption_in(&open(unpack(image).path())).is_some();
+    // In one frame, the damage has destroyed the record of the deletion itself.
+    assert!(images.len() > 2);
+    assert_eq!(images.iter().filter(is_back).count(), 1);
+}
+
+#[test]
+fn a_replica_s_copy_replaces_a_value_that_a_repair_has_brought_back() {
+    let (copy, images) =
+        after_a_damaged_change([assume_old, |it| copied::put(it, ASSUMPTIONS, b"key", b"new")]);
+    for folder in images.iter().map(unpack) {
+        let store = open(folder.path());
+        store.records.transact(|it| copied::merge(it, &copy)).unwrap();
+        assert_eq!(assumption_in(&store).unwrap(), b"new");
+    }
 }

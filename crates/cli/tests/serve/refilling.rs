@@ -238,6 +238,31 @@ fn an_assumption_and_its_withdrawal_outlast_a_disk() {
 }
 
 #[test]
+fn an_assumption_stays_withdrawn_although_the_room_s_file_has_it_again() {
+    let mut node = Node::new().started();
+    let room_id = create(&node, "public");
+    let state = Vec::from_iter(export(&node, &room_id).iter().map(|it| it.id()));
+    let at = EventId::from_bytes([1; 32]);
+    let path = room_path(&room_id, &format!("assumptions/state/{at}"));
+    let body = json!({"state": state}).to_string();
+    assert_eq!(node.try_request("PUT", &path, &[], &body).unwrap().status, 200);
+    node.kill();
+    let open = |node: &Node| roomstate_store::Database::open(&node.room_file()).unwrap();
+    let name = format!("state {at}").into_bytes();
+    let row = open(&node).get("assumptions", &name).unwrap().unwrap();
+    node.start();
+    node.wait_until_ready();
+    assert_eq!(node.try_request("DELETE", &path, &[], "").unwrap().status, 200);
+    node.kill();
+    // A repair does this if the page of the withdrawal is lost.
+    let mut file = open(&node);
+    file.put("assumptions", &name, &row).and_then(|()| file.close()).unwrap();
+    node.start();
+    node.wait_until_ready();
+    assert_eq!(node.get(&room_path(&room_id, "assumptions")).json["assumptions"], json!([]));
+}
+
+#[test]
 fn a_member_is_still_one_after_a_lost_disk_and_sends_nothing_twice() {
     let (host, witness) = (Node::new().started(), Node::new().started());
     let room_id = create(&host, "public");

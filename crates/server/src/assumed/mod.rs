@@ -222,7 +222,8 @@ impl roomstate_node::rooms::Gaps for AssumedGaps {
 }
 
 impl Kept {
-    /// Either file may have lost a row, and the room's may be from an earlier version.
+    /// Either file may have lost a row. The room's may also have lost a withdrawal, or be from an
+    /// earlier version.
     fn read(room: &mut LiveRoom) -> io::Result<Self> {
         let (mut kept, mut own) = (Self::default(), Vec::new());
         room.log_mut().each(TABLE, |name, json| own.push((name.to_vec(), json.to_vec())))?;
@@ -230,8 +231,11 @@ impl Kept {
             let mut rows = copied_rows(records, room.room_id())?;
             own.retain(|(name, _)| !rows.contains_key(name));
             for (name, json) in own {
-                copied::put(records, ASSUMPTIONS, &copied_key(room.room_id(), &name), &json)?;
-                rows.insert(name, json);
+                let key = copied_key(room.room_id(), &name);
+                if !copied::is_deleted(records, ASSUMPTIONS, &key)? {
+                    copied::put(records, ASSUMPTIONS, &key, &json)?;
+                    rows.insert(name, json);
+                }
             }
             Ok(rows)
         };
