@@ -5,8 +5,11 @@ had twelve of those messages, none of them hidden.
 
 **Cause.** A removed member's pages are judged in the state at its removal, which lacked the first ban. It may not read a state that has both.
 
-**Fix.** In those pages it also hides the messages of users whose ban is in its timeline, unless it knows of an event that replaces that ban.
+**Fix.** The member looks in its timeline for the power levels at its own heads, and for the bans and leaves that no later membership has replaced. Those that the removal
+does not descend from hide the messages that they forbid and that do not precede them. A first fix covered bans alone, and a kicked user's messages still showed.
 
-**Test.** `unmerged::a_member_that_is_removed_on_a_branch_without_a_ban_shows_no_message_that_evades_it`.
+**Test.** `unmerged::a_member_that_is_removed_on_a_branch_without_a_ban_shows_no_message_that_evades_it` and
+`member_timelines::a_removal_that_passes_over_a_ban_a_kick_or_a_mute_brings_no_message_that_evades_it`.
 
-**Cost.** Each page after a removal reads the timeline once. A ban from before the timeline's start counts only if the removal's branch has it too.
+**Cost.** Each page after a removal reads the timeline once, and may take further questions to the witnesses. A restriction from before the timeline's start counts only if the
+removal's branch has it too. A ban in the timeline that has lost in the resolution still hides messages in those pages.

@@ -265,6 +265,41 @@ fn a_removed_member_s_timeline_is_whole_up_to_the_removal() {
 }
 
 #[test]
+fn a_removal_that_passes_over_a_ban_a_kick_or_a_mute_brings_no_message_that_evades_it() {
+    for (restriction, is_in_gap) in
+        [("ban", false), ("ban", true), ("leave", false), ("mute", false)]
+    {
+        let scene = Scene::new(3);
+        let mut member = join_as_member(&scene);
+        let (troll, moderator) = (scene.add_player(), scene.add_player());
+        scene.converge();
+        scene.set_power(0, json!({&moderator.user: 50}));
+        let mut sketch = scene.sketch(0);
+        let restricted = match restriction {
+            "mute" => scene.set_power(0, json!({&moderator.user: 50, &troll.user: -1})),
+            membership => scene.set_membership(0, &troll.user, membership),
+        };
+        Reader::new(&scene.room_id).until(&member, &restricted.to_string());
+        member.kill();
+        let evading = sketch.messages(&troll, sketch.head(), 1);
+        let allowed = sketch.messages(&moderator, evading, 1);
+        let last = if is_in_gap { fill_a_frame(&mut sketch, &moderator, allowed) } else { allowed };
+        sketch.set_membership(&moderator, last, &member.user("new"), "ban");
+        scene.deliver(0, &mut sketch);
+        scene.converge();
+        member.start();
+
+        let is_hidden = |id: EventId| {
+            let page = member.get(&scene.path("timeline?limit=500&all=true")).json;
+            page["events"].as_array()?.iter().find(|it| it["event_id"] == json!(id))?["hidden"]
+                .as_bool()
+        };
+        eventually(|| is_hidden(evading).is_some() && is_hidden(allowed).is_some());
+        assert_eq!([evading, allowed].map(is_hidden), [Some(true), Some(false)], "{restriction}");
+    }
+}
+
+#[test]
 fn after_a_new_join_an_old_token_is_limited_and_state_that_was_redacted_meanwhile_is_gone() {
     let scene = Scene::new(3);
     let topic = scene.send(0, "m.room.topic", Some(""), json!({"topic": SECRET}));

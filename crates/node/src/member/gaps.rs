@@ -170,6 +170,9 @@ async fn fill_some(member: &Member, part: Part, source: &mut Option<ServerName>)
     }
     let mut page = page?;
     tracing::debug!(?source, ?part, events = page.frame.events.len(), "a page of a gap has come");
+    if progress.last_readable.is_some() {
+        member.hide_passed_over(&wanted, &mut page.frame).await.ok()?;
+    }
     let reaches = member.judge_page(&wanted, &mut page.frame).await.ok()?;
     let (bytes, is_last) = (page.bytes, page.frame.events.is_empty());
     let (held, asked_at) = (gap.held.clone(), progress.timeline.next);

@@ -19,6 +19,7 @@ mod gaps;
 mod invites;
 mod outgoing;
 mod paging;
+mod passed_over;
 mod progress;
 mod reach;
 mod redactions;

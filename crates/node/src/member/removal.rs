@@ -127,6 +127,7 @@ async fn last_page(member: &Member, at: &At) -> Option<LastPage> {
     let wanted = Wanted { from: &parents, held, limit: frame::MAX_EVENTS, at, state_hash };
     let mut frame =
         member.ask_residents(&[], |it| member.gap_page_from(it, &wanted)).await.ok()?.1.frame;
+    member.hide_passed_over(&wanted, &mut frame).await.ok()?;
     let reaches = member.judge_page(&wanted, &mut frame).await.ok()?;
     Some(LastPage { heads: parents, state_hash, frame, reaches })
 }

@@ -5,7 +5,7 @@ use std::io;
 
 use roomstate_certificate::Link;
 use roomstate_certificate::frame::SealedEvent;
-use roomstate_event::{EventId, Pdu, server_of};
+use roomstate_event::{EventId, server_of};
 use roomstate_federation::now_ms;
 use roomstate_store::Database;
 
@@ -16,7 +16,6 @@ use super::progress::{ANCHORS, POSITIONS, Progress, TIMELINE, ids_of};
 use super::redactions::Reaches;
 use super::{Inner, Member, MemberError, View, outgoing, redactions, transactions};
 use crate::keys::Verified;
-use crate::rooms::membership_of;
 use crate::{Delivery, JobError, LiveRoom, Priority, RoomHandle, Source};
 
 /// How many of its last events a member hands over when it becomes a resident.
@@ -217,12 +216,9 @@ pub(super) fn append(
     member: &Inner,
     database: &mut Database,
     view: &mut View,
-    (mut events, reaches): (Vec<SealedEvent>, &Reaches),
+    (events, reaches): (Vec<SealedEvent>, &Reaches),
     certificate: Option<&[u8]>,
 ) -> io::Result<BTreeSet<Link>> {
-    if view.progress.ending.is_some() {
-        hide_banned_senders(member, database, view, &mut events)?;
-    }
     let (mut new, mut merged, mut repeats) = (Vec::new(), Vec::new(), HashSet::new());
     for event in events {
         match Row::of(member, database, &event.pdu.id())? {
@@ -261,31 +257,6 @@ pub(super) fn append(
     };
     push(member, database, view, new.into_iter().map(entry), reaches)?;
     unknown_among(member, database, cited)
-}
-
-/// Hides the messages of users whose ban the timeline has shown. A removed member's pages are judged in
-/// the state at its removal, which may be on a branch without that ban.
-fn hide_banned_senders(
-    member: &Inner,
-    database: &mut Database,
-    view: &View,
-    page: &mut [SealedEvent],
-) -> io::Result<()> {
-    let is_membership = |it: &SealedEvent| it.is_shown && it.pdu.event_type() == "m.room.member";
-    let (Extent { first, next, .. }, mut changes) = (view.progress.timeline, Vec::new());
-    for position in first..next {
-        let event = entry_at(member, database, position)?.map(|entry| entry.event);
-        changes.extend(event.filter(is_membership).map(|event| event.pdu));
-    }
-    let later = changes.iter().chain(page.iter().filter(|it| is_membership(it)).map(|it| &it.pdu));
-    let replaced = HashSet::<EventId>::from_iter(later.flat_map(Pdu::auth_events).copied());
-    changes
-        .retain(|it| !replaced.contains(&it.id()) && membership_of(it).as_deref() == Some("ban"));
-    let banned = HashSet::<&str>::from_iter(changes.iter().filter_map(Pdu::state_key));
-    for event in page.iter_mut().filter(|event| event.pdu.state_key().is_none()) {
-        event.is_shown &= !banned.contains(event.pdu.sender());
-    }
-    Ok(())
 }
 
 /// A frame's events, but for those that may be history from before the join or the timeline's start, which
