@@ -1,12 +1,15 @@
-# After a known loss, a timeline gave a message a second time without saying `limited`
+# A timeline token that outlived a loss got a message a second time
 
-**How it showed.** A server without replicas had shown a message whole, and lost it to damage. A copy without content came back first, in the same place, so the client's token
-stayed good. When the whole one followed, the client got it as late content.
+**How it showed.** In the promise check a resident without replicas showed a message whole, and then lost the end of its room's file. A relay
+brought the message back without its content, and the whole copy came later. The client's old token got it again, with `limited: false`.
 
-**Cause.** The token said nothing about losses, and the server no longer knew that it had once had that content.
+**Cause.** A token was checked against the order of the log's events, which was the same as before. That says nothing about which copies the client has had.
 
-**Fix.** A resident's token names the room's latest known loss. The first batch of late content after a newer one says `limited`.
+**Fix.** Each loading of a room begins an epoch, which tokens name. A loading notes how many events and late copies are left of each earlier
+epoch. A token that is beyond that gets `limited`, as does one whose epoch the disk does not know. So it works after an older or an empty disk too,
+whether or not the loss is known. A loading that knows of a loss in the room's file forgets all epochs. A first fix went by the time of the last known loss, and so missed an older disk.
 
-**Test.** `salvaging::a_timeline_says_limited_when_it_may_repeat_a_message_that_came_back_blank_after_a_loss`.
+**Test.** `salvaging::a_token_is_limited_once_its_events_have_been_lost_although_they_are_back_in_the_same_order`.
 
-**Cost.** Tokens are longer after a loss, and old ones stay good. The table `losses` has a further row. A loss that the server does not know of is not covered.
+**Cost.** A fourth part in a resident's tokens, and the table `timeline epochs`. The first `timeline` request after a room is loaded waits for
+a commit. A token that has lain unused through 256 such epochs gets `limited`. Tokens of earlier versions work, and are checked as they were.

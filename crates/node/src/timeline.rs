@@ -28,9 +28,8 @@ const MAX_LINKS: usize = 400;
 pub enum Token {
     /// A position in a member's timeline.
     Member(Cursor),
-    /// Just after this event in a resident's log, with the log's fingerprint there. A log that was
-    /// refilled has its events in another order, and so another fingerprint.
-    After(EventId, u32, LateContent),
+    /// A place in a resident's log.
+    After(LogCursor),
     /// These events and their ancestors, going backwards.
     Below(Vec<Link>),
     /// The same for more events than a token can name. The member keeps them under this hash.
@@ -39,21 +38,17 @@ pub enum Token {
     UpTo(EventId, u32),
 }
 
-/// What a client has been given of the events that got their content late.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct LateContent {
-    /// How many of them.
+/// How far a client has followed a resident's log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LogCursor {
+    /// The last event that it has passed.
+    last: EventId,
+    /// The log's fingerprint there. A log that was refilled in another order has another.
+    print: u32,
+    /// How many of the events that got their content late it has been given.
     given: usize,
-    /// The room's latest known loss when the client began. An event that came back blank after a later
-    /// one may be an event that the client had whole.
-    loss_ms: u64,
-}
-
-impl LateContent {
-    fn at_present(room: &LiveRoom) -> Self {
-        let loss_ms = room.context.losses.latest_in(room.room_id());
-        Self { given: room.made_whole(0).len(), loss_ms }
-    }
+    /// The room's epoch at that time. The tokens of earlier versions have 0.
+    epoch: u32,
 }
 
 /// Some events, and where to go on from.
@@ -96,7 +91,7 @@ impl Timeline {
             }
             (Self::Resident(room, _), from) => {
                 let after = match from {
-                    Some(Token::After(id, print, late)) => Some((id, print, late)),
+                    Some(Token::After(cursor)) => Some(cursor),
                     _ => None,
                 };
                 Ok(room.run(Priority::Live, move |room| after_event(room, after, limit)).await?)
@@ -176,19 +171,16 @@ impl Watch {
 
 fn after_event(
     room: &mut LiveRoom,
-    after: Option<(EventId, u32, LateContent)>,
+    after: Option<LogCursor>,
     limit: usize,
 ) -> Result<Batch, JobError> {
     room.require_serving()?;
-    let wanted = after.and_then(|(id, ..)| room.position(&id)).map(|position| position + 1);
-    let mut late = LateContent::at_present(room);
-    let is_limited = after.map(|(_, print, _)| print) != wanted.map(|end| fingerprint(room, end))
-        || after.is_some_and(|(.., theirs)| theirs.given > late.given);
-    if let Some(after @ (.., theirs)) = after.filter(|_| !is_limited) {
-        if let Some(batch) = with_late_content(room, after, limit)? {
-            return Ok(batch);
-        }
-        late.loss_ms = theirs.loss_ms;
+    let wanted = after.and_then(|it| room.position(&it.last)).map(|position| position + 1);
+    let is_limited = after.is_some_and(|it| wanted.is_none_or(|end| !is_same_log(room, it, end)));
+    if let Some(after) = after.filter(|_| !is_limited)
+        && let Some(batch) = with_late_content(room, after, limit)?
+    {
+        return Ok(batch);
     }
     let start = wanted.unwrap_or(room.end().back(limit));
     let end = room.end().min(start + limit);
@@ -198,14 +190,27 @@ fn after_event(
         if room.end() - start <= RECENT { (Age::New, room.end()) } else { (Age::Old, end) };
     let mut events = judge(room, start.until(judged_to), age)?;
     events.truncate(end - start);
-    let next = Some(Token::After(room.id_at(end.back(1)), fingerprint(room, end), late));
-    Ok(Batch { events, next, is_limited })
+    let last = room.id_at(end.back(1));
+    Ok(Batch { events, next: Some(token_after(room, last, end)?), is_limited })
+}
+
+/// Whether the log is the one that a client has followed up to `end`.
+fn is_same_log(room: &LiveRoom, cursor: LogCursor, end: Position) -> bool {
+    cursor.print == fingerprint(room, end)
+        && cursor.given <= room.made_whole(0).len()
+        && (cursor.epoch == 0 || room.has_kept(cursor.epoch, end, cursor.given))
+}
+
+/// The token of a client that has all events before `end`, as they are now.
+fn token_after(room: &mut LiveRoom, last: EventId, end: Position) -> Result<Token, JobError> {
+    let (print, given) = (fingerprint(room, end), room.made_whole(0).len());
+    Ok(Token::After(LogCursor { last, print, given, epoch: room.timeline_epoch()? }))
 }
 
 /// The events that a client has passed, and that have got their content since, if there are any.
 fn with_late_content(
     room: &mut LiveRoom,
-    (last, print, LateContent { given, loss_ms }): (EventId, u32, LateContent),
+    LogCursor { last, print, given, .. }: LogCursor,
     limit: usize,
 ) -> Result<Option<Batch>, JobError> {
     let passed = room.position(&last);
@@ -214,9 +219,8 @@ fn with_late_content(
     let (positions, counts): (Vec<_>, Vec<_>) = late.take(limit).unzip();
     let Some(&given) = counts.last() else { return Ok(None) };
     let events = judge(room, positions, Age::Old)?;
-    let late = LateContent { given, ..LateContent::at_present(room) };
-    let next = Some(Token::After(last, print, late));
-    Ok(Some(Batch { events, next, is_limited: loss_ms != late.loss_ms }))
+    let next = Token::After(LogCursor { last, print, given, epoch: room.timeline_epoch()? });
+    Ok(Some(Batch { events, next: Some(next), is_limited: false }))
 }
 
 /// The fingerprint of the log up to `end`.
@@ -246,8 +250,7 @@ fn handed_over(
         }
         true => {
             let length = room.position(&handover.newest).map_or(0, |position| position.index() + 1);
-            let print = fingerprint(room, Position::new(length));
-            Token::After(handover.newest, print, LateContent::at_present(room))
+            token_after(room, handover.newest, Position::new(length))?
         }
     };
     let events = judge(room, positions, Age::Old)?;
@@ -314,12 +317,8 @@ impl fmt::Display for Token {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Member(Cursor { epoch, position }) => write!(f, "m{epoch}.{position}"),
-            Self::After(id, print, late) => {
-                write!(f, "r{}.{print:x}", &id.to_string()[1..])?;
-                match late {
-                    LateContent { given: 0, loss_ms: 0 } => Ok(()),
-                    LateContent { given, loss_ms } => write!(f, ".{given}.{loss_ms:x}"),
-                }
+            Self::After(LogCursor { last, print, given, epoch }) => {
+                write!(f, "r{}.{print:x}.{given}.{epoch}", &last.to_string()[1..])
             }
             Self::UpTo(id, print) => write!(f, "u{}.{print:x}", &id.to_string()[1..]),
             Self::Kept(name) => write!(f, "k{name}"),
@@ -346,12 +345,14 @@ impl FromStr for Token {
             }
             ("r", rest) => {
                 let (id, print) = rest.split_once('.')?;
-                let (print, late) = print.split_once('.').unwrap_or((print, "0"));
-                let (given, loss_ms) = late.split_once('.').unwrap_or((late, "0"));
-                let loss_ms = u64::from_str_radix(loss_ms, 16).ok()?;
-                let late = LateContent { given: given.parse().ok()?, loss_ms };
-                let print = u32::from_str_radix(print, 16).ok()?;
-                Some(Self::After(format!("${id}").parse().ok()?, print, late))
+                let (print, given) = print.split_once('.').unwrap_or((print, "0"));
+                let (given, epoch) = given.split_once('.').unwrap_or((given, "0"));
+                Some(Self::After(LogCursor {
+                    last: format!("${id}").parse().ok()?,
+                    print: u32::from_str_radix(print, 16).ok()?,
+                    given: given.parse().ok()?,
+                    epoch: epoch.parse().ok()?,
+                }))
             }
             ("u", rest) => {
                 let (id, print) = rest.split_once('.')?;

@@ -4,7 +4,6 @@
 //! stays listed until the operator accepts it. The list is in `server.db`, so losing the list is a
 //! known loss too.
 
-use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::time::SystemTime;
@@ -20,10 +19,6 @@ use crate::{Database, Records};
 const TABLE: &str = "losses";
 const LIST: &[u8] = b"list";
 const LAST_SERIAL: &[u8] = b"last serial";
-const LATEST: &[u8] = b"latest";
-
-/// When the last loss came to light, accepted or not, by room ID. The empty one is the whole server.
-type Latest = BTreeMap<String, u64>;
 
 /// One known loss.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -75,7 +70,6 @@ impl Loss {
 pub struct Losses {
     records: Records,
     list: watch::Sender<Vec<Loss>>,
-    latest: Arc<Mutex<Latest>>,
     /// Held during a change, so that changes are published in the order in which they were stored.
     changing: Arc<Mutex<()>>,
 }
@@ -83,8 +77,7 @@ pub struct Losses {
 impl Losses {
     pub(crate) fn load(records: Records) -> io::Result<Self> {
         let list = watch::Sender::new(records.transact(|it| read(it, LIST))?);
-        let latest = Arc::new(Mutex::new(records.transact(|it| read(it, LATEST))?));
-        Ok(Self { records, list, latest, changing: Arc::default() })
+        Ok(Self { records, list, changing: Arc::default() })
     }
 
     /// Every loss that has not been accepted, the oldest first.
@@ -107,12 +100,6 @@ impl Losses {
             .filter(concerns)
             .cloned()
             .collect()
-    }
-
-    /// When the last loss that may concern a room came to light, even if it has been accepted, or 0.
-    pub fn latest_in(&self, room_id: &str) -> u64 {
-        let latest = self.latest.lock();
-        latest.get("").max(latest.get(room_id)).copied().unwrap_or(0)
     }
 
     /// The loss of a room that cannot be read.
@@ -199,9 +186,7 @@ impl Losses {
 
     fn change<T>(&self, work: impl FnOnce(&mut Database) -> io::Result<T>) -> io::Result<T> {
         let _changing = self.changing.lock();
-        let (result, list, latest) =
-            self.records.transact(|it| Ok((work(it)?, read(it, LIST)?, read(it, LATEST)?)))?;
-        *self.latest.lock() = latest;
+        let (result, list) = self.records.transact(|it| Ok((work(it)?, read(it, LIST)?)))?;
         self.list.send_replace(list);
         Ok(result)
     }
@@ -220,16 +205,12 @@ pub(crate) fn record_in(
     list.retain(|loss| {
         (loss.room_id.as_deref(), loss.cause) != (room_id.map(|it| it.as_str()), cause)
     });
-    let noticed_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
-    let mut latest: Latest = read(records, LATEST)?;
-    latest.insert(room_id.map_or("", RoomId::as_str).into(), noticed_ms);
-    write(records, LATEST, &latest)?;
     list.push(Loss {
         serial,
         room_id: room_id.map(RoomId::from),
         cause,
         detail,
-        noticed_ms,
+        noticed_ms: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64,
         recovered: cause == Cause::SigningKey,
     });
     write(records, LAST_SERIAL, &serial)?;

@@ -5,8 +5,9 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use roomstate_event::Pdu;
+use roomstate_lab::loopback::copy_folder;
 use roomstate_store::Database;
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::abusing::export;
 use crate::admitting::holds;
@@ -101,28 +102,46 @@ fn a_flipped_bit_costs_one_event_and_a_second_one_does_not_replace_the_first_fil
 }
 
 #[test]
-fn a_timeline_says_limited_when_it_may_repeat_a_message_that_came_back_blank_after_a_loss() {
-    let (mut node, events) = stopped_with_messages();
-    let last = events.last().unwrap();
-    let timeline = |node: &Node, from: &str| {
-        node.get(&room_path(last.room_id(), &format!("timeline?{from}"))).json
-    };
-    let after = |page: &serde_json::Value| format!("from={}", page["next"].as_str().unwrap());
-    node.start();
-    node.wait_until_ready();
-    let before = timeline(&node, "limit=1");
-    stop(&mut node);
-    flip_bits_in(&node.room_file(), b"<199>");
-    start_and_accept_the_loss(&mut node);
-    crate::federating::import(&node, &[last.redacted()]);
-    let quiet = timeline(&node, &after(&before));
-    assert_eq!((&quiet["limited"], &quiet["events"]), (&json!(false), &json!([])));
+fn a_token_is_limited_once_its_events_have_been_lost_although_they_are_back_in_the_same_order() {
+    for is_damaged in [false, true] {
+        let (mut node, events) = stopped_with_messages();
+        let room_id = events[0].room_id();
+        let timeline =
+            |node: &Node, query: &str| node.get(&room_path(room_id, &format!("timeline?{query}")));
+        let after = |page: &Value| format!("from={}", page["next"].as_str().unwrap());
+        node.start();
+        node.wait_until_ready();
+        let early = after(&timeline(&node, "").json);
+        stop(&mut node);
+        copy_folder(&node.path("data"), &node.path("copy")).unwrap();
+        node.start();
+        node.wait_until_ready();
+        write(&node, room_id, "<last>");
+        let (last, token) = (export(&node, room_id).pop().unwrap(), timeline(&node, "").json);
+        stop(&mut node);
+        if is_damaged {
+            flip_bits_in(&node.room_file(), b"<last>");
+            start_and_accept_the_loss(&mut node);
+        } else {
+            fs::remove_dir_all(node.path("data")).unwrap();
+            fs::rename(node.path("copy"), node.path("data")).unwrap();
+            node.start();
+            eventually(|| {
+                node.post(&format!("{API}/losses/accept"), "{}");
+                node.get("/ready").status == 200
+            });
+            assert_eq!(timeline(&node, &early).json["limited"], false);
+        }
+        node.save(&[last.redacted()]);
+        node.save(&[last]);
+        node.kill();
+        node.start();
+        node.wait_until_ready();
 
-    node.save(std::slice::from_ref(last));
-    let repeated = timeline(&node, &after(&quiet));
-    assert_eq!(repeated["events"][0]["event_id"], last.id().to_string());
-    assert_eq!(repeated["limited"], true);
-    assert_eq!(timeline(&node, &after(&repeated))["limited"], false);
+        let page = timeline(&node, &after(&token)).json;
+        assert_eq!([&page["limited"], &page["events"]], [&json!(true), &json!([])]);
+        assert_eq!(timeline(&node, &after(&page)).json["limited"], false);
+    }
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 pub(super) mod door;
 pub(super) mod doubts;
+mod epochs;
 mod shown;
 
 use std::io;
@@ -16,6 +17,7 @@ use roomstate_store::{Cause, Database, Loss};
 
 use self::door::Door;
 use self::doubts::Doubts;
+use self::epochs::Epochs;
 use self::shown::Shown;
 use super::present::{self, Present, PresentMemory};
 use super::slots::Slots;
@@ -32,6 +34,7 @@ pub struct LiveRoom {
     pub(super) doubts: Doubts,
     present: PresentMemory,
     shown: Shown,
+    epochs: Epochs,
     incarnation: u64,
     /// Who delivered the events that have resolved since the last commit.
     pub(super) deliveries: Vec<(Range<Position>, Source)>,
@@ -54,6 +57,7 @@ impl LiveRoom {
             door: Door::load(&mut room, &context)?,
             doubts: Doubts::load(&mut room)?,
             present: PresentMemory::load(&mut room, &context.settings.name),
+            epochs: Epochs::load(&mut room, &context)?,
             shown: Shown::after_load(&room),
             room,
             standing,
