@@ -42,8 +42,8 @@ Only knowledge from after the backup can tell the runs apart. So [the removals o
   If B takes the event, any neighbour can forge any server's events. If it does not, X can split the room. So B asks its notaries, replicas and witnesses,
   and otherwise waits, says so, and names the command that approves the key.
 - **A removal that only the removed server's own events undo.** Its concurrent event has the same bytes as one that it backdates after the ban.
-- **A mirror with which no server of the room shares is refused by one.** Either that server is honest, has joined through another that has since left, and holds a ban.
-  Or it is hostile, has joined through its own other name, and holds nothing new. The mirror has the same events and gets the same refusal in both, and an honest server may show it nothing more.
+- **A mirror is refused by a server of the room, and nobody gives it what that server builds on.** Either that server is honest, and holds a ban that the mirror's sources lack or hide.
+  Or it is hostile, has joined through its own other name, and holds nothing new. The mirror has the same events and gets the same refusal in both, and an honest server may show it no more than IDs, which anybody can invent.
   If it says that it has caught up, it witnesses a state without the ban. So it says that it has not. A user in the room cures that, and `roomstate accept-loss` dismisses the server.
 - **Whoever has our present key** can make an event that we take for one that we have lost. With a new key, our old events prove no loss.
 

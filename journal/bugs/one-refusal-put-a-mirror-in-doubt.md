@@ -10,4 +10,4 @@ A mirror with which *no* server of the room shares stays in doubt, and [that can
 
 **Test.** `converging::a_refusal_puts_mirrors_in_doubt_only_once_no_server_of_the_room_shares_with_them` and `a_witness_s_refusal_does_not_put_a_resident_s_replica_in_doubt`.
 
-**Cost.** A new field between replicas. A mirror whose only source is hostile, and keeps events back, no longer learns of that from the others' refusals. Such a source could hide those others from it before, too.
+**Cost.** A new field between replicas. At first a hostile source could end a mirror's doubt, so [a refusal must now also show that nothing is missing](a-stranger-ended-a-mirror-s-doubt.md).

@@ -19,6 +19,8 @@ pub(crate) const WANTS_OFFER: &str = "wants_offer";
 pub(crate) const MISSING: &str = "missing";
 /// The field of a refusal that names the events up to which a removed server may still read.
 pub(crate) const UP_TO: &str = "up_to";
+/// The field of a refusal that tells a mirror the events on which the refusing server builds.
+pub(crate) const BUILDING_ON: &str = "building_on";
 const RETRY_AFTER: Duration = Timers::DEFAULT.retry_hint;
 
 /// Why a job on a room failed, or was never run. A handler turns it into a response with `?`.

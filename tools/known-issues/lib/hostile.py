@@ -78,6 +78,7 @@ class Hostile:
         self.shown = self.key  # what it publishes under that ID; None for nothing
         self.other_keys, self.valid_until = {}, now_ms() + 7 * 86_400_000
         self.stock_reply = 404, {}, b'{"errcode":"M_UNRECOGNIZED"}'  # to all but key requests
+        self.agent = "roomstate/0.1.0"  # any other speaks only Matrix
         self.asked = []  # (time, path)
         self.join_auth = []  # the auth events for joining again
         self._transactions = itertools.count()
@@ -123,7 +124,7 @@ class Hostile:
             covered["content"], body = body, canonical(body)
         proof = f'origin="{self.name}",destination="{to.name}",key="{self.key_id}",sig="{signature(self.key, covered)}"'
         headers = {"Authorization": f"X-Matrix {proof}", "Content-Type": f"application/{kind}",
-                   "User-Agent": "roomstate/0.1.0"}
+                   "User-Agent": self.agent}
         return unsigned_request(to, method, path, body, headers, self.host)
 
     def make_join(self, to, room):

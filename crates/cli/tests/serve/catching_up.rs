@@ -159,6 +159,24 @@ fn replicas_that_have_both_lost_a_room_s_file_do_not_call_the_rest_its_present()
 }
 
 #[test]
+fn forgetting_a_join_keeps_what_is_left_of_a_room_that_all_replicas_found_damaged() {
+    let mut nodes = Node::replicas();
+    let room_id = create(&nodes[0], "public");
+    let kept = say(&nodes[0], &room_id);
+    nodes.iter_mut().for_each(Node::kill);
+    for node in &nodes {
+        fs::remove_file(node.room_file().with_extension("count")).unwrap();
+    }
+    nodes.iter_mut().for_each(Node::start);
+    eventually(|| losses(&nodes[0])[0]["recovered"] == true);
+    present(&nodes[0], &room_id).assert_error(503, "M_UNKNOWN");
+    nodes[1].kill();
+    let forgotten = nodes[0].try_request("DELETE", &room_path(&room_id, "join"), &[], "");
+    assert_eq!(forgotten.unwrap().status, 404);
+    assert!(has(&nodes[0], &room_id, &kept));
+}
+
+#[test]
 fn a_copy_counts_only_once_the_room_is_whole_at_its_holder() {
     let mut cast = Cast::new(room_of(20), 1, &[None]);
     let (source, keys) = (&cast.rogues[0], cast.room.servers.keys());

@@ -1,10 +1,12 @@
 //! Honest servers come to one state, and one that cannot says so.
 
-use axum::Router;
 use axum::response::IntoResponse;
+use axum::routing::get;
+use axum::{Json, Router};
 use roomstate_event::{EventId, Keys, Pdu, RoomVersion, Template};
 use roomstate_federation::MatrixError;
 use roomstate_node::sync::chunk::Packer;
+use roomstate_protocol::sync::wire::Heads;
 use serde_json::{Value, json};
 
 use crate::catching_up::{
@@ -410,6 +412,33 @@ fn with_witness(node: Node, witness: &Node) -> Node {
 }
 
 /// After a loss the witness is asked, and it refuses a server that has no user.
+#[test]
+fn a_source_that_keeps_events_back_does_not_end_a_mirror_s_doubt() {
+    let cast = Cast::new(room_of(20), 1, &[]);
+    let (mirror, room_id) = (&cast.honest[0], &cast.room.manifest.room_id);
+    let heads = present(mirror, room_id).ids("heads");
+    let nothing_new = get(async move || Json(Heads { heads, caught_up: true, ..Heads::default() }));
+    let source =
+        Stranger::serving(Router::new().route("/_roomstate/v1/rooms/{room_id}/heads", nothing_new));
+    let source_s_join =
+        source.make_join(mirror, room_id, &format!("@source:{}", source.name)).unwrap();
+    source.send_join(mirror, &source_s_join, true).unwrap();
+    let [mut first, second] = [(); 2].map(|()| cast.newcomer(&[], 0));
+    join(&first, room_id, mirror);
+    join(&second, room_id, &first);
+    let status = || mirror.get("/_roomstate/v1/status").json["rooms"][0].take();
+    eventually(|| status()["refused_by"].to_string().contains(&second.name));
+    source
+        .get(mirror, &room_path(room_id, &format!("heads?newest={}", source_s_join.id())))
+        .unwrap();
+    first.kill();
+    let sent = say(&second, room_id);
+    eventually(|| is_caught_up(mirror, room_id) == Some(false));
+    throughout_the_wait(|| {
+        assert!(has(mirror, room_id, &sent) || is_caught_up(mirror, room_id) == Some(false));
+    });
+}
+
 #[test]
 fn a_witness_s_refusal_does_not_put_a_resident_s_replica_in_doubt() {
     let host = Node::new().started();

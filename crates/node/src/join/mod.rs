@@ -333,8 +333,8 @@ impl Joins {
         (was_stored || join.is_some()).then_some(()).ok_or(JoinError::NotFound)
     }
 
-    /// Whether a room has no more than what a join has fetched. What the operator has posted was
-    /// acknowledged, and goes only with a deletion.
+    /// Whether a room has no more than what a join has fetched. What the operator has posted, or damage
+    /// has left, was acknowledged, and goes only with a deletion.
     async fn has_only_fetched_part_of(&self, room_id: &RoomId) -> bool {
         let room = self.rooms.get(room_id).filter(|it| it.summary().standing == Standing::Joining);
         let Some(room) = room else { return false };

@@ -32,7 +32,7 @@ impl Completeness {
                 lacking.extend(ids.into_iter().filter(|id| !room.is_waiting(id)));
             }
         }
-        for server in Vec::from_iter(room.doubts.refusing()) {
+        for server in Vec::from_iter(room.doubts.refusing(&room.room)) {
             is_complete &= !refusal_matters(room, &server)?;
         }
         Ok(Self { lacking: lacking.len(), is_complete })
@@ -75,10 +75,11 @@ pub(crate) fn is_followed_through(
     Ok(false)
 }
 
-/// Forgets who has refused a mirror, if it [follows the room](is_followed_through) all the same.
+/// Forgets who has refused a mirror that [follows the room](is_followed_through) all the same, and
+/// has all that they build on.
 pub(crate) fn excuse_refusals(room: &mut LiveRoom, sharing: &[ServerName]) -> Result<(), JobError> {
     if room.doubts.has_refusals() && is_followed_through(room, sharing)? {
-        room.doubts.forget_refusals();
+        room.doubts.note_source(&room.room);
     }
     Ok(())
 }
@@ -96,7 +97,9 @@ pub(crate) fn note_finding(
 ) -> Result<(), JobError> {
     let is_trusted = is_trusted(room, server);
     let finding = match finding {
-        Finding::Removal(ids) if !room.present().has_own_removal_among(&ids)? => Finding::Refusal,
+        Finding::Removal(ids) if !room.present().has_own_removal_among(&ids)? => {
+            Finding::Refusal(Vec::new())
+        }
         finding => finding,
     };
     Ok(room.doubts.note(&mut room.room, (server, is_trusted), finding)?)

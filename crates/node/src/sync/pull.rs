@@ -10,7 +10,7 @@ use roomstate_federation::{ClientError, HostPort, now};
 use roomstate_protocol::readiness::Outcome;
 use roomstate_protocol::sync::chunk::MAX_EVENTS;
 use roomstate_protocol::sync::pull::{Answer, Ending, Fetched, NEARBY, Pull, Step};
-use roomstate_protocol::sync::wire::{Heads, SHARED_CONTACTS};
+use roomstate_protocol::sync::wire::{Heads, MAX_HEADS, SHARED_CONTACTS};
 use roomstate_protocol::sync::{Input, Report, Request};
 use roomstate_room::Inserted;
 use tokio_util::task::AbortOnDropHandle;
@@ -47,8 +47,9 @@ const IDS_PER_CHECK: usize = 1024;
 pub(super) async fn sync_with(syncing: &Syncing, sync: &RoomSync, request: &Request) -> Report {
     let places = if request.is_replica { &syncing.replica_syncs } else { &syncing.remote_syncs };
     let _place = places.acquire().await;
-    let (mut had_finding, mut named) = (false, Vec::new());
-    let report = compare_and_pull(syncing, sync, request, (&mut had_finding, &mut named)).await;
+    let mut clues = Clues::default();
+    let report = compare_and_pull(syncing, sync, request, &mut clues).await;
+    let Clues { had_finding, named, building_on } = clues;
     let is_alone = || {
         sync.residents(syncing.context().settings.replicas.len() + 1)
             .iter()
@@ -56,8 +57,8 @@ pub(super) async fn sync_with(syncing: &Syncing, sync: &RoomSync, request: &Requ
     };
     let finding = match report.outcome {
         Outcome::Unhelpful if !named.is_empty() => Finding::Gap(named),
-        Outcome::Refused if is_alone() => Finding::Removal(named),
-        Outcome::Refused => Finding::Refusal,
+        Outcome::Refused if building_on.is_empty() && is_alone() => Finding::Removal(named),
+        Outcome::Refused => Finding::Refusal(building_on),
         _ if !had_finding => return report,
         Outcome::UpToDate { .. } | Outcome::Absent => Finding::Nothing,
         _ => Finding::Silence,
@@ -73,13 +74,22 @@ pub(super) async fn sync_with(syncing: &Syncing, sync: &RoomSync, request: &Requ
     report
 }
 
-/// It also says whether the last sync has left a doubt, and names events: those that nobody could
-/// check, or those that a refusal gives as our removal.
+/// What a sync shows about doubts, beside its outcome.
+#[derive(Default)]
+struct Clues {
+    /// Whether the last sync has left a doubt.
+    had_finding: bool,
+    /// The events that nobody could check, or those that a refusal gives as our removal.
+    named: Vec<EventId>,
+    /// The events on which a server that refuses us builds.
+    building_on: Vec<EventId>,
+}
+
 async fn compare_and_pull(
     syncing: &Syncing,
     sync: &RoomSync,
     request: &Request,
-    (had_finding, named): (&mut bool, &mut Vec<EventId>),
+    clues: &mut Clues,
 ) -> Report {
     let (room, is_replica) = (&sync.room, request.is_replica);
     let leader = Remote { syncing, room, name: &request.name };
@@ -91,7 +101,7 @@ async fn compare_and_pull(
         Ok((role_as_source(room, &name)?, newest, blank_acls, has_finding(room, &name)))
     };
     let prepared = room.run_admitted(Priority::Live, prepare).await;
-    *had_finding = matches!(prepared, Ok((.., true)));
+    clues.had_finding = matches!(prepared, Ok((.., true)));
     let (newest, is_metered, blank_acls) = match prepared {
         // Its join may yet come back, and then it is to be heard.
         Ok((role, ..)) if role.is_stranger() && request.is_after_loss => {
@@ -111,7 +121,7 @@ async fn compare_and_pull(
     let theirs = match leader.heads(newest).await {
         Ok(theirs) => theirs,
         Err(error) => {
-            return Report::new(request, after_refusal(leader, sync, request, error, named).await);
+            return Report::new(request, after_refusal(leader, sync, request, error, clues).await);
         }
     };
     let round_trip = Some(now().since(began.time));
@@ -129,7 +139,7 @@ async fn compare_and_pull(
     driver.payer = is_metered.then(|| leader.name.into());
     let outcome = driver.run().await;
     let ids = BTreeSet::from_iter(driver.insertion.iter().flat_map(|it| &it.unusable));
-    named.extend(ids.into_iter().take(MAX_NAMED));
+    clues.named.extend(ids.into_iter().take(MAX_NAMED));
     let (cursor, events) = (driver.pull.cursor(), driver.pull.inserted());
     if events > NEARBY {
         let took_ms = now().since(began.time).as_millis() as u64;
@@ -166,11 +176,15 @@ async fn after_refusal(
     sync: &RoomSync,
     request: &Request,
     error: ClientError,
-    removals: &mut Vec<EventId>,
+    Clues { named: removals, building_on, .. }: &mut Clues,
 ) -> Outcome {
     match error {
         ClientError::Refused(error) if error.status == 404 => Outcome::Absent,
         ClientError::Refused(error) if error.status == 403 => {
+            let ids = error.field(crate::errors::BUILDING_ON).cloned().unwrap_or_default();
+            *building_on = serde_json::from_value(ids).unwrap_or_default();
+            building_on.truncate(MAX_HEADS);
+            building_on.shrink_to_fit();
             // The refusal is not believed. If we have been removed, the event will show it.
             if error.has(crate::errors::UP_TO)
                 && let Ok(theirs) = remote.heads_as_removed().await

@@ -19,8 +19,7 @@ use serde::Deserialize;
 use super::client::priority;
 use super::log::{self, Reader};
 use super::{Syncing, TIMERS, offer, redactions};
-use crate::errors::WANTS_OFFER;
-use crate::errors::blocking;
+use crate::errors::{BUILDING_ON, WANTS_OFFER, blocking};
 use crate::{JobError, LiveRoom, Priority, RoomHandle};
 
 /// A chunk ends with the event that takes its events' bodies past this size.
@@ -164,16 +163,27 @@ async fn serve_heads(
             (room.present().is_amid_backlog(), syncing.host().followers_digest(room)?);
         Ok((Heads { amid_backlog, waiting, followers, contacts, ..heads }, has_news))
     };
-    let ask_for_offer = |error| match error {
-        JobError::Undecided if has_lost && room.is_whole() => {
-            MatrixError::from(error).with(WANTS_OFFER, true)
+    let (heads, has_news) = match read(&room, &request, Priority::Live, describe).await {
+        Err(refusal @ JobError::Forbidden(_)) => return Err(refuse(&room, &request, refusal).await),
+        Err(error @ JobError::Undecided) if has_lost && room.is_whole() => {
+            return Err(MatrixError::from(error).with(WANTS_OFFER, true));
         }
-        error => error.into(),
+        answer => answer?,
     };
-    let answer = read(&room, &request, Priority::Live, describe).await;
-    let (heads, has_news) = answer.map_err(ask_for_offer)?;
     has_news.into_iter().for_each(|has_news| sync.heard_from(&request.origin, has_news));
     Ok(Json(heads))
+}
+
+/// Adds to a refusal what lets a mirror tell whether its source keeps events back.
+async fn refuse(room: &RoomHandle, request: &Signed, refusal: JobError) -> MatrixError {
+    let name = request.origin.clone();
+    let list = move |room: &mut LiveRoom| room.present().building_on_for(&name);
+    match room.run_as(request.sender(), Priority::Live, list).await {
+        Ok(ids) if !ids.is_empty() => {
+            MatrixError::from(refusal).with(BUILDING_ON, serde_json::json!(ids))
+        }
+        _ => refusal.into(),
+    }
 }
 
 #[derive(Deserialize)]

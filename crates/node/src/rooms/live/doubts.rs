@@ -30,8 +30,8 @@ pub(crate) const MAX_NAMED: usize = 8;
 #[derive(Default)]
 pub(crate) struct Doubts {
     gaps: BTreeMap<ServerName, Vec<EventId>>,
-    /// The servers that will not let us read, since when, and whether they have shown a removal.
-    refusing: BTreeMap<ServerName, (Time, bool)>,
+    /// The servers that will not let us read.
+    refusing: BTreeMap<ServerName, Refusal>,
     /// The oldest first. Some may have resolved since.
     posted: VecDeque<(EventId, Time)>,
     /// At this length, all of `posted` are looked through.
@@ -42,12 +42,30 @@ pub(crate) struct Doubts {
     dismissed: (HashSet<ServerName>, HashSet<EventId>),
 }
 
+struct Refusal {
+    since: Time,
+    has_shown_removal: bool,
+    /// The events on which that server builds, if it has named them.
+    building_on: Vec<EventId>,
+    /// Whether another server of the room shares with us, as a mirror.
+    has_other_source: bool,
+}
+
+impl Refusal {
+    /// Anybody can join and pass for a source, so only the refuser can show that we miss nothing.
+    fn is_harmless(&self, room: &Room<Database>) -> bool {
+        self.has_other_source
+            && !self.building_on.is_empty()
+            && self.building_on.iter().all(|id| room.position(id).is_some())
+    }
+}
+
 /// How a sync with another server has ended, as far as that bears on doubts.
 pub(crate) enum Finding {
     /// It has built on these events, of which nobody gave a copy that could be checked.
     Gap(Vec<EventId>),
-    /// It says that we may not read the room.
-    Refusal,
+    /// It says that we may not read the room. To a mirror, it may name the events on which it builds.
+    Refusal(Vec<EventId>),
     /// It says so too, and gives these events as our removal. Nobody but replicas shares the room.
     Removal(Vec<EventId>),
     /// We have all that it has.
@@ -82,12 +100,16 @@ impl Doubts {
     ) -> io::Result<()> {
         let has_place = is_trusted || self.gaps.len() + self.refusing.len() < MAX_SERVERS;
         let may_doubt = (has_place || self.concern(server)) && !self.dismissed.0.contains(server);
-        let since = self.refusing.remove(server).map_or(now().time, |(since, _)| since);
+        let earlier = self.refusing.remove(server).filter(|it| !it.is_harmless(room));
+        let since = earlier.map_or(now().time, |it| it.since);
+        let mut refuse = |has_shown_removal, building_on| {
+            let refusal =
+                Refusal { since, has_shown_removal, building_on, has_other_source: false };
+            self.refusing.insert(server.clone(), refusal);
+        };
         match finding {
-            Finding::Refusal | Finding::Removal(_) if may_doubt => {
-                let has_shown_removal = matches!(finding, Finding::Removal(_));
-                self.refusing.insert(server.clone(), (since, has_shown_removal));
-            }
+            Finding::Refusal(building_on) if may_doubt => refuse(false, building_on),
+            Finding::Removal(_) if may_doubt => refuse(true, Vec::new()),
             Finding::Gap(ids) if may_doubt && self.gaps.get(server) != Some(&ids) => {
                 room.log_mut().put(
                     GAPS_TABLE,
@@ -117,22 +139,24 @@ impl Doubts {
     }
 
     /// The servers that have refused us for longer than our join takes to reach them.
-    pub fn refusing(&self) -> impl Iterator<Item = ServerName> {
-        let lasting = self.refusing.iter().filter(|(_, (since, _))| is_overdue(*since));
-        lasting.map(|(server, _)| server.clone())
+    pub fn refusing(&self, room: &Room<Database>) -> impl Iterator<Item = ServerName> {
+        let lasting = self.refusing.iter().filter(|(_, it)| is_overdue(it.since));
+        lasting.filter(|(_, it)| !it.is_harmless(room)).map(|(server, _)| server.clone())
     }
 
     /// Whether a server has backed its refusal with an event that removes us.
     pub fn has_shown_removal(&self, server: &ServerName) -> bool {
-        self.refusing.get(server).is_some_and(|(_, has_shown_removal)| *has_shown_removal)
+        self.refusing.get(server).is_some_and(|it| it.has_shown_removal)
     }
 
     pub fn has_refusals(&self) -> bool {
         !self.refusing.is_empty()
     }
 
-    pub fn forget_refusals(&mut self) {
-        self.refusing.clear();
+    /// Says that some server shares with this mirror, which excuses the refusals that withhold nothing.
+    pub fn note_source(&mut self, room: &Room<Database>) {
+        self.refusing.values_mut().for_each(|it| it.has_other_source = true);
+        self.refusing.retain(|_, it| !it.is_harmless(room));
     }
 
     fn note_posted(

@@ -129,6 +129,8 @@ impl LiveRoom {
         if losses.outstanding_in(&room_id).iter().any(is_damage) {
             partial_rooms.add(&room_id).map_err(JobError::unavailable)?;
             partial_rooms.reconcile(&room_id, self.room.log_mut())?;
+            // What is left was acknowledged, so it must not pass for something that a join has fetched.
+            door::note_unmet_servers(self)?;
         }
         Ok(())
     }

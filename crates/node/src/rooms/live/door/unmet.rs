@@ -2,6 +2,7 @@
 //!
 //! Whoever delivers an event over federation tells us something of what its server runs. An import
 //! tells nothing, so the room may have servers that hear no gossip, and that nobody here sends to.
+//! So may a room whose damaged file no replica could make good. Neither goes when a join is forgotten.
 
 use std::io;
 
