@@ -159,6 +159,23 @@ fn replicas_that_have_both_lost_a_room_s_file_do_not_call_the_rest_its_present()
 }
 
 #[test]
+fn replicas_that_have_both_lost_a_room_s_file_get_it_back_from_a_resident_that_returns_later() {
+    let (mut nodes, mut other) = (Node::replicas(), Node::new().started());
+    let room_id = create(&nodes[0], "public");
+    join(&other, &room_id, &nodes[0]);
+    let sent = say(&nodes[0], &room_id);
+    eventually(|| has(&other, &room_id, &sent));
+    throughout_the_wait(|| assert_eq!(present(&nodes[0], &room_id).status, 200));
+    other.kill();
+    nodes.iter_mut().for_each(lose_the_room_s_file);
+    nodes.iter_mut().for_each(Node::start);
+    eventually(|| nodes.iter().all(|node| losses(node)[0]["recovered"] == true));
+    other.start();
+    eventually(|| nodes.iter().all(|node| present(node, &room_id).status == 200));
+    assert!(nodes.iter().all(|node| has(node, &room_id, &sent)));
+}
+
+#[test]
 fn forgetting_a_join_keeps_what_is_left_of_a_room_that_all_replicas_found_damaged() {
     let mut nodes = Node::replicas();
     let room_id = create(&nodes[0], "public");

@@ -432,11 +432,11 @@ fn a_source_that_keeps_events_back_does_not_end_a_mirror_s_doubt() {
         .get(mirror, &room_path(room_id, &format!("heads?newest={}", source_s_join.id())))
         .unwrap();
     first.kill();
-    let sent = say(&second, room_id);
+    // A server offers the mirror its own users' events, so this must be somebody else's.
+    let withheld = Visitor::joining(&second, room_id).join;
     eventually(|| is_caught_up(mirror, room_id) == Some(false));
-    throughout_the_wait(|| {
-        assert!(has(mirror, room_id, &sent) || is_caught_up(mirror, room_id) == Some(false));
-    });
+    throughout_the_wait(|| assert_eq!(is_caught_up(mirror, room_id), Some(false)));
+    assert_ne!(mirror.state_at(&withheld).status, 200);
 }
 
 #[test]

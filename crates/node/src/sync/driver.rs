@@ -29,6 +29,7 @@ pub(super) struct Driver {
     tasks: JoinSet<Option<Input>>,
     /// Why the room is catching up, with the serial number of the newest loss at that time.
     need: Option<(Need, u64)>,
+    need_since: Time,
     /// Whether the room is new here, or its replicas have been heard since the start.
     has_heard_replicas: bool,
     new_runs: watch::Receiver<()>,
@@ -50,6 +51,7 @@ impl Driver {
             sync,
             tasks: JoinSet::new(),
             need: None,
+            need_since: now().time,
             known: Default::default(),
             remaining: BTreeMap::new(),
             unheard_witnesses: Default::default(),
@@ -193,7 +195,7 @@ impl Driver {
             return;
         }
         let Some((need, _)) = need else { return self.sync.tell(Input::CaughtUp) };
-        self.tasks = JoinSet::new();
+        (self.tasks, self.need_since) = (JoinSet::new(), now().time);
         self.sync.tell(Input::CatchUp(need));
         if need != Need::History {
             let fall_behind = move |room: &mut LiveRoom| {
@@ -312,15 +314,21 @@ impl Driver {
         // Replicas that have only a part of the room cannot have given back what its file has lost.
         let lacks_source = is_loss && !is_alone && !self.sync.machine.lock().is_whole(false);
         let needs_removals = is_loss && is_alone && !self.have_remaining_answered();
+        let residents = Vec::from_iter(self.known.0.answering.iter().cloned());
+        // The first of them to answer may be hiding something, so the others get their time.
+        let awaits_residents =
+            !residents.is_empty() && now().since(self.need_since) < TIMERS.consult_residents;
         let declare = move |room: &mut LiveRoom| {
             let note = RemovalNote::read(&room.context, room.room_id());
+            let is_partial = lacks_source && room.is_damaged();
             if newest_loss(&room.context.losses, room.room_id()) > known
+                || is_partial && awaits_residents
                 || needs_removals && note.names_more_than(room)
             {
                 return Ok(false);
             }
-            if lacks_source {
-                room.mark_partial_if_damaged()?;
+            if is_partial {
+                room.mark_partial(&residents)?;
             }
             if room.is_whole() && !syncing.host().may_take_over(room)? {
                 return Ok(false);

@@ -10,7 +10,7 @@ use std::ops::{Deref, DerefMut, Range};
 use std::sync::Arc;
 use std::time::Duration;
 
-use roomstate_event::{EventId, Pdu};
+use roomstate_event::{EventId, Pdu, ServerName};
 use roomstate_protocol::Timers;
 use roomstate_room::{Position, Room, StateId};
 use roomstate_store::{Cause, Database, Loss};
@@ -119,18 +119,26 @@ impl LiveRoom {
         !self.context.partial_rooms.contains(self.room.room_id())
     }
 
-    /// Takes the room for one that has never been whole here, if its own file has lost something.
-    pub(crate) fn mark_partial_if_damaged(&mut self) -> Result<(), JobError> {
-        let (Context { losses, partial_rooms, .. }, room_id) =
-            (&*self.context, self.room.room_id().clone());
+    /// Whether the room's own file has lost something, and not yet recovered.
+    pub(crate) fn is_damaged(&self) -> bool {
         let is_damage = |loss: &Loss| {
             loss.room_id.is_some() && matches!(loss.cause, Cause::Damaged | Cause::CommitsMissing)
         };
-        if losses.outstanding_in(&room_id).iter().any(is_damage) {
-            partial_rooms.add(&room_id).map_err(JobError::unavailable)?;
-            partial_rooms.reconcile(&room_id, self.room.log_mut())?;
-            // What is left was acknowledged, so it must not pass for something that a join has fetched.
-            door::note_unmet_servers(self)?;
+        self.context.losses.outstanding_in(self.room.room_id()).iter().any(is_damage)
+    }
+
+    /// Takes a damaged room for one that has never been whole here. What is left of it may not name its
+    /// `residents`, so they become contacts, as if a replica had named them.
+    pub(crate) fn mark_partial(&mut self, residents: &[ServerName]) -> Result<(), JobError> {
+        let (context, room_id) = (self.context.clone(), self.room.room_id().clone());
+        context.partial_rooms.add(&room_id).map_err(JobError::unavailable)?;
+        context.partial_rooms.reconcile(&room_id, self.room.log_mut())?;
+        // What is left was acknowledged, so it must not pass for something that a join has fetched.
+        door::note_unmet_servers(self)?;
+        if let Some(replica) = context.settings.replica_names().pop() {
+            for name in residents {
+                door::add_join_contact(self, name.clone(), Some(replica.clone()))?;
+            }
         }
         Ok(())
     }
