@@ -4,10 +4,10 @@
 
 **Cause.** Hearing every replica shows what they have, and not what is on its way to them from our own earlier start.
 
-**Fix.** A request for copies or for the list of rooms names a *term*, which is new at each start. A new term waits for the copies that are being saved, and ends the sender's earlier terms, whose copies are refused from then on. A running server that is told that its term has ended takes another, so a late request cannot shut it out.
+**Fix.** Each copy carries a *ticket* from its receiver. That changes when the receiver starts, and when the sender asks for the list of rooms in another run, which waits for the copies that are being saved. An old ticket is refused with the new one, so a running sender tries again at once, and one that has stopped cannot. At first the sender named its own term, but a receiver that had restarted too took a dead run's term for a new one.
 
 An event that was never acknowledged can still be with a server that is no replica and is out of reach. Nobody can ask for that one, so [its retry is a new event](a-refused-event-comes-back-and-doubles-a-retry.md).
 
-**Test.** `catching_up::a_copy_from_before_its_sender_s_last_start_is_refused` and `a_server_whose_term_a_late_request_has_ended_begins_another`.
+**Test.** `catching_up::a_copy_from_before_its_sender_s_last_start_is_refused` and `a_server_whose_ticket_a_late_request_has_ended_gets_another`.
 
-**Cost.** A new parameter between replicas.
+**Cost.** New parameters between replicas, and one more round trip for a copy that is sent just after a start.

@@ -215,22 +215,29 @@ fn a_copy_counts_only_once_the_room_is_whole_at_its_holder() {
 #[test]
 fn a_copy_from_before_its_sender_s_last_start_is_refused() {
     let (room, sender) = (hostile::room(3, RoomVersion::V12), Stranger::serving(Router::new()));
-    let node = Node::new().with_keys(&room.keys).with("--replica", &sender.name).started();
-    let start =
-        |term| sender.get(&node, &format!("/_roomstate/v1/rooms?after=&seen=0&term={term}"));
-    let copy = |term| {
-        let request = sender.client.post(&node.name, format!("/_roomstate/v1/copies?term={term}"));
-        sender.is_answered(request.bytes(room.pdus[0].to_json()))
+    let mut node = Node::new().with_keys(&room.keys).with("--replica", &sender.name).started();
+    let start = |node: &Node, term| {
+        let page = sender.get(node, &format!("/_roomstate/v1/rooms?after=&seen=0&term={term}"));
+        page.unwrap()["ticket"].take()
+    };
+    let copy = |node: &Node, ticket: &Value| {
+        let path = format!("/_roomstate/v1/copies?ticket={ticket}");
+        sender.is_answered(sender.client.post(&node.name, path).bytes(room.pdus[0].to_json()))
     };
     // The last request is as late as the copy.
-    assert!([7, 3, 7].into_iter().all(|term| start(term).is_ok()));
-    assert!(!copy(7));
+    let [old, ..] = [7, 3, 7].map(|term| start(&node, term));
+    assert!(!copy(&node, &old));
+    // The receiver has forgotten all terms now.
+    restart(&mut node);
+    assert!(!copy(&node, &old));
+    let new = start(&node, 3);
+    assert!(!copy(&node, &old));
     assert_ne!(node.state_at(&room.pdus[0]).status, 200);
-    assert!(copy(3));
+    assert!(copy(&node, &new));
 }
 
 #[test]
-fn a_server_whose_term_a_late_request_has_ended_begins_another() {
+fn a_server_whose_ticket_a_late_request_has_ended_gets_another() {
     let cast = Cast::new(room_of(20), 1, &[None]);
     let (server, runtime) = (cast.rogues[0].server(), tokio::runtime::Runtime::new().unwrap());
     let path = "/_roomstate/v1/rooms?after=&seen=0&term=7";

@@ -143,20 +143,34 @@ impl Replicas {
     async fn save_at(&self, name: &ServerName, path: &str, body: Bytes) -> Result<(), ClientError> {
         let is_whole_here = |id: &RoomId| self.0.rooms.get(id).is_some_and(|it| it.is_whole());
         for path in [path.to_owned(), format!("{path}&awaits_whole=true")] {
-            let (term, joint) =
-                (self.0.fence.own_term(), if path.contains('?') { '&' } else { '?' });
-            let request = self.0.client.post(name, format!("{path}{joint}term={term}"));
-            let response = request.bytes(body.clone()).send().await;
-            if matches!(&response, Err(ClientError::Refused(it)) if it.status == StatusCode::CONFLICT)
-            {
-                self.0.fence.renew(term);
-            }
-            let Receipt { partial } = response?.json().await?;
+            let Receipt { partial } = self.post_with_ticket(name, &path, &body).await?;
             if !partial.iter().any(is_whole_here) {
                 return Ok(());
             }
         }
         Err(ClientError::BadResponse("it is still fetching the room".into()))
+    }
+
+    /// Posts a request, and again if the replica has a new [ticket](super::fence) for us.
+    async fn post_with_ticket(
+        &self,
+        name: &ServerName,
+        path: &str,
+        body: &Bytes,
+    ) -> Result<Receipt, ClientError> {
+        let (fence, joint) = (&self.0.fence, if path.contains('?') { '&' } else { '?' });
+        let post = |ticket: u32| {
+            let path = format!("{path}{joint}ticket={ticket}");
+            self.0.client.post(name, path).bytes(body.clone()).send()
+        };
+        let mut response = post(fence.ticket_from(name)).await;
+        if let Err(ClientError::Refused(refusal)) = &response
+            && let Some(NewTicket { ticket }) = refusal.fields()
+        {
+            fence.receive(name, ticket);
+            response = post(ticket).await;
+        }
+        response?.json().await
     }
 }
 
@@ -215,9 +229,14 @@ struct CopyQuery {
     /// The answer is to wait a little for the events' rooms to be whole here.
     #[serde(default)]
     awaits_whole: bool,
-    /// The sender's [term](super::fence).
-    #[serde(default)]
-    term: u32,
+    /// Our [ticket](super::fence) for the sender.
+    ticket: Option<u32>,
+}
+
+/// What the refusal of an old ticket says.
+#[derive(Deserialize)]
+struct NewTicket {
+    ticket: u32,
 }
 
 /// Says that events are saved.
@@ -231,7 +250,7 @@ struct Receipt {
 /// Succeeds only if every event is durable here, and the sender could get it back.
 async fn save(
     State(replicas): State<Replicas>,
-    Query(CopyQuery { with_past, awaits_whole, term }): Query<CopyQuery>,
+    Query(CopyQuery { with_past, awaits_whole, ticket }): Query<CopyQuery>,
     request: Signed,
 ) -> Result<Json<Receipt>, MatrixError> {
     if !replicas.0.context.settings.is_replica(&request.origin) {
@@ -250,8 +269,9 @@ async fn save(
         }
     }
     let source = Source::Pushed(request.sender());
-    let pass = replicas.0.fence.enter(&request.origin, term).await.ok_or_else(|| {
-        MatrixError::new(StatusCode::CONFLICT, "M_UNKNOWN", "your server has started anew since")
+    let pass = replicas.0.fence.enter(&request.origin, ticket).await.map_err(|ticket| {
+        let message = "one of our two servers has started anew since";
+        MatrixError::new(StatusCode::CONFLICT, "M_UNKNOWN", message).with("ticket", ticket)
     })?;
     let outcomes = replicas.host().submit_json(source, Priority::Live, events.clone()).await?;
     drop(pass);

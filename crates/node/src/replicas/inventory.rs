@@ -37,7 +37,7 @@ struct PageQuery {
     /// The asker's new [`DiskGeneration`].
     run: Option<u32>,
     tick: Option<u64>,
-    /// The asker's [term](super::fence).
+    /// The asker's run, for which it wants a [ticket](super::fence).
     term: Option<u32>,
 }
 
@@ -55,6 +55,9 @@ struct Page {
     run: u32,
     #[serde(default)]
     replicas: BTreeSet<ServerName>,
+    /// For a replica, what its copies have to [show](super::fence).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    ticket: Option<u32>,
 }
 
 /// Carries out what the inventory decides.
@@ -310,7 +313,7 @@ async fn read_page(
     let generation = generations.for_replica(name).await?;
     let generation =
         generation.map(|DiskGeneration { run, tick }| format!("&run={run}&tick={tick}"));
-    let term = replicas.0.fence.own_term();
+    let term = replicas.0.syncing.runs.own;
     let path = format!(
         "{PATH}?seen={seen}&term={term}&after={}{}",
         escape(after),
@@ -326,6 +329,7 @@ async fn read_page(
     }
     generations.examine(name, page.generation).await?;
     replicas.0.syncing.runs.note(name, page.run);
+    page.ticket.inspect(|ticket| replicas.0.fence.receive(name, *ticket));
     Ok(page)
 }
 
@@ -361,12 +365,13 @@ async fn serve_rooms(
 ) -> Result<Json<Page>, MatrixError> {
     let (sender, origin) = (request.sender(), request.origin);
     // Whatever the asker takes from us after this, no earlier copy of its own can come behind it.
-    if let Some(term) = term {
-        replicas.0.fence.enter(&origin, term).await;
-    }
+    let ticket = match term {
+        Some(term) => replicas.0.fence.ticket_for(&origin, term).await,
+        None => None,
+    };
     let (mut rooms, generations) = (replicas.0.rooms.all(), &replicas.0.generations);
     let is_complete = replicas.has_room_list();
-    let mut page = Page { version: UNSEEN, is_complete, ..Page::default() };
+    let mut page = Page { version: UNSEEN, is_complete, ticket, ..Page::default() };
     let is_replica = replicas.0.context.settings.is_replica(&origin);
     // For any other server the list also changes with memberships, so it has no version.
     if is_replica {
