@@ -11,3 +11,4 @@ The witnesses then call the feeder's heads outdated, and the member looks for an
 **Test.** `unmerged::a_lagging_message_is_merged_in_a_quiet_room_so_that_no_feeder_can_leave_it_out`.
 
 **Cost.** A dummy event or two in a quiet room with members, also when the feeder is honest. Witnesses without a user who may send messages cannot send it.
+That is still open, and no fix has been tried: `feeder-holds-back-nothing-where-no-witness-has-a-user` in `tools/known-issues` is expected to fail.

@@ -1,0 +1,116 @@
+"""What members, and servers that stand in for one, send and are sent."""
+import json
+import time
+
+from lib.federation import Server, in_room, require_alike, start_all
+from lib.hand_made import HandMade
+from lib.members import Front, Links, Room
+from lib.scenarios import CONTROL, Background, eventually, require, run, set_up, within
+
+STREAMED = ("history", "log", "packed", "chunk")  # a `Front` must give these a length
+
+
+def stand_in_sends_a_banned_contact_nothing():
+    """S was meant to be a member, but its witness does not hold the room, so it has fetched the history through B. Then B's only user
+    is banned. B must not be sent what S's user says next. In the control S has asked to be a resident."""
+    owner, contact, witness, links = Server("A"), Server("B"), Server("W"), Links()
+    stand_in, leaks = Server("S", witnesses=[witness]), []
+    links.attach(stand_in)
+
+    def listen(endpoint, body, forward):
+        if b"SECRET" in body:
+            leaks.append(endpoint)
+        return forward() if endpoint in STREAMED else None
+    Front(links, stand_in, contact).meddle = listen
+    start_all([owner, contact, witness, stand_in])
+    room = owner.create()
+    with set_up():
+        contact.settle_in(room, [owner])
+        join = stand_in.join(room, [contact], "resident" if CONTROL else "verified")
+        require(join.reached("verified"), f"the join: {join}")
+        require_alike([owner, contact, stand_in], room, stand_in.say(room, patience=30), 40)
+        require_alike([owner, stand_in], room, owner.set_membership(room, contact.user, "ban"))
+        time.sleep(3)
+        stand_in.say(room, "SECRET")
+    time.sleep(3)
+    require(not leaks, f"the banned server is sent the message, in requests for {leaks}")
+
+
+def overlapping_retries_of_a_join_make_one_event():
+    """A member's second user joins a restricted room, which a resident must vouch for. The request comes three times at once, under one
+    transaction ID, and must make one event. In the control each waits for the answer to the last."""
+    room = Room()
+    member = room.let_in()
+    user = f"@other:{member.name}"
+    with set_up():
+        space = room.admin.create()
+        for server in [*room.residents[1:], member]:
+            server.settle_in(space, [room.admin])
+        require_alike(room.residents, space, member.set_membership(space, user, "join"))
+        rules = {"join_rule": "restricted", "allow": [{"type": "m.room_membership", "room_id": space}]}
+        room.await_shown(member, room.admin.send(room.id, "m.room.join_rules", rules, state_key=""))
+        time.sleep(3)
+
+    def join():
+        return member.call(in_room(room.id, "membership"), {"user_id": user, "sender": user, "membership": "join", "txn_id": "once"})
+    replies = [join() for _ in range(3)] if CONTROL else [it.result() for it in [Background(join) for _ in range(3)]]
+    time.sleep(3)
+    joins = sum(json.loads(line).get("state_key") == user for line in room.admin.export(room.id).splitlines())
+    require(joins == 1, f"the room has {joins} joins, and the answers were {[it.status for it in replies]}")
+
+
+def feeder_holds_back_nothing_where_no_witness_has_a_user():
+    """A member's witness is a mirror, and has no user. It gets a message that lags 1,100 events, and the room falls quiet. The feeder does not
+    take it, and goes on asking the witness. The member must show the message, or say that it is stale. In the control the feeder takes it."""
+    room, links = HandMade(), Links()
+    fork = room.heads
+    room.say("early", 1100)
+    files = room.write()
+    feeder, witness = mirrors = [Server(label, data=files.imported) for label in "AB"]
+    for mirror in mirrors:
+        mirror.name_as("peer", mirrors)
+    links.attach(*mirrors)
+    fronts = [Front(links, feeder, witness), Front(links, witness, feeder)]
+    member = Server("M", witnesses=[witness], keys=files.keys)
+    start_all([*mirrors, member])
+    room.heads = fork
+    late = room.say("late")
+    with set_up():
+        require((join := member.join(files.id, [feeder])).reached("verified"), f"the join: {join}")
+        require_alike(mirrors, files.id, member.say(files.id, patience=30))
+        for front in fronts * (not CONTROL):
+            front.meddle = lambda endpoint, *_: None if endpoint == "statement" else (404, b"{}")
+        time.sleep(4)
+        witness.post(room.lines[-1:])
+        require(within(10, lambda: witness.state(files.id, late).status == 200), f"the witness says {witness.state(files.id, late)}")
+
+    def check():
+        page = member.ok("the timeline", in_room(files.id, "timeline?limit=50"))
+        require(late.encode() in page.body or page.json["member"]["stale"], f"the member lacks the message, and says {page.json['member']}")
+    eventually(75, check)
+
+
+def vanished_witness_pins_no_restarted_member():
+    """A member trusts one of three witnesses. Cut off with W2 and its feeder, it moves to a join that only those have, and both vanish.
+    Nobody is banned. After a restart it must follow the other two witnesses again. In the control it does not restart."""
+    room = Room("F G")
+    member, feeder, witness = room.let_in(room.newcomer(["--threshold=1"])), room.others[0], room.witnesses[1]
+    room.links.cut_off(member, feeder, witness)
+    time.sleep(1)
+    with set_up():
+        feeder.set_membership(room.id, user := f"@other:{feeder.name}", "join")
+        eventually(40, lambda: require(member.membership(room.id, user) == "join", "the member lacks the join"))
+        time.sleep(3)
+    witness.kill()
+    feeder.kill()
+    if not CONTROL:
+        member.kill()
+        member.start()
+    room.links.heal()
+    event = room.admin.say(room.id)
+    is_shown = lambda: event.encode() in member.call(in_room(room.id, "timeline?limit=50")).body
+    require(within(60, is_shown), f"after 60 s the member lacks a new message, and says {room.standing(member)}")
+
+
+run([stand_in_sends_a_banned_contact_nothing, overlapping_retries_of_a_join_make_one_event,
+     feeder_holds_back_nothing_where_no_witness_has_a_user, vanished_witness_pins_no_restarted_member], seconds=200)
