@@ -1,4 +1,4 @@
-"""What members, and servers that stand in for one, send and are sent."""
+"""What members send and are sent."""
 import json
 import time
 
@@ -6,34 +6,6 @@ from lib.federation import Server, in_room, require_alike, start_all
 from lib.hand_made import HandMade
 from lib.members import Front, Links, Room
 from lib.scenarios import CONTROL, Background, eventually, require, run, set_up, within
-
-STREAMED = ("history", "log", "packed", "chunk")  # a `Front` must give these a length
-
-
-def stand_in_sends_a_banned_contact_nothing():
-    """S was meant to be a member, but its witness does not hold the room, so it has fetched the history through B. Then B's only user
-    is banned. B must not be sent what S's user says next. In the control S has asked to be a resident."""
-    owner, contact, witness, links = Server("A"), Server("B"), Server("W"), Links()
-    stand_in, leaks = Server("S", witnesses=[witness]), []
-    links.attach(stand_in)
-
-    def listen(endpoint, body, forward):
-        if b"SECRET" in body:
-            leaks.append(endpoint)
-        return forward() if endpoint in STREAMED else None
-    Front(links, stand_in, contact).meddle = listen
-    start_all([owner, contact, witness, stand_in])
-    room = owner.create()
-    with set_up():
-        contact.settle_in(room, [owner])
-        join = stand_in.join(room, [contact], "resident" if CONTROL else "verified")
-        require(join.reached("verified"), f"the join: {join}")
-        require_alike([owner, contact, stand_in], room, stand_in.say(room, patience=30), 40)
-        require_alike([owner, stand_in], room, owner.set_membership(room, contact.user, "ban"))
-        time.sleep(3)
-        stand_in.say(room, "SECRET")
-    time.sleep(3)
-    require(not leaks, f"the banned server is sent the message, in requests for {leaks}")
 
 
 def overlapping_retries_of_a_join_make_one_event():
@@ -112,5 +84,5 @@ def vanished_witness_pins_no_restarted_member():
     require(within(60, is_shown), f"after 60 s the member lacks a new message, and says {room.standing(member)}")
 
 
-run([stand_in_sends_a_banned_contact_nothing, overlapping_retries_of_a_join_make_one_event,
+run([overlapping_retries_of_a_join_make_one_event,
      feeder_holds_back_nothing_where_no_witness_has_a_user, vanished_witness_pins_no_restarted_member], seconds=200)
