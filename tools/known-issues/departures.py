@@ -1,0 +1,65 @@
+"""What goes wrong when a server comes back to a room that it was out of."""
+import time
+
+from lib.federation import Server, in_room, require_alike, start_all
+from lib.hostile import MATRIX, Hostile, canonical, event_id, now_ms
+from lib.members import Front, Links
+from lib.scenarios import CONTROL, eventually, require, run, set_up, throughout
+
+
+def removal_that_is_long_over_raises_no_doubt():
+    """A kicks B's only user, who joins again. A leaves, and C, which has no power, gives that kick as its reason to refuse B. B has every
+    event, and must go on saying that it has caught up. In the control C refuses without naming the kick."""
+    servers, links = [Server(label) for label in "ABC"], Links()
+    admin, returned, liar = servers
+    links.attach(*servers)
+    front = Front(links, returned, liar)
+    with set_up():
+        start_all(servers)
+        room = admin.create()
+        for server in returned, liar:
+            server.settle_in(room, [admin])
+        require_alike(servers, room, admin.say(room))
+        require_alike(servers, room, kick := admin.set_membership(room, returned.user, "leave"))
+        returned.settle_in(room, [admin])
+        require_alike(servers, room, returned.say(room))
+        require_alike(servers, room, admin.set_membership(room, admin.user, "leave"))
+    admin.kill()
+    calls = []
+
+    def refuse(endpoint, *_):
+        calls.extend([endpoint] * (endpoint == "heads"))
+        # After a refusal it asks again, as a removed server.
+        if endpoint == "heads" and len(calls) % 2 == 0:
+            return 200, canonical({"heads": [kick], "caught_up": True, "epoch": 1, "length": 1, "digest": 0, "contacts": []})
+        return 403, canonical({"errcode": "M_FORBIDDEN", "error": "no"} | ({} if CONTROL else {"up_to": [kick]}))
+    front.meddle = refuse
+    throughout(60, lambda: require(returned.ok("the state", in_room(room, "state?inline=false")).json["caught_up"], "it says caught_up: false"))
+
+
+def knock_and_withdrawal_behind_a_far_leave_are_taken():
+    """A user leaves on a parent that is 1,100 events old, and the room falls quiet. Its server pushes a knock and its withdrawal, and retries as it
+    is told. They must be taken within 90 seconds. In the control the parent is the newest event."""
+    server, other = Server("A").start(), Hostile()
+
+    def membership(change, parent, auth):
+        return other.event(room, "m.room.member", {"membership": change}, [parent], auth, state_key=other.user)
+    with set_up():
+        room = server.create()
+        join, (levels, _) = other.become_member(server, room)
+        rules = server.send(room, "m.room.join_rules", {"join_rule": "knock"}, state_key="")
+        for _ in range(0 if CONTROL else 1100):
+            server.say(room)
+        require(other.push(server, [leave := membership("leave", rules, [levels, join])]), "the leave is not acknowledged")
+    knock = membership("knock", event_id(leave), [levels, rules, event_id(leave)])
+    withdrawal = membership("leave", event_id(knock), [levels, event_id(knock)])
+
+    def check():
+        time.sleep(2)
+        transaction = {"origin": other.name, "origin_server_ts": 1, "pdus": [knock, withdrawal]}
+        reply = other.request(server, "PUT", f"{MATRIX}/v1/send/{now_ms()}", transaction)
+        require(server.state(room, event_id(withdrawal)).status == 200, f"the last retry gets {reply}")
+    eventually(90, check)
+
+
+run([removal_that_is_long_over_raises_no_doubt, knock_and_withdrawal_behind_a_far_leave_are_taken], seconds=200)
