@@ -11,7 +11,8 @@ origin's address, or its deliverer's if the origin was never met. Past a twentie
 debt is paid. In the same attack the ban took a second. One thing cannot be had: that residents hold the same events within a fixed time after several addresses
 have done this for long. A resident sees some addresses that each offer merges without end. In one run the first is the honest resident, and in another run the
 second, and nothing that it sees differs. So in some run the honest one gets no more turns than each hostile one, and that resident takes in new merges faster
-than we catch up with them.
+than we catch up with them. A limit on each origin's merges does not help, since a resident must take what an honest one relays, and a second hostile name
+relays just like it. `residents-converge-after-merges-from-many-addresses` in `tools/known-issues` shows it.
 
 **Test.** `exhausting::nobody_builds_on_a_steady_supply_of_large_merges`, and `a_maker_s_merges_are_built_on_for_a_twentieth_of_the_time_after_a_burst` in
 `crates/protocol/src/merges.rs`.

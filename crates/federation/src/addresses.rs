@@ -65,6 +65,15 @@ impl Proxies {
         })
     }
 
+    /// The same for an address that we have called. Anybody can delegate a name to another's server,
+    /// so this is never an address that answers for a request.
+    pub(crate) fn owner_of_called(&self, address: IpAddr) -> ClientAddress {
+        ClientAddress(self.owner(address).0.map(|owner| match owner {
+            IpAddr::V4(owner) => owner.to_ipv6_mapped().into(),
+            IpAddr::V6(owner) => Ipv6Addr::from_bits(owner.to_bits() | 1).into(),
+        }))
+    }
+
     /// The address that answers for a request: the connection's, or else the last one in
     /// `X-Forwarded-For` that is no proxy. Whatever stands before that one, the client wrote.
     pub(crate) fn client(&self, remote: IpAddr, headers: &HeaderMap) -> ClientAddress {

@@ -104,6 +104,19 @@ async fn many_signed_requests_share_one_connection_and_one_key_fetch() {
     json.send().await.unwrap();
 }
 
+/// Anybody can delegate a name to an honest server, and would then spend that server's shares.
+#[tokio::test]
+async fn a_name_that_only_leads_to_an_address_does_not_count_against_those_that_ask_from_it() {
+    let [us, asker, called] = [1, 2, 3].map(|seed| node(seed, &[], trial()));
+    let address_of = |it: &Node| us.client.address_of(&it.name, &Proxies::default()).unwrap().0;
+    echo(&asker.client, &us.name).await.unwrap();
+    for other in [&asker, &called] {
+        us.client.post(&other.name, "/echo").lane(Lane::Bulk).send().await.unwrap();
+    }
+    assert_eq!(address_of(&asker), Some([127, 0, 0, 1].into()));
+    assert!(address_of(&called).is_some() && address_of(&called) != address_of(&asker));
+}
+
 #[tokio::test]
 async fn impostors_and_oversized_bodies_are_refused() {
     let (a, b) = (node(1, &[], trial()), node(2, &[], trial()));

@@ -31,6 +31,19 @@ const FETCHED_PER_PUSHED: u32 = 3;
 /// New events build on a maker's merges while those take no more than one part in so many of the time.
 const BUILT_ON_DIVISOR: u32 = 20;
 
+/// The most that one merge counts for. Otherwise the one merge of a heal would be too many on a slow machine.
+const LONGEST_COUNTED: Duration = Duration::from_millis(500);
+
+/// Who answers for a large merge's being made.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Maker {
+    /// The server that signed it, by its address if we know that.
+    Origin(Account),
+    /// All that one deliverer brings of names that we have never met. It may be an honest relay, so
+    /// its own merges count apart.
+    UnmetBehind(Account),
+}
+
 /// How far apart the parents of a large merge are.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Lane {
@@ -67,8 +80,8 @@ pub struct Request {
     pub payer: Sender,
     /// Whose place in line it takes. That is the payer's address, if we know it.
     pub place: Account,
-    /// Who answers for its being made. That is the origin's address, if we know it.
-    pub maker: Account,
+    /// Who answers for its being made.
+    pub maker: Maker,
     /// The events to merge.
     pub parents: Vec<EventId>,
 }
@@ -77,8 +90,21 @@ pub struct Request {
 #[derive(Debug, Default)]
 pub struct MergeLanes {
     lanes: [Turns; 2],
-    /// When each maker's merges will have been no more than its share of the time.
-    paid_off_at: HashMap<Account, Time>,
+    debts: HashMap<Maker, Debt>,
+}
+
+/// What a maker's recent merges have taken.
+#[derive(Debug)]
+struct Debt {
+    /// When they will have been no more than its share of the time.
+    paid_off_at: Time,
+    longest_merge: Duration,
+}
+
+impl Debt {
+    fn excess(&self, now: Time, timers: &Timers) -> Duration {
+        self.paid_off_at.since(now).saturating_sub(timers.budget_burst)
+    }
 }
 
 #[derive(Debug, Default)]
@@ -181,15 +207,34 @@ impl MergeLanes {
     pub fn end(&mut self, now: Time, request: &Request, took: Duration, timers: &Timers) {
         self.lanes[request.lane as usize].is_busy = false;
         self.charge(now, request.lane, (request.need, &request.origin), took, timers);
-        self.paid_off_at.retain(|_, at| *at > now);
-        let paid_off_at = self.paid_off_at.entry(request.maker.clone()).or_insert(now);
-        *paid_off_at = *paid_off_at + took * BUILT_ON_DIVISOR;
+        self.add_debt(now, &request.maker, took.min(LONGEST_COUNTED));
     }
 
-    /// For how long nobody should build on a maker's next large merge, since it has made too many.
-    pub fn excess(&self, now: Time, maker: &Account, timers: &Timers) -> Duration {
-        let debt = self.paid_off_at.get(maker).map_or(Duration::ZERO, |at| at.since(now));
-        debt.saturating_sub(timers.budget_burst)
+    /// Whether some maker has made too many large merges.
+    pub fn has_excess(&self, now: Time, timers: &Timers) -> bool {
+        self.debts.values().any(|debt| !debt.excess(now, timers).is_zero())
+    }
+
+    /// Counts a large merge that is about to be stored, and returns for how long nobody should build on it.
+    ///
+    /// One that is like an earlier merge is cheap for us, but not for those who lack that one. So
+    /// while a maker has made too many, a merge of any other counts like the longest of those.
+    pub fn count(&mut self, now: Time, maker: &Maker, timers: &Timers) -> Duration {
+        let excess = self.debts.get(maker).map_or(Duration::ZERO, |it| it.excess(now, timers));
+        let in_excess = self.debts.values().filter(|debt| !debt.excess(now, timers).is_zero());
+        let longest = in_excess.map(|debt| debt.longest_merge).max();
+        if let Some(took) = longest.filter(|_| excess.is_zero()) {
+            self.add_debt(now, maker, took);
+        }
+        excess
+    }
+
+    fn add_debt(&mut self, now: Time, maker: &Maker, took: Duration) {
+        self.debts.retain(|_, debt| debt.paid_off_at > now);
+        let none = Debt { paid_off_at: now, longest_merge: took };
+        let debt = self.debts.entry(maker.clone()).or_insert(none);
+        debt.paid_off_at = debt.paid_off_at + took * BUILT_ON_DIVISOR;
+        debt.longest_merge = debt.longest_merge.max(took);
     }
 
     /// Begins the rests after some work. Work that takes no rest itself makes only its origin rest, or
@@ -292,7 +337,8 @@ mod tests {
     const SECOND: Duration = Duration::from_secs(1);
 
     fn request(lane: Lane, need: Need, origin: &str) -> Request {
-        let [place, maker] = [(); 2].map(|()| Account::Name(origin.into()));
+        let place = Account::Name(origin.into());
+        let maker = Maker::Origin(place.clone());
         let (origin, payer) = (origin.into(), origin.into());
         Request { lane, need, origin, payer, place, maker, parents: Vec::new() }
     }
@@ -306,12 +352,20 @@ mod tests {
     fn a_maker_s_merges_are_built_on_for_a_twentieth_of_the_time_after_a_burst() {
         let (mut lanes, timers) = (MergeLanes::default(), &Timers::DEFAULT);
         let [eve, ada] = ["eve", "ada"].map(|it| request(Lane::Ordinary, Need::Awaited, it));
-        lanes.end(Time::ZERO, &ada, 3 * SECOND, timers);
-        lanes.end(Time::ZERO, &eve, 100 * SECOND, timers);
-        let excess =
-            |after| [&eve, &ada].map(|it| lanes.excess(Time::ZERO + after, &it.maker, timers));
+        (0..6).for_each(|_| lanes.end(Time::ZERO, &ada, SECOND / 2, timers));
+        (0..200).for_each(|_| lanes.end(Time::ZERO, &eve, SECOND / 2, timers));
+        let mut excess =
+            |after| [&eve, &ada].map(|it| lanes.count(Time::ZERO + after, &it.maker, timers));
         assert_eq!(excess(Duration::ZERO), [1940 * SECOND, Duration::ZERO]);
         assert_eq!(excess(1940 * SECOND), [Duration::ZERO; 2]);
+    }
+
+    #[test]
+    fn the_one_merge_of_a_heal_is_built_on_however_slow_the_machine() {
+        let (mut lanes, timers) = (MergeLanes::default(), &Timers::DEFAULT);
+        let heal = request(Lane::Ordinary, Need::Awaited, "ada");
+        lanes.end(Time::ZERO, &heal, 30 * SECOND, timers);
+        assert_eq!(lanes.count(Time::ZERO, &heal.maker, timers), Duration::ZERO);
     }
 
     #[test]

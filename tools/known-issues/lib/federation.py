@@ -26,6 +26,7 @@ from lib.scenarios import FOLDER, Background, eventually, execute, program, requ
 
 API = "/_roomstate/v1"
 HONEST, ATTACKER, ACCOMPLICE = "127.0.0.1", "127.0.0.66", "127.0.0.67"
+GANG = [f"127.0.1.{number}" for number in range(1, 9)]
 BUSY = (429, 503)
 ports = itertools.count(10001)
 
@@ -82,7 +83,7 @@ def tls_files():
         builder = builder.not_valid_before(now - days).not_valid_after(now + days).add_extension(extension, False)
         return builder.sign(authority_key, hashes.SHA256()).public_bytes(serialization.Encoding.PEM)
 
-    hosts = [x509.IPAddress(ipaddress.ip_address(host)) for host in (HONEST, ATTACKER, ACCOMPLICE)]
+    hosts = [x509.IPAddress(ipaddress.ip_address(host)) for host in (HONEST, ATTACKER, ACCOMPLICE, *GANG)]
     files = [FOLDER / f"{name}.pem" for name in ("authority", "certificate", "key")]
     files[0].write_bytes(certify("authority", authority_key, x509.BasicConstraints(True, None)))
     files[1].write_bytes(certify("server", key, x509.SubjectAlternativeName(hosts)))

@@ -163,6 +163,65 @@ fn each_postponed_parent_of_an_event_gets_its_turn_as_the_event_moves_on_to_it()
     eventually(|| node.state_at(&top).status == 200);
 }
 
+/// Has a member leave `events` postponed behind a debt of ten minutes, so that only another member,
+/// which builds on the last of them, can get any resolved. Returns the node and those events.
+fn built_on_despite_a_debt(events: fn(&Member, &[Pdu], EventId) -> Vec<Pdu>) -> (Node, Vec<Pdu>) {
+    let mut node = Node::new().with("--set", "limits.ancient_entries=20").started();
+    let (room_id, mut eve, head) = room_with_an_ancient_member(&node);
+    let (ancient, honest) = (export(&node, &room_id).split_off(10), Member::of(&node, &room_id));
+    let unauthorised = |number: usize| Template {
+        room_id: room_id.clone(),
+        sender: eve.join.sender().into(),
+        event_type: "m.room.message".into(),
+        content: json!({"number": number, "body": "x".repeat(64_000)}).to_string(),
+        prev_events: vec![head],
+        ..Template::default()
+    };
+    let key = eve.stranger.client.signing_key();
+    let large = (0..10).map(|it| unauthorised(it).build(RoomVersion::V12).unwrap().sign(key));
+    let mut debt = Vec::from_iter(large);
+    debt.push(eve.message(debt.iter().map(Pdu::id).collect()));
+    // All wait for this join, which comes when the debt is made.
+    eve.join = eve.stranger.make_join(&node, &room_id, eve.join.sender()).unwrap();
+    let events = events(&eve, &ancient, head);
+    events.chunks(50).for_each(|part| drop(send(&eve.stranger, &node, part).unwrap()));
+    node.kill();
+    node.arguments.extend(["--set".into(), "limits.sender_kib_per_s=1".into()]);
+    node.start();
+    node.wait_until_ready();
+    send(&eve.stranger, &node, &debt).unwrap();
+    send(&honest.stranger, &node, std::slice::from_ref(&eve.join)).unwrap();
+    assert_eq!(node.state_at(&events[0]).status, 503);
+
+    let built = honest.message(vec![events[events.len() - 1].id()]);
+    send(&honest.stranger, &node, std::slice::from_ref(&built)).unwrap();
+    eventually(|| node.state_at(&built).status == 200);
+    assert!(send(&eve.stranger, &node, &[eve.message(vec![head])]).is_err());
+    (node, events)
+}
+
+#[test]
+fn decoys_that_wait_for_a_debt_are_passed_by_an_event_that_another_waits_for() {
+    let (node, events) = built_on_despite_a_debt(|eve, ancient, head| {
+        let mut events = Vec::from_iter(ancient[..400].iter().map(|it| eve.message(vec![it.id()])));
+        events.push(eve.message(vec![events[399].id(), head]));
+        events
+    });
+    assert!(events[..399].iter().all(|decoy| node.state_at(decoy).status == 503));
+}
+
+#[test]
+fn each_parent_that_waits_for_a_debt_gets_its_turn_as_an_event_moves_on_to_it() {
+    built_on_despite_a_debt(|eve, ancient, head| {
+        let merge = |far: &Pdu| eve.message(vec![far.id(), head]);
+        let cite = |events: &[Pdu]| eve.message(events.iter().map(Pdu::id).collect());
+        let merges = Vec::from_iter(ancient[..400].iter().map(merge));
+        let children = Vec::from_iter(merges.chunks(20).map(cite));
+        let top = cite(&children);
+        [merges, children, vec![top]].concat()
+    });
+}
+
 #[test]
 fn a_large_fork_that_the_resolution_discards_does_not_make_the_present_ancient() {
     let mut node = Node::new().with("--set", "limits.ancient_entries=20").started();

@@ -179,6 +179,89 @@ fn nobody_builds_on_a_steady_supply_of_large_merges() {
     eventually(|| !is_built_on(20));
 }
 
+/// A room in which merges are large but not ancient, with one resident that has a user.
+struct LargeRoom(Cast);
+
+impl LargeRoom {
+    fn new() -> Self {
+        let cast = Cast::new(room_of(30_000), 1, &[]);
+        let user = json!({"user_id": cast.honest[0].user("ada"), "membership": "join"});
+        let reply = cast.honest[0].in_room(&cast.room.manifest.room_id, "membership", user);
+        assert_eq!(reply.status, 200);
+        Self(cast)
+    }
+
+    fn member(&self) -> (Attacker, Pdu) {
+        let member = Attacker::new(&self.0.room.manifest.room_id);
+        let join = member.join(&self.0.honest[0]);
+        (member, join)
+    }
+
+    /// A new event of the resident's user.
+    fn say(&self) -> EventId {
+        let said = say(&self.0.honest[0], &self.0.room.manifest.room_id).json["event_id"].take();
+        serde_json::from_value(said).unwrap()
+    }
+
+    /// The present, and some of five old events that are far from each other.
+    fn far_parents(&self, number: usize) -> Vec<EventId> {
+        let far = (0..5).filter(|bit| (1 + number % 31) >> bit & 1 == 1);
+        far.map(|bit| self.0.room.events[100 + 6000 * bit].id()).chain([self.say()]).collect()
+    }
+
+    /// Delivers a merge with a child, and says whether the resident builds on them.
+    fn builds_on(&self, merge: Pdu, (member, join): &(Attacker, Pdu)) -> bool {
+        let (node, child) = (&self.0.honest[0], member.message(&[merge.id()], join, 0));
+        member.send_all(node, &[merge, child.clone()]);
+        eventually(|| holds(node, &child));
+        let said = node.get(&self.0.path(&format!("events/{}", self.say())));
+        String::from_utf8(said.bytes).unwrap().contains(&child.id().to_string())
+    }
+
+    /// Has `deliverer` bring large merges until the resident no longer builds on them.
+    fn supply(&self, deliverer: &(Attacker, Pdu), merge: impl Fn(&[EventId]) -> Pdu) {
+        let mut numbers = 0..;
+        eventually(|| {
+            let mut batch = numbers.by_ref().take(8).map(|it| merge(&self.far_parents(it)));
+            batch.all(|merge| !self.builds_on(merge, deliverer))
+        });
+    }
+}
+
+#[test]
+fn nobody_builds_on_a_second_maker_s_supply_of_merges_that_were_cheap_as_the_first_one_s_twins() {
+    let room = LargeRoom::new();
+    let [first, second] = [(); 2].map(|()| room.member());
+    room.supply(&first, |parents| first.0.message(parents, &first.1, 0));
+    room.supply(&second, |parents| {
+        room.builds_on(first.0.message(parents, &first.1, 0), &first);
+        second.0.message(parents, &second.1, 0)
+    });
+}
+
+#[test]
+fn a_relay_s_own_merge_is_built_on_after_it_has_brought_too_many_of_an_unknown_server() {
+    let room = LargeRoom::new();
+    let (node, relay) = (&room.0.honest[0], room.member());
+    let key = SigningKey::from_seed("127.0.0.1:1", "a", [1; 32]);
+    let choice =
+        json!({"server": key.server(), "key_id": key.key_id(), "key": key.verifying_key()});
+    assert_eq!(node.post("/_roomstate/v1/keys/approve", &choice.to_string()).status, 200);
+    let user = format!("@eve:{}", key.server());
+    let sign = |draft| {
+        Template { sender: user.clone(), ..draft }.build(RoomVersion::V12).unwrap().sign(&key)
+    };
+    let join = sign(Template {
+        event_type: "m.room.member".into(),
+        state_key: Some(user.clone()),
+        content: relay.1.content().into(),
+        ..relay.0.draft(&[room.say()], relay.1.auth_events(), 0)
+    });
+    relay.0.send_all(node, std::slice::from_ref(&join));
+    room.supply(&relay, |parents| sign(relay.0.draft(parents, &[join.id()], 0)));
+    assert!(room.builds_on(relay.0.message(&room.far_parents(0), &relay.1, 0), &relay));
+}
+
 #[test]
 fn a_room_that_is_catching_up_spends_no_time_on_merges_that_it_does_not_need_for_that() {
     let mut nodes = Node::replicas()

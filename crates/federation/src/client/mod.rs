@@ -20,7 +20,7 @@ use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use roomstate_event::SigningKey;
 
 use self::connection::Connector;
-use self::pool::Pool;
+use self::pool::{Met, Pool};
 pub use self::request::{Request, Response};
 use crate::{ClientAddress, KeyDocument, MatrixError, Proxies};
 
@@ -173,15 +173,17 @@ impl Client {
         });
     }
 
-    /// The address at which a server has last answered us or asked us, if it has done either.
+    /// The address from which a server has last asked us, or else one that stands for where it has answered.
     pub fn address_of(&self, server: &str, proxies: &Proxies) -> Option<ClientAddress> {
-        let address = *self.0.pool.met.lock().get(server)?;
-        Some(address.map(|it| proxies.owner(it)).unwrap_or_default())
+        Some(match *self.0.pool.met.lock().get(server)? {
+            Met::Asking(address) => address.map(|it| proxies.owner(it)).unwrap_or_default(),
+            Met::Called(address) => proxies.owner_of_called(address),
+        })
     }
 
     /// Notes where a server's signed request has come from.
     pub(crate) fn note_address(&self, server: &str, address: Option<IpAddr>) {
-        self.0.pool.met.lock().put(server.to_owned(), address);
+        self.0.pool.met.lock().put(server.to_owned(), Met::Asking(address));
     }
 
     /// How many connections the pool holds open.

@@ -34,8 +34,16 @@ pub(super) struct Pool {
     connector: Connector,
     slots: Mutex<LruCache<(String, Lane), SharedSlot>>,
     endpoints: Mutex<LruCache<String, (Endpoint, Instant)>>,
-    /// Where each server has last answered us or asked us, if that is known.
-    pub met: Mutex<LruCache<String, Option<IpAddr>>>,
+    pub met: Mutex<LruCache<String, Met>>,
+}
+
+/// Where a server was last met.
+#[derive(Clone, Copy)]
+pub(super) enum Met {
+    /// Its signed request has come from there, if that is known.
+    Asking(Option<IpAddr>),
+    /// It has asked us nothing, and its name leads there.
+    Called(IpAddr),
 }
 
 type SharedSlot = Arc<Mutex<Slot>>;
@@ -115,7 +123,10 @@ impl Pool {
             let (connection, endpoint) = first_to_answer(endpoints, connect).await?;
             // Only an endpoint that works is remembered.
             self.endpoints.lock().put(server.to_owned(), (endpoint, found_at));
-            self.met.lock().put(server.to_owned(), Some(connection.address));
+            let mut met = self.met.lock();
+            if !matches!(met.get(server), Some(Met::Asking(_))) {
+                met.put(server.to_owned(), Met::Called(connection.address));
+            }
             Ok(connection)
         };
         timeout(CONNECT_TIMEOUT, opening).await?

@@ -86,6 +86,13 @@ impl History {
                 && !self.keeps_similar(&parents, limit / DEARER_SHIFT)
     }
 
+    /// The same for a history that has yet to resolve any merge like this one.
+    pub fn is_large_from_scratch(&mut self, events: &[Event], limit: usize) -> bool {
+        let parents = self.states_after(events);
+        parents.len() > 1
+            && (!self.are_within_reach(&parents, limit) || self.merge_work(events, limit) > limit)
+    }
+
     /// Prepares to resolve the states after `events` on another thread. That shares the events and
     /// the tree of states with this history, and copies only the states that the merge starts from.
     ///

@@ -111,6 +111,12 @@ impl<L: Log> Room<L> {
         self.is_large(&Edges { prev, ..Edges::default() })
     }
 
+    /// Whether merging these resolved events is large for a server that has seen no merge like it.
+    pub fn is_large_from_scratch(&mut self, parents: &[EventId]) -> Result<bool, RoomError> {
+        let prev = self.all_resolved(parents)?;
+        Ok(self.dag.history.is_large_from_scratch(&prev, LARGE_MERGE))
+    }
+
     /// Whether the state after these resolved events is at hand, with nothing left to merge.
     pub fn has_resolved(&self, parents: &[EventId]) -> Result<bool, RoomError> {
         Ok(self.dag.history.has_resolved(&self.all_resolved(parents)?))

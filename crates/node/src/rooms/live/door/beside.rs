@@ -9,8 +9,8 @@ use std::time::Duration;
 use roomstate_event::{EventId, Pdu, RoomId};
 use roomstate_federation::now;
 use roomstate_protocol::admission::{Sender, Source};
-use roomstate_protocol::budget::{Account, Cost};
-use roomstate_protocol::merges::{Lane, Need, Request};
+use roomstate_protocol::budget::Cost;
+use roomstate_protocol::merges::{Lane, Maker, Need, Request};
 use roomstate_room::{Detached, Resolution};
 
 use super::{TIMERS, Turn};
@@ -81,8 +81,9 @@ pub(super) fn ask(
 }
 
 /// A name that we have never met costs nothing, so whoever brings its merges answers for them.
-fn maker_of(room: &LiveRoom, origin: &str, payer: &Sender) -> Account {
-    room.context.account_if_met(origin).unwrap_or_else(|| room.context.account_of(payer))
+fn maker_of(room: &LiveRoom, origin: &str, payer: &Sender) -> Maker {
+    let unmet = || Maker::UnmetBehind(room.context.account_of(payer));
+    room.context.account_if_met(origin).map_or_else(unmet, Maker::Origin)
 }
 
 /// For how long nobody should build on an event, if it is a large merge and its maker has made too many.
@@ -92,15 +93,14 @@ pub(super) fn excess(
     payer: &Sender,
 ) -> Result<Duration, JobError> {
     let parents = event.prev_events();
-    if parents.len() < 2 {
+    let counts = parents.len() > 1
+        && room.door.lanes.has_excess(now().time, &TIMERS)
+        && (room.is_costly(parents)? || room.is_large_from_scratch(parents)?);
+    if !counts {
         return Ok(Duration::ZERO);
     }
-    let excess =
-        room.door.lanes.excess(now().time, &maker_of(room, event.origin(), payer), &TIMERS);
-    // One that is like an earlier merge was cheap for us, but need not be so for others.
-    let counts = !excess.is_zero()
-        && (room.door.large_merges.contains(parents) || room.distance_from_present(parents)? > 0);
-    Ok(if counts { excess } else { Duration::ZERO })
+    let maker = maker_of(room, event.origin(), payer);
+    Ok(room.door.lanes.count(now().time, &maker, &TIMERS))
 }
 
 /// A merge whose turn has come.
