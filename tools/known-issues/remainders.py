@@ -7,11 +7,11 @@ import signal
 import tarfile
 import time
 
-from lib.federation import API, HONEST, Network, Server, escape, exchange, in_room, require_alike, restart_all, start_all
+from lib.federation import API, HONEST, Network, Server, escape, exchange, in_room, require_alike, start_all
 from lib.hostile import Hostile, canonical, event_id
 from lib.hand_made import HandMade
 from lib.members import Front, Links, Room
-from lib.scenarios import CONTROL, FOLDER, eventually, require, run, set_up, throughout, within
+from lib.scenarios import CONTROL, FOLDER, eventually, require, run, set_up, throughout
 
 STREAMED = ("history", "log", "packed", "chunk")  # a `Front` must give these a length
 
@@ -19,17 +19,6 @@ STREAMED = ("history", "log", "packed", "chunk")  # a `Front` must give these a 
 def stop(server):
     server.process.terminate()
     server.process.wait()
-
-
-@set_up()
-def entry_of(server, room, user):
-    return server.ok("an entry", in_room(room, f"entry?type=m.room.member&state_key={escape(user)}&inline=false")).json["entry"]
-
-
-def require_known(server, room, events):
-    """Each is resolved, or waits for an ancestor."""
-    lost = [it for it in events if server.state(room, it).status not in (200, 409)]
-    require(not lost, f"{len(lost)} of the {len(events)} acknowledged messages whose bytes are intact get {lost and server.state(room, lost[0])}")
 
 
 @set_up()

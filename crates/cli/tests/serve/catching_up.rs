@@ -437,6 +437,33 @@ fn a_restored_server_that_holds_a_ban_pulls_no_backdated_join_into_a_closed_room
 }
 
 #[test]
+fn a_closed_room_gets_its_loss_back_from_a_server_that_may_read_some_or_all_of_the_snapshot() {
+    for is_world_readable in [false, true] {
+        let [mut node, other] = [(); 2].map(|()| with_key_outside(Node::new()).started());
+        let (room_id, user) = (create(&node, "invite"), other.user("ada"));
+        if is_world_readable {
+            let key = ["m.room.history_visibility", ""];
+            let content = json!({"history_visibility": "world_readable"});
+            send_state(&node, &room_id, &node.user("ada"), key, content);
+        } else {
+            set_membership(&node, &room_id, &user, "invite");
+            join(&other, &room_id, &node);
+            let kick = set_membership(&node, &room_id, &user, "leave");
+            eventually(|| has(&other, &room_id, &kick));
+        }
+        take_snapshot(&mut node);
+        set_membership(&node, &room_id, &user, "invite");
+        join(&other, &room_id, &node);
+        let sent = say(&other, &room_id);
+        eventually(|| has(&node, &room_id, &sent));
+        put_back(&mut node);
+        node.start();
+        node.wait_until_ready();
+        assert!(has(&node, &room_id, &sent));
+    }
+}
+
+#[test]
 fn a_closed_room_gets_its_loss_back_from_a_server_that_was_let_in_since_the_snapshot() {
     for was_banned in [false, true] {
         let [mut node, other] = [(); 2].map(|()| with_key_outside(Node::new()).started());

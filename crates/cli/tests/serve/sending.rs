@@ -131,6 +131,23 @@ fn a_server_that_was_meant_to_be_a_member_goes_on_sending_when_its_contact_is_go
 }
 
 #[test]
+fn a_server_that_was_meant_to_be_a_member_gives_no_event_to_a_contact_that_has_left() {
+    let harbor = Harbor::new(1, "12");
+    let (host, witness_without_the_room) = (&harbor.residents[0], Node::new().started());
+    let node = Node::new().with("--witness", &witness_without_the_room.name);
+    let node = through(&harbor.network, node).started();
+    harbor.join(&node, "verified");
+    eventually(|| harbor.get(&node, "join")["stage"] == "resident");
+    say_once(&harbor, &node, "before");
+    let leave = harbor.change(host, "alice", &host.user("alice"), "leave");
+    eventually(|| holds(&node, &harbor.room, &leave));
+
+    let secret = harbor.try_say(&node, "new", "secret");
+    assert!(secret.retry_after, "{}", secret.json);
+    assert!(!holds(host, &harbor.room, secret.json["event_id"].as_str().unwrap()));
+}
+
+#[test]
 fn acknowledged_events_outlast_a_lost_copy_and_the_kick_of_one_sender() {
     for restarts in [false, true] {
         let (cast, mut member) = among_careless_witnesses();

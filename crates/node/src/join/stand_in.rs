@@ -13,7 +13,7 @@ use roomstate_protocol::Timers;
 use roomstate_protocol::feed::wire::{Delivery, Receipt};
 
 use super::Joins;
-use crate::{JobError, room_path};
+use crate::{JobError, LiveRoom, Priority, RoomHandle, room_path};
 
 /// How many of the room's other residents are asked when no witness or contact answers.
 const OTHER_RESIDENTS: usize = 8;
@@ -26,16 +26,17 @@ impl Joins {
         let saved = self.get(&room_id).ok().and_then(|join| join.saved());
         let Some(saved) = saved.filter(|it| it.stands_in_for_member) else { return Ok(()) };
         let witnesses = &self.rooms.context().settings.witnesses.servers;
-        let mut chosen = BTreeSet::from_iter(witnesses.iter().chain(&saved.contacts).cloned());
-        chosen.extend(saved.status.held_by);
-        let residents = || {
-            let sync = self.rooms.get(&room_id).map(|room| self.residency.sync.room(&room));
-            let residents = sync.into_iter().flat_map(|it| it.residents(OTHER_RESIDENTS));
-            residents.filter(|name| !chosen.contains(name)).collect()
-        };
-        if self.is_saved_by_any(&chosen, event).await
-            || self.is_saved_by_any(&residents(), event).await
-        {
+        let room =
+            self.rooms.get(&room_id).ok_or_else(|| JobError::overloaded("the room is gone"))?;
+        let contacts = saved.contacts.into_iter().chain(saved.status.held_by).collect();
+        let mut chosen = those_in(&room, contacts).await?;
+        chosen.extend(witnesses.iter().cloned());
+        if self.is_saved_by_any(&chosen, event).await {
+            return Ok(());
+        }
+        let mut residents = self.residency.sync.room(&room).residents(OTHER_RESIDENTS);
+        residents.retain(|name| !chosen.contains(name));
+        if self.is_saved_by_any(&those_in(&room, residents).await?, event).await {
             return Ok(());
         }
         Err(JobError::overloaded(
@@ -61,4 +62,16 @@ impl Joins {
         let receipt = async { request.max_response_bytes(16 << 10).send().await?.json().await };
         receipt.await.is_ok_and(|Receipt { saved, .. }| saved > 0)
     }
+}
+
+/// Those of these servers that may be shown a whole event now. A contact may have been banned since.
+async fn those_in(
+    room: &RoomHandle,
+    mut servers: Vec<ServerName>,
+) -> Result<BTreeSet<ServerName>, JobError> {
+    let keep = move |room: &mut LiveRoom| {
+        servers.retain(|name| room.present().require_gossip_access(name).is_ok());
+        Ok(BTreeSet::from_iter(servers))
+    };
+    room.run_admitted(Priority::Live, keep).await
 }

@@ -130,9 +130,13 @@ async fn serve_heads(
     let mut sources = if is_replica(&request.origin) { sync.sources() } else { Vec::new() };
     // Replicas must not vouch for each other in a circle.
     sources.retain(|name| !is_replica(name));
+    let wants_offers = has_lost && room.is_whole() && !room.summary().standing.is_serving();
     let describe = move |mut reader: Reader| {
-        if !as_removed {
-            reader.room.present().require_full_access(reader.name)?;
+        match (as_removed, wants_offers) {
+            (true, _) => {}
+            // Only a refusal makes it offer its join, so a world-readable room refuses it too.
+            (false, true) => reader.room.present().require_gossip_access(reader.name)?,
+            (false, false) => reader.room.present().require_full_access(reader.name)?,
         }
         let (mut heads, log) = (reader.forward_extremities(), reader.log_summary());
         let Reader { room, is_replica, removed_by, .. } = reader;
@@ -165,7 +169,7 @@ async fn serve_heads(
     };
     let (heads, has_news) = match read(&room, &request, Priority::Live, describe).await {
         Err(refusal @ JobError::Forbidden(_)) => return Err(refuse(&room, &request, refusal).await),
-        Err(error @ JobError::Undecided) if has_lost && room.is_whole() => {
+        Err(error @ (JobError::Undecided | JobError::Removed { .. })) if wants_offers => {
             return Err(MatrixError::from(error).with(WANTS_OFFER, true));
         }
         answer => answer?,
