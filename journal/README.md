@@ -278,6 +278,7 @@ the README's [known issues](../README.md#known-issues).
 - [A server that was catching up obeyed a banned moderator's redaction](bugs/a-restored-server-obeyed-a-banned-moderator.md).
 - [A restored server pulled a backdated join from a server whose ban it held](bugs/a-restored-server-pulled-from-a-banned-one.md).
 - [A restored server shut out the resident that had what it lost, for good](bugs/a-restored-server-shut-out-what-it-lost.md).
+- [A restored server does not get a closed room back from a server that has joined and left since the backup](bugs/a-restored-server-waits-for-one-that-came-and-went.md).
 - [A resident signed a restricted join for a user whose ban it held](bugs/a-restricted-join-was-signed-after-a-ban.md).
 - [A retried invite of a remote user was made twice](bugs/a-retried-invite-was-made-twice.md).
 - [The late retry of a join let in a user who had left since](bugs/a-retry-of-a-join-undid-a-leave.md).

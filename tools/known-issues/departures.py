@@ -1,7 +1,9 @@
 """What goes wrong when a server comes back to a room that it was out of."""
+import io
+import tarfile
 import time
 
-from lib.federation import Server, in_room, require_alike, start_all
+from lib.federation import API, Server, in_room, require_alike, start_all
 from lib.hostile import MATRIX, Hostile, canonical, event_id, now_ms
 from lib.members import Front, Links
 from lib.scenarios import CONTROL, eventually, require, run, set_up, throughout
@@ -62,4 +64,23 @@ def knock_and_withdrawal_behind_a_far_leave_are_taken():
     eventually(90, check)
 
 
-run([removal_that_is_long_over_raises_no_doubt, knock_and_withdrawal_behind_a_far_leave_are_taken], seconds=200)
+def restored_server_catches_up_from_one_that_came_and_went():
+    """B has been invited to a closed room since A's backup, and has joined and left. A is restored, and must get the rest from B. In the control B stays."""
+    servers = restored, other = Server("A"), Server("B")
+    with set_up():
+        start_all(servers)
+        room = restored.create("invite")
+        backup = restored.ok("a backup", f"{API}/backup").body
+        restored.set_membership(room, other.user, "invite")
+        other.settle_in(room, [restored])
+        require_alike(servers, room, restored.say(room))
+        require_alike(servers, room, last := other.say(room) if CONTROL else other.set_membership(room, other.user, "leave"))
+    restored.wipe()
+    tarfile.open(fileobj=io.BytesIO(backup)).extractall(restored.data)
+    restored.launch()
+    require(restored.gets_ready(60), "it still waits for its loss after a minute, though B is up and has every event")
+    require(restored.state(room, last).status == 200, "it is ready without the last event")
+
+
+run([removal_that_is_long_over_raises_no_doubt, knock_and_withdrawal_behind_a_far_leave_are_taken,
+     restored_server_catches_up_from_one_that_came_and_went], seconds=200)
