@@ -234,6 +234,7 @@ the README's [known issues](../README.md#known-issues).
 - [After one join of a room that declared an unsupported version, the server never started again](bugs/a-mislabelled-room-stopped-a-server.md).
 - [A resident that lacked one key stopped for good, and called its old state complete](bugs/a-missing-key-hid-a-gap.md).
 - [A new key and an older backup shut a notary out of its own room](bugs/a-new-key-shut-a-notary-out.md).
+- [A server that had just become a resident gave a state whose `history` link was 404](bugs/a-new-resident-gave-a-link-that-it-could-not-serve.md).
 - [A new Synapse's first message got 200 and was dropped](bugs/a-new-synapse-s-first-message-was-dropped.md).
 - [With `--believe-notaries`, a real event verified under an invented create event](bugs/a-notaries-file-pinned-an-invented-room.md).
 - [A notary's imported key vouched for any server if the present key had the same ID](bugs/a-notary-s-replaced-key-vouched.md).

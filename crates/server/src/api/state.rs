@@ -68,8 +68,12 @@ pub(super) async fn at_event(
     Query(wishes): Query<AnswerQuery>,
 ) -> Result<Json<Resolved>, MatrixError> {
     if let Some(member) = server.members.in_charge(&room_id) {
-        let place = Place { at: Some(event_id), ..Place::default() };
-        return super::member::state(&member, &place, &wishes).await.map(Json);
+        let place = Place { at: Some(event_id.clone()), ..Place::default() };
+        let answer = super::member::state(&member, &place, &wishes).await;
+        // If this server has become a resident meanwhile, it may lack the event that the links name.
+        if server.members.in_charge(&room_id).is_some() {
+            return answer.map(Json);
+        }
     }
     let answer = resolved(&server, &room_id, parse_event_id(&event_id)?).await?;
     answer.certified(&server, &server.room(&room_id)?, wishes).await.map(Json)
