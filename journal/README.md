@@ -258,6 +258,7 @@ the README's [known issues](../README.md#known-issues).
 - [An acknowledged, rejected event was dropped although it was cited, because a stranger had relayed it](bugs/a-relayed-event-was-dropped-although-cited.md).
 - [A server stayed shut out although its own events had undone its removal](bugs/a-removal-that-own-events-undid-stayed.md).
 - [Two honest residents differed for good once one took the other for removed](bugs/a-removal-was-undone-on-one-side-only.md).
+- [A removed member's last page can show a kicked user's message, and obey a demoted moderator](bugs/a-removed-member-obeys-a-demoted-moderator.md).
 - [A member that was removed on another branch showed the messages of a user whose ban it had shown](bugs/a-removed-member-showed-a-banned-users-messages.md).
 - [A kicked or banned server read all later messages of a knock room](bugs/a-removed-server-widened-what-it-may-read.md).
 - [A repair brought back a withdrawn assumption, although the withdrawal was intact](bugs/a-repair-brought-back-a-withdrawn-assumption.md).
@@ -327,6 +328,7 @@ the README's [known issues](../README.md#known-issues).
 - [`audit` blamed a sound database for a merge that had dropped an invite and its refusal](bugs/an-audit-blamed-a-leave-under-pruned-levels.md).
 - [`audit` blamed a sound database for a verdict under power levels that had been pruned since](bugs/an-audit-blamed-a-verdict-under-pruned-levels.md).
 - [Reading a stopped Synapse's SQLite file could lock Synapse out](bugs/an-audit-locked-a-stopped-synapse-out.md).
+- [`audit` passes some damaged databases, and blames some sound ones whose power levels were pruned](bugs/an-audit-misjudges-some-databases.md).
 - [`audit` and `diff` passed a database that had lost its stored states](bugs/an-audit-passed-a-database-that-lacked-rows.md).
 - [`audit` passed a room all of whose events were marked as outliers](bugs/an-audit-passed-a-room-of-outliers.md).
 - [`audit` passed a database that it had not read, and blamed a sound one](bugs/an-audit-passed-what-it-had-not-read.md).

@@ -13,3 +13,4 @@ whether or not the loss is known. A loading that knows of a loss in the room's f
 
 **Cost.** A fourth part in a resident's tokens, and the table `timeline epochs`. The first `timeline` request after a room is loaded waits for
 a commit. A token that has lain unused through 256 such epochs gets `limited`. Tokens of earlier versions work, and are checked as they were.
+Since the first read of a timeline writes to the disk, a server whose writes fail now stops at that read.
