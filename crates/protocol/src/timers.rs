@@ -225,6 +225,9 @@ timers! {
     /// A restarted server without replicas waits this long for a room's other servers, before it
     /// serves there. Any of them may have vanished, so it cannot wait for ever.
     consult_residents: Duration = secs(10),
+    /// A client's request that needs the present waits this long for a room that is catching up,
+    /// before it is refused. Catching up often ends sooner, and no client can ask in a tight loop.
+    catching_up_patience: Duration = millis(250),
     /// A server that waits for its replicas repeats an unanswered request after this long, and asks
     /// again this soon after one has failed.
     insisting: Duration = millis(750),

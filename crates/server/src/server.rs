@@ -219,6 +219,7 @@ impl Server {
         txn_id: Option<&str>,
     ) -> Result<(Pdu, usize), AuthorError> {
         let save_elsewhere = |event| async move { self.joins.save_as_a_member_would(&event).await };
+        room.wait_briefly_until_serving().await;
         self.author.send(room, draft, txn_id, &self.matrix, save_elsewhere).await
     }
 

@@ -162,6 +162,23 @@ fn a_replica_that_does_not_list_us_is_named_in_the_refusal() {
 }
 
 #[test]
+fn a_request_for_the_present_waits_for_a_room_that_catches_up_before_it_is_refused() {
+    let mut nodes = start(federation(2, &Keys::default(), |_, _| true));
+    let room_id = create(&nodes[0], "public");
+    nodes.iter_mut().for_each(Node::kill);
+    nodes[0].launch();
+    let (node, state) = (&nodes[0], room_path(&room_id, "state"));
+    eventually(|| node.get("/ready").json["awaited_peers"] == json!([nodes[1].name]));
+
+    let requests: [&dyn Fn() -> Reply; 2] = [&|| node.get(&state), &|| say(node, &room_id)];
+    for request in requests.repeat(5) {
+        let began = Instant::now();
+        request().assert_error(503, "M_UNKNOWN");
+        assert!(began.elapsed() >= Timers::DEFAULT.catching_up_patience);
+    }
+}
+
+#[test]
 fn accepting_a_loss_ends_the_wait_even_for_the_only_replica() {
     let mut nodes = start(federation(2, &Keys::default(), |_, _| true));
     let room_id = create(&nodes[0], "public");

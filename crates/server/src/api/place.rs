@@ -120,6 +120,9 @@ impl Place {
         room_id: &RoomId,
     ) -> Result<Located, MatrixError> {
         if self.is_present() {
+            if let Ok(room) = server.room(room_id) {
+                room.wait_briefly_until_serving().await;
+            }
             server.joins.require_not_resolved_away(room_id).await?;
         }
         // Parked events first: one leaves there only after it has entered its room.

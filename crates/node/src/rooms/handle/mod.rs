@@ -10,10 +10,10 @@ use parking_lot::{Condvar, Mutex};
 use roomstate_certificate::At;
 use roomstate_event::{Pdu, RoomId, RoomVersion, ServerName};
 use roomstate_federation::{caller, now};
-use roomstate_protocol::Time;
 use roomstate_protocol::admission::Sender;
 use roomstate_protocol::budget::Cost;
 use roomstate_protocol::queue::{Queue, Ticket};
+use roomstate_protocol::{Time, Timers};
 use roomstate_store::PartialRooms;
 use tokio::sync::{Semaphore, SemaphorePermit, oneshot, watch};
 use tokio_util::sync::CancellationToken;
@@ -87,10 +87,7 @@ impl RoomHandle {
         create: Pdu,
         standing: Standing,
     ) -> Self {
-        let inbox = Mutex::new(Inbox {
-            queue: Queue::new(&roomstate_protocol::Timers::DEFAULT),
-            has_worker: false,
-        });
+        let inbox = Mutex::new(Inbox { queue: Queue::new(&Timers::DEFAULT), has_worker: false });
         let summary = Summary {
             loaded: false,
             standing,
@@ -190,6 +187,13 @@ impl RoomHandle {
     /// Wakes whenever the [`summary`](Self::summary) changes.
     pub fn watch(&self) -> watch::Receiver<Summary> {
         self.0.summary.subscribe()
+    }
+
+    /// Gives a room that is catching up a moment to finish, before a client's request is refused.
+    pub async fn wait_briefly_until_serving(&self) {
+        let (mut summary, patience) = (self.watch(), Timers::DEFAULT.catching_up_patience);
+        let serving = summary.wait_for(|it| it.standing.is_serving());
+        let _ = tokio::time::timeout(patience, serving).await;
     }
 
     /// A listener to every event that the room commits, whichever way it came in.
