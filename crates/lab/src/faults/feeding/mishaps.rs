@@ -94,6 +94,7 @@ impl Story {
         let Some(target) = newest.map(|(_, event)| event.id()) else { return };
         self.minutes.lock().redacted.push(target);
         let redaction = self.by_admin("m.room.redaction", json!({"redacts": target}));
+        let _turn = self.turns[HOME].read().await;
         self.clients.send(HOME, ROOM, &redaction).await;
     }
 

@@ -195,7 +195,9 @@ impl Story {
         rest(0..4000, &mut random).await;
         let user = self.clients.user(&format!("spam{}", random.random::<u32>()), HOME);
         let ban = json!({"sender": self.clients.user("admin", HOME), "user_id": user, "membership": "ban"});
+        let turn = self.turns[HOME].read().await;
         let banned = self.clients.change_membership(HOME, ROOM, &ban).await;
+        drop(turn);
         let Some(&ban) = banned.saved().first() else { return };
         self.testbed.note(&format!("{ban} is a ban"));
         let path = &self.path(&format!("state/{ban}?inline=false"));
