@@ -8,6 +8,6 @@ a resident before they had answered, gave their answer, and denied the event whe
 **Fix.** It is decided again when a member has its answer. If the server is a resident by then, it answers as one. **Still open**, by reading: a link that was
 given just before that moment is 404 until the resident has the event.
 
-**Test.** Seed 107 in `simulation::a_seed_replays_exactly_and_another_does_not`, which failed without the fix. Other changes can redraw that seed.
+**Test.** `member_joins::a_member_that_becomes_a_resident_while_it_asks_its_witness_answers_as_a_resident`. Also seed 107 in `simulation::a_seed_replays_exactly_and_another_does_not`, which failed without the fix. Other changes can redraw that seed.
 
 **Cost.** None.

@@ -369,6 +369,14 @@ mod tests {
     }
 
     #[test]
+    fn slow_merges_past_the_burst_are_not_built_on() {
+        let (mut lanes, timers) = (MergeLanes::default(), &Timers::DEFAULT);
+        let slow = request(Lane::Ordinary, Need::Awaited, "eve");
+        (0..7).for_each(|_| lanes.end(Time::ZERO, &slow, 100 * SECOND, timers));
+        assert_eq!(lanes.count(Time::ZERO, &slow.maker, timers), 10 * SECOND);
+    }
+
+    #[test]
     fn ancient_merges_take_a_tenth_of_the_time_and_one_origin_a_fortieth() {
         let (mut lanes, now) = (MergeLanes::default(), Time::ZERO);
         lanes.charge(now, Lane::Ancient, (Need::Event, "eve"), SECOND, &Timers::DEFAULT);

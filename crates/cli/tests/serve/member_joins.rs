@@ -14,6 +14,7 @@ use roomstate_protocol::Timers;
 use roomstate_protocol::join::Welcome;
 use serde_json::{Value, json};
 use tokio::runtime::Runtime;
+use tokio::sync::watch;
 
 use crate::federating::resolved;
 use crate::harness::{Node, Reply, eventually, resolve};
@@ -172,6 +173,42 @@ fn a_member_whose_witness_has_no_user_in_the_room_goes_on_to_fetch_it() {
     let status = last_status(&node.post(&cast.path("join"), &join.to_string()));
     assert_eq!((&status["stage"], &status["basis"]), (&json!("verified"), &json!("witnesses")));
     eventually(|| !contact.script.asked("chunk").is_empty());
+}
+
+#[test]
+fn a_member_that_becomes_a_resident_while_it_asks_its_witness_answers_as_a_resident() {
+    let cast = Cast::new(room_of(20), 0, &[None, None]);
+    let (via, witness) = ([&cast.rogues[0].name], &cast.rogues[1]);
+    let (node, old) = (cast.newcomer(&[&witness.name], 1), cast.room.events[5].id().to_string());
+    cast.join(&node, &via, "verified");
+    let path = cast.path(&format!("state/{old}?inline=false"));
+    let (is_resident, is_asked) = (watch::Sender::new(false), Arc::new(AtomicBool::new(false)));
+    let (residence, asked) = (is_resident.subscribe(), is_asked.clone());
+    // The witness's late refusal shows whose answer is given.
+    witness.on("statement", move |exchange| {
+        let is_about_it = String::from_utf8_lossy(&exchange.asked.body).contains(&old);
+        asked.fetch_or(is_about_it, Ordering::Relaxed);
+        let mut residence = residence.clone();
+        async move {
+            if !is_about_it {
+                return exchange.answer().await;
+            }
+            let _ = residence.wait_for(|it| *it).await;
+            MatrixError::not_found("no such event here").into_response()
+        }
+    });
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            eventually(|| is_asked.load(Ordering::Relaxed));
+            assert_eq!(cast.join(&node, &via, "resident")["stage"], "resident");
+            is_resident.send_replace(true);
+        });
+        let mut reply = None;
+        eventually(|| reply.insert(node.get(&path)).status != 503);
+        let Reply { status, json, .. } = reply.unwrap();
+        assert_eq!(status, 200, "{json}");
+        assert_eq!(node.get(json["history"].as_str().unwrap()).status, 200);
+    });
 }
 
 #[test]
