@@ -11,6 +11,6 @@ The order is kept, but no test shows that it matters. Any failure of the check, 
 
 **Fix.** A room that has caught up chooses its parents anew. Only a refusal withdraws a join, and after any other failure the check is repeated.
 
-**Test.** `member_joins::a_join_is_not_taken_for_undone_while_the_parents_are_from_before_a_backlog`.
+**Test.** `member_joins::a_join_is_not_taken_for_undone_while_the_parents_are_from_before_a_backlog` and `a_join_is_not_taken_for_undone_because_its_check_cannot_read_the_invite`.
 
 **Cost.** None.

@@ -1,12 +1,11 @@
 """What goes wrong when a server comes back to a room that it was out of."""
 import io
 import tarfile
-import time
 
 from lib.federation import API, Server, in_room, require_alike, start_all
-from lib.hostile import MATRIX, Hostile, canonical, event_id, now_ms
+from lib.hostile import canonical
 from lib.members import Front, Links
-from lib.scenarios import CONTROL, eventually, require, run, set_up, throughout
+from lib.scenarios import CONTROL, require, run, set_up, throughout
 
 
 def removal_that_is_long_over_raises_no_doubt():
@@ -39,31 +38,6 @@ def removal_that_is_long_over_raises_no_doubt():
     throughout(60, lambda: require(returned.ok("the state", in_room(room, "state?inline=false")).json["caught_up"], "it says caught_up: false"))
 
 
-def knock_and_withdrawal_behind_a_far_leave_are_taken():
-    """A user leaves on a parent that is 1,100 events old, and the room falls quiet. Its server pushes a knock and its withdrawal, and retries as it
-    is told. They must be taken within 90 seconds. In the control the parent is the newest event."""
-    server, other = Server("A").start(), Hostile()
-
-    def membership(change, parent, auth):
-        return other.event(room, "m.room.member", {"membership": change}, [parent], auth, state_key=other.user)
-    with set_up():
-        room = server.create()
-        join, (levels, _) = other.become_member(server, room)
-        rules = server.send(room, "m.room.join_rules", {"join_rule": "knock"}, state_key="")
-        for _ in range(0 if CONTROL else 1100):
-            server.say(room)
-        require(other.push(server, [leave := membership("leave", rules, [levels, join])]), "the leave is not acknowledged")
-    knock = membership("knock", event_id(leave), [levels, rules, event_id(leave)])
-    withdrawal = membership("leave", event_id(knock), [levels, event_id(knock)])
-
-    def check():
-        time.sleep(2)
-        transaction = {"origin": other.name, "origin_server_ts": 1, "pdus": [knock, withdrawal]}
-        reply = other.request(server, "PUT", f"{MATRIX}/v1/send/{now_ms()}", transaction)
-        require(server.state(room, event_id(withdrawal)).status == 200, f"the last retry gets {reply}")
-    eventually(90, check)
-
-
 def restored_server_catches_up_from_one_that_came_and_went():
     """B has been invited to a closed room since A's backup, and has joined and left. A is restored, and must get the rest from B. In the control B stays."""
     servers = restored, other = Server("A"), Server("B")
@@ -82,5 +56,5 @@ def restored_server_catches_up_from_one_that_came_and_went():
     require(restored.state(room, last).status == 200, "it is ready without the last event")
 
 
-run([removal_that_is_long_over_raises_no_doubt, knock_and_withdrawal_behind_a_far_leave_are_taken,
+run([removal_that_is_long_over_raises_no_doubt,
      restored_server_catches_up_from_one_that_came_and_went], seconds=200)

@@ -79,7 +79,7 @@ timers! {
     /// A job stops taking in events after this long, so that joins get their turn.
     delivery_slice: Duration = millis(10),
     /// A server that was found to be in a room may deliver for this long without another look,
-    /// because each look at the present state may cost a merge.
+    /// because each look at the present state may cost a merge. A ban, a kick or an ACL ends that.
     delivery_permit: Duration = secs(1),
     /// A transaction from a server whose join is unknown here waits this long for that join, and as
     /// long again for the join's ancestors. Then its sender is told to try again.

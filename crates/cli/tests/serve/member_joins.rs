@@ -8,10 +8,11 @@ use std::time::{Duration, Instant};
 use axum::Router;
 use axum::response::{IntoResponse, Response};
 use roomstate_event::{EventId, Pdu, RoomVersion, SigningKey, Template};
-use roomstate_federation::MatrixError;
-use roomstate_node::{Draft, Priority, Source};
+use roomstate_federation::{ClientError, MatrixError};
+use roomstate_node::{Draft, LiveRoom, Priority, Source};
 use roomstate_protocol::Timers;
 use roomstate_protocol::join::Welcome;
+use roomstate_room::Log;
 use serde_json::{Value, json};
 use tokio::runtime::Runtime;
 use tokio::sync::watch;
@@ -466,6 +467,62 @@ fn a_join_is_not_taken_for_undone_while_the_parents_are_from_before_a_backlog() 
 }
 
 #[test]
+fn a_join_is_not_taken_for_undone_because_its_check_cannot_read_the_invite() {
+    let mut cast = Cast::new(room_of(20), 0, &[None]);
+    let server = Stranger::serving(Router::new());
+    let (user, creator) = (format!("@new:{}", server.name), cast.room.events[0].clone());
+    let mut room = resolve(&cast.room.events);
+    let mut write = |sender: &str, (event_type, state_key): (&str, &str), content: Value| {
+        let mut template = Template {
+            room_id: creator.room_id().into(),
+            sender: sender.into(),
+            event_type: event_type.into(),
+            state_key: Some(state_key.into()),
+            content: content.to_string(),
+            prev_events: room.heads(),
+            origin_server_ts: roomstate_federation::now_ms(),
+            ..Template::default()
+        };
+        let state = room.state_after(&template.prev_events).unwrap();
+        template.auth_events =
+            room.auth_events_for(state, &template.build(creator.version()).unwrap());
+        let event = template.build(creator.version()).unwrap();
+        room.insert(&event).unwrap();
+        event
+    };
+    let member = ("m.room.member", user.as_str());
+    let rule = write(creator.sender(), ("m.room.join_rules", ""), json!({"join_rule": "invite"}));
+    let invite = write(creator.sender(), member, json!({"membership": "invite", "reason": "zq7"}));
+    let join = write(&user, member, json!({"membership": "join"}));
+    let rule = signed_by_creator(&cast, rule);
+    cast.room.events.push(rule.clone());
+    // Only the check reads the invite, and only while the join is on a far branch.
+    let far = [signed_by_creator(&cast, invite), join.clone().sign(server.client.signing_key())];
+    save_at_rogue(&cast, [vec![rule], old_messages(&cast, 1100), far.to_vec()].concat());
+    let ask = || {
+        let request = server.client.post(&cast.rogues[0].name, cast.path("joined"));
+        server.fetch(request.json(&json!({"join": join.id()})))
+    };
+    eventually(|| ask().is_ok_and(|answer| answer == "true"));
+
+    let spoil = |room: &mut LiveRoom| {
+        let mut place = None;
+        room.log_mut().scan(&mut |at, record| {
+            place = record.windows(3).any(|it| it == b"zq7").then_some(at).or(place);
+            Ok(())
+        })?;
+        Ok::<_, roomstate_node::JobError>(room.log_mut().replace(place.unwrap(), &[0])?)
+    };
+    let room = cast.rogues[0].server().rooms().remove(0);
+    Runtime::new().unwrap().block_on(room.run(Priority::Live, spoil)).unwrap();
+    let answer = ask();
+    assert!(
+        matches!(&answer, Err(ClientError::Refused(it)) if it.status.is_server_error()),
+        "{answer:?}"
+    );
+}
+
+#[test]
 fn a_server_whose_join_has_lost_on_another_branch_may_read_why_and_nothing_later() {
     for (distance, is_ban) in [(1, false), (1100, false), (1100, true)] {
         let scene = Scene::new(1);
@@ -523,5 +580,20 @@ fn a_kicked_server_that_buries_its_kick_under_knocks_does_not_pass_for_one_whose
     eventually(|| resolved(&scene.residents[0]) == sketch.room.len());
     assert!(!scene.shows(0, &player, secret));
     scene.set_membership(0, &player.user, "ban");
+    assert!(!scene.shows(0, &player, secret));
+}
+
+#[test]
+fn a_kick_that_an_accomplice_buries_under_invites_still_ends_what_its_server_reads() {
+    let scene = Scene::new(1);
+    let [player, accomplice] = [(); 2].map(|()| scene.add_player());
+    let kick = scene.set_membership(0, &player.user, "leave");
+    let mut sketch = scene.sketch(0);
+    (0..300).fold(kick, |last, _| sketch.set_membership(&accomplice, last, &player.user, "invite"));
+    scene.deliver(0, &mut sketch);
+    eventually(|| resolved(&scene.residents[0]) == sketch.room.len());
+    scene.set_membership(0, &accomplice.user, "ban");
+    let secret = scene.say(0);
+    scene.set_join_rule("invite");
     assert!(!scene.shows(0, &player, secret));
 }

@@ -186,12 +186,12 @@ impl Backdated {
 }
 
 /// Sends a transaction, whatever comes of it.
-fn push(server: &Stranger, node: &Node, events: &[Pdu]) {
+fn push(server: &Stranger, node: &Node, events: &[Pdu]) -> bool {
     let pdus = events.iter().map(|it| serde_json::from_str::<Value>(&it.to_json()).unwrap());
     let path = format!("/_matrix/federation/v1/send/{}", rand::random::<u64>());
     server.is_answered(
         server.client.put(&node.name, path).json(&json!({"pdus": Vec::from_iter(pdus)})),
-    );
+    )
 }
 
 #[test]
@@ -539,4 +539,65 @@ fn a_fraud_proof_is_given_only_in_its_own_room() {
     assert!(proof.is_some());
     assert_ne!(dispute(&nosy, &other_room), proof);
     assert_eq!(dispute(&liar.server, &scene.room_id), proof);
+}
+
+/// A player leaves on a far branch of a quiet room with this join rule. Returns the leave and the rule.
+fn leave_far_behind(scene: &Scene, player: &Player, rule: &str) -> (EventId, EventId) {
+    let (honest, rules) = (scene.add_player(), scene.set_join_rule(rule));
+    let (mut sketch, fork) = move_far_on(scene, &honest);
+    eventually(|| crate::federating::resolved(&scene.residents[0]) == sketch.room.len());
+    let leave = sketch.set_membership(player, fork, &player.user, "leave");
+    assert!(push(&player.server, &scene.residents[0], &sketch.take_unsent()));
+    // It may go on delivering for a moment.
+    std::thread::sleep(roomstate_protocol::Timers::DEFAULT.delivery_permit);
+    (leave, rules)
+}
+
+#[test]
+fn a_knock_and_its_withdrawal_behind_a_far_leave_are_judged_at_once() {
+    for (rule, status) in [("knock", 200), ("invite", 404)] {
+        let scene = Scene::new(1);
+        let player = scene.add_player();
+        let knocking = scene.set_join_rule("knock");
+        scene.set_join_rule("public");
+        let (leave, _) = leave_far_behind(&scene, &player, rule);
+        let (own, levels) = ((&player, player.user.as_str()), entry(&scene, POWER_LEVELS, ""));
+        let knock = forge(&scene, own, "knock", [&[leave], &[levels, knocking, leave]]);
+        let withdrawal = forge(&scene, own, "leave", [&[knock.id()], &[levels, knock.id()]]);
+        let events = [knock, withdrawal];
+        assert!(push(&player.server, &scene.residents[0], &events), "it is put off");
+        events.iter().for_each(|it| assert_eq!(scene.residents[0].state_at(it).status, status));
+    }
+}
+
+#[test]
+fn a_join_beside_a_far_leave_does_not_pass_for_a_change_of_profile() {
+    let scene = Scene::new(1);
+    let player = scene.add_player();
+    let (joined, levels) = (entry(&scene, MEMBER, &player.user), entry(&scene, POWER_LEVELS, ""));
+    let (leave, rules) = leave_far_behind(&scene, &player, "invite");
+    let join = forge(&scene, (&player, &player.user), "join", [&[rules], &[levels, rules, joined]]);
+    push(&player.server, &scene.residents[0], std::slice::from_ref(&join));
+    scene.residents[0].state_at(&join).assert_error(404, "M_NOT_FOUND");
+    assert!(scene.shows(0, &player, leave) && !scene.shows(0, &player, scene.say(0)));
+}
+
+#[test]
+fn a_server_that_answers_its_ban_at_once_with_a_backdated_join_stays_out() {
+    let mut scene = Scene::new(1);
+    let mut it = Backdated::under(&scene, "invite");
+    let backdated = it.sketch.take_unsent();
+    let first = it.second.user.replace("second", "player");
+    let auth_events = [entry(&scene, POWER_LEVELS, ""), it.rules, entry(&scene, MEMBER, &first)];
+    let profile = forge(&scene, (&it.second, &first), "join", [&[it.rules], &auth_events]);
+    // So that the delivery before the ban earns a new permit.
+    std::thread::sleep(roomstate_protocol::Timers::DEFAULT.delivery_permit);
+    assert!(push(&it.second.server, &scene.residents[0], &[profile]));
+    let ban = scene.set_membership(0, &first, "ban");
+    push(&it.second.server, &scene.residents[0], &backdated);
+    backdated
+        .iter()
+        .for_each(|it| scene.residents[0].state_at(it).assert_error(404, "M_NOT_FOUND"));
+    let secret = scene.say(0);
+    assert_reads_up_to(&mut scene, &it.second, ban, secret);
 }

@@ -193,7 +193,7 @@ impl<L: Log> Room<L> {
     }
 
     /// Whether the rules allow `pdu` both in `state` and with the restrictions replayed over it.
-    /// `behind` are invites and joins that it may rest on, ancestors first. Each counts where it
+    /// `behind` are memberships that it may rest on, ancestors first. Each counts where it
     /// passes itself.
     pub fn check_twice(
         &mut self,

@@ -17,7 +17,7 @@ use crate::{JobError, Standing};
 const MEMBER: &str = "m.room.member";
 const VISIBILITY: &str = "m.room.history_visibility";
 const WORLD_READABLE: &str = "world_readable";
-/// How many unmerged invites and joins one event may rest on.
+/// How many unmerged memberships one event may rest on.
 const MAX_UNMERGED_ENTRIES: usize = 64;
 /// How many of a server's unmerged joins are tried, newest first.
 const MAX_JOINS_TRIED: usize = 8;
@@ -51,21 +51,26 @@ impl Present<'_> {
         self.check_given(event, &[])
     }
 
-    /// Like [`check`](Self::check). An event may rest on invites and joins that are not merged, if
+    /// Like [`check`](Self::check). An event may rest on invites, knocks, joins and own leaves that are not merged, if
     /// those pass too. They are sought in the room, where they may still be waiting, and in `supplied`, whose signatures the caller
     /// has checked.
     pub fn check_given(&mut self, event: &Pdu, supplied: &[Pdu]) -> Result<(), JobError> {
-        self.entries_needed(event, supplied).map(drop)
+        self.entries_needed(event, supplied, Vec::new()).map(drop)
     }
 
-    /// Makes that check, and returns the unmerged invites and joins without which it would fail.
-    fn entries_needed(&mut self, event: &Pdu, supplied: &[Pdu]) -> Result<Vec<Pdu>, JobError> {
+    /// Makes that check after the events `first`, and returns the unmerged memberships without which
+    /// it would fail.
+    fn entries_needed(
+        &mut self,
+        event: &Pdu,
+        supplied: &[Pdu],
+        first: Vec<Pdu>,
+    ) -> Result<Vec<Pdu>, JobError> {
         let (view, room) = self.view()?;
-        if room.check_twice(view.state, &view.restrictions, &[], event).is_ok() {
+        if room.check_twice(view.state, &view.restrictions, &first, event).is_ok() {
             return Ok(Vec::new());
         }
-        let mut search =
-            EntrySearch { view, room, supplied, seen: HashSet::new(), found: Vec::new() };
+        let mut search = EntrySearch { view, room, supplied, seen: HashSet::new(), found: first };
         search.search(event)?;
         let found = search.found;
         let verdict = room.check_twice(view.state, &view.restrictions, &found, event);
@@ -82,7 +87,8 @@ impl Present<'_> {
         supplied: &[Pdu],
     ) -> Result<(), JobError> {
         self.check_acl(server)?;
-        let rests_on = self.entries_needed(event, supplied)?;
+        let leave = self.unmerged_leave_of(event.state_key().unwrap_or_default())?;
+        let rests_on = self.entries_needed(event, supplied, Vec::from_iter(leave))?;
         let is_invite = |it: &&Pdu| json::get(it.content(), "membership") == Some(r#""invite""#);
         for invite in rests_on.iter().chain([event]).filter(is_invite) {
             let is_third_party = json::get(invite.content(), "third_party_invite").is_some();
@@ -93,6 +99,17 @@ impl Present<'_> {
             }
         }
         Ok(())
+    }
+
+    /// The unmerged leave of a user whom the chosen parents still have as joined.
+    fn unmerged_leave_of(&mut self, user: &str) -> Result<Option<Pdu>, JobError> {
+        let leaves = self.unmerged_leaves(server_of(user).unwrap_or_default())?;
+        let (view, room) = self.view()?;
+        let entry = room.get(view.state, MEMBER, user).and_then(|id| room.position(&id));
+        let Some(join) = entry.filter(|&it| room.effect_at(it) == Effect::Joins) else {
+            return Ok(None);
+        };
+        self.leave_after(join, &leaves)?.map(|leave| Ok(self.room.event_at(leave)?)).transpose()
     }
 
     /// Refuses a server that the room's ACL denies, or any ACL among the restrictions.
@@ -390,7 +407,7 @@ impl Present<'_> {
     }
 }
 
-/// A search for the unmerged invites and joins that an event rests on.
+/// A search for the unmerged memberships that an event rests on.
 struct EntrySearch<'a> {
     view: &'a View,
     room: &'a mut Room<Database>,
@@ -425,8 +442,13 @@ impl EntrySearch<'_> {
             None => self.supplied.iter().find(|event| event.id() == *id).cloned(),
         };
         Ok(event.filter(|event| {
-            let membership = json::get(event.content(), "membership");
-            event.event_type() == MEMBER && matches!(membership, Some(r#""join""# | r#""invite""#))
+            match json::get(event.content(), "membership").filter(|_| event.event_type() == MEMBER)
+            {
+                Some(r#""join""# | r#""invite""# | r#""knock""#) => true,
+                // An unban counts only when it is merged.
+                Some(r#""leave""#) => event.state_key() == Some(event.sender()),
+                _ => false,
+            }
         }))
     }
 }

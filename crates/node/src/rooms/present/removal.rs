@@ -190,12 +190,17 @@ impl Present<'_> {
         }
         let (view, room) = self.view()?;
         let entries = room.memberships_of(view.state, server);
-        // With knocks of its own, a server can bury the kick up to which it may read.
+        // With knocks of its own or an accomplice's invites, a server can bury the kick up to which
+        // it may read.
         let is_own_knock_or_leave = |event| {
             server_of(room.sender_at(event)) == Some(server)
                 && room.membership_at(event) != Some(Membership::Join)
         };
-        if entries.iter().any(|&entry| memberships(room, entry).any(is_own_knock_or_leave)) {
+        let may_hide_a_kick = |&entry: &Position| {
+            memberships(room, entry).count() == MAX_MEMBERSHIPS
+                || memberships(room, entry).any(is_own_knock_or_leave)
+        };
+        if entries.iter().any(may_hide_a_kick) {
             return Ok(Vec::new());
         }
         let is_ban = |&it: &Position| room.membership_at(it) == Some(Membership::Ban);

@@ -3,11 +3,11 @@
 use std::collections::{BTreeMap, HashSet};
 use std::io;
 
-use roomstate_event::{EventId, Pdu, ServerName};
+use roomstate_event::{EventId, Pdu, ServerName, server_of};
 use roomstate_federation::now;
 use roomstate_protocol::Time;
 use roomstate_protocol::admission::{OwnMembership, Role, Sender};
-use roomstate_room::Room;
+use roomstate_room::{Effect, Position, Room, SERVER_ACL};
 use roomstate_store::Database;
 
 use super::{TIMERS, is_allowed};
@@ -28,6 +28,8 @@ pub(super) struct Roles {
     pub join_contacts: BTreeMap<ServerName, Option<ServerName>>,
     /// The servers that were found to be in the room, and when that list expires.
     permits: (HashSet<ServerName>, Time),
+    /// How far the log has been searched for events that revoke those.
+    searched: Position,
 }
 
 impl Roles {
@@ -37,7 +39,7 @@ impl Roles {
         room.log_mut().each(CONTACTS_TABLE, |name, referrer| {
             join_contacts.insert(name_in(name), (!referrer.is_empty()).then(|| name_in(referrer)));
         })?;
-        Ok(Self { join_contacts, permits: Default::default() })
+        Ok(Self { join_contacts, permits: Default::default(), searched: room.end() })
     }
 }
 
@@ -171,8 +173,9 @@ fn has_taken_our_waiting_join(room: &LiveRoom, server: &ServerName) -> bool {
 /// Whether a server may deliver any event: it has a joined user, or it is a join contact that has
 /// never had one.
 pub(crate) fn is_in_room(room: &mut LiveRoom, server: &str) -> Result<bool, JobError> {
+    let is_outdated = are_permits_outdated(room);
     let (permitted, until) = &mut room.door.roles.permits;
-    if now().time >= *until {
+    if is_outdated {
         (*permitted, *until) = (HashSet::new(), now().time + TIMERS.delivery_permit);
     }
     if permitted.contains(server) {
@@ -192,4 +195,19 @@ pub(crate) fn is_in_room(room: &mut LiveRoom, server: &str) -> Result<bool, JobE
     let is_in_room = has_place && is_allowed(room.present().check_acl(server))?;
     room.door.roles.permits.0.extend(is_in_room.then(|| server.into()));
     Ok(is_in_room)
+}
+
+/// A server can read its ban at once, and would answer it with a backdated join. A room that is
+/// catching up meets old bans, and needs what follows them.
+fn are_permits_outdated(room: &mut LiveRoom) -> bool {
+    let end = room.end();
+    let new = std::mem::replace(&mut room.door.roles.searched, end).until(end);
+    let (permitted, until) = &room.door.roles.permits;
+    let revokes = |event| match room.key_at(event) {
+        Some((SERVER_ACL, _)) => true,
+        key => key.and_then(|it| server_of(it.1)).is_some_and(|it| permitted.contains(it)),
+    };
+    now().time >= *until
+        || room.standing().is_serving()
+            && new.filter(|&it| room.effect_at(it) == Effect::Restricts).any(revokes)
 }
