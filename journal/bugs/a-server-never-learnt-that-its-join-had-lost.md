@@ -9,12 +9,11 @@ away. This join was on a branch that the others left or never chose, so there wa
 **Fix.** A server with an accepted join and nothing else to read gets the rule that closed the room, or an earlier ban or ACL of it. A join can be
 backdated, so this holds only for a room that is or was public, and gives nothing from after it was closed.
 
-**Still open** for a server that had been in the room before, and for one that was invited beside its ban in a room that was never public. It says `caught_up: false`,
-and keeps its join. Letting it read further was rejected: a removed server could then widen what it reads, by handing a join to a resident that lags. It would have to
-take the others' word instead, which a resident does nowhere else.
+That left out a server that had been in the room before, and a room that was never public. Letting those read further was rejected: a removed server could then widen
+what it reads, by handing a join to a resident that lags. They now [take the others' word](a-join-that-no-server-of-the-room-took-stood.md), and withdraw the join.
 
 **Test.** `member_joins::a_server_whose_join_has_lost_on_another_branch_may_read_why_and_nothing_later` and `a_server_whose_join_has_crossed_an_acl_may_read_that_and_nothing_later`.
-What is open has the scenario `server-learns-that-its-second-join-has-lost`.
+For the rest, `lost_joins::a_second_join_that_has_lost_to_a_far_closing_is_withdrawn` and `an_invited_join_that_has_lost_to_a_far_ban_is_withdrawn`.
 
 **Cost.** A server that gets a backdated join into a room can read the part of it that was public, up to its ban if it has one. No resident takes such a join from that server itself,
 unless it passes there now.

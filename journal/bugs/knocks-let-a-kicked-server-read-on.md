@@ -10,4 +10,4 @@ between the kick and that change.
 
 **Test.** `member_joins::a_kicked_server_that_buries_its_kick_under_knocks_does_not_pass_for_one_whose_join_has_lost`.
 
-**Cost.** A server that had once knocked is not told that a later join has lost.
+**Cost.** A server that had once knocked is not shown why a later join has lost, and [has to ask](a-join-that-no-server-of-the-room-took-stood.md).

@@ -1,9 +1,7 @@
-"""Joins that cross a removal, and joins that nobody can merge."""
-import time
-
-from lib.federation import Server, in_room, require_alike, start_all
+"""Joins that nobody can merge."""
+from lib.federation import in_room
 from lib.hostile import Hostile
-from lib.members import Links, Room
+from lib.members import Room
 from lib.scenarios import CONTROL, eventually, require, run, set_up
 
 
@@ -30,31 +28,4 @@ def member_catches_up_where_no_resident_may_send():
     eventually(45, check)
 
 
-def server_learns_that_its_second_join_has_lost():
-    """B has left a room. In a partition it joins again through C, while A closes the room and sends 1,100 messages. Within two
-    minutes of the heal B must withdraw its join. In the control A sends none."""
-    links, closer = Links(), Server("A")
-    late, contact = Server("B", [closer]), Server("C", [closer])
-    links.attach(closer, late, contact)
-    closer.start()
-    start_all([late, contact])
-    with set_up():
-        contact.settle_in(room := closer.create(), [closer])
-        late.settle_in(room, [contact])
-        require_alike([closer, contact], room, late.set_membership(room, late.user, "leave"))
-        links.separate([closer], [late, contact])
-        time.sleep(1)
-        closer.send(room, "m.room.join_rules", {"join_rule": "invite"}, state_key="")
-        for _ in range(0 if CONTROL else 1100):
-            closer.say(room)
-        late.settle_in(room, [contact])
-        late.say(room)
-    links.heal()
-
-    def check():
-        require(late.call(in_room(room, "join")).json.get("withdrawn"),
-                f"C has the user as {contact.membership(room, late.user)}, and B as joined, with caught_up: {late.state(room).json.get('caught_up')}")
-    eventually(120, check)
-
-
-run([member_catches_up_where_no_resident_may_send, server_learns_that_its_second_join_has_lost], seconds=200)
+run([member_catches_up_where_no_resident_may_send], seconds=200)

@@ -25,6 +25,7 @@ mod harness;
 mod inviting;
 mod joining;
 mod keeping;
+mod lost_joins;
 mod maintaining;
 mod matrix_servers;
 mod member_joins;

@@ -221,8 +221,12 @@ pub(super) async fn joined(
         if sender.name != *join.origin() {
             return Err(JobError::forbidden("that is no join of your server"));
         }
-        Ok(loss_of_membership(room, &join)?.is_none()
-            && room.present().check_acl(&sender.name).is_ok())
+        let is_in = loss_of_membership(room, &join)?.is_none()
+            && room.present().check_acl(&sender.name).is_ok();
+        match is_in && crate::rooms::is_cut_off(room)? {
+            true => Err(JobError::unavailable("this server no longer follows the room")),
+            false => Ok(is_in),
+        }
     };
     Ok(Json(room.run_as(request.sender(), Priority::Live, job).await?))
 }

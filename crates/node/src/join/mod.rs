@@ -5,10 +5,12 @@
 //! 3. `residency`: all history is fetched and recomputed, and must give the same hash.
 //!
 //! `stages` takes a join through them, and `upkeep` looks after it meanwhile and afterwards. Until
-//! stage 3 has passed, the server takes part by its `membership`. `resident` is the contact's side.
+//! stage 3 has passed, the server takes part by its `membership`. `denial` finds out about a join that
+//! has lost out of this server's sight. `resident` is the contact's side.
 
 mod automatic;
 pub mod client;
+mod denial;
 mod error;
 mod history;
 mod history_memory;

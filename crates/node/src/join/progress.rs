@@ -154,8 +154,21 @@ impl Join {
             _ => tracing::warn!(room, reason, "the join is withdrawn"),
         }
         let error = (withdrawal != Withdrawal::Left).then_some(reason);
-        let record = |SavedJoin { status, .. }: &mut SavedJoin| {
-            (status.withdrawn, status.error) = (Some(withdrawal), error.clone());
+        let record = |SavedJoin { status, is_denied, .. }: &mut SavedJoin| {
+            (status.withdrawn, status.error, *is_denied) = (Some(withdrawal), error.clone(), false);
+        };
+        let _ = self.save(record).await;
+    }
+
+    /// Withdraws the join on another server's word, unless it is withdrawn already.
+    pub(super) async fn deny(&self, server: &str) {
+        let reason = format!("{server} says that {} is not in the room", self.user);
+        tracing::warn!(room = self.room_id.as_str(), reason, "the join is withdrawn");
+        let record = |SavedJoin { status, is_denied, .. }: &mut SavedJoin| {
+            if status.withdrawn.is_none() {
+                (status.withdrawn, *is_denied) = (Some(Withdrawal::ResolvedAway), true);
+                status.error = Some(reason.clone());
+            }
         };
         let _ = self.save(record).await;
     }

@@ -14,7 +14,7 @@ use super::newcomer::holders_of;
 use super::{
     Join, JoinError, JoinRequest, JoinStatus, Joins, SavedJoin, Stage, VerifiedJoin, Withdrawal,
 };
-use super::{membership, newcomer, residency, unwitnessed, upkeep, whole_state};
+use super::{denial, membership, newcomer, residency, unwitnessed, upkeep, whole_state};
 use crate::member::{Beginning, Member, Seed, remove_whole_state, seed_while_there};
 use crate::{JobError, errors};
 
@@ -204,7 +204,14 @@ pub(super) async fn carry_on(joins: Arc<Joins>, plain: Arc<dyn PlainJoins>, join
         if let (Some(room), Ok((event, _))) = (joins.rooms.get(&join.room_id), saved.events())
             && join.saved().is_some_and(is_sound)
         {
-            upkeep::watch_membership(&room, &join, &event).await;
+            let (client, sync) = (&parts.client, &joins.residency.sync.room(&room));
+            let inquiry = denial::Inquiry { client, room: &room, sync, join: &join, event: &event };
+            tokio::select! {
+                biased;
+                () = room.closed() => {}
+                () = inquiry.watch() => {}
+                () = upkeep::watch_membership(&room, &join, &event) => {}
+            }
         }
     };
     let upkeep = async {
@@ -219,7 +226,8 @@ pub(super) async fn carry_on(joins: Arc<Joins>, plain: Arc<dyn PlainJoins>, join
                     );
                 }
             };
-            tokio::join!(upkeep::spread(parts, &joins.members, &join, &verified), fraud, fate);
+            let denial = denial::watch_as_member(parts, &joins.members, &join, &verified.join);
+            tokio::join!(upkeep::spread(parts, &join, &verified), fraud, fate, denial);
         }
     };
     let membership = async {

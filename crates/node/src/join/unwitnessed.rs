@@ -4,19 +4,17 @@
 use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
-use roomstate_event::{Pdu, ServerName};
-use roomstate_federation::{Client, ClientError, Lane, now};
+use roomstate_event::ServerName;
+use roomstate_federation::{Client, now};
 use roomstate_protocol::Timers;
-use roomstate_protocol::feed::wire::PlaceRequest;
 use roomstate_protocol::join::Failure;
 use roomstate_protocol::join::residency::time_for_history;
 use tokio::time::sleep;
 
+use super::denial::{ask, ask_or_offer};
 use super::parts::Parts;
 use super::{Join, JoinStatus, SavedJoin, Stage, VerifiedJoin, Withdrawal, client};
-use crate::{JobError, room_path};
-
-const MAX_ANSWER_BYTES: usize = 1024;
+use crate::JobError;
 
 /// Whether the user of a join is in the room, for a request that names the contacts `via`. One
 /// resident's no is enough, since that only leads to a new join, which is verified like the first.
@@ -52,10 +50,10 @@ pub(super) async fn watch_for_removal(client: &Client, join: &Join, verified: &V
         let (mut deniers, mut is_in) = (Vec::new(), false);
         // The contacts come last, and nearly always the first of them settles it.
         for resident in verified.residents.iter().rev() {
-            match ask(client, resident, &verified.join).await {
-                Ok(true) => is_in = true,
-                Ok(false) => deniers.push(resident.as_str()),
-                Err(_) => {}
+            match ask_or_offer(client, resident, &verified.join).await {
+                Some(true) => is_in = true,
+                Some(false) => deniers.push(resident.as_str()),
+                None => {}
             }
             if is_in {
                 break;
@@ -70,13 +68,6 @@ pub(super) async fn watch_for_removal(client: &Client, join: &Join, verified: &V
             join.withdraw(Withdrawal::Removed, reason).await;
         }
     }
-}
-
-async fn ask(client: &Client, resident: &str, join: &Pdu) -> Result<bool, ClientError> {
-    let request = client.post(resident, room_path(join.room_id(), "joined")).lane(Lane::Join);
-    let request = request.json(&PlaceRequest { join: join.id() });
-    let request = request.timeout(Timers::DEFAULT.member_stale);
-    request.max_response_bytes(MAX_ANSWER_BYTES).send().await?.json().await
 }
 
 /// Withdraws a join whose parents other residents lack, if those that took it do not give them in

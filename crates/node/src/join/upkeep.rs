@@ -13,14 +13,12 @@ use tokio::time::sleep;
 use super::newcomer::holders_of;
 use super::parts::Parts;
 use super::{Join, JoinStatus, SavedJoin, Stage, VerifiedJoin, Withdrawal, client};
-use crate::member::Members;
 use crate::rooms::membership_of;
 use crate::witness::Convictions;
 use crate::{JobError, LiveRoom, Priority, RoomHandle};
 
 /// Offers the join to other residents until a second one has it, or this server is one itself.
-/// If the witnesses refuse it instead, the membership ends, and that withdraws the join.
-pub(super) async fn spread(parts: &Parts, members: &Members, join: &Join, verified: &VerifiedJoin) {
+pub(super) async fn spread(parts: &Parts, join: &Join, verified: &VerifiedJoin) {
     let mut spreading = Spreading::new(&verified.residents, &Timers::DEFAULT);
     let mut refusals = BTreeMap::new();
     let is_convicted = |name: &ServerName| parts.disputes.convictions().is_convicted(name);
@@ -46,12 +44,6 @@ pub(super) async fn spread(parts: &Parts, members: &Members, join: &Join, verifi
         refusals.retain(|resident, _| !holders.contains(resident));
         let held_by = Vec::from_iter(holders.iter().cloned());
         report(join, held_by, refusals.values().cloned().collect()).await;
-        if let (Some(policy), Some(member)) = (&parts.policy, members.get(&join.room_id)) {
-            let witnesses = policy.witnesses().iter().filter(|it| refusals.contains_key(*it));
-            if witnesses.count() >= policy.threshold() && member.join() == verified.join.id() {
-                member.end_if_never_in().await;
-            }
-        }
     }
 }
 
@@ -120,11 +112,13 @@ pub(super) async fn check_membership(
     let loss = room.run_admitted(Priority::Live, look).await.inspect_err(|error| {
         tracing::debug!(room = %join.room_id, %error, "cannot read the present");
     })?;
-    if loss.as_ref().map(|it| it.0) != join.status().and_then(|it| it.withdrawn) {
-        match loss {
-            Some((withdrawal, reason)) => join.withdraw(withdrawal, reason).await,
-            None => join.reinstate().await,
+    let Some(SavedJoin { status, is_denied, .. }) = join.saved() else { return Ok(()) };
+    match loss {
+        Some((withdrawal, reason)) if is_denied || status.withdrawn != Some(withdrawal) => {
+            join.withdraw(withdrawal, reason).await
         }
+        None if !is_denied && status.withdrawn.is_some() => join.reinstate().await,
+        _ => {}
     }
     Ok(())
 }

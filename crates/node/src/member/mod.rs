@@ -421,6 +421,12 @@ impl Member {
         let _ = self.write(end).await;
     }
 
+    /// Whether this is the join that began the membership, and no feed has brought it yet.
+    pub fn awaits_join(&self, join: &EventId) -> bool {
+        let view = self.view.borrow();
+        view.progress.join == *join && view.outgoing(join).is_some()
+    }
+
     /// Ends a membership whose join the witnesses refuse, unless a feed has brought that join.
     pub async fn end_if_never_in(&self) {
         let end = |_: &Inner, _: &mut Database, view: &mut View| {

@@ -23,7 +23,7 @@ impl Completeness {
     pub fn of(room: &mut LiveRoom) -> Result<Self, JobError> {
         let mut is_complete = room.require_serving().is_ok()
             && !room.doubts.awaits_witnesses
-            && !has_lost_its_place(room)?
+            && !is_cut_off(room)?
             && !room.has_overdue_posted()?;
         let mut lacking = HashSet::new();
         for (server, ids) in Vec::from_iter(room.doubts.gaps(&room.room)) {
@@ -117,6 +117,11 @@ fn has_had_user(room: &mut LiveRoom) -> bool {
     let context = room.context.clone();
     let mut names = context.settings.replicas.iter().chain([&context.settings.name]);
     names.any(|name| room.present().has_had_user(name))
+}
+
+/// Whether this server hears nothing more of the room, by its own state or by the word of the others.
+pub(crate) fn is_cut_off(room: &mut LiveRoom) -> Result<bool, JobError> {
+    Ok(room.doubts.is_join_denied() || has_lost_its_place(room)?)
 }
 
 /// Whether this server and all its replicas have been removed from the room, and so hear nothing

@@ -13,6 +13,7 @@ use roomstate_protocol::sync::wire::{pack_ids, unpack_ids};
 use roomstate_protocol::{Time, Timers};
 use roomstate_room::Room;
 use roomstate_store::Database;
+use tokio_util::sync::CancellationToken;
 
 use super::LiveRoom;
 use crate::JobError;
@@ -38,6 +39,8 @@ pub(crate) struct Doubts {
     next_pruning: usize,
     /// Whether too few of the witnesses that held the room have answered since the start.
     pub awaits_witnesses: bool,
+    /// The room's servers deny that our join holds, until this is cancelled.
+    denial: Option<CancellationToken>,
     /// What the operator has told us to disregard, until the room is next loaded.
     dismissed: (HashSet<ServerName>, HashSet<EventId>),
 }
@@ -149,6 +152,11 @@ impl Doubts {
         self.refusing.get(server).is_some_and(|it| it.has_shown_removal)
     }
 
+    /// Whether our join is withdrawn on the word of the room's servers.
+    pub fn is_join_denied(&self) -> bool {
+        self.denial.as_ref().is_some_and(|it| !it.is_cancelled())
+    }
+
     pub fn has_refusals(&self) -> bool {
         !self.refusing.is_empty()
     }
@@ -226,6 +234,16 @@ impl LiveRoom {
     /// Says whether the room's witnesses have yet to show that its disk is not an old one.
     pub(crate) fn set_awaits_witnesses(&mut self, awaits: bool) {
         self.doubts.awaits_witnesses = awaits;
+    }
+
+    /// The servers that have refused us for longer than our join takes to reach them.
+    pub(crate) fn refusing(&self) -> Vec<ServerName> {
+        self.doubts.refusing(&self.room).collect()
+    }
+
+    /// Says that the room's servers deny our join, until `denial` is cancelled.
+    pub(crate) fn doubt_until(&mut self, denial: CancellationToken) {
+        self.doubts.denial = Some(denial);
     }
 
     /// Disregards all present causes for doubt, because the operator has accepted them as a loss.
