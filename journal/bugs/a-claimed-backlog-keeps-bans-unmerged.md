@@ -1,13 +1,15 @@
-# A moderator and members that claim a backlog keep a ban out of new events for two minutes
+# A moderator and members that claimed a backlog kept a ban out of new events for two minutes
 
 **How it showed.** In a large room a moderator banned 21 users a second on a far branch, while three members listed events that do not exist and answered slowly.
-The server's own events lacked the first ban for 120 seconds, where 30 are promised. Without those members it took one second. The bans are obeyed meanwhile.
+The server's own events lacked the first ban for 120 seconds, where 30 are promised. Without those members it took one second. The bans were obeyed meanwhile.
 
-**Cause.** `is_healing` in `protocol/src/parents/mod.rs` outranks the deadline, and a claimed backlog looks like one that is arriving slowly.
+**Cause.** A backlog with more than 20 restrictions outranked every deadline, so that slow residents would not [each merge their own half of it](../heal-in-slices.md).
+A claimed backlog looks like one that is arriving slowly, and a true one broke the promise just the same.
 
-**Fix.** None so far, and no new one was tried. Merging at the deadline is what the code once did: each slow resident then merged its own half of a backlog,
-and [the storm collapsed](../storm-on-machines.md). A fix has to bound the number of such merges in another way.
+**Fix.** That exception is gone. What keeps such merges few was there already, for backlogs with fewer restrictions. Each resident draws its own deadline between 18 and 24 seconds,
+moves to another's merge if it can, and otherwise has one dummy event merge all that it holds.
 
-**Test.** `events-descend-from-a-ban-within-30-seconds` in `tools/known-issues`, which is expected to fail.
+**Test.** `every_ban_of_an_endless_backlog_is_merged_in_time_and_by_few_merges` in `crates/protocol/src/parents/tests.rs`.
 
-**Cost.** None.
+**Cost.** Where a backlog with many bans takes more than 18 seconds, each resident may merge a part of it once in that time, and all others have to work those merges out. On overloaded machines
+[that once made the storm collapse](../merges-beside-the-room.md), when backlogs took 22 to 60 seconds. They have since taken 6 to 19. The storm has not been run on separate machines with this change.

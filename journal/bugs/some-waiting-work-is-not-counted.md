@@ -1,14 +1,13 @@
-# One member can still leave minutes of work waiting
+# One member could leave minutes of work waiting, with merges of old states that are as large as the present one
 
 **How it showed.** In a room in which 40,000 users had each joined four times, a member sent merges of 19 old states until it was refused. A minute later 25 were still waiting.
-In another, its 6,000 messages with one parent each waited for an auth event while the room grew by 100,000 entries, and the server restarted. A minute after that event, 1,935 were.
-Honest events do not wait for these, but residents' current states differ until all have them.
 
-**Cause.** A merge's work is estimated from the sizes of its parents' states, so states of one size count as the least. An event with one parent is estimated only when it arrives.
+**Cause.** A merge's work was estimated from the sizes of its parents' states, so states of one size counted as the least. One that lacked an ancestor counted as the largest state,
+although a state of five entries can have any number of events in its auth chain.
 
-**Fix.** None so far, and no code was tried. Counting every large merge as the whole room would let a resident take an honest heal's merges only one at a time, and a
-true measure costs as much as the merge. The second kind can be acknowledged while the room is still small, and what is acknowledged is never dropped. So recalling an old state would have to become cheap.
+**Fix.** A large merge counts as the events in which its parents' states and auth chains differ. If those states are not at hand, or it lacks an ancestor, it counts as all the room's state events.
+Charging the time that it has taken would be too late, since all the others are acknowledged by then. An honest heal's two sides are at hand, so its merges count as what they are.
 
-**Test.** `merges-of-states-of-one-size-are-limited` and `events-whose-parents-grow-old-while-they-wait-are-limited` in `tools/known-issues`, which are expected to fail.
+**Test.** `exhausting::merges_of_states_of_one_size_count_as_what_they_put_in_conflict` and `merges_that_lack_an_ancestor_count_as_all_state_events_however_small_the_state`.
 
-**Cost.** None.
+**Cost.** Measuring a large merge compares up to 524,288 numbers on the room's thread. In the largest rooms a deliverer has one merge of old states waiting at a time, and its pull pauses for each.

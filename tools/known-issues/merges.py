@@ -4,7 +4,7 @@ import shutil
 import time
 from urllib.parse import parse_qs, unquote, urlsplit
 
-from lib.federation import GANG, Server, in_room, require_alike, restart_all, start_all
+from lib.federation import GANG, Server, in_room, require_alike, start_all
 from lib.hand_made import HandMade
 from lib.hostile import Hostile, canonical, event_id
 from lib.scenarios import CONTROL, Background, eventually, require, run, set_up, within
@@ -60,11 +60,6 @@ def present(server, room):
     return server.ok("the current state", in_room(room, "state?inline=false")).json
 
 
-def require_nothing_waits(server, room):
-    time.sleep(1)
-    require((waiting := present(server, room)["waiting"]) == 0, f"{waiting} events wait for their turn")
-
-
 def residents_converge_after_merges_from_many_addresses():
     """For 90 seconds, members at eight addresses have each of two residents fetch other large merges. A minute later both must
     have the same forward extremities. In the control the messages merge nothing."""
@@ -97,38 +92,4 @@ def residents_converge_after_merges_from_many_addresses():
     eventually(60, check)
 
 
-def merges_of_states_of_one_size_are_limited():
-    """40,000 users have each joined four times, so that old states are as large as the present one. A member sends merges of
-    those until it is refused. A minute later the server must have resolved all that it took. In the control they merge nothing."""
-    (server,), room, joins = room_of_joins("A", 40_000, rounds=4)
-    member = Supplier(GANG[0], server, room)
-    merges = (member.message(room, [member.join, *random.sample(joins[40_000:], 0 if CONTROL else 19)], member.auth) for _ in range(300))
-    member.push(server, merges, patience=1)
-    eventually(60, lambda: require_nothing_waits(server, room))
-
-
-def events_whose_parents_grow_old_while_they_wait_are_limited():
-    """A member sends 6,000 messages that each have one parent, and lack an auth event. It sends that when those parents are
-    ancient, and a restart has taken their states out of memory. A minute later the server must have resolved all that it took.
-    In the control all parents are the newest event."""
-    made = HandMade()
-    files = made.write()
-    users = (f"@u{number}:{made.CREATOR}" for number in range(100_000))
-    joins = [made.add("m.room.member", {"membership": "join"}, [made.levels, made.rules], sender=user, state_key=user) for user in users]
-    with set_up():
-        server, room = Server("A", data=files.imported, keys=files.keys).start(), files.id
-        server.set_membership(room, server.user, "join")
-    member = Supplier(GANG[0], server, room)
-    late = member.event(room, "m.room.member", {"membership": "join"}, [member.join], member.join_auth, state_key=member.user)
-    parents = (joins[-1] if CONTROL else random.choice(joins[:60_000]) for _ in range(6000))
-    member.push(server, (member.message(room, [it], [made.levels, event_id(late)], str(number)) for number, it in enumerate(parents)))
-    with set_up():
-        for start in range(len(files.lines), len(made.lines), 2000):
-            server.post(made.lines[start:start + 2000])
-        restart_all([server])
-        require(member.push(server, [late], 30), "the auth event is refused")
-    eventually(60, lambda: require_nothing_waits(server, room))
-
-
-run([residents_converge_after_merges_from_many_addresses, merges_of_states_of_one_size_are_limited,
-     events_whose_parents_grow_old_while_they_wait_are_limited], seconds=235)
+run([residents_converge_after_merges_from_many_addresses], seconds=235)

@@ -15,7 +15,7 @@
 //! merges. So a resident builds on one maker's merges only as fast as all others can follow.
 
 use std::cmp::Reverse;
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 use std::time::Duration;
 
 use rand::Rng;
@@ -33,6 +33,9 @@ const BUILT_ON_DIVISOR: u32 = 20;
 
 /// The most that one merge counts for. Otherwise the one merge of a heal would be too many on a slow machine.
 const LONGEST_COUNTED: Duration = Duration::from_millis(500);
+
+/// How many sets of parents are remembered to have counted against a maker.
+const MOST_COUNTED: usize = 64;
 
 /// Who answers for a large merge's being made.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -99,6 +102,8 @@ struct Debt {
     /// When they will have been no more than its share of the time.
     paid_off_at: Time,
     longest_merge: Duration,
+    /// The parents of the last merges that have counted.
+    counted: VecDeque<Vec<EventId>>,
 }
 
 impl Debt {
@@ -207,7 +212,7 @@ impl MergeLanes {
     pub fn end(&mut self, now: Time, request: &Request, took: Duration, timers: &Timers) {
         self.lanes[request.lane as usize].is_busy = false;
         self.charge(now, request.lane, (request.need, &request.origin), took, timers);
-        self.add_debt(now, &request.maker, took.min(LONGEST_COUNTED));
+        self.add_debt(now, &request.maker, &request.parents, took.min(LONGEST_COUNTED));
     }
 
     /// Whether some maker has made too many large merges.
@@ -218,23 +223,34 @@ impl MergeLanes {
     /// Counts a large merge that is about to be stored, and returns for how long nobody should build on it.
     ///
     /// One that is like an earlier merge is cheap for us, but not for those who lack that one. So
-    /// while a maker has made too many, a merge of any other counts like the longest of those.
-    pub fn count(&mut self, now: Time, maker: &Maker, timers: &Timers) -> Duration {
-        let excess = self.debts.get(maker).map_or(Duration::ZERO, |it| it.excess(now, timers));
+    /// while a maker has made too many, a merge of any other counts like the longest of those. Its
+    /// further events on the same parents, like the joins from one template, are the same merge.
+    pub fn count(
+        &mut self,
+        now: Time,
+        maker: &Maker,
+        parents: &[EventId],
+        timers: &Timers,
+    ) -> Duration {
+        let own = self.debts.get(maker);
+        let excess = own.map_or(Duration::ZERO, |it| it.excess(now, timers));
+        let has_counted = own.is_some_and(|debt| debt.counted.iter().any(|it| it == parents));
         let in_excess = self.debts.values().filter(|debt| !debt.excess(now, timers).is_zero());
         let longest = in_excess.map(|debt| debt.longest_merge).max();
-        if let Some(took) = longest.filter(|_| excess.is_zero()) {
-            self.add_debt(now, maker, took);
+        if let Some(took) = longest.filter(|_| excess.is_zero() && !has_counted) {
+            self.add_debt(now, maker, parents, took);
         }
         excess
     }
 
-    fn add_debt(&mut self, now: Time, maker: &Maker, took: Duration) {
+    fn add_debt(&mut self, now: Time, maker: &Maker, parents: &[EventId], took: Duration) {
         self.debts.retain(|_, debt| debt.paid_off_at > now);
-        let none = Debt { paid_off_at: now, longest_merge: took };
+        let none = Debt { paid_off_at: now, longest_merge: took, counted: VecDeque::new() };
         let debt = self.debts.entry(maker.clone()).or_insert(none);
         debt.paid_off_at = debt.paid_off_at + took * BUILT_ON_DIVISOR;
         debt.longest_merge = debt.longest_merge.max(took);
+        debt.counted.push_front(parents.to_vec());
+        debt.counted.truncate(MOST_COUNTED);
     }
 
     /// Begins the rests after some work. Work that takes no rest itself makes only its origin rest, or
@@ -259,8 +275,8 @@ impl MergeLanes {
 
 /// The merges that one deliverer has left waiting in a room, and those of all deliverers.
 ///
-/// Work is counted in entries, as far as an event's farthest parent is from the present. An allowance
-/// in bytes would let one second of sending leave hours of it.
+/// Work is counted in the events that a merge puts in conflict. An allowance in bytes would let one
+/// second of sending leave hours of it.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct WaitingWork {
     /// That of the deliverer's address, or of its name if we know none.
@@ -272,6 +288,7 @@ pub struct WaitingWork {
 impl WaitingWork {
     /// About two seconds' worth.
     const PER_ADDRESS: u64 = 1 << 19;
+    const ALWAYS_PER_ADDRESS: u64 = Self::PER_ADDRESS / 8;
     const PER_ROOM: u64 = 8 * Self::PER_ADDRESS;
 
     /// Counts one merge.
@@ -280,12 +297,13 @@ impl WaitingWork {
         self.all += work;
     }
 
-    /// Whether the deliverer may add a merge. One that has none waiting always may, so that every
+    /// Whether the deliverer may add a merge. One that has little waiting always may, so that every
     /// merge gets in some time, whatever the others send.
     pub fn has_room(self, source: &Source) -> bool {
         // An honest relay passes on what several hostile addresses have got in at its end.
         let share = if matches!(source, Source::Pushed(_)) { 1 } else { RELAY_DIVISOR.into() };
-        self.own == 0 || self.own < share * Self::PER_ADDRESS && self.all < Self::PER_ROOM
+        self.own < Self::ALWAYS_PER_ADDRESS
+            || self.own < share * Self::PER_ADDRESS && self.all < Self::PER_ROOM
     }
 }
 
@@ -303,12 +321,12 @@ impl HiddenWork {
         self.0.get(deliverer).is_none_or(|(work, _)| *work < limit)
     }
 
-    /// Counts a large merge, by its distance from the present.
+    /// Counts a large merge, by its measure.
     pub fn add(&mut self, now: Time, deliverer: Account, work: u64) {
         self.0.entry(deliverer).or_insert((0, now)).0 += work;
     }
 
-    /// Counts a smaller merge, by the time that it took.
+    /// Counts any other event, by the time that it took.
     pub fn add_time(&mut self, now: Time, deliverer: Account, took: Duration) {
         self.add(now, deliverer, took.as_millis() as u64 * WaitingWork::PER_ADDRESS / 2000);
     }
@@ -355,9 +373,22 @@ mod tests {
         (0..6).for_each(|_| lanes.end(Time::ZERO, &ada, SECOND / 2, timers));
         (0..200).for_each(|_| lanes.end(Time::ZERO, &eve, SECOND / 2, timers));
         let mut excess =
-            |after| [&eve, &ada].map(|it| lanes.count(Time::ZERO + after, &it.maker, timers));
+            |after| [&eve, &ada].map(|it| lanes.count(Time::ZERO + after, &it.maker, &[], timers));
         assert_eq!(excess(Duration::ZERO), [1940 * SECOND, Duration::ZERO]);
         assert_eq!(excess(1940 * SECOND), [Duration::ZERO; 2]);
+    }
+
+    #[test]
+    fn a_maker_s_events_on_the_same_parents_count_once_while_another_has_made_too_many_merges() {
+        let (mut lanes, timers) = (MergeLanes::default(), &Timers::DEFAULT);
+        let [eve, ada] = ["eve", "ada"].map(|it| request(Lane::Ordinary, Need::Awaited, it));
+        (0..200).for_each(|_| lanes.end(Time::ZERO, &eve, SECOND / 2, timers));
+        let mut is_built_on = |byte| {
+            let parents = [0, byte].map(|it| EventId::from_bytes([it; 32]));
+            lanes.count(Time::ZERO, &ada.maker, &parents, timers).is_zero()
+        };
+        assert!([1, 2].repeat(30).into_iter().all(&mut is_built_on));
+        assert!(!(3..10).all(is_built_on));
     }
 
     #[test]
@@ -365,7 +396,7 @@ mod tests {
         let (mut lanes, timers) = (MergeLanes::default(), &Timers::DEFAULT);
         let heal = request(Lane::Ordinary, Need::Awaited, "ada");
         lanes.end(Time::ZERO, &heal, 30 * SECOND, timers);
-        assert_eq!(lanes.count(Time::ZERO, &heal.maker, timers), Duration::ZERO);
+        assert_eq!(lanes.count(Time::ZERO, &heal.maker, &[], timers), Duration::ZERO);
     }
 
     #[test]

@@ -19,8 +19,6 @@ use crate::rogue::{Cast, room_of};
 use crate::scene::Scene;
 use crate::strangers::Stranger;
 
-const TICKS_PER_SECOND: u64 = 100;
-
 /// A Matrix server with one user in a room.
 struct Visitor {
     server: Stranger,
@@ -559,13 +557,8 @@ fn a_topic_that_the_current_state_has_shown_stays_in_it_however_slow_that_is() {
     crate::federating::import(&node, &events);
     eventually(|| is_shown(&node));
     restart(&mut node);
-    // Now only the whole state will do. A busy machine stretches that work, so the limit is on the
-    // server's own time.
-    while !is_shown(&node) {
-        let ticks = node.processor_time();
-        assert!(ticks < 90 * TICKS_PER_SECOND, "it never happened");
-        eventually(|| is_shown(&node) || node.processor_time() > ticks + TICKS_PER_SECOND);
-    }
+    // Now only the whole state will do.
+    node.eventually_computes(|| is_shown(&node));
 }
 
 #[test]

@@ -112,6 +112,58 @@ fn merges_that_come_before_their_far_parent_are_acknowledged_only_up_to_the_limi
     eventually(|| holds(&node, &merges[599]));
 }
 
+/// Nothing tells how old their parents will be when the auth event comes, nor how large the room.
+#[test]
+fn events_with_one_parent_are_acknowledged_or_parked_only_up_to_the_limit() {
+    let mut node = Node::new().started();
+    let room_id = node.create_room(json!({"creator": node.user("ada")}));
+    let member = Attacker::new(&room_id);
+    let (join, late) = (member.join(&node), member.make_join(&node));
+    let unpublished = SigningKey::from_seed(&member.server.name, "later", [1; 32]);
+    let parked = |_| member.draft(&[join.id()], &[join.id()], 0).build(RoomVersion::V12).unwrap();
+    let parked = Vec::from_iter((0..600).map(parked).map(|it| it.sign(&unpublished)));
+    assert_eq!(acknowledged(&member, &node, &parked), 500);
+
+    let waiting = Vec::from_iter((0..600).map(|_| member.message(&[join.id()], &late, 0)));
+    for _ in 0..2 {
+        assert_eq!(acknowledged(&member, &node, &waiting), 500);
+        node.kill();
+        node.start();
+        node.wait_until_ready();
+    }
+    member.send_all(&node, &[late]);
+    eventually(|| waiting[..500].iter().all(|it| holds(&node, it)));
+    member.send_all(&node, &waiting);
+    eventually(|| waiting.iter().all(|it| holds(&node, it)));
+}
+
+/// One user's joins, each of which replaces the last. All their states have the same size.
+fn repeated_joins(member: &Attacker, first: &Pdu, count: usize) -> Vec<Pdu> {
+    let mut last = first.id();
+    let next = |_| {
+        let join = member.sign(Template {
+            event_type: "m.room.member".into(),
+            state_key: Some(member.user()),
+            content: first.content().into(),
+            ..member.draft(&[last], &[first.auth_events(), &[last]].concat(), 0)
+        });
+        last = join.id();
+        join
+    };
+    (0..count).map(next).collect()
+}
+
+#[test]
+fn merges_that_lack_an_ancestor_count_as_all_state_events_however_small_the_state() {
+    let node = Node::new().started();
+    let member = Attacker::new(&node.create_room(json!({"creator": node.user("ada")})));
+    let joins = repeated_joins(&member, &member.join(&node), 4000);
+    crate::federating::import(&node, &joins);
+    eventually(|| holds(&node, &joins[3999]));
+    let absent = member.message(&[joins[3999].id()], &joins[3999], 0);
+    assert_eq!(acknowledged(&member, &node, &merges_with(&absent, &member, &joins[0], 600)), 100);
+}
+
 /// With a second's rest after each, these would keep the state changing for over six minutes.
 #[test]
 fn merges_that_nothing_cites_are_worked_out_without_a_rest_once_they_are_acknowledged() {
@@ -260,6 +312,27 @@ fn a_relay_s_own_merge_is_built_on_after_it_has_brought_too_many_of_an_unknown_s
     relay.0.send_all(node, std::slice::from_ref(&join));
     room.supply(&relay, |parents| sign(relay.0.draft(parents, &[join.id()], 0)));
     assert!(room.builds_on(relay.0.message(&room.far_parents(0), &relay.1, 0), &relay));
+}
+
+#[test]
+fn merges_of_states_of_one_size_count_as_what_they_put_in_conflict() {
+    let mut nodes = Node::replicas().map(|it| it.with("--set", "copies=0"));
+    let [first, second] = &mut nodes;
+    let member = Attacker::new(&first.create_room(json!({"creator": first.user("ada")})));
+    let joins = repeated_joins(&member, &member.join(first), 20_000);
+    crate::federating::import(first, &joins);
+    eventually(|| holds(first, &joins[19_999]));
+    // No merge is worked out while the room waits for its replica.
+    second.kill();
+    first.kill();
+    first.start();
+    let merge = |number: usize| {
+        let parents = [0, 100, 200, 19_000].map(|it| joins[it + number].id());
+        [member.message(&parents, &joins[0], 0)]
+    };
+    member.send_all(first, &merge(0));
+    let is_taken = |number: &usize| send(&member.server, first, &merge(*number)).is_ok();
+    assert_eq!((1..100).find(|number| !is_taken(number)), Some(27));
 }
 
 #[test]

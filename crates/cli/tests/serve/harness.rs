@@ -150,6 +150,27 @@ impl Node {
         stat.unwrap().split(' ').skip(13).take(2).map(|ticks| ticks.parse::<u64>().unwrap()).sum()
     }
 
+    /// Like [`eventually`], for one long computation. The time in which its thread could have run, and
+    /// the machine had no core for it, does not count.
+    pub fn eventually_computes(&self, mut condition: impl FnMut() -> bool) {
+        let (start, earlier) = (Instant::now(), self.longest_wait_for_a_core());
+        let mut waited = earlier;
+        while !condition() {
+            waited = waited.max(self.longest_wait_for_a_core());
+            assert!(start.elapsed() < PATIENCE + (waited - earlier), "it never happened");
+            std::thread::sleep(Duration::from_millis(10));
+        }
+    }
+
+    fn longest_wait_for_a_core(&self) -> Duration {
+        let threads = fs::read_dir(format!("/proc/{}/task", self.child.as_ref().unwrap().id()));
+        let waits = threads.unwrap().filter_map(|thread| {
+            let times = fs::read_to_string(thread.ok()?.path().join("schedstat")).ok()?;
+            times.split(' ').nth(1)?.parse().ok()
+        });
+        Duration::from_nanos(waits.max().unwrap_or(0))
+    }
+
     pub fn exit_status(&mut self) -> ExitStatus {
         eventually(|| self.child.as_mut().unwrap().try_wait().unwrap().is_some());
         self.child.take().unwrap().wait().unwrap()

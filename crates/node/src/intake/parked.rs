@@ -92,7 +92,7 @@ struct Entry {
     source: Source,
     stranger: Option<ServerName>,
     bytes: usize,
-    /// What it counts for as [`WaitingWork`], if it may be a large merge.
+    /// What it counts for as [`WaitingWork`], if a remote server has delivered it.
     #[serde(default)]
     work: u64,
 }

@@ -23,7 +23,6 @@ mod templates;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use roomstate_event::{MAX_PREV_EVENTS, server_of};
@@ -61,8 +60,6 @@ pub struct Parents {
     changes: u64,
     /// The events that could be restrictions, and are not merged.
     restricting: Vec<Position>,
-    /// When each of those arrived, if that was in this run.
-    restricting_since: BTreeMap<Position, Time>,
     last_restricting: Option<Position>,
     last_own: Option<Position>,
     /// Whether a merge of part of the present backlog could wait no longer.
@@ -126,7 +123,6 @@ impl Parents {
             observed: room.end(),
             changes: 0,
             restricting,
-            restricting_since: BTreeMap::new(),
             last_restricting: None,
             last_own: room.forward_extremities().into_iter().rfind(is_own),
             has_merged_amid_backlog: false,
@@ -156,7 +152,6 @@ impl Parents {
             self.changes += u64::from(matches!(effect, Effect::Restricts | Effect::SetsState));
             if effect == Effect::Restricts {
                 self.restricting.push(event);
-                self.restricting_since.insert(event, now);
                 self.last_restricting = Some(event);
                 self.templates.note_restriction();
             }
@@ -379,7 +374,6 @@ impl Parents {
         self.merged.add(&self.chosen, |event| room.prev_events(event));
         self.held_back.forget_merged(room, &self.merged);
         self.restricting.retain(|&event| !self.merged.contains(event));
-        self.restricting_since.retain(|&event, _| !self.merged.contains(event));
         is_far
     }
 
@@ -491,21 +485,15 @@ impl Parents {
     /// merge far branches only when that is overdue, since witnesses must work out their state.
     pub fn for_feed(&mut self, now: Time, room: &mut impl Graph) -> Vec<Position> {
         self.choose(now, room);
-        let is_urgent = self.deferred.has_other_side() || !self.restrictions(room).is_empty();
+        // A member is stale for as long as it lacks a restriction, and anybody can claim a backlog.
+        let waits_for_backlog = self.has_dummy_events && self.is_amid_backlog(now);
+        let is_urgent = self.deferred.has_other_side() && !waits_for_backlog
+            || !self.restrictions(room).is_empty();
         let overdue =
             if is_urgent { self.timers.merge_overdue } else { self.timers.feed_merge_overdue };
-        let merges = match self.has_dummy_events {
-            true => {
-                let overdue = if self.is_amid_backlog(now) {
-                    self.timers.feed_merge_overdue
-                } else {
-                    overdue
-                };
-                self.wants_dummy_event |= self.is_merge_due(now, room, overdue);
-                false
-            }
-            false => self.is_merge_due(now, room, overdue),
-        };
+        let is_due = self.is_merge_due(now, room, overdue);
+        self.wants_dummy_event |= is_due && self.has_dummy_events;
+        let merges = is_due && !self.has_dummy_events;
         self.extend(room, MAX_PREV_EVENTS - 1, if merges { Far::All } else { Far::None })
     }
 
@@ -584,32 +572,13 @@ impl Parents {
     fn is_merge_due(&self, now: Time, room: &mut impl Graph, since: Duration) -> bool {
         let restrictions = self.restrictions(room);
         let due_at = self.deferred.due_at(&self.arrivals, &restrictions);
-        due_at.is_some_and(|due_at| now >= due_at + since) && !self.is_healing(now, &restrictions)
-    }
-
-    /// Whether a large room is still taking in a backlog with these restrictions, or another
-    /// server's merge of it. Events and templates then stay on our side, even past the deadline.
-    ///
-    /// Otherwise each slow resident would merge the part that it has so far, and all would have to
-    /// work out all of those merges. Anybody can claim to have a backlog, so it counts only while
-    /// restrictions that are in force keep coming, which only moderators can make.
-    fn is_healing(&self, now: Time, restrictions: &[Position]) -> bool {
-        let has_come_within = |event: Option<&Position>, span| {
-            let arrived = event.and_then(|event| self.restricting_since.get(event));
-            arrived.is_some_and(|&arrived| now.since(arrived) < span)
-        };
-        self.has_dummy_events
-            && restrictions.len() > MAX_PREV_EVENTS
-            && self.deferred.is_healing(now)
-            && has_come_within(restrictions.iter().max(), self.timers.longest_deferral)
-            && has_come_within(restrictions.iter().min(), self.timers.longest_heal)
+        due_at.is_some_and(|due_at| now >= due_at + since)
     }
 
     fn has_overdue_restriction(&self, now: Time, room: &mut impl Graph) -> bool {
         let restrictions = self.restrictions(room);
         let oldest = restrictions.iter().min().map(|&it| self.arrivals.of(it));
         oldest.is_some_and(|arrived| now.since(arrived) >= self.timers.longest_unmerged_restriction)
-            && !self.is_healing(now, &restrictions)
     }
 
     /// The last choice, with further events in the slots that it leaves free.

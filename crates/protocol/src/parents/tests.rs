@@ -384,10 +384,17 @@ impl Backlog {
 }
 
 #[test]
-fn a_large_room_does_not_merge_half_of_a_slow_backlog_with_bans() {
+fn a_large_room_merges_half_of_a_slow_backlog_with_bans_only_at_the_deadline() {
     let backlog = |seconds| Backlog { seconds, bans_a_second: 5, is_claimed_for_ever: false };
-    assert_eq!(backlog(27).merged_at(|_| ()), [27, 29].map(Some));
-    assert_eq!(backlog(50).merged_at(|_| ()), [50, 50].map(Some));
+    assert_eq!(backlog(17).merged_at(|_| ()), [17, 29].map(Some));
+    assert_at_the_deadline(backlog(50).merged_at(|_| ()));
+}
+
+#[track_caller]
+fn assert_at_the_deadline([event, template]: [Option<u64>; 2]) {
+    let earliest = TIMERS.longest_deferral + *TIMERS.merge_quiet_period.start();
+    assert!((earliest.as_secs()..PROMISE.as_secs()).contains(&event.unwrap()), "{event:?}");
+    assert_eq!(template, Some(TIMERS.longest_unmerged_restriction.as_secs()));
 }
 
 #[test]
@@ -399,10 +406,10 @@ fn old_bans_that_are_not_in_force_do_not_have_half_of_a_backlog_merged() {
             server.room.overruled.extend([ban]);
         }
         server.choose();
-        server.wait(TIMERS.longest_heal);
+        server.wait(4 * PROMISE);
     };
     let backlog = Backlog { seconds: 50, bans_a_second: 5, is_claimed_for_ever: false };
-    assert_eq!(backlog.merged_at(backdated_bans), [50, 50].map(Some));
+    assert_at_the_deadline(backlog.merged_at(backdated_bans));
 }
 
 #[test]
@@ -436,9 +443,64 @@ fn a_user_s_event_leaves_a_large_room_s_other_side_to_a_dummy_event_until_a_ban_
 fn a_backlog_is_not_waited_for_without_end_nor_without_bans() {
     let backlog =
         |bans_a_second| Backlog { seconds: 130, bans_a_second, is_claimed_for_ever: true };
-    assert_eq!(backlog(21).merged_at(|_| ()), [120, 120].map(Some));
+    assert_at_the_deadline(backlog(21).merged_at(|_| ()));
     let [event, _] = backlog(0).merged_at(|_| ());
     assert!(event.is_some_and(|at| at < PROMISE.as_secs()), "{event:?}");
+}
+
+/// Each merge of half a backlog is work for every resident, so there must be few.
+#[test]
+fn every_ban_of_an_endless_backlog_is_merged_in_time_and_by_few_merges() {
+    for seed in 0..10 {
+        let mut server = Server::new(seed);
+        server.parents.use_dummy_events(true);
+        server.room.chain(&[TIP], 5000);
+        server.choose();
+        server.wait(TIMERS.settling);
+        let (mut tips, mut merges) = (vec![server.room.chain(&[TIP], 1500)], 0);
+        for second in 0..120 {
+            server.parents.expect_backlog(server.now, &mut server.room);
+            let mut tip = server.room.chain(&[tips[second]], 200);
+            (0..21).for_each(|_| tip = server.push(&[tip], HONEST, Effect::Restricts));
+            tips.push(tip);
+            let template = server.for_template(WIDE);
+            let event = server.for_event();
+            let overdue = tips[(second + 1).saturating_sub(PROMISE.as_secs() as usize - 1)];
+            for parents in [&template, &event].into_iter().filter(|_| overdue != tips[0]) {
+                assert!(server.ancestors(parents).contains(overdue), "seed {seed}: {second} s");
+            }
+            let is_wanted = server.parents.wants_dummy_event();
+            let dummy = is_wanted
+                .then(|| server.parents.for_dummy_event(server.now.time, &mut server.room));
+            let parents = dummy.flatten().unwrap_or(event);
+            merges += usize::from(parents.contains(&tip));
+            server.push(&parents, OWN, Effect::Message);
+            server.wait(Duration::from_secs(1));
+        }
+        assert!(merges <= 6, "seed {seed}: {merges}");
+    }
+}
+
+#[test]
+fn a_claimed_backlog_keeps_no_far_ban_from_the_feed_of_a_quiet_room_for_30_seconds() {
+    for seed in 0..10 {
+        let mut server = Server::new(seed);
+        server.parents.use_dummy_events(true);
+        server.room.chain(&[TIP], 5000);
+        server.choose();
+        let ban = server.push(&[TIP], HONEST, Effect::Restricts);
+        for _ in 0..PROMISE.as_secs() - 1 {
+            server.parents.expect_backlog(server.now, &mut server.room);
+            server.for_feed();
+            if server.parents.wants_dummy_event() {
+                let dummy = server.parents.for_dummy_event(server.now.time, &mut server.room);
+                server.push(&dummy.unwrap(), OWN, Effect::Message);
+            }
+            server.wait(Duration::from_secs(1));
+        }
+        let heads = server.for_feed();
+        assert!(server.ancestors(&heads).contains(ban), "seed {seed}");
+    }
 }
 
 #[test]

@@ -66,6 +66,23 @@ impl History {
         work
     }
 
+    /// How many state events have been accepted. No closure has more, and so no conflict.
+    pub fn state_events(&self) -> usize {
+        self.states.after_events()
+    }
+
+    /// The same as [`merge_work`](Self::merge_work), unless making those states ready to read would
+    /// follow more than `reach` changes.
+    pub fn merge_work_within(
+        &mut self,
+        events: &[Event],
+        reach: usize,
+        limit: usize,
+    ) -> Option<usize> {
+        let is_at_hand = self.are_within_reach(&self.states_after(events), reach);
+        is_at_hand.then(|| self.merge_work(events, limit))
+    }
+
     /// Whether the resolution of the states after `events` is remembered, or they are all one state.
     pub fn has_resolved(&self, events: &[Event]) -> bool {
         let parents = self.states_after(events);

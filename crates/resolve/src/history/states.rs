@@ -148,6 +148,11 @@ impl States {
         StateId(self.rows.len() as u32 - 1)
     }
 
+    /// How many states are the one after an event.
+    pub fn after_events(&self) -> usize {
+        self.rows.len() - self.others.len()
+    }
+
     pub fn add(&mut self, base: StateId, changes: impl IntoIterator<Item = Change>) -> StateId {
         self.changes.extend(changes);
         let place = Event::decode(self.others.len() as u32);

@@ -11,6 +11,8 @@ use crate::{Inserted, Log, Position, Room, RoomError};
 
 /// A merge is large if it compares more entries and counts than this. It then takes about 20 ms.
 const LARGE_MERGE: usize = 16_384;
+/// Only counting so many takes a few milliseconds.
+const MOST_MEASURED: usize = 1 << 19;
 
 #[derive(Debug, Default)]
 pub struct Ancient {
@@ -99,9 +101,21 @@ impl<L: Log> Room<L> {
         self.dag.ancient.limit.unwrap_or(u64::MAX).min(LARGE_MERGE as u64 / 2)
     }
 
-    /// The entries of the largest state so far. No two states are farther apart in size.
-    pub fn most_entries(&self) -> u64 {
-        self.dag.ancient.largest
+    /// How many state events have been accepted. No two states differ in more.
+    pub fn state_events(&self) -> u64 {
+        self.dag.history.state_events() as u64
+    }
+
+    /// About how many events a merge of these resolved ones puts in conflict. Sizes do not tell, since
+    /// two states of one size may share nothing. If finding out is costly too, it is all of them.
+    pub fn conflict_between(&mut self, parents: &[EventId]) -> Result<u64, RoomError> {
+        let (prev, all) = (self.all_resolved(parents)?, self.state_events());
+        if !self.is_merge(parents) {
+            return Ok(0);
+        }
+        let work = self.dag.history.merge_work_within(&prev, LARGE_MERGE, MOST_MEASURED);
+        // An event mostly differs both as an entry and in the closure.
+        Ok(work.filter(|it| *it <= MOST_MEASURED).map_or(all, |it| all.min(it as u64 / 2)))
     }
 
     /// Whether merging these resolved events is worth [detaching](Self::detach_merge). It no longer

@@ -307,17 +307,18 @@ fn thousands_of_invented_ancestors_do_not_keep_an_honest_server_s_gap_open() {
         let parent = EventId::from_bytes(rand::random());
         hostile.attacker.message(&[parent], &hostile.join, 0)
     };
-    hostile.attacker.send_all(&scene.residents[0], &Vec::from_iter((0..5000).map(invented)));
+    hostile.attacker.leave_waiting(&scene.residents[0], &Vec::from_iter((0..5000).map(invented)));
     for restarts in [false, true] {
         if restarts {
             scene.restart_all();
         }
+        assert_eq!(scene.residents[0].get(&scene.path("state")).json["waiting"], 5000);
         let Courier { attacker: server, join } = &honest;
         for is_relayed_first in [false, true] {
             let parent = server.message(&[join.id()], join, 0);
             let child = server.message(&[parent.id()], join, 0);
             if is_relayed_first {
-                hostile.attacker.send_all(&scene.residents[0], std::slice::from_ref(&child));
+                hostile.attacker.leave_waiting(&scene.residents[0], std::slice::from_ref(&child));
             }
             server.answer_backfill(&scene.residents[0], &child, &[parent]);
         }

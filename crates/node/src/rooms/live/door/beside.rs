@@ -100,7 +100,7 @@ pub(super) fn excess(
         return Ok(Duration::ZERO);
     }
     let maker = maker_of(room, event.origin(), payer);
-    Ok(room.door.lanes.count(now().time, &maker, &TIMERS))
+    Ok(room.door.lanes.count(now().time, &maker, parents, &TIMERS))
 }
 
 /// A merge whose turn has come.

@@ -47,6 +47,9 @@ pub(super) struct Entry {
     /// Whether it may turn out to be more work than that, when its ancestors have come.
     #[serde(default)]
     pub is_unmeasured: bool,
+    /// Whether it can cost no more than one old state.
+    #[serde(default)]
+    pub has_one_parent: bool,
     /// An event that nobody was told is saved expires.
     pub is_acknowledged: bool,
     /// The event of a server outside the room is dropped if it turns out to be rejected.
@@ -113,8 +116,8 @@ impl Ledger {
     }
 
     /// The same for the acknowledged events that are unmeasured, if each is the `worst`.
-    pub fn unmeasured_work(&self, sender: &Sender, worst: u64) -> WaitingWork {
-        self.add_up(self.unmeasured.iter(), sender, |_| worst)
+    pub fn unmeasured_work(&self, sender: &Sender, worst: impl Fn(&Entry) -> u64) -> WaitingWork {
+        self.add_up(self.unmeasured.iter(), sender, worst)
     }
 
     fn add_up<'a>(

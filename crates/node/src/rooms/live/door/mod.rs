@@ -129,7 +129,7 @@ pub struct Delivery {
     bytes_stored: usize,
     /// Whether a merge has been refused for its work. Its descendants would wait for it in vain.
     has_put_off: bool,
-    /// Whether a merge waits without an acknowledgement for its work. Its descendants get none either.
+    /// Whether an event waits without an acknowledgement for its work. Its descendants get none either.
     has_withheld: bool,
 }
 
@@ -272,12 +272,9 @@ impl Delivery {
         else {
             return Ok((role, 0));
         };
-        let parents = event.prev_events();
-        let may_be_large = parents.len() > 1 || room.distance_from_present(parents)? > 0;
-        let worst = if may_be_large { work::worst(room) } else { 0 };
-        let has_room = worst == 0
-            || work::has_room(room, &self.source, sender)
-                && work::may_acknowledge(room, &self.source, sender)?;
+        let worst = work::worst(room, event.prev_events().len() < 2);
+        let has_room = work::has_room(room, &self.source, sender)
+            && work::may_acknowledge(room, &self.source, sender)?;
         if has_room { Ok((role, worst)) } else { Err(work::too_much()) }
     }
 
@@ -478,6 +475,7 @@ impl Delivery {
                     bytes,
                     work: 0,
                     is_unmeasured: false,
+                    has_one_parent: event.prev_events().len() < 2,
                     is_acknowledged,
                     must_be_accepted,
                     entrant: None,

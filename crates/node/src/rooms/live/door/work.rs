@@ -1,9 +1,10 @@
 //! How much work remote servers may leave waiting in a room.
 //!
-//! A merge can be measured once its parents have resolved, and a hostile server can send those last.
-//! What is acknowledged is never dropped, so a merge that lacks an ancestor is acknowledged only
-//! while its deliverer has room for the worst. Further ones wait without an acknowledgement. If those
-//! turn out to be too much work they are dropped, and fetched again from whoever still has them.
+//! An event can be measured once its ancestors have resolved. A hostile server can send those last, when
+//! the parents have grown old. What is acknowledged is never dropped, so an event that lacks an ancestor
+//! is acknowledged only while its deliverer has room for the worst. Further ones wait without an
+//! acknowledgement. If those turn out to be too much work they are dropped, and fetched again from
+//! whoever still has them.
 
 use std::time::Duration;
 
@@ -16,39 +17,39 @@ use super::{Entry, TIMERS, cited};
 use crate::rooms::Standing;
 use crate::{JobError, LiveRoom};
 
-/// A room that is being joined is taken to have at least so many entries, until its history has come.
-const ENTRIES_WHILE_JOINING: u64 = 1 << 15;
-/// In a room of fewer entries, the allowance in bytes leaves no more than some seconds of merges.
-const FEW_ENTRIES: u64 = 1024;
+/// A room that is being joined is taken to have at least so many state events, until its history has come.
+const STATE_EVENTS_WHILE_JOINING: u64 = 1 << 15;
+/// Getting one old state ready takes about as long as merging one in so many of the room's state events.
+const RECALL_DIVISOR: u64 = 256;
+/// What an unmeasured event counts for at least, since its room may grow while it waits.
+const LEAST_UNMEASURED: u64 = 1024;
 
 pub(super) fn too_much() -> JobError {
-    JobError::overloaded("too many large merges are waiting for their turn")
+    JobError::overloaded("too much work is waiting for its turn")
 }
 
 /// The work of an event as far as it shows now, and whether more may show when its ancestors come.
 pub(super) fn measure(room: &mut LiveRoom, event: &Pdu) -> Result<(u64, bool), JobError> {
     let parents = event.prev_events();
     if cited(event).any(|id| room.position(id).is_none()) {
-        let distance = room.distance_from_present(parents)?;
-        let is_merge = parents.len() > 1;
-        return Ok((if is_merge { distance } else { 0 }, is_merge || distance > 0));
+        let distance = if parents.len() > 1 { room.distance_from_present(parents)? } else { 0 };
+        return Ok((distance, true));
     }
     let is_large = room.is_costly(parents)? || super::beside::is_needed(room, parents)?;
     Ok((if is_large { of_large_merge(room, event)? } else { 0 }, false))
 }
 
-/// Two states of one size can be far apart too.
 fn of_large_merge(room: &mut LiveRoom, event: &Pdu) -> Result<u64, JobError> {
-    Ok(room.distance_from_present(event.prev_events())?.max(room.least_distance()))
+    let parents = event.prev_events();
+    let distance = room.distance_from_present(parents)?.max(room.least_distance());
+    Ok(distance.max(room.conflict_between(parents)?))
 }
 
 /// What an event counts for that cannot be measured yet.
-pub(super) fn worst(room: &LiveRoom) -> u64 {
-    match room.most_entries() {
-        entries if room.standing() == Standing::Joining => entries.max(ENTRIES_WHILE_JOINING),
-        ..FEW_ENTRIES => 0,
-        entries => entries,
-    }
+pub(super) fn worst(room: &LiveRoom, has_one_parent: bool) -> u64 {
+    let least = if room.standing() == Standing::Joining { STATE_EVENTS_WHILE_JOINING } else { 0 };
+    let whole_room = room.state_events().max(least);
+    LEAST_UNMEASURED.max(if has_one_parent { whole_room / RECALL_DIVISOR } else { whole_room })
 }
 
 /// Whether a deliverer may add a merge that has been measured.
@@ -62,11 +63,9 @@ pub(super) fn may_acknowledge(
     source: &Source,
     sender: &Sender,
 ) -> Result<bool, JobError> {
-    let worst = worst(room);
+    let work = room.door.ledger.unmeasured_work(sender, |it| worst(room, it.has_one_parent));
     // Above a gap that the operator has bridged, every event waits for good.
-    Ok(worst == 0
-        || room.door.ledger.unmeasured_work(sender, worst).has_room(source)
-        || room.gaps.clone().are_assumed(room)?)
+    Ok(work.has_room(source) || room.gaps.clone().are_assumed(room)?)
 }
 
 /// Whether an event may have its turn, now that its ancestors have come. A large merge is counted.
@@ -86,7 +85,7 @@ pub(super) fn admit_woken(
     Ok(has_room)
 }
 
-/// Counts the time that a smaller merge has taken in its turn.
+/// Counts the time that any other event has taken in its turn.
 pub(super) fn charge_woken(room: &mut LiveRoom, entry: &Entry, took: Duration) {
     if let Some(deliverer) = hidden_by(room, entry) {
         room.door.hidden_work.add_time(now().time, deliverer, took);
