@@ -16,3 +16,5 @@ acknowledged is dropped.
 
 **Cost.** In the largest rooms a server has one such merge acknowledged at a time. The others get 429, or are fetched later from a Matrix server. A long honest
 backlog of large merges pauses for a request now and then. The rows of waiting and parked events have a new field each, which older versions pass over.
+
+A member could still get around the limit [by letting the room grow first](a-room-grew-while-its-merges-waited.md).

@@ -53,6 +53,14 @@ pub fn send(from: &Stranger, node: &Node, events: &[Pdu]) -> Result<Value, Strin
     from.ask(from.client.put(&node.name, path).json(&body))
 }
 
+/// Sends transactions until the room holds their events, whether or not it has acknowledged them.
+pub fn leave_waiting(from: &Stranger, node: &Node, events: &[Pdu]) {
+    let is_held = |event| node.state_at(event).status != 404;
+    for part in events.chunks(50) {
+        eventually(|| send(from, node, part).is_ok() || part.iter().all(is_held));
+    }
+}
+
 pub fn export(node: &Node, room_id: &str) -> Vec<Pdu> {
     let lines = String::from_utf8(node.get(&room_path(room_id, "export")).bytes).unwrap();
     lines.lines().map(|line| Pdu::parse(line.as_bytes(), RoomVersion::V12).unwrap()).collect()
@@ -75,7 +83,7 @@ fn merges_with_ancient_parents_take_turns_and_get_the_right_answer() {
     let trigger = eve.message(vec![head]);
     let merges: Vec<_> = (0..6).map(|_| eve.message(vec![trigger.id(), eve.join.id()])).collect();
     let on_top = eve.message(vec![merges[5].id()]);
-    send(&eve.stranger, &node, &[&merges[..], std::slice::from_ref(&on_top)].concat()).unwrap();
+    leave_waiting(&eve.stranger, &node, &[&merges[..], std::slice::from_ref(&on_top)].concat());
     send(&eve.stranger, &node, std::slice::from_ref(&trigger)).unwrap();
     assert_eq!(metric(&node, "postponed_events_total"), 6);
 
@@ -157,9 +165,7 @@ fn each_postponed_parent_of_an_event_gets_its_turn_as_the_event_moves_on_to_it()
     let cite = |events: &[Pdu]| eve.message(events.iter().map(Pdu::id).collect());
     let children = Vec::from_iter(merges.chunks(20).map(cite));
     let top = cite(&children);
-    for part in [&merges[..], &children, std::slice::from_ref(&top)].concat().chunks(50) {
-        send(&eve.stranger, &node, part).unwrap();
-    }
+    leave_waiting(&eve.stranger, &node, &[merges, children, vec![top.clone()]].concat());
     eventually(|| node.state_at(&top).status == 200);
 }
 
@@ -184,7 +190,7 @@ fn built_on_despite_a_debt(events: fn(&Member, &[Pdu], EventId) -> Vec<Pdu>) -> 
     // All wait for this join, which comes when the debt is made.
     eve.join = eve.stranger.make_join(&node, &room_id, eve.join.sender()).unwrap();
     let events = events(&eve, &ancient, head);
-    events.chunks(50).for_each(|part| drop(send(&eve.stranger, &node, part).unwrap()));
+    leave_waiting(&eve.stranger, &node, &events);
     node.kill();
     node.arguments.extend(["--set".into(), "limits.sender_kib_per_s=1".into()]);
     node.start();

@@ -188,15 +188,6 @@ impl Attacker {
         events.chunks(50).for_each(|part| eventually(|| send(&self.server, node, part).is_ok()));
     }
 
-    /// Sends transactions until the room holds their events, whether or not it has acknowledged them.
-    pub fn leave_waiting(&self, node: &Node, events: &[Pdu]) {
-        let waiting = || node.get(&self.path("state?inline=false")).json["waiting"].as_u64();
-        for part in events.chunks(50) {
-            let wanted = waiting().unwrap() + part.len() as u64;
-            eventually(|| send(&self.server, node, part).is_ok() || waiting() == Some(wanted));
-        }
-    }
-
     pub fn offer(&self, node: &Node, events: &[Pdu]) {
         let request = self.server.client.post(&node.name, self.path("offer"));
         self.server.is_answered(request.bytes(pack(events.iter())));

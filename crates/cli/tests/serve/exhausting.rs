@@ -89,9 +89,9 @@ fn merges_with(far: &Pdu, member: &Attacker, join: &Pdu, count: usize) -> Vec<Pd
     (0..count).map(next).collect()
 }
 
-/// How many events are acknowledged, until a transaction is refused.
+/// How many events are acknowledged, until one is refused.
 fn acknowledged(member: &Attacker, node: &Node, events: &[Pdu]) -> usize {
-    events.chunks(50).take_while(|part| send(&member.server, node, part).is_ok()).count() * 50
+    events.chunks(1).take_while(|one| send(&member.server, node, one).is_ok()).count()
 }
 
 #[test]
@@ -101,13 +101,13 @@ fn merges_that_come_before_their_far_parent_are_acknowledged_only_up_to_the_limi
     let merges = merges_with(&far, &member, &join, 600);
     // Neither sending them again nor a restart gets the others acknowledged.
     for _ in 0..2 {
-        assert_eq!([(); 2].map(|()| acknowledged(&member, &node, &merges)), [450; 2]);
+        assert_eq!([(); 2].map(|()| acknowledged(&member, &node, &merges)), [2; 2]);
         node.kill();
         node.start();
         node.wait_until_ready();
     }
     member.send_all(&node, &[far]);
-    eventually(|| holds(&node, &merges[449]));
+    eventually(|| holds(&node, &merges[1]));
     member.send_all(&node, &merges);
     eventually(|| holds(&node, &merges[599]));
 }
@@ -122,17 +122,17 @@ fn events_with_one_parent_are_acknowledged_or_parked_only_up_to_the_limit() {
     let unpublished = SigningKey::from_seed(&member.server.name, "later", [1; 32]);
     let parked = |_| member.draft(&[join.id()], &[join.id()], 0).build(RoomVersion::V12).unwrap();
     let parked = Vec::from_iter((0..600).map(parked).map(|it| it.sign(&unpublished)));
-    assert_eq!(acknowledged(&member, &node, &parked), 500);
+    assert_eq!(acknowledged(&member, &node, &parked), 512);
 
     let waiting = Vec::from_iter((0..600).map(|_| member.message(&[join.id()], &late, 0)));
     for _ in 0..2 {
-        assert_eq!(acknowledged(&member, &node, &waiting), 500);
+        assert_eq!(acknowledged(&member, &node, &waiting), 512);
         node.kill();
         node.start();
         node.wait_until_ready();
     }
     member.send_all(&node, &[late]);
-    eventually(|| waiting[..500].iter().all(|it| holds(&node, it)));
+    eventually(|| waiting[..512].iter().all(|it| holds(&node, it)));
     member.send_all(&node, &waiting);
     eventually(|| waiting.iter().all(|it| holds(&node, it)));
 }
@@ -154,14 +154,24 @@ fn repeated_joins(member: &Attacker, first: &Pdu, count: usize) -> Vec<Pdu> {
 }
 
 #[test]
-fn merges_that_lack_an_ancestor_count_as_all_state_events_however_small_the_state() {
+fn merges_that_lack_an_auth_event_count_as_all_state_events_however_small_the_state() {
     let node = Node::new().started();
     let member = Attacker::new(&node.create_room(json!({"creator": node.user("ada")})));
     let joins = repeated_joins(&member, &member.join(&node), 4000);
     crate::federating::import(&node, &joins);
     eventually(|| holds(&node, &joins[3999]));
-    let absent = member.message(&[joins[3999].id()], &joins[3999], 0);
-    assert_eq!(acknowledged(&member, &node, &merges_with(&absent, &member, &joins[0], 600)), 100);
+    let late = member.make_join(&node);
+    let merge = |_| member.message(&[joins[0].id(), joins[3999].id()], &late, 0);
+    assert_eq!(acknowledged(&member, &node, &Vec::from_iter((0..600).map(merge))), 131);
+}
+
+#[test]
+fn merges_of_unknown_parents_count_as_large_however_small_the_room_is_so_far() {
+    let node = Node::new().started();
+    let member = Attacker::new(&node.create_room(json!({"creator": node.user("ada")})));
+    let join = member.join(&node);
+    let merges = merges_with(&member.message(&[join.id()], &join, 0), &member, &join, 600);
+    assert_eq!(acknowledged(&member, &node, &merges), 2);
 }
 
 /// With a second's rest after each, these would keep the state changing for over six minutes.
@@ -182,7 +192,7 @@ fn merges_are_parked_only_up_to_the_limit() {
     let unpublished = SigningKey::from_seed(&member.server.name, "later", [1; 32]);
     let merge = |_| member.draft(&[join.id(), far.id()], &[join.id()], 0).build(RoomVersion::V12);
     let merges = Vec::from_iter((0..600).map(|number| merge(number).unwrap().sign(&unpublished)));
-    assert_eq!(acknowledged(&member, &node, &merges), 450);
+    assert_eq!(acknowledged(&member, &node, &merges), 2);
 }
 
 #[test]

@@ -4,7 +4,7 @@
 use roomstate_event::{EventId, Pdu, RoomVersion, SigningKey, Template, base64};
 use serde_json::json;
 
-use crate::abusing::{export, send};
+use crate::abusing::{export, leave_waiting, send};
 use crate::admitting::{assert_unknown, holds};
 use crate::attacker::Attacker;
 use crate::banning::assert_holds;
@@ -307,7 +307,11 @@ fn thousands_of_invented_ancestors_do_not_keep_an_honest_server_s_gap_open() {
         let parent = EventId::from_bytes(rand::random());
         hostile.attacker.message(&[parent], &hostile.join, 0)
     };
-    hostile.attacker.leave_waiting(&scene.residents[0], &Vec::from_iter((0..5000).map(invented)));
+    leave_waiting(
+        &hostile.attacker.server,
+        &scene.residents[0],
+        &Vec::from_iter((0..5000).map(invented)),
+    );
     for restarts in [false, true] {
         if restarts {
             scene.restart_all();
@@ -318,7 +322,11 @@ fn thousands_of_invented_ancestors_do_not_keep_an_honest_server_s_gap_open() {
             let parent = server.message(&[join.id()], join, 0);
             let child = server.message(&[parent.id()], join, 0);
             if is_relayed_first {
-                hostile.attacker.leave_waiting(&scene.residents[0], std::slice::from_ref(&child));
+                leave_waiting(
+                    &hostile.attacker.server,
+                    &scene.residents[0],
+                    std::slice::from_ref(&child),
+                );
             }
             server.answer_backfill(&scene.residents[0], &child, &[parent]);
         }

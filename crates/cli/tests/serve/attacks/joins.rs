@@ -82,7 +82,7 @@ fn members_that_claim_for_ever_to_be_ahead_stop_nothing() {
     scene.assert_survives(|scene| boast(scene, &boasters));
 }
 
-/// To a large room this looks like a heal whose backlog is slow, and which is not to be merged yet.
+/// To a large room this looks like a heal whose backlog is slow.
 #[test]
 fn a_moderator_s_endless_backlog_of_bans_stops_no_event_and_no_template() {
     let mut scene = Scene::new(1);

@@ -47,9 +47,9 @@ pub(super) struct Entry {
     /// Whether it may turn out to be more work than that, when its ancestors have come.
     #[serde(default)]
     pub is_unmeasured: bool,
-    /// Whether it can cost no more than one old state.
+    /// What it may turn out to be then.
     #[serde(default)]
-    pub has_one_parent: bool,
+    pub worst: u64,
     /// An event that nobody was told is saved expires.
     pub is_acknowledged: bool,
     /// The event of a server outside the room is dropped if it turns out to be rejected.
@@ -115,9 +115,9 @@ impl Ledger {
         self.add_up(held_up, sender, |entry| entry.work)
     }
 
-    /// The same for the acknowledged events that are unmeasured, if each is the `worst`.
-    pub fn unmeasured_work(&self, sender: &Sender, worst: impl Fn(&Entry) -> u64) -> WaitingWork {
-        self.add_up(self.unmeasured.iter(), sender, worst)
+    /// The same for the acknowledged events that are unmeasured, if each is the worst.
+    pub fn unmeasured_work(&self, sender: &Sender) -> WaitingWork {
+        self.add_up(self.unmeasured.iter(), sender, |entry| entry.worst)
     }
 
     fn add_up<'a>(

@@ -272,7 +272,7 @@ impl Delivery {
         else {
             return Ok((role, 0));
         };
-        let worst = work::worst(room, event.prev_events().len() < 2);
+        let worst = work::worst(room, event);
         let has_room = work::has_room(room, &self.source, sender)
             && work::may_acknowledge(room, &self.source, sender)?;
         if has_room { Ok((role, worst)) } else { Err(work::too_much()) }
@@ -475,7 +475,7 @@ impl Delivery {
                     bytes,
                     work: 0,
                     is_unmeasured: false,
-                    has_one_parent: event.prev_events().len() < 2,
+                    worst: 0,
                     is_acknowledged,
                     must_be_accepted,
                     entrant: None,
@@ -553,6 +553,7 @@ impl Delivery {
             entry.is_unmeasured = held.is_some_and(|held| held.is_unmeasured);
         } else {
             (entry.work, entry.is_unmeasured) = work::measure(room, event)?;
+            entry.worst = work::worst(room, event);
             self.has_put_off |=
                 may_refuse && entry.work > 0 && !work::has_room(room, &self.source, &entry.sender);
             if self.has_put_off {

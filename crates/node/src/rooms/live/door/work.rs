@@ -14,15 +14,15 @@ use roomstate_protocol::admission::{Sender, Source};
 use roomstate_protocol::budget::Account;
 
 use super::{Entry, TIMERS, cited};
-use crate::rooms::Standing;
 use crate::{JobError, LiveRoom};
 
-/// A room that is being joined is taken to have at least so many state events, until its history has come.
-const STATE_EVENTS_WHILE_JOINING: u64 = 1 << 15;
 /// Getting one old state ready takes about as long as merging one in so many of the room's state events.
 const RECALL_DIVISOR: u64 = 256;
-/// What an unmeasured event counts for at least, since its room may grow while it waits.
-const LEAST_UNMEASURED: u64 = 1024;
+/// What one old state counts for at least, since the room may grow while an event waits.
+const LEAST_RECALL: u64 = 1024;
+/// What a merge counts for at least while one of its parents is unknown. That may stand on any amount of
+/// history that has yet to come, so an address has only two of these acknowledged, in a room of any size.
+const UNKNOWN_MERGE: u64 = 1 << 18;
 
 pub(super) fn too_much() -> JobError {
     JobError::overloaded("too much work is waiting for its turn")
@@ -46,10 +46,15 @@ fn of_large_merge(room: &mut LiveRoom, event: &Pdu) -> Result<u64, JobError> {
 }
 
 /// What an event counts for that cannot be measured yet.
-pub(super) fn worst(room: &LiveRoom, has_one_parent: bool) -> u64 {
-    let least = if room.standing() == Standing::Joining { STATE_EVENTS_WHILE_JOINING } else { 0 };
-    let whole_room = room.state_events().max(least);
-    LEAST_UNMEASURED.max(if has_one_parent { whole_room / RECALL_DIVISOR } else { whole_room })
+pub(super) fn worst(room: &LiveRoom, event: &Pdu) -> u64 {
+    let (parents, whole_room) = (event.prev_events(), room.state_events());
+    if parents.len() < 2 {
+        LEAST_RECALL.max(whole_room / RECALL_DIVISOR)
+    } else if parents.iter().all(|id| room.position(id).is_some()) {
+        LEAST_RECALL.max(whole_room)
+    } else {
+        UNKNOWN_MERGE.max(whole_room)
+    }
 }
 
 /// Whether a deliverer may add a merge that has been measured.
@@ -63,7 +68,7 @@ pub(super) fn may_acknowledge(
     source: &Source,
     sender: &Sender,
 ) -> Result<bool, JobError> {
-    let work = room.door.ledger.unmeasured_work(sender, |it| worst(room, it.has_one_parent));
+    let work = room.door.ledger.unmeasured_work(sender);
     // Above a gap that the operator has bridged, every event waits for good.
     Ok(work.has_room(source) || room.gaps.clone().are_assumed(room)?)
 }
