@@ -404,7 +404,7 @@ mod tests {
         let (mut lanes, timers) = (MergeLanes::default(), &Timers::DEFAULT);
         let slow = request(Lane::Ordinary, Need::Awaited, "eve");
         (0..7).for_each(|_| lanes.end(Time::ZERO, &slow, 100 * SECOND, timers));
-        assert_eq!(lanes.count(Time::ZERO, &slow.maker, timers), 10 * SECOND);
+        assert_eq!(lanes.count(Time::ZERO, &slow.maker, &[], timers), 10 * SECOND);
     }
 
     #[test]
