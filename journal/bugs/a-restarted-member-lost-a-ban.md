@@ -13,3 +13,5 @@ good, which the timer was for, give way once a holder signs others, so a read-on
 
 **Cost.** With a threshold of at most half, such a member stays stale and read-only until a holder is back or another witness has its heads. If neither ever happens, its
 operator must stop naming the holders.
+
+One holder among the signers [was not enough](a-lying-witness-moves-a-member-off-a-ban.md).

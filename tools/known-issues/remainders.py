@@ -140,35 +140,6 @@ def machine_that_is_put_back_keeps_a_ban():
     throughout(25, check)
 
 
-def lying_witness_moves_no_member_off_a_ban():
-    """A member trusts two of three witnesses, and shows a ban that W1 and W2 have signed for. Then it reaches only W3, which lacks
-    the ban, and W2, which acts as if it had never had it. Its state must not lose the ban. In the control W3 has the ban."""
-    room, spammer = Room("F G"), "@spammer:elsewhere.invalid"
-    liar, far = room.witnesses[1], [room.witnesses[2], room.others[1]]
-    member = room.let_in()
-    liar.kill()
-    shutil.copytree(liar.data, FOLDER / "before")
-    liar.start()
-    room.links.cut_off(*far * (not CONTROL))
-    time.sleep(1)
-    with set_up():
-        room.await_shown(member, ban := room.admin.set_membership(room.id, spammer, "ban"))
-        eventually(10, lambda: require(member.membership(room.id, spammer) == "ban", "the member lacks the ban"))
-        entries = member.state(room.id).json["entries"]
-        if CONTROL:
-            require_alike(room.residents, room.id, ban)
-        liar.wipe()
-        room.links.cut_off(member, liar, *far)
-        shutil.copytree(FOLDER / "before", liar.data)
-        liar.start()
-        far[1].say(room.id)
-
-    def check():
-        if (reply := member.state(room.id)).status == 200:
-            require(reply.json["entries"] >= entries, f"the state has lost the ban, with stale: {reply.json['member']['stale']}")
-    throughout(35, check)
-
-
 def one_refusal_does_not_put_a_mirror_in_doubt():
     """The room's one live server, which has only joined, refuses the room's mirror everything. The mirror has every event, and must go on saying
     that it has caught up. In the control nothing is refused."""
@@ -203,7 +174,7 @@ def stranger_adds_nothing_to_a_room_with_assumptions():
     throughout(10, lambda: require(not (count := server.export(files.id).count(b"JUNK")), f"the export has {count} of the stranger's 50 messages"))
 
 
-run([lying_witness_moves_no_member_off_a_ban, stranger_adds_nothing_to_a_room_with_assumptions,
+run([stranger_adds_nothing_to_a_room_with_assumptions,
      removed_server_gets_back_into_a_closed_room, member_catches_up_where_no_resident_has_a_user,
      backup_on_a_new_machine_keeps_a_ban,
      machine_that_is_put_back_keeps_a_ban,

@@ -62,27 +62,5 @@ def feeder_holds_back_nothing_where_no_witness_has_a_user():
     eventually(75, check)
 
 
-def vanished_witness_pins_no_restarted_member():
-    """A member trusts one of three witnesses. Cut off with W2 and its feeder, it moves to a join that only those have, and both vanish.
-    Nobody is banned. After a restart it must follow the other two witnesses again. In the control it does not restart."""
-    room = Room("F G")
-    member, feeder, witness = room.let_in(room.newcomer(["--threshold=1"])), room.others[0], room.witnesses[1]
-    room.links.cut_off(member, feeder, witness)
-    time.sleep(1)
-    with set_up():
-        feeder.set_membership(room.id, user := f"@other:{feeder.name}", "join")
-        eventually(40, lambda: require(member.membership(room.id, user) == "join", "the member lacks the join"))
-        time.sleep(3)
-    witness.kill()
-    feeder.kill()
-    if not CONTROL:
-        member.kill()
-        member.start()
-    room.links.heal()
-    event = room.admin.say(room.id)
-    is_shown = lambda: event.encode() in member.call(in_room(room.id, "timeline?limit=50")).body
-    require(within(60, is_shown), f"after 60 s the member lacks a new message, and says {room.standing(member)}")
-
-
 run([overlapping_retries_of_a_join_make_one_event,
-     feeder_holds_back_nothing_where_no_witness_has_a_user, vanished_witness_pins_no_restarted_member], seconds=200)
+     feeder_holds_back_nothing_where_no_witness_has_a_user], seconds=200)

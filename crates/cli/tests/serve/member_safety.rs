@@ -8,6 +8,7 @@ use std::sync::Arc;
 use axum::response::IntoResponse;
 use roomstate_certificate::frame::Age;
 use roomstate_event::{EventId, Pdu};
+use roomstate_lab::loopback::copy_folder;
 use roomstate_node::{LiveRoom, Priority};
 use roomstate_protocol::feed::wire::PageRequest;
 use serde_json::{Value, json};
@@ -258,6 +259,110 @@ fn a_member_that_restarts_among_witnesses_without_its_ban_keeps_that_ban() {
     eventually(|| harbor.get(host, &format!("state/{far}"))["status"] == "accepted");
     harbor.alice_says("merge");
     harbor.until_all_agree(&[&member]);
+}
+
+/// A member of a room with five residents. The second to fourth are its witnesses.
+fn member_of_three_witnesses(harbor: &Harbor, threshold: &str) -> Node {
+    let member = harbor.newcomer().with("--witness", &harbor.residents[3].name);
+    let member = member.with("--threshold", threshold).started();
+    let via = [&harbor.residents[0].name, &harbor.residents[4].name];
+    let join = json!({"user": member.user("new"), "via": via, "until": "verified"});
+    assert_eq!(member.in_room(&harbor.room, "join", join).status, 200);
+    harbor.until_all_agree(&[&member]);
+    member
+}
+
+#[test]
+fn a_witness_that_lies_and_one_that_lacks_a_ban_do_not_move_a_member_off_that_ban() {
+    let mut harbor = Harbor::new(5, "12");
+    let member = member_of_three_witnesses(&harbor, "2");
+    let names = Vec::from_iter(harbor.residents.iter().map(|node| node.name.clone()));
+    let (liar, before) = (&mut harbor.residents[2], tempfile::tempdir().unwrap());
+    liar.kill();
+    copy_folder(liar.folder.path(), before.path()).unwrap();
+    liar.start();
+
+    harbor.network.split(names[3..].iter().map(String::as_str));
+    let host = &harbor.residents[0];
+    let ban = harbor.change(host, "alice", &host.user("spammer"), "ban");
+    eventually(|| harbor.get(&member, "state")["heads"] == json!([ban]));
+    // From here on the liar acts as if it had never had the ban.
+    let liar = &mut harbor.residents[2];
+    liar.kill();
+    harbor.network.split(names[2..].iter().chain([&member.name]).map(String::as_str));
+    fs::remove_dir_all(liar.folder.path()).unwrap();
+    copy_folder(before.path(), liar.folder.path()).unwrap();
+    liar.start();
+    let far = harbor.say(&harbor.residents[4], "bot", "far");
+    eventually(|| harbor.get(&harbor.residents[2], "state")["heads"] == json!([far]));
+
+    let questions = || metric(&harbor.residents[4], "feed_questions");
+    let before = questions();
+    eventually(|| {
+        assert_eq!(harbor.get(&member, "state")["heads"], json!([ban]));
+        questions() >= before + 16 && harbor.standing(&member)["stale"] == true
+    });
+
+    harbor.network.split([]);
+    eventually(|| {
+        harbor.get(&harbor.residents[0], &format!("state/{far}"))["status"] == "accepted"
+    });
+    harbor.alice_says("merge");
+    harbor.until_all_agree(&[&member]);
+}
+
+#[test]
+fn a_member_leaves_heads_without_a_ban_that_have_vanished_with_their_witness() {
+    for restarts in [true, false] {
+        let mut harbor = Harbor::new(5, "12");
+        let mut member = member_of_three_witnesses(&harbor, "1");
+        let far = harbor.residents[3..].iter().chain([&member]);
+        harbor.network.split(far.map(|node| node.name.as_str()));
+        let feeder = &harbor.residents[4];
+        let invite = harbor.change(feeder, "bot", &feeder.user("other"), "invite");
+        eventually(|| harbor.get(&member, "state")["heads"] == json!([invite]));
+
+        harbor.residents[3..].iter_mut().for_each(Node::kill);
+        if restarts {
+            member.kill();
+            member.start();
+        }
+        harbor.network.split([]);
+        let message = harbor.alice_says("still here");
+        eventually(|| harbor.get(&member, "state")["heads"] == json!([message]));
+    }
+}
+
+#[test]
+fn a_member_keeps_a_ban_that_has_vanished_with_its_witness_until_that_is_no_longer_named() {
+    let mut harbor = Harbor::new(5, "12");
+    let levels = json!({"users": {harbor.residents[4].user("bot"): 50}});
+    let levels = json!({"sender": harbor.residents[0].user("alice"), "type": "m.room.power_levels", "state_key": "", "content": levels});
+    event_id(&harbor.residents[0].in_room(&harbor.room, "send", levels));
+    let mut member = member_of_three_witnesses(&harbor, "1");
+    let far = harbor.residents[3..].iter().chain([&member]);
+    harbor.network.split(far.map(|node| node.name.as_str()));
+    let feeder = &harbor.residents[4];
+    let ban = harbor.change(feeder, "bot", &feeder.user("spammer"), "ban");
+    eventually(|| harbor.get(&member, "state")["heads"] == json!([ban]));
+
+    harbor.residents[3..].iter_mut().for_each(Node::kill);
+    member.kill();
+    member.start();
+    harbor.network.split([]);
+    let message = harbor.alice_says("still here");
+    let questions = || harbor.residents[..3].iter().map(|it| metric(it, "feed_questions"));
+    let before: u64 = questions().sum();
+    eventually(|| {
+        assert_eq!(harbor.get(&member, "state")["heads"], json!([ban]));
+        questions().sum::<u64>() >= before + 8
+    });
+
+    member.kill();
+    let named = member.arguments.iter().position(|it| *it == harbor.residents[3].name).unwrap();
+    member.arguments.drain(named - 1..=named);
+    member.start();
+    eventually(|| harbor.get(&member, "state")["heads"] == json!([message]));
 }
 
 #[test]

@@ -8,7 +8,7 @@ use futures::StreamExt;
 use futures::future::{AbortHandle, BoxFuture, abortable, join_all};
 use futures::stream::FuturesUnordered;
 use rand::SeedableRng;
-use roomstate_certificate::frame::{self, Age as FrameAge, Frame, SealedEvent};
+use roomstate_certificate::frame::{self, Age as FrameAge, Frame};
 use roomstate_certificate::steps::Draft;
 use roomstate_certificate::{
     At, Invalid, Kind, Link, Signed, Statement, StatementSignature, Trust, Verified, verify,
@@ -28,6 +28,7 @@ use roomstate_store::Database;
 use tokio::sync::mpsc;
 use tokio::time::sleep;
 
+use super::bans::may_bring_restriction;
 use super::entries::Row;
 use super::redactions::Reaches;
 use super::residents::Miss;
@@ -143,29 +144,14 @@ async fn keep_following(member: &Member) {
 }
 
 impl Member {
-    /// Finds out which signers of a refused update hold our heads, unless their times count already.
-    fn show_heads_to(&self, signers: BTreeSet<ServerName>) {
-        let View { progress, recency, ban_holders, .. } = &*self.view.borrow();
-        if ban_holders.allow(Move::Jump, &signers) {
-            return;
+    /// Finds out what it takes for the signers of a refused update to count next time.
+    fn look_into(&self, signers: BTreeSet<ServerName>) {
+        let clocks = self.services.witnesses.clocks();
+        for witness in signers.iter().filter(|signer| !clocks.knows(signer)).cloned() {
+            let member = self.clone();
+            self.spawn(async move { drop(learn_clock(&member, witness).await) });
         }
-        self.contacts.lock().needs_ban_holder = recency.is_read_only(now().time, &TIMERS);
-        let (member, at) = (self.clone(), progress.at());
-        self.spawn(async move {
-            let (room_id, timeout) = (member.room_id(), TIMERS.feed_trial);
-            let inquiry = Inquiry { room_id, at: &at, via: "", timeout };
-            let mut replies = member.services.witnesses.ask_all(signers, inquiry);
-            while let Some((witness, reply)) = replies.next().await {
-                let at = at.clone();
-                let add = move |_: &Inner, _: &mut Database, view: &mut View| {
-                    if reply.is_ok() && view.progress.at() == at {
-                        view.ban_holders.add(witness, &mut view.recency, now().time);
-                    }
-                    Ok(())
-                };
-                let _ = member.write(add).await;
-            }
-        });
+        self.look_for_ban_holders(signers);
     }
 
     /// A feeder signs its updates, and its key takes as long to fetch as its feed does. Each resident is
@@ -187,8 +173,8 @@ impl Inner {
         let fed_until_ms = self.contacts.lock().fed_until_ms;
         let View { progress, ban_holders, .. } = &*self.view.borrow();
         // Our heads may be lost for good, and then only their holders can move us on.
-        if std::mem::take(&mut self.contacts.lock().needs_ban_holder) {
-            ban_holders.narrow(&mut witnesses, threshold);
+        if std::mem::take(&mut self.contacts.lock().needs_ban_holders) {
+            ban_holders.narrow(&mut witnesses, feeder, threshold);
         }
         Subscription {
             join: progress.join,
@@ -432,7 +418,7 @@ async fn try_to_take(
     let age = member.write(take).await?;
     tracing::debug!(%feeder, events, ?age, "an update has been checked");
     if age.is_none() {
-        member.show_heads_to(signers);
+        member.look_into(signers);
     }
     if let Some(age) = age {
         member.contacts.lock().lacks_witnesses = false;
@@ -442,32 +428,8 @@ async fn try_to_take(
     Ok(age.is_some())
 }
 
-pub(super) fn signers_of(signatures: &[StatementSignature]) -> BTreeSet<ServerName> {
+fn signers_of(signatures: &[StatementSignature]) -> BTreeSet<ServerName> {
     signatures.iter().map(|signature| signature.server.as_str().into()).collect()
-}
-
-/// Whether there may be a ban, a kick, an ACL, a join rule or power levels between the heads `held` and
-/// the heads `seals`: among the `events` of their frame, or among those that it leaves out.
-fn may_bring_restriction(
-    member: &Inner,
-    database: &mut Database,
-    held: &[EventId],
-    events: &[SealedEvent],
-    seals: &[Link],
-) -> io::Result<bool> {
-    let restricts = |SealedEvent { pdu, .. }: &SealedEvent| match pdu.event_type() {
-        "m.room.member" => pdu.state_key() != Some(pdu.sender()),
-        "m.room.power_levels" | "m.room.join_rules" | "m.room.server_acl" => true,
-        _ => false,
-    };
-    if events.iter().any(restricts) {
-        return Ok(true);
-    }
-    let at_hand = events.iter().map(|event| event.pdu.id()).chain(held.iter().copied());
-    let at_hand = HashSet::<EventId>::from_iter(at_hand);
-    let cited = events.iter().flat_map(|event| &event.record.prev).chain(seals);
-    let others = BTreeSet::from_iter(cited.filter(|link| !at_hand.contains(&link.id)).copied());
-    Ok(!timeline::unknown_among(member, database, others)?.is_empty())
 }
 
 /// Moves the member to the heads of an update, and returns their age, unless they may be an old branch.
@@ -483,27 +445,15 @@ fn take(
     let (held, events) = (view.progress.head_ids(), frame.events);
     let cited = events.iter().flat_map(|event| event.pdu.prev_events());
     let below: HashSet<_> = cited.chain(finding.at.events()).copied().collect();
+    let may_have_new_ban = view.progress.at() != finding.at
+        && may_bring_restriction(member, database, &held, &events, &seals)?;
     let how = match held.iter().all(|id| below.contains(id)) {
         true if view.progress.at() == finding.at => Move::Stay,
-        true if may_bring_restriction(member, database, &held, &events, &seals)? => Move::Descend,
+        true if may_have_new_ban => Move::Descend,
         true => Move::Extend,
         false => Move::Jump,
     };
-    let now = now();
-    let mut clocks = member.services.witnesses.clocks();
-    let knows_the_time = clocks.assume_the_worst_of(member.policy.witnesses());
-    let age = clocks.age(&signatures, member.policy.threshold(), now);
-    let signers = signers_of(&signatures);
-    if view.progress.ending.is_some()
-        || !view.ban_holders.allow(how, &signers)
-        || !view.recency.try_move(now.time, age, how, &TIMERS)
-    {
-        return Ok(None);
-    }
-    view.ban_holders.note_move(how, signers);
-    if !knows_the_time {
-        view.recency.doubt_age();
-    }
+    let Some(age) = try_move(member, view, how, &signatures) else { return Ok(None) };
 
     if how == Move::Jump {
         member.doubt_own_joins();
@@ -531,5 +481,32 @@ fn take(
     progress.unmerged = unmerged;
     progress.certificate = Some(base64::encode(certificate));
     progress.residents = member.contacts.lock().in_order(&[]);
-    Ok(Some(if knows_the_time { age } else { Age::UNKNOWN }))
+    view.note_signers(signers_of(&signatures), may_have_new_ban);
+    Ok(Some(age))
+}
+
+/// Notes a move to heads with these signatures and returns their age, unless the member must not make it.
+fn try_move(
+    member: &Inner,
+    view: &mut View,
+    how: Move,
+    signatures: &[StatementSignature],
+) -> Option<Age> {
+    let (now, signers) = (now(), signers_of(signatures));
+    let mut clocks = member.services.witnesses.clocks();
+    // By a clock that is ahead, heads which have long lacked a ban look as if they lacked nothing.
+    let knows_their_times = signers.iter().all(|signer| clocks.knows(signer));
+    let knows_the_time = clocks.assume_the_worst_of(member.policy.witnesses());
+    let age = clocks.age(signatures, member.policy.threshold(), now);
+    if how == Move::Jump && !(knows_their_times && view.keeps_bans(&signers, age, now.time)) {
+        view.recency.note_contest(now.time, age);
+        return None;
+    }
+    if view.progress.ending.is_some() || !view.recency.try_move(now.time, age, how, &TIMERS) {
+        return None;
+    }
+    if !knows_the_time {
+        view.recency.doubt_age();
+    }
+    Some(if knows_the_time { age } else { Age::UNKNOWN })
 }

@@ -7,6 +7,7 @@
 
 mod ancestry;
 mod answers;
+mod bans;
 mod blanks;
 mod delivery;
 mod discretion;
@@ -285,14 +286,16 @@ impl Members {
         self.by_room.read().values().cloned().collect()
     }
 
-    fn restored_view(&self, progress: Progress, outbox: Vec<Outgoing>, policy: &Policy) -> View {
+    fn restored_view(
+        &self,
+        mut progress: Progress,
+        outbox: Vec<Outgoing>,
+        policy: &Policy,
+    ) -> View {
         let signatures = progress.signatures();
         let age = self.services.witnesses.clocks().age(&signatures, policy.threshold(), now());
-        let mut signers = following::signers_of(&signatures);
-        // The operator gives up a witness that is gone for good by no longer naming it.
-        signers.retain(|name| policy.witnesses().contains(name));
-        let recency = Recency::restored(now().time, age);
-        View { progress, recency, ban_holders: BanHolders::restored(signers), outbox }
+        let ban_holders = progress.restore_ban_holders(policy);
+        View { progress, recency: Recency::restored(now().time, age), ban_holders, outbox }
     }
 
     fn policy(&self) -> Option<Policy> {

@@ -62,6 +62,9 @@ pub(super) struct Progress {
     /// How many forward extremities the heads leave out, in the feeder's word.
     #[serde(default)]
     pub unmerged: usize,
+    /// The last heads that may have brought a ban. There are none once the operator has given them up.
+    #[serde(default)]
+    pub ban_heads: Vec<EventId>,
     pub timeline: Extent,
     /// The timeline's earlier epochs, newest first, each with the position at which it ended.
     #[serde(default)]
@@ -125,6 +128,7 @@ impl Progress {
             power_levels: power_levels.as_ref().map(Pdu::id),
             depth: join.depth(),
             unmerged: 0,
+            ban_heads: ids_of(parents),
             timeline: Extent::new(),
             joined_ms: join.origin_server_ts(),
             gaps: Default::default(),

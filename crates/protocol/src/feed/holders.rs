@@ -1,49 +1,46 @@
 //! Which witnesses are known to hold the bans that a member has.
 //!
-//! A witness that lacks a ban signs heads without it as fresh. If `threshold` is at most half of the
-//! witnesses, all that have signed an update may be such ones.
+//! A witness that lacks a ban signs heads without it as fresh, and so may one that lies. Only among
+//! `threshold` witnesses that all hold it is one sure to give it away.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use roomstate_event::ServerName;
 
-use super::{Move, Recency};
 use crate::Time;
+use crate::witness::Age;
 
-/// The witnesses that held the member's heads when those last may have brought a ban.
+/// The witnesses that hold the member's bans, each with the moment since which that is known.
 #[derive(Clone, Debug, Default)]
-pub struct BanHolders(BTreeSet<ServerName>);
+pub struct BanHolders(BTreeMap<ServerName, Time>);
 
 impl BanHolders {
-    /// The holders after a restart. Those that have signed the stored heads held every ban in them.
-    pub fn restored(signers: BTreeSet<ServerName>) -> Self {
-        Self(signers)
+    /// The holders of heads that these witnesses have signed for.
+    pub fn of(signers: BTreeSet<ServerName>, now: Time) -> Self {
+        Self(signers.into_iter().map(|signer| (signer, now)).collect())
     }
 
-    /// Whether these signers' times say anything about the member's bans, as far as a move needs that.
-    pub fn allow(&self, how: Move, signers: &BTreeSet<ServerName>) -> bool {
-        how != Move::Jump || self.0.is_empty() || !self.0.is_disjoint(signers)
+    /// Notes that a witness has shown just now that it holds the member's bans.
+    pub fn add(&mut self, witness: ServerName, now: Time) {
+        self.0.entry(witness).or_insert(now);
     }
 
-    /// Leaves so many of the `witnesses` that any `threshold` of them include a holder.
-    pub fn narrow(&self, witnesses: &mut Vec<ServerName>, threshold: usize) {
-        if witnesses.iter().any(|witness| self.0.contains(witness)) {
-            let mut others = 1..threshold;
-            witnesses.retain(|witness| self.0.contains(witness) || others.next().is_some());
-        }
+    /// Whether a witness is a known holder.
+    pub fn contains(&self, witness: &ServerName) -> bool {
+        self.0.contains_key(witness)
     }
 
-    /// Notes a move that the member has made. Its first heads have all the bans from before its join.
-    pub fn note_move(&mut self, how: Move, signers: BTreeSet<ServerName>) {
-        if matches!(how, Move::Descend | Move::Jump) || self.0.is_empty() {
-            self.0 = signers;
-        }
+    /// Whether each of these signers had the member's bans when it found no restriction lacking in
+    /// heads of this `age`.
+    pub fn vouch_for(&self, signers: &BTreeSet<ServerName>, age: Age, now: Time) -> bool {
+        let held_by_then = |since: &Time| age.restrictions <= now.since(*since);
+        signers.iter().all(|signer| self.0.get(signer).is_some_and(held_by_then))
     }
 
-    /// Notes that a further witness has shown just now that it holds the member's heads.
-    pub fn add(&mut self, witness: ServerName, recency: &mut Recency, now: Time) {
-        if self.0.insert(witness) {
-            recency.note_late_witnesses(now);
+    /// Leaves only the holders among the `witnesses`, if those are enough for this feeder.
+    pub fn narrow(&self, witnesses: &mut Vec<ServerName>, feeder: &ServerName, threshold: usize) {
+        if witnesses.iter().filter(|it| *it != feeder && self.contains(it)).count() >= threshold {
+            witnesses.retain(|witness| self.contains(witness));
         }
     }
 }
@@ -53,45 +50,55 @@ mod tests {
     use std::time::Duration;
 
     use super::*;
-    use crate::Timers;
-    use crate::witness::Age;
+
+    fn at(seconds: u64) -> Time {
+        Time::ZERO + Duration::from_secs(seconds)
+    }
+
+    fn aged(seconds: u64) -> Age {
+        Age { complete: Duration::ZERO, restrictions: Duration::from_secs(seconds) }
+    }
+
+    fn names<const N: usize>(names: [&str; N]) -> BTreeSet<ServerName> {
+        BTreeSet::from(names.map(ServerName::from))
+    }
 
     #[test]
     fn witnesses_that_got_a_ban_after_the_member_cannot_move_it_to_heads_without_that_ban() {
-        let (timers, at) = (&Timers::DEFAULT, |seconds| Time::ZERO + Duration::from_secs(seconds));
-        let aged =
-            |seconds| Age { complete: Duration::ZERO, restrictions: Duration::from_secs(seconds) };
-        let [near, far] =
-            [["a", "b"], ["c", "d"]].map(|it| BTreeSet::from(it.map(ServerName::from)));
-        let (mut holders, mut recency) = (BanHolders::default(), Recency::proven(at(100), aged(0)));
-        holders.note_move(Move::Descend, near.clone());
-        assert!(holders.allow(Move::Jump, &near));
-        assert!(!holders.allow(Move::Jump, &far));
+        let (near, far) = (names(["a", "b"]), names(["c", "d"]));
+        let mut holders = BanHolders::of(near.clone(), at(100));
+        assert!(holders.vouch_for(&near, aged(0), at(101)));
+        assert!(!holders.vouch_for(&far, aged(0), at(101)));
 
         // The far witnesses have got the ban at 103.
-        holders.add("c".into(), &mut recency, at(104));
-        assert!(holders.allow(Move::Jump, &far));
-        assert!(!recency.try_move(at(105), aged(2), Move::Jump, timers));
-        assert!(recency.try_move(at(106), aged(0), Move::Jump, timers));
+        far.iter().for_each(|witness| holders.add(witness.clone(), at(104)));
+        assert!(!holders.vouch_for(&far, aged(2), at(105)));
+        assert!(holders.vouch_for(&far, aged(0), at(106)));
+        assert!(holders.vouch_for(&near, aged(2), at(105)), "those had it before");
     }
 
     #[test]
-    fn the_signers_of_the_first_heads_hold_the_bans_from_before_the_join() {
-        let [near, far] = ["a", "b"].map(|it| BTreeSet::from([ServerName::from(it)]));
-        let mut holders = BanHolders::default();
-        holders.note_move(Move::Extend, near);
-        assert!(!holders.allow(Move::Jump, &far));
+    fn one_holder_among_the_signers_is_not_enough() {
+        let holders = BanHolders::of(names(["honest", "liar"]), at(100));
+        assert!(!holders.vouch_for(&names(["liar", "far"]), aged(0), at(110)));
     }
 
     #[test]
-    fn a_feeder_can_be_made_to_ask_a_holder() {
+    fn nobody_is_taken_to_hold_the_bans_from_before_the_join() {
+        assert!(!BanHolders::default().vouch_for(&names(["a"]), aged(0), at(100)));
+    }
+
+    #[test]
+    fn a_feeder_can_be_made_to_ask_the_holders() {
         let all = ["a", "b", "c", "d"].map(ServerName::from);
-        let narrowed = |holders: &[ServerName]| {
+        let narrowed = |holders: &[ServerName], feeder: &str| {
             let mut witnesses = all.to_vec();
-            BanHolders::restored(holders.iter().cloned().collect()).narrow(&mut witnesses, 2);
+            let holders = BanHolders::of(holders.iter().cloned().collect(), at(0));
+            holders.narrow(&mut witnesses, &feeder.into(), 2);
             witnesses
         };
-        assert_eq!(narrowed(&all[2..]), ["a", "c", "d"].map(ServerName::from));
-        assert_eq!(narrowed(&[]), all);
+        assert_eq!(narrowed(&all[2..], "feeder"), all[2..]);
+        assert_eq!(narrowed(&all[2..], "c"), all);
+        assert_eq!(narrowed(&[], "feeder"), all);
     }
 }

@@ -68,10 +68,12 @@ impl Recency {
         self.is_doubted = true;
     }
 
-    /// Says that further witnesses are known to hold our bans by now. They may have got them only just
-    /// now, so what they have signed before says nothing about those.
-    pub fn note_late_witnesses(&mut self, now: Time) {
-        (self.moved_at, self.restricted_at) = (now, now);
+    /// Notes that a jump was refused because its signers may have lacked our bans. A feeder could
+    /// keep that so by moving the member on, so it counts like a refusal in [`try_move`](Self::try_move).
+    pub fn note_contest(&mut self, now: Time, theirs: Age) {
+        if self.is_as_fresh(now, theirs) {
+            self.contested_at = Some(now);
+        }
     }
 
     /// The age of the heads.
@@ -83,6 +85,11 @@ impl Recency {
         let Some((proven_at, age)) = self.dated else { return Age::UNKNOWN };
         let older = |span: Duration| span.saturating_add(now.since(proven_at));
         Age { complete: older(age.complete), restrictions: older(age.restrictions) }
+    }
+
+    fn is_as_fresh(&self, now: Time, theirs: Age) -> bool {
+        theirs.restrictions <= self.least_age(now).restrictions
+            && theirs.restrictions < Duration::MAX
     }
 
     /// Whether the member must say that it may lack events.
@@ -106,9 +113,7 @@ impl Recency {
     /// In a heal the witnesses hold the other side's bans long before any heads do. Heads that are more
     /// complete than the member's therefore only need the bans that the member can have got.
     pub fn try_move(&mut self, now: Time, mut theirs: Age, how: Move, timers: &Timers) -> bool {
-        let ours = self.least_age(now);
-        let is_as_fresh =
-            theirs.restrictions <= ours.restrictions && theirs.restrictions < Duration::MAX;
+        let (ours, is_as_fresh) = (self.least_age(now), self.is_as_fresh(now, theirs));
         let has_our_bans = is_as_fresh && theirs.restrictions <= now.since(self.moved_at);
         let may_jump = has_our_bans && theirs.complete <= ours.complete
             || theirs.complete < ours.complete
