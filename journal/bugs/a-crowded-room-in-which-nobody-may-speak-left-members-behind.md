@@ -5,12 +5,16 @@ residents, and said `unmerged`.
 
 **Cause.** A feed has 19 heads, and only a dummy event merged the rest. That needs the power to send messages.
 
-**Fix.** None: this is **still open**, also where the feeder and all witnesses are mirrors without any user. It ends when anybody speaks.
+**Fix.** A feeder that cannot merge adds the other forward extremities to its heads after 30 seconds, and no event is needed. The member's own events then cite only some of its heads.
+They descend from the entries that allow them, as its witnesses confirm. A restriction must descend from all, since a demotion would undo the bans that it is concurrent with, so the sender's dummy events go first.
 
-A resident's user can always repeat its own join, and for a while one did. That was taken out, since [it undid kicks](a-join-that-nobody-asked-for-undid-a-kick.md).
-Two more ways were worked through and not built. With more heads in a feed, the member would no longer know the state before its own next event, which can
-cite only 20, and a witness resolves 64 at most. And if members merged, a feeder could make them send by claiming `unmerged`, and hundreds would make a crowd of their own.
+That ends at 64 heads, which is the most that a witness resolves for whoever asks. Beyond it the bug is **still open** until somebody speaks, but the member now says that it is stale. A higher limit would only move it, since anybody
+in the room can make thousands. An ancient branch is left out as well, since each new set of heads with it could cost every witness as much as the whole room.
 
-**Test.** The scenarios `member-catches-up-where-no-resident-may-send` and `member-catches-up-where-no-resident-has-a-user`, which are expected to fail.
+Two other ways have failed. A resident's user can always repeat its own join, but [that undid kicks](a-join-that-nobody-asked-for-undid-a-kick.md). And if members merged, a feeder could make them send by claiming `unmerged`.
 
-**Cost.** None.
+**Test.** `crowds::a_member_gets_the_state_of_a_crowd_that_nobody_can_merge_and_its_user_can_still_leave`, `a_demotion_by_a_member_with_more_heads_than_it_can_cite_undoes_no_ban` and
+`a_member_says_that_it_is_stale_while_a_crowd_is_too_large_for_its_feed`. The scenario `member-catches-up-where-no-resident-may-send` has 100 extremities, and is expected to fail.
+
+**Cost.** Older members refuse such a feed. Witnesses resolve up to 64 heads a round, and a member's send asks them one more question. A user who may change power levels or kick,
+but not send messages, gets 503 for that until somebody has merged.

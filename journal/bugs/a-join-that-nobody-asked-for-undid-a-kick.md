@@ -10,4 +10,4 @@ applies a kick first, and then lets any concurrent join pass in a public room, w
 
 **Test.** `member_timelines::a_resident_that_may_not_send_messages_leaves_a_crowd_unmerged_and_undoes_no_kick`.
 
-**Cost.** That bug is open again.
+**Cost.** That bug came back, and has since been narrowed in another way.

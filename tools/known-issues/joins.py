@@ -6,16 +6,16 @@ from lib.scenarios import CONTROL, eventually, require, run, set_up
 
 
 def member_catches_up_where_no_resident_may_send():
-    """40 users join on one parent in a room where no resident's user may send messages, and it falls quiet. The member
-    must come to the residents' state. In the control the users may send."""
+    """100 users join on one parent in a room where no resident's user may send messages, and it falls quiet. The member
+    must come to the residents' state. In the control there are 40."""
     room, other = Room(), Hostile()
     member = room.let_in()
     with set_up():
-        room.set_levels(events_default=0 if CONTROL else 50)
+        room.set_levels(events_default=50)
         room.admin.set_membership(room.id, f"@plain:{room.admin.name}", "join")
         room.admin.set_membership(room.id, room.admin.user, "leave")
         join, _ = other.become_member(room.admin, room.id)
-        users = [f"@u{number}:{other.name}" for number in range(40)]
+        users = [f"@u{number}:{other.name}" for number in range(40 if CONTROL else 100)]
         joins = [other.event(room.id, "m.room.member", {"membership": "join"}, [join], other.join_auth[:-1], sender=user, state_key=user)
                  for user in users]
         require(other.push(room.admin, joins), "the joins are not taken")
@@ -25,7 +25,7 @@ def member_catches_up_where_no_resident_may_send():
         ours, theirs = (it.ok("the state", in_room(room.id, "state?inline=false")).json for it in (member, room.admin))
         require(ours["state_hash"] == theirs["state_hash"],
                 f"the residents have {theirs['entries']} entries, and the member {ours['entries']}, with unmerged: {ours.get('unmerged')}")
-    eventually(45, check)
+    eventually(75, check)
 
 
 run([member_catches_up_where_no_resident_may_send], seconds=200)

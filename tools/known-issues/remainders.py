@@ -10,7 +10,7 @@ import time
 from lib.federation import API, HONEST, Network, Server, escape, exchange, in_room, require_alike, start_all
 from lib.hostile import Hostile, canonical, event_id
 from lib.hand_made import HandMade
-from lib.members import Front, Links, Room
+from lib.members import Front, Links
 from lib.scenarios import CONTROL, FOLDER, eventually, require, run, set_up, throughout
 
 STREAMED = ("history", "log", "packed", "chunk")  # a `Front` must give these a length
@@ -53,30 +53,6 @@ def removed_server_gets_back_into_a_closed_room():
         answers = told([first, second], room)
         require(answers["A"][0] == answers["B"][0], f"they differ: {answers}")
     eventually(60, check)
-
-
-def member_catches_up_where_no_resident_has_a_user():
-    """A member's feeder and its witness are replicas that mirror a room, and have no users. 40 state events are sent on one
-    parent, and the room falls quiet. The member must come to their state. In the control there are 10."""
-    room = HandMade()
-    files, fork, shared = room.write(), room.heads, len(room.lines)
-    feeder, witness = mirrors = [Server(label, data=files.imported) for label in "AB"]
-    for mirror in mirrors:
-        mirror.name_as("peer", mirrors)
-    member = Server("M", witnesses=[witness], keys=files.keys)
-    start_all([*mirrors, member])
-    for number in range(10 if CONTROL else 40):
-        room.heads = fork
-        room.add("org.example.entry", {}, room.auth, state_key=str(number))
-    with set_up():
-        require((join := member.join(files.id, [feeder])).reached("verified"), f"the join: {join}")
-        require(len(feeder.post(room.lines[shared:])) == len(room.lines) - shared, "the events are not taken")
-
-    def check():
-        ours, theirs = (it.ok("the state", in_room(files.id, "state?inline=false")).json for it in (member, feeder))
-        require(ours["state_hash"] == theirs["state_hash"],
-                f"the mirrors have {theirs['entries']} entries, and the member {ours['entries']}, with unmerged: {ours.get('unmerged')}")
-    eventually(45, check)
 
 
 def backup_on_a_new_machine_keeps_a_ban():
@@ -175,7 +151,7 @@ def stranger_adds_nothing_to_a_room_with_assumptions():
 
 
 run([stranger_adds_nothing_to_a_room_with_assumptions,
-     removed_server_gets_back_into_a_closed_room, member_catches_up_where_no_resident_has_a_user,
+     removed_server_gets_back_into_a_closed_room,
      backup_on_a_new_machine_keeps_a_ban,
      machine_that_is_put_back_keeps_a_ban,
      one_refusal_does_not_put_a_mirror_in_doubt], seconds=120)

@@ -2,10 +2,9 @@
 import json
 import time
 
-from lib.federation import Server, in_room, require_alike, start_all
-from lib.hand_made import HandMade
-from lib.members import Front, Links, Room
-from lib.scenarios import CONTROL, Background, eventually, require, run, set_up, within
+from lib.federation import in_room, require_alike
+from lib.members import Room
+from lib.scenarios import CONTROL, Background, require, run, set_up
 
 
 def overlapping_retries_of_a_join_make_one_event():
@@ -31,36 +30,4 @@ def overlapping_retries_of_a_join_make_one_event():
     require(joins == 1, f"the room has {joins} joins, and the answers were {[it.status for it in replies]}")
 
 
-def feeder_holds_back_nothing_where_no_witness_has_a_user():
-    """A member's witness is a mirror, and has no user. It gets a message that lags 1,100 events, and the room falls quiet. The feeder does not
-    take it, and goes on asking the witness. The member must show the message, or say that it is stale. In the control the feeder takes it."""
-    room, links = HandMade(), Links()
-    fork = room.heads
-    room.say("early", 1100)
-    files = room.write()
-    feeder, witness = mirrors = [Server(label, data=files.imported) for label in "AB"]
-    for mirror in mirrors:
-        mirror.name_as("peer", mirrors)
-    links.attach(*mirrors)
-    fronts = [Front(links, feeder, witness), Front(links, witness, feeder)]
-    member = Server("M", witnesses=[witness], keys=files.keys)
-    start_all([*mirrors, member])
-    room.heads = fork
-    late = room.say("late")
-    with set_up():
-        require((join := member.join(files.id, [feeder])).reached("verified"), f"the join: {join}")
-        require_alike(mirrors, files.id, member.say(files.id, patience=30))
-        for front in fronts * (not CONTROL):
-            front.meddle = lambda endpoint, *_: None if endpoint == "statement" else (404, b"{}")
-        time.sleep(4)
-        witness.post(room.lines[-1:])
-        require(within(10, lambda: witness.state(files.id, late).status == 200), f"the witness says {witness.state(files.id, late)}")
-
-    def check():
-        page = member.ok("the timeline", in_room(files.id, "timeline?limit=50"))
-        require(late.encode() in page.body or page.json["member"]["stale"], f"the member lacks the message, and says {page.json['member']}")
-    eventually(75, check)
-
-
-run([overlapping_retries_of_a_join_make_one_event,
-     feeder_holds_back_nothing_where_no_witness_has_a_user], seconds=200)
+run([overlapping_retries_of_a_join_make_one_event], seconds=200)

@@ -57,7 +57,8 @@ pub struct Testimony {
 /// own clock. Each time is the present if those events lack nothing, and zero if it does not know.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Freshness {
-    /// When it received the oldest ancestor of its own parents that those events lack.
+    /// When it received the oldest ancestor of its own parents that those events lack. It is earlier
+    /// if they have long lacked a forward extremity that it cannot merge.
     pub complete_until_ms: u64,
     /// Like `complete_until_ms`, for bans, kicks, ACLs, join rules and power levels, whether merged
     /// or not.

@@ -119,6 +119,9 @@ timers! {
     /// Feeds leave lagging branches to events for this long. A feed's merge is no event, so no other
     /// feeder would see it and stand back, and members get those branches' events anyway.
     feed_merge_overdue: Duration = secs(30),
+    /// A witness lets heads leave a forward extremity out for this long. By then every honest feeder
+    /// has merged it, or has it among its heads.
+    longest_left_out: Duration = secs(45),
     /// While another server's large merge is being worked out, ours waits this long for it.
     foreign_merge: Duration = secs(2),
     /// New events keep off a remote server's costly merge for this long.

@@ -12,6 +12,7 @@ mod blanking;
 mod browsing;
 mod catching_up;
 mod converging;
+mod crowds;
 mod damage;
 mod deceiving;
 mod deleting;

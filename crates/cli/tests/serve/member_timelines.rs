@@ -133,31 +133,17 @@ fn the_creator_sends_dummy_events_although_another_server_has_sent_its_join() {
 
 #[test]
 fn a_member_says_how_many_forward_extremities_its_heads_leave_out() {
-    // These residents have no users, so none can merge.
-    let cast = Cast::new(room_of(20), 2, &[]);
-    let member = cast.newcomer(&[&cast.honest[1].name], 1);
-    cast.join(&member, &[&cast.honest[0].name], "verified");
-    let (mut room, create) =
-        (Sketch::of(&cast.honest[0], &cast.room.manifest.room_id).room, &cast.room.events[0]);
-    let mut message = Template {
-        room_id: create.room_id().into(),
-        sender: create.sender().into(),
-        event_type: "m.room.message".into(),
-        content: "{}".into(),
-        prev_events: room.heads(),
-        ..Template::default()
-    };
-    let before = room.state_after(&message.prev_events).unwrap();
-    message.auth_events = room.auth_events_for(before, &message.build(create.version()).unwrap());
-    let keys = cast.room.servers.signing_keys();
-    let key = keys.iter().find(|key| *key.server() == *create.origin()).unwrap();
-    let siblings = (0..30).map(|number| {
-        message.origin_server_ts = roomstate_federation::now_ms() + number;
-        message.content = json!({"n": number}).to_string();
-        message.build(create.version()).unwrap().sign(key)
-    });
-    cast.honest[0].save(&Vec::from_iter(siblings));
-    eventually(|| member.get(&cast.path("state?inline=false")).json["unmerged"] == 11);
+    let scene = Scene::new(4);
+    let (member, player) = (join_as_member(&scene), scene.add_player());
+    scene.converge();
+    // Only the player may speak, so no resident can merge.
+    let levels = json!({"users": {&player.user: 50}, "events_default": 50});
+    scene.send(0, "m.room.power_levels", Some(""), levels);
+    scene.set_membership(0, &scene.admin(0), "leave");
+    let mut sketch = scene.sketch(0);
+    sketch.siblings(&player, sketch.head(), 30);
+    scene.deliver(1, &mut sketch);
+    eventually(|| state(&scene, &member)["unmerged"] == 11);
 }
 
 /// A member that has a message of the admin's, and a player who may try to redact it.

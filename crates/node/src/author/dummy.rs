@@ -10,19 +10,14 @@
 use std::time::Duration;
 
 use rand::Rng;
-use roomstate_event::{EventId, MAX_PREV_EVENTS, Pdu, SigningKey};
+use roomstate_event::{EventId, MAX_PREV_EVENTS, SigningKey};
 use roomstate_federation::now;
 use roomstate_protocol::Timers;
 use roomstate_protocol::merges::ancient_merge_delay;
 use tokio::time::{sleep, timeout};
 
 use super::{Author, sign_and_admit, uncertified};
-use crate::{Draft, JobError, LiveRoom, Priority, RoomHandle};
-
-const DUMMY_EVENT: &str = "org.matrix.dummy_event";
-/// How many of our users in the room are tried as the sender. Most likely all of them may send it,
-/// or none.
-const SENDERS_TRIED: usize = 8;
+use crate::{JobError, LiveRoom, Priority, RoomHandle};
 
 impl Author {
     /// Sends a dummy event whenever one is wanted. After a failure, events, feeds and templates
@@ -56,8 +51,8 @@ impl Author {
                 } else if now().time < deadline {
                     require_turn(room, &parents, &key)?;
                 }
-                let senders = senders(room)?;
-                let unsigned = draft_dummy(room, senders, parents)?;
+                let senders = room.present().dummy_senders()?;
+                let unsigned = room.present().draft_dummy(senders, parents)?;
                 sign_and_admit(room, unsigned, &key).map(drop)
             };
             let mut summary = room.watch();
@@ -98,12 +93,13 @@ impl Author {
                 let Some(extremities) = room.present().crowd().filter(|it| *it <= most) else {
                     return Ok(None);
                 };
-                let (senders, parents) = (senders(room)?, room.present().parents_for_crowd()?);
+                let (senders, parents) =
+                    (room.present().dummy_senders()?, room.present().parents_for_crowd()?);
                 if parents.len() < 2 {
                     return Ok(None);
                 }
                 room.require_merged(&parents, key.server().into())?;
-                let unsigned = draft_dummy(room, senders, parents)?;
+                let unsigned = room.present().draft_dummy(senders, parents)?;
                 sign_and_admit(room, unsigned, &key).map(|_| Some(extremities))
             };
             let Some(before) = room.run_admitted(Priority::Live, merge).await? else {
@@ -138,14 +134,15 @@ impl Author {
         round: Option<u64>,
     ) -> Result<(), JobError> {
         room.keys().certify_own_key().await.map_err(uncertified)?;
-        let choose =
-            |room: &mut LiveRoom| Ok((senders(room)?, room.present().parents_for_ancient_merge()?));
+        let choose = |room: &mut LiveRoom| {
+            Ok((room.present().dummy_senders()?, room.present().parents_for_ancient_merge()?))
+        };
         let (senders, parents) = room.run(Priority::Bulk, choose).await?;
         while !senders.is_empty() && room.summary().ancient_round == round {
             let (senders, parents, key) = (senders.clone(), parents.clone(), self.key.clone());
             let merge = move |room: &mut LiveRoom| {
                 room.require_merged(&parents, key.server().into())?;
-                let unsigned = draft_dummy(room, senders, parents)?;
+                let unsigned = room.present().draft_dummy(senders, parents)?;
                 let event = sign_and_admit(room, unsigned, &key)?;
                 room.present().hold_back(&event, Duration::ZERO);
                 Ok(())
@@ -195,28 +192,4 @@ async fn note_sender(room: &RoomHandle, has_sender: bool) {
         Ok(())
     };
     let _ = room.run_admitted(Priority::Live, note).await;
-}
-
-fn senders(room: &mut LiveRoom) -> Result<Vec<String>, JobError> {
-    let (state, own_name) = (room.present().state()?, room.context.settings.name.clone());
-    let joins = room.joins_of(state, &own_name).into_iter().take(SENDERS_TRIED);
-    // Anybody can be the sender of the creator's first join.
-    joins.map(|id| Ok(room.held(&id)?.state_key().unwrap_or_default().into())).collect()
-}
-
-/// A repeated join would need no power to send messages, but it undoes a concurrent kick or leave.
-fn draft_dummy(
-    room: &mut LiveRoom,
-    senders: Vec<String>,
-    parents: Vec<EventId>,
-) -> Result<Pdu, JobError> {
-    for sender in senders {
-        let draft =
-            Draft { sender, event_type: DUMMY_EVENT.into(), state_key: None, content: "{}".into() };
-        match room.present().draft_on(parents.clone(), draft) {
-            Err(JobError::Forbidden(_)) => {}
-            outcome => return outcome,
-        }
-    }
-    Err(JobError::forbidden("no user of this server may send it"))
 }

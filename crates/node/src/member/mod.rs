@@ -20,6 +20,7 @@ mod gaps;
 mod invites;
 mod outgoing;
 mod paging;
+mod parents;
 mod passed_over;
 mod progress;
 mod reach;

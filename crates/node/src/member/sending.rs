@@ -96,7 +96,7 @@ impl Member {
             if let Some(earlier) = self.event_of(transaction).await? {
                 return Ok(Made::New(earlier));
             }
-            match self.make(draft.clone(), transaction, is_sure).await? {
+            match self.make_after_merging(&draft, transaction, is_sure).await? {
                 Made::New(event) => self.enqueue(event, transaction).await.map(Made::New),
                 in_force => Ok(in_force),
             }
@@ -182,7 +182,9 @@ impl Member {
         let (progress, own_last) = (&view.progress, view.outbox.last().map(|event| &event.pdu));
         template.prev_events.extend(own_last.map(Pdu::id).or(unmerged_join));
         if progress.certificate.is_some() || own_last.is_none() {
-            template.prev_events.extend(progress.head_ids());
+            let mut heads = self.heads_to_cite(&view, &entries).await?;
+            heads.retain(|id| !template.prev_events.contains(id));
+            template.prev_events.extend(heads);
         }
         template.depth = MAX_DEPTH.min(progress.depth.max(own_last.map_or(0, Pdu::depth)) + 1);
         template.origin_server_ts = now_ms();

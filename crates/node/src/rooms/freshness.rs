@@ -38,8 +38,29 @@ pub(crate) fn freshness_of(room: &mut LiveRoom, heads: &[Position]) -> Result<Fr
     }
     let (own, present_ms) =
         ((&own.parents[..], &own.restrictions[..]), present(now(), &Timers::DEFAULT));
+    let until_ms = complete_despite_extremities(room, heads, present_ms)?;
     let (recent, room) = room.slot::<RecentParents>();
-    Ok(recent.freshness(&Positions(room), heads, own, present_ms))
+    let times = recent.freshness(&Positions(room), heads, own, present_ms);
+    Ok(Freshness { complete_until_ms: times.complete_until_ms.min(until_ms), ..times })
+}
+
+/// Our parents need not lead to every forward extremity, so a feeder could leave one out for good. We
+/// merge one that has waited too long. If we cannot, heads without it are as old as that wait.
+///
+/// They get no older, since a member could then never move to another feeder's heads.
+fn complete_despite_extremities(
+    room: &mut LiveRoom,
+    heads: &[Position],
+    present_ms: u64,
+) -> Result<u64, JobError> {
+    let due_ms = present_ms.saturating_sub(Timers::DEFAULT.longest_left_out.as_millis() as u64);
+    let oldest = room.present().overdue_extremity(heads);
+    if oldest.is_none_or(|tip| recent_parents(room).received_ms(tip) > due_ms) {
+        return Ok(present_ms);
+    }
+    // A feeder need not say that its question is for a feed.
+    room.present().note_feed();
+    Ok(if room.present().can_merge()? { present_ms } else { due_ms })
 }
 
 fn recent_parents(room: &mut LiveRoom) -> &mut RecentParents {

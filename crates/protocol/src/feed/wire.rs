@@ -6,8 +6,11 @@ use roomstate_event::json::Raw;
 use roomstate_event::{EventId, MAX_PREV_EVENTS, ServerName};
 use serde::{Deserialize, Serialize};
 
-/// The most heads that a feed has. A member's event cites them and its own last event.
-pub const MAX_HEADS: usize = MAX_PREV_EVENTS - 1;
+/// The most heads that a member's event cites beside its own last event. A feed has no more, unless
+/// its feeder cannot merge them.
+pub const MAX_CITED_HEADS: usize = MAX_PREV_EVENTS - 1;
+/// The most heads that a feed has even then.
+pub const MAX_HEADS: usize = crate::witness::MAX_QUESTION_HEADS;
 /// The most witnesses that a member may name to its feeder.
 pub const MAX_WITNESSES: usize = 16;
 /// The most events that a page may start from.

@@ -81,6 +81,10 @@ impl Deferred {
         self.tips.get(&tip).is_some_and(|(reason, _)| *reason != Reason::Lagging)
     }
 
+    pub fn is_ancient(&self, tip: Position) -> bool {
+        self.tips.get(&tip).is_some_and(|(reason, _)| *reason == Reason::Ancient)
+    }
+
     pub fn is_empty(&self) -> bool {
         self.tips.is_empty()
     }

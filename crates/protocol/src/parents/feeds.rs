@@ -34,6 +34,33 @@ impl Parents {
         self.last_heads.heads.clone()
     }
 
+    /// The forward extremities that `heads` leave out and that could be heads too, oldest first. Half a
+    /// backlog cannot, nor anything whose merge costs as much as the whole room.
+    pub fn left_out(&self, now: Time, room: &impl Graph, heads: &[Position]) -> Vec<Position> {
+        let must_wait = |tip| match self.is_amid_backlog(now) {
+            true => self.deferred.is_large(tip),
+            false => self.deferred.is_ancient(tip),
+        };
+        let mut tips = room.forward_extremities();
+        tips.retain(|&tip| {
+            !heads.contains(&tip) && !must_wait(tip) && !self.held_back.contains(tip)
+        });
+        tips
+    }
+
+    /// The oldest of those, if it has waited for as long as a feed may leave it to events.
+    pub fn overdue_extremity(
+        &mut self,
+        now: Time,
+        room: &impl Graph,
+        heads: &[Position],
+    ) -> Option<Position> {
+        self.observe(now, room);
+        let is_overdue =
+            |&tip: &Position| now.since(self.arrivals.of(tip)) >= self.timers.feed_merge_overdue;
+        self.left_out(now, room, heads).first().copied().filter(is_overdue)
+    }
+
     fn cheaper_heads(&self, now: Time, room: &impl Graph, heads: &[Position]) -> Option<LastHeads> {
         let is_recent = |at: Time| now.since(at) < self.timers.feed_lag;
         let last = &self.last_heads;

@@ -130,7 +130,7 @@ impl RecentParents {
     }
 
     /// When the event at a position came, or zero if that is no longer known.
-    fn received_ms(&self, position: Position) -> u64 {
+    pub fn received_ms(&self, position: Position) -> u64 {
         let later = self.arrivals.partition_point(|&(first, _)| first <= position);
         later.checked_sub(1).map_or(0, |index| self.arrivals[index].1)
     }

@@ -6,6 +6,7 @@
 mod access;
 mod acl;
 mod draft;
+mod dummy;
 mod evasion;
 mod graph;
 mod late_removals;
@@ -20,7 +21,7 @@ use std::time::Duration;
 use rand::SeedableRng;
 use roomstate_event::{EventId, Pdu, ServerName};
 use roomstate_federation::now;
-use roomstate_protocol::feed::wire::MAX_HEADS;
+use roomstate_protocol::feed::wire::MAX_CITED_HEADS;
 pub use roomstate_protocol::parents::Joiner;
 use roomstate_protocol::parents::{Ancestors, NEAR, Parents, Position};
 use roomstate_protocol::witness::COSTLY_FEED_MERGE;
@@ -62,6 +63,8 @@ pub(super) struct PresentMemory {
     lacks_dummy_sender: bool,
     /// When a feed last had too few heads or an overdue branch, while that still matters.
     crowded_feed_at: Option<Time>,
+    /// The last heads of a feed, if those were more than an event can cite.
+    wide_heads: Vec<Position>,
     view: Option<View>,
     /// When the parents were last stored, and how many events the room had then.
     stored: Option<(Time, Position)>,
@@ -130,6 +133,7 @@ impl PresentMemory {
             view: view.flatten(),
             lacks_dummy_sender: false,
             crowded_feed_at: None,
+            wide_heads: Vec::new(),
             stored: None,
             revisions: 0,
             acls_made_whole: 0,
@@ -200,7 +204,7 @@ impl Present<'_> {
         let (parents, mut graph) = self.parts();
         let extremities = parents.unmerged(&graph, &[]).len();
         let is_crowded =
-            extremities > MAX_HEADS || parents.has_overdue_branch(now().time, &mut graph);
+            extremities > MAX_CITED_HEADS || parents.has_overdue_branch(now().time, &mut graph);
         let fed_at = &mut self.memory.crowded_feed_at;
         fed_at.take_if(|at| !is_crowded || now().since(*at) > TIMERS.feed_abandoned);
         fed_at.map(|_| extremities)
@@ -226,8 +230,8 @@ impl Present<'_> {
         self.derive(|parents, graph| parents.for_ancient_merge(now().time, graph))
     }
 
-    /// The heads of a member's feed, which leave a slot for the member's own last event, and whether
-    /// they leave events out only to spare the witnesses a costly merge.
+    /// The heads of a member's feed, and whether they leave events out only to spare the witnesses a
+    /// costly merge.
     pub fn parents_for_feed(&mut self) -> Result<(Vec<EventId>, bool), JobError> {
         let newest = self.derive(|parents, graph| parents.for_feed(now().time, graph))?;
         let are_costly = self.room.is_new_merge_above(&newest, COSTLY_FEED_MERGE)?;
@@ -235,7 +239,7 @@ impl Present<'_> {
         let heads =
             self.derive(|it, graph| it.spare_witnesses(now().time, graph, heads, are_costly))?;
         let lags = heads != newest;
-        Ok((heads, lags))
+        Ok((self.widen_feed(heads)?, lags))
     }
 
     /// The forward extremities that members get beside the `heads` of a feed, oldest first.

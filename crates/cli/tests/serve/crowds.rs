@@ -1,0 +1,160 @@
+//! A member in a quiet room whose forward extremities no resident can merge.
+
+use roomstate_event::EventId;
+use roomstate_protocol::Timers;
+use roomstate_protocol::feed::wire::MAX_HEADS;
+use roomstate_protocol::parents::NEAR;
+use roomstate_protocol::witness::WitnessReply;
+use serde_json::{Value, json};
+
+use crate::harness::{Node, eventually};
+use crate::members::{Reader, event_id};
+use crate::scene::{Player, Scene};
+use crate::sending::patiently;
+use crate::unmerged::join_as_member;
+
+/// A room in which only a moderator on another server may speak, and perhaps the member's user.
+struct Muted {
+    scene: Scene,
+    member: Node,
+    moderator: Player,
+}
+
+impl Muted {
+    fn with_member_at(level: u32) -> Self {
+        let scene = Scene::new(4);
+        let (member, moderator) = (join_as_member(&scene), scene.add_player());
+        scene.converge();
+        let users = json!({&moderator.user: 50, member.user("new"): level});
+        let levels = json!({"users": users, "events_default": 50});
+        scene.send(0, "m.room.power_levels", Some(""), levels);
+        scene.set_membership(0, &scene.admin(0), "leave");
+        Self { scene, member, moderator }
+    }
+
+    fn state(&self, node: &Node) -> Value {
+        node.get(&self.scene.path("state?inline=false")).json
+    }
+
+    /// Has so many users join or be banned side by side, and returns them.
+    fn crowd(&mut self, count: usize, membership: &str) -> Vec<String> {
+        let (mut sketch, player) = (self.scene.sketch(0), &mut self.moderator);
+        let users = Vec::from_iter((0..count).map(|it| format!("@{it}:{}", player.server.name)));
+        let fork = sketch.head();
+        for user in &users {
+            if membership == "join" {
+                player.user = user.clone();
+            }
+            sketch.set_membership(player, fork, user, membership);
+        }
+        self.scene.deliver(1, &mut sketch);
+        let resident = &self.scene.residents[1];
+        eventually(|| self.state(resident)["heads"].as_array().map(Vec::len) == Some(count));
+        users
+    }
+
+    fn until_in_step(&self) {
+        eventually(|| {
+            let (ours, theirs) = (self.state(&self.member), self.state(&self.scene.residents[1]));
+            ours["heads"].is_array()
+                && [&ours["heads"], &ours["state_hash"]]
+                    == [&theirs["heads"], &theirs["state_hash"]]
+                && ours["member"]["stale"] == false
+        });
+    }
+
+    fn member_sends(&self, action: &str, mut request: Value) -> EventId {
+        request["sender"] = self.member.user("new").into();
+        let reply = patiently(|| self.member.in_room(&self.scene.room_id, action, request.clone()));
+        event_id(&reply).parse().unwrap()
+    }
+}
+
+#[test]
+fn a_member_gets_the_state_of_a_crowd_that_nobody_can_merge_and_its_user_can_still_leave() {
+    let mut room = Muted::with_member_at(0);
+    room.crowd(40, "join");
+    room.until_in_step();
+    room.member.kill();
+    room.member.start();
+    room.until_in_step();
+
+    let user = room.member.user("new");
+    let leave = room.member_sends("membership", json!({"user_id": user, "membership": "leave"}));
+    eventually(|| room.scene.membership(1, &user) == json!(leave));
+}
+
+#[test]
+fn a_demotion_by_a_member_with_more_heads_than_it_can_cite_undoes_no_ban() {
+    let mut room = Muted::with_member_at(100);
+    let banned = room.crowd(MAX_HEADS, "ban");
+    room.until_in_step();
+    let bans = Vec::from_iter(banned.iter().map(|user| room.scene.membership(1, user)));
+
+    let content = json!({"users": {room.member.user("new"): 100}, "events_default": 50});
+    let levels = json!({"type": "m.room.power_levels", "state_key": "", "content": content});
+    let demotion = room.member_sends("send", levels);
+    eventually(|| room.state(&room.scene.residents[1])["heads"] == json!([demotion]));
+    assert_eq!(Vec::from_iter(banned.iter().map(|user| room.scene.membership(1, user))), bans);
+    room.until_in_step();
+}
+
+#[test]
+fn a_member_says_that_it_is_stale_while_a_crowd_is_too_large_for_its_feed() {
+    let mut room = Muted::with_member_at(50);
+    room.crowd(MAX_HEADS + 10, "join");
+    eventually(|| {
+        let state = room.state(&room.member);
+        state["unmerged"] == 10 && state["member"]["stale"] == true
+    });
+
+    let message = room.member_sends("send", json!({"type": "m.room.message", "content": {}}));
+    Reader::new(&room.scene.room_id).until(&room.member, &message.to_string());
+    room.until_in_step();
+}
+
+/// Leaves a message that lags far behind the room's other forward extremity, and returns both.
+fn lag(scene: &Scene, player: &Player) -> [EventId; 2] {
+    let mut sketch = scene.sketch(0);
+    let fork = sketch.head();
+    let last = sketch.messages(player, fork, 2 * NEAR);
+    scene.deliver(0, &mut sketch);
+    let late = sketch.messages(player, fork, 1);
+    scene.deliver(0, &mut sketch);
+    [last, late]
+}
+
+/// Whether the resident signs times for these heads that leave a member fresh. The question does not
+/// say that it is for a feed.
+fn is_fresh(scene: &Scene, asker: &Player, heads: &[EventId]) -> Option<bool> {
+    let request =
+        asker.server.client.post(&scene.residents[0].name, scene.remote_path("statement"));
+    let reply = asker.server.fetch(request.json(&json!({"heads": heads}))).ok()?;
+    let reply = WitnessReply::from_bytes(&reply).unwrap();
+    let age_ms = reply.unix_ms - reply.signed.signature.freshness.complete_until_ms;
+    Some(u128::from(age_ms) < Timers::DEFAULT.member_stale.as_millis())
+}
+
+#[test]
+fn a_witness_that_cannot_merge_a_lagging_message_calls_heads_without_it_outdated() {
+    let scene = Scene::new(1);
+    let player = scene.add_player();
+    let plain = json!({"user_id": scene.residents[0].user("plain"), "membership": "join"});
+    event_id(&scene.residents[0].in_room(&scene.room_id, "membership", plain));
+    let levels = json!({"users": {&player.user: 50}, "events_default": 50});
+    scene.send(0, "m.room.power_levels", Some(""), levels);
+    scene.set_membership(0, &scene.admin(0), "leave");
+    let [last, late] = lag(&scene, &player);
+
+    eventually(|| is_fresh(&scene, &player, &[last]) == Some(false));
+    eventually(|| is_fresh(&scene, &player, &[last, late]) == Some(true));
+}
+
+#[test]
+fn a_witness_merges_a_lagging_message_although_no_question_says_that_it_is_for_a_feed() {
+    let scene = Scene::new(1);
+    let player = scene.add_player();
+    let [last, _] = lag(&scene, &player);
+    eventually(|| is_fresh(&scene, &player, &[last]) == Some(false));
+    assert_eq!(scene.sketch(0).room.heads().len(), 1);
+}
