@@ -6,6 +6,7 @@ It restarted, and 100 seconds later still lacked a new message of the other two 
 **Cause.** A further witness became a holder of the member's bans only by holding its newest heads, even if no ban had come with those. After a restart [only their signers counted](a-restarted-member-lost-a-ban.md).
 
 **Fix.** The member stores the last heads that may have brought a ban, and asks witnesses about those. An invite no longer counts as a ban, and nor does a move to another branch all of whose new events are known.
+The member then moved, but its gap never closed, since no witness could say what the vanished heads led to. So after a failed page, those heads from before a gap that the present ones do not lead to give way to their parents.
 
 If the vanished heads did bring a ban, only the operator can decide. Take two runs in which the member shows a ban that only one witness and its feeder have, and then hears from neither. In one they are gone, and the member should
 follow the others. In the other they are cut off, for however long, and come back with the ban, which the member must not have dropped. It has heard the same in both. So it keeps the ban and says that it is stale.

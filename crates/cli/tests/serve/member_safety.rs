@@ -320,16 +320,21 @@ fn a_member_leaves_heads_without_a_ban_that_have_vanished_with_their_witness() {
         harbor.network.split(far.map(|node| node.name.as_str()));
         let feeder = &harbor.residents[4];
         let invite = harbor.change(feeder, "bot", &feeder.user("other"), "invite");
-        eventually(|| harbor.get(&member, "state")["heads"] == json!([invite]));
+        let last = (0..3).fold(invite, |_, _| harbor.say(feeder, "bot", "lost"));
+        eventually(|| harbor.get(&member, "state")["heads"] == json!([last]));
 
         harbor.residents[3..].iter_mut().for_each(Node::kill);
         if restarts {
             member.kill();
             member.start();
         }
-        harbor.network.split([]);
         let message = harbor.alice_says("still here");
-        eventually(|| harbor.get(&member, "state")["heads"] == json!([message]));
+        // More than a frame holds, so that the message comes in a gap.
+        let last = (0..7).fold(String::new(), |_, _| harbor.alice_says(&"x".repeat(50_000)));
+        harbor.network.split([]);
+        eventually(|| harbor.get(&member, "state")["heads"] == json!([last]));
+        harbor.reader().until(&member, &message);
+        eventually(|| harbor.standing(&member)["has_gap"] == false);
     }
 }
 

@@ -13,12 +13,12 @@ use roomstate_certificate::{At, Checkpoint, Hash, Link};
 use roomstate_event::{EventId, ServerName};
 use roomstate_federation::now;
 use roomstate_protocol::Random;
-use roomstate_protocol::feed::wire::MAX_PAGE_STARTS;
+use roomstate_protocol::feed::wire::{MAX_HEADS, MAX_PAGE_STARTS};
 use roomstate_store::Database;
 use tokio::time::{sleep, timeout};
 
 use super::ending::Ending;
-use super::entries::entry_at;
+use super::entries::{entry_at, entry_of};
 use super::extent::LARGEST_GAP;
 use super::paging::Wanted;
 use super::progress::{Gap, Part, Progress, ids_of};
@@ -33,6 +33,8 @@ const BYTES_A_SECOND: u32 = 1 << 20;
 /// After a page from before its join, a member rests this many times as long as the page took. So it
 /// slows down when its own machine or the resident's is busy.
 const REST_AFTER_OLD_PAGE: u32 = 50;
+/// How far the end of a gap is moved back after one failed page.
+const MOST_STEPS_BACK: usize = 64;
 
 /// A page of a gap, with only events that the gap lacks.
 pub(super) struct GapPage {
@@ -165,7 +167,10 @@ async fn fill_some(member: &Member, part: Part, source: &mut Option<ServerName>)
         let mut residents = member.before_witnesses(member.contacts.lock().for_a_gap());
         residents.sort_by_key(|name| Some(name) != source.as_ref());
         let ask = |resident| member.gap_page_from(resident, &wanted);
-        let answer = member.ask_in_order(residents, TIMERS.member_gap_hedge, ask).await.ok()?;
+        let Ok(answer) = member.ask_in_order(residents, TIMERS.member_gap_hedge, ask).await else {
+            step_back_from_left_branch(member, part, gap, &at).await;
+            return None;
+        };
         (*source, page) = (Some(answer.0), Some(answer.1));
     }
     let mut page = page?;
@@ -187,6 +192,46 @@ async fn fill_some(member: &Member, part: Part, source: &mut Option<ServerName>)
         narrow_gap(member, database, view, part, page, &reaches)
     };
     member.write(narrow).await.ok().filter(|()| !is_last).map(|()| bytes)
+}
+
+/// The heads from before a gap may be on a branch that the member has left, and that has vanished with the
+/// servers that had it. No witness can then say where the gap ends. So those that the heads `at` do not lead to
+/// give way to their parents. That loses nothing, since the timeline has them.
+async fn step_back_from_left_branch(member: &Member, part: Part, gap: &Gap, at: &At) -> Option<()> {
+    let mut held = BTreeSet::from_iter(gap.held.iter().copied());
+    for _ in 0..MOST_STEPS_BACK {
+        let asked = Vec::from_iter(held.iter().copied());
+        let kept = member.ancestors_among(&asked, at.events()).await.ok()?;
+        let left = &held - &kept;
+        let parents = member.read(|member, database, _| parents_of(member, database, left));
+        let earlier = &kept | &parents.await.ok()?;
+        if earlier == held || earlier.is_empty() || earlier.len() > MAX_HEADS {
+            break;
+        }
+        held = earlier;
+    }
+    let before = gap.held.clone();
+    let step_back = move |_: &Inner, _: &mut Database, View { progress, .. }: &mut View| {
+        if let Some(gap) = progress.gaps[part as usize].as_mut().filter(|it| it.held == before) {
+            gap.held = held.into_iter().collect();
+        }
+        Ok(())
+    };
+    member.write(step_back).await.ok()
+}
+
+/// The parents of some events. One that the timeline lacks stands for its own.
+fn parents_of(
+    member: &Inner,
+    database: &mut Database,
+    events: BTreeSet<EventId>,
+) -> io::Result<BTreeSet<EventId>> {
+    let mut parents = BTreeSet::new();
+    for id in events {
+        let entry = entry_of(member, database, &id)?;
+        parents.extend(entry.map_or(vec![id], |(_, it)| it.event.pdu.prev_events().into()));
+    }
+    Ok(parents)
 }
 
 /// The links of a gap that residents will answer for. After a removal those are its ancestors, and once
