@@ -18,7 +18,7 @@ use roomstate_store::Database;
 use tokio::time::timeout;
 
 use super::paging::Wanted;
-use super::progress::{ANCHORS, Progress};
+use super::progress::ANCHORS;
 use super::{Inner, Member, MemberError, TIMERS, View, entries};
 use crate::witness::Inquiry;
 
@@ -42,9 +42,9 @@ type Way = (Anchor, Vec<Record>);
 impl Member {
     /// The current state, which is the state after the heads of the feed.
     pub async fn current(&self) -> Result<Proven, MemberError> {
-        let certificate =
-            self.current_progress().await?.certificate.as_deref().and_then(base64::decode);
-        let age = self.view.borrow().recency.age(now().time).longest();
+        let View { progress, recency, .. } = self.current_view().await?;
+        let certificate = progress.certificate.as_deref().and_then(base64::decode);
+        let age = recency.age(now().time).longest();
         Ok(Proven { age: known(age), ..self.read_certificate(certificate.unwrap_or_default())? })
     }
 
@@ -125,13 +125,13 @@ impl Member {
         }
     }
 
-    /// The progress once the feed has brought the join, or an error if that takes too long.
-    pub(super) async fn current_progress(&self) -> Result<Progress, MemberError> {
+    /// The view once the feed has brought the join, or an error if that takes too long.
+    pub(super) async fn current_view(&self) -> Result<View, MemberError> {
         let followed = self.until(|view @ View { progress, .. }| {
             let has_join = view.beyond_heads().all(|event| event.id() != progress.join);
             match &progress.ending {
                 Some(ending) => Some(Err(ending.into())),
-                None => (has_join && progress.certificate.is_some()).then(|| Ok(progress.clone())),
+                None => (has_join && progress.certificate.is_some()).then(|| Ok(view.clone())),
             }
         });
         let late = || MemberError::unanswered("no resident has begun to feed this server yet");

@@ -38,6 +38,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
 use roomstate_certificate::{Link, Policy, RoomRef};
@@ -182,6 +183,13 @@ pub struct MemberStatus {
     /// What the operator should know, in words.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub warnings: Vec<String>,
+}
+
+impl MemberStatus {
+    /// The status to give beside a state of this `age`. The member may have moved on since it read that.
+    pub fn beside(self, age: Option<Duration>) -> Self {
+        Self { stale: self.stale || age.is_none_or(|age| age >= TIMERS.member_stale), ..self }
+    }
 }
 
 impl Members {
@@ -588,5 +596,19 @@ impl Member {
             member.tables.erase(database)
         })
         .await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_old_state_is_called_stale_although_the_member_has_caught_up_since_reading_it() {
+        let fresh = r#"{"stale": false, "read_only": false, "removed": false, "has_gap": false,
+            "unconfirmed": 0, "residents": 3}"#;
+        let beside = |age| serde_json::from_str::<MemberStatus>(fresh).unwrap().beside(age).stale;
+        assert!(beside(Some(TIMERS.member_stale)) && beside(None));
+        assert!(!beside(Some(Duration::ZERO)));
     }
 }

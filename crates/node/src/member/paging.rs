@@ -42,7 +42,7 @@ impl Member {
         from: Option<Vec<Link>>,
         limit: usize,
     ) -> Result<(Vec<SealedEvent>, Vec<Link>), MemberError> {
-        let progress = self.current_progress().await?;
+        let progress = self.current_view().await?.progress;
         let from = from.unwrap_or_else(|| progress.heads.seals.clone());
         let (at, state_hash) = (&progress.at(), progress.parsed_state_hash()?);
         let wanted = Wanted { from: &from, held: &[], limit, at, state_hash };

@@ -129,6 +129,7 @@ impl Resolved {
             ));
         }
         let Proven { finding, seal, certificate, checkpoint, age } = proven;
+        let member = member.map(|status| status.beside(age));
         let (event_id, heads) = match &finding.at {
             At::Event(id) => (Some(*id), None),
             At::Heads(heads) => (None, Some(heads.clone())),

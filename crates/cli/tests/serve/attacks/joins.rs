@@ -4,12 +4,16 @@ use std::time::{Duration, Instant};
 
 use roomstate_event::EventId;
 use roomstate_lab::loopback::Fate;
+use roomstate_protocol::Timers;
 use serde_json::json;
 
 use crate::harness::eventually;
+use crate::members::event_id;
 use crate::scene::Scene;
+use crate::sending::patiently;
 use crate::strangers::Stranger;
 use crate::syncing::boaster;
+use crate::unmerged::join_as_member;
 
 /// Events and templates descend from a ban within this time.
 const PROMISE: Duration = Duration::from_secs(30);
@@ -116,6 +120,48 @@ fn a_moderator_s_endless_backlog_of_bans_stops_no_event_and_no_template() {
         boast(&scene, &boasters);
         let parents = scene.template_parents(0);
         scene.sketch(0).descends(&parents, tip)
+    });
+}
+
+#[test]
+fn a_member_says_that_it_is_stale_for_as_long_as_a_claimed_backlog_keeps_a_ban_from_it() {
+    let mut scene = Scene::new(3);
+    for resident in &mut scene.residents {
+        resident.arguments.extend(["--set".into(), "limits.ancient_entries=1000".into()]);
+    }
+    let [moderator, target] = [(); 2].map(|()| scene.add_player());
+    scene.set_power(0, json!({&moderator.user: 50}));
+    let (boasters, member) = (add_boasters(&scene), join_as_member(&scene));
+    scene.converge();
+    let mut sketch = scene.sketch(0);
+    let fork = sketch.head();
+    sketch.messages(&target, fork, 2000);
+    scene.deliver(0, &mut sketch);
+    scene.converge();
+    scene.restart_all();
+    let entry = || {
+        let path = format!("entry?type=m.room.member&state_key={}", target.user);
+        patiently(|| member.get(&scene.path(&path))).json
+    };
+    eventually(|| entry()["member"]["stale"] == false);
+
+    let ban = json!(sketch.set_membership(&moderator, fork, &target.user, "ban"));
+    boast(&scene, &boasters);
+    scene.deliver(0, &mut sketch);
+    eventually(|| {
+        boast(&scene, &boasters);
+        (1..3).all(|witness| scene.membership(witness, &target.user) == ban)
+    });
+    let held_since = Instant::now();
+    let message = json!({"sender": member.user("new"), "type": "m.room.message", "content": {}});
+    event_id(&patiently(|| member.in_room(&scene.room_id, "send", message.clone())));
+    eventually(|| {
+        boast(&scene, &boasters);
+        let is_due = held_since.elapsed() >= Timers::DEFAULT.member_stale;
+        let answer = entry();
+        let is_fresh = answer["member"]["stale"] == false;
+        assert!(!(is_due && is_fresh) || answer["entry"] == ban, "{answer}");
+        is_fresh && answer["entry"] == ban
     });
 }
 
