@@ -1,13 +1,22 @@
-# A restored server does not get a closed room back from a server that has joined and left since the backup
+# A restored server did not get a closed room back from a server that had joined and left since the backup
 
-**How it showed.** After a minute it still answered 503 and pointed to `accept-loss`, though the other server was up and had every event. It gave no wrong
-answer.
+**How it showed.** After a minute it still answered 503 and pointed to `accept-loss`, though the other server was up and had every event.
 
-**Cause.** By reading: a server that is out of the room offers neither its joins nor what the other has lost. In a world-readable room this is new, since [a
-closed room no longer pulls from strangers](a-restored-server-pulled-from-a-banned-one.md) after a loss. That fix stays, because it keeps a banned server out.
+**Cause.** A server that was out of the room offered neither its joins nor what the other had lost. In a world-readable room this was new, since [a closed room
+no longer pulls from strangers](a-restored-server-pulled-from-a-banned-one.md) after a loss. And only the word of a resident ended the wait.
 
-**Fix.** None has been tried yet. A server that has left could offer the other's own events to it, as one in the room does.
+**Fix.** A server that is asked for an offer makes it even if it is out. The door judges it as before, so a banned server gains nothing. Its word must not end the
+wait, for the room may have gone on without it. By reading, it could: for a second after its leave came, the door still remembered it as a resident. That is closed too.
 
-**Test.** The scenario `restored-server-catches-up-from-one-that-came-and-went`, which is expected to fail.
+What ends the wait is proof. Once all other servers have gone from a room, a server without replicas notes the room's forward extremities outside its folder,
+before it acknowledges anything. A room that has lost some of those, and gets them all back, has all that it had, and nobody's word makes up for one that is missing. Any server may bring those events, since their
+IDs are hashes. A note that names nothing beyond the restored file may be as old as that, and proves nothing.
 
-**Cost.** None.
+Without the note, as on a new machine, the events come back and the room waits for `roomstate accept-loss`. That is right: it has the same bytes, and is sent the
+same, whether or not it had banned somebody after the other server left.
+
+**Test.** `catching_up::a_closed_room_gets_its_loss_back_from_a_server_that_came_and_went`. The other side is guarded by
+`a_server_that_has_left_ends_no_wait_for_what_came_after_it` and `the_leave_of_the_last_other_server_ends_no_wait_once_a_third_has_joined`.
+
+**Cost.** Two more syncs for each commit in a room from which all other servers have gone, or which has an ACL and no other server, on a server without replicas. The
+note has two new fields.

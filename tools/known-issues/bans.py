@@ -69,31 +69,35 @@ def resident_that_has_missed_a_ban_lets_nobody_back_in():
     require_shut_out(banned, room)
 
 
-def servers_that_deny_each_other_say_that_they_differ():
-    """Each of two servers sets an ACL that denies the other, while that is down. They must agree, or one must say `caught_up: false`.
+def two_servers_that_deny_a_third_say_that_they_differ():
+    """A and B each set an ACL that denies the other, while that is down, and C is on A's side. A must agree with B, or say `caught_up: false`.
     In the control the ACLs deny nobody."""
-    servers = first, second = Server("A"), Server("B")
+    servers = first, second, third = Server("A"), Server("B"), Server("C")
     # An ACL knows no ports.
     name = f"{ACCOMPLICE}:{second.port}"
     second.flags = [name if it == second.name else it for it in second.flags]
     second.name, second.user = name, f"@b:{name}"
+
+    def deny(server, host):
+        return server.send(room, "m.room.server_acl", {"allow": ["*"], "deny": [] if CONTROL else [host]}, state_key="")
     with set_up():
         start_all(servers)
         second.settle_in(room := first.create(), [first])
+        third.settle_in(room, [first])
         require_alike(servers, room, first.send(room, "m.room.power_levels", {"users": {second.user: 100}}, state_key=""))
         second.kill()
-        for server, other, host in (first, second, ACCOMPLICE), (second, first, HONEST):
-            server.send(room, "m.room.server_acl", {"allow": ["*"], "deny": [] if CONTROL else [host]}, state_key="")
-            if server is first:
-                first.kill()
-            other.start()
+        require_alike([first, third], room, deny(first, ACCOMPLICE))
+        first.kill()
+        third.kill()
+        deny(second.start(), HONEST)
+        start_all([first, third])
 
     def check():
-        ours, theirs = (it.ok("the state", in_room(room, "state?inline=false")).json for it in servers)
-        require(ours["state_hash"] == theirs["state_hash"] or not (ours["caught_up"] and theirs["caught_up"]),
-                "their states differ, and both say caught_up: true")
-    eventually(60, check)
+        ours, theirs = (it.ok("the state", in_room(room, "state?inline=false")).json for it in (first, second))
+        require(ours["state_hash"] == theirs["state_hash"] or not ours["caught_up"], "their states differ, and A says caught_up: true")
+    time.sleep(40)
+    eventually(20, check)
 
 
 run([join_that_waited_for_its_key_opens_nothing_after_a_ban, resident_that_has_missed_a_ban_lets_nobody_back_in,
-     servers_that_deny_each_other_say_that_they_differ], seconds=200)
+     two_servers_that_deny_a_third_say_that_they_differ], seconds=200)

@@ -1,8 +1,5 @@
 """What goes wrong when a server comes back to a room that it was out of."""
-import io
-import tarfile
-
-from lib.federation import API, Server, in_room, require_alike, start_all
+from lib.federation import Server, in_room, require_alike, start_all
 from lib.hostile import canonical
 from lib.members import Front, Links
 from lib.scenarios import CONTROL, require, run, set_up, throughout
@@ -38,23 +35,4 @@ def removal_that_is_long_over_raises_no_doubt():
     throughout(60, lambda: require(returned.ok("the state", in_room(room, "state?inline=false")).json["caught_up"], "it says caught_up: false"))
 
 
-def restored_server_catches_up_from_one_that_came_and_went():
-    """B has been invited to a closed room since A's backup, and has joined and left. A is restored, and must get the rest from B. In the control B stays."""
-    servers = restored, other = Server("A"), Server("B")
-    with set_up():
-        start_all(servers)
-        room = restored.create("invite")
-        backup = restored.ok("a backup", f"{API}/backup").body
-        restored.set_membership(room, other.user, "invite")
-        other.settle_in(room, [restored])
-        require_alike(servers, room, restored.say(room))
-        require_alike(servers, room, last := other.say(room) if CONTROL else other.set_membership(room, other.user, "leave"))
-    restored.wipe()
-    tarfile.open(fileobj=io.BytesIO(backup)).extractall(restored.data)
-    restored.launch()
-    require(restored.gets_ready(60), "it still waits for its loss after a minute, though B is up and has every event")
-    require(restored.state(room, last).status == 200, "it is ready without the last event")
-
-
-run([removal_that_is_long_over_raises_no_doubt,
-     restored_server_catches_up_from_one_that_came_and_went], seconds=200)
+run([removal_that_is_long_over_raises_no_doubt], seconds=200)

@@ -1,10 +1,10 @@
-"""Retries after a lost disk, followers, and redacted words."""
+"""Retries after a lost disk, and redacted words."""
 import signal
 import time
 
 from lib.federation import BUSY, Server, in_room, require_alike, start_all
 from lib.hostile import Hostile, canonical, event_id
-from lib.members import Front, Links
+from lib.members import Links
 from lib.scenarios import CONTROL, eventually, require, run, set_up, throughout, within
 
 
@@ -37,25 +37,6 @@ def retry_after_a_lost_disk_makes_no_second_event():
     throughout(25, lambda: require(first.export(room).count(b'"once"') == 1, "the room has the message twice"))
 
 
-def follower_outlives_the_resident_that_it_joined_through():
-    """A Matrix server joins through A. The join reaches B, but A's list of followers does not, and A goes down. What B's user says next
-    must be sent to that server. In the control the list comes through."""
-    first, second, follower, links = Server("A"), Server("B"), Hostile(), Links()
-    links.attach(first, second)
-    for front in Front(links, first, second), Front(links, second, first):
-        front.meddle = lambda endpoint, _, forward: (503, b"{}") if endpoint == "followers" and not CONTROL else forward()
-    start_all([first, second])
-    room, follower.agent = first.create(), "Synapse"
-    with set_up():
-        second.settle_in(room, [first])
-        require_alike([first, second], room, follower.become_member(first, room)[0])
-    first.kill()
-    time.sleep(1)
-    follower.asked.clear()
-    second.say(room)
-    require(within(40, lambda: any("/send/" in path for _, path in follower.asked)), "the follower gets no transaction in 40 s")
-
-
 def redaction_erases_a_parked_event():
     """A message is parked, because its server does not give its key, and is then redacted. Its words must leave the disk. In the control
     the key is known."""
@@ -83,5 +64,5 @@ def redaction_erases_what_a_join_quotes():
     eventually(15, lambda: require_erased(second, b"SECRET"))
 
 
-run([retry_after_a_lost_disk_makes_no_second_event, follower_outlives_the_resident_that_it_joined_through,
+run([retry_after_a_lost_disk_makes_no_second_event,
      redaction_erases_a_parked_event, redaction_erases_what_a_join_quotes], seconds=120)

@@ -26,9 +26,9 @@ use super::outbox;
 use super::roster::{Follower, Roster, Share, roster, store_follower};
 
 /// How many followers one room may have.
-const MAX_FOLLOWERS: usize = 4096;
+pub(super) const MAX_FOLLOWERS: usize = 4096;
 /// A follower that we learn of late gets what is due to it among this many of the newest events.
-const LOOK_BACK: usize = 1024;
+pub(super) const LOOK_BACK: usize = 1024;
 /// How many residents are told of a new follower at once. Its join is answered when one has heard.
 const TOLD_AT_ONCE: usize = 3;
 
@@ -147,7 +147,7 @@ async fn swap_followers(
     hear_of(matrix, room, response.json().await.ok()?).await.ok()
 }
 
-async fn hear_of(
+pub(super) async fn hear_of(
     matrix: &Matrix,
     room: &RoomHandle,
     mut names: Vec<ServerName>,

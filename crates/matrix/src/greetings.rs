@@ -21,7 +21,7 @@ use super::roster::roster;
 
 const TIMERS: Timers = Timers::DEFAULT;
 /// How many servers of one room are greeted at once.
-const GREETED_AT_ONCE: usize = 32;
+pub(super) const GREETED_AT_ONCE: usize = 32;
 /// Has a row once the rooms that an earlier version left in the folder have their notes.
 const TABLE: &str = "older rooms noted";
 
@@ -84,20 +84,14 @@ fn unmet_servers(room: &mut LiveRoom) -> Result<Option<BTreeSet<ServerName>>, Jo
     if !has_unmet_servers(room)? {
         return Ok(None);
     }
-    let settings = &room.context.clone().settings;
-    // A server that only holds a room has nothing to send, and need not tell anybody of its copy.
-    let mut ours = settings.replica_names().into_iter().chain([settings.name.clone()]);
-    if !ours.any(|name| room.has_heard_of(&name)) {
+    if !takes_part(room) {
         return Ok(Some(BTreeSet::new()));
     }
     let present = room.present().state()?;
     let mut names = BTreeSet::from_iter(room.joined_servers(present));
+    names.retain(|name| !is_ours(room, name) && HostPort::parse(name).is_some());
     let roster = roster(room)?;
-    names.retain(|name| {
-        let is_met = roster.followers.contains_key(name) || roster.mistaken.contains(name);
-        let is_ours = *name == settings.name || settings.is_replica(name);
-        !is_met && !is_ours && HostPort::parse(name).is_some()
-    });
+    names.retain(|name| !roster.has_met(name));
     // The present may lack a join that still waits, or that is on a branch yet to be merged.
     if names.is_empty() && room.waiting_len() == 0 && has_merged_all(room)? {
         note_all_servers_met(room)?;
@@ -106,13 +100,24 @@ fn unmet_servers(room: &mut LiveRoom) -> Result<Option<BTreeSet<ServerName>>, Jo
     Ok(Some(names))
 }
 
+/// A server that only holds a room has nothing to send, and need not tell anybody of its copy.
+pub(super) fn takes_part(room: &mut LiveRoom) -> bool {
+    let settings = &room.context.clone().settings;
+    let mut ours = settings.replica_names().into_iter().chain([settings.name.clone()]);
+    ours.any(|name| room.has_heard_of(&name))
+}
+
+pub(super) fn is_ours(room: &LiveRoom, name: &ServerName) -> bool {
+    *name == room.context.settings.name || room.context.settings.is_replica(name)
+}
+
 fn has_merged_all(room: &mut LiveRoom) -> Result<bool, JobError> {
     let parents = room.present().parents()?;
     Ok(room.heads().iter().all(|head| parents.contains(head)))
 }
 
 /// A server of which nothing is noted here stays unmet.
-async fn greet(matrix: &Matrix, room: &RoomHandle, name: ServerName) {
+pub(super) async fn greet(matrix: &Matrix, room: &RoomHandle, name: ServerName) {
     let greeting = timeout(TIMERS.greeting, send_transaction(matrix, &name, Vec::new()));
     match tokio::join!(greeting, sleep(TIMERS.greeting_pace)).0 {
         Ok(Ok(Answer { roomstate: false })) => drop(add_follower(matrix, room, &name).await),

@@ -16,6 +16,7 @@ mod invites;
 mod join;
 mod members;
 mod membership;
+mod newcomers;
 mod outbox;
 mod plain_join;
 mod refetch;
@@ -128,6 +129,8 @@ impl Matrix {
     pub fn start(&self) {
         let matrix = self.clone();
         self.rooms.for_each_room(move |room| followers::keep_watching(matrix.clone(), room));
+        let matrix = self.clone();
+        self.rooms.for_each_room(move |room| newcomers::keep_meeting(matrix.clone(), room));
         self.spawn(greetings::start(self.clone(), self.rooms.all()));
         let matrix = self.clone();
         self.rooms.for_each_room(move |room| {
@@ -215,8 +218,9 @@ fn routes(matrix: &Matrix) -> Router<Matrix> {
         .route("/send_leave/{room_id}/{event_id}", put(membership::send_leave))
         .route_layer(relay)
         .route("/invite/{room_id}/{event_id}", put(invites::receive));
-    let ours =
-        Router::new().route("/_roomstate/v1/rooms/{room_id}/followers", post(followers::swap));
+    let ours = Router::new()
+        .route("/_roomstate/v1/rooms/{room_id}/followers", post(followers::swap))
+        .route("/_roomstate/v1/rooms/{room_id}/newcomers", post(newcomers::answer));
     ours.nest(V1, v1).nest(V2, v2)
 }
 

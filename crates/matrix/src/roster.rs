@@ -42,6 +42,13 @@ pub(super) struct Roster {
     pub digest: u32,
 }
 
+impl Roster {
+    /// Whether a server is known to be a follower, or to run roomstate.
+    pub fn has_met(&self, name: &ServerName) -> bool {
+        self.followers.contains_key(name) || self.mistaken.contains(name)
+    }
+}
+
 pub(super) fn roster(room: &mut LiveRoom) -> Result<&mut Roster, JobError> {
     let roster = match room.slot::<Option<Roster>>().0.take() {
         Some(roster) => roster,

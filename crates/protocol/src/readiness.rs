@@ -69,6 +69,8 @@ pub struct Evidence<'a> {
     pub witnesses: (&'a [Option<Outcome>], usize),
     /// Whether the room's state may name servers that are not among the `remotes`.
     pub has_more_remotes: bool,
+    /// Whether it has got back the events that were noted, outside its disk, as the room's last.
+    pub has_last_events: bool,
     /// The time since the need arose.
     pub waited: Duration,
 }
@@ -87,7 +89,8 @@ pub fn is_caught_up(evidence: &Evidence, timers: &Timers) -> bool {
         }
         (Need::Restart | Need::AcceptedLoss, true) => evidence.has_consulted(timers),
         (Need::Loss, true) => {
-            evidence.has_consulted(timers) && remotes.contains(&WHOLE) && evidence.has_witnesses()
+            let has_all = remotes.contains(&WHOLE) || evidence.has_last_events;
+            evidence.has_consulted(timers) && has_all && evidence.has_witnesses()
         }
     }
 }
@@ -187,7 +190,8 @@ mod tests {
 
     /// One letter for each server: `C` is up to date with one that is whole, `u` with one that
     /// is not, `>` is ahead, `-` is absent, `x` refuses, `~` is undecided, `!` is unhelpful,
-    /// `.` is unreachable, and `?` is yet to be asked. A `+` says that the room has more servers.
+    /// `.` is unreachable, and `?` is yet to be asked. A `+` says that the room has more servers,
+    /// and a `=` that it has its last events again.
     fn outcomes(letters: &str) -> Vec<Option<Outcome>> {
         let outcome = |letter| match letter {
             'C' => Some(Outcome::UpToDate { is_whole: true }),
@@ -200,19 +204,26 @@ mod tests {
             '.' => Some(Outcome::Unreachable),
             _ => None,
         };
-        letters.chars().filter(|letter| !"+/".contains(*letter)).map(outcome).collect()
+        letters.chars().filter(|letter| !"+/=".contains(*letter)).map(outcome).collect()
     }
 
     /// The first second at which the server is caught up, if any in the first hour is.
     fn caught_up_after(need: Need, replicas: &str, remotes: &str) -> Option<u64> {
-        let has_more_remotes = remotes.contains('+');
+        let (has_more_remotes, has_last_events) = (remotes.contains('+'), remotes.contains('='));
         // The remotes after a `/` are witnesses, of which two must agree.
         let witnesses = (&outcomes(remotes.split('/').nth(1).unwrap_or(""))[..], 2);
         let (replicas, remotes) = (&outcomes(replicas)[..], &outcomes(remotes)[..]);
         (0..3600).find(|&second| {
             let waited = Duration::from_secs(second);
-            let evidence =
-                Evidence { need, replicas, remotes, witnesses, has_more_remotes, waited };
+            let evidence = Evidence {
+                need,
+                replicas,
+                remotes,
+                witnesses,
+                has_more_remotes,
+                has_last_events,
+                waited,
+            };
             is_caught_up(&evidence, &Timers::DEFAULT)
         })
     }
@@ -253,6 +264,10 @@ mod tests {
             (Loss, "", "C/C..", NEVER),
             (Loss, "", "C/C-.", NEVER),
             (Loss, "", "C/C--", AT_ONCE),
+            // The room's last events stand in for the resident, and for nobody else.
+            (Loss, "", "=~", Some(10)),
+            (Loss, "", "=/C..", NEVER),
+            (Loss, "C.", "=", NEVER),
             // Once it is accepted, only a replica that is still handing over events is waited for.
             (AcceptedLoss, ".!", "", AT_ONCE),
             (AcceptedLoss, ".>", "", NEVER),

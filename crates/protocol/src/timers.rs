@@ -467,6 +467,8 @@ timers! {
     followers_memory: Duration = secs(10),
     /// A new follower's join waits no longer than this for another resident to hear of it.
     followers_swap: Duration = secs(2),
+    /// A resident asks this often what the servers run whose joins others have brought it.
+    newcomers_round: Duration = secs(2),
     /// Synapse may have to load a large room's state before it answers `send_join`.
     matrix_send_join: Duration = secs(120),
     /// Our user waits this long for the invited server to sign an invite.

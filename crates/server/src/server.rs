@@ -18,7 +18,7 @@ use roomstate_node::rooms::{Context, Rooms};
 use roomstate_node::write_batch::WriteBatches;
 use roomstate_node::{Draft, Records, RoomHandle, Settings, Standing, Stop};
 use roomstate_node::{errors, join, keys, proving, sync, witness};
-use roomstate_store::{Database, Folder, Losses};
+use roomstate_store::{Cause, Database, Folder, Losses};
 use tokio::sync::{Semaphore, SetOnce};
 
 use crate::assumed::AssumedGaps;
@@ -189,8 +189,35 @@ impl Server {
             true => {
                 errors::unavailable("this server has joined that room, and is still fetching it")
             }
+            false if self.may_have_lost(room_id) => errors::unavailable(
+                "this server may have lost that room: join it again, or run `roomstate accept-loss`",
+            ),
             false => error.into(),
         })
+    }
+
+    /// Whether an old disk may lack whole rooms. Without replicas nobody can give the list of them
+    /// back, so the server is ready all the same.
+    pub(crate) fn may_lack_rooms(&self) -> bool {
+        self.has_lost_alone(&[Cause::OldDisk, Cause::Restored])
+    }
+
+    /// A room of which we were a member is in `server.db` alone, so damage can cost that too.
+    fn may_have_lost(&self, room_id: &RoomId) -> bool {
+        (self.may_lack_rooms() || self.has_lost_alone(&[Cause::Damaged, Cause::CommitsMissing]))
+            && self.rooms.require_not_deleted(room_id).is_ok()
+            && self.members.get(room_id).is_none()
+            && self.losses().unreadable(room_id).is_none()
+    }
+
+    /// Whether this server has no replicas, and a loss outside its rooms that is yet to be accepted.
+    fn has_lost_alone(&self, causes: &[Cause]) -> bool {
+        self.replicas.all().is_empty()
+            && self
+                .losses()
+                .all()
+                .iter()
+                .any(|it| it.room_id.is_none() && causes.contains(&it.cause))
     }
 
     /// Every room, in the order of their IDs.

@@ -543,3 +543,83 @@ fn a_resident_finds_its_contact_again_after_losing_the_room_s_file() {
     node.wait_until_ready();
     assert_eq!(resolved(&node), before);
 }
+
+/// A closed room's creator with a snapshot, and a server that has since come and gone by `leave`.
+fn came_and_went(is_world_readable: bool) -> ([Node; 2], String, Reply) {
+    let [mut node, other] = [(); 2].map(|()| with_key_outside(Node::new()).started());
+    let (room_id, user) = (create(&node, "invite"), other.user("ada"));
+    if is_world_readable {
+        let content = json!({"history_visibility": "world_readable"});
+        send_state(&node, &room_id, &node.user("ada"), ["m.room.history_visibility", ""], content);
+    }
+    take_snapshot(&mut node);
+    set_membership(&node, &room_id, &user, "invite");
+    join(&other, &room_id, &node);
+    let leave = set_membership(&other, &room_id, &user, "leave");
+    eventually(|| has(&node, &room_id, &leave));
+    ([node, other], room_id, leave)
+}
+
+#[test]
+fn a_closed_room_gets_its_loss_back_from_a_server_that_came_and_went() {
+    for is_world_readable in [false, true] {
+        let ([mut node, other], room_id, mut last) = came_and_went(is_world_readable);
+        if is_world_readable {
+            last = set_membership(&node, &room_id, &node.user("guest"), "invite");
+            eventually(|| has(&other, &room_id, &last));
+        }
+        put_back(&mut node);
+        node.start();
+        eventually(|| has(&node, &room_id, &last));
+        restart(&mut node);
+        node.wait_until_ready();
+    }
+}
+
+#[test]
+fn a_server_that_has_left_ends_no_wait_for_what_came_after_it() {
+    let ([mut node, _other], room_id, leave) = came_and_went(false);
+    set_membership(&node, &room_id, "@spammer:example.org", "ban");
+    put_back(&mut node);
+    node.start();
+    eventually(|| has(&node, &room_id, &leave));
+    throughout_the_wait(|| assert_eq!(present(&node, &room_id).status, 503));
+}
+
+#[test]
+fn the_leave_of_the_last_other_server_ends_no_wait_once_a_third_has_joined() {
+    let ([mut node, other], room_id, _) = came_and_went(false);
+    let mut third = Node::new().started();
+    set_membership(&node, &room_id, &third.user("ada"), "invite");
+    join(&third, &room_id, &node);
+    let sent = say(&third, &room_id);
+    eventually(|| has(&node, &room_id, &sent));
+    third.kill();
+    put_back(&mut node);
+    node.start();
+    throughout_the_wait(|| assert_eq!(present(&node, &room_id).status, 503));
+    drop(other);
+    third.start();
+    node.wait_until_ready();
+    assert!(has(&node, &room_id, &sent));
+}
+
+#[test]
+fn an_old_folder_denies_no_room_that_came_later_until_its_loss_is_accepted() {
+    let mut node = with_key_outside(Node::new()).started();
+    take_snapshot(&mut node);
+    let room_id = create(&node, "public");
+    put_back(&mut node);
+    let statuses = |node: &Node| {
+        [present(node, &room_id), node.get("/_roomstate/v1/rooms")].map(|it| it.status)
+    };
+    for _ in 0..2 {
+        node.start();
+        node.wait_until_ready();
+        assert_eq!(statuses(&node), [503; 2]);
+        node.kill();
+    }
+    node.start();
+    accept_loss(&node);
+    assert_eq!(statuses(&node), [404, 200]);
+}

@@ -338,6 +338,97 @@ fn a_member_raises_no_doubt_by_giving_the_kick_of_one_user_as_our_removal() {
     throughout_the_wait(|| assert_eq!(is_caught_up(node, &scene.room_id), Some(true)));
 }
 
+/// The refusal is the one that any member could make up, and here the two servers do differ.
+#[test]
+fn a_server_is_in_doubt_if_one_that_has_missed_its_return_names_its_old_kick() {
+    let mut scene = Scene::new(3);
+    let (moderator, user) = (scene.add_player(), scene.admin(1));
+    scene.set_power(0, json!({&moderator.user: 50}));
+    scene.converge();
+    let kick = scene.set_membership(0, &user, "leave");
+    scene.converge();
+    scene.split(&[2]);
+    let request = json!({"user": user, "via": [scene.residents[0].name], "until": "resident"});
+    scene.residents[1].in_room(&scene.room_id, "join", request);
+    scene.say(1);
+    let (mut sketch, rules) = (scene.sketch(2), ("m.room.join_rules", Some("")));
+    sketch.write(&moderator, &[kick], rules, json!({"join_rule": "invite"}));
+    scene.deliver(2, &mut sketch);
+    scene.residents[0].kill();
+    scene.split(&[]);
+    eventually(|| is_caught_up(&scene.residents[1], &scene.room_id) == Some(false));
+    assert_eq!(scene.membership(2, &user), json!(kick));
+    assert_ne!(scene.membership(1, &user), json!(kick));
+}
+
+/// A room whose second resident has this power, and a host name of its own, since an ACL knows no ports.
+fn residents_on_two_hosts(power: u32) -> Scene {
+    let (mut scene, mut node) = (Scene::new(1), Node::new());
+    node.name = node.name.replace("127.0.0.1", "localhost");
+    scene.join_as_resident(through(&scene.network, node).started(), 0);
+    scene.set_power(0, json!({scene.admin(1): power}));
+    scene.converge();
+    scene
+}
+
+fn deny(scene: &Scene, resident: usize, hosts: &[&str]) {
+    scene.send(resident, "m.room.server_acl", Some(""), json!({"allow": ["*"], "deny": hosts}));
+}
+
+fn says(scene: &Scene, resident: usize, caught_up: bool) -> bool {
+    is_caught_up(&scene.residents[resident], &scene.room_id) == Some(caught_up)
+}
+
+#[test]
+fn servers_that_deny_each_other_are_both_in_doubt_until_they_lift_that() {
+    let mut scene = residents_on_two_hosts(100);
+    scene.split(&[1]);
+    deny(&scene, 0, &["localhost"]);
+    deny(&scene, 1, &["127.0.0.1"]);
+    scene.restart_all();
+    scene.split(&[]);
+    eventually(|| says(&scene, 0, false) && says(&scene, 1, false));
+    scene.split(&[1]);
+    scene.restart_all();
+    assert!(says(&scene, 0, false) && says(&scene, 1, false));
+    [0, 1].into_iter().for_each(|resident| deny(&scene, resident, &[]));
+    scene.split(&[]);
+    scene.converge();
+    eventually(|| says(&scene, 0, true) && says(&scene, 1, true));
+}
+
+#[test]
+fn a_server_that_denies_the_one_that_bans_it_is_in_doubt_alone() {
+    let mut scene = residents_on_two_hosts(100);
+    scene.split(&[1]);
+    scene.set_membership(0, &scene.admin(1), "ban");
+    deny(&scene, 1, &["127.0.0.1"]);
+    scene.restart_all();
+    scene.split(&[]);
+    eventually(|| says(&scene, 1, false));
+    throughout_the_wait(|| assert!(says(&scene, 0, true)));
+}
+
+#[test]
+fn a_denied_server_raises_no_doubt_beside_another_resident_or_once_it_is_demoted() {
+    let mut scene = residents_on_two_hosts(100);
+    scene.add_resident(0);
+    scene.converge();
+    scene.split(&[1]);
+    deny(&scene, 0, &["localhost"]);
+    deny(&scene, 1, &["127.0.0.1"]);
+    scene.converge_among(&[0, 2]);
+    scene.split(&[]);
+    eventually(|| says(&scene, 1, false) && says(&scene, 0, true));
+    scene.residents[2].kill();
+    eventually(|| says(&scene, 0, false));
+    scene.residents[2].start();
+    eventually(|| says(&scene, 0, true));
+    scene.residents[2].kill();
+    scene.set_power(0, json!({}));
+    throughout_the_wait(|| assert!(says(&scene, 0, true)));
+}
+
 #[test]
 fn a_banned_server_cannot_pass_its_own_or_a_forged_event_off_as_overlooked() {
     let host = Node::new().started();

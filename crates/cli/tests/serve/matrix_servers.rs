@@ -400,3 +400,47 @@ fn diff_learns_the_heads_of_a_private_room_or_says_that_it_has_not() {
     scene.say(0);
     assert_eq!(diff(), json!([3, "incomplete"]));
 }
+
+/// Plays a resident that brings the join of another server, and says nothing of what that runs.
+fn bring_join(scene: &Scene, resident: &Player, home: &Homeserver) -> Pdu {
+    let mut sketch = scene.sketch(0);
+    sketch.set_membership(&home.player, sketch.head(), &home.player.user, "join");
+    let (join, server) = (sketch.take_unsent().remove(0), &resident.server);
+    let request = server.client.put(&scene.residents[0].name, "/_matrix/federation/v1/send/1");
+    server.ask(request.user_agent("roomstate/0").json(&transaction([&join]))).unwrap();
+    wait_for(&scene.residents[0], &join);
+    join
+}
+
+#[test]
+fn a_follower_is_found_although_the_resident_that_took_its_join_is_gone() {
+    for restarts in [false, true] {
+        let (mut scene, home) = (Scene::new(2), Homeserver::new());
+        let join = bring_join(&scene, &scene.add_player(), &home);
+        wait_for(&scene.residents[1], &join);
+        match restarts {
+            true => scene.restart_all(),
+            false => scene.residents[0].kill(),
+        }
+        let sent = say(&scene.residents[1], &scene.room_id);
+        eventually(|| home.has(sent));
+    }
+}
+
+#[test]
+fn a_newcomer_is_not_greeted_if_the_resident_that_brought_its_join_knows_what_it_runs() {
+    let (scene, home) = (Scene::new(2), Homeserver::new());
+    let knows = axum::routing::post(async || Json(json!({"followers": [], "unsure": []})));
+    let server =
+        Stranger::serving(Router::new().route("/_roomstate/v1/rooms/{id}/newcomers", knows));
+    let resident = Player { user: format!("@player:{}", server.name), server };
+    let join = resident.server.make_join(&scene.residents[0], &scene.room_id, &resident.user);
+    assert!(resident.server.put_join(&scene.residents[0], &join.unwrap()));
+    bring_join(&scene, &resident, &home);
+    let path = scene.remote_path("newcomers");
+    for node in &scene.residents {
+        let ask =
+            || resident.server.client.post(&node.name, &path).json(&[&home.player.server.name]);
+        eventually(|| resident.server.ask(ask()) == Ok(json!({"followers": [], "unsure": []})));
+    }
+}

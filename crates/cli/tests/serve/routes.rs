@@ -104,6 +104,7 @@ fn requests(subject: &Subject, key: &SigningKey) -> Vec<(String, Method, Audienc
         ("state/{event_id}/chunk", get("?range="), Room),
         ("keys", Post(json!({})), Room),
         ("followers", Post(json!({"followers": []})), Room),
+        ("newcomers", Post(json!([])), Room),
     ];
     let missing = json!({"earliest_events": [], "latest_events": [last], "limit": 9});
     let matrix = [

@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 
-use roomstate_event::ServerName;
+use roomstate_event::{Pdu, ServerName};
 
 use super::live::door::{is_in_room, join_contacts};
 use super::live::doubts::Finding;
@@ -35,6 +35,9 @@ impl Completeness {
         for server in Vec::from_iter(room.doubts.refusing(&room.room)) {
             is_complete &= !refusal_matters(room, &server)?;
         }
+        for event in room.doubts.denials() {
+            is_complete &= !denial_stands(room, &event)?;
+        }
         Ok(Self { lacking: lacking.len(), is_complete })
     }
 }
@@ -57,6 +60,49 @@ fn refusal_matters(room: &mut LiveRoom, server: &ServerName) -> Result<bool, Job
     Ok(is_trusted && (is_in_room || is_mirror) && present.is_in_room(&own_name)?)
 }
 
+/// Whether an event shows that a server which we deny has shut us out in turn. Neither takes anything
+/// from the other then. The event may be backdated, so it counts only while its sender has the power.
+pub(crate) fn is_denial(room: &mut LiveRoom, event: &Pdu) -> Result<bool, JobError> {
+    Ok(room.present().would_shut_us_out(event) && denial_stands(room, event)?)
+}
+
+fn denial_stands(room: &mut LiveRoom, event: &Pdu) -> Result<bool, JobError> {
+    if room.position(&event.id()).is_some() || room.present().check_acl(event.origin()).is_ok() {
+        return Ok(false);
+    }
+    match room.present().check(event) {
+        Err(JobError::Forbidden(_)) => Ok(false),
+        outcome => outcome.map(|()| true),
+    }
+}
+
+/// Records [such an event](is_denial), whose signature has been checked. While another server of the
+/// room is `sharing` with us it is ignored, or a denied server could stop all of a room's witnesses.
+pub(crate) fn note_denial(
+    room: &mut LiveRoom,
+    sharing: &[ServerName],
+    event: &Pdu,
+) -> Result<(), JobError> {
+    if !has_other_resident(room, sharing)? && room.doubts.note_denial(&mut room.room, event)? {
+        tracing::warn!(
+            room = room.room_id().as_str(),
+            server = event.origin(),
+            "a server that the ACL denies has shut us out in turn: both must lift that, or `roomstate accept-loss` dismisses it"
+        );
+    }
+    Ok(())
+}
+
+fn has_other_resident(room: &mut LiveRoom, sharing: &[ServerName]) -> Result<bool, JobError> {
+    for server in sharing {
+        let is_other = !room.context.is_replica(server) && room.present().check_acl(server).is_ok();
+        if is_other && room.present().is_in_room(server)? {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
 /// Whether this server is a mirror that follows the room all the same, whoever refuses it: through
 /// one of the `sharing` servers that is in the room, or through a replica that does.
 pub(crate) fn is_followed_through(
@@ -76,10 +122,17 @@ pub(crate) fn is_followed_through(
 }
 
 /// Forgets who has refused a mirror that [follows the room](is_followed_through) all the same, and
-/// has all that they build on.
+/// has all that they build on. It also forgets the [denials](note_denial) that no longer count.
 pub(crate) fn excuse_refusals(room: &mut LiveRoom, sharing: &[ServerName]) -> Result<(), JobError> {
     if room.doubts.has_refusals() && is_followed_through(room, sharing)? {
         room.doubts.note_source(&room.room);
+    }
+    for event in room.doubts.denials() {
+        if room.require_serving().is_ok()
+            && (has_other_resident(room, sharing)? || !denial_stands(room, &event)?)
+        {
+            room.doubts.forget_denial(&mut room.room, event.origin())?;
+        }
     }
     Ok(())
 }

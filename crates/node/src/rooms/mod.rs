@@ -39,7 +39,8 @@ use tokio::sync::mpsc;
 pub use self::commits::{Commit, Commits};
 pub use self::completeness::Completeness;
 pub(crate) use self::completeness::{
-    excuse_refusals, has_finding, has_lost_its_place, is_cut_off, is_followed_through, note_finding,
+    excuse_refusals, has_finding, has_lost_its_place, is_cut_off, is_denial, is_followed_through,
+    note_denial, note_finding,
 };
 pub use self::context::Context;
 pub(crate) use self::context::ParkedEvents;

@@ -1,12 +1,14 @@
 //! What a server without replicas notes outside a room's file: the last events that have put some
-//! server out of the room, and who was left.
+//! server out of the room, and who was left. If nobody was, it notes how far the room has got since.
 //!
 //! After a loss, the banned server that hides its ban looks like an honest one whose neighbours have
-//! vanished. Only something that has outlasted the loss can tell them apart.
+//! vanished. Only something that has outlasted the loss can tell them apart. Nor can a server
+//! that has left say whether the room went on without it.
 
 use roomstate_event::{EventId, RoomId, ServerName, server_of};
 use roomstate_federation::HostPort;
-use roomstate_room::{Effect, Position, SERVER_ACL};
+use roomstate_protocol::sync::wire::MAX_HEADS;
+use roomstate_room::{Effect, Membership, Position, SERVER_ACL};
 use serde::{Deserialize, Serialize};
 
 use super::{Context, LiveRoom};
@@ -24,17 +26,43 @@ pub(crate) struct RemovalNote {
     removals: Vec<EventId>,
     /// Some of the other servers that were in the room after the newest.
     pub remaining: Vec<ServerName>,
+    /// The room's forward extremities, for as long as all other servers have gone from it.
+    #[serde(default)]
+    last_events: Vec<EventId>,
+    /// Whether a loss has taken some of those. Otherwise the note may be as old as the room's file.
+    #[serde(default)]
+    has_outlasted_loss: bool,
 }
 
 /// How much of a room's log has been searched for removals.
 #[derive(Default)]
 struct Searched(Position);
 
+/// Whether the room's note has its last events, and so must follow each commit.
+#[derive(Default)]
+struct IsDeserted(bool);
+
 impl RemovalNote {
     /// A note that is missing or damaged is empty. It blocks.
     pub fn read(context: &Context, room_id: &RoomId) -> Self {
         let json = context.folder.removal_note(room_id).unwrap_or_default();
         serde_json::from_slice(&json).unwrap_or_default()
+    }
+
+    /// Reads the note of a room that has a known loss, and records whether it is the newer of the two.
+    pub fn read_after_loss(room: &LiveRoom) -> Self {
+        let mut note = Self::read(&room.context, room.room_id());
+        if !note.has_outlasted_loss && note.last_events.iter().any(|id| room.position(id).is_none())
+        {
+            note.has_outlasted_loss = true;
+            note.write(room);
+        }
+        note
+    }
+
+    /// The events with which a room has all that it had before its loss, if that is known.
+    pub fn awaited(&self) -> &[EventId] {
+        if self.has_outlasted_loss { &self.last_events } else { &[] }
     }
 
     /// Whether the room has lost a removal, and not got it back.
@@ -63,6 +91,8 @@ impl RemovalNote {
 /// kept out of the note.
 pub(super) fn skip_stored(room: &mut LiveRoom) {
     *room.slot().0 = Searched(room.end().back(MAX_SEARCHED));
+    let note = RemovalNote::read(&room.context, room.room_id());
+    *room.slot().0 = IsDeserted(!note.last_events.is_empty());
 }
 
 /// Notes the removals among a room's new events. Those must be durable, and not yet acknowledged.
@@ -77,7 +107,38 @@ pub(super) fn note_removals(room: &mut LiveRoom) -> Result<(), JobError> {
     if !restrictions.is_empty() && room.context.settings.replica_names().is_empty() {
         note_among(room, restrictions)?;
     }
+    if room.slot::<IsDeserted>().0.0 || has_departure(room, start)? {
+        note_last_events(room)?;
+    }
     *room.slot().0 = Searched(end);
+    Ok(())
+}
+
+/// Whether some server has gone from the room by one of the events from `start` on.
+fn has_departure(room: &mut LiveRoom, start: Position) -> Result<bool, JobError> {
+    let is_exit = |&it: &Position| {
+        room.effect_at(it) == Effect::Restricts || room.membership_at(it) == Some(Membership::Leave)
+    };
+    for event in Vec::from_iter(start.until(room.end()).rev().filter(is_exit).take(MAX_REMOVALS)) {
+        if removes_a_server(room, event)? {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+fn note_last_events(room: &mut LiveRoom) -> Result<(), JobError> {
+    let is_deserted =
+        room.context.settings.replica_names().is_empty() && other_servers(room)?.is_empty();
+    let was_deserted = std::mem::replace(room.slot().0, IsDeserted(is_deserted)).0;
+    if is_deserted || was_deserted {
+        let heads = Some(room.heads()).filter(|it| is_deserted && it.len() <= MAX_HEADS);
+        let (last_events, note) =
+            (heads.unwrap_or_default(), RemovalNote::read(&room.context, room.room_id()));
+        if note.last_events != last_events || note.has_outlasted_loss {
+            RemovalNote { last_events, has_outlasted_loss: false, ..note }.write(room);
+        }
+    }
     Ok(())
 }
 
@@ -88,17 +149,17 @@ fn note_among(room: &mut LiveRoom, restrictions: Vec<Position>) -> Result<(), Jo
             removals.push(room.id_at(event));
         }
     }
-    let mut earlier = RemovalNote::read(&room.context, room.room_id()).removals;
-    if removals.iter().any(|id| !earlier.contains(id)) {
-        earlier.retain(|id| !removals.contains(id));
-        removals.extend(earlier);
+    let mut earlier = RemovalNote::read(&room.context, room.room_id());
+    if removals.iter().any(|id| !earlier.removals.contains(id)) {
+        earlier.removals.retain(|id| !removals.contains(id));
+        removals.append(&mut earlier.removals);
         removals.truncate(MAX_REMOVALS);
-        RemovalNote { removals, remaining: other_servers(room)? }.write(room);
+        RemovalNote { removals, remaining: other_servers(room)?, ..earlier }.write(room);
     }
     Ok(())
 }
 
-/// Whether a restriction is an ACL, or has banned or kicked a user of a server that is now out.
+/// Whether an event is an ACL, or has ended the join of a user whose server is now out.
 fn removes_a_server(room: &mut LiveRoom, event: Position) -> Result<bool, JobError> {
     let (event_type, state_key) = room.key_at(event).unwrap_or_default();
     let was_joined = room.replaced_at(event).is_some_and(|it| room.effect_at(it) == Effect::Joins);

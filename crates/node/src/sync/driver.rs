@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use rand::seq::IteratorRandom;
-use roomstate_event::ServerName;
+use roomstate_event::{EventId, ServerName};
 use roomstate_federation::{HostPort, now, sleep_until};
 use roomstate_protocol::Time;
 use roomstate_protocol::readiness::{Need, Outcome, Situation};
@@ -37,6 +37,8 @@ pub(super) struct Driver {
     known: (KnownResidents, Time),
     /// The servers that the room's last removal has left in it, with their last word since a loss.
     remaining: BTreeMap<ServerName, Option<Outcome>>,
+    /// The events that show, once they are back, that a loss has been made good.
+    awaited_events: Vec<EventId>,
     /// The witnesses that held the room before the start and have not answered since, and how many
     /// of them still have to.
     unheard_witnesses: (Vec<ServerName>, usize),
@@ -54,6 +56,7 @@ impl Driver {
             need_since: now().time,
             known: Default::default(),
             remaining: BTreeMap::new(),
+            awaited_events: Vec::new(),
             unheard_witnesses: Default::default(),
         }
     }
@@ -72,6 +75,7 @@ impl Driver {
             sync.has_begun.store(true, Ordering::Release);
             self.follow_runs();
             self.follow_wholeness().await;
+            self.follow_awaited_events().await;
             let (is_in_background, rooms_held) =
                 (sync.room.is_in_background(), self.syncing.rooms.count());
             sync.machine.lock().handle(now(), Input::Load { is_in_background, rooms_held });
@@ -174,8 +178,9 @@ impl Driver {
 
     /// After a loss the room's own file may name nobody who can bring it back.
     async fn recall_after_loss(&mut self) {
-        let read = |room: &mut LiveRoom| Ok(RemovalNote::read(&room.context, room.room_id()));
+        let read = |room: &mut LiveRoom| Ok(RemovalNote::read_after_loss(room));
         let note = self.sync.room.run_admitted(Priority::Live, read).await.unwrap_or_default();
+        self.awaited_events = note.awaited().to_vec();
         self.remaining = note.remaining.into_iter().map(|name| (name, None)).collect();
         self.remaining.keys().for_each(|name| self.sync.tell(Input::Introduced(name.clone())));
         for name in self.sync.update_known(|_| ()).await.unwrap_or_default().chosen {
@@ -194,6 +199,7 @@ impl Driver {
         if need == std::mem::replace(&mut self.need, need) {
             return;
         }
+        self.awaited_events.clear();
         let Some((need, _)) = need else { return self.sync.tell(Input::CaughtUp) };
         (self.tasks, self.need_since) = (JoinSet::new(), now().time);
         self.sync.tell(Input::CatchUp(need));
@@ -249,6 +255,19 @@ impl Driver {
         }
         if room.is_whole() && matches!(self.need, Some((Need::History, _))) {
             self.declare_caught_up().await;
+        }
+    }
+
+    async fn follow_awaited_events(&mut self) {
+        if self.awaited_events.is_empty() || self.need.is_none() {
+            return;
+        }
+        let ids = self.awaited_events.clone();
+        let has_all =
+            move |room: &mut LiveRoom| Ok(ids.iter().all(|id| room.position(id).is_some()));
+        if matches!(self.sync.room.run_admitted(Priority::Live, has_all).await, Ok(true)) {
+            self.awaited_events.clear();
+            self.sync.tell(Input::HasLastEvents);
         }
     }
 
@@ -324,6 +343,8 @@ impl Driver {
             if newest_loss(&room.context.losses, room.room_id()) > known
                 || is_partial && awaits_residents
                 || needs_removals && note.names_more_than(room)
+                // No honest resident is left, so one that says otherwise is hiding its leave.
+                || is_loss && is_alone && note.awaited().iter().any(|id| room.position(id).is_none())
             {
                 return Ok(false);
             }

@@ -18,6 +18,7 @@ use roomstate_event::{EventId, Pdu, RoomId, RoomVersion, ServerName};
 use roomstate_federation::now;
 use roomstate_protocol::admission::{Sender, Source};
 use roomstate_protocol::budget::{Account, Cost};
+use roomstate_protocol::sync::Input;
 use roomstate_protocol::sync::chunk::{self, Packer};
 use roomstate_room::{Log, Trial};
 use roomstate_store::FileLog;
@@ -27,7 +28,10 @@ use super::{Syncing, TIMERS};
 use crate::intake::{self, SCREENING_TIME, weight_of};
 use crate::keys::Verified;
 use crate::pace::Pace;
-use crate::rooms::{close_way_in, entrant, is_in_room, was_stored_here, ways_in};
+use crate::rooms::{
+    RemovalNote, close_way_in, entrant, is_denial, is_in_room, note_denial, was_stored_here,
+    ways_in,
+};
 use crate::{Delivery, JobError, LiveRoom, Priority, RoomHandle, errors};
 
 /// How many strangers one room fetches from at once. Each name and each address has one of these places.
@@ -85,32 +89,51 @@ pub(super) async fn try_overlooked(
     events: Vec<Pdu>,
 ) -> Result<(), JobError> {
     let (own_key, entrant) = (syncing.client.signing_key().clone(), sender.clone());
+    let sync = syncing.room(&room);
     let begin = move |room: &mut LiveRoom| {
         // After a loss, the stranger may be the only one that can end the wait.
+        let mut note = RemovalNote::default();
         if !room.is_whole() || room.context.losses.outstanding_in(room.room_id()).is_empty() {
             room.require_serving()?;
+        } else {
+            note = RemovalNote::read(&room.context, room.room_id());
         }
         // A server that is in the room here is pulled from, which needs no trial.
         if is_in_room(room, &entrant.name)? {
             return Ok(None);
         }
-        let mut overlooked = Vec::new();
+        // If it has us for removed, it will never ask for its own removal, so it must be offered that.
+        let mut present = room.present();
+        if events.iter().any(|it| present.would_shut_us_out(it))
+            && present.has_had_user(&entrant.name)
+        {
+            sync.tell(Input::Introduced(entrant.name.clone()));
+        }
+        let (mut overlooked, mut denial) = (Vec::new(), None);
         for event in events.into_iter().filter(|it| it.is_whole()) {
+            if denial.is_none() && is_denial(room, &event)? {
+                denial = Some(event.clone());
+            }
             let may_take = match *event.origin() == *own_key.server() {
                 _ if room.position(&event.id()).is_some() || room.is_held_up(&event.id()) => false,
+                _ if note.awaited().contains(&event.id()) => true,
                 true => was_stored_here(&event, &own_key),
                 false => *entrant.name != *event.origin() && is_in_room(room, event.origin())?,
             };
             overlooked.extend(may_take.then_some(event));
         }
-        let place = (!overlooked.is_empty()).then(|| take_place(room, entrant)).flatten();
-        Ok(place.map(|entrant| (entrant, overlooked)))
+        let has_work = !overlooked.is_empty() || denial.is_some();
+        let place = has_work.then(|| take_place(room, entrant)).flatten();
+        Ok(place.map(|entrant| (entrant, overlooked, denial)))
     };
-    let Some((entrant, events)) = room.run_as(sender, Priority::Live, begin).await? else {
+    let Some((entrant, events, denial)) = room.run_as(sender, Priority::Live, begin).await? else {
         return Ok(());
     };
     let attempt = Attempt::new(syncing, room.clone(), entrant);
     room.spawn(async move {
+        if let Some(event) = denial {
+            let _ = attempt.note_denial(event).await;
+        }
         let events =
             Vec::from_iter(attempt.verified(events).await.into_iter().map(Verified::into_pdu));
         if !events.is_empty() {
@@ -179,6 +202,12 @@ impl Attempt {
         let sync = self.syncing.room(&self.room);
         sync.heard_from(server, true);
         sync.tell_partners();
+    }
+
+    async fn note_denial(&self, event: Pdu) -> Result<(), JobError> {
+        let Some(event) = self.verified(vec![event]).await.pop() else { return Ok(()) };
+        let sharing = self.syncing.room(&self.room).sources();
+        self.in_room(move |room| note_denial(room, &sharing, &event.into_pdu())).await
     }
 
     async fn run(&self, ways_in: Vec<Pdu>) -> Result<(), JobError> {

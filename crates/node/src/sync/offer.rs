@@ -28,11 +28,25 @@ const MAX_LATER_JOINS: usize = 7;
 
 /// Offers a server that will not let us read all that may change its mind.
 pub(super) async fn offer_ways_in(remote: Remote<'_>, removals: &[EventId]) {
+    let stand = |room: &mut LiveRoom| {
+        let own = room.context.settings.name.clone();
+        let mut present = room.present();
+        Ok((present.is_in_room(&own)?, present.check_acl(&own).is_ok()))
+    };
+    let Ok((true, is_allowed)) = remote.room.run(Priority::Live, stand).await else { return };
     let _ = offer_joins(remote, removals.to_vec()).await;
-    let _ = offer_overlooked(remote, removals.to_vec()).await;
+    if is_allowed {
+        let _ = offer_overlooked(remote, removals.to_vec()).await;
+    }
 }
 
-/// Offers our joins to a server which says that we are not in the room, if we know better. We may
+/// Offers the same to a server that has a loss. We may have the only copies, even if we have left.
+pub(super) async fn offer_what_was_lost(remote: Remote<'_>) {
+    let _ = offer_joins(remote, Vec::new()).await;
+    let _ = offer_overlooked(remote, Vec::new()).await;
+}
+
+/// Offers our joins to a server which says that we are not in the room. We may
 /// be all that is left of a partition's far side, so that nobody else can bring it those joins.
 async fn offer_joins(remote: Remote<'_>, removals: Vec<EventId>) -> Result<(), ClientError> {
     let name = remote.name.to_owned();
@@ -44,9 +58,6 @@ async fn offer_joins(remote: Remote<'_>, removals: Vec<EventId>) -> Result<(), C
 /// that they rest on. A user who has left since may have undone the removal, so its join counts too.
 fn own_joins(room: &mut LiveRoom, to: &str, removals: &[EventId]) -> Result<Vec<Pdu>, JobError> {
     let (name, state) = (room.context.settings.name.clone(), room.present().state()?);
-    if !room.present().is_in_room(&name)? {
-        return Ok(Vec::new());
-    }
     let oldest = room.joins_of(state, &name).into_iter().filter_map(|id| room.position(&id)).min();
     let mut later = beyond(room, room.end(), removals);
     later.retain(|&it| room.effect_at(it) == Effect::Joins);
@@ -67,16 +78,11 @@ fn own_joins(room: &mut LiveRoom, to: &str, removals: &[EventId]) -> Result<Vec<
     Ok(events)
 }
 
-/// Offers a server which says that we are not in the room what it may have overlooked, if we know
-/// better: its own events that it has lost, or other servers' that undo its `removals` of us.
+/// Offers a server which says that we are not in the room what it may have overlooked:
+/// its own events that it has lost, or other servers' that undo its `removals` of us.
 async fn offer_overlooked(remote: Remote<'_>, removals: Vec<EventId>) -> Result<(), ClientError> {
     let name = remote.name.to_owned();
     let choose = move |room: &mut LiveRoom| {
-        let own = room.context.settings.name.clone();
-        let mut present = room.present();
-        if present.check_acl(&own).is_err() || !present.is_in_room(&own)? {
-            return Ok(Vec::new());
-        }
         let candidates = beyond(room, room.end(), &removals);
         copies_for(room, &name, &candidates)
     };
@@ -91,25 +97,34 @@ pub(super) async fn offer_removal(remote: Remote<'_>) -> Result<(), ClientError>
         room.require_serving()?;
         let Access::UpTo(tips) = room.present().access(&name)? else { return Ok(Vec::new()) };
         let positions = Vec::from_iter(tips.iter().filter_map(|id| room.position(id)));
+        let own = positions.iter().filter(|&&tip| is_own_restriction(room, tip));
+        let own = Vec::from_iter(own.copied());
+        let mut events =
+            own.into_iter().map(|it| room.event_at(it)).collect::<Result<Vec<_>, _>>()?;
         if !positions.iter().any(|&tip| may_be_news(room, tip, &name)) {
-            return Ok(Vec::new());
+            return Ok(events);
         }
         let end = positions.into_iter().max().unwrap_or_default() + 1;
         let (aside, mut readable) = (beyond(room, end, &tips), beyond(room, end, &[]));
         readable.retain(|it| aside.binary_search_by(|other| it.cmp(other)).is_err());
-        copies_for(room, &name, &readable)
+        events.extend(copies_for(room, &name, &readable)?);
+        events.truncate(MAX_OFFERED);
+        Ok(events)
     };
     remote.offer("overlooked", &remote.room.run(Priority::Backlog, choose).await?).await
 }
 
-/// A server knows its own leave, and takes no ban of ours while it has us for removed.
+/// A server that has us for removed takes no ban or ACL of ours, but learns from it that we differ.
+fn is_own_restriction(room: &LiveRoom, event: Position) -> bool {
+    roomstate_event::server_of(room.sender_at(event)) == Some(&room.context.settings.name)
+        && room.effect_at(event) == Effect::Restricts
+}
+
+/// Whether the server may take a removal that it lacks. It knows its own leave.
 fn may_be_news(room: &LiveRoom, removal: Position, server: &str) -> bool {
     match roomstate_event::server_of(room.sender_at(removal)) {
         Some(origin) if origin == server => room.membership_at(removal).is_none(),
-        origin if origin == Some(&room.context.settings.name) => {
-            room.effect_at(removal) != Effect::Restricts
-        }
-        _ => true,
+        _ => !is_own_restriction(room, removal),
     }
 }
 

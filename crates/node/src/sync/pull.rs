@@ -201,7 +201,7 @@ async fn after_refusal(
         }
         ClientError::Refused(error) if error.has(crate::errors::UNDECIDED) => {
             if error.has(crate::errors::WANTS_OFFER) {
-                offer::offer_ways_in(remote, &[]).await;
+                offer::offer_what_was_lost(remote).await;
             }
             Outcome::Undecided
         }
@@ -592,7 +592,9 @@ impl<'a> Driver<'a> {
     async fn is_believed(&self) -> bool {
         let name = self.request.name.clone();
         let is_resident = move |room: &mut LiveRoom| {
-            Ok(is_in_room(room, &name)? || room.present().require_full_access(&name).is_ok())
+            // The door remembers for a moment who was in the room, and the pull may have brought a leave.
+            let is_mirror = !room.present().has_had_user(&name) && is_in_room(room, &name)?;
+            Ok(is_mirror || room.present().require_full_access(&name).is_ok())
         };
         !self.request.is_after_loss
             || matches!(self.sync.room.run(Priority::Live, is_resident).await, Ok(true))

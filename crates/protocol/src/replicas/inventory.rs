@@ -187,6 +187,7 @@ impl Inventory {
             remotes: &[],
             witnesses: (&[], 0),
             has_more_remotes: false,
+            has_last_events: false,
             waited: Duration::ZERO,
         };
         if readiness::is_caught_up(&evidence, &self.timers) {

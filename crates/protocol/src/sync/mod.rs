@@ -61,6 +61,8 @@ pub enum Input {
     Synced(Report),
     /// The room has to catch up. The driver has dropped the syncs that were under way.
     CatchUp(Need),
+    /// The room has got back the last events that it had before its loss.
+    HasLastEvents,
     /// The room has caught up.
     CaughtUp,
     /// The server's load has changed.

@@ -42,6 +42,7 @@ pub struct RoomSync {
     /// Servers from the room's state that are yet to be tried.
     guesses: Vec<ServerName>,
     has_more_servers: bool,
+    has_last_events: bool,
     witness_threshold: usize,
     is_in_background: bool,
     rooms_held: usize,
@@ -72,6 +73,7 @@ impl RoomSync {
             need: None,
             guesses: Vec::new(),
             has_more_servers: true,
+            has_last_events: false,
             witness_threshold: 0,
             is_in_background: false,
             rooms_held: 1,
@@ -99,6 +101,7 @@ impl RoomSync {
             Input::JoinedServers { sample, is_complete } => self.take_guesses(sample, is_complete),
             Input::Synced(report) => self.record(&report),
             Input::CatchUp(need) => self.start_over(need),
+            Input::HasLastEvents => self.has_last_events = true,
             Input::CaughtUp => self.need = None,
             Input::Load { is_in_background, rooms_held } => {
                 (self.is_in_background, self.rooms_held) = (is_in_background, rooms_held);
@@ -220,7 +223,7 @@ impl RoomSync {
     fn start_over(&mut self, need: Need) {
         self.contacts.0.values_mut().for_each(Contact::start_over);
         (self.need, self.has_more_servers) = (Some((need, self.now.time)), true);
-        self.transfers = Transfers::default();
+        (self.transfers, self.has_last_events) = (Transfers::default(), false);
         self.actions.clear();
         if self.depends_on_remotes() {
             self.actions.push_back(Action::ListJoinedServers);
@@ -395,6 +398,7 @@ impl RoomSync {
             remotes: &outcomes(|it| !it.is_replica),
             witnesses: (&outcomes(|it| it.is_witness), self.witness_threshold),
             has_more_remotes: self.has_more_servers,
+            has_last_events: self.has_last_events,
             waited: self.now.since(since),
         })
     }

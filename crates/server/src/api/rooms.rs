@@ -140,7 +140,7 @@ pub(super) async fn list(
     State(server): State<Arc<Server>>,
     Query(partial): Query<Partial>,
 ) -> Result<Json<RoomList>, MatrixError> {
-    partial.require(server.replicas().has_room_list())?;
+    partial.require(server.replicas().has_room_list() && !server.may_lack_rooms())?;
     let parked = server.intake().parked.overview(|_| true, usize::MAX, 0).into_iter();
     let parked: HashMap<_, _> = parked.map(|room| (room.room_id, room.events)).collect();
     let describe = |room: &RoomHandle| {

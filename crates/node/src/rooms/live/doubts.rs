@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, HashSet, VecDeque};
 use std::io;
 
-use roomstate_event::{EventId, ServerName};
+use roomstate_event::{EventId, Pdu, ServerName};
 use roomstate_federation::now;
 use roomstate_protocol::sync::wire::{pack_ids, unpack_ids};
 use roomstate_protocol::{Time, Timers};
@@ -23,6 +23,8 @@ use crate::rooms::Context;
 const GAPS_TABLE: &str = "gaps";
 /// The events that an operator has posted, here or to a replica, and that had to wait.
 const POSTED_TABLE: &str = "posted waiting";
+/// By server that our ACL denies, a redacted copy of the event by which it has shut us out in turn.
+const DENIALS_TABLE: &str = "denials";
 const MAX_SERVERS: usize = 64;
 /// How many events stand for one gap.
 pub(crate) const MAX_NAMED: usize = 8;
@@ -33,6 +35,7 @@ pub(crate) struct Doubts {
     gaps: BTreeMap<ServerName, Vec<EventId>>,
     /// The servers that will not let us read.
     refusing: BTreeMap<ServerName, Refusal>,
+    denials: BTreeMap<ServerName, Pdu>,
     /// The oldest first. Some may have resolved since.
     posted: VecDeque<(EventId, Time)>,
     /// At this length, all of `posted` are looked through.
@@ -86,7 +89,35 @@ impl Doubts {
         room.log_mut().each(POSTED_TABLE, |id, _| {
             doubts.posted.extend(unpack_ids(id).into_iter().map(|id| (id, now().time)));
         })?;
+        let version = room.version();
+        room.log_mut().each(DENIALS_TABLE, |_, json| {
+            let event = Pdu::parse(json, version).ok();
+            doubts.denials.extend(event.map(|it| (it.origin().into(), it)));
+        })?;
         Ok(doubts)
+    }
+
+    /// The events by which servers that we deny have shut us out.
+    pub fn denials(&self) -> Vec<Pdu> {
+        self.denials.values().cloned().collect()
+    }
+
+    /// Records one of those, and returns whether it is news.
+    pub fn note_denial(&mut self, room: &mut Room<Database>, event: &Pdu) -> io::Result<bool> {
+        let (server, event) = (ServerName::from(event.origin()), event.redacted());
+        let is_news = self.denials.len() < MAX_SERVERS
+            && !self.denials.contains_key(&server)
+            && !self.dismissed.0.contains(&server);
+        if is_news {
+            room.log_mut().put(DENIALS_TABLE, server.as_bytes(), event.to_json().as_bytes())?;
+            self.denials.insert(server, event);
+        }
+        Ok(is_news)
+    }
+
+    pub fn forget_denial(&mut self, room: &mut Room<Database>, server: &str) -> io::Result<()> {
+        self.denials.remove(server);
+        room.log_mut().delete(DENIALS_TABLE, server.as_bytes())
     }
 
     /// Whether an earlier sync with this server has left something to doubt.
@@ -252,6 +283,10 @@ impl LiveRoom {
         doubts.awaits_witnesses = false;
         for server in std::mem::take(&mut doubts.gaps).into_keys() {
             log.delete(GAPS_TABLE, server.as_bytes())?;
+            doubts.dismissed.0.insert(server);
+        }
+        for server in std::mem::take(&mut doubts.denials).into_keys() {
+            log.delete(DENIALS_TABLE, server.as_bytes())?;
             doubts.dismissed.0.insert(server);
         }
         doubts.dismissed.0.extend(std::mem::take(&mut doubts.refusing).into_keys());

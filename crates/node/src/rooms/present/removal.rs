@@ -6,7 +6,7 @@
 
 use std::collections::VecDeque;
 
-use roomstate_event::{EventId, json, server_of};
+use roomstate_event::{EventId, Pdu, json, server_of};
 use roomstate_protocol::parents::{Ancestors, Effect, Position};
 use roomstate_room::{Membership, Room, SERVER_ACL};
 use roomstate_store::Database;
@@ -121,6 +121,18 @@ impl Present<'_> {
         let Some(last) = exits.into_iter().max().filter(|_| is_forced) else { return Ok(false) };
         let after = self.room.state_after(&[self.room.id_at(last)])?;
         Ok(!self.room.has_joined_member(after, name))
+    }
+
+    /// Whether an event is an ACL that denies this server, or kicks or bans a user of ours.
+    pub fn would_shut_us_out(&self, event: &Pdu) -> bool {
+        let name = &*self.context.settings.name;
+        match (event.event_type(), event.state_key()) {
+            (SERVER_ACL, Some("")) => !acl::allows(event.content(), name),
+            ("m.room.member", Some(user)) if server_of(user) == Some(name) => {
+                matches!(json::get(event.content(), "membership"), Some(r#""ban""# | r#""leave""#))
+            }
+            _ => false,
+        }
     }
 
     /// What a server may read that is not in the room, or that `denying_acl` denies.
