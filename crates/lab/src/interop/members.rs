@@ -26,7 +26,9 @@ pub fn beside_synapse(lab: &Lab) -> Result<()> {
     lab.step("a member's events reach Synapse through any resident", || servers.any_resident())?;
     lab.step("Synapse answers a member's invites through that member", || servers.inviting())?;
     lab.step("a member's further users answer Synapse's invites", || servers.being_invited())?;
+    lab.step("Synapse keeps a member's join that has a txn_id", || servers.marked_join(false))?;
     if lab.version.restricted_joins() {
+        lab.step("and one that a resident has vouched for", || servers.marked_join(true))?;
         lab.step("joins of a restricted room, on a member and beside it", || servers.restricted())?;
         lab.step("a member vouches for Synapse's join of a restricted room", || {
             servers.vouching()
@@ -153,6 +155,39 @@ impl Servers<'_> {
             let join = sam.content(room, "m.room.member", user.id())?;
             ensure!(join["join_authorised_via_users_server"] == admin.id(), "{join}");
         }
+        self.agree(room, sam)
+    }
+
+    /// The ID leaves a field that Matrix does not know, which the event's hash and the signature of
+    /// a resident that vouches for it both cover.
+    fn marked_join(&self, is_restricted: bool) -> Result<String> {
+        let (sam, tom) = (&self.lab.synapse_user("sam")?, &User::of(&self.member, "tom"));
+        let (admin, room) = (&User::of(&self.host, "admin"), &self.synapse_room(sam)?);
+        if is_restricted {
+            let lobby = &self.synapse_room(sam)?;
+            self.join_further_user(tom, lobby, sam)?;
+            let mut levels = sam.content(room, "m.room.power_levels", "")?;
+            (levels["invite"], levels["users"][admin.id()]) = (50.into(), 50.into());
+            sam.set(room, "m.room.power_levels", levels)?;
+            let allow = json!([{"type": "m.room_membership", "room_id": lobby}]);
+            let rules = json!({"join_rule": "restricted", "allow": allow});
+            let id = &sam.set(room, "m.room.join_rules", rules)?;
+            arrives(admin, room, id).and(self.shown(room, id))?;
+        }
+        let request = json!({"user_id": tom.id(), "membership": "join", "txn_id": "1"});
+        let join = || {
+            let sent = self.member.post(&format!("/{room}/membership"), request.clone())?;
+            text(&sent, "event_id")
+        };
+        let id = &join()?;
+        arrives(sam, room, id)?;
+        let copy = self.lab.event(&self.host.key, self.lab.synapse.name(), id)?;
+        ensure!(copy["hashes"]["roomstate_txn"].is_string(), "Synapse hands out {copy}");
+        ensure!(copy["content"] == self.shown(room, id)?["content"], "Synapse has redacted it");
+        let voucher = &copy["content"]["join_authorised_via_users_server"];
+        ensure!(voucher.is_string() == is_restricted, "{copy}");
+        ensure!(join()? == *id, "a retry has made another event");
+        arrives(sam, room, &tom.say(room, "Once")?)?;
         self.agree(room, sam)
     }
 
