@@ -26,7 +26,9 @@ const TABLES: &str = "
     CREATE TABLE partial_state_rooms (room_id TEXT);
     CREATE TABLE events (stream_ordering INTEGER PRIMARY KEY, topological_ordering BIGINT, event_id TEXT UNIQUE, room_id TEXT, outlier BOOL);
     CREATE INDEX events_in_order ON events (room_id, topological_ordering, stream_ordering);
-    CREATE TABLE event_json (event_id TEXT UNIQUE, room_id TEXT, json TEXT);
+    CREATE TABLE event_json (event_id TEXT UNIQUE, room_id TEXT, json TEXT, internal_metadata TEXT);
+    CREATE TABLE ex_outlier_stream (event_stream_ordering BIGINT, event_id TEXT);
+    CREATE TABLE un_partial_stated_event_stream (event_id TEXT, rejection_status_changed BOOL);
     CREATE TABLE rejections (event_id TEXT UNIQUE);
     CREATE TABLE event_to_state_groups (event_id TEXT UNIQUE, state_group BIGINT);
     CREATE INDEX events_of_group ON event_to_state_groups (state_group);
@@ -210,7 +212,7 @@ impl GroupWriter<'_> {
             let unsigned = serde_json::json!({"replaces_state": history.id(replaced)});
             json.insert_str(1, &format!(r#""unsigned":{unsigned},"#));
         }
-        insert(self.database, "event_json", params![id, room_id, json])?;
+        insert(self.database, "event_json", params![id, room_id, json, "{}"])?;
         if history.verdict(event).is_err() {
             insert(self.database, "rejections", params![id])?;
         }

@@ -14,7 +14,9 @@ impl MissingRows {
     }
 
     pub(crate) fn add(&mut self, table: &'static str, rows: usize) {
-        self.0.extend((rows > 0).then_some((table, rows)));
+        if rows > 0 {
+            *self.0.entry(table).or_default() += rows;
+        }
     }
 }
 

@@ -2,8 +2,8 @@
 
 use std::collections::HashSet;
 
-use roomstate_event::EventId;
-use roomstate_resolve::Event;
+use roomstate_event::{EventId, server_of};
+use roomstate_resolve::{Event, History};
 use roomstate_room::assumed::Standing;
 use roomstate_room::reconstruction::{Discrepancy, InDoubt, Reconstruction, WrongEntry};
 use roomstate_room::{Answer, Membership, RoomError, RoomView};
@@ -87,7 +87,7 @@ impl OpenedRoom {
         progress(Stage::CrossingGaps, data.bytes());
         data.store_responses(&room, room.version());
         let copies = std::mem::take(&mut left_out.redacted_copies).into_values();
-        let mut room = Reconstruction::new(room, data.stored, copies)?;
+        let room = Reconstruction::new(room, data.stored, copies)?;
         for (at, standing) in room.unusable() {
             match standing {
                 Standing::Unusable(flaw) => return Err(InputError::Unusable(*at, *flaw)),
@@ -95,17 +95,29 @@ impl OpenedRoom {
                 _ => {}
             }
         }
-        if let Some(server) = &data.left_by {
-            missing_rows.add("current_state_events", has_joined_user(&mut room, server)?.into());
+        let room = Some(room);
+        let mut opened =
+            Self { room, is_verified, missing_rows, left_out, unreadable_rows, timeline };
+        data.left_by.iter().try_for_each(|server| opened.check_that_it_has_left(server))?;
+        Ok(opened)
+    }
+
+    /// The tables say that this server has left the room. By the events, it must have been in the
+    /// room, and be in it no longer.
+    fn check_that_it_has_left(&mut self, server: &str) -> Result<(), RoomError> {
+        let has_all_events = self.unexamined() + self.unreadable() == 0;
+        let Some(room) = &mut self.room else { return Ok(()) };
+        let state = room.present()?.state;
+        let (entries, history) = (room.list(state), room.events());
+        let mut current = entries.iter().filter_map(|it| history.find(&it.2));
+        let is_joined = current.any(|it| is_join_from(server, history, it));
+        let mut all = (0..history.len()).map(Event::from_index);
+        let was_joined = all.any(|it| is_join_from(server, history, it));
+        self.missing_rows.add("users", (has_all_events && !was_joined).into());
+        if is_joined && !self.stored_faults()?.after_pruning.contains(None) {
+            self.missing_rows.add("current_state_events", 1);
         }
-        Ok(Self {
-            room: Some(room),
-            is_verified,
-            missing_rows,
-            left_out,
-            unreadable_rows,
-            timeline,
-        })
+        Ok(())
     }
 
     /// The answer at an event without any assumption. It is never [`Answer::Unknown`].
@@ -183,13 +195,8 @@ impl OpenedRoom {
     }
 }
 
-/// Whether the room's events give a current state in which a user of this server is joined.
-fn has_joined_user(room: &mut Reconstruction<FileLog>, server: &str) -> Result<bool, RoomError> {
-    let state = room.present()?.state;
-    let (entries, history) = (room.list(state), room.events());
-    let is_local = |user: &str| user.split_once(':').is_some_and(|it| it.1 == server);
-    let local = entries.iter().filter(|it| is_local(&it.1)).filter_map(|it| history.find(&it.2));
-    Ok(local
-        .map(|it| history.auth_fields_at(it))
-        .any(|it| it.membership() == Some(Membership::Join)))
+fn is_join_from(server: &str, history: &History, event: Event) -> bool {
+    let user = history.key_at(event).map(|key| history.names().name(key).1);
+    history.auth_fields_at(event).membership() == Some(Membership::Join)
+        && user.and_then(server_of) == Some(server)
 }

@@ -1,7 +1,7 @@
 //! Gaps, on a file of assumptions and on a database's stored states. `roomstate-lab audit` has the
 //! test against a real Synapse.
 
-use roomstate_event::{Pdu, RoomVersion};
+use roomstate_event::{EventId, Pdu, RoomVersion};
 use roomstate_lab::gaps::{RoomWithGaps, create_database};
 use roomstate_testkit::generate::{Recipe, Shape, generate};
 use roomstate_testkit::script::{ALICE, BOB, MEMBER, POWER_LEVELS, Script};
@@ -212,12 +212,16 @@ fn events_that_have_lost_their_stored_states_after_a_gap_are_not_passed_over() {
     assert_eq!(findings(&desk, "incomplete"), [] as [Value; 0]);
     change(&desk, "DELETE FROM event_to_state_groups");
     assert_eq!(findings(&desk, "incomplete").len(), 1);
-    // Only a room without a local member can be all outliers.
+    // Outliers need no state, but a room of nothing else leaves nothing to compare.
     change(&desk, "UPDATE events SET outlier = 1");
     change(&desk, "UPDATE local_current_membership SET membership = 'invite'");
     change(&desk, "DELETE FROM current_state_events");
     change(&desk, "DELETE FROM event_forward_extremities");
-    assert_eq!(findings(&desk, "incomplete"), [] as [Value; 0]);
+    let found = &findings(&desk, "incomplete")[0];
+    assert_eq!(
+        json!([found["events"], found["missing_rows"]]),
+        json!([0, {"event_forward_extremities": 1}])
+    );
 }
 
 #[test]
@@ -259,6 +263,7 @@ fn no_table_loses_rows_unnoticed() {
         ("DELETE FROM event_forward_extremities".into(), "event_forward_extremities"),
         (format!("UPDATE events SET outlier = 1 {newest}"), "event_forward_extremities"),
         ("UPDATE events SET outlier = 1".into(), "event_forward_extremities"),
+        (format!("UPDATE events SET outlier = 1 {rules}"), "events"),
         (format!("DELETE FROM events {newest}"), "events"),
         (format!("DELETE FROM events {rules}"), "events"),
         ("UPDATE rooms SET room_version = '10'".into(), "rooms"),
@@ -287,17 +292,22 @@ fn a_room_is_audited_as_long_as_any_table_has_it() {
 
 #[test]
 fn what_synapse_itself_leaves_out_is_not_missing() {
-    let (desk, story) = sound_database();
+    let mut script = Script::new(RoomVersion::V11);
+    let (power, room_id) = (script.fixture.pdus[2].id(), script.fixture.room.room_id().to_string());
+    script.join(BOB);
+    script.add(script.state(BOB, MEMBER, BOB, json!({"membership": "leave"})));
+    let desk = database_of(script);
     // A join that failed, an outlier, and a room that the last user has left.
     change(&desk, "INSERT INTO rooms VALUES ('!failed:a.example', '11')");
-    let power = format!("WHERE event_id = '{}'", story.power.id());
+    let power = format!("WHERE event_id = '{power}'");
     change(&desk, &format!("UPDATE events SET outlier = 1 {power}"));
     change(&desk, &format!("DELETE FROM event_to_state_groups {power}"));
-    change(&desk, "UPDATE users SET name = '@gone:c.example'");
+    change(&desk, &format!("UPDATE users SET name = '{BOB}'"));
     change(&desk, "UPDATE local_current_membership SET membership = 'leave'");
     for table in ["current_state_events", "event_forward_extremities"] {
         change(&desk, &format!("DELETE FROM {table}"));
-        let codes = ["audit db", "diff db db --room !room:a.example"].map(|it| desk.run(it).code);
+        let codes =
+            ["audit db", &format!("diff db db --room {room_id}")].map(|it| desk.run(it).code);
         assert_eq!(codes, [0, 0]);
     }
 }
@@ -309,6 +319,8 @@ fn a_room_that_has_lost_its_current_state_and_local_members_is_not_taken_for_a_l
         ("DELETE FROM event_forward_extremities", "current_state_events"),
         ("UPDATE events SET outlier = 1", "current_state_events"),
         ("DELETE FROM users", "users"),
+        ("UPDATE users SET name = '@stranger:c.example'", "users"),
+        ("INSERT INTO users VALUES ('@stranger:c.example')", "users"),
     ] {
         let (desk, _) = sound_database();
         change(&desk, "DELETE FROM current_state_events");
@@ -364,6 +376,110 @@ fn database_of(script: Script) -> Desk {
     desk
 }
 
+/// A room in which Alice says something after each of these earlier messages, counted from 1. Zero
+/// is the room's last state event. Returns that event and the messages.
+fn conversation(parents: &[usize]) -> (Desk, Vec<EventId>) {
+    let mut script = Script::new(RoomVersion::V10);
+    let (mut ids, mut depths) = (vec![script.head], vec![10]);
+    for &parent in parents {
+        ids.push(script.add(script.message(&[ids[parent]])));
+        depths.push(depths[parent] + 1);
+    }
+    let desk = database_of(script);
+    for (id, depth) in ids.iter().zip(depths) {
+        let update = format!("UPDATE events SET topological_ordering = {depth}");
+        change(&desk, &format!("{update} WHERE event_id = '{id}'"));
+    }
+    (desk, ids)
+}
+
+/// Stores these forward extremities, and returns whether `audit` and `diff` pass the database.
+fn passes_with(desk: &Desk, ids: &[EventId], extremities: &[usize]) -> bool {
+    change(desk, "DELETE FROM event_forward_extremities");
+    for id in extremities.iter().map(|&it| ids[it]) {
+        change(
+            desk,
+            &format!("INSERT INTO event_forward_extremities SELECT '{id}', room_id FROM rooms"),
+        );
+    }
+    let codes = ["audit db", "diff db db"].map(|it| desk.run(it).code);
+    if codes != [0, 0] {
+        assert_eq!(codes, [3, 3]);
+        assert!(
+            findings(desk, "incomplete")[0]["missing_rows"]["event_forward_extremities"].is_u64()
+        );
+    }
+    codes == [0, 0]
+}
+
+#[test]
+fn forward_extremities_pass_only_if_synapse_could_have_left_them() {
+    let chain = [0, 1, 2];
+    let fan = [0, 0, 0];
+    let far_behind = Vec::from_iter([0, 0, 0].into_iter().chain(3..24));
+    for (parents, extremities, is_sound) in [
+        (&chain[..], &[3][..], true),
+        (&chain, &[2], false),
+        (&chain, &[0], false),
+        (&chain, &[1, 3], false),
+        (&fan, &[1, 2, 3], true),
+        (&fan, &[1, 2], false),
+        (&fan, &[1, 3], false),
+        // A new join and the admin API drop all that is older than what they keep.
+        (&fan, &[2, 3], true),
+        (&fan, &[3], true),
+        // Synapse may give up one that is more than 20 behind.
+        (&far_behind, &[1, 24], true),
+        (&far_behind[..23], &[1, 23], false),
+        (&far_behind, &[1, 2], false),
+    ] {
+        let (desk, ids) = conversation(parents);
+        assert_eq!(
+            passes_with(&desk, &ids, extremities),
+            is_sound,
+            "{extremities:?} of {parents:?}"
+        );
+    }
+}
+
+#[test]
+fn an_event_that_never_became_a_forward_extremity_is_not_missed() {
+    let soft_failed = r#"UPDATE event_json SET internal_metadata = '{"soft_failed":true}'"#;
+    for (excuse, may_be_one) in [
+        (soft_failed, false),
+        ("UPDATE events SET stream_ordering = -1", false),
+        (&soft_failed.replace("true", "false"), true),
+        ("INSERT INTO ex_outlier_stream SELECT 99, event_id FROM events", true),
+        ("INSERT INTO un_partial_stated_event_stream SELECT event_id, 1 FROM events", true),
+    ] {
+        let (desk, ids) = conversation(&[0, 1]);
+        change(&desk, &format!("{excuse} WHERE event_id = '{}'", ids[2]));
+        let passes = [0, 1, 2].map(|it| passes_with(&desk, &ids, &[it]));
+        assert_eq!(passes, [false, true, may_be_one], "{excuse}");
+    }
+    // An outlier that was backfilled later has the place of that second arrival.
+    let (desk, ids) = conversation(&[0, 1, 2]);
+    change(&desk, &format!("UPDATE events SET stream_ordering = -1 WHERE event_id = '{}'", ids[2]));
+    change(&desk, &format!("INSERT INTO ex_outlier_stream VALUES (-2, '{}')", ids[1]));
+    assert!(passes_with(&desk, &ids, &[3]) && !passes_with(&desk, &ids, &[1]));
+    // What is built on a soft-failed event replaces that event's parent, unless it came first.
+    let (desk, ids) = conversation(&[0, 0, 2, 3]);
+    change(&desk, &format!("{soft_failed} WHERE event_id = '{}'", ids[3]));
+    assert!(passes_with(&desk, &ids, &[1, 4]) && !passes_with(&desk, &ids, &[1, 2, 4]));
+    change(&desk, &format!("UPDATE events SET stream_ordering = 99 WHERE event_id = '{}'", ids[3]));
+    assert!(passes_with(&desk, &ids, &[1, 2, 4]));
+}
+
+#[test]
+fn a_forward_extremity_may_stay_behind_a_rejected_event() {
+    let mut script = Script::new(RoomVersion::V10);
+    let before = script.head;
+    script.add(script.state(BOB, "m.room.topic", "", json!({})));
+    let after = script.add(script.message(&[script.head]));
+    let (desk, ids) = (database_of(script), [before, after]);
+    assert!(passes_with(&desk, &ids, &[0, 1]) && passes_with(&desk, &ids, &[1]));
+}
+
 fn store_copy(desk: &Desk, copy: &Pdu) {
     let (json, id) = (copy.to_json(), copy.id());
     change(desk, &format!("UPDATE event_json SET json = '{json}' WHERE event_id = '{id}'"));
@@ -404,7 +520,7 @@ fn a_verdict_that_rests_on_pruned_levels_is_not_called_wrong() {
 /// invites. Returns that event as pruning leaves it.
 fn invite_beside_stricter_levels(steps: &[&str], is_merged: bool) -> (Desk, Pdu) {
     let (guest, mut script) = ("@guest:b.test", Script::new(RoomVersion::V10));
-    let levels = |invite: i64| json!({"users": {ALICE: 100}, "invite": invite});
+    let levels = |invite: i64| json!({"users": {ALICE: 100}, "invite": invite, "state_default": 0});
     script.join(BOB);
     script.join(guest);
     script.add(script.state(guest, MEMBER, guest, json!({"membership": "leave"})));
@@ -416,7 +532,11 @@ fn invite_beside_stricter_levels(steps: &[&str], is_merged: bool) -> (Desk, Pdu)
     script.add(script.state(ALICE, "m.room.topic", "", json!({})));
     script.add(script.state(BOB, MEMBER, guest, json!({"membership": "invite"})));
     for step in steps {
-        script.add(script.state(guest, MEMBER, guest, json!({"membership": step})));
+        script.add(match *step {
+            "avatar" => script.state(guest, "m.room.avatar", "", json!({})),
+            "again" => script.state(ALICE, MEMBER, guest, json!({"membership": "invite"})),
+            _ => script.state(guest, MEMBER, guest, json!({"membership": step})),
+        });
     }
     if is_merged {
         script.add(script.message(&[script.head, stricter]));
@@ -433,6 +553,8 @@ fn a_merge_that_rests_on_pruned_levels_is_not_called_wrong() {
         (&["join", "join"], false),
         (&["leave"], true),
         (&["join", "leave"], false),
+        (&["join", "avatar", "leave", "again"], true),
+        (&["join", "avatar", "leave", "again"], false),
     ] {
         let (desk, pruned) = invite_beside_stricter_levels(steps, is_merged);
         assert!(findings(&desk, "wrong_state").is_empty());
@@ -454,4 +576,91 @@ fn pruned_levels_excuse_no_entry_of_a_merge_that_does_not_rest_on_them() {
     change(&desk, &format!("{update} WHERE state_key = '@guest:b.test'"));
     change(&desk, &format!("DELETE FROM current_state_events WHERE {topic}"));
     assert_eq!(findings(&desk, "wrong_state").len(), 1);
+}
+
+#[test]
+fn a_room_that_was_left_by_a_merge_under_pruned_levels_lacks_no_rows() {
+    for is_merged in [false, true] {
+        let mut script = Script::new(RoomVersion::V10);
+        let (carol, levels) =
+            ("@carol:a.test", |it: i64| json!({"users": {ALICE: 100}, "invite": it}));
+        script.join(carol);
+        script.join(BOB);
+        script.add(script.state(BOB, MEMBER, BOB, json!({"membership": "leave"})));
+        script.add(script.state(ALICE, "m.room.join_rules", "", json!({"join_rule": "invite"})));
+        let fork = script.add(script.state(ALICE, POWER_LEVELS, "", levels(0)));
+        let stricter = script.add(script.state(ALICE, POWER_LEVELS, "", levels(50)));
+        let pruned = script.fixture.pdus.last().unwrap().redacted();
+        script.head = fork;
+        script.add(script.state(carol, MEMBER, BOB, json!({"membership": "invite"})));
+        let joined = script.join(BOB);
+        if is_merged {
+            script.add(script.message(&[joined, stricter]));
+        }
+        let desk = database_of(script);
+        change(&desk, &format!("UPDATE users SET name = '{BOB}'"));
+        for table in ["current_state_events", "local_current_membership"] {
+            change(&desk, &format!("DELETE FROM {table}"));
+        }
+        assert!(findings(&desk, "incomplete").is_empty());
+        store_copy(&desk, &pruned);
+        let found = &findings(&desk, "incomplete")[0];
+        let in_doubt = 1 + usize::from(is_merged);
+        assert_eq!(json!([found["missing_rows"], found["after_pruning"]]), json!([{}, in_doubt]));
+        assert_eq!([desk.run("audit db").code, desk.run("diff db db").code], [3, 3]);
+    }
+}
+
+#[test]
+fn a_merge_that_checks_a_pruned_join_again_is_not_called_wrong() {
+    // In this version, pruning strips who has vouched for a join.
+    let mut script = Script::new(RoomVersion::V8);
+    let rules = json!({"join_rule": "restricted", "allow": []});
+    let fork = script.add(script.state(ALICE, "m.room.join_rules", "", rules));
+    let (carol, via) = ("@carol:a.test", "join_authorised_via_users_server");
+    let join =
+        script.add(script.state(carol, MEMBER, carol, json!({"membership": "join", via: ALICE})));
+    let pruned = script.fixture.pdus.last().unwrap().redacted();
+    script.head = fork;
+    script.add(script.state(ALICE, "m.room.topic", "", json!({})));
+    script.add(script.message(&[script.head, join]));
+    let desk = database_of(script);
+    assert_eq!(desk.run("audit db").code, 0);
+    store_copy(&desk, &pruned);
+    assert_eq!([desk.run("audit db").code, desk.run("diff db db").code], [3, 3]);
+}
+
+#[test]
+fn an_outlier_whose_verdict_rests_on_pruned_levels_makes_no_later_event_wrong() {
+    for is_accepted in [true, false] {
+        let (guest, mut script) = ("@guest:b.test", Script::new(RoomVersion::V10));
+        script.join(BOB);
+        let (of_bob, invite) = if is_accepted { (-5, -10) } else { (50, 100) };
+        let levels = json!({"users": {ALICE: 100, BOB: of_bob}, "invite": invite});
+        script.add(script.state(ALICE, POWER_LEVELS, "", levels));
+        let pruned = script.fixture.pdus.last().unwrap().redacted();
+        let lost = script.add(script.message(&[script.head]));
+        let invite = script.add(script.state(BOB, MEMBER, guest, json!({"membership": "invite"})));
+        let hidden = script.add(script.message(&[invite]));
+        // One only has the invite in its state, and the other only cites it.
+        if is_accepted {
+            script.add(script.message(&[hidden]));
+        } else {
+            let mut join = script.state(guest, MEMBER, guest, json!({"membership": "join"}));
+            join.auth_events = script.finish(join.clone()).auth_events().to_vec();
+            join.auth_events.push(invite);
+            script.insert(roomstate_testkit::script::signed(&join, RoomVersion::V10));
+            script.add(script.message(&[script.head]));
+        }
+        let desk = database_of(script);
+        let gone = format!("WHERE event_id IN ('{lost}', '{hidden}')");
+        for table in ["events", "event_to_state_groups"] {
+            change(&desk, &format!("DELETE FROM {table} {gone}"));
+        }
+        change(&desk, &format!("UPDATE events SET outlier = 1 WHERE event_id = '{invite}'"));
+        change(&desk, &format!("DELETE FROM event_to_state_groups WHERE event_id = '{invite}'"));
+        assert!(findings(&desk, "wrong_state").is_empty());
+        store_copy(&desk, &pruned);
+        assert_eq!(desk.run("audit db").code, 3, "{is_accepted}: {}", desk.run("audit db").stdout);
+    }
 }

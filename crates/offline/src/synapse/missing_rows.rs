@@ -1,43 +1,44 @@
 //! Rows that a database must have, by what its other tables say. Without them there is nothing to
 //! compare, which must not pass for agreement.
 
-use std::collections::HashSet;
-
-use roomstate_event::EventId;
+use roomstate_event::{EventId, server_of};
 use roomstate_room::reconstruction::{EntryNumber, Stored};
 
 use super::connection::Connection;
 use super::event_id;
+use super::extremities::{self, Arrival};
 use crate::{InputError, MissingRows};
 
-/// `timeline` has the events that are no outliers, and `current` the stored current state. If the
-/// tables say that Synapse has left the room, its name is returned too. The events must bear that out.
+/// `current` is the stored current state. If the tables say that Synapse has left the room, its
+/// name is returned too. The events must bear that out.
 pub fn in_room(
     connection: &mut Connection,
     room_id: &str,
     stored: &Stored,
-    timeline: &[EventId],
+    mut events: Vec<Arrival>,
     current: &[EntryNumber],
 ) -> Result<(MissingRows, Option<String>), InputError> {
     let mut missing = MissingRows::default();
-    let stateless = timeline.iter().filter(|id| !stored.states.contains_key(*id));
-    missing.add("event_to_state_groups", stateless.count());
-    // Synapse may delete the current state and the extremities of a room that it has left.
-    if current.is_empty() && !has_local_member(connection, room_id)? {
-        // An invite or a failed join leaves only outliers, which may have an old join among them.
-        if timeline.is_empty() && stored.extremities.is_empty() {
-            return Ok((missing, None));
-        }
-        let server = server_name(connection)?;
-        missing.add("users", server.is_none().into());
-        return Ok((missing, server));
+    // An event is either an outlier or has a state.
+    let odd = || events.iter().filter(|it| it.is_outlier == stored.states.contains_key(&it.id));
+    missing.add("event_to_state_groups", odd().filter(|it| !it.is_outlier).count());
+    missing.add("events", odd().filter(|it| it.is_outlier).count());
+    // Synapse deletes the current state of a room that it leaves, and later perhaps the extremities.
+    let has_left = current.is_empty() && !has_local_member(connection, room_id)?;
+    let has_timeline = events.iter().any(|it| !it.is_outlier);
+    let faults = match stored.extremities.is_empty() {
+        true => usize::from(!(has_left && has_timeline)),
+        false => extremities::faults(connection, room_id, &mut events, &stored.extremities)?,
+    };
+    missing.add("event_forward_extremities", faults);
+    missing.add("current_state_events", (current.is_empty() && !has_left).into());
+    // An invite or a failed join leaves only outliers, which may have an old join among them.
+    if !has_left || (!has_timeline && stored.extremities.is_empty()) {
+        return Ok((missing, None));
     }
-    missing.add("current_state_events", current.is_empty().into());
-    let mut unusable = HashSet::<_>::from_iter(&stored.extremities);
-    timeline.iter().for_each(|id| _ = unusable.remove(id));
-    let unusable = unusable.len() + usize::from(stored.extremities.is_empty());
-    missing.add("event_forward_extremities", unusable);
-    Ok((missing, None))
+    let server = server_name(connection)?;
+    missing.add("users", server.is_none().into());
+    Ok((missing, server))
 }
 
 /// The events that have a stored state or are forward extremities, but have no row in `events`.
@@ -64,5 +65,8 @@ fn has_local_member(connection: &mut Connection, room_id: &str) -> Result<bool, 
 fn server_name(connection: &mut Connection) -> Result<Option<String>, InputError> {
     let users =
         connection.rows("SELECT name FROM users LIMIT 1", &[], |row| row.text(0).to_owned())?;
-    Ok(users.first().and_then(|user| Some(user.split_once(':')?.1.into())))
+    let Some(server) = users.first().and_then(|user| server_of(user)) else { return Ok(None) };
+    let query = "SELECT name FROM users WHERE name NOT LIKE $1 LIMIT 1";
+    let strangers = connection.rows(query, &[&format!("%:{server}")], |_| ())?;
+    Ok(strangers.is_empty().then(|| server.into()))
 }

@@ -1,6 +1,7 @@
 //! Synapse's database: a room's events, keys, rejections and stored states.
 
 mod connection;
+mod extremities;
 mod missing_rows;
 mod state_groups;
 
@@ -9,12 +10,13 @@ use std::fs::File;
 use std::io::Read;
 use std::sync::Arc;
 
-use roomstate_event::{EventId, Keys, RoomId, RoomVersion, VerifyingKey, base64};
+use roomstate_event::{EventId, Keys, RoomId, RoomVersion, VerifyingKey, base64, json};
 use roomstate_room::reconstruction::{Group, Stored, StoredState};
 use roomstate_store::import::ImportError;
 use serde::Deserialize;
 
-use self::connection::Connection;
+use self::connection::{Connection, Row};
+use self::extremities::Arrival;
 use crate::data::{Locations, Spool};
 use crate::{InputError, RoomData, RoomListing};
 
@@ -24,7 +26,8 @@ const ROOMS: &str = "\
 /// The query for a room's events. In the order of depth, nearly every event comes after its
 /// ancestors.
 const EVENTS: &str = "\
-    SELECT e.event_id, j.json, g.state_group, r.event_id, CASE WHEN e.outlier THEN 'yes' END
+    SELECT e.event_id, j.json, g.state_group, r.event_id, CASE WHEN e.outlier THEN 'yes' END,
+        CAST(e.stream_ordering AS BIGINT), e.topological_ordering, j.internal_metadata
     FROM events e
     LEFT JOIN event_json j ON j.event_id = e.event_id AND j.room_id = e.room_id
     LEFT JOIN event_to_state_groups g ON g.event_id = e.event_id
@@ -155,12 +158,12 @@ fn read_room(connection: &mut Connection, room_id: &str) -> Result<RoomData, Inp
     let mut stored = Stored::default();
     let groups = state_groups::read(connection, room_id, &mut stored.groups)?;
     stored.group_numbers = groups.iter().map(|(number, group)| (*group, *number)).collect();
-    let (mut spool, mut ids, mut timeline) = (Spool::new()?, Vec::new(), Vec::new());
+    let (mut spool, mut ids, mut arrivals) = (Spool::new()?, Vec::new(), Vec::new());
     let rejected = stored.rejected.insert(Default::default());
     connection.for_each_row(EVENTS, &[room_id], |row| {
         let (id, event) = (event_id(row.text(0)), row.text(1));
         ids.push(id);
-        timeline.extend(row.text(4).is_empty().then_some(id));
+        arrivals.push(arrival(row));
         // Groups are numbered from 1. One that does not exist reads as empty, to Synapse too.
         if let number @ 1.. = row.integer(2) {
             let group = groups.get(&number).copied().unwrap_or(Group::EMPTY);
@@ -177,8 +180,9 @@ fn read_room(connection: &mut Connection, room_id: &str) -> Result<RoomData, Inp
         stored.groups.number(event_id(row.text(0)), Some((row.text(1), row.text(2))))
     })?;
     let lost = missing_rows::lost_events(connection, room_id)?;
+    let timeline = arrivals.iter().filter(|it| !it.is_outlier).map(|it| it.id).collect();
     let (mut missing, left_by) =
-        missing_rows::in_room(connection, room_id, &stored, &timeline, &current)?;
+        missing_rows::in_room(connection, room_id, &stored, arrivals, &current)?;
     missing.add("events", lost.len());
     // To every command, these are events that cannot be read.
     ids.extend(lost);
@@ -187,6 +191,31 @@ fn read_room(connection: &mut Connection, room_id: &str) -> Result<RoomData, Inp
     stored.current = is_known.then(|| stored.groups.add_list(current));
     let data = RoomData::new(spool.finish()?, Locations::Database(ids));
     Ok(RoomData { stored, timeline: Some(timeline), missing_rows: missing, left_by, ..data })
+}
+
+/// Reads a row of [`EVENTS`].
+fn arrival(row: &dyn Row) -> Arrival {
+    #[derive(Default, Deserialize)]
+    struct Event {
+        prev_events: Box<[EventId]>,
+    }
+    #[derive(Default, Deserialize)]
+    struct Metadata {
+        soft_failed: Option<bool>,
+    }
+    let Event { prev_events } = json::from_str(row.text(1)).unwrap_or_default();
+    let Metadata { soft_failed } = json::from_str(row.text(7)).unwrap_or_default();
+    Arrival {
+        id: event_id(row.text(0)),
+        order: row.integer(5),
+        depth: row.integer(6),
+        prev: prev_events,
+        is_outlier: !row.text(4).is_empty(),
+        is_rejected: !row.text(3).is_empty(),
+        is_soft_failed: soft_failed == Some(true),
+        // Synapse writes that only when it takes a soft failure back.
+        is_revised: soft_failed == Some(false),
+    }
 }
 
 /// A damaged ID becomes one that no event has.

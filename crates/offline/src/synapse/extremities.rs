@@ -1,0 +1,126 @@
+//! Whether Synapse could have left a room's forward extremities as they are stored.
+//!
+//! An event becomes one if it is accepted as it arrives, and stays one until another builds on it.
+//! Only two things end that sooner. A new join and the admin API drop all that are older than the
+//! ones they keep, and Synapse gives up some that have fallen far behind.
+
+use hashbrown::{HashMap, HashSet};
+use roomstate_event::EventId;
+
+use super::connection::Connection;
+use super::event_id;
+use crate::InputError;
+
+/// Synapse keeps every forward extremity that is at most this much less deep than a new event.
+const KEPT_DEPTH: i64 = 20;
+
+/// The events that were outliers at first, with the place at which they then arrived, and those
+/// whose verdict changed when a partial state became whole. The last row of each event counts.
+const REVISIONS: &str = "\
+    SELECT e.event_id, CAST(COALESCE(r.place, e.stream_ordering) AS BIGINT) FROM (
+        SELECT event_id, event_stream_ordering AS place FROM ex_outlier_stream UNION ALL
+        SELECT event_id, NULL FROM un_partial_stated_event_stream WHERE rejection_status_changed
+    ) r JOIN events e ON e.event_id = r.event_id WHERE e.room_id = $1 ORDER BY 2";
+
+/// How one event came into the database.
+pub struct Arrival {
+    pub id: EventId,
+    /// Its place in Synapse's stream of events, which is negative if it was backfilled.
+    pub order: i64,
+    pub depth: i64,
+    pub prev: Box<[EventId]>,
+    pub is_outlier: bool,
+    pub is_rejected: bool,
+    pub is_soft_failed: bool,
+    /// Whether Synapse has changed its mind about it. It may or may not be an extremity then.
+    pub is_revised: bool,
+}
+
+/// At least how many rows of `event_forward_extremities` are wrong or missing.
+pub fn faults(
+    connection: &mut Connection,
+    room_id: &str,
+    events: &mut [Arrival],
+    extremities: &[EventId],
+) -> Result<usize, InputError> {
+    let extremities = HashSet::from_iter(extremities.iter().copied());
+    let count = |events: &mut [Arrival]| {
+        events.sort_unstable_by_key(|it| it.order);
+        wrong(events, &extremities).max(lost(events, &extremities))
+    };
+    // No index finds a room's revised events, so they are sought only if they could matter.
+    if count(events) == 0 {
+        return Ok(0);
+    }
+    let revisions =
+        connection.rows(REVISIONS, &[room_id], |row| (event_id(row.text(0)), row.integer(1)))?;
+    let revisions = HashMap::<_, _>::from_iter(revisions);
+    for event in events.iter_mut() {
+        if let Some(&order) = revisions.get(&event.id) {
+            (event.order, event.is_revised) = (order, true);
+        }
+    }
+    Ok(count(events))
+}
+
+impl Arrival {
+    fn has_failed(&self) -> bool {
+        (self.is_rejected || self.is_soft_failed) && !self.is_revised
+    }
+
+    /// Whether it can have become a forward extremity.
+    fn may_be_live(&self) -> bool {
+        self.order > 0 && !self.is_outlier && !self.has_failed()
+    }
+
+    /// Whether it must have become one, unless another event had built on it before.
+    fn is_live(&self) -> bool {
+        self.may_be_live() && !self.is_revised
+    }
+}
+
+/// How many of the extremities never were one, or have been replaced.
+fn wrong(events: &[Arrival], extremities: &HashSet<EventId>) -> usize {
+    let live = events.iter().filter(|it| it.is_live());
+    let parents = live.flat_map(|it| &it.prev).filter(|id| extremities.contains(*id));
+    let parents = HashSet::<_>::from_iter(parents);
+    let (mut replaced, mut right) = (HashSet::<&EventId>::new(), 0);
+    for event in events.iter().rev().take_while(|it| it.order > 0) {
+        let is_replaced = replaced.remove(&event.id) || parents.contains(&event.id);
+        right +=
+            usize::from(event.may_be_live() && !is_replaced && extremities.contains(&event.id));
+        // A new event also replaces what lies behind the soft-failed ones that are there already.
+        // Synapse cannot look behind a rejected one, since it stores no edges for those.
+        let is_passed = event.has_failed() && !(event.is_rejected || event.is_outlier);
+        if event.is_live() || (is_replaced && is_passed) {
+            replaced.extend(&event.prev);
+        }
+    }
+    extremities.len().saturating_sub(right)
+}
+
+/// How many events must still be extremities, and are not.
+fn lost(events: &[Arrival], extremities: &HashSet<EventId>) -> usize {
+    let oldest = events.iter().position(|it| it.may_be_live() && extremities.contains(&it.id));
+    let since_oldest = &events[oldest.unwrap_or(events.len())..];
+    let (built_on, mut deepest_later, mut lost) = (built_on(events), 0, 0);
+    for event in since_oldest.iter().rev() {
+        let is_kept = event.is_live() && deepest_later <= event.depth.saturating_add(KEPT_DEPTH);
+        let is_accounted_for = extremities.contains(&event.id) || built_on.contains(&event.id);
+        lost += usize::from(is_kept && !is_accounted_for);
+        deepest_later = deepest_later.max(event.depth);
+    }
+    lost
+}
+
+/// What any accepted event builds on, directly or through events that have failed.
+fn built_on(events: &[Arrival]) -> HashSet<&EventId> {
+    let (failed, mut pending): (Vec<_>, Vec<_>) = events.iter().partition(|it| it.has_failed());
+    let mut failed = HashMap::<_, _>::from_iter(failed.into_iter().map(|it| (it.id, it)));
+    let mut found = HashSet::new();
+    while let Some(event) = pending.pop() {
+        found.extend(&event.prev);
+        pending.extend(event.prev.iter().filter_map(|id| failed.remove(id)));
+    }
+    found
+}
