@@ -6,7 +6,7 @@
 
 **Fix.** Each copy carries a *ticket* from its receiver. That changes when the receiver starts, and when the sender asks for the list of rooms in another run, which waits for the copies that are being saved. An old ticket is refused with the new one, so a running sender tries again at once, and one that has stopped cannot. At first the sender named its own term, but a receiver that had restarted too took a dead run's term for a new one.
 
-An event that was never acknowledged can still be with a server that is no replica and is out of reach. Nobody can ask for that one, so [its retry is a new event](a-refused-event-comes-back-and-doubles-a-retry.md).
+An event that was never acknowledged can still be with a server that is no replica and is out of reach. Nobody can ask for that one, so [its retry makes the same event](a-refused-event-comes-back-and-doubles-a-retry.md).
 
 **Test.** `catching_up::a_copy_from_before_its_sender_s_last_start_is_refused` and `a_server_whose_ticket_a_late_request_has_ended_gets_another`.
 

@@ -4,8 +4,14 @@
 
 **Cause.** An event is stored and shared first, and copied second. After the refill the server and its replica have the same bytes as if the first try had never arrived. Gossip that is still on its way to a replica has the same effect, since [only copies carry a ticket](a-late-copy-doubled-a-retry.md).
 
-**Fix.** None yet. Asking the other residents after a loss only narrows the window, since nobody can wait for a stranger without a bound. The cure is that no server but a replica may get an event before it has its copies. That takes a class of events that are stored but withheld from gossip, pulls, feeds, followers and the parents of others' events, and has not been built.
+**Fix.** The retry makes the same event. Before an event with a transaction ID enters its room, `copies` replicas save its *plan*: its parents, auth events, depth and time, and
+no content. They do so only once they have its ancestors, so a plan whose ancestors are lost shows that its event never left. A retry that finds a plan and no event builds the event from it.
+An invite of another server's user has a plan even without replicas, since that server gets it before the room does. The plan is deleted once the event has its copies.
 
-**Test.** `retry-after-a-lost-disk-makes-no-second-event` in `tools/known-issues`, which is expected to fail.
+Withholding stored events from everybody but the replicas would have done too, but has to hold in gossip, pulls, feeds, followers and the choice of parents alike.
 
-**Cost.** None.
+**Test.** `retrying::a_retry_after_a_lost_disk_makes_the_very_event_that_no_replica_had`.
+
+**Cost.** With replicas, a send with a `txn_id` takes a second round trip to them, and two more writes at each end. While too few are in reach it makes no event at all, so even a ban takes
+no effect until they are back, unless it is sent without an ID. Such sends that overlap no longer cite each other. A retry with other content gets 400 while only the plan exists.
+`server.db` has the new table `plans`, in which a row stays if its request is never repeated. `records/changed` has two new fields.

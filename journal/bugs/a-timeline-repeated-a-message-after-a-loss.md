@@ -12,5 +12,5 @@ whether or not the loss is known. A loading that knows of a loss in the room's f
 **Test.** `salvaging::a_token_is_limited_once_its_events_have_been_lost_although_they_are_back_in_the_same_order`.
 
 **Cost.** A fourth part in a resident's tokens, and the table `timeline epochs`. The first `timeline` request after a room is loaded waits for
-a commit. A token that has lain unused through 256 such epochs gets `limited`. Tokens of earlier versions work, and are checked as they were.
+a commit. So while writes fail, as on a full disk, that read makes the server exit as any failed write does. A token that has lain unused through 256 such epochs gets `limited`. Tokens of earlier versions work, and are checked as they were.
 Since the first read of a timeline writes to the disk, a server whose writes fail now stops at that read.

@@ -5,8 +5,10 @@ Two requests were answered with different events, and the third with 503, since 
 
 **Cause.** Such a join [carries its ID](a-retry-of-a-join-undid-a-leave.md), but by reading, the member learns of that only from its feed. Until then each request starts a handshake of its own.
 
-**Fix.** None has been tried. Requests under one ID should take turns, and the member should note the signed event before it sends it.
+**Fix.** Requests under one ID take turns. The event's [plan](a-refused-event-comes-back-and-doubles-a-retry.md) is saved before a resident gets it, and a retry hands the same event to the
+same resident. No other resident is tried under that ID, since the first may keep the event whatever it answers. For the same reason no resident is asked once the witnesses have refused
+an event under that ID.
 
-**Test.** `overlapping-retries-of-a-join-make-one-event` in `tools/known-issues`, which is expected to fail.
+**Test.** `sending::overlapping_retries_of_a_join_that_a_resident_vouches_for_make_one_event`.
 
-**Cost.** None.
+**Cost.** If a resident gives a template and then fails, the request fails until that resident is back. The error says that a new ID tries another, and that resident is then asked last.

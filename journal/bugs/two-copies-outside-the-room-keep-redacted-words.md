@@ -4,8 +4,10 @@
 
 **Cause.** A redaction is obeyed in the room's file, and these copies lie outside it. A join quotes the join rules and its user's own membership, besides events that are never stripped.
 
-**Fix.** None yet. A redaction is judged against its target, and a parked target is unchecked and unknown to the room, so the words stay until the key comes. A join's record is copied to the replicas, and its certificate holds the same events, so all of those would have to be rewritten. Deleting the room removes both, and forgetting the join removes the second.
+**Fix.** A redaction's reach depends only on its target's ID and server, which a parked event shows without its key. So each parked event that an obeyed redaction reaches is replaced by its redacted
+copy, for which its signatures hold too. A join's record is rewritten in the same way, by a member's timeline or by the room, and the replicas take the new version and scrub the old one.
+If the join's certificate holds the words it is dropped, since only its sender could sign another.
 
-**Test.** `redaction-erases-a-parked-event` and `redaction-erases-what-a-join-quotes` in `tools/known-issues`, which are expected to fail.
+**Test.** `redacting::a_parked_event_is_erased_before_or_after_its_redaction_and_still_enters_its_room` and `redacting::the_events_that_a_join_quotes_are_erased_at_members_residents_and_their_replicas`.
 
-**Cost.** None.
+**Cost.** After such a redaction a join's status may have no `certificate`. While events are parked, their rooms are asked about them once a second.

@@ -5,9 +5,9 @@ use std::collections::VecDeque;
 use roomstate_event::json::{self, Raw};
 use roomstate_event::{EventId, Pdu, RoomId, ServerName};
 use roomstate_federation::{ClientError, MatrixError, escape, now_ms};
-use roomstate_node::author::Transaction;
+use roomstate_node::author::{Planner, Taker};
 use roomstate_node::join::client::ask_for_template;
-use roomstate_node::{Priority, RoomHandle, Source};
+use roomstate_node::{JobError, Priority, RoomHandle, Source};
 use roomstate_protocol::Timers;
 use roomstate_protocol::join::TemplateQuery;
 use serde::Deserialize;
@@ -51,6 +51,8 @@ pub(crate) struct Receipt {
 
 /// Has the first of some residents that will take a user's change. After a knock, it also
 /// returns what that server says about the room.
+///
+/// Under a transaction only one resident is handed an event, since it may keep that whatever it answers.
 pub async fn change_through(
     matrix: &Matrix,
     residents: &[ServerName],
@@ -58,7 +60,7 @@ pub async fn change_through(
     user: &str,
     change: Change,
     content: &str,
-    transaction: Option<Transaction>,
+    planner: Option<&Planner>,
 ) -> Result<(Pdu, Vec<Stripped>), MatrixError> {
     matrix.author.require_own_user(user)?;
     let is_held = matrix.rooms.get(room_id).is_some();
@@ -68,14 +70,19 @@ pub async fn change_through(
     let (mut untried, mut failures) = (VecDeque::from(residents.to_vec()), Vec::new());
     while let Some(resident) = untried.pop_front().filter(|_| failures.len() < MAX_RESIDENTS) {
         let handshake = Handshake { matrix, resident: &resident, room_id, user, change };
-        let attempt = async {
-            let Proposal { event, by_roomstate } = handshake.propose(content).await?;
-            let marked = transaction.map(|it| it.mark(&event)?.try_sign(matrix.signing_key()));
-            let event = marked.unwrap_or(Ok(event));
-            let event = event.map_err(|error| ClientError::BadRequest(error.to_string()))?;
-            Ok((handshake.send(event).await?, by_roomstate))
+        let attempt = match (handshake.propose(content).await, planner) {
+            (Ok(Proposal { event, by_roomstate }), Some(planner)) => {
+                let event = planner.transaction().mark(&event);
+                let event = event.and_then(|it| it.try_sign(matrix.signing_key()));
+                let proposal = Proposal { event: event.map_err(JobError::from)?, by_roomstate };
+                return Ok((handshake.send_planned(planner, proposal, true).await?, Vec::new()));
+            }
+            (Ok(Proposal { event, by_roomstate }), None) => {
+                handshake.send(event).await.map(|sent| (sent, by_roomstate))
+            }
+            (Err(error), _) => Err(error),
         };
-        match attempt.await {
+        match attempt {
             Ok(((event, receipt), by_roomstate)) => {
                 handshake.conclude(&event, by_roomstate).await?;
                 return Ok((event, stripped(&receipt.knock_room_state)));
@@ -136,6 +143,28 @@ impl Handshake<'_> {
         let event = template.and_then(|template| template.sign(now_ms(), matrix.signing_key()));
         let event = event.map_err(|failure| ClientError::BadResponse(failure.to_string()))?;
         Ok(Proposal { event, by_roomstate: response.events.is_some() })
+    }
+
+    /// Hands over the one event of a transaction. Unless it `is_new`, an earlier request may have.
+    pub async fn send_planned(
+        &self,
+        planner: &Planner,
+        Proposal { event, by_roomstate }: Proposal,
+        is_new: bool,
+    ) -> Result<Pdu, MatrixError> {
+        let Self { matrix, resident, room_id, user, change } = *self;
+        let taker = Taker { name: resident.clone(), runs_roomstate: by_roomstate };
+        planner.save_for(taker, &event, is_new).await?;
+        let failure = match self.send(event).await {
+            Ok((event, _)) => return self.conclude(&event, by_roomstate).await.map(|()| event),
+            Err(failure) => failure,
+        };
+        if change == Change::Leave {
+            super::invites::close_invites(matrix, room_id, user).await?;
+        }
+        let mut error = all_failed(&format!("the {}", change.as_str()), &[(resident, failure)]);
+        error.message += ". That server may have the event, so only a new txn_id tries another";
+        Err(error)
     }
 
     /// Brings our own view of the room up to a change that the resident has taken.

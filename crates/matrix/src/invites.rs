@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use roomstate_event::json::Raw;
 use roomstate_event::{EventId, Pdu, RoomId, RoomVersion, ServerName, is_user_of, json, server_of};
 use roomstate_federation::{ClientError, MatrixError, Signed, escape, now_ms};
-use roomstate_node::author::Transaction;
+use roomstate_node::author::Planner;
 use roomstate_node::copied::{self, INVITES};
 use roomstate_node::rooms::Context;
 use roomstate_node::{
@@ -271,17 +271,22 @@ pub(crate) async fn invite(
     matrix: &Matrix,
     room: &RoomHandle,
     draft: Draft,
-    transaction: Option<Transaction>,
+    planner: Option<&Planner>,
     invited: &str,
 ) -> Result<Pdu, MatrixError> {
     let key = matrix.signing_key().clone();
+    let planned = match planner {
+        Some(planner) => Some(planner.event_in(room, Priority::Live, draft.clone()).await?),
+        None => None,
+    };
     let make = move |room: &mut LiveRoom| {
-        if let Some(event) = roomstate_node::author::already_sent(room, &draft, transaction)? {
-            return Ok((event, None));
-        }
-        let unsigned = room.present().draft(draft)?;
-        let event =
-            transaction.map_or(Ok(unsigned.clone()), |it| it.mark(&unsigned))?.try_sign(&key)?;
+        let event = match planned {
+            Some(event) => event,
+            None => match roomstate_node::author::already_sent(room, &draft, None)? {
+                Some(event) => return Ok((event, None)),
+                None => room.present().draft(draft)?.try_sign(&key)?,
+            },
+        };
         let before = room.state_after(event.prev_events())?;
         let preview = super::membership::preview(room, before, Some(event.sender()))?;
         Ok((event, Some(preview)))
@@ -366,10 +371,10 @@ impl Memberships for Matrix {
         &self,
         room: &RoomHandle,
         draft: &Draft,
-        transaction: Option<Transaction>,
+        planner: Option<&Planner>,
     ) -> Result<Option<Pdu>, JobError> {
         let Some(invited) = invited_server(draft, self.name()) else { return Ok(None) };
-        Ok(Some(invite(self, room, draft.clone(), transaction, invited).await?))
+        Ok(Some(invite(self, room, draft.clone(), planner, invited).await?))
     }
 
     async fn authorised_join(

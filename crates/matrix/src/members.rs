@@ -2,10 +2,12 @@
 
 use roomstate_event::{Pdu, json, server_of};
 use roomstate_federation::MatrixError;
-use roomstate_node::Draft;
+use roomstate_node::author::{Planner, Taker};
 use roomstate_node::member::{Member, MemberError};
 use roomstate_node::rooms::membership_of;
+use roomstate_node::{Draft, errors};
 
+use super::handshake::{Handshake, Proposal};
 use super::invites::{close_invites, deliver, invited_server, is_removal, tell_of_removal};
 use super::membership::PREVIEW;
 use super::{Change, MEMBER, Matrix, change_through};
@@ -60,18 +62,67 @@ async fn change_own(
     let content = json::canonical(draft.content.as_bytes()).unwrap_or_default();
     let membership = json::get(&content, "membership").and_then(json::string);
     let change = membership.as_deref().and_then(Change::named);
+    let transaction = member.transaction_of(&draft, txn_id)?;
+    let planner = match transaction {
+        Some(transaction) => Some(matrix.author.planner(transaction).await),
+        None => None,
+    };
+    if let Some(planner) = &planner
+        && !member.has_used(transaction).await?
+        && let Some(event) = hand_over_again(matrix, member, planner, &draft, change).await?
+    {
+        return Ok(list(member, Some(planner), event).await);
+    }
     let inviters = matrix.inviters(room_id, user);
     let may_pass = |change: &Change| *change == Change::Join || !inviters.is_empty();
-    match (member.send(draft.clone(), txn_id).await, change.filter(may_pass)) {
-        (Err(MemberError::Forbidden(_)), Some(change)) => {
-            let residents = member.residents().into_iter();
-            let via = Vec::from_iter(residents.chain(inviters));
-            let mark = member.transaction_of(&draft, txn_id)?;
-            Ok(change_through(matrix, &via, room_id, user, change, &content, mark).await?.0)
+    let sent = member.send(draft.clone(), txn_id).await;
+    let is_forbidden = matches!(sent, Err(MemberError::Forbidden(_)));
+    match change.filter(may_pass) {
+        // A witness may have an event that the others have refused.
+        Some(change) if is_forbidden && !member.has_used(transaction).await? => {
+            let mut via = Vec::from_iter(member.residents().into_iter().chain(inviters));
+            if let Some(planner) = &planner {
+                let failed = planner.failed_takers().await?;
+                via.sort_by_key(|name| failed.contains(name));
+            }
+            let planner = planner.as_ref();
+            let taken = change_through(matrix, &via, room_id, user, change, &content, planner);
+            Ok(list(member, planner, taken.await?.0).await)
         }
-        (sent, _) => {
+        _ => {
             let event = sent?;
             close_invites(matrix, room_id, user).await.map(|()| event)
         }
     }
+}
+
+/// The event that an earlier request has handed to a resident, once that resident has taken it.
+async fn hand_over_again(
+    matrix: &Matrix,
+    member: &Member,
+    planner: &Planner,
+    draft: &Draft,
+    change: Option<Change>,
+) -> Result<Option<Pdu>, MatrixError> {
+    let Some(plan) = planner.earlier().await? else { return Ok(None) };
+    let (room_id, user) = (member.room_id(), &draft.sender);
+    let event = planner.follow(&plan, room_id, draft.clone())?;
+    let Some((Taker { name, runs_roomstate }, change)) = plan.taker.zip(change) else {
+        let message =
+            "this server has made that txn_id's event as a resident, and may have lost it";
+        return Err(errors::unavailable(message));
+    };
+    let handshake = Handshake { matrix, resident: &name, room_id, user, change };
+    let proposal = Proposal { event, by_roomstate: runs_roomstate };
+    handshake.send_planned(planner, proposal, false).await.map(Some)
+}
+
+/// Lists an event that a resident has taken, in place of its plan. The feed might pass it over.
+async fn list(member: &Member, planner: Option<&Planner>, event: Pdu) -> Pdu {
+    if let Some(planner) = planner
+        && member.note_taken(planner.transaction(), event.id()).await.is_ok()
+    {
+        let _ = planner.discard().await;
+    }
+    event
 }

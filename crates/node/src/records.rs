@@ -2,6 +2,7 @@
 
 use std::io;
 
+use roomstate_protocol::Timers;
 use roomstate_store::Database;
 
 use crate::{JobError, blocking};
@@ -27,6 +28,13 @@ impl Records {
     /// Makes all that was put durable, or else stops the server.
     pub async fn flush(&self) {
         let _ = self.run(|_| Ok(())).await;
+    }
+
+    /// Gets the remains of replaced values off the disk, once no backup is reading the file.
+    pub(crate) async fn scrub(&self) {
+        while !self.run(Database::scrub).await.unwrap_or(true) {
+            tokio::time::sleep(Timers::DEFAULT.scrub_delay).await;
+        }
     }
 
     /// [`transact`](Self::transact), off the network's threads.

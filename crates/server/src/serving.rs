@@ -123,6 +123,7 @@ fn start_tasks(server: &Arc<Server>) {
     server.spawn(load_all(server.rooms()));
 
     server.spawn(intake.clone().keep_releasing());
+    server.spawn(intake.clone().keep_erasing_parked());
     let intake = intake.clone();
     server.spawn(async move { intake.parked.keep_seeking_keys().await });
     server.spawn(keys.clone().run());

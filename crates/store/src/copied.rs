@@ -29,8 +29,10 @@ pub const INVITES: &str = "invites";
 pub const JOINS: &str = "joins";
 /// The public half of each signing key that this server has run with, as JSON, without a value.
 pub const OWN_KEYS: &str = "own keys";
+/// What this server has chosen for the events that it has yet to acknowledge, by transaction.
+pub const PLANS: &str = "plans";
 /// All those tables.
-pub const TABLES: [&str; 9] = [
+pub const TABLES: [&str; 10] = [
     APPOINTMENTS,
     APPROVALS,
     ASSUMPTIONS,
@@ -40,6 +42,7 @@ pub const TABLES: [&str; 9] = [
     INVITES,
     JOINS,
     OWN_KEYS,
+    PLANS,
 ];
 
 /// The [`Stamp`] of each of our own rows, under its [name](Row::name).
@@ -52,6 +55,8 @@ const DELETIONS: &[u8] = b"deletions";
 /// Strangers can make and withdraw invites without end. So only this many deletions of one
 /// server's table are remembered, and the older ones are forgotten at every 256th.
 const MAX_REMEMBERED_DELETIONS: usize = 4096;
+/// Every send deletes a plan, and one that comes back does no harm.
+const MAX_REMEMBERED_PLAN_DELETIONS: usize = 256;
 const DELETIONS_BETWEEN_PRUNINGS: u64 = 256;
 
 /// One row, as replicas hand it to each other.
@@ -78,8 +83,19 @@ pub fn put(records: &mut Database, table: &str, key: &[u8], value: &[u8]) -> io:
     if records.get(table, key)?.as_deref() == Some(value) {
         return Ok(());
     }
-    let row = Row { version: next_version(records)?, value: value.into(), ..Row::own(table, key) };
-    row.store(records)
+    renew(records, table, key, value.into()).map(drop)
+}
+
+/// Stores one of our own rows under a new version, even if its value is the same, and returns it.
+pub fn renew(records: &mut Database, table: &str, key: &[u8], value: Vec<u8>) -> io::Result<Row> {
+    let row = Row { version: next_version(records)?, value, ..Row::own(table, key) };
+    row.store(records).map(|()| row)
+}
+
+/// The version in which a row is held, if it is.
+pub fn held_version(records: &mut Database, row: &Row) -> io::Result<Option<u64>> {
+    let held = records.get(row.stamp_table(), &row.name())?;
+    Ok(held.as_deref().and_then(Stamp::read).map(|(stamp, _)| stamp.version))
 }
 
 /// Deletes one of our own rows, also from the replicas if only they have it.
@@ -95,8 +111,7 @@ pub fn is_deleted(records: &mut Database, table: &str, key: &[u8]) -> io::Result
 
 /// Takes a row from a replica, and says whether it was newer than ours.
 pub fn merge(records: &mut Database, row: &Row) -> io::Result<bool> {
-    let held = records.get(row.stamp_table(), &row.name())?;
-    let held = held.as_deref().and_then(Stamp::read).map(|(stamp, _)| stamp.version);
+    let held = held_version(records, row)?;
     let is_known_table = row.owner.is_some() || TABLES.contains(&&*row.table);
     if held >= Some(row.version) || !is_known_table {
         return Ok(false);
@@ -155,7 +170,7 @@ pub(crate) fn salvage(
     match stamp.and_then(|(stamp, _)| Row::without_value(key, stamp)) {
         Some(row) if row.is_deleted => rescued.delete(&row.table, &row.key)?,
         // Its value may have been replaced since, so a replica's copy of this version has to win.
-        Some(row) if [ASSUMPTIONS, INVITES].contains(&&*row.table) => {
+        Some(row) if [ASSUMPTIONS, INVITES, PLANS].contains(&&*row.table) => {
             let doubted = Stamp { version: row.version.saturating_sub(1), is_deleted: false };
             return rescued.put(table, key, &doubted.to_bytes());
         }
@@ -286,7 +301,11 @@ fn count_deletion(records: &mut Database) -> io::Result<()> {
     for row in &deleted {
         let newer = counts.entry((&row.owner, &row.table)).or_default();
         *newer += 1;
-        if *newer > MAX_REMEMBERED_DELETIONS {
+        let most = match &*row.table {
+            PLANS => MAX_REMEMBERED_PLAN_DELETIONS,
+            _ => MAX_REMEMBERED_DELETIONS,
+        };
+        if *newer > most {
             records.delete(row.stamp_table(), &row.name())?;
         }
     }

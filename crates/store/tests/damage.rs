@@ -200,16 +200,16 @@ fn check_large_file(file: &Path) -> std::io::Result<()> {
     Ok(())
 }
 
-#[test]
-fn a_record_that_a_wrong_inner_key_hides_is_not_taken_for_a_removed_one() {
-    let folder = tempfile::tempdir().unwrap();
-    let path = folder.path().join("large.db");
-    let mut database = Database::open_unsynced(&path).unwrap();
+fn write_large_log(path: &Path) {
+    let mut database = Database::open_unsynced(path).unwrap();
     (0..LARGE.0).for_each(|at| assert_eq!(database.append(&large_value(at)).unwrap(), at));
     database.close().unwrap();
+}
 
+/// Lowers a key in an inner page of a large log, and returns the record that this hides.
+fn hide_a_record(path: &Path) -> u64 {
     // A cell of an inner page is a page number and a key, which has two bytes here.
-    let mut bytes = fs::read(&path).unwrap();
+    let bytes = fs::read(path).unwrap();
     let cell_at = |page: usize, number: usize| {
         let pointer = page + 12 + 2 * number;
         page + usize::from(u16::from_be_bytes([bytes[pointer], bytes[pointer + 1]]))
@@ -218,8 +218,36 @@ fn a_record_that_a_wrong_inner_key_hides_is_not_taken_for_a_removed_one() {
     let mut keys = (100..200).map(|number| cell_at(page.unwrap(), number) + 4);
     let key = keys.find(|&key| bytes[key + 1] < 128 && bytes[key + 1] % 2 == 1).unwrap();
     let hidden = u64::from(bytes[key] & 127) << 7 | u64::from(bytes[key + 1]);
-    bytes[key + 1] ^= 1;
-    fs::write(&path, bytes).unwrap();
+    let file = fs::File::options().write(true).open(path).unwrap();
+    file.write_all_at(&[bytes[key + 1] ^ 1], key as u64 + 1).unwrap();
+    hidden
+}
+
+#[test]
+fn the_background_check_finds_a_wrong_inner_key_that_came_after_the_opening() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("large.db");
+    write_large_log(&path);
+    let mut database = Database::open_checked(&path).unwrap();
+    let hidden = hide_a_record(&path);
+    let error = loop {
+        assert!(database.has_unchecked_records(), "the check has passed");
+        if let Err(error) = database.check_some_records() {
+            break error;
+        }
+    };
+    assert!(
+        is_damage(&error) && error.to_string().contains(&format!("{hidden} is gone")),
+        "{error}"
+    );
+}
+
+#[test]
+fn a_record_that_a_wrong_inner_key_hides_is_not_taken_for_a_removed_one() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("large.db");
+    write_large_log(&path);
+    let hidden = hide_a_record(&path);
 
     let look_up = Database::open(&path).unwrap().scan_range(hidden..hidden + 1, &mut |_, _| Ok(()));
     assert!(is_damage(&look_up.unwrap_err()));

@@ -597,3 +597,33 @@ fn a_kick_that_an_accomplice_buries_under_invites_still_ends_what_its_server_rea
     scene.set_join_rule("invite");
     assert!(!scene.shows(0, &player, secret));
 }
+
+#[test]
+fn the_history_link_of_a_member_holds_while_it_lacks_the_event_as_a_resident() {
+    let cast = Cast::new(room_of(20), 1, &[None]);
+    let (witness, create) = (&cast.honest[0], &cast.room.events[0]);
+    let node = cast.newcomer(&[&witness.name], 1);
+    cast.join(&node, &[&cast.rogues[0].name], "verified");
+    // It is rejected, so no sync brings it.
+    let template = Template {
+        room_id: create.room_id().into(),
+        sender: format!("@outsider:{}", create.origin()),
+        event_type: "m.room.message".into(),
+        content: "{}".into(),
+        prev_events: vec![create.id()],
+        ..Template::default()
+    };
+    let keys = cast.room.servers.signing_keys();
+    let key = keys.iter().find(|key| *key.server() == *create.origin()).unwrap();
+    let event = template.build(create.version()).unwrap().sign(key);
+    witness.save(std::slice::from_ref(&event));
+    eventually(|| node.state_at(&event).status == 200);
+    let link = node.state_at(&event).json["history"].as_str().unwrap().to_owned();
+
+    cast.join(&node, &[&cast.rogues[0].name], "resident");
+    eventually(|| node.state_at(&event).status == 404);
+    let history = crate::sending::patiently(|| node.get(&link));
+    assert_eq!(history.status, 200, "{}", history.json);
+    let unknown = cast.path(&format!("history?at={}", EventId::from_bytes([7; 32])));
+    assert_eq!(node.get(&unknown).status, 404);
+}

@@ -2,12 +2,13 @@
 
 use std::fs;
 
-use roomstate_event::{EventId, Keys, Pdu, RoomVersion, Template};
+use roomstate_event::{EventId, Keys, Pdu, RoomVersion, SigningKey, Template, base64};
 use roomstate_room::{MemoryLog, Position, Room};
 use serde_json::{Value, json};
 
 use crate::damage::paths_in;
 use crate::harness::{Node, eventually, lines, room_path};
+use crate::members::{Harbor, event_id};
 use crate::support::{ALICE, BOB, SERVERS, key};
 
 pub const SECRET: &str = "my password is hunter2";
@@ -363,4 +364,77 @@ fn a_redaction_that_is_itself_redacted_still_holds_after_one_disk_and_another() 
         node.save(std::slice::from_ref(&whole));
         eventually(|| !has_secret(&node.get(&path).bytes));
     }
+}
+
+#[test]
+fn a_parked_event_is_erased_before_or_after_its_redaction_and_still_enters_its_room() {
+    let mut scene = Scene::new(RoomVersion::V12);
+    let (start, base) = (scene.events.len(), scene.events[scene.events.len() - 1].clone());
+    let mut message =
+        |body: &str| scene.add_after(base.id(), BOB, "m.room.message", None, json!({"body": body}));
+    let targets = [message(SECRET), message(&SECRET.repeat(2000)), message("kept")];
+    // Carol is of another server, and no moderator.
+    let redactions = [(ALICE, 0), (ALICE, 1), (CAROL, 2)]
+        .map(|(sender, target)| scene.redact_after(&base, sender, &targets[target]));
+    let late_key = SigningKey::from_seed(targets[0].origin(), "ed25519:late", [9; 32]);
+    let parked = targets.map(|event| {
+        let mut json: Value = serde_json::from_str(&event.to_json()).unwrap();
+        json["signatures"] = json!({});
+        Pdu::parse(json.to_string().as_bytes(), event.version()).unwrap().sign(&late_key)
+    });
+
+    let mut node = node();
+    node.save(&scene.events[..start]);
+    node.save(&[parked[0].clone(), parked[2].clone()]);
+    assert!(disk_has_secret(&node));
+    node.kill();
+    node.start();
+    node.save(&redactions);
+    eventually(|| !disk_has_secret(&node));
+    node.save(&parked);
+    eventually(|| !disk_has_secret(&node));
+
+    node.kill();
+    let mut keys = Keys::default();
+    for key in SERVERS.map(key).into_iter().chain([late_key]) {
+        keys.insert(key.server(), key.key_id(), key.verifying_key());
+    }
+    fs::write(node.path("keys.json"), keys.to_json()).unwrap();
+    node.start();
+    eventually(|| parked.iter().all(|event| node.state_at(event).status == 200));
+    assert_eq!(parked.map(|event| serves_whole(&node, &event)), [false, false, true]);
+}
+
+#[test]
+fn the_events_that_a_join_quotes_are_erased_at_members_residents_and_their_replicas() {
+    let harbor = Harbor::new(3, "12");
+    let host = &harbor.residents[0];
+    let send = |kind: &str, state_key: Option<&str>, content: Value| {
+        let event = json!({"sender": host.user("alice"), "type": kind, "state_key": state_key, "content": content});
+        event_id(&host.in_room(&harbor.room, "send", event))
+    };
+    let rules = send("m.room.join_rules", Some(""), json!({"join_rule": "public", "x": SECRET}));
+    harbor.until_all_agree(&[]);
+    let (member, replica) = (harbor.newcomer(), Node::new());
+    let mut member = member.with("--replica", &replica.name).started();
+    let replica = replica.with("--replica", &member.name).started();
+    member.wait_until_ready();
+    let resident = harbor.newcomer().started();
+    for (node, until) in [(&member, "verified"), (&resident, "resident")] {
+        harbor.join(node, until);
+        assert!(harbor.get(node, "join").to_string().contains(SECRET));
+    }
+    eventually(|| disk_has_secret(&replica));
+
+    send("m.room.redaction", None, json!({"redacts": rules}));
+    for node in [&member, &resident] {
+        eventually(|| !harbor.get(node, "join").to_string().contains(SECRET));
+        let certificate = harbor.get(node, "join")["certificate"].as_str().and_then(base64::decode);
+        assert!(!has_secret(&certificate.unwrap_or_default()));
+    }
+    eventually(|| ![&member, &resident, &replica].into_iter().any(disk_has_secret));
+    member.kill();
+    member.start();
+    member.wait_until_ready();
+    assert_eq!(harbor.join(&member, "resident")["stage"], "resident");
 }

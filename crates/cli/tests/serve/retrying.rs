@@ -1,10 +1,20 @@
 //! Sending an event and creating a room are safe to retry.
 
 use std::fs;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
+use axum::Router;
+use axum::extract::Request;
+use axum::middleware::{Next, from_fn};
+use roomstate_lab::loopback::{Embedded, Network};
 use serde_json::{Value, json};
 
 use crate::harness::{Node, Reply, eventually, room_path};
+use crate::members::event_id;
+use crate::sending::patiently;
+use crate::settling::not_now;
 
 const ROOMS: &str = "/_roomstate/v1/rooms";
 
@@ -37,19 +47,22 @@ fn a_refusal_names_what_it_left_behind_and_a_retry_goes_on_with_that() {
         let create = || node.post(ROOMS, &new_room.to_string());
         replica.kill();
         let refusals = [(); 3].map(|()| (say(&node, &room_id, "once", txn_id), create()));
-        let (event_id, new_id) =
-            (id_in(&refusals[0].0, "event_id"), id_in(&refusals[0].1, "room_id"));
+        // Under a transaction ID no event is made before a replica has its plan.
+        let event_id = txn_id.is_none().then(|| id_in(&refusals[0].0, "event_id"));
+        assert_eq!(copies_of(&node, &room_id, "once"), event_id.iter().count());
+        let new_id = id_in(&refusals[0].1, "room_id");
         for (sent, created) in &refusals {
             sent.assert_error(429, "M_LIMIT_EXCEEDED");
             created.assert_error(429, "M_LIMIT_EXCEEDED");
-            assert!(id_in(sent, "error").contains(&event_id));
+            assert_eq!(sent.json["event_id"], json!(event_id));
+            assert!(event_id.iter().all(|id| id_in(sent, "error").contains(id)));
             assert!(id_in(created, "error").contains(&new_id));
         }
 
         replica.start();
         eventually(|| {
             let sent = say(&node, &room_id, "once", txn_id);
-            assert_eq!(id_in(&sent, "event_id"), event_id);
+            assert!(event_id.iter().all(|id| *id == id_in(&sent, "event_id")));
             sent.status == 200
         });
         eventually(|| create().status == 200);
@@ -119,6 +132,60 @@ fn requests_at_once_make_one_event_and_a_late_retry_undoes_nothing() {
     assert_eq!(&id_in(&say(&node, room_id, "once", Some("a")), "event_id"), message);
     assert_eq!(&node.create_room(new_room), room_id);
     assert_eq!(node.get(&room_path(room_id, "export")).bytes.len(), length);
+}
+
+/// A replica that can be made to take nothing but rows, so that an event stays without a copy.
+struct DeafReplica {
+    network: Network,
+    is_deaf: Arc<AtomicBool>,
+    _server: Embedded,
+    home: Node,
+}
+
+impl DeafReplica {
+    fn with_node() -> (Self, Node) {
+        let (home, network) = (Node::new(), Network::new(|_, _| Duration::ZERO).unwrap());
+        let node = Node::new().with("--replica", &home.name).with("--set", "limits.gossip_rooms=0");
+        let is_deaf = Arc::<AtomicBool>::default();
+        let flag = is_deaf.clone();
+        let filter = move |request: Request, next: Next| {
+            let is_refused =
+                flag.load(Ordering::Relaxed) && !request.uri().path().ends_with("/changed");
+            async move { if is_refused { not_now() } else { next.run(request).await } }
+        };
+        let settings = [format!("replicas={}", node.name), network.connect(&home.name).unwrap()];
+        let wrap = |_: &_, routes: Router<_>| routes.route_layer(from_fn(filter));
+        let _server = Embedded::start(&home.name, &home.path("data"), &settings, wrap).unwrap();
+        let node = node.started();
+        node.wait_until_ready();
+        (Self { network, is_deaf, _server, home }, node)
+    }
+
+    fn set_deaf(&self, is_deaf: bool) {
+        self.is_deaf.store(is_deaf, Ordering::Relaxed);
+        self.network.split(is_deaf.then_some(self.home.name.as_str()));
+    }
+}
+
+#[test]
+fn a_retry_after_a_lost_disk_makes_the_very_event_that_no_replica_had() {
+    let (replica, mut node) = DeafReplica::with_node();
+    let room_id = node.create_room(json!({"creator": node.user("alice")}));
+    replica.set_deaf(true);
+    let mut left = Value::Null;
+    eventually(|| {
+        left = say(&node, &room_id, "once", Some("a")).json["event_id"].take();
+        left.is_string()
+    });
+    node.kill();
+    replica.set_deaf(false);
+    wipe(&mut node);
+    assert_eq!(copies_of(&node, &room_id, "once"), 0);
+
+    event_id(&patiently(|| say(&node, &room_id, "meanwhile", Some("b"))));
+    let other = patiently(|| say(&node, &room_id, "other words", Some("a")));
+    other.assert_error(400, "M_INVALID_PARAM");
+    assert_eq!(event_id(&patiently(|| say(&node, &room_id, "once", Some("a")))), left);
 }
 
 fn wipe(node: &mut Node) {

@@ -308,8 +308,8 @@ fn a_late_retry_of_a_repeated_join_undoes_no_leave_after_a_lost_disk() {
     assert_eq!(change_own(&harbor, &member, "join", Some("1")), repeated);
 }
 
-#[test]
-fn a_retry_of_a_join_that_a_resident_has_vouched_for_makes_no_second_event() {
+/// A member of a restricted room, which its user `ann` may join.
+fn member_of_restricted_room() -> (Harbor, Node) {
     let harbor = Harbor::new(4, "12");
     let (member, host) = (harbor.member(), &harbor.residents[0]);
     let lobby = host.create_room(json!({"creator": host.user("alice"), "room_version": "12"}));
@@ -320,7 +320,31 @@ fn a_retry_of_a_join_that_a_resident_has_vouched_for_makes_no_second_event() {
     let rules = json!({"sender": host.user("alice"), "type": "m.room.join_rules", "state_key": "", "content": content});
     event_id(&host.in_room(&harbor.room, "send", rules));
     harbor.until_all_agree(&[&member]);
+    (harbor, member)
+}
 
+#[test]
+fn overlapping_retries_of_a_join_that_a_resident_vouches_for_make_one_event() {
+    let (harbor, member) = member_of_restricted_room();
+    harbor.residents[0].signal("STOP");
+    let ids = std::thread::scope(|scope| {
+        // Events of one millisecond would be the same.
+        let requests = [(); 4].map(|()| {
+            std::thread::sleep(std::time::Duration::from_millis(50));
+            scope.spawn(|| change_own(&harbor, &member, "join", Some("1")))
+        });
+        harbor.residents[0].signal("CONT");
+        requests.map(|thread| thread.join().unwrap())
+    });
+    assert!(ids.iter().all(|it| *it == ids[0]), "{ids:?}");
+    let export = harbor.residents[0].get(&room_path(&harbor.room, "export")).bytes;
+    let state_key = format!(r#""state_key":"{}""#, member.user("ann"));
+    assert_eq!(String::from_utf8(export).unwrap().matches(&state_key).count(), 1);
+}
+
+#[test]
+fn a_retry_of_a_join_that_a_resident_has_vouched_for_makes_no_second_event() {
+    let (harbor, member) = member_of_restricted_room();
     let join = change_own(&harbor, &member, "join", Some("1"));
     assert_eq!(change_own(&harbor, &member, "join", Some("1")), join);
     change_own(&harbor, &member, "leave", None);

@@ -2,6 +2,7 @@
 
 mod create;
 mod dummy;
+mod plans;
 pub(crate) mod retries;
 
 use std::sync::Arc;
@@ -11,6 +12,7 @@ use roomstate_federation::{MatrixError, now};
 use roomstate_protocol::Timers;
 
 pub use self::create::NewRoom;
+pub use self::plans::{Plan, Planner, Taker};
 pub use self::retries::Transaction;
 use self::retries::{Refusals, Turns};
 use crate::keys::Verified;
@@ -98,7 +100,7 @@ pub trait Memberships: Sync {
         &self,
         room: &RoomHandle,
         draft: &Draft,
-        transaction: Option<Transaction>,
+        planner: Option<&Planner>,
     ) -> impl Future<Output = Result<Option<Pdu>, JobError>> + Send;
 
     /// If the draft is a join that was `refused` for want of an authoriser: the draft with one.
@@ -166,7 +168,10 @@ impl Author {
             }
         };
         match acknowledge.await {
-            Ok(copies) => Ok((event, copies)),
+            Ok(copies) => {
+                self.discard_plan_of(&event, transaction);
+                Ok((event, copies))
+            }
             Err(cause) => {
                 self.refusals.remember(request, event.id());
                 Err(AuthorError::EventLeft { cause, event_id: event.id() })
@@ -194,29 +199,68 @@ impl Author {
         memberships: &impl Memberships,
     ) -> Result<Pdu, JobError> {
         let is_member_event = draft.event_type == "m.room.member";
-        let is_own = is_member_event && draft.state_key.as_ref() == Some(&draft.sender);
-        let priority = if is_own { Priority::Join } else { Priority::Live };
-        if is_member_event && !is_own {
-            let _turn = self.turns.take(transaction).await;
-            let find = move |room: &mut LiveRoom| retries::event_of(room, transaction);
-            if let Some(event) = room.run(priority, find).await? {
-                return Ok(event);
-            }
-            if let Some(invite) = memberships.remote_invite(room, &draft, transaction).await? {
-                let id = invite.id();
-                let note = move |room: &mut LiveRoom| retries::note(room, transaction, id);
-                return room.run_admitted(priority, note).await.map(|()| invite);
-            }
-        }
-        let save = |draft| {
-            let key = self.key.clone();
-            room.run(priority, move |room| save_once(room, draft, transaction, &key))
+        let priority = priority_of(&draft);
+        let planner = match transaction.filter(|_| self.may_plan(&draft.event_type)) {
+            Some(transaction) => Some(self.planner(transaction).await),
+            None => None,
         };
-        match save(draft.clone()).await {
-            Err(refused) => save(memberships.authorised_join(room, draft, refused).await?).await,
+        let (planner, find) =
+            (planner.as_ref(), move |room: &mut LiveRoom| retries::event_of(room, transaction));
+        if planner.is_some()
+            && let Some(event) = room.run(priority, find).await?
+        {
+            return Ok(event);
+        }
+        if is_member_event
+            && let Some(invite) = memberships.remote_invite(room, &draft, planner).await?
+        {
+            let id = invite.id();
+            let note = move |room: &mut LiveRoom| retries::note(room, transaction, id);
+            return room.run_admitted(priority, note).await.map(|()| invite);
+        }
+        match self.save(room, draft.clone(), transaction, planner).await {
+            Err(refused) => {
+                let draft = memberships.authorised_join(room, draft, refused).await?;
+                self.save(room, draft, transaction, planner).await
+            }
             saved => saved,
         }
     }
+
+    /// Without replicas, only a membership can leave this server before it is saved in its room.
+    fn may_plan(&self, event_type: &str) -> bool {
+        self.replicas.required_copies() > 0 || event_type == "m.room.member"
+    }
+
+    async fn save(
+        &self,
+        room: &RoomHandle,
+        draft: Draft,
+        transaction: Option<Transaction>,
+        planner: Option<&Planner>,
+    ) -> Result<Pdu, JobError> {
+        let (key, priority) = (self.key.clone(), priority_of(&draft));
+        if let Some(planner) = planner
+            && (self.replicas.required_copies() > 0 || planner.earlier().await?.is_some())
+        {
+            return planner.save_in(room, priority, draft).await;
+        }
+        room.run(priority, move |room| save_once(room, draft, transaction, &key)).await
+    }
+
+    /// Once an event has its copies, it tells a retry by itself.
+    fn discard_plan_of(&self, event: &Pdu, transaction: Option<Transaction>) {
+        if let Some(transaction) = transaction.filter(|_| self.may_plan(event.event_type())) {
+            let author = self.clone();
+            let discard = async move { drop(author.planner(transaction).await.discard().await) };
+            self.rooms.context().stop.spawn(discard);
+        }
+    }
+}
+
+fn priority_of(draft: &Draft) -> Priority {
+    let is_own = draft.state_key.as_ref() == Some(&draft.sender);
+    if is_own && draft.event_type == "m.room.member" { Priority::Join } else { Priority::Live }
 }
 
 /// Saves the event for a draft, unless an earlier request has. The event and its transaction are
@@ -251,7 +295,10 @@ pub(crate) fn sign_alone(unsigned: Pdu, key: &SigningKey) -> Result<Pdu, Signing
 }
 
 fn sign_and_admit(room: &mut LiveRoom, unsigned: Pdu, key: &SigningKey) -> Result<Pdu, JobError> {
-    let event = sign_alone(unsigned, key)?;
+    admit(room, sign_alone(unsigned, key)?)
+}
+
+fn admit(room: &mut LiveRoom, event: Pdu) -> Result<Pdu, JobError> {
     Delivery::new(Source::Operator).admit(room, Verified::own(event.clone()))??;
     Ok(event)
 }

@@ -2,7 +2,8 @@
 //!
 //! A request with a transaction ID is a retry if that ID has been used in the same scope. The
 //! room's file lists its transactions, and each event also carries a hash of its own. So the list
-//! can be made again from events that have come back from a replica.
+//! can be made again from events that have come back from a replica. One that no replica has
+//! yet is covered by its [plan](super::plans).
 //!
 //! A request without one is taken for a retry only if an equal request was just refused after its
 //! event or room had been made.
@@ -165,16 +166,16 @@ fn list_returned_events(room: &mut LiveRoom) -> Result<(), JobError> {
 pub(super) struct Turns(Mutex<HashMap<Digest, Weak<tokio::sync::Mutex<()>>>>);
 
 impl Turns {
-    pub async fn take(&self, transaction: Option<Transaction>) -> Option<OwnedMutexGuard<()>> {
+    pub async fn take(&self, transaction: Transaction) -> OwnedMutexGuard<()> {
         let lock = {
             let mut locks = self.0.lock();
             locks.retain(|_, lock| lock.strong_count() > 0);
-            let shared = locks.entry(transaction?.0).or_default();
+            let shared = locks.entry(transaction.0).or_default();
             let lock = shared.upgrade().unwrap_or_default();
             *shared = Arc::downgrade(&lock);
             lock
         };
-        Some(lock.lock_owned().await)
+        lock.lock_owned().await
     }
 }
 

@@ -4,6 +4,7 @@
 //! [door](Delivery) or, if its key or its room is still unknown, *parked*. Either way it is durable
 //! before the caller hears back.
 
+mod erasure;
 mod key_eviction;
 mod parked;
 mod redacted;

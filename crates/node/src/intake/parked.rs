@@ -11,11 +11,12 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use rand::SeedableRng;
-use roomstate_event::{EventId, Pdu, RoomId, ServerName};
+use roomstate_event::{EventId, Pdu, RoomId, RoomVersion, ServerName, json, server_of};
 use roomstate_federation::{KeyName, now, sleep_until};
 use roomstate_protocol::keys::Searches;
 use roomstate_protocol::merges::WaitingWork;
 use roomstate_protocol::{Backoff, Random, Time, Timers};
+use roomstate_room::is_kept_whole;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use tokio::sync::Notify;
@@ -42,6 +43,13 @@ pub struct ParkedEvent {
     pub awaits: Awaits,
 }
 
+/// A parked event that a redaction could still erase.
+pub(super) struct Unerased {
+    pub name: Name,
+    pub id: EventId,
+    pub origin: ServerName,
+}
+
 /// What keeps a parked event from resolving, as far as other parked events tell.
 #[derive(Default)]
 pub struct Lacks {
@@ -59,6 +67,8 @@ pub struct Parked {
     searches: Mutex<Searches<Option<ServerName>, (RoomId, MissingKey)>>,
     /// Notified whenever an event is parked, or a room is added.
     pub changed: Notify,
+    /// Notified whenever an event is parked, for a second listener.
+    pub(super) added: Notify,
     /// Notified when a key may be wanted that was not wanted before.
     key_wanted: Notify,
 }
@@ -89,6 +99,9 @@ struct Entry {
     /// When it may be offered again, if its room could not take it yet.
     #[serde(skip)]
     retry: Option<(Time, Backoff)>,
+    /// Its sender's server, until it is erased.
+    #[serde(skip)]
+    origin: Option<ServerName>,
     source: Source,
     stranger: Option<ServerName>,
     bytes: usize,
@@ -124,13 +137,14 @@ impl Parked {
                     if let Some(stranger) = &entry.stranger {
                         context.allowance.lock().charge(stranger, entry.bytes, Entitlement::Saved);
                     }
-                    index.insert(name, entry);
+                    let origin = split(stored).and_then(|(_, event)| origin_of(event));
+                    index.insert(name, Entry { origin, ..entry });
                 }
             })
         })?;
         let searches = Mutex::new(Searches::new(Random::from_rng(&mut rand::rng())));
-        let (index, changed, key_wanted) = (Mutex::new(index), Notify::new(), Notify::new());
-        let parked = Self { context, rooms, index, searches, changed, key_wanted };
+        let (index, (changed, added, key_wanted)) = (Mutex::new(index), Default::default());
+        let parked = Self { context, rooms, index, searches, changed, added, key_wanted };
         parked.index.lock().entries.values().for_each(|entry| parked.want_key_of(entry));
         Ok(parked)
     }
@@ -153,6 +167,7 @@ impl Parked {
                     awaits,
                     has_room: false,
                     retry: None,
+                    origin: Some(event.origin().into()),
                     source: source.clone(),
                     stranger: stranger.as_deref().map(Into::into),
                     bytes: json.len(),
@@ -182,6 +197,7 @@ impl Parked {
             Ok(outcomes)
         });
         self.changed.notify_one();
+        self.added.notify_one();
         outcomes
     }
 
@@ -218,6 +234,35 @@ impl Parked {
                 self.forget(&mut self.index.lock(), name);
                 records.delete(TABLE, name)
             })
+        })
+    }
+
+    /// The events that have not been [erased](Self::erase) in this run, by room.
+    pub(super) fn unerased(&self) -> BTreeMap<RoomId, Vec<Unerased>> {
+        let mut rooms = BTreeMap::<_, Vec<_>>::new();
+        for (&name, Entry { id, room_id, origin, .. }) in &self.index.lock().entries {
+            if let Some(origin) = origin.clone() {
+                rooms.entry(room_id.clone()).or_default().push(Unerased { name, id: *id, origin });
+            }
+        }
+        rooms
+    }
+
+    /// Puts redacted copies in place of events. They keep their names, so a whole copy that is
+    /// delivered again is not stored. It blocks.
+    pub(super) fn erase(&self, names: &[Name], version: RoomVersion) -> Result<(), JobError> {
+        self.context.records.transact(|records| {
+            for name in names {
+                let stored = records.get(TABLE, name)?.unwrap_or_default();
+                let Some((line, json)) = split(&stored) else { continue };
+                if let Some(event) = Pdu::parse(json, version).ok().filter(|it| !is_kept_whole(it))
+                {
+                    let copy = event.redacted().to_json();
+                    records.put(TABLE, name, &[line, b"\n", copy.as_bytes()].concat())?;
+                }
+                self.index.lock().entries.get_mut(name).map(|entry| entry.origin.take());
+            }
+            Ok(())
         })
     }
 
@@ -471,6 +516,11 @@ impl Index {
         }
         Some(entry)
     }
+}
+
+fn origin_of(event: &[u8]) -> Option<ServerName> {
+    let event = json::canonical_with_any_numbers(event).ok()?;
+    Some(server_of(&json::string(json::get(&event, "sender")?)?)?.into())
 }
 
 fn split(stored: &[u8]) -> Option<(&[u8], &[u8])> {

@@ -11,6 +11,7 @@
 mod automatic;
 pub mod client;
 mod denial;
+mod erasure;
 mod error;
 mod history;
 mod history_memory;

@@ -4,9 +4,11 @@ use std::collections::HashSet;
 use std::io;
 
 use ::base64::prelude::{BASE64_STANDARD, Engine};
+use roomstate_certificate::steps::Draft;
 use roomstate_certificate::{At, Basis, Finding, Link, RoomRef, Signed};
 use roomstate_event::json::Raw;
-use roomstate_event::{Pdu, RoomId, RoomVersion, ServerName};
+use roomstate_event::{EventId, Pdu, RoomId, RoomVersion, ServerName};
+use roomstate_room::is_kept_whole;
 use roomstate_store::copied::{self, JOINS};
 use roomstate_store::{Database, Losses};
 use serde::{Deserialize, Serialize};
@@ -135,8 +137,43 @@ impl SavedJoin {
         Some(SealedJoin {
             seal: Link { id: self.status.event_id, seal: self.seal.as_ref()?.parse().ok()? },
             statements: self.status.statements.iter().map(decode).collect::<Option<_>>()?,
-            certificate: BASE64_STANDARD.decode(self.status.certificate.as_ref()?).ok()?,
+            certificate: self.certificate(),
         })
+    }
+
+    /// The events in this record from which a redaction would take something.
+    pub(super) fn erasable_events(&self) -> Vec<Pdu> {
+        let quoted = self.status.events.iter().map(Raw::get).chain([&*self.join]);
+        let events =
+            quoted.filter_map(|json| self.parse_event(json)).chain(self.certified_events());
+        let has_words = |it: &Pdu| it.is_whole() && !is_kept_whole(it) && !it.redacted().is_whole();
+        events.filter(has_words).collect()
+    }
+
+    /// Puts redacted copies in place of some events. A certificate that has the words of one goes
+    /// as a whole, since only its sender could sign another.
+    pub(super) fn erase(&mut self, redacted: &[EventId]) {
+        let is_target = |event: &Pdu| event.is_whole() && redacted.contains(&event.id());
+        if self.certified_events().iter().any(is_target) {
+            self.status.certificate = None;
+        }
+        let erased = |json: &str| Some(self.parse_event(json).filter(is_target)?.redacted());
+        let erase = |event: &Raw| erased(event.get()).map_or(event.clone(), |it| Raw::from(&it));
+        let (join, events) = (erased(&self.join), self.status.events.iter().map(erase).collect());
+        self.status.events = events;
+        if let Some(join) = join {
+            self.join = join.to_json();
+        }
+    }
+
+    fn certificate(&self) -> Vec<u8> {
+        let text = self.status.certificate.as_deref().unwrap_or_default();
+        BASE64_STANDARD.decode(text).unwrap_or_default()
+    }
+
+    fn certified_events(&self) -> Vec<Pdu> {
+        let Ok((draft, _)) = Draft::from_bytes(&self.certificate()) else { return Vec::new() };
+        draft.transcript.events.into_values().chain(draft.plan.steps).collect()
     }
 
     fn parse_event(&self, json: &str) -> Option<Pdu> {

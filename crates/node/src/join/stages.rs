@@ -10,6 +10,7 @@ use roomstate_protocol::{Backoff, Timers};
 use roomstate_store::remove_if_there;
 use tokio::time::{sleep, timeout};
 
+use super::erasure;
 use super::newcomer::holders_of;
 use super::{
     Join, JoinError, JoinRequest, JoinStatus, Joins, SavedJoin, Stage, VerifiedJoin, Withdrawal,
@@ -236,13 +237,19 @@ pub(super) async fn carry_on(joins: Arc<Joins>, plain: Arc<dyn PlainJoins>, join
         if let Some(beginning) = beginning.filter(|_| saved.status.stage < Stage::Resident)
             && let Ok(Some(member)) = members.begin(beginning).await
         {
+            let erase = async {
+                erasure::follow_member(&join, &member, &parts.records).await;
+                std::future::pending().await
+            };
             tokio::select! {
+                () = erase => {}
                 () = membership::look_after(&member, &join, &joins.rooms) => {}
                 () = reside_if_never_fed(&member, &join) => {}
             }
         }
     };
-    join.ended.run_until_cancelled(async { tokio::join!(stages, upkeep, membership) }).await;
+    let erase = erasure::follow_room(&join, &joins.rooms);
+    join.ended.run_until_cancelled(async { tokio::join!(stages, upkeep, membership, erase) }).await;
 }
 
 /// Has the join go on to stage 3 if this server cannot be a member, unless it was told to stay one.

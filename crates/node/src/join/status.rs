@@ -121,7 +121,8 @@ pub struct JoinStatus {
     pub passed_over: Vec<String>,
     /// How many bytes the certificate has.
     pub certificate_bytes: u64,
-    /// The sender's certificate in base64, unless it was the whole history.
+    /// The sender's certificate in base64, unless it was the whole history, or held the content of
+    /// an event that has been redacted since.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub certificate: Option<String>,
     /// The path that streams a certificate on the `history` basis. It says 503 while this server

@@ -37,7 +37,7 @@ pub struct SealedJoin {
     /// The witnesses' statements. All have one claim: the seals of the join's parents, and the
     /// roots of the state before the join.
     pub statements: Vec<Signed>,
-    /// The sender's certificate. It is empty if the sender speaks only Matrix.
+    /// The sender's certificate. It is empty if the sender speaks only Matrix, or after a redaction.
     pub certificate: Vec<u8>,
 }
 

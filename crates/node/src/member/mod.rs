@@ -18,6 +18,7 @@ mod extent;
 mod following;
 mod gaps;
 mod invites;
+mod links;
 mod outgoing;
 mod paging;
 mod parents;

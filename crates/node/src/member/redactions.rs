@@ -27,6 +27,12 @@ impl Member {
         records.transact(|database| covers(self, database, event)).map_err(io::Error::other)
     }
 
+    /// Waits until the timeline has changed since this was called.
+    pub(crate) fn until_timeline_moves(&self) -> impl Future<Output = ()> {
+        let seen = self.view.borrow().progress.timeline;
+        self.until(move |view| (view.progress.timeline != seen).then_some(()))
+    }
+
     /// Waits for redactions after a cursor whose targets are not in the timeline, and returns those
     /// targets. Without a cursor it begins at the timeline's start.
     pub(crate) async fn until_old_events_are_redacted(

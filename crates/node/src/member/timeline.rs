@@ -88,6 +88,7 @@ impl Member {
         let _no_more_events = self.authoring.lock().await;
         let Ok((view, unmerged)) = self.read(with_unmerged).await else { return };
         let Ok(blanks) = self.read(all_blanks).await else { return };
+        let Ok(mut linked) = self.read(super::links::in_timeline).await else { return };
         let seen = (view.progress.head_ids(), view.progress.timeline);
         let job = move |room: &mut LiveRoom| {
             let is_whole = |id: &EventId| {
@@ -99,13 +100,17 @@ impl Member {
                 return Ok(None);
             };
             lacking.retain(|id| !blanks.contains(id));
-            Ok(Some(([whole, lacking].concat(), newest)))
+            linked.retain(|id| room.position(id).is_none());
+            Ok(Some(([whole, lacking].concat(), newest, linked)))
         };
-        let Ok(Some((lacking, newest))) = room.run(Priority::Live, job).await else { return };
+        let Ok(Some((lacking, newest, linked))) = room.run(Priority::Live, job).await else {
+            return;
+        };
         let hand_over = move |member: &Inner, database: &mut Database, view: &mut View| {
             if (view.progress.head_ids(), view.progress.timeline) != seen {
                 return Ok(());
             }
+            linked.iter().try_for_each(|id| super::links::note(member, database, id))?;
             end_timeline(member, database, view, lacking, newest)
         };
         let _ = self.write(hand_over).await;

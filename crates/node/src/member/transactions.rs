@@ -21,6 +21,28 @@ use crate::author::retries::Transaction;
 const TIME_BYTES: usize = 8;
 
 impl Member {
+    /// Whether a transaction has made an event, even one that was refused.
+    pub async fn has_used(&self, transaction: Option<Transaction>) -> Result<bool, MemberError> {
+        let Some(transaction) = transaction else { return Ok(false) };
+        let is_listed = || {
+            self.read(move |member, database, _| Ok(get(member, database, transaction)?.is_some()))
+        };
+        if !is_listed().await? {
+            self.until_sure_of(Some(transaction)).await?;
+        }
+        is_listed().await
+    }
+
+    /// Lists a transaction's event that a resident has put into the room.
+    pub async fn note_taken(
+        &self,
+        transaction: Transaction,
+        event: EventId,
+    ) -> Result<(), MemberError> {
+        self.write(move |member, database, _| note(member, database, Some(transaction), event))
+            .await
+    }
+
     /// The event that a transaction has made.
     pub(super) async fn event_of(
         &self,

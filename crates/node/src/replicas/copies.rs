@@ -333,13 +333,22 @@ async fn require_past(
     sender: &ServerName,
     event: &[u8],
 ) -> Result<(), MatrixError> {
-    let Some(room) = room_id_of(event).and_then(|room_id| replicas.0.rooms.get(&room_id)) else {
-        replicas.room_mentioned_by(sender);
-        return Err(errors::unavailable("this server does not hold the room yet"));
-    };
+    let room = held_room(replicas, sender, room_id_of(event))?;
     let event = Pdu::parse(event, room.version()).map_err(MatrixError::bad_json)?;
     let cited = [event.prev_events(), event.auth_events()].concat();
     pull_until_resolved(replicas, &room, sender, cited).await
+}
+
+/// A room that a replica has named. If it is not here yet, it is fetched.
+pub(super) fn held_room(
+    replicas: &Replicas,
+    sender: &ServerName,
+    room_id: Option<RoomId>,
+) -> Result<RoomHandle, MatrixError> {
+    room_id.and_then(|room_id| replicas.0.rooms.get(&room_id)).ok_or_else(|| {
+        replicas.room_mentioned_by(sender);
+        errors::unavailable("this server does not hold the room yet")
+    })
 }
 
 /// The room that an event names, without parsing all of it.
@@ -349,7 +358,7 @@ pub(crate) fn room_id_of(event: &[u8]) -> Option<RoomId> {
 }
 
 /// Waits for events that gossip is probably bringing, and then for a pull from their sender.
-async fn pull_until_resolved(
+pub(super) async fn pull_until_resolved(
     replicas: &Replicas,
     room: &RoomHandle,
     sender: &str,

@@ -1,7 +1,7 @@
 //! Replicas keep each other's key documents, and the [rows](copied) that cannot be had again.
 //!
-//! These are only ever pulled. A server that has changed a row asks its replicas to come and take
-//! it, and after a start it takes all that each of them has: its own rows, and those of the others.
+//! A server that has changed a row asks its replicas to come and take it, or hands it over if a send
+//! waits for it. After a start it takes all that each of them has: its own rows, and those of the others.
 
 use std::collections::HashMap;
 
@@ -9,7 +9,7 @@ use axum::extract::State;
 use axum::routing::post;
 use axum::{Json, Router};
 use bytes::Bytes;
-use roomstate_event::{RoomId, ServerName, base64};
+use roomstate_event::{EventId, Pdu, RoomId, ServerName, base64};
 use roomstate_federation::{ClientError, KeyDocument, MatrixError, Signed};
 use roomstate_protocol::{Backoff, Timers};
 use roomstate_store::Database;
@@ -69,6 +69,12 @@ enum KeyQuery {
 struct Changed {
     /// A room whose appointments or key documents have changed as well.
     room_id: Option<RoomId>,
+    /// The one row that has to be saved, in place of all.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    row: Option<Row>,
+    /// The events that must have resolved first, and their room.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    past: Option<(RoomId, Vec<EventId>)>,
 }
 
 impl Taken {
@@ -82,8 +88,18 @@ impl Replicas {
     /// Has as many replicas as the settings require save our [copied rows](copied) as they are now,
     /// and the appointments and key documents of a room. Otherwise it refuses with a retry hint.
     pub async fn save_records(&self, room_id: Option<&RoomId>) -> Result<usize, JobError> {
-        let body = serde_json::to_vec(&Changed { room_id: room_id.cloned() });
-        let body = body.map_err(JobError::internal)?;
+        self.place_change(Changed { room_id: room_id.cloned(), ..Changed::default() }).await
+    }
+
+    /// The same for one row alone, and for the ancestors of an `event` that is yet to be saved.
+    pub(crate) async fn save_row(&self, row: Row, event: Option<&Pdu>) -> Result<(), JobError> {
+        let past =
+            event.map(|it| (it.room_id().into(), [it.prev_events(), it.auth_events()].concat()));
+        self.place_change(Changed { room_id: None, row: Some(row), past }).await.map(drop)
+    }
+
+    async fn place_change(&self, changed: Changed) -> Result<usize, JobError> {
+        let body = serde_json::to_vec(&changed).map_err(JobError::internal)?;
         self.place_request(CHANGED_PATH, || body.into()).await
     }
 }
@@ -204,17 +220,25 @@ async fn take_rows(
 async fn merge(replicas: Replicas, from: ServerName, rows: Vec<Row>) -> Result<(), JobError> {
     let own_name = replicas.0.context.settings.name.clone();
     let merge = move |records: &mut Database| {
-        let mut returned = Vec::new();
+        let (mut returned, mut has_new_join) = (Vec::new(), false);
         for row in rows {
             let owner = row.owner.clone().unwrap_or_else(|| from.to_string());
             let row = Row { owner: Some(owner).filter(|it| *it != *own_name), ..row };
-            if copied::merge(records, &row)? && row.owner.is_none() {
-                returned.push(row);
+            if copied::merge(records, &row)? {
+                has_new_join |= row.table == copied::JOINS;
+                returned.extend(row.owner.is_none().then_some(row));
             }
         }
-        Ok(returned)
+        Ok((returned, has_new_join))
     };
-    for row in replicas.0.context.records.run(merge).await? {
+    let context = &replicas.0.context;
+    let (returned, has_new_join) = context.records.run(merge).await?;
+    // Its earlier version may have quoted what is now redacted.
+    if has_new_join {
+        let records = context.records.clone();
+        context.stop.spawn(async move { records.scrub().await });
+    }
+    for row in returned {
         replicas.host().restore_row(row).await?;
     }
     Ok(())
@@ -277,12 +301,29 @@ async fn take_changes(
     if !replicas.0.context.is_replica(&request.origin) {
         return Err(super::not_listed());
     }
-    let Changed { room_id } = request.json()?;
-    take_rows(&replicas, &request.origin, true).await.map_err(errors::unavailable)?;
+    let Changed { room_id, row, past } = request.json()?;
+    if let Some((room_id, events)) = past {
+        let room = super::copies::held_room(&replicas, &request.origin, Some(room_id))?;
+        super::copies::pull_until_resolved(&replicas, &room, &request.origin, events).await?;
+    }
+    match row {
+        Some(row) => keep_row(&replicas, &request.origin, row).await?,
+        None => take_rows(&replicas, &request.origin, true).await.map_err(errors::unavailable)?,
+    }
     // A room that is not held yet takes its documents before it takes its events.
     if let Some(room) = room_id.and_then(|room_id| replicas.0.rooms.get(&room_id)) {
         room.keys().take_kept_from(&request.origin).await.map_err(errors::unavailable)?;
         room.run_admitted(Priority::Live, |_| Ok(())).await?;
     }
     Ok("{}")
+}
+
+async fn keep_row(replicas: &Replicas, owner: &ServerName, row: Row) -> Result<(), MatrixError> {
+    let row = Row { owner: Some(owner.to_string()), ..row };
+    let keep = move |records: &mut Database| {
+        copied::merge(records, &row)?;
+        Ok(copied::held_version(records, &row)? == Some(row.version))
+    };
+    let is_kept = replicas.0.context.records.run(keep).await?;
+    is_kept.then_some(()).ok_or_else(|| errors::unavailable("a later version of that row is here"))
 }

@@ -143,6 +143,11 @@ impl<L: Log> Room<L> {
         self.dag.is_within_reach(&self.id_at(position), origin)
     }
 
+    /// The same for an event of the server `origin` that need not be here.
+    pub fn is_within_reach(&self, target: &EventId, origin: &str) -> bool {
+        self.dag.is_within_reach(target, origin)
+    }
+
     /// Whether any redaction has been obeyed, whether or not its target is here.
     pub fn has_obeyed_redaction(&self) -> bool {
         !self.dag.redactions.obeyed.is_empty()

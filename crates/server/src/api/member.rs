@@ -3,6 +3,7 @@
 use std::convert::Infallible;
 
 use axum::body::Body;
+use axum::http::StatusCode;
 use futures::stream;
 use roomstate_certificate::chunk::Range;
 use roomstate_federation::MatrixError;
@@ -56,9 +57,22 @@ pub(super) async fn history(
     Ok(Body::from_stream(stream::iter(pieces.into_iter().map(Ok::<_, Infallible>))))
 }
 
+/// Whether a room's `error` is about a link that this server gave before it became a resident.
+pub(super) async fn has_given_link(
+    member: &Member,
+    place: &Place,
+    error: &MatrixError,
+) -> Result<bool, MatrixError> {
+    let is_lacking = matches!(error.status, StatusCode::NOT_FOUND | StatusCode::CONFLICT);
+    match place.spelt_out() {
+        Ok(Some(at)) if is_lacking => Ok(member.may_have_linked(at.events()).await?),
+        _ => Ok(false),
+    }
+}
+
 async fn prove(member: &Member, place: &Place) -> Result<Proven, MatrixError> {
-    Ok(match place.spelt_out()? {
-        Some(at) => member.state_at(&at).await?,
-        None => member.current().await?,
-    })
+    let Some(at) = place.spelt_out()? else { return Ok(member.current().await?) };
+    let proven = member.state_at(&at).await?;
+    member.note_link(at.events()).await?;
+    Ok(proven)
 }

@@ -120,7 +120,13 @@ pub(super) async fn history(
     if let Some(member) = server.members.in_charge(&room_id) {
         return Ok((None, kind, super::member::history(&server, &member, &place).await?));
     }
-    let place = place.locate(&server, &room_id).await?;
+    let located = place.clone().locate(&server, &room_id).await;
+    if let (Err(error), Some(member)) = (&located, server.members.get(&room_id))
+        && super::member::has_given_link(&member, &place, error).await?
+    {
+        return Ok((None, kind, super::member::history(&server, &member, &place).await?));
+    }
+    let place = located?;
     place.work_out(&server).await?;
     let body = server.proving.stream_history(&place.room, place.at.clone(), Reader::Local).await?;
     Ok((place.waiting_header(), kind, body))

@@ -1,0 +1,257 @@
+//! Settling which event a transaction makes, before any other server can get that event.
+//!
+//! An event leaves this server before it is acknowledged. If the disk is then lost, or another server
+//! has taken the event and its answer is lost, nobody can tell whether it exists. So all that this
+//! server chooses for it is saved first, here and on the replicas, and a retry makes the same event
+//! again. A plan holds no content, since no redaction would reach it.
+
+use std::io;
+use std::sync::Arc;
+
+use roomstate_event::{EventId, Pdu, RoomId, RoomVersion, ServerName, Template, json};
+use roomstate_protocol::join::AUTHORISER;
+use roomstate_store::Database;
+use roomstate_store::copied::{self, PLANS};
+use serde::{Deserialize, Serialize};
+use tokio::sync::OwnedMutexGuard;
+
+use super::retries::{self, Transaction};
+use super::{Author, admit, sign_alone};
+use crate::{Draft, JobError, LiveRoom, Priority, RoomHandle};
+
+/// One request's turn at its transaction. Cheap to clone.
+#[derive(Clone)]
+pub struct Planner {
+    author: Author,
+    transaction: Transaction,
+    /// It goes with each write, which runs on even if the client hangs up.
+    _turn: Arc<OwnedMutexGuard<()>>,
+}
+
+/// With the request, this gives the event.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Plan {
+    event_id: EventId,
+    version: RoomVersion,
+    prev_events: Vec<EventId>,
+    auth_events: Vec<EventId>,
+    depth: u64,
+    origin_server_ts: i64,
+    /// A join's authoriser, as JSON.
+    authoriser: Option<String>,
+    /// The server on whose template the event is, if it is not our own.
+    pub taker: Option<Taker>,
+}
+
+/// The resident that is to put one of our users' own membership changes into the room.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Taker {
+    /// Its name.
+    pub name: ServerName,
+    /// Whether it runs roomstate.
+    pub runs_roomstate: bool,
+}
+
+impl Author {
+    /// Waits until no other request works on a transaction.
+    pub async fn planner(&self, transaction: Transaction) -> Planner {
+        let _turn = Arc::new(self.turns.take(transaction).await);
+        Planner { author: self.clone(), transaction, _turn }
+    }
+}
+
+impl Planner {
+    /// The transaction.
+    pub fn transaction(&self) -> Transaction {
+        self.transaction
+    }
+
+    /// The plan of an earlier request, whose event may exist.
+    pub async fn earlier(&self) -> Result<Option<Plan>, JobError> {
+        self.author.replicas.require_heard().await?;
+        let row = self.with_row(|records, key| records.get(PLANS, key)).await?;
+        row.map(|it| serde_json::from_slice(&it).map_err(JobError::internal)).transpose()
+    }
+
+    /// The residents that were handed an event under any transaction, and are not known to have taken it.
+    pub async fn failed_takers(&self) -> Result<Vec<ServerName>, JobError> {
+        self.with_row(|records, _| {
+            let mut takers = Vec::new();
+            let read = |json: &[u8]| serde_json::from_slice::<Plan>(json).ok()?.taker;
+            records.each(PLANS, |_, json| takers.extend(read(json).map(|it| it.name)))?;
+            Ok(takers)
+        })
+        .await
+    }
+
+    /// The signed event that an earlier plan makes of a draft.
+    pub fn follow(&self, plan: &Plan, room_id: &RoomId, draft: Draft) -> Result<Pdu, JobError> {
+        let unsigned = self.transaction.mark(&plan.build(room_id, draft)?)?;
+        if unsigned.id() != plan.event_id {
+            return Err(JobError::invalid("that txn_id has been used for another request"));
+        }
+        Ok(unsigned.try_sign(&self.author.key)?)
+    }
+
+    /// Saves the plan of an event that is to be handed to another server. Only one that `is_new`
+    /// cannot have left yet.
+    pub async fn save_for(&self, taker: Taker, event: &Pdu, is_new: bool) -> Result<(), JobError> {
+        self.save(event, Some(taker), is_new).await
+    }
+
+    /// The transaction's signed event in a room that is held here, once its plan is saved.
+    pub async fn event_in(
+        &self,
+        room: &RoomHandle,
+        priority: Priority,
+        draft: Draft,
+    ) -> Result<Pdu, JobError> {
+        Ok(self.plan_in(room, priority, draft).await?.0)
+    }
+
+    /// Deletes the plan, because the transaction's event is safely listed or has never left.
+    pub async fn discard(&self) -> Result<(), JobError> {
+        self.with_row(|records, key| match records.get(PLANS, key)? {
+            Some(_) => copied::delete(records, PLANS, key),
+            None => Ok(()),
+        })
+        .await
+    }
+
+    /// Plans the transaction's event, and then saves it in its room.
+    pub(super) async fn save_in(
+        &self,
+        room: &RoomHandle,
+        priority: Priority,
+        draft: Draft,
+    ) -> Result<Pdu, JobError> {
+        let (event, is_new) = self.plan_in(room, priority, draft.clone()).await?;
+        let planner = self.clone();
+        let save = move |room: &mut LiveRoom| {
+            let transaction = Some(planner.transaction);
+            if let Some(event) = retries::event_of(room, transaction)? {
+                return Ok(event);
+            }
+            require_still_allowed(room, &event, draft)?;
+            let event = admit(room, sign_alone(event, &planner.author.key)?)?;
+            retries::note(room, transaction, event.id()).map(|()| event)
+        };
+        let saved = room.run_admitted(priority, save).await;
+        if is_new && saved.as_ref().is_err_and(JobError::is_forbidden) {
+            self.discard().await?;
+        }
+        saved
+    }
+
+    /// Also says whether the event is new.
+    async fn plan_in(
+        &self,
+        room: &RoomHandle,
+        priority: Priority,
+        draft: Draft,
+    ) -> Result<(Pdu, bool), JobError> {
+        let (earlier, planner) = (self.earlier().await?, self.clone());
+        let choose = move |room: &mut LiveRoom| planner.choose(room, earlier, draft);
+        let (event, is_new) = room.run(priority, choose).await?;
+        self.save(&event, None, is_new).await.map(|()| (event, is_new))
+    }
+
+    fn choose(
+        &self,
+        room: &mut LiveRoom,
+        earlier: Option<Plan>,
+        draft: Draft,
+    ) -> Result<(Pdu, bool), JobError> {
+        if let Some(event) = retries::event_of(room, Some(self.transaction))? {
+            return Ok((event, false));
+        }
+        room.require_serving()?;
+        if let Some(Taker { name, .. }) = earlier.as_ref().and_then(|it| it.taker.as_ref()) {
+            return Err(JobError::unavailable(format!(
+                "{name} was handed the event of that txn_id, which has not come back yet"
+            )));
+        }
+        // An event leaves only once replicas have its past. If that is lost, it never has.
+        let has_past = |plan: &Plan| {
+            plan.prev_events.iter().chain(&plan.auth_events).all(|it| room.position(it).is_some())
+        };
+        if let Some(plan) = earlier.filter(has_past) {
+            let event = self.follow(&plan, &room.room_id().clone(), draft.clone())?;
+            return require_still_allowed(room, &event, draft).map(|()| (event, false));
+        }
+        let unsigned = self.transaction.mark(&room.present().draft(draft)?)?;
+        Ok((unsigned.try_sign(&self.author.key)?, true))
+    }
+
+    async fn save(&self, event: &Pdu, taker: Option<Taker>, is_new: bool) -> Result<(), JobError> {
+        let in_held_room = taker.is_none().then_some(event);
+        let json = serde_json::to_vec(&Plan::of(event, taker)).map_err(JobError::internal)?;
+        let row = self.with_row(move |records, key| copied::renew(records, PLANS, key, json));
+        let placed = self.author.replicas.save_row(row.await?, in_held_room).await;
+        // A retry that comes much later should get the parents of its own time.
+        if placed.is_err() && is_new {
+            self.discard().await?;
+        }
+        placed
+    }
+
+    async fn with_row<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&mut Database, &[u8]) -> io::Result<T> + Send + 'static,
+    ) -> Result<T, JobError> {
+        let (planner, records) = (self.clone(), &self.author.rooms.context().records);
+        let work = move |records: &mut Database| {
+            let planner = planner;
+            work(records, &planner.transaction.digest())
+        };
+        records.run(work).await
+    }
+}
+
+impl Plan {
+    fn of(event: &Pdu, taker: Option<Taker>) -> Self {
+        let authoriser = json::get(event.content(), AUTHORISER);
+        Self {
+            event_id: event.id(),
+            version: event.version(),
+            prev_events: event.prev_events().into(),
+            auth_events: event.auth_events().into(),
+            depth: event.depth(),
+            origin_server_ts: event.origin_server_ts(),
+            authoriser: authoriser
+                .filter(|_| event.event_type() == "m.room.member")
+                .map(Into::into),
+            taker,
+        }
+    }
+
+    fn build(&self, room_id: &RoomId, draft: Draft) -> Result<Pdu, JobError> {
+        let Draft { sender, event_type, state_key, mut content } = draft;
+        if let Some(authoriser) = &self.authoriser {
+            let asked = json::canonical(content.as_bytes()).map_err(JobError::malformed)?;
+            content = json::with_member(&asked, AUTHORISER, authoriser);
+        }
+        let template = Template {
+            room_id: room_id.into(),
+            sender,
+            event_type,
+            state_key,
+            content,
+            prev_events: self.prev_events.clone(),
+            auth_events: self.auth_events.clone(),
+            depth: self.depth,
+            origin_server_ts: self.origin_server_ts,
+        };
+        Ok(template.build(self.version)?)
+    }
+}
+
+/// The room moves on while a plan is being saved. What allows the event may also be on a far branch,
+/// which only drafting looks at.
+fn require_still_allowed(room: &mut LiveRoom, event: &Pdu, draft: Draft) -> Result<(), JobError> {
+    room.require_serving()?;
+    match room.present().check(event) {
+        Err(JobError::Forbidden(_)) => room.present().draft(draft).map(drop),
+        outcome => outcome,
+    }
+}

@@ -1,0 +1,67 @@
+//! The events to which a member may have given a link, although its room may lack them later.
+//!
+//! A member answers for whatever its witnesses have, and its room takes over without waiting for all
+//! that. Witnesses deny no event, so only this list tells such a link from one that was never given.
+
+use std::io;
+
+use roomstate_event::EventId;
+use roomstate_store::Database;
+
+use super::entries::{entry_at, entry_of};
+use super::extent::Extent;
+use super::{Ending, Inner, Member, MemberError, View};
+
+/// Event IDs without values. They outlast the membership.
+const TABLE: &str = "member links";
+
+impl Member {
+    /// Records the events of a link that is about to be given. The handover sees to those in the timeline.
+    pub async fn note_link(&self, events: &[EventId]) -> Result<(), MemberError> {
+        let events = events.to_vec();
+        self.read(move |member, database, view| {
+            let is_in_charge = !matches!(view.progress.ending, Some(Ending::Resident(_)));
+            for id in events {
+                if !is_in_charge || entry_of(member, database, &id)?.is_none() {
+                    note(member, database, &id)?;
+                }
+            }
+            Ok(())
+        })
+        .await
+    }
+
+    /// Whether a link to one of these events may have been given before the handover.
+    pub async fn may_have_linked(&self, events: &[EventId]) -> Result<bool, MemberError> {
+        let events = events.to_vec();
+        self.read(move |member, database, _| {
+            let mut rows = events.iter().map(|id| database.get(TABLE, &key(member, id)));
+            rows.try_fold(false, |is_found, row| Ok(is_found || row?.is_some()))
+        })
+        .await
+    }
+}
+
+/// The events that are not noted as they are linked to.
+pub(super) fn in_timeline(
+    member: &Inner,
+    database: &mut Database,
+    view: &View,
+) -> io::Result<Vec<EventId>> {
+    let (Extent { first, next, .. }, mut ids) = (view.progress.timeline, view.progress.head_ids());
+    for position in first..next {
+        ids.extend(entry_at(member, database, position)?.map(|entry| entry.event.pdu.id()));
+    }
+    Ok(ids)
+}
+
+pub(super) fn note(member: &Inner, database: &mut Database, id: &EventId) -> io::Result<()> {
+    match database.get(TABLE, &key(member, id))? {
+        Some(_) => Ok(()),
+        None => database.put(TABLE, &key(member, id), &[]),
+    }
+}
+
+fn key(member: &Inner, id: &EventId) -> Vec<u8> {
+    member.tables.key(id.as_bytes())
+}
