@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use roomstate_event::json::{self, Raw};
 use roomstate_event::{EventId, Pdu, RoomId, ServerName};
 use roomstate_federation::{ClientError, MatrixError, escape, now_ms};
-use roomstate_node::author::{Planner, Taker};
+use roomstate_node::author::{Elsewhere, Planner, Taker};
 use roomstate_node::join::client::ask_for_template;
 use roomstate_node::{JobError, Priority, RoomHandle, Source};
 use roomstate_protocol::Timers;
@@ -154,7 +154,7 @@ impl Handshake<'_> {
     ) -> Result<Pdu, MatrixError> {
         let Self { matrix, resident, room_id, user, change } = *self;
         let taker = Taker { name: resident.clone(), runs_roomstate: by_roomstate };
-        planner.save_for(taker, &event, is_new).await?;
+        planner.save_for(Elsewhere::Resident(taker), &event, is_new).await?;
         let failure = match self.send(event).await {
             Ok((event, _)) => return self.conclude(&event, by_roomstate).await.map(|()| event),
             Err(failure) => failure,

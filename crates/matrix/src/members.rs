@@ -2,10 +2,10 @@
 
 use roomstate_event::{Pdu, json, server_of};
 use roomstate_federation::MatrixError;
+use roomstate_node::Draft;
 use roomstate_node::author::{Planner, Taker};
 use roomstate_node::member::{Member, MemberError};
 use roomstate_node::rooms::membership_of;
-use roomstate_node::{Draft, errors};
 
 use super::handshake::{Handshake, Proposal};
 use super::invites::{close_invites, deliver, invited_server, is_removal, tell_of_removal};
@@ -17,19 +17,19 @@ pub async fn change_as_member(
     matrix: &Matrix,
     member: &Member,
     draft: Draft,
-    txn_id: Option<&str>,
+    planner: Option<&Planner>,
 ) -> Result<Pdu, MatrixError> {
     if let Some(invited) = invited_server(&draft, matrix.name()).map(String::from) {
         let countersign = |invite| countersign(matrix, member, &invited, invite);
-        return member.send_countersigned(draft, txn_id, countersign).await;
+        return member.send_countersigned(draft, planner, countersign).await;
     }
     let target = draft.state_key.clone().unwrap_or_default();
     if target == draft.sender {
-        return change_own(matrix, member, draft, txn_id).await;
+        return change_own(matrix, member, draft, planner).await;
     }
     let is_remote = server_of(&target) != Some(matrix.name());
     let before = if is_remote { member.entry(MEMBER, &target).await? } else { None };
-    let event = member.send(draft, txn_id).await?;
+    let event = member.send(draft, planner).await?;
     let was_pending =
         matches!(before.as_ref().and_then(membership_of).as_deref(), Some("invite" | "knock"));
     if was_pending && is_removal(&event) {
@@ -56,18 +56,14 @@ async fn change_own(
     matrix: &Matrix,
     member: &Member,
     draft: Draft,
-    txn_id: Option<&str>,
+    planner: Option<&Planner>,
 ) -> Result<Pdu, MatrixError> {
     let (room_id, user) = (member.room_id(), &draft.sender);
     let content = json::canonical(draft.content.as_bytes()).unwrap_or_default();
     let membership = json::get(&content, "membership").and_then(json::string);
     let change = membership.as_deref().and_then(Change::named);
-    let transaction = member.transaction_of(&draft, txn_id)?;
-    let planner = match transaction {
-        Some(transaction) => Some(matrix.author.planner(transaction).await),
-        None => None,
-    };
-    if let Some(planner) = &planner
+    let transaction = planner.map(Planner::transaction);
+    if let Some(planner) = planner
         && !member.has_used(transaction).await?
         && let Some(event) = hand_over_again(matrix, member, planner, &draft, change).await?
     {
@@ -75,17 +71,16 @@ async fn change_own(
     }
     let inviters = matrix.inviters(room_id, user);
     let may_pass = |change: &Change| *change == Change::Join || !inviters.is_empty();
-    let sent = member.send(draft.clone(), txn_id).await;
+    let sent = member.send(draft.clone(), planner).await;
     let is_forbidden = matches!(sent, Err(MemberError::Forbidden(_)));
     match change.filter(may_pass) {
         // A witness may have an event that the others have refused.
         Some(change) if is_forbidden && !member.has_used(transaction).await? => {
             let mut via = Vec::from_iter(member.residents().into_iter().chain(inviters));
-            if let Some(planner) = &planner {
+            if let Some(planner) = planner {
                 let failed = planner.failed_takers().await?;
                 via.sort_by_key(|name| failed.contains(name));
             }
-            let planner = planner.as_ref();
             let taken = change_through(matrix, &via, room_id, user, change, &content, planner);
             Ok(list(member, planner, taken.await?.0).await)
         }
@@ -104,14 +99,10 @@ async fn hand_over_again(
     draft: &Draft,
     change: Option<Change>,
 ) -> Result<Option<Pdu>, MatrixError> {
-    let Some(plan) = planner.earlier().await? else { return Ok(None) };
+    let Some((plan, change)) = planner.earlier().await?.zip(change) else { return Ok(None) };
+    let Some(Taker { name, runs_roomstate }) = plan.clone().into_taker() else { return Ok(None) };
     let (room_id, user) = (member.room_id(), &draft.sender);
     let event = planner.follow(&plan, room_id, draft.clone())?;
-    let Some((Taker { name, runs_roomstate }, change)) = plan.taker.zip(change) else {
-        let message =
-            "this server has made that txn_id's event as a resident, and may have lost it";
-        return Err(errors::unavailable(message));
-    };
     let handshake = Handshake { matrix, resident: &name, room_id, user, change };
     let proposal = Proposal { event, by_roomstate: runs_roomstate };
     handshake.send_planned(planner, proposal, false).await.map(Some)

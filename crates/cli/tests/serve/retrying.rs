@@ -188,7 +188,7 @@ fn a_retry_after_a_lost_disk_makes_the_very_event_that_no_replica_had() {
     assert_eq!(event_id(&patiently(|| say(&node, &room_id, "once", Some("a")))), left);
 }
 
-fn wipe(node: &mut Node) {
+pub fn wipe(node: &mut Node) {
     node.kill();
     let key = fs::read(node.path("data/signing.key")).unwrap();
     fs::remove_dir_all(node.path("data")).and_then(|()| fs::create_dir(node.path("data"))).unwrap();

@@ -66,6 +66,30 @@ fn kick(cast: &Cast, user: &str) {
 }
 
 #[test]
+fn a_member_with_a_replica_makes_the_very_event_again_that_no_witness_lists() {
+    let cast = Cast::new(room_of(20), 1, &[None]);
+    let (witness, keys) = (&cast.rogues[0], cast.room.servers.keys());
+    let (member, replica) = (Node::new().with("--witness", &witness.name), Node::new());
+    let mut member = member.with("--replica", &replica.name).with_keys(&keys).started();
+    let _replica = replica.with("--replica", &member.name).started();
+    member.wait_until_ready();
+    cast.join(&member, &[&cast.honest[0].name], "verified");
+    event_id(&patiently(|| send(&cast, &member, "new", "first")));
+    witness.on("deliver", async |_| not_now());
+    let mut left = Value::Null;
+    eventually(|| {
+        left = send(&cast, &member, "new", "once").json["event_id"].take();
+        left.is_string()
+    });
+
+    crate::retrying::wipe(&mut member);
+    witness.script.start_over();
+    cast.join(&member, &[&cast.honest[0].name], "verified");
+    assert_eq!(event_id(&patiently(|| send(&cast, &member, "new", "once"))), left);
+    event_id(&patiently(|| send(&cast, &member, "new", "later")));
+}
+
+#[test]
 fn a_feeder_s_word_acknowledges_nothing() {
     let cast = Cast::new(room_of(20), 0, &[None; 2]);
     let [feeder, witness] = &cast.rogues[..] else { panic!() };

@@ -12,7 +12,7 @@ use roomstate_federation::{MatrixError, now};
 use roomstate_protocol::Timers;
 
 pub use self::create::NewRoom;
-pub use self::plans::{Plan, Planner, Taker};
+pub use self::plans::{Elsewhere, Plan, Planner, Taker};
 pub use self::retries::Transaction;
 use self::retries::{Refusals, Turns};
 use crate::keys::Verified;
@@ -241,7 +241,7 @@ impl Author {
     ) -> Result<Pdu, JobError> {
         let (key, priority) = (self.key.clone(), priority_of(&draft));
         if let Some(planner) = planner
-            && (self.replicas.required_copies() > 0 || planner.earlier().await?.is_some())
+            && (planner.has_copies() || planner.earlier().await?.is_some())
         {
             return planner.save_in(room, priority, draft).await;
         }

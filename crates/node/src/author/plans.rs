@@ -39,8 +39,18 @@ pub struct Plan {
     origin_server_ts: i64,
     /// A join's authoriser, as JSON.
     authoriser: Option<String>,
-    /// The server on whose template the event is, if it is not our own.
-    pub taker: Option<Taker>,
+    /// Who takes the event, unless it is saved in a room that is held here.
+    pub elsewhere: Option<Elsewhere>,
+}
+
+/// The servers to which a member hands an event.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Elsewhere {
+    /// Its witnesses, by way of its outbox.
+    Witnesses,
+    /// The resident on whose template the event is.
+    Resident(Taker),
 }
 
 /// The resident that is to put one of our users' own membership changes into the room.
@@ -53,14 +63,31 @@ pub struct Taker {
 }
 
 impl Author {
-    /// Waits until no other request works on a transaction.
-    pub async fn planner(&self, transaction: Transaction) -> Planner {
+    /// Waits until no other request works on a draft's transaction, if it has one.
+    pub async fn planner_for(
+        &self,
+        room_id: &RoomId,
+        draft: &Draft,
+        txn_id: Option<&str>,
+    ) -> Result<Option<Planner>, JobError> {
+        let (Some(transaction), _) = retries::identify(room_id, draft, txn_id)? else {
+            return Ok(None);
+        };
+        Ok(Some(self.planner(transaction).await))
+    }
+
+    pub(super) async fn planner(&self, transaction: Transaction) -> Planner {
         let _turn = Arc::new(self.turns.take(transaction).await);
         Planner { author: self.clone(), transaction, _turn }
     }
 }
 
 impl Planner {
+    /// Whether plans outlast this disk. Otherwise they are of use only for an event that leaves before it is saved.
+    pub fn has_copies(&self) -> bool {
+        self.author.replicas.required_copies() > 0
+    }
+
     /// The transaction.
     pub fn transaction(&self) -> Transaction {
         self.transaction
@@ -77,7 +104,7 @@ impl Planner {
     pub async fn failed_takers(&self) -> Result<Vec<ServerName>, JobError> {
         self.with_row(|records, _| {
             let mut takers = Vec::new();
-            let read = |json: &[u8]| serde_json::from_slice::<Plan>(json).ok()?.taker;
+            let read = |json: &[u8]| serde_json::from_slice::<Plan>(json).ok()?.into_taker();
             records.each(PLANS, |_, json| takers.extend(read(json).map(|it| it.name)))?;
             Ok(takers)
         })
@@ -95,8 +122,13 @@ impl Planner {
 
     /// Saves the plan of an event that is to be handed to another server. Only one that `is_new`
     /// cannot have left yet.
-    pub async fn save_for(&self, taker: Taker, event: &Pdu, is_new: bool) -> Result<(), JobError> {
-        self.save(event, Some(taker), is_new).await
+    pub async fn save_for(
+        &self,
+        takers: Elsewhere,
+        event: &Pdu,
+        is_new: bool,
+    ) -> Result<(), JobError> {
+        self.save(event, Some(takers), is_new).await
     }
 
     /// The transaction's signed event in a room that is held here, once its plan is saved.
@@ -111,11 +143,13 @@ impl Planner {
 
     /// Deletes the plan, because the transaction's event is safely listed or has never left.
     pub async fn discard(&self) -> Result<(), JobError> {
-        self.with_row(|records, key| match records.get(PLANS, key)? {
-            Some(_) => copied::delete(records, PLANS, key),
-            None => Ok(()),
-        })
-        .await
+        self.with_row(Plan::delete).await
+    }
+
+    /// The same, without anybody waiting for it.
+    pub fn discard_soon(&self) {
+        let planner = self.clone();
+        self.author.rooms.context().stop.spawn(async move { drop(planner.discard().await) });
     }
 
     /// Plans the transaction's event, and then saves it in its room.
@@ -166,15 +200,16 @@ impl Planner {
             return Ok((event, false));
         }
         room.require_serving()?;
-        if let Some(Taker { name, .. }) = earlier.as_ref().and_then(|it| it.taker.as_ref()) {
-            return Err(JobError::unavailable(format!(
-                "{name} was handed the event of that txn_id, which has not come back yet"
-            )));
-        }
-        // An event leaves only once replicas have its past. If that is lost, it never has.
         let has_past = |plan: &Plan| {
             plan.prev_events.iter().chain(&plan.auth_events).all(|it| room.position(it).is_some())
         };
+        let can_follow = |plan: &Plan| plan.clone().into_taker().is_none() && has_past(plan);
+        if earlier.as_ref().is_some_and(|plan| plan.elsewhere.is_some() && !can_follow(plan)) {
+            return Err(JobError::unavailable(
+                "as a member this server has sent that txn_id's event, which has not come back yet",
+            ));
+        }
+        // A resident's event leaves only once replicas have its past. If that is lost, it never has.
         if let Some(plan) = earlier.filter(has_past) {
             let event = self.follow(&plan, &room.room_id().clone(), draft.clone())?;
             return require_still_allowed(room, &event, draft).map(|()| (event, false));
@@ -183,9 +218,14 @@ impl Planner {
         Ok((unsigned.try_sign(&self.author.key)?, true))
     }
 
-    async fn save(&self, event: &Pdu, taker: Option<Taker>, is_new: bool) -> Result<(), JobError> {
-        let in_held_room = taker.is_none().then_some(event);
-        let json = serde_json::to_vec(&Plan::of(event, taker)).map_err(JobError::internal)?;
+    async fn save(
+        &self,
+        event: &Pdu,
+        elsewhere: Option<Elsewhere>,
+        is_new: bool,
+    ) -> Result<(), JobError> {
+        let in_held_room = elsewhere.is_none().then_some(event);
+        let json = serde_json::to_vec(&Plan::of(event, elsewhere)).map_err(JobError::internal)?;
         let row = self.with_row(move |records, key| copied::renew(records, PLANS, key, json));
         let placed = self.author.replicas.save_row(row.await?, in_held_room).await;
         // A retry that comes much later should get the parents of its own time.
@@ -209,7 +249,23 @@ impl Planner {
 }
 
 impl Plan {
-    fn of(event: &Pdu, taker: Option<Taker>) -> Self {
+    /// The resident that was handed the event, if it is on a resident's template.
+    pub fn into_taker(self) -> Option<Taker> {
+        match self.elsewhere? {
+            Elsewhere::Resident(taker) => Some(taker),
+            Elsewhere::Witnesses => None,
+        }
+    }
+
+    /// Deletes a transaction's plan, if there is one.
+    pub(crate) fn delete(records: &mut Database, transaction: &[u8]) -> io::Result<()> {
+        match records.get(PLANS, transaction)? {
+            Some(_) => copied::delete(records, PLANS, transaction),
+            None => Ok(()),
+        }
+    }
+
+    fn of(event: &Pdu, elsewhere: Option<Elsewhere>) -> Self {
         let authoriser = json::get(event.content(), AUTHORISER);
         Self {
             event_id: event.id(),
@@ -221,7 +277,7 @@ impl Plan {
             authoriser: authoriser
                 .filter(|_| event.event_type() == "m.room.member")
                 .map(Into::into),
-            taker,
+            elsewhere,
         }
     }
 

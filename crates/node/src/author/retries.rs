@@ -87,12 +87,16 @@ pub(crate) fn identify(
     draft: &Draft,
     txn_id: Option<&str>,
 ) -> Result<(Option<Transaction>, Option<Digest>), JobError> {
-    let Draft { sender, event_type, state_key, content } = draft;
-    let scope = [room_id.as_str(), sender, event_type];
+    let scope = [room_id.as_str(), &draft.sender, &draft.event_type];
     let transaction = txn_id.map(|id| Transaction::named(&scope, id)).transpose()?;
-    // A state event needs no such memory, since the state shows whether it was sent.
-    let is_remembered = txn_id.is_none() && state_key.is_none();
-    Ok((transaction, is_remembered.then(|| digest(&(scope, content)))))
+    Ok((transaction, txn_id.map_or_else(|| request_of(room_id, draft), |_| None)))
+}
+
+/// The hash of a request without a transaction. A state event needs none, since the state shows
+/// whether it was sent.
+pub(crate) fn request_of(room_id: &RoomId, draft: &Draft) -> Option<Digest> {
+    let Draft { sender, event_type, state_key, content } = draft;
+    state_key.is_none().then(|| digest(&([room_id.as_str(), sender, event_type], content)))
 }
 
 /// The event that a transaction has made, if the room has it.

@@ -10,8 +10,9 @@ use tokio::sync::MutexGuard;
 use tokio::time::timeout;
 
 use super::sending::Made;
-use super::{Member, MemberError, TIMERS};
+use super::{Member, MemberError, TIMERS, plans};
 use crate::Draft;
+use crate::author::Planner;
 use crate::author::retries::Transaction;
 
 impl Member {
@@ -19,27 +20,50 @@ impl Member {
     pub async fn send_countersigned<E: From<MemberError>, F: Future<Output = Result<Pdu, E>>>(
         &self,
         draft: Draft,
-        txn_id: Option<&str>,
+        planner: Option<&Planner>,
         countersign: impl FnOnce(Pdu) -> F,
     ) -> Result<Pdu, E> {
-        let (transaction, _) = self.identify(&draft, txn_id)?;
+        let transaction = planner.map(Planner::transaction);
         self.until_sure_of(transaction).await?;
-        let event = match self.event_of(transaction).await? {
-            Some(earlier) => earlier,
-            None => match self.make_on_heads(draft, transaction).await? {
-                Made::InForce(event) => event,
-                Made::New(event) => {
-                    let event = countersign(event).await?;
-                    let _turn = self.turn_with_empty_outbox().await?;
-                    match self.event_of(transaction).await? {
-                        Some(meanwhile) => meanwhile,
-                        None => self.enqueue(event, transaction).await?,
-                    }
-                }
-            },
+        let made = match self.event_of(transaction).await? {
+            Some(earlier) => Made::InForce(earlier),
+            None => self.plan_on_heads(draft, planner).await?,
+        };
+        let event = match made {
+            Made::InForce(event) => event,
+            Made::New(event) => self.enqueue_alone(countersign(event).await?, transaction).await?,
         };
         self.deliver(&event.id()).await?;
+        planner.inspect(|it| it.discard_soon());
         Ok(event)
+    }
+
+    /// Enqueues an event that cites none of the outbox, unless its transaction has one by then.
+    pub(super) async fn enqueue_alone(
+        &self,
+        event: Pdu,
+        transaction: Option<Transaction>,
+    ) -> Result<Pdu, MemberError> {
+        let _turn = self.turn_with_empty_outbox().await?;
+        match self.event_of(transaction).await? {
+            Some(meanwhile) => Ok(meanwhile),
+            None => self.enqueue(event, transaction).await,
+        }
+    }
+
+    async fn plan_on_heads(
+        &self,
+        draft: Draft,
+        planner: Option<&Planner>,
+    ) -> Result<Made, MemberError> {
+        if let Some(event) = self.planned_event(planner, &draft).await? {
+            return Ok(Made::New(event));
+        }
+        let made = self.make_on_heads(draft, planner.map(Planner::transaction)).await?;
+        if let Made::New(event) = &made {
+            plans::save(planner, event, true).await?;
+        }
+        Ok(made)
     }
 
     async fn make_on_heads(

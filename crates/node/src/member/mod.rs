@@ -23,6 +23,7 @@ mod outgoing;
 mod paging;
 mod parents;
 mod passed_over;
+mod plans;
 mod progress;
 mod reach;
 mod redactions;

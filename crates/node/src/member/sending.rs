@@ -10,10 +10,10 @@ use tokio::time::timeout;
 
 use super::outgoing::Outgoing;
 use super::progress::OUTBOX;
-use super::{Inner, Member, MemberError, TIMERS, View, transactions};
+use super::{Inner, Member, MemberError, TIMERS, View, plans, transactions};
 use crate::Draft;
-use crate::author::retries::{self, Digest, Transaction};
-use crate::author::sign_alone;
+use crate::author::retries::{self, Transaction};
+use crate::author::{Planner, sign_alone};
 use crate::rooms::membership_of;
 
 const MEMBER: &str = "m.room.member";
@@ -44,51 +44,42 @@ impl Inner {
 
 impl Member {
     /// Sends an event as one of this server's users, and returns it once it is durable here and
-    /// `threshold` witnesses have saved it. A request that repeats a `transaction` gets the earlier event.
-    pub async fn send(&self, draft: Draft, transaction: Option<&str>) -> Result<Pdu, MemberError> {
+    /// `threshold` witnesses have saved it. A request that repeats a transaction gets the earlier event.
+    pub async fn send(&self, draft: Draft, planner: Option<&Planner>) -> Result<Pdu, MemberError> {
+        let transaction = planner.map(Planner::transaction);
         if let (None, Some(ending)) = (transaction, self.ending()) {
             return Err((&ending).into());
         }
-        let (transaction, request) = self.identify(&draft, transaction)?;
+        let request = planner.map_or_else(|| retries::request_of(self.room_id(), &draft), |_| None);
         self.until_sure_of(transaction).await?;
+        let planner = planner.filter(|it| it.has_copies());
+        if let Some(event) = self.planned_event(planner, &draft).await? {
+            self.enqueue_alone(event, transaction).await?;
+        }
         let left = request.and_then(|request| self.refusals.take(request));
         let event = match left.filter(|id| self.failure_of(id).is_none()) {
             Some(id) => {
                 self.own_event(id).await.inspect_err(|_| self.refusals.remember(request, id))?
             }
-            None => self.make_once(draft, transaction).await?,
+            None => self.make_once(draft, transaction, planner).await?,
         };
         match self.deliver(&event.id()).await {
             Err(error @ MemberError::Undelivered(..)) => {
                 self.refusals.remember(request, event.id());
                 Err(error)
             }
-            outcome => outcome.map(|()| event),
+            outcome => {
+                planner.filter(|_| outcome.is_ok()).inspect(|it| it.discard_soon());
+                outcome.map(|()| event)
+            }
         }
-    }
-
-    /// The transaction of a request that another server is to take. Its event should carry that.
-    pub fn transaction_of(
-        &self,
-        draft: &Draft,
-        txn_id: Option<&str>,
-    ) -> Result<Option<Transaction>, MemberError> {
-        Ok(self.identify(draft, txn_id)?.0)
-    }
-
-    pub(super) fn identify(
-        &self,
-        draft: &Draft,
-        txn_id: Option<&str>,
-    ) -> Result<(Option<Transaction>, Option<Digest>), MemberError> {
-        retries::identify(self.room_id(), draft, txn_id)
-            .map_err(|error| MemberError::Invalid(error.to_string()))
     }
 
     async fn make_once(
         &self,
         draft: Draft,
         transaction: Option<Transaction>,
+        planner: Option<&Planner>,
     ) -> Result<Pdu, MemberError> {
         let asked_at = now().time;
         let attempt = async |is_sure| {
@@ -97,7 +88,11 @@ impl Member {
                 return Ok(Made::New(earlier));
             }
             match self.make_after_merging(&draft, transaction, is_sure).await? {
-                Made::New(event) => self.enqueue(event, transaction).await.map(Made::New),
+                Made::New(event) => {
+                    self.require_room_in_outbox()?;
+                    plans::save(planner, &event, true).await?;
+                    self.enqueue(event, transaction).await.map(Made::New)
+                }
                 in_force => Ok(in_force),
             }
         };
@@ -255,16 +250,20 @@ impl Member {
         entries.last().map(Pdu::id)
     }
 
-    pub(super) async fn enqueue(
-        &self,
-        event: Pdu,
-        transaction: Option<Transaction>,
-    ) -> Result<Pdu, MemberError> {
+    fn require_room_in_outbox(&self) -> Result<(), MemberError> {
         let outbox = self.view.borrow().outbox.clone();
         let bytes: usize = outbox.iter().map(|event| event.pdu.content().len()).sum();
         if outbox.len() >= MAX_DELIVERED || bytes > MAX_OUTBOX_BYTES {
             return Err(MemberError::OutboxFull);
         }
+        Ok(())
+    }
+
+    pub(super) async fn enqueue(
+        &self,
+        event: Pdu,
+        transaction: Option<Transaction>,
+    ) -> Result<Pdu, MemberError> {
         self.write(move |member, database, view| {
             let id = event.id();
             database.put(OUTBOX, &member.tables.key(id.as_bytes()), event.to_json().as_bytes())?;

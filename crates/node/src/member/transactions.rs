@@ -16,6 +16,7 @@ use tokio::time::{sleep, timeout};
 
 use super::progress::{TRANSACTIONS, Tables};
 use super::{Inner, Member, MemberError, TIMERS, View};
+use crate::author::Plan;
 use crate::author::retries::Transaction;
 
 const TIME_BYTES: usize = 8;
@@ -159,8 +160,9 @@ pub(super) fn note_refusal(
 
 /// Frees the transaction ID of an event that no honest server can have taken.
 pub(super) fn free(member: &Inner, database: &mut Database, event: &Pdu) -> io::Result<()> {
-    let key = Transaction::of(event).map(|it| member.tables.key(it.digest()));
-    key.map_or(Ok(()), |key| database.delete(TRANSACTIONS, &key))
+    let Some(transaction) = Transaction::of(event) else { return Ok(()) };
+    Plan::delete(database, &transaction.digest())?;
+    database.delete(TRANSACTIONS, &member.tables.key(transaction.digest()))
 }
 
 fn get(

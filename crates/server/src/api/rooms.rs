@@ -253,10 +253,12 @@ pub(super) async fn send_event(
     // A former member is asked too, because it may know the transaction.
     if let Some(member) = server.members.get(room_id) {
         server.author().require_own_user(&draft.sender)?;
+        let planner = server.author().planner_for(room_id, &draft, txn_id).await?;
+        let planner = planner.as_ref();
         if draft.event_type == MEMBER && member.ending().is_none() {
-            return Ok((change_as_member(&server.matrix, &member, draft, txn_id).await?, 0));
+            return Ok((change_as_member(&server.matrix, &member, draft, planner).await?, 0));
         }
-        match member.send(draft.clone(), txn_id).await {
+        match member.send(draft.clone(), planner).await {
             Err(MemberError::Resident) => {}
             sent => return Ok((sent?, 0)),
         }
