@@ -8,7 +8,7 @@
 no content. They do so only once they have its ancestors, so a plan whose ancestors are lost shows that its event never left. A retry that finds a plan and no event builds the event from it.
 An invite of another server's user has a plan even without replicas, since that server gets it before the room does. The plan is deleted once the event has its copies.
 
-A member had the same gap, for an event that fewer than `threshold` witnesses had. If it has replicas, they save its plans too. It follows one once its witnesses have the event's parents, and answers 503 until then.
+A member had the same gap, for an event that fewer than `threshold` witnesses had. If it has replicas, they save its plans too. It follows one once its witnesses have the event's parents, and answers 503 until then. If a parent went with the disk, and no retry makes it again, that ID keeps getting 503.
 
 Withholding stored events from everybody but the replicas would have done too, but has to hold in gossip, pulls, feeds, followers and the choice of parents alike.
 

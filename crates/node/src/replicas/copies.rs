@@ -10,7 +10,7 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use roomstate_event::json::Raw;
-use roomstate_event::{EventId, Pdu, RoomId, ServerName, json};
+use roomstate_event::{Pdu, RoomId, ServerName, json};
 use roomstate_federation::{ClientError, Lane, MatrixError, Signed, escape, now, sleep_until};
 use roomstate_protocol::replicas::{Placement, PlacementAction, PlacementInput};
 use roomstate_protocol::{Time, Timers};
@@ -18,8 +18,9 @@ use roomstate_room::Inserted;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
+use super::past::{held_room, pull_until_resolved};
 use super::{Replicas, not_listed};
-use crate::{JobError, Priority, RoomHandle, Source, errors, sync};
+use crate::{JobError, Priority, Source, errors};
 
 const PATH: &str = "/_roomstate/v1/copies";
 /// The most events that one request for copies may hold.
@@ -339,39 +340,10 @@ async fn require_past(
     pull_until_resolved(replicas, &room, sender, cited).await
 }
 
-/// A room that a replica has named. If it is not here yet, it is fetched.
-pub(super) fn held_room(
-    replicas: &Replicas,
-    sender: &ServerName,
-    room_id: Option<RoomId>,
-) -> Result<RoomHandle, MatrixError> {
-    room_id.and_then(|room_id| replicas.0.rooms.get(&room_id)).ok_or_else(|| {
-        replicas.room_mentioned_by(sender);
-        errors::unavailable("this server does not hold the room yet")
-    })
-}
-
 /// The room that an event names, without parsing all of it.
 pub(crate) fn room_id_of(event: &[u8]) -> Option<RoomId> {
     let event = json::canonical_with_any_numbers(event).ok()?;
     json::get(&event, "room_id").and_then(json::string).map(|it| it.as_ref().into())
-}
-
-/// Waits for events that gossip is probably bringing, and then for a pull from their sender.
-pub(super) async fn pull_until_resolved(
-    replicas: &Replicas,
-    room: &RoomHandle,
-    sender: &str,
-    mut events: Vec<EventId>,
-) -> Result<(), MatrixError> {
-    let timers = Timers::DEFAULT;
-    if let Ok(outcome) = timeout(timers.copy_overtaken, sync::resolved(room, &mut events)).await {
-        return Ok(outcome?);
-    }
-    replicas.0.syncing.room(room).heard_from(sender, true);
-    let pulled = timeout(timers.copy_pull, sync::resolved(room, &mut events)).await;
-    Ok(pulled
-        .map_err(|_| errors::unavailable("the ancestors of these events are not all here yet"))??)
 }
 
 #[derive(Deserialize)]

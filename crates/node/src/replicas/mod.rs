@@ -8,6 +8,7 @@ pub mod copies;
 mod fence;
 mod generations;
 mod inventory;
+mod past;
 mod records;
 
 use std::collections::{BTreeSet, HashSet};

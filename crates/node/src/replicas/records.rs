@@ -303,8 +303,8 @@ async fn take_changes(
     }
     let Changed { room_id, row, past } = request.json()?;
     if let Some((room_id, events)) = past {
-        let room = super::copies::held_room(&replicas, &request.origin, Some(room_id))?;
-        super::copies::pull_until_resolved(&replicas, &room, &request.origin, events).await?;
+        let room = super::past::held_room(&replicas, &request.origin, Some(room_id))?;
+        super::past::pull_until_resolved(&replicas, &room, &request.origin, events).await?;
     }
     match row {
         Some(row) => keep_row(&replicas, &request.origin, row).await?,

@@ -1,0 +1,38 @@
+//! Getting the ancestors of what a replica wants saved, without which that would wait for ever.
+
+use roomstate_event::{EventId, RoomId, ServerName};
+use roomstate_federation::MatrixError;
+use roomstate_protocol::Timers;
+use tokio::time::timeout;
+
+use super::Replicas;
+use crate::{RoomHandle, errors, sync};
+
+/// A room that a replica has named. If it is not here yet, it is fetched.
+pub(super) fn held_room(
+    replicas: &Replicas,
+    sender: &ServerName,
+    room_id: Option<RoomId>,
+) -> Result<RoomHandle, MatrixError> {
+    room_id.and_then(|room_id| replicas.0.rooms.get(&room_id)).ok_or_else(|| {
+        replicas.room_mentioned_by(sender);
+        errors::unavailable("this server does not hold the room yet")
+    })
+}
+
+/// Waits for events that gossip is probably bringing, and then for a pull from their sender.
+pub(super) async fn pull_until_resolved(
+    replicas: &Replicas,
+    room: &RoomHandle,
+    sender: &str,
+    mut events: Vec<EventId>,
+) -> Result<(), MatrixError> {
+    let timers = Timers::DEFAULT;
+    if let Ok(outcome) = timeout(timers.copy_overtaken, sync::resolved(room, &mut events)).await {
+        return Ok(outcome?);
+    }
+    replicas.0.syncing.room(room).heard_from(sender, true);
+    let pulled = timeout(timers.copy_pull, sync::resolved(room, &mut events)).await;
+    Ok(pulled
+        .map_err(|_| errors::unavailable("the ancestors of these events are not all here yet"))??)
+}
