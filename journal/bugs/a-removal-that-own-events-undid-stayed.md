@@ -23,3 +23,5 @@ does not, the honest B never converges. Nor can B give way, for it has acknowled
 server read. We keep the removal, and B says that it is in doubt. Taking the events and still not letting B read would not help: B would lack A's later state, and
 other servers would honour that join. Any join that passes now ends it, such as an invited user's. [Two servers whose own ACLs deny each
 other](servers-that-deny-each-other-differ.md) are the same case from both sides.
+
+The scenario once held in some runs, which does not refute this. A took B's events in [the second after the ban](a-banned-server-had-a-second-to-get-back-in.md), and would have taken a hostile B's as well.
