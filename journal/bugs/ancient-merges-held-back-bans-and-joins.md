@@ -19,3 +19,12 @@ first.
 **Cost.** A server that does build on such a merge, as a Synapse does, has its events left unmerged for up to ten minutes. They are
 resolved, shown and part of the current state meanwhile. The same goes for the other side of a partition if it holds such a merge, or
 differs from ours by more than `limits.ancient_entries` entries and has merged first.
+
+## What stays
+
+The events of a server that builds on a costly merge wait here until that merge has been worked out. No design avoids that. Their states and verdicts are functions of the merge's result:
+a topic on it is accepted if the merge keeps its sender's power, and rejected if not. Before the work a server cannot tell those two runs apart, so any earlier answer would be a guess.
+The wait is for one merge of each other address at most, for each merge below the event (`a_merge_waits_for_one_merge_of_each_other_payer_at_most`).
+
+That those events then stay unmerged is the price of the fix above. If we built on them, our own bans would wait for that merge at every resident that has yet to get to it. No promise
+depends on their being merged: they are shown, and a restriction among them is built on (`exhausting::what_a_moderator_builds_on_an_ancient_merge_is_shown_and_its_ban_is_built_on`).

@@ -17,7 +17,7 @@ use crate::abusing::{Member, export, room_with_an_ancient_member, send};
 use crate::admitting::holds;
 use crate::attacker::Attacker;
 use crate::federating::metric;
-use crate::harness::{Node, eventually, room_path};
+use crate::harness::{Node, Reply, eventually, room_path};
 use crate::replicating::say;
 use crate::rogue::{Cast, room_of};
 use crate::strangers::Stranger;
@@ -49,6 +49,43 @@ fn no_event_builds_on_the_child_of_an_ancient_merge() {
         node.start();
         node.wait_until_ready();
     }
+}
+
+/// A Synapse builds on every merge, and its events are held back with it.
+#[test]
+fn what_a_moderator_builds_on_an_ancient_merge_is_shown_and_its_ban_is_built_on() {
+    let node = Node::new().with("--set", "limits.ancient_entries=20").started();
+    let (room_id, eve, _) = room_with_an_ancient_member(&node);
+    let moderator = Attacker::new(&room_id);
+    let join = moderator.join(&node);
+    let levels = json!({"sender": node.user("ada"), "type": "m.room.power_levels", "state_key": "",
+        "content": {"users": {moderator.user(): 50}}});
+    let id_in = |mut reply: Reply| reply.json["event_id"].take().as_str().unwrap().parse().unwrap();
+    let levels: EventId = id_in(node.in_room(&room_id, "send", levels));
+    let set = |event_type: &str, state_key: &str, parent: &Pdu, auth: &[EventId]| {
+        moderator.sign(Template {
+            event_type: event_type.into(),
+            state_key: Some(state_key.into()),
+            content: r#"{"membership":"ban"}"#.into(),
+            ..moderator.draft(&[parent.id()], &[&[levels, join.id()], auth].concat(), 0)
+        })
+    };
+    let has = |event: &Pdu, at: &str| {
+        let (event_type, key) = (event.event_type(), event.state_key().unwrap());
+        let query = format!("entry?type={event_type}&state_key={key}&inline=false{at}");
+        node.get(&room_path(&room_id, &query)).json["entry"] == json!(event.id())
+    };
+    let is_built_on = |event: &Pdu| has(event, &format!("&at={}", id_in(say(&node, &room_id))));
+
+    let merge = eve.message(vec![levels, eve.join.id()]);
+    let topic = set("m.room.topic", "", &merge, &[]);
+    moderator.send_all(&node, &[merge, topic.clone()]);
+    eventually(|| has(&topic, ""));
+    assert!(!is_built_on(&topic));
+    let ban = set("m.room.member", eve.join.sender(), &topic, &[eve.join.id()]);
+    moderator.send_all(&node, std::slice::from_ref(&ban));
+    eventually(|| is_built_on(&ban));
+    assert!(is_built_on(&topic));
 }
 
 #[test]
