@@ -38,29 +38,29 @@ pub(crate) fn freshness_of(room: &mut LiveRoom, heads: &[Position]) -> Result<Fr
     }
     let (own, present_ms) =
         ((&own.parents[..], &own.restrictions[..]), present(now(), &Timers::DEFAULT));
-    let until_ms = complete_despite_extremities(room, heads, present_ms)?;
     let (recent, room) = room.slot::<RecentParents>();
-    let times = recent.freshness(&Positions(room), heads, own, present_ms);
-    Ok(Freshness { complete_until_ms: times.complete_until_ms.min(until_ms), ..times })
+    Ok(recent.freshness(&Positions(room), heads, own, present_ms))
 }
 
-/// Our parents need not lead to every forward extremity, so a feeder could leave one out for good. We
-/// merge one that has waited too long. If we cannot, heads without it are as old as that wait.
+/// The same for heads that may be a feed's, which a feeder need not say.
 ///
-/// They get no older, since a member could then never move to another feeder's heads.
-fn complete_despite_extremities(
+/// Our parents do not lead to every forward extremity, so a feeder could leave one out for good. We merge
+/// one that has waited too long. If we cannot, heads without it are as old as that wait. They get no older,
+/// since a member could then never move to another feeder's heads.
+pub(crate) fn freshness_of_feed(
     room: &mut LiveRoom,
     heads: &[Position],
-    present_ms: u64,
-) -> Result<u64, JobError> {
-    let due_ms = present_ms.saturating_sub(Timers::DEFAULT.longest_left_out.as_millis() as u64);
+) -> Result<Freshness, JobError> {
+    let (mut times, timers) = (freshness_of(room, heads)?, &Timers::DEFAULT);
+    let due_ms = present(now(), timers).saturating_sub(timers.longest_left_out.as_millis() as u64);
     let oldest = room.present().overdue_extremity(heads);
-    if oldest.is_none_or(|tip| recent_parents(room).received_ms(tip) > due_ms) {
-        return Ok(present_ms);
+    if oldest.is_some_and(|tip| recent_parents(room).received_ms(tip) <= due_ms) {
+        room.present().note_feed();
+        if !room.present().can_merge()? {
+            times.complete_until_ms = times.complete_until_ms.min(due_ms);
+        }
     }
-    // A feeder need not say that its question is for a feed.
-    room.present().note_feed();
-    Ok(if room.present().can_merge()? { present_ms } else { due_ms })
+    Ok(times)
 }
 
 fn recent_parents(room: &mut LiveRoom) -> &mut RecentParents {

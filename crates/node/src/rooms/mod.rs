@@ -44,7 +44,7 @@ pub(crate) use self::completeness::{
 };
 pub use self::context::Context;
 pub(crate) use self::context::ParkedEvents;
-pub(crate) use self::freshness::freshness_of;
+pub(crate) use self::freshness::{freshness_of, freshness_of_feed};
 pub use self::handle::RoomHandle;
 pub(crate) use self::known_residents::KnownResidents;
 pub use self::live::LiveRoom;

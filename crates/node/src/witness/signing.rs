@@ -17,7 +17,7 @@ use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 
 use super::Convictions;
-use crate::rooms::freshness_of;
+use crate::rooms::{freshness_of, freshness_of_feed};
 use crate::{JobError, LiveRoom, Priority, RoomHandle};
 
 const MAX_WAITING_QUESTIONS: usize = 2048;
@@ -241,7 +241,10 @@ fn try_to_observe(room: &mut LiveRoom, at: &At, priority: Priority) -> Result<Ou
     }
     Ok(Outcome::Observed(Observation {
         statement: room.statement(at)?,
-        freshness: freshness_of(room, &positions)?,
+        freshness: match at {
+            At::Heads(_) => freshness_of_feed(room, &positions)?,
+            At::Event(_) => freshness_of(room, &positions)?,
+        },
         behind: count_behind(room, &positions),
     }))
 }
