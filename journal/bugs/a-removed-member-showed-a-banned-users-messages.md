@@ -11,5 +11,4 @@ does not descend from hide the messages that they forbid and that do not precede
 **Test.** `unmerged::a_member_that_is_removed_on_a_branch_without_a_ban_shows_no_message_that_evades_it` and
 `member_timelines::a_removal_that_passes_over_a_ban_a_kick_or_a_mute_brings_no_message_that_evades_it`.
 
-**Cost.** Each page after a removal reads the timeline once, and may take further questions to the witnesses. A restriction from before the timeline's start counts only if the
-removal's branch has it too. A ban in the timeline that has lost in the resolution still hides messages in those pages.
+**Cost.** That list missed further cases, and [has been replaced](a-removed-member-obeys-a-demoted-moderator.md) by a question to the witnesses.

@@ -285,6 +285,88 @@ fn a_removal_that_passes_over_a_ban_a_kick_or_a_mute_brings_no_message_that_evad
     }
 }
 
+/// An entry of a member's timeline, once it has come.
+fn until_entry(scene: &Scene, member: &Node, id: EventId) -> Value {
+    let entry = || {
+        let page = member.get(&scene.path("timeline?limit=500&all=true")).json;
+        page["events"].as_array()?.iter().find(|it| it["event_id"] == json!(id)).cloned()
+    };
+    eventually(|| entry().is_some());
+    entry().unwrap()
+}
+
+#[test]
+fn a_removed_member_judges_by_the_resolution_of_its_own_state_with_that_of_its_removal() {
+    for is_in_gap in [false, true] {
+        let scene = Scene::new(3);
+        let mut member = join_as_member(&scene);
+        let [knocker, demoted, freed, deputy, moderator] = [(); 5].map(|()| scene.add_player());
+        scene.converge();
+        let levels = |demoted_to: u32, deputy_to: u32| json!({&moderator.user: 100, &demoted.user: demoted_to, &deputy.user: deputy_to});
+        scene.set_power(0, levels(50, 50));
+        let victims = [(); 2].map(|()| scene.say(0));
+        let fork = scene.set_join_rule("knock");
+        let mut branch = scene.sketch(0);
+
+        let kick = scene.set_membership(0, &knocker.user, "leave");
+        let mut sketch = scene.sketch(0);
+        let knock = sketch.set_membership(&knocker, kick, &knocker.user, "knock");
+        let ban = sketch.set_membership(&deputy, knock, &freed.user, "ban");
+        let set_levels = |sketch: &mut Sketch, parent, users: Value| {
+            let key = ("m.room.power_levels", Some(""));
+            sketch.write(&moderator, &[parent], key, json!({"users": users}))
+        };
+        // The deputy is demoted on the other branch, which undoes that ban.
+        let mut last = set_levels(&mut branch, fork, levels(50, 0));
+        scene.deliver(0, &mut sketch);
+        until_entry(&scene, &member, ban);
+        let demotion = set_levels(&mut sketch, ban, levels(0, 0));
+        scene.deliver(0, &mut sketch);
+        until_entry(&scene, &member, demotion);
+        until_in_step(&scene, &member);
+        member.kill();
+
+        for (player, victim) in [&demoted, &moderator].into_iter().zip(victims) {
+            let redacts = json!({"redacts": victim});
+            last = branch.write(player, &[last], ("m.room.redaction", None), redacts);
+        }
+        let evading = branch.messages(&knocker, last, 1);
+        let allowed = branch.messages(&freed, evading, 1);
+        last = if is_in_gap { fill_a_frame(&mut branch, &moderator, allowed) } else { allowed };
+        branch.set_membership(&moderator, last, &member.user("new"), "ban");
+        scene.deliver(0, &mut branch);
+        scene.converge();
+        member.start();
+
+        let field = |id, name: &str| until_entry(&scene, &member, id)[name].take();
+        assert_eq!([evading, allowed].map(|id| field(id, "hidden")), [true, false]);
+        eventually(|| field(victims[1], "redacted") == true);
+        assert_eq!(field(victims[0], "redacted"), false);
+    }
+}
+
+#[test]
+fn a_ban_that_has_left_the_timeline_still_hides_messages_in_the_last_page() {
+    let scene = Scene::new(3);
+    let (troll, moderator) = (scene.add_player(), scene.add_player());
+    scene.converge();
+    scene.set_power(0, json!({&moderator.user: 50}));
+    let mut member = join_as_member(&scene);
+    until_in_step(&scene, &member);
+    member.kill();
+    let mut member = member.with("--set", "limits.timeline_events=8").started();
+    let mut sketch = scene.sketch(0);
+    until_entry(&scene, &member, scene.set_membership(0, &troll.user, "ban"));
+    (0..10).for_each(|_| drop(until_entry(&scene, &member, scene.say(0))));
+    member.kill();
+    let evading = sketch.messages(&troll, sketch.head(), 1);
+    sketch.set_membership(&moderator, evading, &member.user("new"), "ban");
+    scene.deliver(0, &mut sketch);
+    scene.converge();
+    member.start();
+    assert_eq!(until_entry(&scene, &member, evading)["hidden"], true);
+}
+
 #[test]
 fn after_a_new_join_an_old_token_is_limited_and_state_that_was_redacted_meanwhile_is_gone() {
     let scene = Scene::new(3);

@@ -91,6 +91,7 @@ fn requests(subject: &Subject, key: &SigningKey) -> Vec<(String, Method, Audienc
         ("history", Post(heads.clone()), Room),
         ("place", Post(json!({"join": last})), Readers),
         ("ancestry", Post(json!({"events": [message], "of": [last]})), Readers),
+        ("shown", Post(json!({"events": [message], "heads": [last]})), Readers),
         ("joined", Post(json!({"join": last})), Others),
         ("sent", Post(json!({"count": 0})), Others),
         ("deliver", Post(json!({"events": []})), Others),

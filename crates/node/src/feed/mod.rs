@@ -4,6 +4,7 @@
 mod packing;
 mod publishing;
 mod requests;
+mod shown;
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -63,6 +64,7 @@ impl Feeds {
             .route("/_roomstate/v1/rooms/{room_id}/changes", post(requests::changes))
             .route("/_roomstate/v1/rooms/{room_id}/history", post(requests::history))
             .route("/_roomstate/v1/rooms/{room_id}/ancestry", post(requests::ancestry))
+            .route("/_roomstate/v1/rooms/{room_id}/shown", post(requests::shown))
             .route("/_roomstate/v1/rooms/{room_id}/joined", post(requests::joined))
             .route("/_roomstate/v1/rooms/{room_id}/sent", post(requests::sent))
             .route("/_roomstate/v1/rooms/{room_id}/place", post(requests::place))

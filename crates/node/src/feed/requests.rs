@@ -22,8 +22,8 @@ use roomstate_protocol::budget::Cost;
 use roomstate_protocol::feed::publisher::Subscriber;
 use roomstate_protocol::feed::wire::{
     self, AncestryRequest, Changes, ChangesRequest, ChunksRequest, MAX_CHANGES, MAX_CHUNKS,
-    MAX_DELIVERED, MAX_PAGE_STARTS, MAX_SENT, MAX_WITNESSES, PageRequest, Place, PlaceRequest,
-    Receipt, Sent, SentPlace, Subscription,
+    MAX_DELIVERED, MAX_JUDGED, MAX_PAGE_STARTS, MAX_SENT, MAX_WITNESSES, PageRequest, Place,
+    PlaceRequest, Receipt, Sent, SentPlace, Shown, ShownRequest, Subscription,
 };
 use roomstate_protocol::witness::{MAX_QUESTION_HEADS, Question};
 use tokio::sync::oneshot;
@@ -255,6 +255,28 @@ pub(super) async fn ancestry(
             }
             _ => Ok(room.are_ancestors(&events, &of)),
         }
+    };
+    Ok(Json(room.run_as(request.sender(), Priority::Live, job).await?))
+}
+
+/// Tells a removed member which of some messages it should show.
+pub(super) async fn shown(
+    State(feeds): State<Feeds>,
+    Path(room_id): Path<RoomId>,
+    request: Signed,
+) -> Result<Json<Vec<Shown>>, MatrixError> {
+    let (asked, room): (ShownRequest, _) = (request.json()?, feeds.room(&room_id)?);
+    require_at_most(asked.events.len(), MAX_JUDGED, "events")?;
+    require_at_most(asked.heads.len(), 2 * MAX_QUESTION_HEADS, "heads")?;
+    if asked.heads.is_empty() {
+        return Err(MatrixError::invalid_param("the request names no heads"));
+    }
+    until_resolved(&room, [&asked.events[..], &asked.heads].concat()).await?;
+    let sender = request.sender();
+    let job = move |room: &mut LiveRoom| {
+        room.require_may_witness()?;
+        room.present().require_some_access(&sender.name)?;
+        super::shown::judge(room, sender, &asked)
     };
     Ok(Json(room.run_as(request.sender(), Priority::Live, job).await?))
 }

@@ -66,9 +66,10 @@ async fn ask_witnesses(
     link: Link,
     asked: &mut HashSet<EventId>,
 ) -> Result<bool, MemberError> {
-    let progress = member.view.borrow().progress.clone();
-    let (at, state_hash) = (&progress.at(), progress.parsed_state_hash()?);
-    let wanted = Wanted { from: &[link], held: &[], limit: PAGE_EVENTS, at, state_hash };
+    let Some((at, state_hash)) = member.view.borrow().progress.last_state() else {
+        return Ok(false);
+    };
+    let wanted = Wanted { from: &[link], held: &[], limit: PAGE_EVENTS, at: &at, state_hash };
     for witness in Vec::from_iter(member.witnesses()) {
         let asking = timeout(TIMERS.member_patience, member.page_from(witness, &wanted));
         let Ok(Ok((mut page, _))) = asking.await else { continue };

@@ -84,8 +84,8 @@ impl Progress {
         gap.from.seals.extend(all);
     }
 
-    /// The heads under whose state pages are judged, and the hash of that state.
-    fn last_state(&self) -> Option<(At, Hash)> {
+    /// The heads under whose state pages are proven, and the hash of that state.
+    pub(super) fn last_state(&self) -> Option<(At, Hash)> {
         match &self.last_readable {
             Some((last, state_hash)) => Some((At::heads(last.clone()), state_hash.parse().ok()?)),
             None => Some((self.at(), self.parsed_state_hash().ok()?)),
@@ -175,9 +175,6 @@ async fn fill_some(member: &Member, part: Part, source: &mut Option<ServerName>)
     }
     let mut page = page?;
     tracing::debug!(?source, ?part, events = page.frame.events.len(), "a page of a gap has come");
-    if progress.last_readable.is_some() {
-        member.hide_passed_over(&wanted, &mut page.frame).await.ok()?;
-    }
     let reaches = member.judge_page(&wanted, &mut page.frame).await.ok()?;
     let (bytes, is_last) = (page.bytes, page.frame.events.is_empty());
     let (held, asked_at) = (gap.held.clone(), progress.timeline.next);

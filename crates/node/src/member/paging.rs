@@ -82,6 +82,10 @@ impl Member {
         &Wanted { at, state_hash, .. }: &Wanted<'_>,
         page: &mut Frame,
     ) -> Result<Reaches, MemberError> {
+        let last_readable = self.view.borrow().progress.last_readable.clone();
+        if let Some((last, _)) = last_readable {
+            return self.judge_last_page(&last, page).await;
+        }
         self.hide_backdated(at, state_hash, page).await?;
         self.reaches_in(at, state_hash, page, Age::Old).await
     }

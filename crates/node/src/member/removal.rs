@@ -25,7 +25,6 @@ struct LastPage {
     heads: Vec<Link>,
     state_hash: Hash,
     frame: Frame,
-    reaches: Reaches,
 }
 
 /// Ends a membership, after fetching the event that removed this server. Each witness has said which
@@ -37,7 +36,7 @@ pub(super) async fn read_to_the_end(member: &Member, mut last_readable: Vec<Vec<
     );
     last_readable.retain(|last| (1..=MAX_QUESTION_HEADS).contains(&last.len()));
     last_readable.dedup();
-    let page = best_last_page(member, &last_readable).await;
+    let mut page = best_last_page(member, &last_readable).await;
     // Once the witnesses are back in reach, the feed's silence has them asked again.
     if page.is_none() && !last_readable.is_empty() && member.has_place().await.is_err() {
         return;
@@ -49,12 +48,16 @@ pub(super) async fn read_to_the_end(member: &Member, mut last_readable: Vec<Vec<
     };
     let last = page.as_ref().and_then(|page| page.frame.events.last()).map(|event| &event.pdu);
     let removed_by = last.filter(is_removal).map(|pdu| pdu.sender().to_owned());
+    let reaches = match &mut page {
+        Some(page) => judge_or_leave_to_gap(member, page).await,
+        None => Reaches::new(),
+    };
     let end = move |member: &Inner, database: &mut Database, view: &mut View| {
         if view.progress.ending.is_some() {
             return Ok(());
         }
         view.progress.ending = Some(Ending::Removed(removed_by));
-        let Some(LastPage { heads, state_hash, frame, reaches }) = page else {
+        let Some(LastPage { heads, state_hash, frame }) = page else {
             let had_gaps = std::mem::take(&mut view.progress.gaps).iter().any(Option::is_some);
             let lacks_events = had_gaps || !last_readable.is_empty();
             return if lacks_events {
@@ -125,9 +128,14 @@ async fn last_page(member: &Member, at: &At) -> Option<LastPage> {
     let Claim::Resolution { parents, roots } = anchor.claim else { return None };
     let (held, state_hash) = (&member.view.borrow().progress.head_ids(), roots.state);
     let wanted = Wanted { from: &parents, held, limit: frame::MAX_EVENTS, at, state_hash };
-    let mut frame =
+    let frame =
         member.ask_residents(&[], |it| member.gap_page_from(it, &wanted)).await.ok()?.1.frame;
-    member.hide_passed_over(&wanted, &mut frame).await.ok()?;
-    let reaches = member.judge_page(&wanted, &mut frame).await.ok()?;
-    Some(LastPage { heads: parents, state_hash, frame, reaches })
+    Some(LastPage { heads: parents, state_hash, frame })
+}
+
+/// In a partition, the witnesses that know of the removal may lack our heads. The page then comes
+/// again as part of the gap.
+async fn judge_or_leave_to_gap(member: &Member, page: &mut LastPage) -> Reaches {
+    let judged = member.judge_last_page(&ids_of(&page.heads), &mut page.frame).await;
+    judged.inspect_err(|_| page.frame.events.clear()).unwrap_or_default()
 }

@@ -120,6 +120,33 @@ pub struct AncestryRequest {
     pub of_first_loss: bool,
 }
 
+/// The most events in one [`ShownRequest`].
+pub const MAX_JUDGED: usize = 128;
+
+/// The body of `POST …/shown`, which a removed member asks its witnesses. The response is a list with
+/// one [`Shown`] for each of `events`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ShownRequest {
+    /// Accepted messages and redactions.
+    pub events: Vec<EventId>,
+    /// The member's heads and the last events that it may read. The state after all of them decides.
+    pub heads: Vec<EventId>,
+}
+
+/// Whether a state lets a message be shown, and what that may erase.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Shown {
+    /// It evades its sender's removal or a mute.
+    No,
+    /// It is shown, and erases nothing.
+    Yes,
+    /// It is shown, and erases its target if that is from the same server.
+    RedactsOwn,
+    /// It is shown, and erases its target.
+    RedactsAny,
+}
+
 /// The most events that one [`Sent`] covers.
 pub const MAX_SENT: usize = 512;
 

@@ -1,0 +1,108 @@
+//! Judging messages for a removed member, under a state that it may not read. The rules are those
+//! that a member applies to a page by itself, in `member/reach.rs`.
+
+use std::collections::{BTreeMap, HashSet};
+
+use roomstate_event::{EventId, Pdu};
+use roomstate_protocol::admission::Sender;
+use roomstate_protocol::feed::wire::{Shown, ShownRequest};
+use roomstate_room::{Membership, Position, Reach, StateId};
+
+use crate::rooms::{Levels, precede_first_loss, reach_under};
+use crate::{JobError, LiveRoom};
+
+const POWER_LEVELS: &str = "m.room.power_levels";
+
+/// What the state after the request's heads makes of each of its messages.
+pub(super) fn judge(
+    room: &mut LiveRoom,
+    asker: Sender,
+    ShownRequest { events, heads }: &ShownRequest,
+) -> Result<Vec<Shown>, JobError> {
+    let heads = without_ancestors(room, heads);
+    room.require_merged(&heads, asker)?;
+    let state = room.state_after(&heads)?;
+    let messages = events.iter().map(|id| room.held(id)).collect::<Result<Vec<_>, _>>()?;
+    let create = &room.event_at(Position::FIRST)?;
+    let levels = room.get(state, POWER_LEVELS, "").map(|id| room.held(&id)).transpose()?;
+    let levels_id = levels.as_ref().map(Pdu::id);
+
+    let removed = sent_after_removal(room, state, &messages)?;
+    let before_levels = before_first_loss(room, events, levels_id)?;
+    let judge = |message: &Pdu| {
+        let (sender, event_type) = (message.sender(), message.event_type());
+        let evades_levels = levels_id.is_some() && !before_levels.contains(&message.id());
+        let now = Levels { levels: levels.as_ref(), create };
+        if removed.contains(&message.id()) || evades_levels && !now.lets_send(sender, event_type) {
+            return Ok(Shown::No);
+        }
+        if !is_redaction(message) {
+            return Ok(Shown::Yes);
+        }
+        let then = reach_under(cited_levels(room, message)?.as_ref(), create, sender);
+        let now = if evades_levels { reach_under(now.levels, create, sender) } else { then };
+        Ok(match then.min(now) {
+            Reach::Nobody => Shown::Yes,
+            Reach::OwnServer => Shown::RedactsOwn,
+            Reach::Anybody => Shown::RedactsAny,
+        })
+    };
+    messages.iter().map(judge).collect()
+}
+
+/// A head that another descends from would put all that has happened since in conflict.
+fn without_ancestors(room: &LiveRoom, heads: &[EventId]) -> Vec<EventId> {
+    let mut heads = Vec::from_iter(heads.iter().filter_map(|id| room.position(id)));
+    heads.sort_unstable();
+    heads.dedup();
+    let pairs = Vec::from_iter(heads.iter().flat_map(|&a| heads.iter().map(move |&b| [a, b])));
+    let ancestors = pairs.iter().zip(room.precede(&pairs)).filter(|it| it.1).map(|it| it.0[0]);
+    let ancestors = HashSet::<Position>::from_iter(ancestors);
+    heads.into_iter().filter(|it| !ancestors.contains(it)).map(|it| room.id_at(it)).collect()
+}
+
+/// The messages whose senders are not joined in the state, and that do not precede their removal.
+/// What a user has said stays when a state reset removes that user, but it erases nothing.
+fn sent_after_removal(
+    room: &mut LiveRoom,
+    state: StateId,
+    messages: &[Pdu],
+) -> Result<HashSet<EventId>, JobError> {
+    let mut by_entry = BTreeMap::<_, Vec<_>>::new();
+    for message in messages {
+        let entry = room.get(state, "m.room.member", message.sender());
+        let is_out = match entry.and_then(|id| room.position(&id)) {
+            Some(entry) => room.membership_at(entry) != Some(Membership::Join),
+            None => is_redaction(message),
+        };
+        if is_out {
+            by_entry.entry(entry).or_default().push(message.id());
+        }
+    }
+    let mut found = HashSet::new();
+    for (entry, ids) in by_entry {
+        let earlier = before_first_loss(room, &ids, entry)?;
+        found.extend(ids.into_iter().filter(|id| !earlier.contains(id)));
+    }
+    Ok(found)
+}
+
+fn before_first_loss(
+    room: &mut LiveRoom,
+    messages: &[EventId],
+    entry: Option<EventId>,
+) -> Result<HashSet<EventId>, JobError> {
+    let answers = entry.map(|entry| precede_first_loss(room, messages, entry)).transpose()?;
+    Ok(messages.iter().zip(answers.unwrap_or_default()).filter(|it| it.1).map(|it| *it.0).collect())
+}
+
+fn cited_levels(room: &mut LiveRoom, message: &Pdu) -> Result<Option<Pdu>, JobError> {
+    let mut cited = message.auth_events().iter().filter_map(|id| room.position(id));
+    let levels = cited.find(|&it| room.key_at(it) == Some((POWER_LEVELS, "")));
+    Ok(levels.map(|it| room.event_at(it)).transpose()?)
+}
+
+/// It goes by the type, since witnesses must answer alike, also if only some have the whole copy.
+fn is_redaction(message: &Pdu) -> bool {
+    message.event_type() == "m.room.redaction"
+}
