@@ -8,4 +8,4 @@
 
 **Test.** `keeping::what_an_outsider_was_told_is_saved_is_not_judged_by_its_deliverer_again`.
 
-**Cost.** While a join is fetching history, a stranger can have rejected events stored, within its allowance and its budget. [That is still open](a-stranger-stores-rejected-events-beside-assumptions.md).
+**Cost.** A stranger could have rejected events stored, until [its events were no longer acknowledged](a-stranger-stores-rejected-events-beside-assumptions.md).

@@ -1,5 +1,4 @@
 """Damaged and old disks, removals, members and joins."""
-import http.client
 import io
 import json
 import shutil
@@ -7,7 +6,7 @@ import signal
 import tarfile
 import time
 
-from lib.federation import API, HONEST, Network, Server, escape, exchange, in_room, require_alike, start_all
+from lib.federation import API, Network, Server, in_room, require_alike, start_all
 from lib.hostile import Hostile, canonical, event_id
 from lib.hand_made import HandMade
 from lib.members import Front, Links
@@ -131,27 +130,7 @@ def one_refusal_does_not_put_a_mirror_in_doubt():
     throughout(45, lambda: require(mirror.ok("the state", in_room(files.id, "state?inline=false")).json["caught_up"], "it says caught_up: false"))
 
 
-def stranger_adds_nothing_to_a_room_with_assumptions():
-    """A room has a gap, and an assumption that bridges it. A stranger sends a chain of messages that starts in the gap, which then closes.
-    None of them may be in the export. In the control nothing is assumed."""
-    room, stranger, chain = HandMade(), Hostile(), []
-    gap, beyond_gap, files = room.say("missing"), room.say("hello"), room.write()
-    server = Server("A", keys=files.keys).start()
-    for _ in range(50):
-        chain.append(stranger.message(files.id, [event_id(chain[-1]) if chain else gap], [gap], "JUNK"))
-    with set_up():
-        require(server.post(room.lines[:-2] + room.lines[-1:]), "the room is not taken")
-        if not CONTROL:
-            path, state = in_room(files.id, f"assumptions/state/{escape(beyond_gap)}"), ["$" + files.id[1:], *room.auth, room.rules]
-            reply = exchange(http.client.HTTPConnection(HONEST, server.api_port), "PUT", path, json.dumps({"state": state}))
-            require(reply.status == 200, f"the assumption gets {reply}")
-        stranger.push(server, chain)
-        require(server.post(room.lines), "the gap is not filled")
-    throughout(10, lambda: require(not (count := server.export(files.id).count(b"JUNK")), f"the export has {count} of the stranger's 50 messages"))
-
-
-run([stranger_adds_nothing_to_a_room_with_assumptions,
-     removed_server_gets_back_into_a_closed_room,
+run([removed_server_gets_back_into_a_closed_room,
      backup_on_a_new_machine_keeps_a_ban,
      machine_that_is_put_back_keeps_a_ban,
      one_refusal_does_not_put_a_mirror_in_doubt], seconds=120)

@@ -8,6 +8,9 @@ use axum::{Json, Router};
 use roomstate_event::{Keys, Pdu, RoomVersion, SigningKey, Template};
 use serde_json::{Value, json};
 
+use crate::abusing::{export, send};
+use crate::admitting::holds;
+use crate::attacker::Attacker;
 use crate::harness::{BINARY, Node, Reply, eventually, lines, resolve, room_path};
 use crate::strangers::Stranger;
 use crate::support::{ALICE, SERVERS, Story, key};
@@ -179,10 +182,10 @@ fn events_with_an_assumed_answer_take_up_no_allowance() {
         Some(message.build(RoomVersion::V12).unwrap().sign(&key(merge.origin())))
     };
     let messages = Vec::from_iter(std::iter::successors(after(merge), after).take(60));
-    let sender = Stranger::serving(Router::new());
+    let sender = Attacker::new(merge.room_id());
     let is_taken = |event: &&Pdu| {
-        let request = sender.client.put(&node.name, "/_matrix/federation/v1/send/1");
-        sender.ask(request.json(&json!({"pdus": [as_value(event)]}))).is_ok()
+        let request = sender.server.client.put(&node.name, "/_matrix/federation/v1/send/1");
+        sender.server.ask(request.json(&json!({"pdus": [as_value(event)]}))).is_ok()
     };
     let mut whole = resolve(&events);
     let state = whole.state_ids(whole.state_before(&merge.id()).unwrap());
@@ -191,16 +194,51 @@ fn events_with_an_assumed_answer_take_up_no_allowance() {
         let reply = node.try_request("PUT", &path, &[], &json!({"state": state}).to_string());
         assert_eq!(reply.unwrap().status, 200);
     };
-    // Any assumption says that the room's resolved part does not tell who is in it.
+    // The sender is in the room only under an assumption.
     let elsewhere = after(topic).unwrap();
     node.save(std::slice::from_ref(&elsewhere));
     assume_at(&elsewhere);
+    let join = sender.join_on(&node, elsewhere.id());
+    node.save(std::slice::from_ref(&join));
+    eventually(|| node.state_at(&join).json["status"] == "assumed");
     let taken = messages.iter().take_while(is_taken).count();
     assert!((1..20).contains(&taken), "{taken} were taken");
 
     assume_at(merge);
     assert!(messages[taken..].iter().all(|event| is_taken(&event)));
     assert_assumed(&node.state_at(&messages[59]), "state", merge);
+}
+
+#[test]
+fn an_assumption_lets_neither_a_stranger_nor_a_banned_server_store_anything() {
+    let node = Node::new().started();
+    let room_id = node.create_room(json!({"creator": node.user("ada"), "notaries": []}));
+    let [member, banned, stranger] = [(); 3].map(|()| Attacker::new(&room_id));
+    let (join, old_join) = (member.join(&node), banned.join(&node));
+    let ban = json!({"sender": node.user("ada"), "user_id": banned.user(), "membership": "ban"});
+    assert_eq!(node.in_room(&room_id, "membership", ban).status, 200);
+    let mut whole = resolve(&export(&node, &room_id));
+    let gap = member.message(&whole.heads(), &join, 0);
+    let beyond_gap = member.message(&[gap.id()], &join, 0);
+    node.save(std::slice::from_ref(&beyond_gap));
+    let state = whole.state_after(&whole.heads()).unwrap();
+    let state = json!({"state": whole.state_ids(state)}).to_string();
+    let path = room_path(&room_id, &format!("assumptions/state/{}", beyond_gap.id()));
+    assert_eq!(node.try_request("PUT", &path, &[], &state).unwrap().status, 200);
+
+    let mut junk = Vec::new();
+    for (outsider, cited) in [(&stranger, &gap), (&banned, &old_join)] {
+        let next = |parent: &Pdu| Some(outsider.message(&[parent.id()], cited, 0));
+        let mut chains = Vec::from_iter(std::iter::successors(next(&gap), next).take(6));
+        // The second half comes with each child before its parent.
+        chains[3..].reverse();
+        chains.chunks(1).for_each(|event| drop(send(&outsider.server, &node, event)));
+        junk.extend(chains);
+    }
+    node.save(&[gap]);
+    eventually(|| holds(&node, &beyond_gap));
+    let stored = export(&node, &room_id);
+    assert_eq!(junk.iter().filter(|it| stored.contains(it)).count(), 0);
 }
 
 fn as_value(event: &Pdu) -> Value {

@@ -101,8 +101,13 @@ fn as_transaction<'a>(events: impl Iterator<Item = &'a Pdu>) -> Json<Value> {
 
 impl Attacker {
     pub fn new(room_id: &str) -> Self {
+        Self::serving(room_id, Router::new())
+    }
+
+    /// One with further routes.
+    pub fn serving(room_id: &str, routes: Router<Keyring>) -> Self {
         let (stock, hearsay) = (Stock::default(), Arc::<Mutex<Hearsay>>::default());
-        let server = Stranger::serving(serve_stock(&stock, hearsay.clone()));
+        let server = Stranger::serving(serve_stock(&stock, hearsay.clone()).merge(routes));
         Self { server, room_id: room_id.into(), stock, hearsay }
     }
 
@@ -129,6 +134,17 @@ impl Attacker {
         let join = self.make_join(node);
         self.server.send_join(node, &join, true).unwrap();
         join
+    }
+
+    /// A join with the `auth_events` that the node would give it, on another parent.
+    pub fn join_on(&self, node: &Node, parent: EventId) -> Pdu {
+        let join = self.make_join(node);
+        self.sign(Template {
+            event_type: "m.room.member".into(),
+            state_key: Some(self.user()),
+            content: join.content().into(),
+            ..self.draft(&[parent], join.auth_events(), 0)
+        })
     }
 
     pub fn draft(

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::Router;
+use axum::routing::post;
+use axum::{Json, Router};
 use futures::FutureExt;
 use parking_lot::Mutex;
 use roomstate_event::codec::Write;
@@ -537,23 +538,84 @@ fn costly_gossip_from_a_neighbour_holds_up_none_of_its_other_events() {
     send(&relay.server, &node, &[relay.message(&[join.id()], &join, 0)]).unwrap();
 }
 
+fn heavy_document(number: usize, notary: &Stranger) -> KeyDocument {
+    let own = SigningKey::from_seed(&format!("{number}.example"), "a", [1; 32]);
+    let retire =
+        |id| RetiredKey { id: format!("ed25519:{id}"), key: own.verifying_key(), expired_ms: 1 };
+    let document = KeyDocument::publishing(&own, &Vec::from_iter((0..150).map(retire)), 1);
+    document.unwrap().countersigned(notary.client.signing_key()).unwrap()
+}
+
+/// A stranger that answers every request for documents with the same page, and says that more follow.
+fn with_endless_pages(room_id: &str, documents: Vec<String>) -> Attacker {
+    let page = json!({"documents": documents, "is_last": false});
+    let serve_page = post(async move |_query: String| Json(page));
+    Attacker::serving(room_id, Router::new().route("/_roomstate/v1/rooms/{room}/keys", serve_page))
+}
+
+/// Has a stranger offer a join whose one unknown ancestor is forged with `key`. That event is long even
+/// when it is redacted.
+fn offer_join_on_forgery(node: &Node, stranger: &Attacker, key: &SigningKey) {
+    let forged = Template {
+        sender: format!("@eve:{}", key.server()),
+        event_type: "m.room.power_levels".into(),
+        state_key: Some(String::new()),
+        content: json!({"ban": "x".repeat(60_000)}).to_string(),
+        ..stranger.draft(stranger.make_join(node).prev_events(), &[], 0)
+    };
+    let forged = forged.build(RoomVersion::V12).unwrap().sign(key);
+    // JSON has no hint of the key that has signed.
+    let forged = Pdu::parse(forged.to_json().as_bytes(), RoomVersion::V12).unwrap();
+    stranger.offer_ancestors(std::slice::from_ref(&forged));
+    stranger.offer(node, &[stranger.join_on(node, forged.id())]);
+}
+
+/// A room with more documents than it holds on to tries each page of a deliverer's documents in turn.
+#[test]
+fn a_stranger_pays_for_each_page_of_documents_under_which_its_events_are_tried_again() {
+    let node = Node::new().with("--set", "limits.sender_cpu_percent=5").started();
+    let notary = Stranger::serving(Router::new());
+    let create = json!({"creator": node.user("ada"), "notaries": [notary.name]});
+    let room_id = node.create_room(create);
+    let stapler = notary.as_another(SigningKey::from_seed("127.0.0.1:2", "a", [2; 32]));
+    for number in 0..250 {
+        stapler.staple(&heavy_document(number, &notary));
+        let path = format!("/_matrix/federation/v1/make_join/{}/x", escape(&room_id));
+        notary.is_answered(stapler.get(&node.name, path));
+    }
+    let key = |seed| SigningKey::from_seed("127.0.0.1:1", "a", [seed; 32]);
+    let document = |seed| {
+        let document = KeyDocument::publishing(&key(seed), &[], 1).unwrap();
+        document.countersigned(notary.client.signing_key()).unwrap().json().to_owned()
+    };
+    let stranger = with_endless_pages(&room_id, (1..16).map(document).collect());
+    let own = KeyDocument::publishing(stranger.server.client.signing_key(), &[], i64::MAX >> 20);
+    stranger
+        .server
+        .client
+        .staple(&own.unwrap().countersigned(notary.client.signing_key()).unwrap());
+    offer_join_on_forgery(&node, &stranger, &key(0));
+    eventually(|| metric(&node, "over_budget_total") > 0);
+}
+
+#[test]
+fn a_stranger_pays_for_pages_of_documents_that_no_notary_has_signed() {
+    let node = Node::new().with("--set", "limits.sender_cpu_percent=2").started();
+    let room_id = node.create_room(json!({"creator": node.user("ada")}));
+    let key = SigningKey::from_seed("127.0.0.1:1", "a", [1; 32]);
+    let document = KeyDocument::publishing(&key, &[], 1).unwrap().json().to_owned();
+    let stranger = with_endless_pages(&room_id, vec![document; 1000]);
+    offer_join_on_forgery(&node, &stranger, &key);
+    eventually(|| metric(&node, "over_budget_total") > 0);
+}
+
 #[test]
 fn stapled_key_documents_have_one_limit_over_all_rooms() {
     let (node, notary) = (Node::new().started(), Stranger::serving(Router::new()));
     let create = || json!({"creator": node.user("ada"), "notaries": [notary.name]});
     let rooms = [(); 3].map(|()| node.create_room(create()));
-    let heavy = |number| {
-        let own = SigningKey::from_seed(&format!("{number}.example"), "a", [1; 32]);
-        let retire = |id| RetiredKey {
-            id: format!("ed25519:{id}"),
-            key: own.verifying_key(),
-            expired_ms: 1,
-        };
-        let document = KeyDocument::publishing(&own, &Vec::from_iter((0..150).map(retire)), 1);
-        document.unwrap().countersigned(notary.client.signing_key()).unwrap()
-    };
     // They would just fit into each room by itself.
-    let documents = Vec::from_iter((0..180).map(heavy));
+    let documents = Vec::from_iter((0..180).map(|number| heavy_document(number, &notary)));
     let stranger = notary.as_another(SigningKey::from_seed("127.0.0.1:1", "a", [2; 32]));
     for document in &documents {
         stranger.staple(document);

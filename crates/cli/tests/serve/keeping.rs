@@ -337,15 +337,19 @@ fn what_an_outsider_was_told_is_saved_is_not_judged_by_its_deliverer_again() {
     let [eve, stranger] = [(); 2].map(|()| Attacker::new(&room_id));
     let join = eve.join(&node);
     set_membership(&node, &room_id, &eve.user(), "leave");
-    // With an assumption, the room cannot tell who is in it.
+    // Both servers are in the room only under an assumption.
     let beyond_gap = eve.message(&[EventId::from_bytes([1; 32])], &join, 0);
     node.save(std::slice::from_ref(&beyond_gap));
     let events = export(&node, &room_id);
     let mut whole = crate::harness::resolve(&events);
-    let state = whole.state_ids(whole.state_before(&join.id()).unwrap());
+    let state = whole.state_after(&whole.heads()).unwrap();
+    let state = whole.state_ids(state);
     let path = room_path(&room_id, &format!("assumptions/state/{}", beyond_gap.id()));
     let assumed = node.try_request("PUT", &path, &[], &json!({"state": state}).to_string());
     assert_eq!(assumed.unwrap().status, 200);
+    let joins = [&eve, &stranger].map(|it| it.join_on(&node, beyond_gap.id()));
+    node.save(&joins);
+    eventually(|| joins.iter().all(|it| node.state_at(it).json["status"] == "assumed"));
     node.kill();
     node.start();
     node.wait_until_ready();

@@ -6,6 +6,7 @@ use roomstate_event::{EventId, Pdu, RoomVersion, Template};
 use roomstate_federation::{escape, now_ms};
 use serde_json::{Value, json};
 
+use crate::attacker::Attacker;
 use crate::catching_up::throughout_the_wait;
 use crate::federating::import;
 use crate::harness::{Node, eventually, room_path};
@@ -267,6 +268,19 @@ fn a_server_that_lacks_the_history_takes_no_join_from_one_that_may_be_banned() {
     let join = sign(&join);
     push(&server, &newcomer, &[join.clone(), sign(&message)]);
     assert_ne!(newcomer.state_at(&join).status, 409, "it waits for the history");
+}
+
+#[test]
+fn a_server_that_lacks_the_history_keeps_no_message_of_a_stranger() {
+    let cast = Cast::new(room_of(20), 0, &[None]);
+    let (contact, newcomer) = (&cast.rogues[0], cast.newcomer(&[], 0));
+    contact.on("packed", async |_| not_now());
+    cast.join(&newcomer, &[&contact.name], "verified");
+    eventually(|| !contact.script.asked("packed").is_empty());
+    let stranger = Attacker::new(&cast.room.manifest.room_id);
+    let message = stranger.sign(stranger.draft(&[cast.lie_at()], &[cast.lie_at()], 0));
+    push(&stranger.server, &newcomer, std::slice::from_ref(&message));
+    assert_ne!(newcomer.state_at(&message).status, 409, "it waits for the history");
 }
 
 /// The own join in that part may be an earlier one, and the other server banned since.

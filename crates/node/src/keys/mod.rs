@@ -11,7 +11,8 @@ mod stored;
 mod succession;
 
 use std::collections::HashMap;
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
+use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
@@ -58,6 +59,13 @@ struct Store {
     snapshot: Mutex<(watch::Receiver<()>, Option<Arc<Keys>>)>,
     to_compare: mpsc::Sender<KeyDocument>,
     uncompared: Mutex<Option<mpsc::Receiver<KeyDocument>>>,
+    budgets: OnceLock<Weak<dyn Budgets>>,
+}
+
+/// What the search for keys needs to know of remote servers' budgets.
+pub(crate) trait Budgets: Send + Sync {
+    /// Charges a server for checking so many documents, or says how long it is out of budget.
+    fn charge_for_documents(&self, server: &str, documents: usize) -> Result<(), Duration>;
 }
 
 /// Tells when a key may have become known, in any room.
@@ -67,6 +75,11 @@ pub(crate) struct KeyChanges {
 }
 
 impl KeyStore {
+    /// From now on, servers pay for long lists of key documents.
+    pub(crate) fn charge_to(&self, budgets: Weak<dyn Budgets>) {
+        self.0.budgets.get_or_init(|| budgets);
+    }
+
     /// Reads the pinned, approved and fetched keys from the settings and the data folder.
     pub fn open(
         settings: &Settings,
@@ -83,6 +96,7 @@ impl KeyStore {
         let (to_compare, uncompared) = mpsc::channel(MAX_UNCOMPARED);
         let default_notaries = settings.replicas.iter().chain(&settings.federation.notaries);
         Ok(Self(Arc::new(Store {
+            budgets: OnceLock::new(),
             snapshot: Mutex::new((keyring.learnt(), None)),
             keyring,
             client,

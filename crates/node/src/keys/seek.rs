@@ -4,8 +4,8 @@
 //! delivered the events keeps with the room, and at what the notaries answer.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::sync::{Arc, Weak};
 
 use futures::stream::{self, FuturesUnordered};
 use futures::{FutureExt, StreamExt};
@@ -27,6 +27,9 @@ const PAGE_BYTES: usize = 1 << 20;
 const MAX_PAGES: usize = 256;
 /// How many documents are carried over from one page to the next, for each event to be checked.
 const MAX_DOCUMENTS_PER_EVENT: usize = 2;
+/// A stored copy has few signatures, and says which key has made each. An event that takes more checks
+/// than this is paid for beforehand, by whoever has brought it.
+const USUAL_CHECKS: usize = 16;
 const MAX_SEARCHES_FOR_REQUESTS: usize = 128;
 const DISPUTES_AT_ONCE: usize = 16;
 
@@ -130,16 +133,20 @@ impl RoomKeys {
 
     /// Those of a server's events that are validly signed, in order. The keys that they lack are
     /// sought first. `run` does the checks, which block, on a thread of the caller's choice.
-    /// An event is left out unless the deliverer `can_afford` its checks under the keys known by then.
+    /// An event is left out if it takes many checks, and the deliverer cannot `pay` for so many.
     pub(crate) async fn verify_all_seeking<
         F: Future<Output = Vec<Result<Verified, Unverified>>>,
     >(
         &self,
         mut events: Vec<Pdu>,
         deliverer: &str,
-        can_afford: impl Fn(&Pdu) -> bool,
+        pay: impl Fn(&Pdu, usize) -> bool,
         run: impl Fn(Checks) -> F,
     ) -> Vec<Verified> {
+        let can_afford = |event: &Pdu| {
+            let checks = self.further_checks(std::slice::from_ref(event));
+            checks <= USUAL_CHECKS || pay(event, checks)
+        };
         let is_crowded = || self.notarised().is_some_and(|room| room.read().is_crowded());
         // In a crowded room, each document that is sought pushes another out.
         if is_crowded() {
@@ -148,7 +155,7 @@ impl RoomKeys {
             let (room, all) = (self.clone(), events.clone());
             let outcomes = run(Box::new(move || room.verify_all(&all))).await;
             let outcomes =
-                self.verify_page_by_page(events.clone(), outcomes, deliverer, &run).await;
+                self.verify_page_by_page(events.clone(), outcomes, deliverer, &pay, &run).await;
             if outcomes.iter().all(Result::is_ok) {
                 return outcomes.into_iter().flatten().collect();
             }
@@ -174,18 +181,20 @@ impl RoomKeys {
             outcomes = run(Box::new(move || room.verify_again(&all, outcomes, &tried))).await;
         }
         if is_crowded() {
-            outcomes = self.verify_page_by_page(events, outcomes, deliverer, run).await;
+            outcomes = self.verify_page_by_page(events, outcomes, deliverer, &pay, run).await;
         }
         outcomes.into_iter().flatten().collect()
     }
 
     /// Checks the events that have failed under each page of their deliverer's documents in turn.
     /// They may need more documents than the room holds on to while no stored event needs them.
+    /// An event's checks under all pages count together, and are paid for once they are many.
     async fn verify_page_by_page<F: Future<Output = Vec<Result<Verified, Unverified>>>>(
         &self,
         events: Arc<[Pdu]>,
         mut outcomes: Vec<Result<Verified, Unverified>>,
         deliverer: &str,
+        pay: impl Fn(&Pdu, usize) -> bool,
         run: impl Fn(Checks) -> F,
     ) -> Vec<Result<Verified, Unverified>> {
         let failed = events.iter().zip(&outcomes).filter(|(_, outcome)| outcome.is_err());
@@ -194,20 +203,33 @@ impl RoomKeys {
         let mut query =
             DocumentQuery { servers: Some(Vec::from_iter(servers)), ..DocumentQuery::default() };
         // A restricted join has two signers, whose documents may be on different pages.
-        let mut useful = Vec::new();
+        let (mut useful, mut checks_made) = (Vec::new(), vec![0; events.len()]);
         for _ in 0..MAX_PAGES {
             if outcomes.iter().all(Result::is_ok) {
                 break;
             }
             let Ok(page) = self.ask(deliverer, &query).await else { break };
             useful.truncate(MAX_DOCUMENTS_PER_EVENT * events.len());
+            let carried = useful.len();
             useful.extend(self.useful_in(&page, &events).await);
+            let is_due = |((event, outcome), made): ((&Pdu, &Result<_, _>), &mut usize)| {
+                if outcome.is_ok() || keys_in(&useful[carried..], event) == 0 {
+                    return false;
+                }
+                let checks =
+                    self.further_checks(std::slice::from_ref(event)) + keys_in(&useful, event);
+                *made += checks;
+                *made <= USUAL_CHECKS || pay(event, checks)
+            };
+            let due =
+                Vec::from_iter(events.iter().zip(&outcomes).zip(&mut checks_made).map(is_due));
             let (room, events, documents) = (self.clone(), events.clone(), useful.clone());
             let again = move || {
-                let again = |(event, outcome): (&Pdu, Result<_, _>)| {
-                    outcome.or_else(|error| room.verify_with(event, &documents).ok_or(error))
+                let again = |((event, outcome), is_due): ((&Pdu, Result<_, _>), bool)| {
+                    let verified = is_due.then(|| room.verify_with(event, &documents)).flatten();
+                    verified.map_or(outcome, Ok)
                 };
-                events.iter().zip(outcomes).map(again).collect()
+                events.iter().zip(outcomes).zip(due).map(again).collect()
             };
             outcomes = run(Box::new(again)).await;
             query.skip += page.documents.len();
@@ -423,6 +445,21 @@ impl RoomKeys {
     ) -> Result<DocumentPage, ClientError> {
         let path = room_path(self.room_id().unwrap_or_default(), "keys");
         let lane = if query.servers.is_some() { Lane::Interactive } else { Lane::Bulk };
-        self.store.0.client.post(resident, path).lane(lane).json(query).send().await?.json().await
+        let request = self.store.0.client.post(resident, path).lane(lane).json(query);
+        let page: DocumentPage = request.send().await?.json().await?;
+        // It waits and does not give up, or a key on a late page might never be reached.
+        while query.skip > 0
+            && let Some(budgets) = self.store.0.budgets.get().and_then(Weak::upgrade)
+            && let Err(wait) = budgets.charge_for_documents(resident, page.documents.len())
+        {
+            drop(budgets);
+            sleep(wait).await;
+        }
+        Ok(page)
     }
+}
+
+/// How many keys of these documents may have made one of an event's signatures.
+fn keys_in(documents: &[KeyDocument], event: &Pdu) -> usize {
+    documents.iter().flat_map(|document| document.keys_for(event)).count()
 }

@@ -17,6 +17,9 @@ use crate::keys::KeyStore;
 use crate::metrics::Metrics;
 use crate::{JobError, Records, Settings, Stop, identity};
 
+/// About what it takes to parse a key document and check a notary's signature on it.
+const DOCUMENT_TIME: Duration = Duration::from_micros(100);
+
 /// What rooms need to know of the events that are saved outside them.
 pub(crate) trait ParkedEvents: Send + Sync {
     fn holds(&self, room_id: &RoomId, id: &EventId) -> bool;
@@ -104,7 +107,9 @@ impl Context {
             metrics,
             stop,
         };
-        Ok((Arc::new(context), client))
+        let context = Arc::new(context);
+        context.keys.charge_to(Arc::<Self>::downgrade(&context));
+        Ok((context, client))
     }
 
     /// Refuses with a retry hint while a remote server has used up its budget.
@@ -193,6 +198,13 @@ impl Context {
     /// Whether the operator has listed a server as a replica, which is trusted with everything.
     pub fn is_replica(&self, server: &ServerName) -> bool {
         self.settings.is_replica(server)
+    }
+}
+
+impl crate::keys::Budgets for Context {
+    fn charge_for_documents(&self, server: &str, documents: usize) -> Result<(), Duration> {
+        let (source, time) = (Source::Fetched(server.into()), DOCUMENT_TIME * documents as u32);
+        self.charge_for_reading(&source, time).map_err(|it| it.retry_after().unwrap_or(time))
     }
 }
 

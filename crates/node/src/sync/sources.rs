@@ -21,9 +21,6 @@ use crate::pace::Pace;
 use crate::rooms::role_as_source;
 use crate::{JobError, LiveRoom, Priority, RoomHandle, errors};
 
-/// A stored copy has few signatures, and says which key has made each. An event that takes more checks
-/// than this is paid for beforehand, by whoever has brought it.
-const USUAL_CHECKS: usize = 16;
 /// The leader, whose log is being read, and the helpers that probably have the same events.
 pub(super) struct Sources {
     syncing: Syncing,
@@ -202,13 +199,10 @@ impl Syncing {
             return Vec::new();
         }
         let source = Source::Fetched(carrier.into());
-        let can_afford = |event: &Pdu| match keys.further_checks(std::slice::from_ref(event)) {
-            ..=USUAL_CHECKS => true,
-            checks => {
-                self.context().charge_for_reading(&source, time_for_checks(event, checks)).is_ok()
-            }
+        let pay = |event: &Pdu, checks| {
+            self.context().charge_for_reading(&source, time_for_checks(event, checks)).is_ok()
         };
-        keys.verify_all_seeking(events, carrier, can_afford, |checks| async move {
+        keys.verify_all_seeking(events, carrier, pay, |checks| async move {
             // The turn goes with the work, which runs on even if our caller does not wait for it.
             let turn = self.checking.clone().acquire_owned().await;
             let check = move || {

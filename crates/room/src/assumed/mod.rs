@@ -173,9 +173,18 @@ impl Assumptions {
         with_state: bool,
     ) -> Result<Option<Assumed>, RoomError> {
         let Some((shadow, made)) = self.shadow(room)? else { return Ok(None) };
-        let unresolved: Vec<_> = room.waiting().chain(made.keys().map(|it| it.event())).collect();
-        shadow.work_out(room, made, unresolved)?;
+        shadow.work_out_all(room, made)?;
         Ok(shadow.current(with_state))
+    }
+
+    /// Whether a server has a joined user in that state. Without assumptions none has.
+    pub fn has_joined_user<L: Log>(
+        &mut self,
+        room: &mut Room<L>,
+        server: &str,
+    ) -> Result<bool, RoomError> {
+        let Some((shadow, made)) = self.shadow(room)? else { return Ok(false) };
+        shadow.has_joined_user(room, made, server)
     }
 
     /// Where states have to be assumed for `id` to get an answer: the events right after the gaps

@@ -8,8 +8,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use hashbrown::{HashMap, HashSet};
-use roomstate_event::{EventId, Pdu};
+use roomstate_event::{EventId, Pdu, server_of};
 use roomstate_resolve::{Edges, Event, Fork, Past, Snapshot, StateId, World};
+use roomstate_rules::Membership;
 
 use super::hashing::Hasher;
 use super::{Assumed, Assumption, Flaw, Made, Place, Standing, Subject, copy_of};
@@ -35,6 +36,15 @@ pub struct Shadow {
     blocked: HashMap<EventId, Blocker>,
     /// Absent events that would change what has been worked out.
     awaited: HashSet<EventId>,
+    joined: JoinedUsers,
+}
+
+/// How many joined users each server has in the current state, as of the last question about that.
+#[derive(Debug, Default)]
+struct JoinedUsers {
+    /// How many events the room and the fork had then, and that state.
+    counted: Option<([usize; 3], StateId)>,
+    by_server: HashMap<String, i64>,
 }
 
 /// An absent ancestor, unless the way to it leads through an outlier or round in a cycle.
@@ -120,6 +130,29 @@ impl Shadow {
         Ok(())
     }
 
+    pub fn work_out_all<L: Log>(
+        &mut self,
+        room: &mut Room<L>,
+        made: &Made,
+    ) -> Result<(), RoomError> {
+        let unresolved: Vec<_> = room.waiting().chain(made.keys().map(|it| it.event())).collect();
+        self.work_out(room, made, unresolved)
+    }
+
+    /// Any stranger can have this asked, so it costs nothing while the room stays as it is.
+    pub fn has_joined_user<L: Log>(
+        &mut self,
+        room: &mut Room<L>,
+        made: &Made,
+        server: &str,
+    ) -> Result<bool, RoomError> {
+        if self.joined.counted.is_none_or(|(sizes, _)| sizes != self.sizes()) {
+            self.work_out_all(room, made)?;
+            self.count_joined_users();
+        }
+        Ok(self.joined.by_server.get(server).is_some_and(|users| *users > 0))
+    }
+
     /// The event, if it has been worked out, has a state, and rests on some assumption.
     pub fn answerable(&self, id: &EventId) -> Option<Event> {
         let event = self.fork.find(id).filter(|event| !self.outliers.contains(event))?;
@@ -133,13 +166,37 @@ impl Shadow {
     }
 
     pub fn current(&mut self, with_state: bool) -> Option<Assumed> {
-        let is_head = |head: &Event| {
-            !self.outliers.contains(head) && !self.covered.contains(&self.fork.id(*head))
-        };
-        let heads: Vec<_> = self.fork.heads().filter(is_head).collect();
+        let heads = self.heads();
         let ids: BTreeSet<_> = heads.iter().map(|&head| self.fork.id(head)).collect();
         let state = self.fork.state_after(&heads);
         self.describe(Place::After(ids.into_iter().collect()), &heads, state, with_state)
+    }
+
+    fn heads(&self) -> Vec<Event> {
+        let is_head = |head: &Event| {
+            !self.outliers.contains(head) && !self.covered.contains(&self.fork.id(*head))
+        };
+        self.fork.heads().filter(is_head).collect()
+    }
+
+    fn sizes(&self) -> [usize; 3] {
+        [self.seen[0], self.seen[1], self.fork.len()]
+    }
+
+    fn count_joined_users(&mut self) {
+        let state = self.fork.state_after(&self.heads());
+        let states = match self.joined.counted.replace((self.sizes(), state)) {
+            Some((_, earlier)) => self.fork.snapshots([earlier, state]),
+            None => [Snapshot::default(), self.fork.snapshots([state])[0]],
+        };
+        let (fork, by_server) = (&self.fork, &mut self.joined.by_server);
+        let is_join = |it: Event| fork.auth_fields_at(it).membership() == Some(Membership::Join);
+        fork.visit_differing_entries(states, |key, entries| {
+            let [was, is] = entries.map(|entry| i64::from(entry.is_some_and(is_join)));
+            if let Some(server) = server_of(fork.names().name(key).1).filter(|_| was != is) {
+                *by_server.entry_ref(server).or_default() += is - was;
+            }
+        });
     }
 
     fn without<L: Log>(
@@ -158,6 +215,7 @@ impl Shadow {
             covered: HashSet::new(),
             blocked: HashMap::new(),
             awaited: HashSet::new(),
+            joined: JoinedUsers::default(),
         };
         for (&subject, assumption) in made {
             let standing = match (flaws.get(&subject), assumption) {

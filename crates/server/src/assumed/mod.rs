@@ -1,6 +1,6 @@
 //! The operator's assumptions: making and keeping them. `docs/operators/assumed.md` has the whole picture.
 //!
-//! Only the local API reads them. Nothing that signs, spreads or offers a join knows of them.
+//! Only the local API and the door read them. Nothing that signs, spreads or offers a join knows of them.
 
 mod fetch;
 
@@ -207,6 +207,10 @@ pub(crate) struct AssumedGaps;
 impl roomstate_node::rooms::Gaps for AssumedGaps {
     fn are_assumed(&self, room: &mut LiveRoom) -> Result<bool, JobError> {
         Ok(!kept(room)?.0.origins.is_empty())
+    }
+
+    fn has_assumed_user(&self, room: &mut LiveRoom, server: &str) -> Result<bool, JobError> {
+        Ok(assuming(room, |all, room| all.has_joined_user(room, server))?)
     }
 
     fn answerable(&self, room: &mut LiveRoom, ids: Vec<EventId>) -> Result<Vec<EventId>, JobError> {

@@ -27,6 +27,8 @@ const TABLE: &str = "waiting_from";
 pub trait Gaps: Send + Sync {
     /// Whether the operator has made assumptions that bridge such a gap.
     fn are_assumed(&self, room: &mut LiveRoom) -> Result<bool, JobError>;
+    /// Whether a server has a joined user in the current state, as the assumptions have it.
+    fn has_assumed_user(&self, room: &mut LiveRoom, server: &str) -> Result<bool, JobError>;
     /// Those of the waiting events that have an answer under the assumptions.
     fn answerable(&self, room: &mut LiveRoom, ids: Vec<EventId>) -> Result<Vec<EventId>, JobError>;
     /// Says that fewer events are waiting than at the last commit.
@@ -272,7 +274,11 @@ fn settle_assumed(room: &mut LiveRoom) -> Result<bool, JobError> {
     if !room.gaps.clone().are_assumed(room)? {
         return Ok(false);
     }
-    let waiting = room.door.ledger.entries.keys().copied().collect();
+    // A stranger's join must still expire, or be dropped if it turns out to be rejected.
+    let entries = room.door.ledger.entries.iter();
+    let vouched =
+        entries.filter(|(_, (entry, _))| entry.is_acknowledged || !entry.must_be_accepted);
+    let waiting = vouched.map(|(id, _)| *id).collect();
     let answered = room.gaps.clone().answerable(room, waiting)?;
     answered.iter().try_for_each(|id| room.door.ledger.remove(&mut room.room, id))?;
     Ok(!answered.is_empty())

@@ -380,7 +380,7 @@ impl Delivery {
         // No stranger's event is parked. Its deliverer was told that it is saved, and may have been
         // removed since.
         let is_acknowledged = matches!(self.source, Source::Pushed(_));
-        let keeps_its_place = role == Role::Undecided || is_acknowledged && role.is_outsider();
+        let keeps_its_place = role == Role::Assumed || is_acknowledged && role.is_outsider();
         Ok(if keeps_its_place { Role::InRoom } else { role })
     }
 
@@ -389,7 +389,7 @@ impl Delivery {
         let may_fill_gaps = match role {
             _ if self.kind == Kind::Tried => return true,
             Role::Stranger | Role::Entering => false,
-            Role::Undecided => room.standing() != Standing::Joining,
+            Role::Assumed => room.standing() != Standing::Joining,
             _ => true,
         };
         may_fill_gaps && (self.kind == Kind::Ancestors || room.is_awaited(id))
@@ -532,7 +532,7 @@ impl Delivery {
         let claim = match role {
             _ if self.kind == Kind::Parked => Entitlement::Saved,
             _ if self.kind == Kind::Handshake => return Err(Refusal::AncestorsMissing.into()),
-            Role::Undecided if !room.has_heard_of(&entry.sender.name) => Entitlement::Unknown,
+            Role::Assumed if !room.has_heard_of(&entry.sender.name) => Entitlement::Unknown,
             _ => Entitlement::Member,
         };
         let entry = self.admit_work(room, event, entry)?;

@@ -119,8 +119,8 @@ fn is_history_source(room: &mut LiveRoom, server: &ServerName) -> Result<bool, J
 pub(super) fn role_by_state(room: &mut LiveRoom, server: &ServerName) -> Result<Role, JobError> {
     Ok(if is_in_room(room, server)? {
         Role::InRoom
-    } else if room.standing() == Standing::Joining || room.gaps.clone().are_assumed(room)? {
-        Role::Undecided
+    } else if room.gaps.clone().has_assumed_user(room, server)? {
+        Role::Assumed
     } else if has_taken_our_waiting_join(room, server) {
         Role::TookOurJoin
     } else if !ways_in(room, server)?.is_empty() {
