@@ -3,33 +3,12 @@ import signal
 import time
 
 from lib.federation import ACCOMPLICE, HONEST, Server, in_room, require_alike, start_all
-from lib.hostile import Hostile, event_id, new_key, public
 from lib.members import Links
 from lib.scenarios import CONTROL, eventually, require, run, set_up, throughout
 
 
 def close(server, room):
     return server.send(room, "m.room.join_rules", {"join_rule": "invite"}, state_key="")
-
-
-def join_that_waited_for_its_key_opens_nothing_after_a_ban():
-    """A member invites and joins a second user under a key that it has not published, and does so after its ban. It must read nothing new.
-    In the control it has not delivered them."""
-    server, evil, late_key = Server("A").start(), Hostile(), new_key()
-    with set_up():
-        room, second = server.create(), f"@second:{evil.name}"
-        join, (levels, _) = evil.become_member(server, room)
-        rules, usual = close(server, room), (evil.key_id, evil.key)
-        evil.key_id, evil.key = "ed25519:late", late_key
-        invite = evil.event(room, "m.room.member", {"membership": "invite"}, [rules], [levels, rules, join], state_key=second)
-        auth = [levels, rules, event_id(invite)]
-        joined = evil.event(room, "m.room.member", {"membership": "join"}, auth[2:], auth, state_key=second, sender=second)
-        evil.key_id, evil.key = usual
-        require(CONTROL or evil.push(server, [invite, joined]), "they are not acknowledged")
-        server.set_membership(room, evil.user, "ban")
-        secret = server.say(room, "SECRET")
-    evil.other_keys = {"ed25519:late": {"key": public(late_key)}}
-    throughout(60, lambda: require(b"SECRET" not in evil.read(server, room, [secret]), "it reads a message from after its ban"))
 
 
 @set_up()
@@ -99,5 +78,5 @@ def two_servers_that_deny_a_third_say_that_they_differ():
     eventually(20, check)
 
 
-run([join_that_waited_for_its_key_opens_nothing_after_a_ban, resident_that_has_missed_a_ban_lets_nobody_back_in,
+run([resident_that_has_missed_a_ban_lets_nobody_back_in,
      two_servers_that_deny_a_third_say_that_they_differ], seconds=200)

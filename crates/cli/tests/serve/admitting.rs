@@ -266,7 +266,9 @@ fn a_far_side_s_survivor_gets_in_although_another_has_left_its_invite_or_join_wa
         };
         let invite = member(&vanished, "invite", &message, &first_join);
         let way_in = [invite.clone(), member(&survivor, "join", &invite, &invite)];
-        send(&vanished.server, &node, &way_in[..left]).unwrap();
+        // A join that has to wait is not acknowledged.
+        assert_eq!(send(&vanished.server, &node, &way_in[..left]).is_ok(), left == 1);
+        assert!(way_in[..left].iter().all(|it| node.state_at(it).status == 409));
         drop(vanished);
 
         survivor.offer_ancestors(&[&[message], &way_in[..]].concat());

@@ -127,6 +127,57 @@ fn a_rejected_event_is_kept_while_a_waiting_one_cites_it() {
 }
 
 #[test]
+fn a_join_that_has_waited_for_a_key_or_a_parent_is_taken_only_if_its_inviter_is_not_banned_by_then()
+{
+    for (lacks_key, is_banned) in [(true, true), (false, true), (true, false), (false, false)] {
+        let mut node = Node::new().started();
+        let room_id = without_notaries(&node);
+        let [eve, other] = [(); 2].map(|()| Attacker::new(&room_id));
+        let (join, _) = (eve.join(&node).id(), other.join(&node));
+        let rules = json!({
+            "sender": node.user("ada"), "type": "m.room.join_rules", "state_key": "",
+            "content": {"join_rule": "invite"},
+        });
+        let rules = node.in_room(&room_id, "send", rules).json["event_id"].take();
+        let rules: EventId = serde_json::from_value(rules).unwrap();
+        let (secret, second) = (secret_key(&eve, "b"), format!("@second:{}", eve.server.name));
+        let key = if lacks_key { &secret } else { eve.server.client.signing_key() };
+        let membership = |sender: &str, membership: &str, parent: &Pdu, auth: EventId| {
+            let template = Template {
+                sender: sender.into(),
+                event_type: "m.room.member".into(),
+                state_key: Some(second.clone()),
+                content: json!({"membership": membership}).to_string(),
+                ..eve.draft(&[parent.id()], &[auth, rules], 0)
+            };
+            signed_with(key, template)
+        };
+        let parent = eve.sign(eve.draft(&[rules], &[join], 0));
+        let invite = membership(&eve.user(), "invite", &parent, join);
+        let hidden = membership(&second, "join", &invite, invite.id());
+        let child = eve.sign(eve.draft(&[hidden.id()], &[join], 0));
+        lacks_key.then(|| push(&eve, &node, &parent));
+        [&invite, &child].into_iter().for_each(|event| push(&eve, &node, event));
+        let answer = send(&eve.server, &node, std::slice::from_ref(&hidden));
+        let is_acknowledged =
+            answer.is_ok_and(|it| it["pdus"][hidden.id().to_string()] == json!({}));
+        let packed = other.server.client.post(&node.name, other.path("packed"));
+        let packed = other.server.fetch(packed.bytes(hidden.id().as_bytes().to_vec())).unwrap();
+        let is_handed_on = packed.windows(second.len()).any(|it| it == second.as_bytes());
+
+        is_banned.then(|| set_membership(&node, &room_id, &eve.user(), "ban"));
+        node.kill();
+        node.start();
+        node.wait_until_ready();
+        approve(&node, &secret);
+        node.save(&[parent]);
+        eventually(|| holds(&node, &invite) && node.state_at(&hidden).status != 409);
+        assert_eq!(holds(&node, &hidden), !is_banned, "lacks_key: {lacks_key}");
+        assert!(!is_acknowledged && !is_handed_on);
+    }
+}
+
+#[test]
 fn a_parked_event_outlasts_the_kick_of_its_sender() {
     let mut node = Node::new().started();
     let room_id = without_notaries(&node);

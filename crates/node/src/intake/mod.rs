@@ -19,7 +19,7 @@ use bytes::Bytes;
 use roomstate_event::{EventId, Pdu, RoomId};
 use roomstate_federation::now;
 use roomstate_protocol::Timers;
-use roomstate_protocol::admission::Role;
+use roomstate_protocol::admission::{Role, Sender};
 use roomstate_room::Inserted;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
@@ -30,7 +30,7 @@ pub use self::parked::ParkedOverview;
 pub use self::redacted::Redacted;
 use self::screen::Screened;
 use crate::keys::Verified;
-use crate::rooms::{Entitlement, ParkedEvents, Rooms};
+use crate::rooms::{Entitlement, ParkedEvents, Rooms, is_join};
 use crate::{Delivery, JobError, LiveRoom, Priority, RoomHandle, Settings, Source, errors};
 
 /// About what it takes to parse a small event and check its signature, good or bad.
@@ -225,8 +225,14 @@ impl Intake {
                     continue;
                 }
             };
+            let is_late_join = is_join(&it.event) && matches!(claim, Entitlement::Member);
+            let parking = (it, events[index].json(), claim, work);
+            if let (Source::Pushed(sender), true) = (&source, is_late_join) {
+                outcomes[index] = Err(self.park_unacknowledged(sender, parking).await?);
+                continue;
+            }
             indices.push(index);
-            to_park.push((it, events[index].json(), claim, work));
+            to_park.push(parking);
         }
         if !of_strangers.is_empty() {
             let (indices, events): (Vec<_>, Vec<_>) = of_strangers.into_iter().unzip();
@@ -248,6 +254,20 @@ impl Intake {
             self.release_parked().await?;
         }
         Ok(outcomes)
+    }
+
+    /// Parks a pushed join like one that gossip has brought, and returns the answer for its sender. Once
+    /// acknowledged, it would have to be taken whenever its key comes, also after its sender's ban.
+    async fn park_unacknowledged(
+        self: &Arc<Self>,
+        sender: &Sender,
+        join: (ParkedEvent, Bytes, Entitlement, u64),
+    ) -> Result<JobError, JobError> {
+        let (intake, source) = (self.clone(), Source::Gossiped(sender.clone()));
+        let park = move || intake.parked.park(&source, intake.remote_server(&source), vec![join]);
+        let refusal = errors::blocking_job(park).await?.into_iter().find_map(Result::err);
+        Ok(refusal
+            .unwrap_or_else(|| JobError::unavailable("the key of that join is not known yet")))
     }
 
     /// Tells the rooms of the operator's events that were parked, since their presents lack those.

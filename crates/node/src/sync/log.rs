@@ -143,6 +143,7 @@ impl<'a> Reader<'a> {
             events.extend(self.room.packed_events(&std::mem::take(&mut plain), &mut bytes_left)?);
             if bytes_left > 0
                 && let Some(event) = self.room.present().event_for(self.name, id)?
+                && (self.room.keeps(id) || !crate::rooms::is_join(&event))
             {
                 let event = PackedEvent::from(&event);
                 bytes_left = bytes_left.saturating_sub(event.body.len());

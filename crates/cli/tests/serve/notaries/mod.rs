@@ -375,7 +375,8 @@ fn junk_that_awaits_thousands_of_keys_does_not_keep_another_key_from_being_fetch
     let junk = Vec::from_iter(junk.map(|key| of(key.server()).sign(&key)));
     junk.chunks(1000).for_each(|events| nodes[0].save(events));
     let honest = of(&other.name).sign(&other.key(0));
-    member.stranger.ask(member.push(&nodes[0], &[&honest])).unwrap();
+    // It is parked, but a join that has to wait is not acknowledged.
+    assert!(member.stranger.ask(member.push(&nodes[0], &[&honest])).is_err());
     eventually(|| nodes[0].state_at(&honest).json["status"] == "accepted");
 }
 

@@ -17,6 +17,7 @@ use roomstate_store::Database;
 use serde::{Deserialize, Serialize};
 
 use super::TIMERS;
+use super::late_joins::Came;
 use crate::rooms::Context;
 use crate::rooms::Entitlement;
 use crate::{JobError, LiveRoom};
@@ -56,6 +57,9 @@ pub(super) struct Entry {
     pub is_acknowledged: bool,
     /// The event of a server outside the room is dropped if it turns out to be rejected.
     pub must_be_accepted: bool,
+    /// Set for a [join that is judged again](super::late_joins) when it wakes.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub late_join: Option<Came>,
     /// The stranger whose own join or invite this is, if it has offered the event after the sender did.
     #[serde(skip)]
     pub entrant: Option<Sender>,

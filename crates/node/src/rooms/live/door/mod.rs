@@ -7,6 +7,7 @@
 
 mod beside;
 mod dropped;
+mod late_joins;
 mod ledger;
 mod postponed;
 mod roles;
@@ -33,6 +34,8 @@ use roomstate_store::Database;
 
 pub(crate) use self::beside::Begun;
 use self::dropped::Dropped;
+use self::late_joins::Came;
+pub(crate) use self::late_joins::is_join;
 pub use self::ledger::Gaps;
 use self::ledger::{Entry, Ledger};
 pub(crate) use self::postponed::resume_all;
@@ -316,7 +319,8 @@ impl Delivery {
         {
             room.context.metrics.dropped_events.inc();
             // Otherwise a message that cites it would bring it in.
-            if !self.must_await_history(room, &event)? {
+            let is_too_late = self.kind == Kind::Parked && refusal == Refusal::NotAllowedNow;
+            if !is_too_late && !self.must_await_history(room, &event)? {
                 self.dropped.keep(event, refusal);
             }
             return Err(refusal.into());
@@ -407,6 +411,25 @@ impl Delivery {
             && !room.gaps.clone().are_assumed(room)?)
     }
 
+    /// How an event has come, if it is a join that is [judged again](late_joins) should it wait. Beyond
+    /// a gap that the operator has bridged, every event waits for good.
+    fn as_late_join(
+        &self,
+        room: &mut LiveRoom,
+        role: Role,
+        event: &Pdu,
+    ) -> Result<Option<Came>, JobError> {
+        if role != Role::InRoom || !is_join(event) || room.gaps.clone().are_assumed(room)? {
+            return Ok(None);
+        }
+        Ok(match (&self.source, self.kind) {
+            // An earlier version has acknowledged it.
+            (Source::Pushed(_), Kind::Parked) | (_, Kind::Tried) => None,
+            (Source::Fetched(_), _) => Some(Came::Fetched),
+            _ => Some(Came::Unasked),
+        })
+    }
+
     fn decide(
         &self,
         room: &mut LiveRoom,
@@ -421,6 +444,15 @@ impl Delivery {
         let is_outsider = role.is_outsider();
         if role != Role::Trusted && self.must_await_history(room, event)? {
             return Ok(Err(Refusal::CatchingUp));
+        }
+        // One that still lacks an ancestor goes on to wait in the room, and is judged when it wakes.
+        if self.kind == Kind::Parked
+            && room.position(&id).is_none()
+            && cited(event).all(|id| room.position(id).is_some())
+            && self.as_late_join(room, role, event)? == Some(Came::Unasked)
+            && !late_joins::passes_now(room, event)?
+        {
+            return Ok(Err(Refusal::NotAllowedNow));
         }
         let candidate = Candidate {
             is_known,
@@ -466,8 +498,10 @@ impl Delivery {
         let inserted = match sender {
             Some(sender) if room.position(&id).is_none() => {
                 let bytes = if room.is_waiting(&id) { 0 } else { event.to_json().len() };
-                let is_acknowledged = self.kind == Kind::Parked
-                    || admission::acknowledges_waiting(&self.source, role);
+                let late_join = self.as_late_join(room, role, event)?;
+                let is_acknowledged = late_join.is_none()
+                    && (self.kind == Kind::Parked
+                        || admission::acknowledges_waiting(&self.source, role));
                 let origin = (sender.name != *event.origin()).then(|| event.origin().into());
                 let entry = Entry {
                     sender,
@@ -478,6 +512,7 @@ impl Delivery {
                     worst: 0,
                     is_acknowledged,
                     must_be_accepted,
+                    late_join,
                     entrant: None,
                 };
                 let inserted = self.enter_metered(room, role, event, entry)?;

@@ -16,7 +16,7 @@ use roomstate_protocol::merges::Need;
 use super::beside::{self, Begun};
 use super::sponsors::Sponsor;
 use super::turn::Turn;
-use super::{Entry, TIMERS, check_against_own_past, in_merge_budget, work};
+use super::{Entry, TIMERS, check_against_own_past, in_merge_budget, late_joins, work};
 use crate::{JobError, LiveRoom, Standing};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -166,8 +166,13 @@ fn judge(
         && !entry.is_acknowledged
         && !room.has_heard_of(&entry.sender.name)
         && OwnMembership::of(event, &entry.sender.name).is_none();
-    let is_invalid = !is_cited
-        && (is_from_stranger || matches!(room.check_against_auth_events(event), Some(Err(_))));
+    let is_too_late = match entry.late_join.filter(|_| !entry.is_acknowledged) {
+        Some(came) => !late_joins::may_take(room, event, came, &entry.sender.name)?,
+        None => false,
+    };
+    let is_invalid = is_too_late
+        || !is_cited
+            && (is_from_stranger || matches!(room.check_against_auth_events(event), Some(Err(_))));
     let is_large = !is_invalid && beside::is_needed(room, event.prev_events())?;
     let is_costly = !is_invalid && room.is_costly(event.prev_events())?;
     if !work::admit_woken(room, event, entry, is_large || is_costly)? {
