@@ -1,13 +1,12 @@
 """Damaged and old disks, removals, members and joins."""
 import io
-import json
 import shutil
 import signal
 import tarfile
 import time
 
 from lib.federation import API, Network, Server, in_room, require_alike, start_all
-from lib.hostile import Hostile, canonical, event_id
+from lib.hostile import Hostile, canonical
 from lib.hand_made import HandMade
 from lib.members import Front, Links
 from lib.scenarios import CONTROL, FOLDER, eventually, require, run, set_up, throughout
