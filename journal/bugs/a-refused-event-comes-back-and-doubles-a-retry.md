@@ -4,16 +4,18 @@
 
 **Cause.** An event is stored and shared first, and copied second. After the refill the server and its replica have the same bytes as if the first try had never arrived. Gossip that is still on its way to a replica has the same effect, since [only copies carry a ticket](a-late-copy-doubled-a-retry.md).
 
-**Fix.** The retry makes the same event. Before an event with a transaction ID enters its room, `copies` replicas save its *plan*: its parents, auth events, depth and time, and
-no content. They do so only once they have its ancestors, so a plan whose ancestors are lost shows that its event never left. A retry that finds a plan and no event builds the event from it.
-An invite of another server's user has a plan even without replicas, since that server gets it before the room does. The plan is deleted once the event has its copies.
+**Fix.** The retry makes the same event. Before an event with a transaction ID enters its room, `copies` replicas save it as a *plan*, in a row that they pass on
+to nobody. They do so only once they have its ancestors, so a plan whose ancestors are lost shows that its event never left. A retry that finds a plan and no event takes the event from it.
+An invite of another server's user has a plan even without replicas, since that server gets it before the room does. The plan is deleted once the event has its copies, and a redaction
+erases one that is left. At first a plan had no content, which the retry was to supply. But a retry gets the first event whatever its own content, and the promise check saw 400s.
 
 A member had the same gap, for an event that fewer than `threshold` witnesses had. If it has replicas, they save its plans too. It follows one once its witnesses have the event's parents, and answers 503 until then. If a parent went with the disk, and no retry makes it again, that ID keeps getting 503.
 
 Withholding stored events from everybody but the replicas would have done too, but has to hold in gossip, pulls, feeds, followers and the choice of parents alike.
 
 **Test.** `retrying::a_retry_after_a_lost_disk_makes_the_very_event_that_no_replica_had` and `sending::a_member_with_a_replica_makes_the_very_event_again_that_no_witness_lists`.
+`retrying::a_redaction_erases_the_plan_of_an_event_that_was_never_acknowledged` shows the erasure.
 
 **Cost.** With replicas, a send with a `txn_id` takes a second round trip to them, and two more writes at each end. While too few are in reach it makes no event at all, so even a ban takes
-no effect until they are back, unless it is sent without an ID. That holds for a member with replicas too, which did not need them to send. A resident's sends that overlap no longer cite each other. A retry with other content gets 400 while only the plan exists.
+no effect until they are back, unless it is sent without an ID. That holds for a member with replicas too, which did not need them to send. A resident's sends that overlap no longer cite each other. `server.db` is scrubbed once a second while such sends go on. A replica erases its copy of a plan only once its owner has told it.
 `server.db` has the new table `plans`, in which a row stays if its request is never repeated. `records/changed` has two new fields.

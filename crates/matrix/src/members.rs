@@ -19,6 +19,12 @@ pub async fn change_as_member(
     draft: Draft,
     planner: Option<&Planner>,
 ) -> Result<Pdu, MatrixError> {
+    let draft = match planner {
+        Some(it) if !member.has_used(Some(it.transaction())).await? => {
+            it.first_draft(draft).await?
+        }
+        _ => draft,
+    };
     if let Some(invited) = invited_server(&draft, matrix.name()).map(String::from) {
         let countersign = |invite| countersign(matrix, member, &invited, invite);
         return member.send_countersigned(draft, planner, countersign).await;
@@ -102,7 +108,7 @@ async fn hand_over_again(
     let Some((plan, change)) = planner.earlier().await?.zip(change) else { return Ok(None) };
     let Some(Taker { name, runs_roomstate }) = plan.clone().into_taker() else { return Ok(None) };
     let (room_id, user) = (member.room_id(), &draft.sender);
-    let event = planner.follow(&plan, room_id, draft.clone())?;
+    let event = planner.follow(&plan)?;
     let handshake = Handshake { matrix, resident: &name, room_id, user, change };
     let proposal = Proposal { event, by_roomstate: runs_roomstate };
     handshake.send_planned(planner, proposal, false).await.map(Some)

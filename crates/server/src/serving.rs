@@ -124,6 +124,11 @@ fn start_tasks(server: &Arc<Server>) {
 
     server.spawn(intake.clone().keep_releasing());
     server.spawn(intake.clone().keep_erasing_parked());
+    let members = server.members.clone();
+    server.spawn(server.author().clone().keep_erasing_plans(move |event| {
+        let member = members.get(&event.room_id().into());
+        member.is_some_and(|it| it.has_redacted(event).unwrap_or(false))
+    }));
     let intake = intake.clone();
     server.spawn(async move { intake.parked.keep_seeking_keys().await });
     server.spawn(keys.clone().run());

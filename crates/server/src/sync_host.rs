@@ -184,6 +184,7 @@ async fn restore_row(server: Arc<Server>, row: Row) -> Result<(), JobError> {
         copied::OWN_KEYS if borrows_keys => server.keys().restore_own_key(&row.key),
         copied::ASSUMPTIONS => crate::assumed::restore(&server.rooms, row).await?,
         copied::JOINS => server.joins.restore(Arc::new(server.matrix.clone()), row).await?,
+        copied::PLANS => server.author().note_plan(),
         copied::INVITES => server.matrix.restore_invite(&row),
         copied::DELETED_ROOMS => {
             let room_id = RoomId::from(&*String::from_utf8_lossy(&row.key));

@@ -29,7 +29,7 @@ pub const INVITES: &str = "invites";
 pub const JOINS: &str = "joins";
 /// The public half of each signing key that this server has run with, as JSON, without a value.
 pub const OWN_KEYS: &str = "own keys";
-/// What this server has chosen for the events that it has yet to acknowledge, by transaction.
+/// The events with a transaction ID that this server has yet to acknowledge, by transaction.
 pub const PLANS: &str = "plans";
 /// All those tables.
 pub const TABLES: [&str; 10] = [

@@ -13,6 +13,7 @@ use serde_json::{Value, json};
 
 use crate::harness::{Node, Reply, eventually, room_path};
 use crate::members::event_id;
+use crate::redacting::{SECRET, disk_has_secret};
 use crate::sending::patiently;
 use crate::settling::not_now;
 
@@ -183,9 +184,25 @@ fn a_retry_after_a_lost_disk_makes_the_very_event_that_no_replica_had() {
     assert_eq!(copies_of(&node, &room_id, "once"), 0);
 
     event_id(&patiently(|| say(&node, &room_id, "meanwhile", Some("b"))));
-    let other = patiently(|| say(&node, &room_id, "other words", Some("a")));
-    other.assert_error(400, "M_INVALID_PARAM");
-    assert_eq!(event_id(&patiently(|| say(&node, &room_id, "once", Some("a")))), left);
+    assert_eq!(event_id(&patiently(|| say(&node, &room_id, "other words", Some("a")))), left);
+    assert_eq!(copies_of(&node, &room_id, "once"), 1);
+}
+
+#[test]
+fn a_redaction_erases_the_plan_of_an_event_that_was_never_acknowledged() {
+    let (replica, node) = DeafReplica::with_node();
+    let room_id = node.create_room(json!({"creator": node.user("alice")}));
+    replica.set_deaf(true);
+    let mut left = Value::Null;
+    eventually(|| {
+        left = say(&node, &room_id, SECRET, Some("a")).json["event_id"].take();
+        left.is_string()
+    });
+    assert!(disk_has_secret(&replica.home));
+    replica.set_deaf(false);
+    let redaction = json!({"sender": node.user("alice"), "type": "m.room.redaction", "content": {"redacts": left}});
+    event_id(&patiently(|| node.in_room(&room_id, "send", redaction.clone())));
+    eventually(|| !disk_has_secret(&node) && !disk_has_secret(&replica.home));
 }
 
 pub fn wipe(node: &mut Node) {

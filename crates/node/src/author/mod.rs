@@ -2,6 +2,7 @@
 
 mod create;
 mod dummy;
+mod plan_erasure;
 mod plans;
 pub(crate) mod retries;
 
@@ -28,6 +29,7 @@ pub struct Author {
     key: Arc<SigningKey>,
     refusals: Arc<Refusals>,
     turns: Arc<Turns>,
+    has_new_plan: Arc<tokio::sync::Notify>,
     /// Held while a room is created, so that two requests of one transaction make one room.
     creating: Arc<tokio::sync::Mutex<()>>,
 }
@@ -128,6 +130,7 @@ impl Author {
             key: key.into(),
             refusals: Arc::default(),
             turns: Arc::default(),
+            has_new_plan: Arc::default(),
             creating: Arc::default(),
         }
     }
@@ -211,6 +214,10 @@ impl Author {
         {
             return Ok(event);
         }
+        let draft = match planner.filter(|_| is_member_event) {
+            Some(planner) => planner.first_draft(draft).await?,
+            None => draft,
+        };
         if is_member_event
             && let Some(invite) = memberships.remote_invite(room, &draft, planner).await?
         {

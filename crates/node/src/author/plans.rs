@@ -1,15 +1,13 @@
 //! Settling which event a transaction makes, before any other server can get that event.
 //!
 //! An event leaves this server before it is acknowledged. If the disk is then lost, or another server
-//! has taken the event and its answer is lost, nobody can tell whether it exists. So all that this
-//! server chooses for it is saved first, here and on the replicas, and a retry makes the same event
-//! again. A plan holds no content, since no redaction would reach it.
+//! has taken the event and its answer is lost, nobody can tell whether it exists. So the signed event is
+//! first saved as a *plan*, here and on the replicas, which pass it on to nobody. A retry goes on with that.
 
 use std::io;
 use std::sync::Arc;
 
-use roomstate_event::{EventId, Pdu, RoomId, RoomVersion, ServerName, Template, json};
-use roomstate_protocol::join::AUTHORISER;
+use roomstate_event::{Pdu, RoomId, RoomVersion, ServerName};
 use roomstate_store::Database;
 use roomstate_store::copied::{self, PLANS};
 use serde::{Deserialize, Serialize};
@@ -28,19 +26,19 @@ pub struct Planner {
     _turn: Arc<OwnedMutexGuard<()>>,
 }
 
-/// With the request, this gives the event.
-#[derive(Clone, Serialize, Deserialize)]
+/// An event that has yet to be acknowledged, and where it goes.
+#[derive(Clone)]
 pub struct Plan {
-    event_id: EventId,
-    version: RoomVersion,
-    prev_events: Vec<EventId>,
-    auth_events: Vec<EventId>,
-    depth: u64,
-    origin_server_ts: i64,
-    /// A join's authoriser, as JSON.
-    authoriser: Option<String>,
+    pub(super) event: Pdu,
     /// Who takes the event, unless it is saved in a room that is held here.
     pub elsewhere: Option<Elsewhere>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct StoredPlan {
+    version: RoomVersion,
+    event: String,
+    elsewhere: Option<Elsewhere>,
 }
 
 /// The servers to which a member hands an event.
@@ -97,27 +95,28 @@ impl Planner {
     pub async fn earlier(&self) -> Result<Option<Plan>, JobError> {
         self.author.replicas.require_heard().await?;
         let row = self.with_row(|records, key| records.get(PLANS, key)).await?;
-        row.map(|it| serde_json::from_slice(&it).map_err(JobError::internal)).transpose()
+        row.map(|it| Plan::read(&it)).transpose()
     }
 
     /// The residents that were handed an event under any transaction, and are not known to have taken it.
     pub async fn failed_takers(&self) -> Result<Vec<ServerName>, JobError> {
         self.with_row(|records, _| {
             let mut takers = Vec::new();
-            let read = |json: &[u8]| serde_json::from_slice::<Plan>(json).ok()?.into_taker();
+            let read = |json: &[u8]| Plan::read(json).ok()?.into_taker();
             records.each(PLANS, |_, json| takers.extend(read(json).map(|it| it.name)))?;
             Ok(takers)
         })
         .await
     }
 
-    /// The signed event that an earlier plan makes of a draft.
-    pub fn follow(&self, plan: &Plan, room_id: &RoomId, draft: Draft) -> Result<Pdu, JobError> {
-        let unsigned = self.transaction.mark(&plan.build(room_id, draft)?)?;
-        if unsigned.id() != plan.event_id {
-            return Err(JobError::invalid("that txn_id has been used for another request"));
-        }
-        Ok(unsigned.try_sign(&self.author.key)?)
+    /// The event of an earlier plan, signed with our present key too.
+    pub fn follow(&self, plan: &Plan) -> Result<Pdu, JobError> {
+        Ok(plan.event.clone().try_sign(&self.author.key)?)
+    }
+
+    /// What the first request has asked for, if it left a plan. A membership's way depends on that.
+    pub async fn first_draft(&self, draft: Draft) -> Result<Draft, JobError> {
+        Ok(self.earlier().await?.map_or(draft, |plan| draft_of(&plan.event)))
     }
 
     /// Saves the plan of an event that is to be handed to another server. Only one that `is_new`
@@ -143,7 +142,10 @@ impl Planner {
 
     /// Deletes the plan, because the transaction's event is safely listed or has never left.
     pub async fn discard(&self) -> Result<(), JobError> {
-        self.with_row(Plan::delete).await
+        if self.with_row(Plan::delete).await? {
+            self.author.replicas.scrub_records_soon();
+        }
+        Ok(())
     }
 
     /// The same, without anybody waiting for it.
@@ -159,14 +161,14 @@ impl Planner {
         priority: Priority,
         draft: Draft,
     ) -> Result<Pdu, JobError> {
-        let (event, is_new) = self.plan_in(room, priority, draft.clone()).await?;
+        let (event, is_new) = self.plan_in(room, priority, draft).await?;
         let planner = self.clone();
         let save = move |room: &mut LiveRoom| {
             let transaction = Some(planner.transaction);
             if let Some(event) = retries::event_of(room, transaction)? {
                 return Ok(event);
             }
-            require_still_allowed(room, &event, draft)?;
+            require_still_allowed(room, &event)?;
             let event = admit(room, sign_alone(event, &planner.author.key)?)?;
             retries::note(room, transaction, event.id()).map(|()| event)
         };
@@ -201,7 +203,11 @@ impl Planner {
         }
         room.require_serving()?;
         let has_past = |plan: &Plan| {
-            plan.prev_events.iter().chain(&plan.auth_events).all(|it| room.position(it).is_some())
+            plan.event
+                .prev_events()
+                .iter()
+                .chain(plan.event.auth_events())
+                .all(|it| room.position(it).is_some())
         };
         let can_follow = |plan: &Plan| plan.clone().into_taker().is_none() && has_past(plan);
         if earlier.as_ref().is_some_and(|plan| plan.elsewhere.is_some() && !can_follow(plan)) {
@@ -211,8 +217,8 @@ impl Planner {
         }
         // A resident's event leaves only once replicas have its past. If that is lost, it never has.
         if let Some(plan) = earlier.filter(has_past) {
-            let event = self.follow(&plan, &room.room_id().clone(), draft.clone())?;
-            return require_still_allowed(room, &event, draft).map(|()| (event, false));
+            let event = self.follow(&plan)?;
+            return require_still_allowed(room, &event).map(|()| (event, false));
         }
         let unsigned = self.transaction.mark(&room.present().draft(draft)?)?;
         Ok((unsigned.try_sign(&self.author.key)?, true))
@@ -225,9 +231,10 @@ impl Planner {
         is_new: bool,
     ) -> Result<(), JobError> {
         let in_held_room = elsewhere.is_none().then_some(event);
-        let json = serde_json::to_vec(&Plan::of(event, elsewhere)).map_err(JobError::internal)?;
+        let json = Plan { event: event.clone(), elsewhere }.to_row().map_err(JobError::internal)?;
         let row = self.with_row(move |records, key| copied::renew(records, PLANS, key, json));
-        let placed = self.author.replicas.save_row(row.await?, in_held_room).await;
+        let row = row.await.inspect(|_| self.author.note_plan())?;
+        let placed = self.author.replicas.save_row(row, in_held_room).await;
         // A retry that comes much later should get the parents of its own time.
         if placed.is_err() && is_new {
             self.discard().await?;
@@ -257,57 +264,42 @@ impl Plan {
         }
     }
 
-    /// Deletes a transaction's plan, if there is one.
-    pub(crate) fn delete(records: &mut Database, transaction: &[u8]) -> io::Result<()> {
+    /// Deletes a transaction's plan, and says whether there was one.
+    pub(crate) fn delete(records: &mut Database, transaction: &[u8]) -> io::Result<bool> {
         match records.get(PLANS, transaction)? {
-            Some(_) => copied::delete(records, PLANS, transaction),
-            None => Ok(()),
+            Some(_) => copied::delete(records, PLANS, transaction).map(|()| true),
+            None => Ok(false),
         }
     }
 
-    fn of(event: &Pdu, elsewhere: Option<Elsewhere>) -> Self {
-        let authoriser = json::get(event.content(), AUTHORISER);
-        Self {
-            event_id: event.id(),
-            version: event.version(),
-            prev_events: event.prev_events().into(),
-            auth_events: event.auth_events().into(),
-            depth: event.depth(),
-            origin_server_ts: event.origin_server_ts(),
-            authoriser: authoriser
-                .filter(|_| event.event_type() == "m.room.member")
-                .map(Into::into),
-            elsewhere,
-        }
+    pub(super) fn read(row: &[u8]) -> Result<Self, JobError> {
+        let StoredPlan { version, event, elsewhere } =
+            serde_json::from_slice(row).map_err(JobError::internal)?;
+        let event = Pdu::parse_stored(event.as_bytes(), version).map_err(JobError::internal)?;
+        Ok(Self { event, elsewhere })
     }
 
-    fn build(&self, room_id: &RoomId, draft: Draft) -> Result<Pdu, JobError> {
-        let Draft { sender, event_type, state_key, mut content } = draft;
-        if let Some(authoriser) = &self.authoriser {
-            let asked = json::canonical(content.as_bytes()).map_err(JobError::malformed)?;
-            content = json::with_member(&asked, AUTHORISER, authoriser);
-        }
-        let template = Template {
-            room_id: room_id.into(),
-            sender,
-            event_type,
-            state_key,
-            content,
-            prev_events: self.prev_events.clone(),
-            auth_events: self.auth_events.clone(),
-            depth: self.depth,
-            origin_server_ts: self.origin_server_ts,
-        };
-        Ok(template.build(self.version)?)
+    pub(super) fn to_row(&self) -> serde_json::Result<Vec<u8>> {
+        let (version, event) = (self.event.version(), self.event.to_json());
+        serde_json::to_vec(&StoredPlan { version, event, elsewhere: self.elsewhere.clone() })
+    }
+}
+
+fn draft_of(event: &Pdu) -> Draft {
+    Draft {
+        sender: event.sender().into(),
+        event_type: event.event_type().into(),
+        state_key: event.state_key().map(Into::into),
+        content: event.content().into(),
     }
 }
 
 /// The room moves on while a plan is being saved. What allows the event may also be on a far branch,
 /// which only drafting looks at.
-fn require_still_allowed(room: &mut LiveRoom, event: &Pdu, draft: Draft) -> Result<(), JobError> {
+fn require_still_allowed(room: &mut LiveRoom, event: &Pdu) -> Result<(), JobError> {
     room.require_serving()?;
     match room.present().check(event) {
-        Err(JobError::Forbidden(_)) => room.present().draft(draft).map(drop),
+        Err(JobError::Forbidden(_)) => room.present().draft(draft_of(event)).map(drop),
         outcome => outcome,
     }
 }

@@ -56,7 +56,7 @@ impl Member {
         draft: Draft,
         planner: Option<&Planner>,
     ) -> Result<Made, MemberError> {
-        if let Some(event) = self.planned_event(planner, &draft).await? {
+        if let Some(event) = self.planned_event(planner).await? {
             return Ok(Made::New(event));
         }
         let made = self.make_on_heads(draft, planner.map(Planner::transaction)).await?;

@@ -6,22 +6,21 @@ use roomstate_certificate::At;
 use roomstate_event::Pdu;
 
 use super::{Member, MemberError};
+use crate::JobError;
 use crate::author::{Elsewhere, Planner};
-use crate::{Draft, JobError};
 
 impl Member {
     /// The event of an earlier request, if its plan is all that is left.
     pub(super) async fn planned_event(
         &self,
         planner: Option<&Planner>,
-        draft: &Draft,
     ) -> Result<Option<Pdu>, MemberError> {
         let Some(planner) = planner.filter(|_| self.ending().is_none()) else { return Ok(None) };
         if self.has_used(Some(planner.transaction())).await? {
             return Ok(None);
         }
         let Some(plan) = planner.earlier().await.map_err(refusal)? else { return Ok(None) };
-        let event = planner.follow(&plan, self.room_id(), draft.clone()).map_err(refusal)?;
+        let event = planner.follow(&plan).map_err(refusal)?;
         // Without its parents it would hold up the outbox for good.
         let parents = Vec::from_iter(event.prev_events().iter().map(|id| At::Event(*id)));
         let lacking = |_| {

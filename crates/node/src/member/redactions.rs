@@ -22,7 +22,7 @@ pub(super) type Reaches = HashMap<EventId, Reach>;
 
 impl Member {
     /// Whether a redaction in the timeline covers an event. It blocks.
-    pub(crate) fn has_redacted(&self, event: &Pdu) -> io::Result<bool> {
+    pub fn has_redacted(&self, event: &Pdu) -> io::Result<bool> {
         let records = &self.services.context.records;
         records.transact(|database| covers(self, database, event)).map_err(io::Error::other)
     }

@@ -53,7 +53,7 @@ impl Member {
         let request = planner.map_or_else(|| retries::request_of(self.room_id(), &draft), |_| None);
         self.until_sure_of(transaction).await?;
         let planner = planner.filter(|it| it.has_copies());
-        if let Some(event) = self.planned_event(planner, &draft).await? {
+        if let Some(event) = self.planned_event(planner).await? {
             self.enqueue_alone(event, transaction).await?;
         }
         let left = request.and_then(|request| self.refusals.take(request));

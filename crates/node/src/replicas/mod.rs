@@ -57,6 +57,7 @@ struct Shared {
     are_heard: watch::Sender<bool>,
     /// Whether the operator has just given up the replicas that are awaited.
     is_giving_up: AtomicBool,
+    is_scrub_due: AtomicBool,
     agreement: Agreement,
     fence: Fence,
     generations: Generations,
@@ -116,6 +117,7 @@ impl Replicas {
             generations: Generations::new(context.clone(), syncing.runs.own),
             agreement: Agreement::load(context.clone()),
             is_giving_up: AtomicBool::new(false),
+            is_scrub_due: AtomicBool::new(false),
             syncing,
             rooms,
             client,

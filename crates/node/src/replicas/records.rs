@@ -4,6 +4,7 @@
 //! waits for it. After a start it takes all that each of them has: its own rows, and those of the others.
 
 use std::collections::HashMap;
+use std::sync::atomic::Ordering;
 
 use axum::extract::State;
 use axum::routing::post;
@@ -96,6 +97,18 @@ impl Replicas {
         let past =
             event.map(|it| (it.room_id().into(), [it.prev_events(), it.auth_events()].concat()));
         self.place_change(Changed { room_id: None, row: Some(row), past }).await.map(drop)
+    }
+
+    /// Gets the remains of replaced rows off the disk in a moment, once for all who ask meanwhile.
+    pub(crate) fn scrub_records_soon(&self) {
+        let shared = self.0.clone();
+        if !shared.is_scrub_due.swap(true, Ordering::AcqRel) {
+            self.0.context.stop.spawn(async move {
+                tokio::time::sleep(Timers::DEFAULT.scrub_delay).await;
+                shared.is_scrub_due.store(false, Ordering::Release);
+                shared.context.records.scrub().await;
+            });
+        }
     }
 
     async fn place_change(&self, changed: Changed) -> Result<usize, JobError> {
@@ -220,23 +233,22 @@ async fn take_rows(
 async fn merge(replicas: Replicas, from: ServerName, rows: Vec<Row>) -> Result<(), JobError> {
     let own_name = replicas.0.context.settings.name.clone();
     let merge = move |records: &mut Database| {
-        let (mut returned, mut has_new_join) = (Vec::new(), false);
+        let (mut returned, mut has_replaced_words) = (Vec::new(), false);
         for row in rows {
             let owner = row.owner.clone().unwrap_or_else(|| from.to_string());
             let row = Row { owner: Some(owner).filter(|it| *it != *own_name), ..row };
             if copied::merge(records, &row)? {
-                has_new_join |= row.table == copied::JOINS;
+                has_replaced_words |= [copied::JOINS, copied::PLANS].contains(&&*row.table);
                 returned.extend(row.owner.is_none().then_some(row));
             }
         }
-        Ok((returned, has_new_join))
+        Ok((returned, has_replaced_words))
     };
     let context = &replicas.0.context;
-    let (returned, has_new_join) = context.records.run(merge).await?;
-    // Its earlier version may have quoted what is now redacted.
-    if has_new_join {
-        let records = context.records.clone();
-        context.stop.spawn(async move { records.scrub().await });
+    let (returned, has_replaced_words) = context.records.run(merge).await?;
+    // The earlier version may have had words that are redacted now, or will be.
+    if has_replaced_words {
+        replicas.scrub_records_soon();
     }
     for row in returned {
         replicas.host().restore_row(row).await?;
