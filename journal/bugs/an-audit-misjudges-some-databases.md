@@ -15,7 +15,7 @@ decide what is compared at all.
    joined in the resolution of the extremities, or without any, of the newest events.
 
 The order of arrival is `stream_ordering`, or for a former outlier its place in `ex_outlier_stream`. The rules were first too strict: Synapse stores no edges for
-a rejected event, so an extremity can stay behind one.
+a rejected event, so an extremity can stay behind one. Letting only accepted events count as the deeper one in rule 3 was tried too, and blamed a sound Synapse.
 
 **What no audit can tell.** In each row, a sound Synapse leaves the same rows as the damage does, so both must get the same answer.
 
