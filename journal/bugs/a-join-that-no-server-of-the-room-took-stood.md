@@ -14,4 +14,5 @@ join and deny it, and newcomers that have lost together would vouch for each oth
 **Test.** The tests in `lost_joins`, from `a_join_that_only_a_vanished_contact_took_is_withdrawn` on.
 
 **Cost.** The join is withdrawn some seconds after the first refusal, and what its user has sent until then stays outside the room. Take a run in which the only older server in reach has closed the room, and one in which
-it lies. They look the same, so that liar can have a sound join withdrawn until another answers. The simulation's checker still reports a verified join that no resident has in the end, withdrawn or not.
+it lies. They look the same, so that liar can have a sound join withdrawn until another answers. [Whose word counts](one-old-server-had-every-join-withdrawn.md) was narrowed later.
+The simulation's checker passes a verified join that no resident has only if it is withdrawn, only removed newcomers took it, and the room now forbids it.

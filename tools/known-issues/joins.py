@@ -1,7 +1,9 @@
-"""Joins that nobody can merge."""
-from lib.federation import in_room
+"""Joins that nobody can merge, or that have lost."""
+import time
+
+from lib.federation import Server, in_room, require_alike, start_all
 from lib.hostile import Hostile
-from lib.members import Room
+from lib.members import Links, Room
 from lib.scenarios import CONTROL, eventually, require, run, set_up
 
 
@@ -28,4 +30,37 @@ def member_catches_up_where_no_resident_may_send():
     eventually(75, check)
 
 
-run([member_catches_up_where_no_resident_may_send], seconds=200)
+def newcomers_that_have_lost_together_learn_of_it():
+    """A bans C and closes the room, while two newcomers join through C. Then A and C are gone, and only E is left, which has
+    no power. The newcomers must withdraw their joins. In the control A stays."""
+    links, admin = Links(), Server("A")
+    elder, contact, *newcomers = others = [Server(label, [admin]) for label in "ECBD"]
+    links.attach(admin, *others)
+    admin.start()
+    start_all(others)
+    with set_up():
+        room, lobby = admin.create(), admin.create()
+        for server in others:  # for their keys
+            server.settle_in(lobby, [admin])
+        for server in elder, contact:
+            server.settle_in(room, [admin])
+        require_alike(others, lobby, admin.say(lobby))
+        links.separate([admin, elder], [contact, *newcomers])
+        time.sleep(1)
+        admin.set_membership(room, contact.user, "ban")
+        require_alike([elder], room, admin.send(room, "m.room.join_rules", {"join_rule": "invite"}, state_key=""))
+        for server in newcomers:
+            server.settle_in(room, [contact])
+        require_alike(newcomers, room, newcomers[1].say(room))
+        time.sleep(5)  # for them to meet each other
+    for server in [contact] if CONTROL else [contact, admin]:
+        server.kill()
+    links.heal()
+
+    def check():
+        standing = [str(it) for it in newcomers if not it.call(in_room(room, "join")).json.get("withdrawn")]
+        require(not standing, f"the joins of {standing} stand")
+    eventually(75, check)
+
+
+run([member_catches_up_where_no_resident_may_send, newcomers_that_have_lost_together_learn_of_it], seconds=200)

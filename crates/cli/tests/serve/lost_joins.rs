@@ -1,5 +1,6 @@
 //! A server whose join has lost out of its sight learns of that, and one liar cannot make it think so.
 
+use std::fs;
 use std::future::pending;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -11,7 +12,7 @@ use roomstate_federation::MatrixError;
 use serde_json::{Value, json};
 
 use crate::catching_up::{network, present, throughout_the_wait};
-use crate::federating::through;
+use crate::federating::{federation, start, through};
 use crate::harness::{Node, eventually, room_path};
 use crate::replicating::{create, has, join, restart, say};
 use crate::rogue::{Cast, Rogue, room_of};
@@ -173,6 +174,88 @@ fn a_server_that_has_come_later_cannot_deny_a_join() {
     for _ in 0..2 {
         throughout_the_wait(|| assert!(withdrawn(&node, &room_id).is_null()));
     }
+}
+
+/// A server that denies every join has been in the room before two residents. The room's maker has
+/// given its user `level` and the second resident's user 100, and is gone.
+fn two_come_after_a_liar(level: u32) -> (Stranger, [Node; 2], String) {
+    let [mut home, first, second] = [(); 3].map(|()| Node::new().started());
+    let room_id = create(&home, "public");
+    let refuse = async || MatrixError::forbidden("no");
+    let routes = Router::new()
+        .route("/_roomstate/v1/rooms/{room}/heads", get(refuse))
+        .route("/_roomstate/v1/rooms/{room}/joined", post(async || "false"));
+    let liar = Stranger::serving(routes);
+    let user = format!("@cy:{}", liar.name);
+    let its_join = liar.make_join(&home, &room_id, &user).unwrap();
+    liar.send_join(&home, &its_join, true).unwrap();
+    let content = json!({"users": {user: level, second.user("ada"): 100}});
+    let (sender, kind) = (home.user("ada"), "m.room.power_levels");
+    let levels = json!({"sender": sender, "type": kind, "state_key": "", "content": content});
+    assert_eq!(home.in_room(&room_id, "send", levels).status, 200);
+    [&first, &second].into_iter().for_each(|it| join(it, &room_id, &home));
+    home.kill();
+    let sent = say(&second, &room_id);
+    eventually(|| has(&first, &room_id, &sent));
+    for node in [&first, &second] {
+        liar.get(node, &room_path(&room_id, &format!("heads?newest={}", its_join.id()))).unwrap();
+    }
+    (liar, [first, second], room_id)
+}
+
+#[test]
+fn an_older_server_without_power_is_believed_only_while_no_other_shares_the_room() {
+    let (_liar, [first, mut second], room_id) = two_come_after_a_liar(0);
+    let stands = |node| withdrawn(node, &room_id).is_null() && is_caught_up(node, &room_id);
+    for _ in 0..2 {
+        throughout_the_wait(|| assert!(stands(&first)));
+    }
+    second.kill();
+    eventually(|| withdrawn(&first, &room_id) == "resolved_away");
+    second.launch();
+    second.wait_until_ready();
+    eventually(|| stands(&first) && stands(&second));
+}
+
+#[test]
+fn a_moderator_s_denial_ends_with_its_ban() {
+    let (liar, [first, second], room_id) = two_come_after_a_liar(50);
+    eventually(|| withdrawn(&first, &room_id) == "resolved_away");
+    set_membership(&second, &room_id, &format!("@cy:{}", liar.name), "ban");
+    eventually(|| withdrawn(&first, &room_id).is_null() && is_caught_up(&first, &room_id));
+}
+
+/// The first of two replicas is denied by its contact, until after `meanwhile`.
+fn one_replica_is_denied(meanwhile: fn(&mut [Node], &str)) {
+    let cast = Cast::new(room_of(20), 0, &[None]);
+    let (contact, room_id) = (&cast.rogues[0], &cast.room.manifest.room_id);
+    let mut nodes = start(federation(2, &cast.room.servers.keys(), |_, _| true));
+    cast.join(&nodes[0], &[&contact.name], "resident");
+    eventually(|| is_caught_up(&nodes[1], room_id));
+    deny(contact);
+    eventually(|| withdrawn(&nodes[0], room_id) == "resolved_away");
+    meanwhile(&mut nodes, room_id);
+    contact.script.start_over();
+    eventually(|| withdrawn(&nodes[0], room_id).is_null());
+    eventually(|| nodes.iter().all(|it| is_caught_up(it, room_id)));
+}
+
+#[test]
+fn the_replica_of_a_server_whose_join_is_denied_is_in_doubt_for_as_long() {
+    one_replica_is_denied(|nodes, room_id| eventually(|| !is_caught_up(&nodes[1], room_id)));
+}
+
+#[test]
+fn a_denied_join_that_a_replica_hands_back_is_still_looked_after() {
+    one_replica_is_denied(|nodes, _| {
+        let node = &mut nodes[0];
+        // The replica's copy of the join follows a moment later.
+        throughout_the_wait(|| ());
+        node.kill();
+        fs::remove_dir_all(node.path("data")).unwrap();
+        node.launch();
+        node.wait_until_ready();
+    });
 }
 
 #[test]

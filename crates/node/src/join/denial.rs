@@ -10,12 +10,13 @@ use roomstate_federation::{Client, ClientError, Lane};
 use roomstate_protocol::feed::wire::PlaceRequest;
 use roomstate_protocol::join::{Failure, TemplateQuery};
 use roomstate_protocol::{Backoff, Timers};
+use roomstate_room::Membership;
 use tokio::time::sleep;
 
 use super::parts::Parts;
 use super::{Join, SavedJoin, Stage, client, upkeep};
 use crate::member::Members;
-use crate::rooms::is_in_room;
+use crate::rooms::{Levels, has_other_resident, is_in_room};
 use crate::sync::RoomSync;
 use crate::{JobError, LiveRoom, Priority, RoomHandle, room_path};
 
@@ -93,7 +94,7 @@ impl Inquiry<'_> {
             self.until_denied().await;
             let denial = self.join.ended.child_token();
             let _until_vouched_for = denial.drop_guard_ref();
-            while self.is_denied() {
+            while let Some(denier) = self.denier() {
                 // The room forgets this whenever it is read from disk again.
                 let denial = denial.clone();
                 let note = move |room: &mut LiveRoom| {
@@ -101,39 +102,44 @@ impl Inquiry<'_> {
                     Ok(())
                 };
                 let _ = self.room.run_admitted(Priority::Live, note).await;
-                self.reinstate_if_vouched_for().await;
+                self.review(denier).await;
             }
         }
     }
 
-    fn is_denied(&self) -> bool {
-        self.join.saved().is_some_and(|saved| saved.is_denied)
+    fn denier(&self) -> Option<ServerName> {
+        self.join.saved()?.denied_by
     }
 
     async fn until_denied(&self) {
-        while !self.is_denied() {
+        while self.denier().is_none() {
             sleep(TIMERS.doubt).await;
             let is_standing = self.join.status().is_some_and(|it| it.withdrawn.is_none());
             if !is_standing || self.sync.refusing().is_empty() {
                 continue;
             }
             let Ok((refusing, others)) = self.servers_to_ask().await else { continue };
-            if refusing.is_empty() {
+            let Ok(believed) = self.believed_among(refusing.clone()).await else { continue };
+            if believed.is_empty() {
                 continue;
             }
-            match self.denier_among(&refusing).await {
+            let rest = refusing.into_iter().filter(|it| !believed.contains(it));
+            let others = Vec::from_iter(others.into_iter().chain(rest));
+            match self.denier_among(&believed).await {
                 Some(denier) if !self.is_vouched_for(&others).await => self.join.deny(denier).await,
                 _ => sleep(TIMERS.join_stall).await,
             }
         }
     }
 
-    async fn reinstate_if_vouched_for(&self) {
+    /// Ends a denial if its server is no longer believed, or another vouches for the join.
+    async fn review(&self, denier: ServerName) {
         sleep(TIMERS.doubt).await;
+        let is_void = self.believed_among(vec![denier]).await.is_ok_and(|it| it.is_empty());
         let (refusing, others) = self.servers_to_ask().await.unwrap_or_default();
-        if !self.is_vouched_for(&[others, refusing].concat()).await {
+        if !is_void && !self.is_vouched_for(&[others, refusing].concat()).await {
             sleep(TIMERS.join_stall).await;
-        } else if self.join.save(|saved| saved.is_denied = false).await.is_ok() {
+        } else if self.join.save(|saved| saved.denied_by = None).await.is_ok() {
             while upkeep::check_membership(self.room, self.join, self.event).await.is_err() {
                 sleep(TIMERS.membership_check).await;
             }
@@ -189,4 +195,37 @@ impl Inquiry<'_> {
         };
         self.room.run(Priority::Backlog, choose).await
     }
+
+    /// Those of the `deniers` whose no is believed.
+    ///
+    /// An old server could otherwise deny every later one, and none would be left to vouch. So while
+    /// another shares the room with us, it must be named by our operator, or able to ban us anyway.
+    async fn believed_among(&self, deniers: Vec<ServerName>) -> Result<Vec<ServerName>, JobError> {
+        let saved = self.join.saved().ok_or_else(|| JobError::internal("the join is not saved"))?;
+        let SavedJoin { contacts, status, .. } = saved;
+        let (sharing, named) = (self.sync.residents(SAMPLE), [contacts, status.witnesses].concat());
+        let choose = move |room: &mut LiveRoom| {
+            room.require_serving()?;
+            let (is_alone, mut believed) = (!has_other_resident(room, &sharing)?, Vec::new());
+            for name in deniers {
+                if is_in_room(room, &name)?
+                    && (is_alone || named.contains(&name) || can_ban(room, &name, &status.user)?)
+                {
+                    believed.push(name);
+                }
+            }
+            Ok(believed)
+        };
+        self.room.run(Priority::Backlog, choose).await
+    }
+}
+
+/// Whether a joined user of `server` has the power to ban `target`.
+fn can_ban(room: &mut LiveRoom, server: &str, target: &str) -> Result<bool, JobError> {
+    let (state, create) = (room.present().state()?, room.create_id());
+    let (levels, create) = (room.setting(state, "m.room.power_levels")?, room.held(&create)?);
+    let levels = Levels { levels: levels.as_ref(), create: &create };
+    let entries = room.memberships_of(state, server).into_iter();
+    let joins = entries.filter(|&it| room.membership_at(it) == Some(Membership::Join));
+    Ok(joins.filter_map(|it| room.key_at(it)).any(|(_, user)| levels.lets_ban(user, target)))
 }

@@ -154,8 +154,8 @@ impl Join {
             _ => tracing::warn!(room, reason, "the join is withdrawn"),
         }
         let error = (withdrawal != Withdrawal::Left).then_some(reason);
-        let record = |SavedJoin { status, is_denied, .. }: &mut SavedJoin| {
-            (status.withdrawn, status.error, *is_denied) = (Some(withdrawal), error.clone(), false);
+        let record = |SavedJoin { status, denied_by, .. }: &mut SavedJoin| {
+            (status.withdrawn, status.error, *denied_by) = (Some(withdrawal), error.clone(), None);
         };
         let _ = self.save(record).await;
     }
@@ -164,9 +164,10 @@ impl Join {
     pub(super) async fn deny(&self, server: &str) {
         let reason = format!("{server} says that {} is not in the room", self.user);
         tracing::warn!(room = self.room_id.as_str(), reason, "the join is withdrawn");
-        let record = |SavedJoin { status, is_denied, .. }: &mut SavedJoin| {
+        let record = |SavedJoin { status, denied_by, .. }: &mut SavedJoin| {
             if status.withdrawn.is_none() {
-                (status.withdrawn, *is_denied) = (Some(Withdrawal::ResolvedAway), true);
+                status.withdrawn = Some(Withdrawal::ResolvedAway);
+                *denied_by = Some(server.into());
                 status.error = Some(reason.clone());
             }
         };

@@ -32,9 +32,9 @@ pub struct SavedJoin {
     /// Whether this server becomes a resident only because its witnesses have not vouched.
     #[serde(default)]
     pub(super) stands_in_for_member: bool,
-    /// Whether the join is withdrawn on the word of others, although our own state has its user.
+    /// The server on whose word the join is withdrawn, although our own state has its user.
     #[serde(default)]
-    pub(super) is_denied: bool,
+    pub(super) denied_by: Option<ServerName>,
     room_version: u8,
     /// The signed join and the signed create event, as JSON.
     join: String,
@@ -57,7 +57,7 @@ impl SavedJoin {
             until: Stage::Resident,
             is_until_open: false,
             stands_in_for_member: false,
-            is_denied: false,
+            denied_by: None,
             room_version: join.version().number(),
             join: join.to_json(),
             create: create.to_json(),

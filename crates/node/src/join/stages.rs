@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
-use roomstate_event::{RoomId, ServerName};
+use roomstate_event::{Pdu, RoomId, ServerName};
 use roomstate_federation::{MatrixError, now};
 use roomstate_protocol::join::residency::{HeadStart, Residence};
 use roomstate_protocol::{Backoff, Timers};
@@ -202,17 +202,10 @@ pub(super) async fn carry_on(joins: Arc<Joins>, plain: Arc<dyn PlainJoins>, join
         let is_sound = |it: SavedJoin| {
             it.status.stage == Stage::Resident && it.status.withdrawn != Some(Withdrawal::Refuted)
         };
-        if let (Some(room), Ok((event, _))) = (joins.rooms.get(&join.room_id), saved.events())
+        if let Ok((event, _)) = saved.events()
             && join.saved().is_some_and(is_sound)
         {
-            let (client, sync) = (&parts.client, &joins.residency.sync.room(&room));
-            let inquiry = denial::Inquiry { client, room: &room, sync, join: &join, event: &event };
-            tokio::select! {
-                biased;
-                () = room.closed() => {}
-                () = inquiry.watch() => {}
-                () = upkeep::watch_membership(&room, &join, &event) => {}
-            }
+            watch_as_resident(&joins, &join, &event).await;
         }
     };
     let upkeep = async {
@@ -250,6 +243,19 @@ pub(super) async fn carry_on(joins: Arc<Joins>, plain: Arc<dyn PlainJoins>, join
     };
     let erase = erasure::follow_room(&join, &joins.rooms);
     join.ended.run_until_cancelled(async { tokio::join!(stages, upkeep, membership, erase) }).await;
+}
+
+/// Keeps a finished join's status true. After a loss, the join can be back before its room is.
+async fn watch_as_resident(joins: &Joins, join: &Join, event: &Pdu) {
+    let Some(room) = joins.rooms.once_held(&join.room_id).await else { return };
+    let (client, sync) = (&joins.parts.client, &joins.residency.sync.room(&room));
+    let inquiry = denial::Inquiry { client, room: &room, sync, join, event };
+    tokio::select! {
+        biased;
+        () = room.closed() => {}
+        () = inquiry.watch() => {}
+        () = upkeep::watch_membership(&room, join, event) => {}
+    }
 }
 
 /// Has the join go on to stage 3 if this server cannot be a member, unless it was told to stay one.

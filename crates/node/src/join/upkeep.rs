@@ -112,7 +112,8 @@ pub(super) async fn check_membership(
     let loss = room.run_admitted(Priority::Live, look).await.inspect_err(|error| {
         tracing::debug!(room = %join.room_id, %error, "cannot read the present");
     })?;
-    let Some(SavedJoin { status, is_denied, .. }) = join.saved() else { return Ok(()) };
+    let Some(SavedJoin { status, denied_by, .. }) = join.saved() else { return Ok(()) };
+    let is_denied = denied_by.is_some();
     match loss {
         Some((withdrawal, reason)) if is_denied || status.withdrawn != Some(withdrawal) => {
             join.withdraw(withdrawal, reason).await

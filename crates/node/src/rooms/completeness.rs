@@ -24,6 +24,7 @@ impl Completeness {
         let mut is_complete = room.require_serving().is_ok()
             && !room.doubts.awaits_witnesses
             && !is_cut_off(room)?
+            && !room.doubts.is_replica_denied()
             && !room.has_overdue_posted()?;
         let mut lacking = HashSet::new();
         for (server, ids) in Vec::from_iter(room.doubts.gaps(&room.room)) {
@@ -93,7 +94,11 @@ pub(crate) fn note_denial(
     Ok(())
 }
 
-fn has_other_resident(room: &mut LiveRoom, sharing: &[ServerName]) -> Result<bool, JobError> {
+/// Whether one of the `sharing` servers is in the room, and no replica of ours.
+pub(crate) fn has_other_resident(
+    room: &mut LiveRoom,
+    sharing: &[ServerName],
+) -> Result<bool, JobError> {
     for server in sharing {
         let is_other = !room.context.is_replica(server) && room.present().check_acl(server).is_ok();
         if is_other && room.present().is_in_room(server)? {

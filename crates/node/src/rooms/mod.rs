@@ -39,8 +39,8 @@ use tokio::sync::mpsc;
 pub use self::commits::{Commit, Commits};
 pub use self::completeness::Completeness;
 pub(crate) use self::completeness::{
-    excuse_refusals, has_finding, has_lost_its_place, is_cut_off, is_denial, is_followed_through,
-    note_denial, note_finding,
+    excuse_refusals, has_finding, has_lost_its_place, has_other_resident, is_cut_off, is_denial,
+    is_followed_through, note_denial, note_finding,
 };
 pub use self::context::Context;
 pub(crate) use self::context::ParkedEvents;
@@ -123,6 +123,20 @@ impl Rooms {
         registry.handles.values().for_each(|room| drop(listener.send(room.clone())));
         registry.listeners.push(listener);
         rooms
+    }
+
+    /// Waits until a room is held.
+    pub(crate) async fn once_held(&self, room_id: &RoomId) -> Option<RoomHandle> {
+        if let Some(room) = self.get(room_id) {
+            return Some(room);
+        }
+        let mut added = self.subscribe();
+        loop {
+            let room = added.recv().await?;
+            if room.room_id() == room_id {
+                return Some(room);
+            }
+        }
     }
 
     /// Runs a task for every room, present and future, until that room is

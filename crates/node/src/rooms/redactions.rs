@@ -16,6 +16,7 @@ use crate::JobError;
 const MEMBER: &str = "m.room.member";
 const POWER_LEVELS: &str = "m.room.power_levels";
 const DEFAULT_REDACT_LEVEL: i64 = 50;
+const DEFAULT_BAN_LEVEL: i64 = 50;
 /// How many replaced entries are looked through for the first that has taken a right.
 const MAX_EARLIER_ENTRIES: usize = 32;
 
@@ -210,11 +211,24 @@ impl Levels<'_> {
         self.has(user, needed.unwrap_or(0.into()))
     }
 
+    /// Whether a joined user may ban `target`.
+    pub fn lets_ban(&self, user: &str, target: &str) -> bool {
+        self.has(user, self.named("ban").unwrap_or(DEFAULT_BAN_LEVEL.into()))
+            && !self.outranks_levels(target)
+            && (self.outranks_levels(user) || !self.has(target, self.level_of(user)))
+    }
+
     fn has(&self, user: &str, level: Power) -> bool {
-        let outranks_levels = self.levels.is_none() || self.create.version().privileged_creators();
-        let own = self.listed("users", user).or(self.named("users_default"));
-        own.unwrap_or(0.into()) >= level
-            || outranks_levels && creators(self.create).iter().any(|creator| creator == user)
+        self.level_of(user) >= level || self.outranks_levels(user)
+    }
+
+    fn level_of(&self, user: &str) -> Power {
+        self.listed("users", user).or(self.named("users_default")).unwrap_or(0.into())
+    }
+
+    fn outranks_levels(&self, user: &str) -> bool {
+        (self.levels.is_none() || self.create.version().privileged_creators())
+            && creators(self.create).iter().any(|creator| creator == user)
     }
 
     fn named(&self, name: &str) -> Option<Power> {

@@ -129,6 +129,14 @@ async fn compare_and_pull(
     if is_replica {
         sync.note_source_of(&request.name, theirs.has_source);
     }
+    if is_replica && (theirs.is_join_denied || clues.had_finding) {
+        let (name, is_denied) = (request.name.clone(), theirs.is_join_denied);
+        let note = move |room: &mut LiveRoom| {
+            room.note_join_of_replica(name, is_denied);
+            Ok(())
+        };
+        let _ = room.run_admitted(Priority::Live, note).await;
+    }
     take_referrals(sync, &request.name, &theirs).await;
     // An ACL must be in force before the events that follow it are here to be read.
     if !blank_acls.is_empty() {

@@ -30,6 +30,9 @@ pub struct Heads {
     /// For a replica, whether it is a mirror with which a server in the room shares.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_source: bool,
+    /// For a replica, whether its join is withdrawn because the room's servers deny it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_join_denied: bool,
     /// For a replica, a random number that changes with each start.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub run: Option<u32>,

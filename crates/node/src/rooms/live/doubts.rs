@@ -44,6 +44,8 @@ pub(crate) struct Doubts {
     pub awaits_witnesses: bool,
     /// The room's servers deny that our join holds, until this is cancelled.
     denial: Option<CancellationToken>,
+    /// The replicas that have last said the same of their join.
+    denied_replicas: HashSet<ServerName>,
     /// What the operator has told us to disregard, until the room is next loaded.
     dismissed: (HashSet<ServerName>, HashSet<EventId>),
 }
@@ -122,7 +124,9 @@ impl Doubts {
 
     /// Whether an earlier sync with this server has left something to doubt.
     pub fn concern(&self, server: &ServerName) -> bool {
-        self.gaps.contains_key(server) || self.refusing.contains_key(server)
+        self.gaps.contains_key(server)
+            || self.refusing.contains_key(server)
+            || self.denied_replicas.contains(server)
     }
 
     /// Records how a sync has ended. A server that is `trusted` is never crowded out.
@@ -186,6 +190,11 @@ impl Doubts {
     /// Whether our join is withdrawn on the word of the room's servers.
     pub fn is_join_denied(&self) -> bool {
         self.denial.as_ref().is_some_and(|it| !it.is_cancelled())
+    }
+
+    /// Whether the join of a replica is withdrawn in that way. We may hold the room through it alone.
+    pub fn is_replica_denied(&self) -> bool {
+        !self.denied_replicas.is_empty()
     }
 
     pub fn has_refusals(&self) -> bool {
@@ -277,10 +286,22 @@ impl LiveRoom {
         self.doubts.denial = Some(denial);
     }
 
+    /// Whether the room's servers deny our join, for the replicas to know.
+    pub(crate) fn is_join_denied(&self) -> bool {
+        self.doubts.is_join_denied()
+    }
+
+    /// Records what a replica has said about its own join.
+    pub(crate) fn note_join_of_replica(&mut self, replica: ServerName, is_denied: bool) {
+        self.doubts.denied_replicas.remove(&replica);
+        self.doubts.denied_replicas.extend(is_denied.then_some(replica));
+    }
+
     /// Disregards all present causes for doubt, because the operator has accepted them as a loss.
     pub fn dismiss_doubts(&mut self) -> Result<(), JobError> {
         let (doubts, log) = (&mut self.doubts, self.room.log_mut());
         doubts.awaits_witnesses = false;
+        doubts.denied_replicas.clear();
         for server in std::mem::take(&mut doubts.gaps).into_keys() {
             log.delete(GAPS_TABLE, server.as_bytes())?;
             doubts.dismissed.0.insert(server);
