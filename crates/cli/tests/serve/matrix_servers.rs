@@ -406,8 +406,10 @@ fn bring_join(scene: &Scene, resident: &Player, home: &Homeserver) -> Pdu {
     let mut sketch = scene.sketch(0);
     sketch.set_membership(&home.player, sketch.head(), &home.player.user, "join");
     let (join, server) = (sketch.take_unsent().remove(0), &resident.server);
-    let request = server.client.put(&scene.residents[0].name, "/_matrix/federation/v1/send/1");
-    server.ask(request.user_agent("roomstate/0").json(&transaction([&join]))).unwrap();
+    let request = || server.client.put(&scene.residents[0].name, "/_matrix/federation/v1/send/1");
+    let push = || server.ask(request().user_agent("roomstate/0").json(&transaction([&join])));
+    // A join gets a retry hint until its key has come.
+    eventually(|| push().is_ok());
     wait_for(&scene.residents[0], &join);
     join
 }
