@@ -1,12 +1,12 @@
-# A repair brings back a replaced assumption, although the room's file has the new one
+# A repair brought back a replaced or withdrawn assumption, although the room's file was intact
 
 **How it showed.** A server without replicas replaced an assumption, and one frame of that change in the log of `server.db` lost a sector. The server named the loss. Once that was accepted, it
-answered under the old assumption, also after a restart.
+answered under the old assumption, also after a restart. A withdrawal was undone in the same way.
 
-**Cause.** [The repair](a-repair-brought-back-a-withdrawn-assumption.md) reads the earlier version of the damaged page. An assumption is in both files, and `Kept::read` always prefers `server.db`.
+**Cause.** [The repair](a-repair-brought-back-a-withdrawn-assumption.md) reads the earlier version of the damaged page. An assumption is in both files, and `Kept::read` always preferred `server.db`. The room's file kept nothing of a withdrawal.
 
-**Fix.** None has been tried yet. Both rows say when they were made, so the later one could win. A clock that has gone back must not let an old row of the room's file win.
+**Fix.** The later of the two rows counts, and the room's file keeps the time of a withdrawal. Each change is dated after the one before it, even if the clock has gone back.
 
-**Test.** `replaced-assumption-outlasts-a-repair`, in `tools/known-issues`, is expected to fail.
+**Test.** `refilling::an_assumption_stays_replaced_or_withdrawn_although_the_server_s_file_has_it_again`.
 
-**Cost.** None.
+**Cost.** A small row in the room's file for each withdrawn assumption.

@@ -263,6 +263,38 @@ fn an_assumption_stays_withdrawn_although_the_room_s_file_has_it_again() {
 }
 
 #[test]
+fn an_assumption_stays_replaced_or_withdrawn_although_the_server_s_file_has_it_again() {
+    for method in ["PUT", "DELETE"] {
+        let mut node = Node::new().started();
+        let room_id = create(&node, "public");
+        let state = Vec::from_iter(export(&node, &room_id).iter().map(|it| it.id()));
+        let at = EventId::from_bytes([1; 32]);
+        let change = |node: &Node, method, state: &[EventId]| {
+            let path = room_path(&room_id, &format!("assumptions/state/{at}"));
+            let body = json!({"state": state}).to_string();
+            assert_eq!(node.try_request(method, &path, &[], &body).unwrap().status, 200);
+        };
+        let listed = |node: &Node| text(node, &room_path(&room_id, "assumptions"));
+        let open = |node: &Node| roomstate_store::Database::open(&node.path("data/server.db"));
+        change(&node, "PUT", &state);
+        node.kill();
+        let key = format!("{room_id}\0state {at}").into_bytes();
+        let row = open(&node).unwrap().get("assumptions", &key).unwrap().unwrap();
+        node.start();
+        node.wait_until_ready();
+        change(&node, method, &state[..1]);
+        let expected = listed(&node);
+        node.kill();
+        // A repair does this if the page of the change is lost.
+        let mut file = open(&node).unwrap();
+        file.put("assumptions", &key, &row).and_then(|()| file.close()).unwrap();
+        node.start();
+        node.wait_until_ready();
+        assert_eq!(listed(&node), expected);
+    }
+}
+
+#[test]
 fn a_member_is_still_one_after_a_lost_disk_and_sends_nothing_twice() {
     let (host, witness) = (Node::new().started(), Node::new().started());
     let room_id = create(&host, "public");

@@ -63,6 +63,12 @@ struct Stored {
     copy: Option<String>,
 }
 
+/// What the room's file keeps of a withdrawn assumption, in case `server.db` loses the withdrawal.
+#[derive(Serialize, Deserialize)]
+struct Withdrawal {
+    withdrawn_at_ms: i64,
+}
+
 /// Makes an assumption, which is durable when this returns.
 pub(crate) async fn assume(
     matrix: &Matrix,
@@ -91,13 +97,8 @@ pub(crate) async fn assume(
             return Err(MatrixError::bad_json("give a `state` for a state, an `event` for a copy"));
         }
     };
-    let origin = Origin { from, made_at_ms: now_ms() };
-    tracing::warn!(
-        room = room.room_id().as_str(),
-        from = origin.from.as_deref(),
-        "assuming {subject}"
-    );
-    Ok(room.run(Priority::Bulk, move |room| keep(room, assumption, origin)).await?)
+    tracing::warn!(room = room.room_id().as_str(), from = from.as_deref(), "assuming {subject}");
+    Ok(room.run(Priority::Bulk, move |room| keep(room, assumption, from)).await?)
 }
 
 /// Checks a redacted copy that is to be assumed. Only its content is taken on trust. The ID, the
@@ -139,11 +140,37 @@ pub(crate) fn withdraw_assumption(room: &mut LiveRoom, subject: Subject) -> Resu
     kept.origins.remove(&subject).ok_or_else(|| not_assumed(subject))?;
     kept.assumptions.withdraw(subject);
     let key = copied_key(room.room_id(), &name_of(subject));
+    let withdrawal = Withdrawal { withdrawn_at_ms: time_of_change(room, subject)? };
+    let json = serde_json::to_vec(&withdrawal).map_err(MatrixError::internal)?;
     room.context.records.transact(|records| copied::delete(records, ASSUMPTIONS, &key))?;
-    Ok(room.log_mut().delete(TABLE, &name_of(subject))?)
+    Ok(room.log_mut().put(TABLE, &name_of(subject), &json)?)
 }
 
-fn keep(room: &mut LiveRoom, assumption: Assumption, origin: Origin) -> Result<Listed, JobError> {
+/// The time now, but later than the subject's last change even if the clock has gone back.
+fn time_of_change(room: &mut LiveRoom, subject: Subject) -> io::Result<i64> {
+    let name = name_of(subject);
+    let key = copied_key(room.room_id(), &name);
+    let copy =
+        room.context.records.transact(|it| it.get(ASSUMPTIONS, &key)).map_err(io::Error::other)?;
+    let rows = [room.log_mut().get(TABLE, &name)?, copy].into_iter().flatten();
+    Ok(rows.filter_map(|json| changed_at_ms(&json)).map(|last| last + 1).fold(now_ms(), i64::max))
+}
+
+fn changed_at_ms(row: &[u8]) -> Option<i64> {
+    let made_at_ms = || Some(serde_json::from_slice::<Stored>(row).ok()?.origin.made_at_ms);
+    withdrawn_at_ms(row).or_else(made_at_ms)
+}
+
+fn withdrawn_at_ms(row: &[u8]) -> Option<i64> {
+    Some(serde_json::from_slice::<Withdrawal>(row).ok()?.withdrawn_at_ms)
+}
+
+fn keep(
+    room: &mut LiveRoom,
+    assumption: Assumption,
+    from: Option<ServerName>,
+) -> Result<Listed, JobError> {
+    let origin = Origin { from, made_at_ms: time_of_change(room, assumption.subject())? };
     let (subject, stored) = (assumption.subject(), Stored::of(&assumption, origin.clone()));
     let (name, json) =
         (name_of(subject), serde_json::to_vec(&stored).map_err(MatrixError::internal)?);
@@ -226,17 +253,23 @@ impl roomstate_node::rooms::Gaps for AssumedGaps {
 }
 
 impl Kept {
-    /// Either file may have lost a row. The room's may also have lost a withdrawal, or be from an
+    /// Either file may have lost a change, so the later one counts. The room's may also be from an
     /// earlier version.
     fn read(room: &mut LiveRoom) -> io::Result<Self> {
         let (mut kept, mut own) = (Self::default(), Vec::new());
         room.log_mut().each(TABLE, |name, json| own.push((name.to_vec(), json.to_vec())))?;
         let complete = |records: &mut Database| {
             let mut rows = copied_rows(records, room.room_id())?;
-            own.retain(|(name, _)| !rows.contains_key(name));
+            own.retain(|(name, json)| match rows.get(name) {
+                Some(row) => row != json && changed_at_ms(row) < changed_at_ms(json),
+                None => withdrawn_at_ms(json).is_none(),
+            });
             for (name, json) in own {
                 let key = copied_key(room.room_id(), &name);
-                if !copied::is_deleted(records, ASSUMPTIONS, &key)? {
+                if withdrawn_at_ms(&json).is_some() {
+                    copied::delete(records, ASSUMPTIONS, &key)?;
+                    rows.remove(&name);
+                } else if !copied::is_deleted(records, ASSUMPTIONS, &key)? {
                     copied::put(records, ASSUMPTIONS, &key, &json)?;
                     rows.insert(name, json);
                 }
