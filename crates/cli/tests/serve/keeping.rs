@@ -177,6 +177,63 @@ fn a_join_that_has_waited_for_a_key_or_a_parent_is_taken_only_if_its_inviter_is_
     }
 }
 
+fn set_join_rule(node: &Node, room_id: &str, rule: &str) -> EventId {
+    let rules = json!({
+        "sender": node.user("ada"), "type": "m.room.join_rules", "state_key": "",
+        "content": {"join_rule": rule},
+    });
+    serde_json::from_value(node.in_room(room_id, "send", rules).json["event_id"].take()).unwrap()
+}
+
+/// Makes a gap below a message of this member, and bridges it. Returns that message.
+fn assume_beyond_gap(node: &Node, room_id: &str, member: &Attacker, join: &Pdu) -> Pdu {
+    let mut whole = crate::harness::resolve(&export(node, room_id));
+    let state = whole.state_after(&whole.heads()).unwrap();
+    let state = json!({"state": whole.state_ids(state)}).to_string();
+    let beyond_gap = member.message(&[EventId::from_bytes([1; 32])], join, 0);
+    node.save(std::slice::from_ref(&beyond_gap));
+    let path = room_path(room_id, &format!("assumptions/state/{}", beyond_gap.id()));
+    assert_eq!(node.try_request("PUT", &path, &[], &state).unwrap().status, 200);
+    beyond_gap
+}
+
+#[test]
+fn a_join_that_waits_as_a_stranger_s_or_beside_an_assumption_is_judged_again_too() {
+    for (is_stranger, is_closed) in [(true, true), (false, true), (true, false), (false, false)] {
+        let node = Node::new().started();
+        let room_id = without_notaries(&node);
+        let [eve, other] = [(); 2].map(|()| Attacker::new(&room_id));
+        let join = other.join(&node);
+        let parent = other.message(&[join.id()], &join, 0);
+        let hidden = eve.join_on(&node, parent.id());
+        if !is_stranger {
+            assume_beyond_gap(&node, &room_id, &other, &join);
+        }
+        let deliverer = if is_stranger { &eve } else { &other };
+        // The deliverer of another server's join may have to wait for that server's key too.
+        eventually(|| {
+            assert!(send(&deliverer.server, &node, std::slice::from_ref(&hidden)).is_err());
+            node.state_at(&hidden).json["missing"] == json!([parent.id()])
+        });
+        is_closed.then(|| set_join_rule(&node, &room_id, "invite"));
+        node.save(&[parent]);
+        eventually(|| node.state_at(&hidden).status != 409);
+        assert_eq!(holds(&node, &hidden), !is_closed, "is_stranger: {is_stranger}");
+    }
+}
+
+#[test]
+fn a_join_beyond_a_gap_is_acknowledged_if_it_has_an_assumed_answer() {
+    let node = Node::new().started();
+    let room_id = without_notaries(&node);
+    let eve = Attacker::new(&room_id);
+    let join = eve.join(&node);
+    let beyond_gap = assume_beyond_gap(&node, &room_id, &eve, &join);
+    let again = eve.join_on(&node, beyond_gap.id());
+    push(&eve, &node, &again);
+    assert_eq!(node.state_at(&again).json["status"], "assumed");
+}
+
 #[test]
 fn a_parked_event_outlasts_the_kick_of_its_sender() {
     let mut node = Node::new().started();

@@ -211,7 +211,9 @@ impl Intake {
         let is_handed_back = priority == Priority::Bulk
             && matches!(&source, Source::Pushed(sender) if self.settings().is_replica(&sender.name));
         for (index, it) in unverified {
-            let (claim, work) = match self.check_unverified(&source, priority, &it.event).await {
+            let checked = self.check_unverified(&source, priority, &it.event).await;
+            let is_late_join = is_join(&it.event) && matches!(checked, Ok(Some(_)));
+            let (claim, work) = match checked {
                 Ok(Some((role, _))) if role.is_stranger() => {
                     of_strangers.push((index, it.event));
                     continue;
@@ -225,7 +227,6 @@ impl Intake {
                     continue;
                 }
             };
-            let is_late_join = is_join(&it.event) && matches!(claim, Entitlement::Member);
             let parking = (it, events[index].json(), claim, work);
             if let (Source::Pushed(sender), true) = (&source, is_late_join) {
                 outcomes[index] = Err(self.park_unacknowledged(sender, parking).await?);

@@ -1,6 +1,6 @@
 //! Joins that cannot be resolved when they come.
 //!
-//! No moderator can see such a join. A member could leave one waiting for a key or a parent, and have it
+//! No moderator can see such a join. A server could leave one waiting for a key or a parent, and have it
 //! resolve after its own ban. So it is never acknowledged, and when its turn comes it is treated as if it
 //! had arrived only then. Nor is it handed on before that, or another server would take it on our word.
 
@@ -11,7 +11,7 @@ use super::{is_allowed, is_in_room};
 use crate::rooms::membership_of;
 use crate::{JobError, LiveRoom};
 
-/// How a waiting join has come from a server in the room.
+/// How a waiting join has come.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Came {
     /// By a push or by gossip. Its deliverer need not have resolved it.
@@ -31,7 +31,11 @@ pub(super) fn may_take(
     came: Came,
     deliverer: &str,
 ) -> Result<bool, JobError> {
-    Ok(came == Came::Fetched && is_in_room(room, deliverer)? || passes_now(room, join)?)
+    let is_fetched = came == Came::Fetched;
+    // The assumed states come last, since each event that resolves has them worked out anew.
+    Ok(is_fetched && is_in_room(room, deliverer)?
+        || passes_now(room, join)?
+        || is_fetched && room.gaps.clone().has_assumed_user(room, deliverer)?)
 }
 
 pub(super) fn passes_now(room: &mut LiveRoom, join: &Pdu) -> Result<bool, JobError> {

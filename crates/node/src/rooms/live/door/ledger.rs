@@ -272,6 +272,18 @@ pub(super) fn insert_waiting(
     Ok(inserted?)
 }
 
+/// Acknowledges a waiting join if it has an assumed answer. It then shows in the assumed state, and
+/// may have to wait for good.
+pub(super) fn acknowledge_if_assumed(room: &mut LiveRoom, id: EventId) -> Result<(), JobError> {
+    let held = room.door.ledger.get(&id).filter(|held| !held.is_acknowledged).cloned();
+    if let Some(held) = held
+        && !room.gaps.clone().answerable(room, vec![id])?.is_empty()
+    {
+        room.door.ledger.put(&mut room.room, id, Entry { is_acknowledged: true, ..held })?;
+    }
+    Ok(())
+}
+
 /// Closes the entries of events that have an assumed answer, and returns whether there were any.
 /// Otherwise a room with a gap that never closes could not be followed for long.
 fn settle_assumed(room: &mut LiveRoom) -> Result<bool, JobError> {

@@ -411,23 +411,18 @@ impl Delivery {
             && !room.gaps.clone().are_assumed(room)?)
     }
 
-    /// How an event has come, if it is a join that is [judged again](late_joins) should it wait. Beyond
-    /// a gap that the operator has bridged, every event waits for good.
-    fn as_late_join(
-        &self,
-        room: &mut LiveRoom,
-        role: Role,
-        event: &Pdu,
-    ) -> Result<Option<Came>, JobError> {
-        if role != Role::InRoom || !is_join(event) || room.gaps.clone().are_assumed(room)? {
-            return Ok(None);
+    /// How an event has come, if it is a join that is [judged again](late_joins) should it wait. The
+    /// ancestors of our own join are not, since our view of the room is old then.
+    fn as_late_join(&self, role: Role, event: &Pdu) -> Option<Came> {
+        if !role.is_metered() || role == Role::TookOurJoin || !is_join(event) {
+            return None;
         }
-        Ok(match (&self.source, self.kind) {
+        match (&self.source, self.kind) {
             // An earlier version has acknowledged it.
             (Source::Pushed(_), Kind::Parked) | (_, Kind::Tried) => None,
             (Source::Fetched(_), _) => Some(Came::Fetched),
             _ => Some(Came::Unasked),
-        })
+        }
     }
 
     fn decide(
@@ -449,7 +444,7 @@ impl Delivery {
         if self.kind == Kind::Parked
             && room.position(&id).is_none()
             && cited(event).all(|id| room.position(id).is_some())
-            && self.as_late_join(room, role, event)? == Some(Came::Unasked)
+            && self.as_late_join(role, event) == Some(Came::Unasked)
             && !late_joins::passes_now(room, event)?
         {
             return Ok(Err(Refusal::NotAllowedNow));
@@ -498,7 +493,7 @@ impl Delivery {
         let inserted = match sender {
             Some(sender) if room.position(&id).is_none() => {
                 let bytes = if room.is_waiting(&id) { 0 } else { event.to_json().len() };
-                let late_join = self.as_late_join(room, role, event)?;
+                let late_join = self.as_late_join(role, event);
                 let is_acknowledged = late_join.is_none()
                     && (self.kind == Kind::Parked
                         || admission::acknowledges_waiting(&self.source, role));
@@ -517,6 +512,9 @@ impl Delivery {
                 };
                 let inserted = self.enter_metered(room, role, event, entry)?;
                 self.bytes_stored += bytes;
+                if late_join.is_some() && admission::acknowledges_waiting(&self.source, role) {
+                    ledger::acknowledge_if_assumed(room, id)?;
+                }
                 inserted
             }
             _ if self.source.sender().is_some() && needs_merge_beside(room, event)? => {
