@@ -1,12 +1,12 @@
-# A new resident denies an event whose state it had given as a member
+# A new resident denied an event whose state it had given as a member
 
 **How it showed.** A member gave the state at an event that was not in its feed, on its witnesses' word. It then fetched the room from a resident that lagged, and answered 404 for that event.
 The `next` link of a page of entries at that event was 404 too.
 
-**Cause.** The handover waits for the feed's heads, and not for what the member was asked about. [The list of such events](a-new-resident-gave-a-link-that-it-could-not-serve.md) serves only `history` links.
+**Cause.** The handover waited for the feed's heads, and not for what the member was asked about. [The list of such events](a-new-resident-gave-a-link-that-it-could-not-serve.md) served only `history` links.
 
-**Fix.** None has been tried yet. Every endpoint could treat a listed event that the room lacks as not yet resolvable.
+**Fix.** While the room lacks a listed event, the membership goes on answering for it: its state, its entries, its `history` and the event itself. That holds after a restart too. If the witnesses are out of reach, the answer is 503.
 
-**Test.** `new-resident-denies-no-event-that-it-has-resolved`, in `tools/known-issues`, is expected to fail.
+**Test.** `member_joins::the_answers_and_links_of_a_member_hold_while_it_lacks_the_event_as_a_resident`.
 
-**Cost.** None.
+**Cost.** On a server that was once a member of the room, a question about named events takes one more turn in that room. A member lists the events that it is asked for, too.

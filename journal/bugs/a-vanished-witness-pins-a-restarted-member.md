@@ -10,7 +10,7 @@ The member then moved, but its gap never closed, since no witness could say what
 
 If the vanished heads did bring a ban, only the operator can decide. Take two runs in which the member shows a ban that only one witness and its feeder have, and then hears from neither. In one they are gone, and the member should
 follow the others. In the other they are cut off, for however long, and come back with the ban, which the member must not have dropped. It has heard the same in both. So it keeps the ban and says that it is stale.
-It does the same if their last frame left events out, since a ban may be among those.
+It does the same if their last frame left events out, since a ban may be among those. A ban that the others have too [does not keep it](a-vanished-message-pinned-a-member-to-a-ban-that-all-had.md).
 
 **Test.** `member_safety::a_member_leaves_heads_without_a_ban_that_have_vanished_with_their_witness`. `a_member_keeps_a_ban_that_has_vanished_with_its_witness_until_that_is_no_longer_named` guards the other side.
 

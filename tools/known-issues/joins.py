@@ -2,7 +2,7 @@
 import time
 
 from lib.federation import Server, in_room, require_alike, start_all
-from lib.hostile import Hostile
+from lib.hostile import Hostile, event_id
 from lib.members import Links, Room
 from lib.scenarios import CONTROL, eventually, require, run, set_up
 
@@ -27,6 +27,34 @@ def member_catches_up_where_no_resident_may_send():
         ours, theirs = (it.ok("the state", in_room(room.id, "state?inline=false")).json for it in (member, room.admin))
         require(ours["state_hash"] == theirs["state_hash"],
                 f"the residents have {theirs['entries']} entries, and the member {ours['entries']}, with unmerged: {ours.get('unmerged')}")
+    eventually(75, check)
+
+
+def member_gets_an_ancient_branch_where_no_resident_may_send():
+    """In such a room one user joins on an ancient parent. The member must come to the residents' state. In the
+    control the parent lags as far, but is not ancient."""
+    room, other = Room(flags=[] if CONTROL else ["--set=limits.ancient_entries=20"]), Hostile()
+    member = room.let_in()
+
+    def join_of(number, parents):
+        user = f"@u{number}:{other.name}"
+        return other.event(room.id, "m.room.member", {"membership": "join"}, parents, other.join_auth[:-1], sender=user, state_key=user)
+    with set_up():
+        room.set_levels(events_default=50)
+        room.admin.set_membership(room.id, f"@plain:{room.admin.name}", "join")
+        room.admin.set_membership(room.id, room.admin.user, "leave")
+        join, _ = other.become_member(room.admin, room.id)
+        line = [join_of(0, [join])]
+        for number in range(1, 1100):
+            line.append(join_of(number, [event_id(line[-1])]))
+        for events in line, [join_of("late", [join])]:
+            require(other.push(room.admin, events, patience=30), "the joins are not taken")
+            require_alike(room.residents, room.id, event_id(events[-1]), patience=40)
+
+    def check():
+        ours, theirs = (it.ok("the state", in_room(room.id, "state?inline=false")).json for it in (member, room.admin))
+        require(ours["state_hash"] == theirs["state_hash"],
+                f"the residents have {theirs['entries']} entries, and the member {ours['entries']}, with stale: {ours['member']['stale']}")
     eventually(75, check)
 
 
@@ -63,4 +91,5 @@ def newcomers_that_have_lost_together_learn_of_it():
     eventually(75, check)
 
 
-run([member_catches_up_where_no_resident_may_send, newcomers_that_have_lost_together_learn_of_it], seconds=200)
+run([member_catches_up_where_no_resident_may_send, member_gets_an_ancient_branch_where_no_resident_may_send,
+     newcomers_that_have_lost_together_learn_of_it], seconds=200)

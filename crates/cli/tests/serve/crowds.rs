@@ -22,11 +22,15 @@ struct Muted {
 
 impl Muted {
     fn with_member_at(level: u32) -> Self {
+        Self::with_levels(level, 50)
+    }
+
+    fn with_levels(level: u32, events_default: u32) -> Self {
         let scene = Scene::new(4);
         let (member, moderator) = (join_as_member(&scene), scene.add_player());
         scene.converge();
         let users = json!({&moderator.user: 50, member.user("new"): level});
-        let levels = json!({"users": users, "events_default": 50});
+        let levels = json!({"users": users, "events_default": events_default});
         scene.send(0, "m.room.power_levels", Some(""), levels);
         scene.set_membership(0, &scene.admin(0), "leave");
         Self { scene, member, moderator }
@@ -82,6 +86,42 @@ fn a_member_gets_the_state_of_a_crowd_that_nobody_can_merge_and_its_user_can_sti
     let user = room.member.user("new");
     let leave = room.member_sends("membership", json!({"user_id": user, "membership": "leave"}));
     eventually(|| room.scene.membership(1, &user) == json!(leave));
+}
+
+#[test]
+fn a_member_keeps_the_state_of_a_crowd_when_all_residents_restart() {
+    let mut room = Muted::with_member_at(0);
+    room.crowd(40, "join");
+    room.until_in_step();
+    let before = room.state(&room.member)["state_hash"].clone();
+    room.member.kill();
+    room.scene.restart_all();
+    // It is stale until its first update.
+    room.member.start();
+    eventually(|| {
+        let state = room.state(&room.member);
+        assert!(state["state_hash"].is_null() || state["state_hash"] == before, "{state}");
+        state["member"]["stale"] == false
+    });
+}
+
+#[test]
+fn a_member_s_user_who_may_not_speak_can_kick_in_a_crowd_unless_that_could_undo_a_ban() {
+    for (membership, status) in [("join", 200), ("ban", 503)] {
+        let mut room = Muted::with_levels(60, 100);
+        room.until_in_step();
+        room.crowd(40, membership);
+        room.until_in_step();
+        let (sender, user) = (room.member.user("new"), room.scene.admin(1));
+        let kick = json!({"sender": sender, "user_id": user, "membership": "leave"});
+        eventually(|| {
+            let reply = room.member.in_room(&room.scene.room_id, "membership", kick.clone());
+            let has_to_merge = reply.json["error"].as_str().is_some_and(|it| it.contains("merged"));
+            let is_decided = has_to_merge || reply.status != 503;
+            assert!(!is_decided || reply.status == status, "{}", reply.json);
+            is_decided
+        });
+    }
 }
 
 #[test]

@@ -599,10 +599,10 @@ fn a_kick_that_an_accomplice_buries_under_invites_still_ends_what_its_server_rea
 }
 
 #[test]
-fn the_history_link_of_a_member_holds_while_it_lacks_the_event_as_a_resident() {
+fn the_answers_and_links_of_a_member_hold_while_it_lacks_the_event_as_a_resident() {
     let cast = Cast::new(room_of(20), 1, &[None]);
     let (witness, create) = (&cast.honest[0], &cast.room.events[0]);
-    let node = cast.newcomer(&[&witness.name], 1);
+    let mut node = cast.newcomer(&[&witness.name], 1);
     cast.join(&node, &[&cast.rogues[0].name], "verified");
     // It is rejected, so no sync brings it.
     let template = Template {
@@ -618,12 +618,30 @@ fn the_history_link_of_a_member_holds_while_it_lacks_the_event_as_a_resident() {
     let event = template.build(create.version()).unwrap().sign(key);
     witness.save(std::slice::from_ref(&event));
     eventually(|| node.state_at(&event).status == 200);
-    let link = node.state_at(&event).json["history"].as_str().unwrap().to_owned();
+    let (before, id) = (node.state_at(&event).json, event.id());
+    let link = before["history"].as_str().unwrap().to_owned();
 
     cast.join(&node, &[&cast.rogues[0].name], "resident");
-    eventually(|| node.state_at(&event).status == 404);
+    eventually(|| node.get(&cast.path("export")).status == 200);
+    node.kill();
+    node.start();
+    node.wait_until_ready();
+    let export = crate::sending::patiently(|| node.get(&cast.path("export")));
+    assert!(export.status == 200 && !String::from_utf8_lossy(&export.bytes).contains("@outsider"));
+
+    let ask = |rest: String| crate::sending::patiently(|| node.get(&cast.path(&rest)));
+    for rest in ["state/", "state?at=", "entries?at=", "entry?type=m.room.create&at="] {
+        let reply = ask(format!("{rest}{id}"));
+        assert_eq!(
+            (reply.status, &reply.json["state_hash"]),
+            (200, &before["state_hash"]),
+            "{rest}"
+        );
+    }
+    assert_eq!(ask(format!("events/{id}")).status, 200);
     let history = crate::sending::patiently(|| node.get(&link));
     assert_eq!(history.status, 200, "{}", history.json);
     let unknown = cast.path(&format!("history?at={}", EventId::from_bytes([7; 32])));
     assert_eq!(node.get(&unknown).status, 404);
+    assert_eq!(ask(format!("state/{}", EventId::from_bytes([7; 32]))).status, 404);
 }

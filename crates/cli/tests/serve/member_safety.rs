@@ -339,6 +339,52 @@ fn a_member_leaves_heads_without_a_ban_that_have_vanished_with_their_witness() {
 }
 
 #[test]
+fn a_member_leaves_a_vanished_message_that_came_with_a_ban_which_all_witnesses_have() {
+    let mut harbor = Harbor::new(5, "12");
+    let mut member = member_of_three_witnesses(&harbor, "1");
+    member.kill();
+    let host = &harbor.residents[0];
+    harbor.change(host, "alice", &host.user("spammer"), "ban");
+    harbor.until_all_agree(&[]);
+    let far = harbor.residents[3..].iter().chain([&member]);
+    harbor.network.split(far.map(|node| node.name.as_str()));
+    let lost = harbor.say(&harbor.residents[4], "bot", "lost");
+    eventually(|| harbor.get(&harbor.residents[3], "state")["heads"] == json!([lost]));
+    member.start();
+    eventually(|| harbor.get(&member, "state")["heads"] == json!([lost]));
+
+    harbor.residents[3..].iter_mut().for_each(Node::kill);
+    harbor.network.split([]);
+    let message = harbor.alice_says("still here");
+    eventually(|| harbor.get(&member, "state")["heads"] == json!([message]));
+}
+
+#[test]
+fn a_gap_whose_events_have_vanished_keeps_no_later_gap_from_being_filled() {
+    let mut harbor = Harbor::new(5, "12");
+    let mut member = member_of_three_witnesses(&harbor, "1");
+    member.kill();
+    let far = harbor.residents[3..].iter().chain([&member]);
+    harbor.network.split(far.map(|node| node.name.as_str()));
+    // That takes ten seconds to fetch.
+    let (feeder, large) = (&harbor.residents[4], "x".repeat(50_000));
+    let lost = (0..200).fold(String::new(), |_, _| harbor.say(feeder, "bot", &large));
+    eventually(|| harbor.get(&harbor.residents[3], "state")["heads"] == json!([lost]));
+    member.start();
+    eventually(|| harbor.get(&member, "state")["heads"] == json!([lost]));
+    harbor.residents[3..].iter_mut().for_each(Node::kill);
+    member.kill();
+
+    let named = member.arguments.iter().position(|it| *it == harbor.residents[3].name).unwrap();
+    member.arguments.drain(named - 1..=named);
+    let message = harbor.alice_says("still here");
+    (0..7).for_each(|_| _ = harbor.alice_says(&large));
+    harbor.network.split([]);
+    member.start();
+    harbor.reader().until(&member, &message);
+}
+
+#[test]
 fn a_member_keeps_a_ban_that_has_vanished_with_its_witness_until_that_is_no_longer_named() {
     let mut harbor = Harbor::new(5, "12");
     let levels = json!({"users": {harbor.residents[4].user("bot"): 50}});

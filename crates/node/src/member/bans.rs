@@ -1,6 +1,6 @@
 //! Keeping the bans that a member has when it moves to another branch.
 //!
-//! The member remembers the last heads that may have brought a ban, and finds out which of its
+//! The member remembers a few events that lead to all its bans, and finds out which of its
 //! witnesses hold those. Only their signatures can move it to heads that may lack one.
 
 use std::collections::{BTreeSet, HashSet};
@@ -12,13 +12,25 @@ use roomstate_event::{EventId, Pdu, ServerName};
 use roomstate_federation::now;
 use roomstate_protocol::Time;
 use roomstate_protocol::feed::BanHolders;
-use roomstate_protocol::feed::wire::AncestryRequest;
+use roomstate_protocol::feed::wire::{AncestryRequest, MAX_HEADS};
 use roomstate_protocol::witness::Age;
 use roomstate_store::Database;
 
 use super::progress::Progress;
 use super::{Inner, Member, TIMERS, View, timeline};
 use crate::rooms::membership_of;
+
+/// The restrictions between a member's heads and new ones.
+#[derive(PartialEq)]
+pub(super) enum Restrictions {
+    None,
+    /// These lead to all of them, and to the member's heads.
+    Newest(Vec<EventId>),
+    /// These lead to all of them.
+    Beside(Vec<EventId>),
+    /// The frame leaves events out.
+    Unknown,
+}
 
 impl Progress {
     /// The holders after a restart. Those that have signed the stored heads held every ban in them.
@@ -42,11 +54,20 @@ impl View {
         self.progress.ban_heads.is_empty() || self.ban_holders.vouch_for(signers, age, now)
     }
 
-    /// Notes who has signed for the heads that we have just moved to.
-    pub(super) fn note_signers(&mut self, signers: BTreeSet<ServerName>, may_have_new_ban: bool) {
-        if may_have_new_ban || self.progress.ban_heads.is_empty() {
-            self.progress.ban_heads = self.progress.head_ids();
-            self.ban_holders = BanHolders::default();
+    /// Notes who has signed for the heads that we have just moved to, and what those have brought.
+    pub(super) fn note_signers(&mut self, signers: BTreeSet<ServerName>, brought: Restrictions) {
+        let before = &self.progress.ban_heads;
+        let ban_heads = match brought {
+            _ if before.is_empty() => self.progress.head_ids(),
+            Restrictions::None => before.clone(),
+            Restrictions::Newest(new) => new,
+            Restrictions::Beside(new) if before.len() + new.len() <= MAX_HEADS => {
+                BTreeSet::from_iter(before.iter().copied().chain(new)).into_iter().collect()
+            }
+            Restrictions::Beside(_) | Restrictions::Unknown => self.progress.head_ids(),
+        };
+        if ban_heads != *before {
+            (self.progress.ban_heads, self.ban_holders) = (ban_heads, BanHolders::default());
         }
         signers.into_iter().for_each(|signer| self.ban_holders.add(signer, now().time));
     }
@@ -98,21 +119,39 @@ pub(super) fn restricts(event: &Pdu) -> bool {
     }
 }
 
-/// Whether there may be such an event between the heads `held` and the heads `seals`: among the
-/// `events` of their frame, or among those that it leaves out.
-pub(super) fn may_bring_restriction(
-    member: &Inner,
-    database: &mut Database,
-    held: &[EventId],
-    events: &[SealedEvent],
-    seals: &[Link],
-) -> io::Result<bool> {
-    if events.iter().any(|event| restricts(&event.pdu)) {
-        return Ok(true);
+impl Restrictions {
+    /// Those between the heads `held` and the heads `seals`, whose frame has these `events`.
+    pub(super) fn between(
+        member: &Inner,
+        database: &mut Database,
+        held: &[EventId],
+        events: &[SealedEvent],
+        seals: &[Link],
+    ) -> io::Result<Self> {
+        let at_hand = events.iter().map(|event| event.pdu.id()).chain(held.iter().copied());
+        let at_hand = HashSet::<EventId>::from_iter(at_hand);
+        let cited = events.iter().flat_map(|event| &event.record.prev).chain(seals);
+        let others = BTreeSet::from_iter(cited.filter(|link| !at_hand.contains(&link.id)).copied());
+        Ok(match timeline::unknown_among(member, database, others)?.is_empty() {
+            true => Self::among(events, held),
+            false => Self::Unknown,
+        })
     }
-    let at_hand = events.iter().map(|event| event.pdu.id()).chain(held.iter().copied());
-    let at_hand = HashSet::<EventId>::from_iter(at_hand);
-    let cited = events.iter().flat_map(|event| &event.record.prev).chain(seals);
-    let others = BTreeSet::from_iter(cited.filter(|link| !at_hand.contains(&link.id)).copied());
-    Ok(!timeline::unknown_among(member, database, others)?.is_empty())
+
+    /// The `events` come ancestors first.
+    fn among(events: &[SealedEvent], held: &[EventId]) -> Self {
+        let (mut newest, mut below) = (Vec::new(), HashSet::<EventId>::new());
+        for event in events.iter().rev().map(|event| &event.pdu) {
+            let is_below = below.contains(&event.id());
+            if is_below || restricts(event) {
+                below.extend(event.prev_events());
+                newest.extend((!is_below).then(|| event.id()));
+            }
+        }
+        match newest.len() {
+            0 => Self::None,
+            1..=MAX_HEADS if held.iter().all(|id| below.contains(id)) => Self::Newest(newest),
+            _ => Self::Beside(newest),
+        }
+    }
 }

@@ -28,7 +28,7 @@ use roomstate_store::Database;
 use tokio::sync::mpsc;
 use tokio::time::sleep;
 
-use super::bans::may_bring_restriction;
+use super::bans::Restrictions;
 use super::entries::Row;
 use super::redactions::Reaches;
 use super::residents::Miss;
@@ -445,11 +445,13 @@ fn take(
     let (held, events) = (view.progress.head_ids(), frame.events);
     let cited = events.iter().flat_map(|event| event.pdu.prev_events());
     let below: HashSet<_> = cited.chain(finding.at.events()).copied().collect();
-    let may_have_new_ban = view.progress.at() != finding.at
-        && may_bring_restriction(member, database, &held, &events, &seals)?;
+    let brought = match view.progress.at() == finding.at {
+        true => Restrictions::None,
+        false => Restrictions::between(member, database, &held, &events, &seals)?,
+    };
     let how = match held.iter().all(|id| below.contains(id)) {
         true if view.progress.at() == finding.at => Move::Stay,
-        true if may_have_new_ban => Move::Descend,
+        true if brought != Restrictions::None => Move::Descend,
         true => Move::Extend,
         false => Move::Jump,
     };
@@ -481,7 +483,7 @@ fn take(
     progress.unmerged = unmerged;
     progress.certificate = Some(base64::encode(certificate));
     progress.residents = member.contacts.lock().in_order(&[]);
-    view.note_signers(signers_of(&signatures), may_have_new_ban);
+    view.note_signers(signers_of(&signatures), brought);
     Ok(Some(age))
 }
 

@@ -135,14 +135,15 @@ impl Member {
 
 /// Fills this part of each gap that the feed leaves.
 pub(super) async fn keep_filling(member: &Member, part: Part) {
-    let mut random = Random::from_rng(&mut rand::rng());
+    let (mut random, mut has_failed) = (Random::from_rng(&mut rand::rng()), false);
     loop {
+        has_failed &= member.view.borrow().progress.gaps[part as usize].is_some();
         member.until(|view| view.progress.gaps[part as usize].as_ref().map(drop)).await;
         if part == Part::Old {
             sleep(TIMERS.member_old_gap.mul_f64(random.random_range(0.5..1.0))).await;
         }
         let (mut source, mut began) = (None, now().time);
-        while let Some(bytes) = fill_some(member, part, &mut source).await {
+        while let Some(bytes) = fill_some(member, part, &mut source, &mut has_failed).await {
             let rest = match part {
                 Part::Recent => Duration::ZERO,
                 Part::Old => TIMERS.member_old_gap.min(now().since(began) * REST_AFTER_OLD_PAGE),
@@ -155,11 +156,17 @@ pub(super) async fn keep_filling(member: &Member, part: Part) {
 }
 
 /// Fetches one page of the gap, and returns its size if there may be more. The `source` of the
-/// page before is asked first.
-async fn fill_some(member: &Member, part: Part, source: &mut Option<ServerName>) -> Option<usize> {
+/// page before is asked first. `has_failed` says whether no resident had some page of this gap.
+async fn fill_some(
+    member: &Member,
+    part: Part,
+    source: &mut Option<ServerName>,
+    has_failed: &mut bool,
+) -> Option<usize> {
     let progress = member.view.borrow().progress.clone();
     let (gap, (at, state_hash)) = (progress.gaps[part as usize].as_ref()?, progress.last_state()?);
-    let from = &readable_links(member, &progress, part).await?;
+    let links = readable_links(member, &progress, part).await?;
+    let from = &if *has_failed { present_branch_first(member, links, &at).await? } else { links };
     let wanted = Wanted { from, held: &gap.held, limit: frame::MAX_EVENTS, at: &at, state_hash };
     let is_first = part == Part::Recent && gap.fetched == 0;
     let mut page = if is_first { member.first_page_from_feeder(&wanted).await } else { None };
@@ -168,6 +175,7 @@ async fn fill_some(member: &Member, part: Part, source: &mut Option<ServerName>)
         residents.sort_by_key(|name| Some(name) != source.as_ref());
         let ask = |resident| member.gap_page_from(resident, &wanted);
         let Ok(answer) = member.ask_in_order(residents, TIMERS.member_gap_hedge, ask).await else {
+            *has_failed = true;
             step_back_from_left_branch(member, part, gap, &at).await;
             return None;
         };
@@ -189,6 +197,14 @@ async fn fill_some(member: &Member, part: Part, source: &mut Option<ServerName>)
         narrow_gap(member, database, view, part, page, &reaches)
     };
     member.write(narrow).await.ok().filter(|()| !is_last).map(|()| bytes)
+}
+
+/// Those links that the heads `at` lead to, or else all. The others may have vanished with a branch that the
+/// member has left, and no resident answers for a page if it lacks one of its links.
+async fn present_branch_first(member: &Member, links: Vec<Link>, at: &At) -> Option<Vec<Link>> {
+    let present = member.ancestors_among(&ids_of(&links), at.events()).await.ok()?;
+    let is_due = |link: &Link| present.is_empty() || present.contains(&link.id);
+    Some(links.into_iter().filter(is_due).collect())
 }
 
 /// The heads from before a gap may be on a branch that the member has left, and that has vanished with the

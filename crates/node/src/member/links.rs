@@ -1,4 +1,4 @@
-//! The events to which a member may have given a link, although its room may lack them later.
+//! The events that a member may have answered for or linked to, although its room may lack them later.
 //!
 //! A member answers for whatever its witnesses have, and its room takes over without waiting for all
 //! that. Witnesses deny no event, so only this list tells such a link from one that was never given.

@@ -60,6 +60,13 @@ impl Member {
         Ok(heads)
     }
 
+    /// Whether an event descends from every restriction that the heads lead to.
+    async fn follows_all_restrictions(&self, event: &Pdu) -> Result<bool, MemberError> {
+        let ban_heads = self.view.borrow().progress.ban_heads.clone();
+        let reached = self.ancestors_among(&ban_heads, event.prev_events()).await?;
+        Ok(!ban_heads.is_empty() && reached.len() == ban_heads.len())
+    }
+
     /// Like [`make`](Self::make), but a restriction descends from all the heads, with dummy events before
     /// it if need be. It could take a moderator's power, and so undo a ban on a head that it leaves out.
     pub(super) async fn make_after_merging(
@@ -74,10 +81,16 @@ impl Member {
                 made => return Ok(made),
             };
             match self.make(Draft::dummy(draft.sender.clone()), None, true).await {
-                Ok(Made::New(dummy) | Made::InForce(dummy)) => self.enqueue(dummy, None).await?,
+                Ok(Made::New(dummy) | Made::InForce(dummy)) => {
+                    self.require_room_in_outbox()?;
+                    self.enqueue(dummy, None).await?
+                }
                 // A ban goes out from stale heads too.
                 Err(MemberError::Forbidden(_)) => match membership_of(&event).as_deref() {
                     Some("ban") => return Ok(Made::New(event)),
+                    _ if self.follows_all_restrictions(&event).await? => {
+                        return Ok(Made::New(event));
+                    }
                     _ => return Err(Hold::Unmerged.into()),
                 },
                 Err(error) => return Err(error),

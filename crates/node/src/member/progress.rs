@@ -62,7 +62,7 @@ pub(super) struct Progress {
     /// How many forward extremities the heads leave out, in the feeder's word.
     #[serde(default)]
     pub unmerged: usize,
-    /// The last heads that may have brought a ban. There are none once the operator has given them up.
+    /// Events that lead to every ban which the heads may have. There are none once the operator has given them up.
     #[serde(default)]
     pub ban_heads: Vec<EventId>,
     pub timeline: Extent,

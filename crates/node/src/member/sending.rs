@@ -250,7 +250,7 @@ impl Member {
         entries.last().map(Pdu::id)
     }
 
-    fn require_room_in_outbox(&self) -> Result<(), MemberError> {
+    pub(super) fn require_room_in_outbox(&self) -> Result<(), MemberError> {
         let outbox = self.view.borrow().outbox.clone();
         let bytes: usize = outbox.iter().map(|event| event.pdu.content().len()).sum();
         if outbox.len() >= MAX_DELIVERED || bytes > MAX_OUTBOX_BYTES {

@@ -56,8 +56,11 @@ impl Parents {
         heads: &[Position],
     ) -> Option<Position> {
         self.observe(now, room);
-        let is_overdue =
-            |&tip: &Position| now.since(self.arrivals.of(tip)) >= self.timers.feed_merge_overdue;
+        // A restart must not begin the wait anew, or the members' state would move back.
+        let is_overdue = |&tip: &Position| {
+            tip < self.arrivals.settled
+                || now.since(self.arrivals.of(tip)) >= self.timers.feed_merge_overdue
+        };
         self.left_out(now, room, heads).first().copied().filter(is_overdue)
     }
 

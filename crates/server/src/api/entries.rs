@@ -106,7 +106,7 @@ pub(super) async fn one(
     Query(wishes): Query<AnswerQuery>,
 ) -> Result<Json<Entry>, MatrixError> {
     let state_key = state_key.unwrap_or_default();
-    if let Some(member) = server.members.in_charge(&room_id) {
+    if let Some(member) = super::member::answering(&server, &room_id, &place).await? {
         let range = Range::entry(&r#type, &state_key);
         let (answer, _, mut chunk) =
             super::member::chunk(&member, &place, &wishes, |_| range).await?;
@@ -167,7 +167,7 @@ pub(super) async fn page(
 ) -> Result<Json<Page>, MatrixError> {
     let from =
         wishes.from.as_deref().unwrap_or_default().parse().map_err(MatrixError::invalid_param)?;
-    if let Some(member) = server.members.in_charge(&room_id) {
+    if let Some(member) = super::member::answering(&server, &room_id, &place).await? {
         let (defaults, choose) = (AnswerQuery::default(), |entries| usual_range(entries, from));
         let (answer, range, chunk) =
             super::member::chunk(&member, &place, &defaults, choose).await?;

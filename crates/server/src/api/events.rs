@@ -5,7 +5,7 @@ use std::sync::Arc;
 use axum::Json;
 use axum::body::Body;
 use axum::extract::{Path, Query, State};
-use axum::http::header;
+use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
 use roomstate_event::{EventId, RoomId};
 use roomstate_federation::MatrixError;
@@ -16,7 +16,7 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::lines::Lines;
 use super::partial::Partial;
-use super::place::{WAITING_HEADER, waiting_in};
+use super::place::{Place, WAITING_HEADER, waiting_in};
 use super::unresolvable::{NotYetResolvable, minding_parked};
 use crate::Server;
 
@@ -246,9 +246,9 @@ pub(super) async fn one(
     Path((room_id, event_id)): Path<(RoomId, String)>,
 ) -> Result<impl IntoResponse, MatrixError> {
     let id = super::place::parse_event_id(&event_id)?;
+    let kind = [(header::CONTENT_TYPE, "application/json")];
     if let Some(member) = server.members.in_charge(&room_id) {
-        let json = member.event(id).await?.pdu.to_json();
-        return Ok(([(header::CONTENT_TYPE, "application/json")], json));
+        return Ok((kind, super::member::event(&member, id).await?));
     }
     let job = move |room: &mut LiveRoom| match room.event(&id)? {
         Some(event) => Ok(event),
@@ -258,6 +258,12 @@ pub(super) async fn one(
         let room = server.room(&room_id)?;
         Ok(room.keys().json_with_mark(&room.run(Priority::Live, job).await?))
     };
-    let json = minding_parked(&server, &room_id, &[id], look_up).await?;
-    Ok(([(header::CONTENT_TYPE, "application/json")], json))
+    let json = minding_parked(&server, &room_id, &[id], look_up).await;
+    let place = Place { at: Some(event_id), ..Place::default() };
+    if json.as_ref().is_err_and(|error| error.status == StatusCode::NOT_FOUND)
+        && let Some(member) = super::member::answering(&server, &room_id, &place).await?
+    {
+        return Ok((kind, super::member::event(&member, id).await?));
+    }
+    Ok((kind, json?))
 }

@@ -3,15 +3,37 @@
 use std::convert::Infallible;
 
 use axum::body::Body;
-use axum::http::StatusCode;
 use futures::stream;
 use roomstate_certificate::chunk::Range;
+use roomstate_event::{EventId, RoomId};
 use roomstate_federation::MatrixError;
 use roomstate_node::member::{Chunk, Member, Proven};
+use roomstate_node::{LiveRoom, Priority};
 
 use super::answer::{AnswerQuery, Resolved};
 use super::place::Place;
 use crate::Server;
+
+/// The membership that answers for a place. After the handover it still does for the events that it has
+/// answered for, as long as the room lacks them.
+pub(super) async fn answering(
+    server: &Server,
+    room_id: &RoomId,
+    place: &Place,
+) -> Result<Option<Member>, MatrixError> {
+    let Some(member) = server.members.get(room_id) else { return Ok(None) };
+    if member.is_in_charge() {
+        return Ok(Some(member));
+    }
+    let (Ok(Some(at)), Some(room)) = (place.spelt_out(), server.rooms.get(room_id)) else {
+        return Ok(None);
+    };
+    let find_lacking = move |room: &mut LiveRoom| {
+        Ok(Vec::from_iter(at.events().iter().copied().filter(|id| room.position(id).is_none())))
+    };
+    let lacking = room.run(Priority::Live, find_lacking).await?;
+    Ok((!lacking.is_empty() && member.may_have_linked(&lacking).await?).then_some(member))
+}
 
 /// The state at a place.
 pub(super) async fn state(
@@ -57,17 +79,11 @@ pub(super) async fn history(
     Ok(Body::from_stream(stream::iter(pieces.into_iter().map(Ok::<_, Infallible>))))
 }
 
-/// Whether a room's `error` is about a link that this server gave before it became a resident.
-pub(super) async fn has_given_link(
-    member: &Member,
-    place: &Place,
-    error: &MatrixError,
-) -> Result<bool, MatrixError> {
-    let is_lacking = matches!(error.status, StatusCode::NOT_FOUND | StatusCode::CONFLICT);
-    match place.spelt_out() {
-        Ok(Some(at)) if is_lacking => Ok(member.may_have_linked(at.events()).await?),
-        _ => Ok(false),
-    }
+/// One event, as JSON.
+pub(super) async fn event(member: &Member, id: EventId) -> Result<String, MatrixError> {
+    let event = member.event(id).await?;
+    member.note_link(&[id]).await?;
+    Ok(event.pdu.to_json())
 }
 
 async fn prove(member: &Member, place: &Place) -> Result<Proven, MatrixError> {

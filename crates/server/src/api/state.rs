@@ -42,7 +42,7 @@ pub(super) async fn current(
     Query(place): Query<Place>,
     Query(wishes): Query<AnswerQuery>,
 ) -> Result<Json<Resolved>, MatrixError> {
-    if let Some(member) = server.members.in_charge(&room_id) {
+    if let Some(member) = super::member::answering(&server, &room_id, &place).await? {
         return super::member::state(&member, &place, &wishes).await.map(Json);
     }
     let place = place.resolve(&server, &room_id).await?;
@@ -67,11 +67,11 @@ pub(super) async fn at_event(
     Path((room_id, event_id)): Path<(RoomId, String)>,
     Query(wishes): Query<AnswerQuery>,
 ) -> Result<Json<Resolved>, MatrixError> {
-    if let Some(member) = server.members.in_charge(&room_id) {
-        let place = Place { at: Some(event_id.clone()), ..Place::default() };
+    let place = Place { at: Some(event_id.clone()), ..Place::default() };
+    if let Some(member) = super::member::answering(&server, &room_id, &place).await? {
         let answer = super::member::state(&member, &place, &wishes).await;
-        // If this server has become a resident meanwhile, it may lack the event that the links name.
-        if server.members.in_charge(&room_id).is_some() {
+        // This server may have become a resident meanwhile.
+        if super::member::answering(&server, &room_id, &place).await?.is_some() {
             return answer.map(Json);
         }
     }
@@ -117,16 +117,10 @@ pub(super) async fn history(
     Query(place): Query<Place>,
 ) -> Result<impl IntoResponse, MatrixError> {
     let kind = [(header::CONTENT_TYPE, "application/octet-stream")];
-    if let Some(member) = server.members.in_charge(&room_id) {
+    if let Some(member) = super::member::answering(&server, &room_id, &place).await? {
         return Ok((None, kind, super::member::history(&server, &member, &place).await?));
     }
-    let located = place.clone().locate(&server, &room_id).await;
-    if let (Err(error), Some(member)) = (&located, server.members.get(&room_id))
-        && super::member::has_given_link(&member, &place, error).await?
-    {
-        return Ok((None, kind, super::member::history(&server, &member, &place).await?));
-    }
-    let place = located?;
+    let place = place.locate(&server, &room_id).await?;
     place.work_out(&server).await?;
     let body = server.proving.stream_history(&place.room, place.at.clone(), Reader::Local).await?;
     Ok((place.waiting_header(), kind, body))
