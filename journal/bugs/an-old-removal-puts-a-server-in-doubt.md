@@ -17,6 +17,9 @@ event in both runs. In the second its state is wrong, since the rule beats its j
 | B ignores it if an event of C descends from the return | That would be sound, but a hostile C sends none, or joins under another name on an old parent |
 | C names the rule by its ID | Anybody can invent an ID |
 | C shows the rule, or whatever else beats the join | B must check it, and so needs its auth events too. A server that is removed would read from after its removal, whenever it offers a backdated join |
+| C shows only a moderator's signature on the rule's ID | That moderator may have been appointed after the kick. A hostile C invents one, and only the power levels that B may not read can tell |
+
+A zero-knowledge proof of the resolution could tell the two runs apart in principle. Every honest server would have to give one, so the refusal of any that cannot would hide a real difference.
 
 So B takes the side on which it gives no wrong answer. It takes a server that was removed once, and no other resident that shares the room with it. Any such resident ends
 the doubt, and so does removing C, or `roomstate accept-loss`.

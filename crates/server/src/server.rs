@@ -189,35 +189,46 @@ impl Server {
             true => {
                 errors::unavailable("this server has joined that room, and is still fetching it")
             }
-            false if self.may_have_lost(room_id) => errors::unavailable(
-                "this server may have lost that room: join it again, or run `roomstate accept-loss`",
-            ),
-            false => error.into(),
+            false => self.unless_lost(room_id, error.into()),
         })
     }
 
-    /// Whether an old disk may lack whole rooms. Without replicas nobody can give the list of them
-    /// back, so the server is ready all the same.
-    pub(crate) fn may_lack_rooms(&self) -> bool {
-        self.has_lost_alone(&[Cause::OldDisk, Cause::Restored])
+    /// The join of a room, or 404. Like [`room`](Self::room), it denies none that may be lost.
+    pub(crate) fn join_of(&self, room_id: &RoomId) -> Result<Arc<join::Join>, MatrixError> {
+        self.joins.get(room_id).map_err(|error| self.unless_lost(room_id, error.into()))
     }
 
-    /// A room of which we were a member is in `server.db` alone, so damage can cost that too.
-    fn may_have_lost(&self, room_id: &RoomId) -> bool {
-        (self.may_lack_rooms() || self.has_lost_alone(&[Cause::Damaged, Cause::CommitsMissing]))
+    /// Whether a loss may have taken whole rooms. Without replicas nobody can give the list of them
+    /// back, so the server is ready all the same. A room of which we were a member is in `server.db`
+    /// alone, so damage can cost that too.
+    pub(crate) fn may_lack_rooms(&self) -> bool {
+        self.has_lost_alone(&[
+            Cause::OldDisk,
+            Cause::Restored,
+            Cause::Damaged,
+            Cause::CommitsMissing,
+        ])
+    }
+
+    fn unless_lost(&self, room_id: &RoomId, denial: MatrixError) -> MatrixError {
+        let may_be_lost = self.may_lack_rooms()
             && self.rooms.require_not_deleted(room_id).is_ok()
             && self.members.get(room_id).is_none()
-            && self.losses().unreadable(room_id).is_none()
+            && self.losses().unreadable(room_id).is_none();
+        match may_be_lost {
+            true => errors::unavailable(
+                "this server may have lost that room or its join: join it again, or run `roomstate accept-loss`",
+            ),
+            false => denial,
+        }
     }
 
-    /// Whether this server has no replicas, and a loss outside its rooms that is yet to be accepted.
+    /// Whether a loss outside the rooms is yet to be accepted, and no replica can make it good.
     fn has_lost_alone(&self, causes: &[Cause]) -> bool {
-        self.replicas.all().is_empty()
-            && self
-                .losses()
-                .all()
-                .iter()
-                .any(|it| it.room_id.is_none() && causes.contains(&it.cause))
+        let is_alone = self.replicas.all().is_empty();
+        self.losses().all().iter().any(|it| {
+            (is_alone || it.recovered_alone) && it.room_id.is_none() && causes.contains(&it.cause)
+        })
     }
 
     /// Every room, in the order of their IDs.

@@ -35,6 +35,9 @@ pub struct Loss {
     pub noticed_ms: u64,
     /// Whether the server has since caught up with those who may hold what was lost.
     pub recovered: bool,
+    /// Whether it had no replicas then. One that it has got since cannot know what rooms it had.
+    #[serde(default)]
+    pub recovered_alone: bool,
 }
 
 /// How a loss came to light.
@@ -160,9 +163,11 @@ impl Losses {
     }
 
     /// Notes that the server has caught up after a loss. It stays listed.
-    pub fn mark_recovered(&self, serial: u64) -> io::Result<()> {
+    pub fn mark_recovered(&self, serial: u64, is_alone: bool) -> io::Result<()> {
         self.edit(|list| {
-            list.iter_mut().filter(|it| it.serial == serial).for_each(|it| it.recovered = true);
+            for loss in list.iter_mut().filter(|it| it.serial == serial) {
+                (loss.recovered, loss.recovered_alone) = (true, is_alone);
+            }
         })
     }
 
@@ -212,6 +217,7 @@ pub(crate) fn record_in(
         detail,
         noticed_ms: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64,
         recovered: cause == Cause::SigningKey,
+        recovered_alone: false,
     });
     write(records, LAST_SERIAL, &serial)?;
     write(records, LIST, &list)

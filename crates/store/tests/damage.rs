@@ -359,7 +359,7 @@ fn an_accepted_loss_stays_accepted_and_a_newer_one_is_not_recovered_with_an_olde
     let store = open(folder.path());
     let older = store.losses.all().remove(0);
     store.losses.record(older.room_id.as_ref(), older.cause, "again".into()).unwrap();
-    store.losses.mark_recovered(older.serial).unwrap();
+    store.losses.mark_recovered(older.serial, false).unwrap();
     assert_eq!(store.losses.outstanding_in(&events[0].room_id().into()).len(), 1);
     assert_eq!(store.losses.outstanding_in(&"!other".into()).len(), 0);
     store.losses.accept(|_| true).unwrap();
@@ -556,7 +556,7 @@ fn a_loss_that_ended_while_its_room_was_unreadable_is_outstanding_once_that_is_r
     for cause in [Cause::Damaged, Cause::Unreadable] {
         store.losses.record(Some(&room_id), cause, String::new()).unwrap();
     }
-    store.losses.mark_recovered(store.losses.all()[0].serial).unwrap();
+    store.losses.mark_recovered(store.losses.all()[0].serial, false).unwrap();
     drop(store);
     assert_eq!(inspect(folder.path(), &events).1, [Cause::Damaged]);
 }

@@ -611,15 +611,116 @@ fn an_old_folder_denies_no_room_that_came_later_until_its_loss_is_accepted() {
     let room_id = create(&node, "public");
     put_back(&mut node);
     let statuses = |node: &Node| {
-        [present(node, &room_id), node.get("/_roomstate/v1/rooms")].map(|it| it.status)
+        let [join, state] = ["join", "join/state"].map(|it| node.get(&room_path(&room_id, it)));
+        [present(node, &room_id), join, state].map(|it| it.status)
     };
+    let list = |node: &Node| node.get("/_roomstate/v1/rooms").json;
     for _ in 0..2 {
         node.start();
         node.wait_until_ready();
-        assert_eq!(statuses(&node), [503; 2]);
+        assert_eq!(statuses(&node), [503; 3]);
+        assert_eq!(list(&node), json!({"rooms": [], "may_lack_rooms": true}));
         node.kill();
     }
     node.start();
     accept_loss(&node);
-    assert_eq!(statuses(&node), [404, 200]);
+    assert_eq!(statuses(&node), [404; 3]);
+    assert_eq!(list(&node), json!({"rooms": []}));
+}
+
+#[test]
+fn a_new_replica_does_not_make_a_server_deny_a_room_that_it_lost_alone() {
+    let mut node = with_key_outside(Node::new()).started();
+    take_snapshot(&mut node);
+    let room_id = create(&node, "public");
+    put_back(&mut node);
+    node.start();
+    node.wait_until_ready();
+    node.kill();
+    let mut replica = Node::new().with("--replica", &node.name);
+    let mut node = node.with("--replica", &replica.name);
+    replica.start();
+    node.start();
+    node.wait_until_ready();
+    assert_eq!(present(&node, &room_id).status, 503);
+    accept_loss(&node);
+    assert_eq!(present(&node, &room_id).status, 404);
+}
+
+/// A public room's creator with a snapshot, another resident, and a third that is about to leave.
+fn before_a_leave(visibility: &str) -> ([Node; 3], String) {
+    let [mut node, other, leaver] = [(); 3].map(|()| with_key_outside(Node::new()).started());
+    let (room_id, content) = (create(&node, "public"), json!({"history_visibility": visibility}));
+    send_state(&node, &room_id, &node.user("ada"), ["m.room.history_visibility", ""], content);
+    join(&other, &room_id, &node);
+    join(&leaver, &room_id, &node);
+    take_snapshot(&mut node);
+    ([node, other, leaver], room_id)
+}
+
+/// Puts a server back while the `other` resident is down. Only that one may end its wait.
+fn assert_waits_for(other: &mut Node, [node, leaver]: [&mut Node; 2], room_id: &str, last: &Reply) {
+    eventually(|| has(other, room_id, last));
+    other.kill();
+    put_back(node);
+    leaver.start();
+    leaver.wait_until_ready();
+    node.start();
+    throughout_the_wait(|| assert_eq!(present(node, room_id).status, 503));
+    other.start();
+    node.wait_until_ready();
+    assert!(has(node, room_id, last));
+}
+
+#[test]
+fn a_server_that_hides_its_leave_ends_no_wait() {
+    let ([mut node, mut other, mut leaver], room_id) = before_a_leave("shared");
+    leaver.kill();
+    copy_folder(&leaver.path("data"), &leaver.path("snapshot")).unwrap();
+    leaver.start();
+    leaver.wait_until_ready();
+    let leave = set_membership(&leaver, &room_id, &leaver.user("ada"), "leave");
+    eventually(|| has(&node, &room_id, &leave) && has(&other, &room_id, &leave));
+    forget_in_secret(&mut leaver);
+    assert_waits_for(&mut other, [&mut node, &mut leaver], &room_id, &leave);
+}
+
+/// Puts a server back together with the notes beside its key, so that it knows of no loss.
+fn forget_in_secret(node: &mut Node) {
+    put_back(node);
+    let is_notes =
+        |it: &fs::DirEntry| it.file_name().to_string_lossy().starts_with("roomstate-age-");
+    for notes in fs::read_dir(node.path("")).unwrap().flatten().filter(is_notes) {
+        fs::remove_dir_all(notes.path()).unwrap();
+    }
+}
+
+#[test]
+fn a_ban_is_waited_for_although_its_user_had_left() {
+    let ([mut node, mut other, mut leaver], room_id) = before_a_leave("shared");
+    let user = leaver.user("ada");
+    let leave = set_membership(&leaver, &room_id, &user, "leave");
+    eventually(|| has(&node, &room_id, &leave) && has(&other, &room_id, &leave));
+    leaver.kill();
+    let ban = set_membership(&node, &room_id, &user, "ban");
+    eventually(|| has(&other, &room_id, &ban));
+    node.kill();
+    other.kill();
+    // It joins again on top of its leave, as one would that hides the ban.
+    leaver.start();
+    leaver.wait_until_ready();
+    set_membership(&leaver, &room_id, &user, "join");
+    leaver.kill();
+    other.start();
+    assert_waits_for(&mut other, [&mut node, &mut leaver], &room_id, &ban);
+}
+
+#[test]
+fn a_server_that_has_left_a_world_readable_room_ends_no_wait() {
+    let ([mut node, mut other, mut leaver], room_id) = before_a_leave("world_readable");
+    let leave = set_membership(&leaver, &room_id, &leaver.user("ada"), "leave");
+    eventually(|| has(&node, &room_id, &leave));
+    leaver.kill();
+    let last = say(&node, &room_id);
+    assert_waits_for(&mut other, [&mut node, &mut leaver], &room_id, &last);
 }

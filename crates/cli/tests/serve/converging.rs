@@ -430,6 +430,31 @@ fn a_denied_server_raises_no_doubt_beside_another_resident_or_once_it_is_demoted
 }
 
 #[test]
+fn a_denied_moderator_that_may_set_no_acl_raises_no_doubt_by_a_ban() {
+    let mut node = Node::new();
+    node.name = node.name.replace("127.0.0.1", "localhost");
+    let node = node.started();
+    let room_id = node.create_room(json!({"creator": node.user("admin")}));
+    let (scene, acl) = (Scene::around(node, &room_id), "m.room.server_acl");
+    let moderator = scene.add_player();
+    let levels = |level| json!({"users": {&moderator.user: 50}, "events": {acl: level}});
+    scene.send(0, "m.room.power_levels", Some(""), levels(100));
+    let (mut sketch, nobody) = (scene.sketch(0), scene.residents[0].user("nobody"));
+    sketch.set_membership(&moderator, sketch.head(), &nobody, "ban");
+    let mut packer = Packer::default();
+    packer.push(&sketch.take_unsent()[0]);
+    let (chunk, server) = (packer.finish(), &moderator.server);
+    let offer = |scene: &Scene| {
+        let request = server.client.post(&scene.residents[0].name, scene.remote_path("overlooked"));
+        server.is_answered(request.bytes(chunk.clone()))
+    };
+    deny(&scene, 0, &["127.0.0.1"]);
+    throughout_the_wait(|| assert!(offer(&scene) && says(&scene, 0, true)));
+    scene.send(0, "m.room.power_levels", Some(""), levels(50));
+    eventually(|| offer(&scene) && says(&scene, 0, false));
+}
+
+#[test]
 fn a_banned_server_cannot_pass_its_own_or_a_forged_event_off_as_overlooked() {
     let host = Node::new().started();
     let room_id = create(&host, "public");

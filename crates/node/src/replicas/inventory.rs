@@ -219,7 +219,8 @@ impl Driver {
             outstanding.into_iter().filter(|it| self.is_made_good(it))
         {
             let losses = self.replicas.0.context.losses.clone();
-            let mark = move || losses.mark_recovered(serial).map_err(errors::unavailable);
+            let is_alone = self.replicas.all().is_empty();
+            let mark = move || losses.mark_recovered(serial, is_alone).map_err(errors::unavailable);
             if errors::blocking(mark).await.is_ok() {
                 tracing::info!("caught up after a known loss: {detail}");
             }

@@ -3,10 +3,11 @@
 use std::collections::HashSet;
 
 use roomstate_event::{Pdu, ServerName};
+use roomstate_room::{Position, SERVER_ACL};
 
 use super::live::door::{is_in_room, join_contacts};
 use super::live::doubts::Finding;
-use super::{LiveRoom, Present};
+use super::{Levels, LiveRoom, Present};
 use crate::JobError;
 
 /// What a server must admit about a room's present.
@@ -69,6 +70,12 @@ pub(crate) fn is_denial(room: &mut LiveRoom, event: &Pdu) -> Result<bool, JobErr
 
 fn denial_stands(room: &mut LiveRoom, event: &Pdu) -> Result<bool, JobError> {
     if room.position(&event.id()).is_some() || room.present().check_acl(event.origin()).is_ok() {
+        return Ok(false);
+    }
+    // Whoever has set our ACL may set ACLs, so a user who may not cannot have banned that one.
+    let levels = room.present().settings("m.room.power_levels")?;
+    let create = &room.event_at(Position::FIRST)?;
+    if !(Levels { levels: levels.last(), create }).lets_set(event.sender(), SERVER_ACL) {
         return Ok(false);
     }
     match room.present().check(event) {

@@ -17,6 +17,7 @@ const MEMBER: &str = "m.room.member";
 const POWER_LEVELS: &str = "m.room.power_levels";
 const DEFAULT_REDACT_LEVEL: i64 = 50;
 const DEFAULT_BAN_LEVEL: i64 = 50;
+const DEFAULT_STATE_LEVEL: i64 = 50;
 /// How many replaced entries are looked through for the first that has taken a right.
 const MAX_EARLIER_ENTRIES: usize = 32;
 
@@ -216,6 +217,12 @@ impl Levels<'_> {
         self.has(user, self.named("ban").unwrap_or(DEFAULT_BAN_LEVEL.into()))
             && !self.outranks_levels(target)
             && (self.outranks_levels(user) || !self.has(target, self.level_of(user)))
+    }
+
+    /// Whether a joined user may send a state event of this type.
+    pub fn lets_set(&self, user: &str, event_type: &str) -> bool {
+        let needed = self.listed("events", event_type).or(self.named("state_default"));
+        self.levels.is_none() || self.has(user, needed.unwrap_or(DEFAULT_STATE_LEVEL.into()))
     }
 
     fn has(&self, user: &str, level: Power) -> bool {

@@ -5,6 +5,8 @@
 //! vanished. Only something that has outlasted the loss can tell them apart. Nor can a server
 //! that has left say whether the room went on without it.
 
+use std::collections::HashSet;
+
 use roomstate_event::{EventId, RoomId, ServerName, server_of};
 use roomstate_federation::HostPort;
 use roomstate_protocol::sync::wire::MAX_HEADS;
@@ -26,6 +28,9 @@ pub(crate) struct RemovalNote {
     removals: Vec<EventId>,
     /// Some of the other servers that were in the room after the newest.
     pub remaining: Vec<ServerName>,
+    /// The last servers that have left by themselves, each with its leave. The newest first.
+    #[serde(default)]
+    leaves: Vec<(ServerName, EventId)>,
     /// The room's forward extremities, for as long as all other servers have gone from it.
     #[serde(default)]
     last_events: Vec<EventId>,
@@ -70,11 +75,18 @@ impl RemovalNote {
         self.removals.iter().any(|id| room.position(id).is_none())
     }
 
-    /// Gives up the removals that the room has not got back.
+    /// Whether a server has left by an event that the room has lost, and not got back.
+    pub fn has_lost_leave_of(&self, room: &LiveRoom, server: &ServerName) -> bool {
+        self.leaves.iter().any(|(name, id)| name == server && room.position(id).is_none())
+    }
+
+    /// Gives up the removals and leaves that the room has not got back.
     pub fn forget_lost(mut self, room: &LiveRoom) {
-        if self.names_more_than(room) {
+        if self.names_more_than(room) || self.leaves.iter().any(|it| room.position(&it.1).is_none())
+        {
             tracing::warn!(room = room.room_id().as_str(), "the removal of a server has been lost");
             self.removals.retain(|id| room.position(id).is_some());
+            self.leaves.retain(|(_, id)| room.position(id).is_some());
             self.write(room);
         }
     }
@@ -104,27 +116,49 @@ pub(super) fn note_removals(room: &mut LiveRoom) -> Result<(), JobError> {
     }
     let restrictions = start.until(end).rev().filter(|&it| room.effect_at(it) == Effect::Restricts);
     let restrictions = Vec::from_iter(restrictions.take(MAX_SEARCHED));
-    if !restrictions.is_empty() && room.context.settings.replica_names().is_empty() {
-        note_among(room, restrictions)?;
+    let departures = departures(room, start)?;
+    if room.context.settings.replica_names().is_empty() {
+        if !restrictions.is_empty() {
+            note_among(room, restrictions)?;
+        }
+        note_leaves_among(room, &departures);
     }
-    if room.slot::<IsDeserted>().0.0 || has_departure(room, start)? {
+    if room.slot::<IsDeserted>().0.0 || !departures.is_empty() {
         note_last_events(room)?;
     }
     *room.slot().0 = Searched(end);
     Ok(())
 }
 
-/// Whether some server has gone from the room by one of the events from `start` on.
-fn has_departure(room: &mut LiveRoom, start: Position) -> Result<bool, JobError> {
+/// The last events from `start` on by which some server has gone from the room, the newest first.
+fn departures(room: &mut LiveRoom, start: Position) -> Result<Vec<Position>, JobError> {
     let is_exit = |&it: &Position| {
         room.effect_at(it) == Effect::Restricts || room.membership_at(it) == Some(Membership::Leave)
     };
+    let mut departures = Vec::new();
     for event in Vec::from_iter(start.until(room.end()).rev().filter(is_exit).take(MAX_REMOVALS)) {
         if removes_a_server(room, event)? {
-            return Ok(true);
+            departures.push(event);
         }
     }
-    Ok(false)
+    Ok(departures)
+}
+
+/// Anybody can leave, so leaves have their own list, where they push out no ban.
+fn note_leaves_among(room: &LiveRoom, departures: &[Position]) {
+    let leaves = departures.iter().filter(|&&it| room.effect_at(it) != Effect::Restricts);
+    let named = |&it: &Position| Some((server_of(room.sender_at(it))?.into(), room.id_at(it)));
+    let mut leaves: Vec<(ServerName, EventId)> = leaves.filter_map(named).collect();
+    if leaves.is_empty() {
+        return;
+    }
+    let (note, mut servers) = (RemovalNote::read(&room.context, room.room_id()), HashSet::new());
+    leaves.extend(note.leaves.iter().cloned());
+    leaves.retain(|(server, _)| servers.insert(server.clone()));
+    leaves.truncate(MAX_SERVERS);
+    if leaves != note.leaves {
+        RemovalNote { leaves, ..note }.write(room);
+    }
 }
 
 fn note_last_events(room: &mut LiveRoom) -> Result<(), JobError> {
@@ -159,11 +193,14 @@ fn note_among(room: &mut LiveRoom, restrictions: Vec<Position>) -> Result<(), Jo
     Ok(())
 }
 
-/// Whether an event is an ACL, or has ended the join of a user whose server is now out.
+/// Whether an event is an ACL, or has ended the join of a user whose server is now out. The ban of
+/// a user who had left counts too, or a server could keep its ban out of the note by leaving first.
 fn removes_a_server(room: &mut LiveRoom, event: Position) -> Result<bool, JobError> {
     let (event_type, state_key) = room.key_at(event).unwrap_or_default();
-    let was_joined = room.replaced_at(event).is_some_and(|it| room.effect_at(it) == Effect::Joins);
-    match server_of(state_key).filter(|_| was_joined).map(ServerName::from) {
+    let is_ban = room.membership_at(event) == Some(Membership::Ban);
+    let was_there =
+        room.replaced_at(event).is_some_and(|it| is_ban || room.effect_at(it) == Effect::Joins);
+    match server_of(state_key).filter(|_| was_there).map(ServerName::from) {
         Some(server) if server == room.context.settings.name => Ok(false),
         Some(server) => Ok(!room.present().is_in_room(&server)?),
         None => Ok(event_type == SERVER_ACL),

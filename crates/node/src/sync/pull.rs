@@ -22,8 +22,8 @@ use super::{Syncing, TIMERS, log, missing, offer};
 use crate::intake::SCREENING_TIME;
 use crate::keys::Verified;
 use crate::rooms::{
-    Finding, MAX_NAMED, Preparation, add_join_contact, add_sponsor, excuse_refusals, has_finding,
-    is_in_room, note_finding, role_as_source,
+    Finding, MAX_NAMED, Preparation, RemovalNote, add_join_contact, add_sponsor, excuse_refusals,
+    has_finding, is_in_room, note_finding, role_as_source,
 };
 use crate::{Delivery, JobError, LiveRoom, Priority, Source};
 use roomstate_protocol::admission::Sender;
@@ -602,7 +602,10 @@ impl<'a> Driver<'a> {
         let is_resident = move |room: &mut LiveRoom| {
             // The door remembers for a moment who was in the room, and the pull may have brought a leave.
             let is_mirror = !room.present().has_had_user(&name) && is_in_room(room, &name)?;
-            Ok(is_mirror || room.present().require_full_access(&name).is_ok())
+            // That anybody may look on at a world-readable room makes nobody a resident.
+            let is_resident = is_mirror || room.present().require_gossip_access(&name).is_ok();
+            let note = RemovalNote::read(&room.context, room.room_id());
+            Ok(is_resident && !note.has_lost_leave_of(room, &name))
         };
         !self.request.is_after_loss
             || matches!(self.sync.room.run(Priority::Live, is_resident).await, Ok(true))

@@ -110,7 +110,7 @@ fn with_copies_of_the_record(
     params(("room_id" = String, Path)),
     responses(
         (status = 200, description = "The join's status", body = JoinStatus),
-        (status = 503, description = "Stage 1 is under way", body = Error)
+        (status = 503, description = "Stage 1 is under way, or the server may have lost the join", body = Error)
     )
 )]
 pub(super) async fn status(
@@ -121,8 +121,7 @@ pub(super) async fn status(
         super::require_records(&server)?;
     }
     server
-        .joins
-        .get(&room_id)?
+        .join_of(&room_id)?
         .status()
         .map(Json)
         .ok_or_else(|| errors::unavailable("the join is not verified yet"))
@@ -199,7 +198,7 @@ pub(super) async fn state(
     Path(room_id): Path<RoomId>,
     Query(wanted): Query<JoinStateQuery>,
 ) -> Result<Json<Page>, MatrixError> {
-    let file = server.joins.get(&room_id)?.whole_state();
+    let file = server.join_of(&room_id)?.whole_state();
     let file = file.ok_or_else(|| {
         MatrixError::not_found(
             "the join has not passed stage 2, or has passed stage 3 and the room can be asked",

@@ -26,6 +26,11 @@ pub(super) struct RoomList {
     /// The rooms in which this server takes part as a member, without holding them.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     memberships: Vec<roomstate_api::overview::MembershipOverview>,
+    /// True if the server may have had further rooms, which it has lost and no replica can give back.
+    /// Join those again, or accept the loss.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    #[schema(required = false)]
+    may_lack_rooms: bool,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -140,7 +145,7 @@ pub(super) async fn list(
     State(server): State<Arc<Server>>,
     Query(partial): Query<Partial>,
 ) -> Result<Json<RoomList>, MatrixError> {
-    partial.require(server.replicas().has_room_list() && !server.may_lack_rooms())?;
+    partial.require(server.replicas().has_room_list())?;
     let parked = server.intake().parked.overview(|_| true, usize::MAX, 0).into_iter();
     let parked: HashMap<_, _> = parked.map(|room| (room.room_id, room.events)).collect();
     let describe = |room: &RoomHandle| {
@@ -160,6 +165,7 @@ pub(super) async fn list(
         }
     };
     Ok(Json(RoomList {
+        may_lack_rooms: server.may_lack_rooms(),
         memberships: crate::overview::memberships(&server),
         rooms: server.rooms().iter().map(describe).collect(),
     }))
