@@ -148,6 +148,14 @@ impl Deferred {
         self.foreign_merge_until > Time::ZERO && now < self.foreign_merge_until + self.quiet_period
     }
 
+    /// Whether a backlog is arriving, or has just done so and another server's large merge is being
+    /// worked out. Anybody can send one such merge after another, so they do not count for long.
+    pub fn is_healing(&self, now: Time) -> bool {
+        let merging_until =
+            self.foreign_merge_until.min(self.backlog_until + self.timers.longest_deferral);
+        now < self.backlog_until.max(merging_until)
+    }
+
     pub fn note_backlog(&mut self, now: Time, more: bool) {
         self.backlog_until = if more { now + self.timers.backlog_silence } else { now };
     }

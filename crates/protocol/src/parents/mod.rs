@@ -23,6 +23,7 @@ mod templates;
 #[cfg(test)]
 mod tests;
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use roomstate_event::{MAX_PREV_EVENTS, server_of};
@@ -44,6 +45,8 @@ use crate::{Random, Time, Timers};
 pub const MAX_CHOSEN: usize = 16;
 /// This many parents show that events are made faster than they spread.
 const BUSY: usize = 4;
+/// A backlog that brings fewer events a second is not waited for. Overloaded machines have taken in 400.
+const HEALING_RATE: u128 = 256;
 
 /// One room's chosen parents on one server.
 #[derive(Debug)]
@@ -60,6 +63,8 @@ pub struct Parents {
     changes: u64,
     /// The events that could be restrictions, and are not merged.
     restricting: Vec<Position>,
+    /// When each of those arrived, if that was in this run.
+    restricting_since: BTreeMap<Position, Time>,
     last_restricting: Option<Position>,
     last_own: Option<Position>,
     /// Whether a merge of part of the present backlog could wait no longer.
@@ -123,6 +128,7 @@ impl Parents {
             observed: room.end(),
             changes: 0,
             restricting,
+            restricting_since: BTreeMap::new(),
             last_restricting: None,
             last_own: room.forward_extremities().into_iter().rfind(is_own),
             has_merged_amid_backlog: false,
@@ -152,6 +158,7 @@ impl Parents {
             self.changes += u64::from(matches!(effect, Effect::Restricts | Effect::SetsState));
             if effect == Effect::Restricts {
                 self.restricting.push(event);
+                self.restricting_since.insert(event, now);
                 self.last_restricting = Some(event);
                 self.templates.note_restriction();
             }
@@ -374,6 +381,7 @@ impl Parents {
         self.merged.add(&self.chosen, |event| room.prev_events(event));
         self.held_back.forget_merged(room, &self.merged);
         self.restricting.retain(|&event| !self.merged.contains(event));
+        self.restricting_since.retain(|&event, _| !self.merged.contains(event));
         is_far
     }
 
@@ -402,14 +410,26 @@ impl Parents {
 
 /// The parents of new events.
 impl Parents {
+    /// Whether new events and templates should wait for the end of a heal. They may lack its first
+    /// restriction no longer, and so could only merge half of it.
+    pub fn must_wait(&mut self, now: Time, room: &mut impl Graph) -> bool {
+        self.observe(now, room);
+        let restrictions = match self.has_dummy_events && self.deferred.is_healing(now) {
+            true => self.restrictions(room),
+            false => return false,
+        };
+        self.is_healing(now, room, &restrictions) && self.has_overdue_restriction(now, room)
+    }
+
     /// The `prev_events` for a new event of one of our users. It merges far branches when that is
     /// due. The other side of a large room's partition takes a second to merge, so that is left to
     /// a dummy event, for which nobody waits, unless a restriction can wait no longer.
     pub fn for_event(&mut self, now: Time, room: &mut impl Graph) -> Vec<Position> {
         self.choose(now, room);
-        if self.is_merge_due(now, room, Duration::ZERO) {
-            let is_large = self.has_dummy_events && self.has_other_side();
-            if !is_large || self.has_overdue_restriction(now, room) {
+        if self.has_overdue_restriction(now, room) {
+            return self.for_due_merge(now, room);
+        } else if self.is_merge_due(now, room, Duration::ZERO) {
+            if !(self.has_dummy_events && self.has_other_side()) {
                 return self.for_due_merge(now, room);
             }
             self.wants_dummy_event = true;
@@ -573,12 +593,41 @@ impl Parents {
         let restrictions = self.restrictions(room);
         let due_at = self.deferred.due_at(&self.arrivals, &restrictions);
         due_at.is_some_and(|due_at| now >= due_at + since)
+            && !self.is_healing(now, room, &restrictions)
+    }
+
+    /// Whether a large room is still taking in a backlog with these restrictions, or another
+    /// server's merge of it. No merge is due then.
+    ///
+    /// Otherwise each resident would merge the part that it has so far, and working out all those
+    /// merges would keep the backlog from ever ending. Anybody can claim to have one, so it counts only
+    /// while events do come in bulk, and with restrictions in force, which only moderators can make.
+    fn is_healing(&self, now: Time, room: &impl Graph, restrictions: &[Position]) -> bool {
+        let with_age =
+            |event: &Position| Some((*event, now.since(*self.restricting_since.get(event)?)));
+        let ends = [restrictions.iter().min(), restrictions.iter().max()];
+        let [Some((first, span)), Some((_, pause))] = ends.map(|it| it.and_then(with_age)) else {
+            return false;
+        };
+        self.has_dummy_events
+            && restrictions.len() > MAX_PREV_EVENTS
+            && self.deferred.is_healing(now)
+            && pause < self.timers.longest_deferral
+            && span < self.timers.longest_heal
+            && 1000 * (room.end() - first) as u128 >= HEALING_RATE * span.as_millis()
     }
 
     fn has_overdue_restriction(&self, now: Time, room: &mut impl Graph) -> bool {
         let restrictions = self.restrictions(room);
-        let oldest = restrictions.iter().min().map(|&it| self.arrivals.of(it));
-        oldest.is_some_and(|arrived| now.since(arrived) >= self.timers.longest_unmerged_restriction)
+        let longest = self.timers.longest_unmerged_restriction;
+        restrictions.iter().min().is_some_and(|&oldest| {
+            self.is_from_earlier_run(oldest) || now.since(self.arrivals.of(oldest)) >= longest
+        })
+    }
+
+    /// Whether an unmerged restriction was here at the start, and so may have waited for any time.
+    fn is_from_earlier_run(&self, restriction: Position) -> bool {
+        !self.restricting_since.contains_key(&restriction)
     }
 
     /// The last choice, with further events in the slots that it leaves free.

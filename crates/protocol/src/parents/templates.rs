@@ -119,7 +119,8 @@ impl Parents {
         overdue: Duration,
     ) -> bool {
         if !self.has_dummy_events || joiner == Joiner::Trusting {
-            return self.is_merge_due(now, room, overdue);
+            return self.is_merge_due(now, room, overdue)
+                || self.has_overdue_restriction(now, room);
         }
         self.wants_dummy_event |= self.is_merge_due(now, room, self.timers.merge_overdue);
         self.has_overdue_restriction(now, room)
@@ -152,8 +153,11 @@ impl Parents {
         if self.templates.pre_heal.as_ref().is_some_and(is_recent) {
             return;
         }
-        let waiting_since =
-            self.restrictions(room).into_iter().map(|it| self.arrivals.of(it)).min();
+        let oldest = self.restrictions(room).into_iter().min();
+        if oldest.is_some_and(|it| self.is_from_earlier_run(it)) {
+            return;
+        }
+        let waiting_since = oldest.map(|it| self.arrivals.of(it));
         self.templates.pre_heal = self.propagated(now, room).map(|parents| PreHeal {
             parents,
             end: room.end(),

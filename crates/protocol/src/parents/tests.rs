@@ -345,7 +345,8 @@ struct Backlog {
 }
 
 impl Backlog {
-    /// The seconds in which an event first merges it, and in which a template does.
+    /// The seconds in which an event first merges it, and in which a template does. Until then
+    /// neither may be made once its bans are overdue.
     fn merged_at(&self, before: impl Fn(&mut Server)) -> [Option<u64>; 2] {
         let event_or_dummy = |it: &mut Server| {
             let parents = it.for_event();
@@ -373,7 +374,14 @@ impl Backlog {
                         tip = server.push(&[tip], HONEST, Effect::Restricts);
                     }
                 }
+                if server.parents.must_wait(server.now.time, &mut server.room) {
+                    assert!(second + 1 >= PROMISE.as_secs());
+                    server.wait(Duration::from_secs(1));
+                    return false;
+                }
                 let parents = parents_of(&mut server);
+                let is_overdue = self.bans_a_second > 0 && second >= PROMISE.as_secs();
+                assert!(!is_overdue || parents.contains(&tip), "{second} s");
                 server.push(&parents, OWN, Effect::Joins);
                 server.wait(Duration::from_secs(1));
                 parents.contains(&tip)
@@ -384,17 +392,34 @@ impl Backlog {
 }
 
 #[test]
-fn a_large_room_merges_half_of_a_slow_backlog_with_bans_only_at_the_deadline() {
+fn a_large_room_does_not_merge_half_of_a_slow_backlog_with_bans() {
     let backlog = |seconds| Backlog { seconds, bans_a_second: 5, is_claimed_for_ever: false };
     assert_eq!(backlog(17).merged_at(|_| ()), [17, 29].map(Some));
-    assert_at_the_deadline(backlog(50).merged_at(|_| ()));
+    assert_eq!(backlog(27).merged_at(|_| ()), [27, 29].map(Some));
+    assert_eq!(backlog(50).merged_at(|_| ()), [50, 50].map(Some));
 }
 
-#[track_caller]
-fn assert_at_the_deadline([event, template]: [Option<u64>; 2]) {
-    let earliest = TIMERS.longest_deferral + *TIMERS.merge_quiet_period.start();
-    assert!((earliest.as_secs()..PROMISE.as_secs()).contains(&event.unwrap()), "{event:?}");
-    assert_eq!(template, Some(TIMERS.longest_unmerged_restriction.as_secs()));
+#[test]
+fn what_does_not_wait_for_a_slow_backlog_descends_from_its_bans_all_the_same() {
+    let mut server = Server::new(1);
+    server.parents.use_dummy_events(true);
+    server.room.chain(&[TIP], 5000);
+    server.choose();
+    server.wait(TIMERS.settling);
+    let first = server.push(&[TIP], HONEST, Effect::Restricts);
+    let mut tip = first;
+    for _ in 0..PROMISE.as_secs() {
+        server.parents.expect_backlog(server.now, &mut server.room);
+        tip = server.room.chain(&[tip], 2000);
+        (0..5).for_each(|_| tip = server.push(&[tip], HONEST, Effect::Restricts));
+        server.for_feed();
+        assert!(!server.parents.wants_dummy_event());
+        server.wait(Duration::from_secs(1));
+    }
+    assert!(server.parents.must_wait(server.now.time, &mut server.room));
+    for parents in &server.all_parents()[1..] {
+        assert!(server.ancestors(parents).contains(first), "{parents:?}");
+    }
 }
 
 #[test]
@@ -406,10 +431,10 @@ fn old_bans_that_are_not_in_force_do_not_have_half_of_a_backlog_merged() {
             server.room.overruled.extend([ban]);
         }
         server.choose();
-        server.wait(4 * PROMISE);
+        server.wait(TIMERS.longest_heal);
     };
     let backlog = Backlog { seconds: 50, bans_a_second: 5, is_claimed_for_ever: false };
-    assert_at_the_deadline(backlog.merged_at(backdated_bans));
+    assert_eq!(backlog.merged_at(backdated_bans), [50, 50].map(Some));
 }
 
 #[test]
@@ -443,7 +468,7 @@ fn a_user_s_event_leaves_a_large_room_s_other_side_to_a_dummy_event_until_a_ban_
 fn a_backlog_is_not_waited_for_without_end_nor_without_bans() {
     let backlog =
         |bans_a_second| Backlog { seconds: 130, bans_a_second, is_claimed_for_ever: true };
-    assert_at_the_deadline(backlog(21).merged_at(|_| ()));
+    assert_eq!(backlog(21).merged_at(|_| ()), [120, 120].map(Some));
     let [event, _] = backlog(0).merged_at(|_| ());
     assert!(event.is_some_and(|at| at < PROMISE.as_secs()), "{event:?}");
 }
@@ -463,6 +488,7 @@ fn every_ban_of_an_endless_backlog_is_merged_in_time_and_by_few_merges() {
             let mut tip = server.room.chain(&[tips[second]], 200);
             (0..21).for_each(|_| tip = server.push(&[tip], HONEST, Effect::Restricts));
             tips.push(tip);
+            assert!(!server.parents.must_wait(server.now.time, &mut server.room));
             let template = server.for_template(WIDE);
             let event = server.for_event();
             let overdue = tips[(second + 1).saturating_sub(PROMISE.as_secs() as usize - 1)];
@@ -500,6 +526,27 @@ fn a_claimed_backlog_keeps_no_far_ban_from_the_feed_of_a_quiet_room_for_30_secon
         }
         let heads = server.for_feed();
         assert!(server.ancestors(&heads).contains(ban), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_restart_gives_a_far_ban_no_more_time() {
+    for (is_large, is_claimed) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut server = Server::new(1);
+        server.room.chain(&[TIP], 5000);
+        server.choose();
+        let ban = server.push(&[TIP], HONEST, Effect::Restricts);
+        server.choose();
+        server.wait(PROMISE);
+        server.restart();
+        server.parents.use_dummy_events(is_large);
+        if is_claimed {
+            server.parents.expect_backlog(server.now, &mut server.room);
+            server.room.chain(&[TIP], 1);
+        }
+        for parents in &server.all_parents()[1..] {
+            assert!(server.ancestors(parents).contains(ban), "{is_large} {is_claimed}");
+        }
     }
 }
 

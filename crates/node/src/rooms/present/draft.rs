@@ -1,8 +1,9 @@
 //! New events: from what their author chooses to an unsigned PDU.
 
-use roomstate_event::{EventId, MAX_PREV_EVENTS, Pdu, Template, server_of};
+use roomstate_event::{EventId, MAX_PREV_EVENTS, Pdu, Template, json, server_of};
 use roomstate_federation::{now, now_ms};
 use roomstate_room::{Position, StateId};
+use serde::Deserialize;
 
 use super::{Joiner, Present, held};
 use crate::JobError;
@@ -23,9 +24,30 @@ pub struct Draft {
     pub content: String,
 }
 
+impl Draft {
+    /// Whether it is a ban, a kick, an unban, an ACL, a join rule or power levels.
+    fn restricts(&self) -> bool {
+        #[derive(Deserialize)]
+        struct Content {
+            membership: String,
+        }
+
+        match (&*self.event_type, self.state_key.as_deref()) {
+            ("m.room.power_levels" | "m.room.join_rules" | "m.room.server_acl", Some("")) => true,
+            ("m.room.member", Some(user)) if user != self.sender => json::from_str(&self.content)
+                .is_ok_and(|it: Content| matches!(&*it.membership, "ban" | "leave")),
+            _ => false,
+        }
+    }
+}
+
 impl Present<'_> {
     /// The unsigned event for a draft, or 403 if it is not allowed.
     pub fn draft(&mut self, draft: Draft) -> Result<Pdu, JobError> {
+        // Whoever keeps up such a heal must not keep the others from stopping it.
+        if !draft.restricts() {
+            self.require_no_slow_heal()?;
+        }
         let parents = self.parents_for_event()?;
         let is_ours = server_of(&draft.sender) == Some(&self.context.settings.name);
         let lacks_something =
