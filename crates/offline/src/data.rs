@@ -34,8 +34,16 @@ pub struct RoomData {
     /// For a database: the version in its table of rooms, and what its tables lack.
     pub(crate) listed_version: Option<RoomVersion>,
     pub(crate) missing_rows: MissingRows,
-    /// For a database whose tables say that it has left the room: the name of its server.
-    pub(crate) left_by: Option<String>,
+    pub(crate) claims: Claims,
+}
+
+/// What a database's tables claim, and only the room's states can bear out.
+#[derive(Default)]
+pub(crate) struct Claims {
+    /// That the server of this name has left the room.
+    pub left_by: Option<String>,
+    /// That the current state can do without these former forward extremities.
+    pub dropped: Vec<EventId>,
 }
 
 /// A room of a database, before it is read.
@@ -111,7 +119,7 @@ struct Listener<'a> {
 impl RoomData {
     pub(crate) fn new(events: EventsFile, locations: Locations) -> Self {
         let (room_id, own_keys, stored, state_responses, names, timeline) = Default::default();
-        let (listed_version, missing_rows, left_by) = Default::default();
+        let (listed_version, missing_rows, claims) = Default::default();
         Self {
             events,
             locations,
@@ -123,7 +131,7 @@ impl RoomData {
             timeline,
             listed_version,
             missing_rows,
-            left_by,
+            claims,
         }
     }
 

@@ -18,6 +18,11 @@ impl MissingRows {
             *self.0.entry(table).or_default() += rows;
         }
     }
+
+    /// For rows that may have been counted already.
+    pub(crate) fn at_least(&mut self, table: &'static str, rows: usize) {
+        self.add(table, rows.saturating_sub(self.0.get(table).copied().unwrap_or(0)));
+    }
 }
 
 impl Display for MissingRows {

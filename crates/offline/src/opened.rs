@@ -3,9 +3,9 @@
 use std::collections::HashSet;
 
 use roomstate_event::{EventId, server_of};
-use roomstate_resolve::{Event, History};
+use roomstate_resolve::{Event, History, World};
 use roomstate_room::assumed::Standing;
-use roomstate_room::reconstruction::{Discrepancy, InDoubt, Reconstruction, WrongEntry};
+use roomstate_room::reconstruction::{Discrepancy, InDoubt, Present, Reconstruction, WrongEntry};
 use roomstate_room::{Answer, Membership, RoomError, RoomView};
 use roomstate_store::FileLog;
 use roomstate_store::import::{Imported, KeepRedacted, Lack, Stage};
@@ -25,6 +25,9 @@ pub struct OpenedRoom {
     /// For a database: the events whose rows cannot be read, and those that are no outliers.
     unreadable_rows: Vec<EventId>,
     timeline: Option<Vec<EventId>>,
+    /// For a database: each entry that its dropped forward extremities would change in the current
+    /// state, without them and with them.
+    disputed: HashSet<[Option<EventId>; 2]>,
 }
 
 /// Where a source's word differs from what the room's events give.
@@ -76,6 +79,7 @@ impl OpenedRoom {
                 left_out,
                 unreadable_rows,
                 timeline,
+                disputed: HashSet::new(),
             });
         };
         missing_rows
@@ -95,11 +99,30 @@ impl OpenedRoom {
                 _ => {}
             }
         }
-        let room = Some(room);
+        let (room, disputed) = (Some(room), HashSet::new());
         let mut opened =
-            Self { room, is_verified, missing_rows, left_out, unreadable_rows, timeline };
-        data.left_by.iter().try_for_each(|server| opened.check_that_it_has_left(server))?;
+            Self { room, is_verified, missing_rows, left_out, unreadable_rows, timeline, disputed };
+        opened.check_what_was_dropped(&data.claims.dropped)?;
+        data.claims.left_by.iter().try_for_each(|server| opened.check_that_it_has_left(server))?;
         Ok(opened)
+    }
+
+    /// Whatever has taken these forward extremities from the table, they are missing there if the
+    /// current state would be another with them.
+    fn check_what_was_dropped(&mut self, dropped: &[EventId]) -> Result<(), RoomError> {
+        let (Some(room), false) = (&mut self.room, dropped.is_empty()) else { return Ok(()) };
+        let Present { mut heads, state, .. } = room.present()?;
+        // An event without a state makes the room incomplete as it is.
+        heads.extend(dropped.iter().filter_map(|id| room.with_state(id).ok()));
+        let history = room.states();
+        history.tidy();
+        let Ok(whole) = history.state_after(&heads);
+        let states = [history.snapshot(state), whole];
+        history.visit_differing_entries(states, |_, change| {
+            self.disputed.insert(change.map(|it| it.map(|event| history.id(event))));
+        });
+        self.missing_rows.at_least("event_forward_extremities", (!self.disputed.is_empty()).into());
+        Ok(())
     }
 
     /// The tables say that this server has left the room. By the events, it must have been in the
@@ -179,7 +202,11 @@ impl OpenedRoom {
         unjudged.retain(|id| room.events().find(id).is_none());
         // A verdict cannot be checked against a state of which a part is unknown.
         let mut in_doubt = HashSet::<Event>::new();
-        for Discrepancy { events, entries } in room.discrepancies()? {
+        for Discrepancy { events, mut entries } in room.discrepancies()? {
+            // The admin API drops forward extremities and leaves the current state as it was.
+            if events.is_empty() {
+                entries.retain(|it| !self.disputed.contains(&[it.right, it.stored]));
+            }
             let is_unjudged = |it: &WrongEntry| it.stored.is_some_and(|id| unjudged.contains(&id));
             let (doubtful, entries): (Vec<_>, Vec<_>) = entries.into_iter().partition(is_unjudged);
             in_doubt.extend(events.iter().filter(|_| !doubtful.is_empty()));

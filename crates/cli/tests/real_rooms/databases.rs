@@ -480,6 +480,77 @@ fn a_forward_extremity_may_stay_behind_a_rejected_event() {
     assert!(passes_with(&desk, &ids, &[0, 1]) && passes_with(&desk, &ids, &[1]));
 }
 
+/// Alice bans Bob on one branch, and says two things on another, which is the only forward
+/// extremity. The current state still has the ban. Returns Bob's join, the ban and the first message.
+fn ban_without_its_extremity() -> (Desk, [EventId; 3]) {
+    let mut script = Script::new(RoomVersion::V10);
+    let join = script.join(BOB);
+    let ban = script.add(script.state(ALICE, MEMBER, BOB, json!({"membership": "ban"})));
+    let message = script.add(script.message(&[join]));
+    script.add(script.message(&[message]));
+    let desk = database_of(script);
+    change(&desk, &format!("DELETE FROM event_forward_extremities WHERE event_id = '{ban}'"));
+    (desk, [join, ban, message])
+}
+
+fn put_in_current_state(desk: &Desk, membership: EventId) {
+    let update = format!("UPDATE current_state_events SET event_id = '{membership}'");
+    change(desk, &format!("{update} WHERE state_key = '{BOB}'"));
+}
+
+#[test]
+fn a_ban_that_went_with_its_forward_extremity_is_not_passed_over() {
+    let (desk, [join, ban, _]) = ban_without_its_extremity();
+    put_in_current_state(&desk, join);
+    let codes = || ["audit db", "diff db db"].map(|it| desk.run(it).code);
+    assert_eq!(codes(), [3, 3]);
+    let missing = &findings(&desk, "incomplete")[0]["missing_rows"];
+    assert_eq!(*missing, json!({"event_forward_extremities": 1}));
+    // A backfilled event is no extremity, unless it came again as a new one.
+    change(&desk, &format!("UPDATE events SET stream_ordering = -1 WHERE event_id = '{ban}'"));
+    assert_eq!(codes(), [0, 0]);
+    change(&desk, &format!("INSERT INTO ex_outlier_stream VALUES (99, '{ban}')"));
+    assert_eq!(codes(), [3, 3]);
+    let soft_failed = r#"UPDATE event_json SET internal_metadata = '{"soft_failed":true}'"#;
+    change(&desk, &format!("{soft_failed} WHERE event_id = '{ban}'"));
+    assert_eq!(codes(), [0, 0]);
+}
+
+#[test]
+fn a_ban_that_has_outlasted_its_forward_extremity_is_not_called_wrong() {
+    let (desk, _) = ban_without_its_extremity();
+    assert_eq!(desk.run("audit db").code, 3);
+    change(&desk, "DELETE FROM current_state_events WHERE type = 'm.room.join_rules'");
+    let entries = &findings(&desk, "wrong_state")[0]["entries"];
+    assert_eq!(json!([entries[0]["type"], entries[1]]), json!(["m.room.join_rules", null]));
+}
+
+#[test]
+fn a_purged_branch_counts_as_dropped_and_an_out_of_band_membership_does_not() {
+    let (desk, [join, ban, _]) = ban_without_its_extremity();
+    let of_ban = format!("WHERE event_id = '{ban}'");
+    change(&desk, &format!("UPDATE events SET outlier = 1 {of_ban}"));
+    change(&desk, &format!("DELETE FROM event_to_state_groups {of_ban}"));
+    assert_eq!(desk.run("audit db").code, 3);
+    put_in_current_state(&desk, join);
+    assert_eq!(desk.run("audit db").code, 3);
+    let metadata = json!({"out_of_band_membership": true});
+    change(&desk, &format!("UPDATE event_json SET internal_metadata = '{metadata}' {of_ban}"));
+    assert_eq!(desk.run("audit db").code, 0);
+}
+
+#[test]
+fn a_former_forward_extremity_may_lie_behind_a_later_gap() {
+    let (desk, [join, ban, message]) = ban_without_its_extremity();
+    put_in_current_state(&desk, join);
+    for table in ["events", "event_json", "event_to_state_groups"] {
+        change(&desk, &format!("DELETE FROM {table} WHERE event_id = '{message}'"));
+    }
+    assert_eq!(desk.run("audit db").code, 0);
+    change(&desk, &format!("UPDATE events SET topological_ordering = 99 WHERE event_id = '{ban}'"));
+    assert_eq!(desk.run("audit db").code, 3);
+}
+
 fn store_copy(desk: &Desk, copy: &Pdu) {
     let (json, id) = (copy.to_json(), copy.id());
     change(desk, &format!("UPDATE event_json SET json = '{json}' WHERE event_id = '{id}'"));

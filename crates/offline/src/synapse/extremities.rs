@@ -30,27 +30,38 @@ pub struct Arrival {
     pub depth: i64,
     pub prev: Box<[EventId]>,
     pub is_outlier: bool,
+    /// Whether it came as an invite, a knock or a refusal, and not as a part of the room's history.
+    pub is_out_of_band: bool,
     pub is_rejected: bool,
     pub is_soft_failed: bool,
     /// Whether Synapse has changed its mind about it. It may or may not be an extremity then.
     pub is_revised: bool,
 }
 
-/// At least how many rows of `event_forward_extremities` are wrong or missing.
-pub fn faults(
+/// What a room's events say about its stored forward extremities.
+#[derive(Default)]
+pub struct Findings {
+    /// At least how many rows of `event_forward_extremities` are wrong or missing.
+    pub faults: usize,
+    /// The former extremities that the stored ones do not descend from, not even through a gap.
+    /// Synapse may have had a reason to drop them, but their state must not go with them.
+    pub dropped: Vec<EventId>,
+}
+
+pub fn check(
     connection: &mut Connection,
     room_id: &str,
     events: &mut [Arrival],
     extremities: &[EventId],
-) -> Result<usize, InputError> {
+) -> Result<Findings, InputError> {
     let extremities = HashSet::from_iter(extremities.iter().copied());
     let count = |events: &mut [Arrival]| {
         events.sort_unstable_by_key(|it| it.order);
         wrong(events, &extremities).max(lost(events, &extremities))
     };
     // No index finds a room's revised events, so they are sought only if they could matter.
-    if count(events) == 0 {
-        return Ok(0);
+    if count(events) == 0 && dropped(events, &extremities, |_| true).is_empty() {
+        return Ok(Findings::default());
     }
     let revisions =
         connection.rows(REVISIONS, &[room_id], |row| (event_id(row.text(0)), row.integer(1)))?;
@@ -60,10 +71,16 @@ pub fn faults(
             (event.order, event.is_revised) = (order, true);
         }
     }
-    Ok(count(events))
+    let faults = count(events);
+    Ok(Findings { faults, dropped: dropped(events, &extremities, |it| it.order > 0) })
 }
 
 impl Arrival {
+    /// An event has a smaller one than its descendants, unless a sender has lied about its depth.
+    fn rank(&self) -> (i64, i64) {
+        (self.depth, self.order)
+    }
+
     fn has_failed(&self) -> bool {
         (self.is_rejected || self.is_soft_failed) && !self.is_revised
     }
@@ -123,4 +140,43 @@ fn built_on(events: &[Arrival]) -> HashSet<&EventId> {
         pending.extend(event.prev.iter().filter_map(|id| failed.remove(id)));
     }
     found
+}
+
+/// The newest accepted event of each branch that does not lead to an extremity, of those that
+/// count. One that is older than a gap in the extremities' past is taken for an ancestor of that gap.
+fn dropped(
+    events: &[Arrival],
+    extremities: &HashSet<EventId>,
+    counts: fn(&Arrival) -> bool,
+) -> Vec<EventId> {
+    // Outliers count too: a purge makes one of a branch's ban, and leaves the current state alone.
+    let timeline = events.iter().filter(|it| !(it.is_outlier && it.is_out_of_band));
+    let mut timeline = Timeline(timeline.map(|it| (&it.id, (it, false))).collect());
+    let newest_gap = timeline.visit_past(extremities.iter().collect());
+    let unvisited = timeline.0.values().filter(|(_, is_visited)| !is_visited).map(|it| it.0);
+    let accepted = unvisited.filter(|it| !it.is_rejected && !it.is_soft_failed && counts(it));
+    let mut newer = Vec::from_iter(accepted.filter(|it| Some(it.rank()) > newest_gap));
+    timeline.visit_past(newer.iter().flat_map(|it| &it.prev).collect());
+    newer.retain(|it| !timeline.0[&it.id].1);
+    newer.iter().map(|it| it.id).collect()
+}
+
+/// The events of a room's history, each with whether it has been visited.
+struct Timeline<'a>(HashMap<&'a EventId, (&'a Arrival, bool)>);
+
+impl<'a> Timeline<'a> {
+    /// Visits these events and their ancestors. Returns the rank of the newest one after a gap.
+    fn visit_past(&mut self, mut pending: Vec<&'a EventId>) -> Option<(i64, i64)> {
+        let mut newest_gap = None;
+        while let Some(id) = pending.pop() {
+            let Some((event, is_visited @ false)) = self.0.get_mut(id) else { continue };
+            *is_visited = true;
+            let event = *event;
+            if !event.prev.iter().all(|id| self.0.contains_key(id)) {
+                newest_gap = newest_gap.max(Some(event.rank()));
+            }
+            pending.extend(&event.prev);
+        }
+        newest_gap
+    }
 }

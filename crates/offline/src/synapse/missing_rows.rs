@@ -6,18 +6,18 @@ use roomstate_room::reconstruction::{EntryNumber, Stored};
 
 use super::connection::Connection;
 use super::event_id;
-use super::extremities::{self, Arrival};
+use super::extremities::{self, Arrival, Findings};
+use crate::data::Claims;
 use crate::{InputError, MissingRows};
 
-/// `current` is the stored current state. If the tables say that Synapse has left the room, its
-/// name is returned too. The events must bear that out.
+/// `current` is the stored current state.
 pub fn in_room(
     connection: &mut Connection,
     room_id: &str,
     stored: &Stored,
     mut events: Vec<Arrival>,
     current: &[EntryNumber],
-) -> Result<(MissingRows, Option<String>), InputError> {
+) -> Result<(MissingRows, Claims), InputError> {
     let mut missing = MissingRows::default();
     // An event is either an outlier or has a state.
     let odd = || events.iter().filter(|it| it.is_outlier == stored.states.contains_key(&it.id));
@@ -26,19 +26,19 @@ pub fn in_room(
     // Synapse deletes the current state of a room that it leaves, and later perhaps the extremities.
     let has_left = current.is_empty() && !has_local_member(connection, room_id)?;
     let has_timeline = events.iter().any(|it| !it.is_outlier);
-    let faults = match stored.extremities.is_empty() {
-        true => usize::from(!(has_left && has_timeline)),
-        false => extremities::faults(connection, room_id, &mut events, &stored.extremities)?,
+    let Findings { faults, dropped } = match stored.extremities.is_empty() {
+        true => Findings { faults: usize::from(!(has_left && has_timeline)), dropped: Vec::new() },
+        false => extremities::check(connection, room_id, &mut events, &stored.extremities)?,
     };
     missing.add("event_forward_extremities", faults);
     missing.add("current_state_events", (current.is_empty() && !has_left).into());
     // An invite or a failed join leaves only outliers, which may have an old join among them.
     if !has_left || (!has_timeline && stored.extremities.is_empty()) {
-        return Ok((missing, None));
+        return Ok((missing, Claims { left_by: None, dropped }));
     }
     let server = server_name(connection)?;
     missing.add("users", server.is_none().into());
-    Ok((missing, server))
+    Ok((missing, Claims { left_by: server, dropped }))
 }
 
 /// The events that have a stored state or are forward extremities, but have no row in `events`.

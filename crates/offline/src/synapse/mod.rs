@@ -181,7 +181,7 @@ fn read_room(connection: &mut Connection, room_id: &str) -> Result<RoomData, Inp
     })?;
     let lost = missing_rows::lost_events(connection, room_id)?;
     let timeline = arrivals.iter().filter(|it| !it.is_outlier).map(|it| it.id).collect();
-    let (mut missing, left_by) =
+    let (mut missing, claims) =
         missing_rows::in_room(connection, room_id, &stored, arrivals, &current)?;
     missing.add("events", lost.len());
     // To every command, these are events that cannot be read.
@@ -190,7 +190,7 @@ fn read_room(connection: &mut Connection, room_id: &str) -> Result<RoomData, Inp
     let is_known = !current.is_empty() && !stored.extremities.is_empty();
     stored.current = is_known.then(|| stored.groups.add_list(current));
     let data = RoomData::new(spool.finish()?, Locations::Database(ids));
-    Ok(RoomData { stored, timeline: Some(timeline), missing_rows: missing, left_by, ..data })
+    Ok(RoomData { stored, timeline: Some(timeline), missing_rows: missing, claims, ..data })
 }
 
 /// Reads a row of [`EVENTS`].
@@ -202,15 +202,18 @@ fn arrival(row: &dyn Row) -> Arrival {
     #[derive(Default, Deserialize)]
     struct Metadata {
         soft_failed: Option<bool>,
+        out_of_band_membership: Option<bool>,
     }
     let Event { prev_events } = json::from_str(row.text(1)).unwrap_or_default();
-    let Metadata { soft_failed } = json::from_str(row.text(7)).unwrap_or_default();
+    let Metadata { soft_failed, out_of_band_membership } =
+        json::from_str(row.text(7)).unwrap_or_default();
     Arrival {
         id: event_id(row.text(0)),
         order: row.integer(5),
         depth: row.integer(6),
         prev: prev_events,
         is_outlier: !row.text(4).is_empty(),
+        is_out_of_band: out_of_band_membership == Some(true),
         is_rejected: !row.text(3).is_empty(),
         is_soft_failed: soft_failed == Some(true),
         // Synapse writes that only when it takes a soft failure back.
