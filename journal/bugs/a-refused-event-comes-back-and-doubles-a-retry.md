@@ -9,7 +9,7 @@ to nobody. They do so only once they have its ancestors, so a plan whose ancesto
 An invite of another server's user has a plan even without replicas, since that server gets it before the room does. The plan is deleted once the event has its copies, and a redaction
 erases one that is left. At first a plan had no content, which the retry was to supply. But a retry gets the first event whatever its own content, and the promise check saw 400s.
 
-A member had the same gap, for an event that fewer than `threshold` witnesses had. If it has replicas, they save its plans too. It follows one once its witnesses have the event's parents, and answers 503 until then. If a parent went with the disk, and no retry makes it again, that ID keeps getting 503.
+A member had the same gap, for an event that fewer than `threshold` witnesses had. If it has replicas, they save its plans too. It follows one only if its witnesses have the event's parents, and [otherwise says so](a-retry-whose-parent-was-lost-waited-for-ever.md).
 
 Withholding stored events from everybody but the replicas would have done too, but has to hold in gossip, pulls, feeds, followers and the choice of parents alike.
 
@@ -17,5 +17,16 @@ Withholding stored events from everybody but the replicas would have done too, b
 `retrying::a_redaction_erases_the_plan_of_an_event_that_was_never_acknowledged` shows the erasure.
 
 **Cost.** With replicas, a send with a `txn_id` takes a second round trip to them, and two more writes at each end. While too few are in reach it makes no event at all, so even a ban takes
-no effect until they are back, unless it is sent without an ID. That holds for a member with replicas too, which did not need them to send. A resident's sends that overlap no longer cite each other. `server.db` is scrubbed once a second while such sends go on. A replica erases its copy of a plan only once its owner has told it.
-`server.db` has the new table `plans`, in which a row stays if its request is never repeated. `records/changed` has two new fields.
+no effect until they are back, unless it is sent without an ID. That holds for a member with replicas too, which did not need them to send. A resident's sends that overlap no longer cite each other, [unless one would undo the other](a-planned-demotion-undid-a-ban.md). `server.db` is scrubbed once a second while such sends go on. A replica erases its copy of a plan only once its owner has told it.
+`server.db` has the new table `plans`, in which [a row stays](plans-stayed-behind.md) if its event was never made and its request is never repeated. `records/changed` has two new fields.
+
+Messages with a `txn_id` were timed on a server with one replica, before and after, in turns. These were builds for tests, on a machine with three times more work than cores, in two runs.
+
+| | Without plans | With plans |
+|---|---|---|
+| One client, median of 200 | 18 and 26 ms | 43 and 69 ms |
+| 32 clients, messages a second | 406 to 548 | 51 to 65 |
+| Parents of those messages, on average | 1 | 14 to 15 |
+| Forward extremities afterwards | 1 | 8 to 9 |
+
+So such sends have lost **nearly nine tenths of their throughput**. By reading, that is because a room commits many events at once, and `server.db` each row by itself.

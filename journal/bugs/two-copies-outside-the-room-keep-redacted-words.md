@@ -6,7 +6,7 @@
 
 **Fix.** A redaction's reach depends only on its target's ID and server, which a parked event shows without its key. So each parked event that an obeyed redaction reaches is replaced by its redacted
 copy, for which its signatures hold too. A join's record is rewritten in the same way, by a member's timeline or by the room, and the replicas take the new version and scrub the old one.
-If the join's certificate holds the words it is dropped, since only its sender could sign another.
+If the join's certificate holds the words it is dropped, since only its sender could sign another. An honest sender's has none, because it quotes redacted copies, and the status's `history` link gives a certificate in any case.
 
 **Test.** `redacting::a_parked_event_is_erased_before_or_after_its_redaction_and_still_enters_its_room` and `redacting::the_events_that_a_join_quotes_are_erased_at_members_residents_and_their_replicas`.
 

@@ -80,8 +80,7 @@ async fn change_own(
     let sent = member.send(draft.clone(), planner).await;
     let is_forbidden = matches!(sent, Err(MemberError::Forbidden(_)));
     match change.filter(may_pass) {
-        // A witness may have an event that the others have refused.
-        Some(change) if is_forbidden && !member.has_used(transaction).await? => {
+        Some(change) if is_forbidden && !may_have_event(member, planner).await? => {
             let mut via = Vec::from_iter(member.residents().into_iter().chain(inviters));
             if let Some(planner) = planner {
                 let failed = planner.failed_takers().await?;
@@ -95,6 +94,12 @@ async fn change_own(
             close_invites(matrix, room_id, user).await.map(|()| event)
         }
     }
+}
+
+/// A witness may have an event that the others have refused, or of which only the plan is left.
+async fn may_have_event(member: &Member, planner: Option<&Planner>) -> Result<bool, MatrixError> {
+    let Some(planner) = planner else { return Ok(false) };
+    Ok(member.has_used(Some(planner.transaction())).await? || planner.earlier().await?.is_some())
 }
 
 /// The event that an earlier request has handed to a resident, once that resident has taken it.

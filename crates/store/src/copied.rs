@@ -56,7 +56,7 @@ const DELETIONS: &[u8] = b"deletions";
 /// server's table are remembered, and the older ones are forgotten at every 256th.
 const MAX_REMEMBERED_DELETIONS: usize = 4096;
 /// Every send deletes a plan, and one that comes back does no harm.
-const MAX_REMEMBERED_PLAN_DELETIONS: usize = 256;
+pub const MAX_REMEMBERED_PLAN_DELETIONS: usize = 256;
 const DELETIONS_BETWEEN_PRUNINGS: u64 = 256;
 
 /// One row, as replicas hand it to each other.
@@ -125,6 +125,11 @@ pub fn merge(records: &mut Database, row: &Row) -> io::Result<bool> {
 /// The highest version that one of our own rows has had.
 pub fn last_version(records: &mut Database) -> io::Result<u64> {
     counter(records, LAST_VERSION)
+}
+
+/// How many rows have been deleted here, ours and those of the replicas.
+pub fn deletions(records: &mut Database) -> io::Result<u64> {
+    counter(records, DELETIONS)
 }
 
 /// The rows whose names come after `after`, in that order, until they have `enough_bytes`. With

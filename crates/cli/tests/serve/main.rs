@@ -37,6 +37,7 @@ mod notaries;
 mod odd_inputs;
 mod operating;
 mod plain;
+mod planning;
 mod proving;
 mod prying;
 mod reading;

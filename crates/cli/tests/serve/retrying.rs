@@ -13,7 +13,7 @@ use serde_json::{Value, json};
 
 use crate::harness::{Node, Reply, eventually, room_path};
 use crate::members::event_id;
-use crate::redacting::{SECRET, disk_has_secret};
+use crate::redacting::{SECRET, disk_has_secret, has_secret};
 use crate::sending::patiently;
 use crate::settling::not_now;
 
@@ -203,6 +203,40 @@ fn a_redaction_erases_the_plan_of_an_event_that_was_never_acknowledged() {
     let redaction = json!({"sender": node.user("alice"), "type": "m.room.redaction", "content": {"redacts": left}});
     event_id(&patiently(|| node.in_room(&room_id, "send", redaction.clone())));
     eventually(|| !disk_has_secret(&node) && !disk_has_secret(&replica.home));
+}
+
+#[test]
+fn refusals_under_a_transaction_id_name_one_event_and_a_retry_acknowledges_that() {
+    let (replica, node) = DeafReplica::with_node();
+    let room_id = node.create_room(json!({"creator": node.user("alice")}));
+    replica.set_deaf(true);
+    let mut left = Vec::new();
+    eventually(|| {
+        let refusal = say(&node, &room_id, "once", Some("a"));
+        refusal.assert_error(429, "M_LIMIT_EXCEEDED");
+        left.extend(refusal.json["event_id"].as_str().map(String::from));
+        assert!(left.iter().all(|id| id_in(&refusal, "error").contains(id)));
+        left.len() == 3
+    });
+    replica.set_deaf(false);
+    assert_eq!(event_id(&patiently(|| say(&node, &room_id, "once", Some("a")))), left[0]);
+    assert_eq!(copies_of(&node, &room_id, "once"), 1);
+}
+
+#[test]
+fn the_plan_of_a_refused_event_goes_once_that_has_its_copies_although_nobody_retries() {
+    let (replica, node) = DeafReplica::with_node();
+    let room_id = node.create_room(json!({"creator": node.user("alice")}));
+    replica.set_deaf(true);
+    eventually(|| say(&node, &room_id, SECRET, Some("a")).json["event_id"].is_string());
+    let has_plan = || {
+        let files = ["data/server.db", "data/server.db-wal"].map(|it| fs::read(node.path(it)));
+        files.iter().flatten().any(|bytes| has_secret(bytes))
+    };
+    assert!(has_plan());
+    replica.set_deaf(false);
+    eventually(|| !has_plan());
+    assert_eq!(copies_of(&node, &room_id, SECRET), 1);
 }
 
 pub fn wipe(node: &mut Node) {

@@ -2,6 +2,7 @@
 
 mod create;
 mod dummy;
+mod overtaken;
 mod plan_erasure;
 mod plans;
 pub(crate) mod retries;
@@ -13,6 +14,7 @@ use roomstate_federation::{MatrixError, now};
 use roomstate_protocol::Timers;
 
 pub use self::create::NewRoom;
+pub(crate) use self::plans::draft_of;
 pub use self::plans::{Elsewhere, Plan, Planner, Taker};
 pub use self::retries::Transaction;
 use self::retries::{Refusals, Turns};

@@ -1,7 +1,8 @@
-//! Erasing the [plans](super::plans) whose events are redacted, or whose rooms are deleted.
+//! Erasing the [plans](super::plans) whose events are redacted or copied, or whose rooms are deleted.
 //!
 //! A plan outlives its event's making only if the request has failed, and has not been repeated.
 
+use std::collections::HashSet;
 use std::io;
 
 use roomstate_event::{Pdu, RoomId};
@@ -10,7 +11,7 @@ use roomstate_room::is_kept_whole;
 use roomstate_store::Database;
 use roomstate_store::copied::{self, PLANS};
 
-use super::{Author, Plan};
+use super::{Author, Plan, Transaction};
 use crate::{JobError, LiveRoom, Priority, errors};
 
 impl Author {
@@ -19,13 +20,21 @@ impl Author {
         self,
         member_has_redacted: impl Fn(&Pdu) -> bool + Clone + Send + 'static,
     ) {
+        let mut seen = HashSet::new();
         while let Ok(plans) = self.rooms.context().records.run(all).await {
             if plans.is_empty() {
                 self.has_new_plan.notified().await;
             }
-            for (key, event) in plans {
+            for (key, event) in plans.clone() {
                 let _ = self.erase_plan(key, event, member_has_redacted.clone()).await;
             }
+            // A request that is under way sees to its own plan.
+            for (_, event) in plans.iter().filter(|(_, event)| seen.contains(&event.id())) {
+                if self.replace_by_copies(event).await.is_err() {
+                    break;
+                }
+            }
+            seen = plans.iter().map(|(_, event)| event.id()).collect();
             tokio::time::sleep(Timers::DEFAULT.scrub_delay).await;
         }
     }
@@ -50,6 +59,19 @@ impl Author {
             return Ok(());
         }
         self.replicas.scrub_records_soon();
+        Ok(())
+    }
+
+    /// Does what a retry would, if a plan's event is in its room. Fails if the replicas take no copy.
+    async fn replace_by_copies(&self, planned: &Pdu) -> Result<(), JobError> {
+        let (id, room) = (planned.id(), self.rooms.get(&planned.room_id().into()));
+        let Some((room, transaction)) = room.zip(Transaction::of(planned)) else { return Ok(()) };
+        let find = move |room: &mut LiveRoom| {
+            Ok(room.position(&id).map(|position| room.event_at(position)).transpose()?)
+        };
+        let Ok(Some(event)) = room.run(Priority::Live, find).await else { return Ok(()) };
+        self.replicas.save_copies_with_past(&event).await?;
+        self.discard_plan_of(&event, Some(transaction));
         Ok(())
     }
 

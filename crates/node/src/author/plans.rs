@@ -13,9 +13,13 @@ use roomstate_store::copied::{self, PLANS};
 use serde::{Deserialize, Serialize};
 use tokio::sync::OwnedMutexGuard;
 
+use super::overtaken::would_undo;
 use super::retries::{self, Transaction};
 use super::{Author, admit, sign_alone};
 use crate::{Draft, JobError, LiveRoom, Priority, RoomHandle};
+
+/// A user who keeps changing the state must not put off their own ban for ever.
+const MAX_REDRAFTS: usize = 3;
 
 /// One request's turn at its transaction. Cheap to clone.
 #[derive(Clone)]
@@ -161,22 +165,40 @@ impl Planner {
         priority: Priority,
         draft: Draft,
     ) -> Result<Pdu, JobError> {
-        let (event, is_new) = self.plan_in(room, priority, draft).await?;
-        let planner = self.clone();
-        let save = move |room: &mut LiveRoom| {
-            let transaction = Some(planner.transaction);
-            if let Some(event) = retries::event_of(room, transaction)? {
-                return Ok(event);
+        let mut redrafts = 0;
+        loop {
+            let (event, is_new) = self.plan_in(room, priority, draft.clone()).await?;
+            let (planner, may_redraft) = (self.clone(), is_new && redrafts < MAX_REDRAFTS);
+            let save = move |room: &mut LiveRoom| planner.admit_planned(room, event, may_redraft);
+            match room.run_admitted(priority, save).await {
+                Ok(Some(event)) => return Ok(event),
+                Ok(None) => self.discard().await?,
+                Err(error) if is_new && error.is_forbidden() => {
+                    return self.discard().await.and(Err(error));
+                }
+                Err(error) => return Err(error),
             }
-            require_still_allowed(room, &event)?;
-            let event = admit(room, sign_alone(event, &planner.author.key)?)?;
-            retries::note(room, transaction, event.id()).map(|()| event)
-        };
-        let saved = room.run_admitted(priority, save).await;
-        if is_new && saved.as_ref().is_err_and(JobError::is_forbidden) {
-            self.discard().await?;
+            redrafts += 1;
         }
-        saved
+    }
+
+    /// Gives nothing if the event should be drafted again, on the events that have overtaken it.
+    fn admit_planned(
+        &self,
+        room: &mut LiveRoom,
+        event: Pdu,
+        may_redraft: bool,
+    ) -> Result<Option<Pdu>, JobError> {
+        let transaction = Some(self.transaction);
+        if let Some(event) = retries::event_of(room, transaction)? {
+            return Ok(Some(event));
+        }
+        require_still_allowed(room, &event)?;
+        if may_redraft && would_undo(room, &event)? {
+            return Ok(None);
+        }
+        let event = admit(room, sign_alone(event, &self.author.key)?)?;
+        retries::note(room, transaction, event.id()).map(|()| Some(event))
     }
 
     /// Also says whether the event is new.
@@ -211,14 +233,18 @@ impl Planner {
         };
         let can_follow = |plan: &Plan| plan.clone().into_taker().is_none() && has_past(plan);
         if earlier.as_ref().is_some_and(|plan| plan.elsewhere.is_some() && !can_follow(plan)) {
-            return Err(JobError::unavailable(
-                "as a member this server has sent that txn_id's event, which has not come back yet",
-            ));
+            return Err(JobError::forbidden(Plan::dead_end(
+                "this server made it as a member, and it has not come back",
+            )));
         }
         // A resident's event leaves only once replicas have its past. If that is lost, it never has.
         if let Some(plan) = earlier.filter(has_past) {
             let event = self.follow(&plan)?;
-            return require_still_allowed(room, &event).map(|()| (event, false));
+            require_still_allowed(room, &event)?;
+            return match would_undo(room, &event)? {
+                true => Err(JobError::forbidden(Plan::dead_end("it would undo later changes"))),
+                false => Ok((event, false)),
+            };
         }
         let unsigned = self.transaction.mark(&room.present().draft(draft)?)?;
         Ok((unsigned.try_sign(&self.author.key)?, true))
@@ -232,11 +258,15 @@ impl Planner {
     ) -> Result<(), JobError> {
         let in_held_room = elsewhere.is_none().then_some(event);
         let json = Plan { event: event.clone(), elsewhere }.to_row().map_err(JobError::internal)?;
-        let row = self.with_row(move |records, key| copied::renew(records, PLANS, key, json));
-        let row = row.await.inspect(|_| self.author.note_plan())?;
+        // The write has the guard meanwhile, so that no deletion comes before it.
+        let unsent = Unsent(is_new.then(|| self.clone()));
+        let write = move |records: &mut Database, key: &[u8]| {
+            Ok((copied::renew(records, PLANS, key, json)?, unsent))
+        };
+        let (row, mut unsent) = self.with_row(write).await?;
+        self.author.note_plan();
         let placed = self.author.replicas.save_row(row, in_held_room).await;
-        // A retry that comes much later should get the parents of its own time.
-        if placed.is_err() && is_new {
+        if unsent.0.take().is_some() && placed.is_err() {
             self.discard().await?;
         }
         placed
@@ -255,7 +285,25 @@ impl Planner {
     }
 }
 
+/// Discards a new plan if its client hangs up, as happens if it cannot be saved. A retry that comes
+/// much later should get the parents of its own time.
+struct Unsent(Option<Planner>);
+
+impl Drop for Unsent {
+    fn drop(&mut self) {
+        self.0.as_ref().inspect(|planner| planner.discard_soon());
+    }
+}
+
 impl Plan {
+    /// What a retry is told whose plan cannot be followed. A second event could double the first.
+    pub(crate) fn dead_end(reason: &str) -> String {
+        format!(
+            "the event of that txn_id cannot be sent, since {reason}. \
+             Another server may have it, so only a new txn_id makes another"
+        )
+    }
+
     /// The resident that was handed the event, if it is on a resident's template.
     pub fn into_taker(self) -> Option<Taker> {
         match self.elsewhere? {
@@ -285,7 +333,7 @@ impl Plan {
     }
 }
 
-fn draft_of(event: &Pdu) -> Draft {
+pub(crate) fn draft_of(event: &Pdu) -> Draft {
     Draft {
         sender: event.sender().into(),
         event_type: event.event_type().into(),

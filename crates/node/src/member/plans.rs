@@ -5,9 +5,10 @@ use futures::future::try_join_all;
 use roomstate_certificate::At;
 use roomstate_event::Pdu;
 
-use super::{Member, MemberError};
+use super::bans::restricts;
+use super::{Member, MemberError, View};
 use crate::JobError;
-use crate::author::{Elsewhere, Planner};
+use crate::author::{Elsewhere, Plan, Planner, draft_of};
 
 impl Member {
     /// The event of an earlier request, if its plan is all that is left.
@@ -21,13 +22,39 @@ impl Member {
         }
         let Some(plan) = planner.earlier().await.map_err(refusal)? else { return Ok(None) };
         let event = planner.follow(&plan).map_err(refusal)?;
-        // Without its parents it would hold up the outbox for good.
-        let parents = Vec::from_iter(event.prev_events().iter().map(|id| At::Event(*id)));
-        let lacking = |_| {
-            MemberError::unanswered("the witnesses lack a parent of that txn_id's event so far")
-        };
-        try_join_all(parents.iter().map(|at| self.ask_witnesses(at))).await.map_err(lacking)?;
+        // The witnesses check that only while no later event cites it.
+        self.make(draft_of(&event), None, true).await?;
+        self.require_parents(&event).await?;
+        if restricts(&event) {
+            self.require_same_state(&event).await?;
+        }
         save(Some(planner), &event, false).await.map(|()| Some(event))
+    }
+
+    /// Without its parents an event would hold up the outbox for good. They may have gone with the disk.
+    async fn require_parents(&self, event: &Pdu) -> Result<(), MemberError> {
+        let View { progress, outbox, .. } = self.view.borrow().clone();
+        let is_on_its_way = outbox.iter().any(|it| event.prev_events().contains(&it.pdu.id()));
+        let parents = Vec::from_iter(event.prev_events().iter().map(|id| At::Event(*id)));
+        // Witnesses deny no event. They lack one if they sign for our heads before and after.
+        self.ask_witnesses(&progress.at()).await?;
+        if try_join_all(parents.iter().map(|at| self.ask_witnesses(at))).await.is_ok() {
+            return Ok(());
+        }
+        self.ask_witnesses(&progress.at()).await?;
+        Err(match is_on_its_way {
+            true => MemberError::unanswered("that txn_id's event waits for one of its parents"),
+            false => MemberError::Forbidden(Plan::dead_end("the witnesses lack a parent of it")),
+        })
+    }
+
+    /// A restriction on old parents could undo what has happened since, and we cannot tell what that is.
+    async fn require_same_state(&self, event: &Pdu) -> Result<(), MemberError> {
+        let before = self.state_at(&At::heads(event.prev_events().iter().copied())).await?;
+        match before.finding.state_hash == self.current().await?.finding.state_hash {
+            true => Ok(()),
+            false => Err(MemberError::Forbidden(Plan::dead_end("it could undo later changes"))),
+        }
     }
 }
 

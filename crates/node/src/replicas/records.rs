@@ -123,6 +123,8 @@ pub(super) async fn keep_telling(replicas: Replicas, replica: ServerName) {
     let mut backoff = Backoff::new(&Timers::DEFAULT.retry);
     // Our last run may have ended before it had told of a change.
     changes.mark_changed();
+    let deletions = async || replicas.0.context.records.run(copied::deletions).await;
+    let Ok(mut told) = deletions().await else { return };
     while changes.changed().await.is_ok() {
         let request = || replicas.0.client.post(&replica, CHANGED_PATH).json(&Changed::default());
         while request().send().await.is_err() {
@@ -130,6 +132,12 @@ pub(super) async fn keep_telling(replicas: Replicas, replica: ServerName) {
             tokio::time::sleep(pause).await;
         }
         backoff.reset();
+        // A plan whose deletion is forgotten would stay there, words and all. Taken back, it is deleted anew.
+        let Ok(now) = deletions().await else { return };
+        let has_missed_none = now - told < copied::MAX_REMEMBERED_PLAN_DELETIONS as u64 / 2;
+        if has_missed_none || take_rows(&replicas, &replica, false).await.is_ok() {
+            told = now;
+        }
     }
 }
 

@@ -1,0 +1,256 @@
+//! A planned event that others have overtaken, and what becomes of plans that nobody comes back for.
+
+use std::io::Write;
+use std::net::TcpStream;
+use std::sync::Arc;
+
+use axum::Router;
+use axum::body::{Bytes, to_bytes};
+use axum::extract::Request;
+use axum::middleware::{Next, from_fn};
+use axum::response::Response;
+use roomstate_lab::loopback::Embedded;
+use roomstate_store::copied::MAX_REMEMBERED_PLAN_DELETIONS;
+use serde_json::{Value, json};
+use tokio::sync::watch;
+
+use crate::harness::{Node, Reply, eventually, room_path};
+use crate::members::event_id;
+use crate::redacting::{SECRET, disk_has_secret};
+use crate::rogue::{Cast, room_of};
+use crate::sending::patiently;
+use crate::settling::not_now;
+
+#[derive(Clone, PartialEq)]
+enum Gate {
+    Open,
+    /// The next plan is saved, and its answer is held back.
+    Armed,
+    Holding(Bytes),
+    /// It saves plans, and hears of no other change to a row.
+    Deaf,
+}
+
+/// A replica that can keep a send between its plan and its event.
+struct SlowReplica {
+    gate: Arc<watch::Sender<Gate>>,
+    _server: Embedded,
+    home: Node,
+}
+
+impl SlowReplica {
+    fn of(node: Node) -> (Self, Node) {
+        let (home, gate) = (Node::new(), Arc::new(watch::Sender::new(Gate::Open)));
+        let node = node.with("--replica", &home.name).with("--set", "limits.copy_timeout_ms=90000");
+        let shared = gate.clone();
+        let filter = move |request, next| pass(shared.clone(), request, next);
+        let settings = [format!("replicas={}", node.name)];
+        let wrap = |_: &_, routes: Router<_>| routes.route_layer(from_fn(filter));
+        let _server = Embedded::start(&home.name, &home.path("data"), &settings, wrap).unwrap();
+        let node = node.started();
+        node.wait_until_ready();
+        (Self { gate, _server, home }, node)
+    }
+
+    /// Makes a request, and does something else while that waits for its plan to be saved.
+    fn overtake<T: Send>(&self, request: impl FnOnce() -> T + Send, meanwhile: impl FnOnce()) -> T {
+        self.gate.send_replace(Gate::Armed);
+        std::thread::scope(|scope| {
+            let request = scope.spawn(request);
+            eventually(|| *self.gate.borrow() != Gate::Armed);
+            meanwhile();
+            self.gate.send_replace(Gate::Open);
+            request.join().unwrap()
+        })
+    }
+
+    /// Has a server crash between a request's plan and its event.
+    fn interrupt(&self, node: &mut Node, room_id: &str, event: &Value) {
+        let (path, body) = (room_path(room_id, "send"), event.to_string());
+        let is_over = || node.try_request("POST", &path, &[], &body).is_none();
+        self.overtake(|| eventually(is_over), || node.signal("KILL"));
+        node.kill();
+        node.start();
+        node.wait_until_ready();
+    }
+}
+
+async fn pass(gate: Arc<watch::Sender<Gate>>, request: Request, next: Next) -> Response {
+    let (head, body) = request.into_parts();
+    let body = to_bytes(body, usize::MAX).await.unwrap_or_default();
+    let is_plan = String::from_utf8_lossy(&body).contains(r#""row":"#);
+    if *gate.borrow() == Gate::Deaf && head.uri.path().ends_with("/changed") && !is_plan {
+        return not_now();
+    }
+    let response = next.run(Request::from_parts(head, body.clone().into())).await;
+    let holding = Gate::Holding(body);
+    if is_plan && response.status().is_success() && *gate.borrow() == Gate::Armed {
+        gate.send_replace(holding.clone());
+    }
+    drop(gate.subscribe().wait_for(|it| *it != holding).await);
+    response
+}
+
+fn levels(sender: &str, users: Value, txn_id: &str) -> Value {
+    json!({"sender": sender, "type": "m.room.power_levels", "state_key": "", "content": {"users": users}, "txn_id": txn_id})
+}
+
+fn message(sender: &str, body: &str) -> Value {
+    json!({"sender": sender, "type": "m.room.message", "content": {"body": body}, "txn_id": body})
+}
+
+fn send(node: &Node, room_id: &str, event: &Value) -> Reply {
+    patiently(|| node.in_room(room_id, "send", event.clone()))
+}
+
+fn change(node: &Node, room_id: &str, [sender, user, membership]: [&str; 3]) -> String {
+    let change =
+        json!({"sender": node.user(sender), "user_id": node.user(user), "membership": membership});
+    event_id(&patiently(|| node.in_room(room_id, "membership", change.clone())))
+}
+
+/// A room with the moderator `mod`, and the request that demotes that user.
+fn moderated_room(node: &Node) -> (String, Value) {
+    let alice = node.user("alice");
+    let room_id =
+        node.create_room(json!({"creator": alice, "room_version": "12", "join_rule": "public"}));
+    change(node, &room_id, ["mod", "mod", "join"]);
+    event_id(&send(node, &room_id, &levels(&alice, json!({node.user("mod"): 50}), "up")));
+    (room_id, levels(&alice, json!({}), "down"))
+}
+
+fn entry_of_bob(node: &Node, room_id: &str) -> Value {
+    let entry = format!("entry?type=m.room.member&state_key={}", node.user("bob"));
+    node.get(&room_path(room_id, &entry)).json["entry"].take()
+}
+
+#[test]
+fn a_demotion_undoes_no_ban_that_was_acknowledged_while_its_plan_was_being_saved() {
+    let (replica, node) = SlowReplica::of(Node::new());
+    let ((room_id, demotion), mut ban) = (moderated_room(&node), String::new());
+    let demote = || send(&node, &room_id, &demotion);
+    let demoted = replica.overtake(demote, || ban = change(&node, &room_id, ["mod", "bob", "ban"]));
+    assert_eq!(entry_of_bob(&node, &room_id), ban);
+    assert_eq!(event_id(&send(&node, &room_id, &demotion)), event_id(&demoted));
+}
+
+#[test]
+fn a_late_retry_of_a_demotion_is_refused_only_if_it_would_undo_something() {
+    for (banner, status) in [("mod", 403), ("alice", 200)] {
+        let (replica, mut node) = SlowReplica::of(Node::new());
+        let (room_id, demotion) = moderated_room(&node);
+        replica.interrupt(&mut node, &room_id, &demotion);
+        let ban = change(&node, &room_id, [banner, "bob", "ban"]);
+        assert_eq!(send(&node, &room_id, &demotion).status, status);
+        assert_eq!(entry_of_bob(&node, &room_id), ban);
+    }
+}
+
+/// A member with a replica, and a room in which its user `new` has spoken.
+fn member_with_replica() -> (Cast, SlowReplica, Node, String) {
+    let cast = Cast::new(room_of(20), 1, &[None]);
+    let member = Node::new().with("--witness", &cast.rogues[0].name);
+    let (replica, member) = SlowReplica::of(member.with_keys(&cast.room.servers.keys()));
+    cast.join(&member, &[&cast.honest[0].name], "verified");
+    let room_id = cast.room.manifest.room_id.to_string();
+    event_id(&send(&member, &room_id, &message(&member.user("new"), "first")));
+    (cast, replica, member, room_id)
+}
+
+#[test]
+fn a_member_s_retry_whose_parent_went_with_the_disk_gets_a_final_answer() {
+    let (cast, _replica, mut member, room_id) = member_with_replica();
+    cast.rogues[0].on("deliver", async |_| not_now());
+    let [parent, child] = ["parent", "child"].map(|body| message(&member.user("new"), body));
+    let left = [&parent, &child].map(|event| {
+        let mut left = Value::Null;
+        eventually(|| {
+            left = member.in_room(&room_id, "send", event.clone()).json["event_id"].take();
+            left.is_string()
+        });
+        left
+    });
+    crate::retrying::wipe(&mut member);
+    cast.rogues[0].script.start_over();
+    cast.join(&member, &[&cast.honest[0].name], "verified");
+    send(&member, &room_id, &child).assert_error(403, "M_FORBIDDEN");
+
+    // Retries in their first order still make both events.
+    assert_eq!([parent, child].map(|it| json!(event_id(&send(&member, &room_id, &it)))), left);
+}
+
+#[test]
+fn a_member_s_late_retry_of_a_demotion_undoes_no_ban() {
+    let (cast, replica, mut member, room_id) = member_with_replica();
+    let (admin, moderator) = (member.user("new"), member.user("mod"));
+    change(&member, &room_id, ["mod", "mod", "join"]);
+    let path = room_path(&room_id, "entry?type=m.room.power_levels&state_key=");
+    let mut content = cast.honest[0].get(&path).json["event"]["content"].take();
+    (content["users"][&admin], content["users"][&moderator]) = (json!(100), json!(60));
+    cast.set_entry("m.room.power_levels", "", content.clone());
+    eventually(|| member.get(&path).json["event"]["content"] == content);
+    let mut demotion = levels(&admin, Value::Null, "down");
+    content["users"][&moderator] = json!(0);
+    demotion["content"] = content;
+
+    replica.interrupt(&mut member, &room_id, &demotion);
+    let ban = change(&member, &room_id, ["mod", "bob", "ban"]);
+    eventually(|| entry_of_bob(&member, &room_id) == ban);
+    send(&member, &room_id, &demotion).assert_error(403, "M_FORBIDDEN");
+}
+
+#[test]
+fn a_member_refuses_the_late_retry_of_a_user_who_has_been_banned_since() {
+    let (cast, replica, mut member, room_id) = member_with_replica();
+    change(&member, &room_id, ["bob", "bob", "join"]);
+    let late = message(&member.user("bob"), "late");
+    replica.interrupt(&mut member, &room_id, &late);
+    eventually(|| member.get(&cast.path("state")).json["member"]["unconfirmed"] == 0);
+    let ban = cast.set_entry("m.room.member", &member.user("bob"), json!({"membership": "ban"}));
+    eventually(|| entry_of_bob(&member, &room_id) == json!(ban));
+    // The witness would take it, once another user's event had cited it.
+    cast.rogues[0].on("deliver", async |_| not_now());
+    send(&member, &room_id, &late).assert_error(403, "M_FORBIDDEN");
+}
+
+#[test]
+fn a_client_that_hangs_up_leaves_no_plan_behind() {
+    let (replica, node) = SlowReplica::of(Node::new());
+    let room_id = node.create_room(json!({"creator": node.user("alice")}));
+    let (path, body) =
+        (room_path(&room_id, "send"), message(&node.user("alice"), SECRET).to_string());
+    let (address, length) = (&node.api, body.len());
+    let mut client = TcpStream::connect(address).unwrap();
+    replica.gate.send_replace(Gate::Armed);
+    write!(
+        client,
+        "POST {path} HTTP/1.1\r\nHost: {address}\r\nContent-Length: {length}\r\n\r\n{body}"
+    )
+    .unwrap();
+    eventually(|| *replica.gate.borrow() != Gate::Armed);
+    assert!(disk_has_secret(&replica.home));
+    drop(client);
+    eventually(|| !disk_has_secret(&node) && !disk_has_secret(&replica.home));
+}
+
+#[test]
+fn a_replica_that_has_missed_many_deletions_erases_its_plans_all_the_same() {
+    let (replica, node) = SlowReplica::of(Node::new());
+    let (alice, room_id) =
+        (node.user("alice"), node.create_room(json!({"creator": node.user("alice")})));
+    replica.gate.send_replace(Gate::Deaf);
+    let secret = event_id(&send(&node, &room_id, &message(&alice, SECRET)));
+    std::thread::scope(|scope| {
+        for client in 0..16 {
+            let (node, room_id, alice) = (&node, &room_id, &alice);
+            let say =
+                move |n| event_id(&send(node, room_id, &message(alice, &format!("{client} {n}"))));
+            scope.spawn(move || (0..MAX_REMEMBERED_PLAN_DELETIONS / 7).map(say).for_each(drop));
+        }
+    });
+    replica.gate.send_replace(Gate::Open);
+    let redaction =
+        json!({"sender": alice, "type": "m.room.redaction", "content": {"redacts": secret}});
+    event_id(&send(&node, &room_id, &redaction));
+    eventually(|| !disk_has_secret(&node) && !disk_has_secret(&replica.home));
+}
