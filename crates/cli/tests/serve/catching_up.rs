@@ -629,6 +629,22 @@ fn an_old_folder_denies_no_room_that_came_later_until_its_loss_is_accepted() {
 }
 
 #[test]
+fn a_lone_server_that_waits_after_a_loss_lists_the_rooms_that_it_has() {
+    let mut node = with_key_outside(Node::new()).started();
+    let kept = create(&node, "public");
+    take_snapshot(&mut node);
+    create(&node, "invite");
+    put_back(&mut node);
+    node.start();
+    let list = node.get("/_roomstate/v1/rooms").json;
+    assert_eq!(node.get("/ready").status, 503);
+    assert_eq!(
+        [&list["rooms"][0]["room_id"], &list["may_lack_rooms"]],
+        [&json!(kept), &json!(true)]
+    );
+}
+
+#[test]
 fn a_new_replica_does_not_make_a_server_deny_a_room_that_it_lost_alone() {
     let mut node = with_key_outside(Node::new()).started();
     take_snapshot(&mut node);

@@ -145,7 +145,8 @@ pub(super) async fn list(
     State(server): State<Arc<Server>>,
     Query(partial): Query<Partial>,
 ) -> Result<Json<RoomList>, MatrixError> {
-    partial.require(server.replicas().has_room_list())?;
+    // Without replicas no wait brings a room back, so the list is given, and says what it may lack.
+    partial.require(server.replicas().has_room_list() || server.replicas().all().is_empty())?;
     let parked = server.intake().parked.overview(|_| true, usize::MAX, 0).into_iter();
     let parked: HashMap<_, _> = parked.map(|room| (room.room_id, room.events)).collect();
     let describe = |room: &RoomHandle| {
