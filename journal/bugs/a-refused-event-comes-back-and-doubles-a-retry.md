@@ -20,13 +20,13 @@ Withholding stored events from everybody but the replicas would have done too, b
 no effect until they are back, unless it is sent without an ID. That holds for a member with replicas too, which did not need them to send. A resident's sends that overlap no longer cite each other, [unless one would undo the other](a-planned-demotion-undid-a-ban.md). `server.db` is scrubbed once a second while such sends go on. A replica erases its copy of a plan only once its owner has told it.
 `server.db` has the new table `plans`, in which [a row stays](plans-stayed-behind.md) if its event was never made and its request is never repeated. `records/changed` has two new fields.
 
-Messages with a `txn_id` were timed on a server with one replica, before and after, in turns. These were builds for tests, on a machine with three times more work than cores, in two runs.
+Messages with a `txn_id` were timed on a server with one replica, before and after, in turns. These were builds for tests, in six runs on a machine with two to six times more work than cores.
 
 | | Without plans | With plans |
 |---|---|---|
-| One client, median of 200 | 18 and 26 ms | 43 and 69 ms |
-| 32 clients, messages a second | 406 to 548 | 51 to 65 |
+| One client, median of 200 | 5 to 26 ms | 9 to 69 ms |
+| 32 clients, messages a second | 406 to 1,300 | 51 to 511 |
 | Parents of those messages, on average | 1 | 14 to 15 |
-| Forward extremities afterwards | 1 | 8 to 9 |
+| Forward extremities afterwards | 1 | 1 to 9 |
 
-So such sends have lost **nearly nine tenths of their throughput**. By reading, that is because a room commits many events at once, and `server.db` each row by itself.
+Within a run, one send took 1.7 to 2.7 times as long, and **throughput fell by a factor of 2.5 to 9**, most when the machine was busiest. By reading, that is because a room commits many events at once, and `server.db` each row by itself.
