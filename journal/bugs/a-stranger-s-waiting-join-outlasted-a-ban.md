@@ -6,7 +6,7 @@ It published the key, and read new messages. In a room with an assumption, a mem
 **Cause.** [A waiting join was judged again](a-waiting-join-outlasts-a-ban.md) only if its deliverer had been in the room, and only without assumptions.
 
 **Fix.** It is judged again whichever remote server has delivered it, and in any room. Beyond a bridged gap a join may wait for good, so it is acknowledged once it has an assumed answer. Its user then shows in the assumed state, and can be banned.
-The ancestors of our own join are still taken as they come, as is the history of a room that is catching up.
+The ancestors of our own join are still taken as they come. [Catching up](a-join-from-catching-up-outlasted-a-ban.md) was a third way.
 
 **Test.** `keeping::a_join_that_waits_as_a_stranger_s_or_beside_an_assumption_is_judged_again_too`. `a_join_beyond_a_gap_is_acknowledged_if_it_has_an_assumed_answer` guards the exception.
 

@@ -9,7 +9,7 @@ the key, the join resolved, and it read new messages. It worked as well with a m
 So a join that has to wait is not acknowledged. When its turn comes it must pass now, unless it was fetched from a server that is still in the room. That is how it would fare had it arrived only then.
 Until then `packed` does not give it out, or a second resident would take it on our word.
 
-[Two further ways to leave such a join](a-stranger-s-waiting-join-outlasted-a-ban.md) are closed too. [A waiting message](a-waiting-message-undoes-a-leave.md) is another matter.
+[Further ways to leave such a join](a-stranger-s-waiting-join-outlasted-a-ban.md) are closed too. [A waiting message](a-waiting-message-undoes-a-leave.md) is another matter.
 
 **Test.** `keeping::a_join_that_has_waited_for_a_key_or_a_parent_is_taken_only_if_its_inviter_is_not_banned_by_then`.
 

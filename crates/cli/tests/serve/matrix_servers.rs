@@ -11,6 +11,7 @@ use roomstate_event::{EventId, Keys, Pdu, RoomVersion};
 use roomstate_store::Database;
 use serde_json::{Value, json};
 
+use crate::catching_up::accept_loss;
 use crate::federating::through;
 use crate::harness::{Node, eventually, room_path};
 use crate::scene::{Player, Scene, Sketch};
@@ -151,6 +152,35 @@ fn a_gap_in_one_room_holds_up_no_other_and_loses_nothing() {
     home.shared.lock().unwrap().events.splice(..0, purged);
     node.start();
     wait_for(&node, &behind_the_gap[39]);
+}
+
+#[test]
+fn a_join_that_was_left_waiting_while_the_room_caught_up_is_judged_again() {
+    for is_banned in [true, false] {
+        let (home, mut node) = (Homeserver::new(), Node::new().started());
+        let (mut sketch, user) = (home.join_new_room(&node), &home.player.user);
+        let join = sketch.take_unsent();
+        home.push(&node, &join);
+        wait_for(&node, &join[0]);
+        let parent = home.write_messages(&mut sketch, 1, 0);
+        sketch.set_membership(&home.player, sketch.head(), user, "join");
+        let hidden = sketch.take_unsent().remove(0);
+        home.push(&node, &home.write_messages(&mut sketch, 1, 0));
+        node.kill();
+        std::fs::write(node.path("data/rebuilding"), "").unwrap();
+        home.hold(std::slice::from_ref(&hidden));
+        node.start();
+        let lacks_parent = || node.state_at(&hidden).json["missing"] == json!([parent[0].id()]);
+        eventually(lacks_parent);
+        home.shared.lock().unwrap().events.clear();
+        assert_ne!(accept_loss(&node)["accepted"], json!([]));
+        node.wait_until_ready();
+
+        let ban = json!({"sender": node.user("admin"), "user_id": user, "membership": "ban"});
+        assert!(!is_banned || node.in_room(hidden.room_id(), "membership", ban).status == 200);
+        node.save(&parent);
+        eventually(|| !lacks_parent() && (node.state_at(&hidden).status == 200) != is_banned);
+    }
 }
 
 #[test]

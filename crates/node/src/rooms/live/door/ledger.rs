@@ -65,6 +65,24 @@ pub(super) struct Entry {
     pub entrant: Option<Sender>,
 }
 
+impl Entry {
+    /// An entry that counts for no bytes and no work yet.
+    pub fn unacknowledged(sender: Sender, event: &Pdu, late_join: Option<Came>) -> Self {
+        Self {
+            origin: (sender.name != *event.origin()).then(|| event.origin().into()),
+            sender,
+            bytes: 0,
+            work: 0,
+            is_unmeasured: false,
+            worst: 0,
+            is_acknowledged: false,
+            must_be_accepted: false,
+            late_join,
+            entrant: None,
+        }
+    }
+}
+
 pub(super) struct Ledger {
     context: Arc<Context>,
     /// Each entry, with the time at which it expires unless it is acknowledged.

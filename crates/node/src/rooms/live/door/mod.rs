@@ -414,7 +414,7 @@ impl Delivery {
     /// How an event has come, if it is a join that is [judged again](late_joins) should it wait. The
     /// ancestors of our own join are not, since our view of the room is old then.
     fn as_late_join(&self, role: Role, event: &Pdu) -> Option<Came> {
-        if !role.is_metered() || role == Role::TookOurJoin || !is_join(event) {
+        if matches!(role, Role::Trusted | Role::TookOurJoin) || !is_join(event) {
             return None;
         }
         match (&self.source, self.kind) {
@@ -423,6 +423,15 @@ impl Delivery {
             (Source::Fetched(_), _) => Some(Came::Fetched),
             _ => Some(Came::Unasked),
         }
+    }
+
+    /// The entry for a join that lacks ancestors, if a room is catching up with it. It costs its
+    /// deliverer nothing, but could otherwise outlast the catching up, and that server's ban.
+    fn late_join_in_history(&self, room: &LiveRoom, role: Role, event: &Pdu) -> Option<Entry> {
+        let sender = self.sender().filter(|_| role == Role::HistorySource && room.is_whole())?;
+        cited(event).find(|id| room.position(id).is_none() && !room.is_held_up(id))?;
+        let came = self.as_late_join(role, event)?;
+        Some(Entry::unacknowledged(sender.clone(), event, Some(came)))
     }
 
     fn decide(
@@ -497,19 +506,8 @@ impl Delivery {
                 let is_acknowledged = late_join.is_none()
                     && (self.kind == Kind::Parked
                         || admission::acknowledges_waiting(&self.source, role));
-                let origin = (sender.name != *event.origin()).then(|| event.origin().into());
-                let entry = Entry {
-                    sender,
-                    origin,
-                    bytes,
-                    work: 0,
-                    is_unmeasured: false,
-                    worst: 0,
-                    is_acknowledged,
-                    must_be_accepted,
-                    late_join,
-                    entrant: None,
-                };
+                let entry = Entry::unacknowledged(sender, event, late_join);
+                let entry = Entry { bytes, is_acknowledged, must_be_accepted, ..entry };
                 let inserted = self.enter_metered(room, role, event, entry)?;
                 self.bytes_stored += bytes;
                 if late_join.is_some() && admission::acknowledges_waiting(&self.source, role) {
@@ -521,7 +519,10 @@ impl Delivery {
                 room.door.ledger.remove(&mut room.room, &id)?;
                 room.room.insert_postponed(event)?
             }
-            _ => resolve_now(room, event)?,
+            _ => match self.late_join_in_history(room, role, event) {
+                Some(entry) => ledger::insert_waiting(room, event, entry, Entitlement::Saved)?,
+                None => resolve_now(room, event)?,
+            },
         };
         event.keep_keys();
         if self.kind == Kind::InOrder && room.position(&id).is_none() {
