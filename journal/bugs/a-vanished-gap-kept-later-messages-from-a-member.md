@@ -9,6 +9,7 @@ that witness, and it followed the others. It never showed the messages that came
 
 It goes on asking for the others, and says `has_gap` until it has them or the gaps have come to 40,000 events. That is true, and it cannot do better: their servers may only be cut off, and it has heard the same either way.
 If they come back, the timeline has the heads of that branch already, so nothing else would make it fetch the rest.
+That was tried on running servers. With the gap open, the member was not stale, sent, and could become a resident. When the two came back, it showed their messages and the gap closed.
 
 **Test.** `member_safety::a_gap_whose_events_have_vanished_keeps_no_later_gap_from_being_filled`.
 

@@ -125,6 +125,30 @@ fn a_member_s_user_who_may_not_speak_can_kick_in_a_crowd_unless_that_could_undo_
 }
 
 #[test]
+fn a_member_s_kick_waits_while_only_some_of_a_crowd_s_heads_have_a_ban() {
+    let mut room = Muted::with_levels(60, 100);
+    room.until_in_step();
+    let moderator = room.moderator.user.clone();
+    let banned = room.crowd(40, "join").remove(0);
+    room.moderator.user = moderator.clone();
+    room.until_in_step();
+    let head = room.state(&room.member)["heads"][0].as_str().unwrap().parse().unwrap();
+    let mut sketch = room.scene.sketch(1);
+    let ban = sketch.set_membership(&room.moderator, head, &banned, "ban");
+    room.scene.deliver(1, &mut sketch);
+    eventually(|| room.scene.membership(1, &banned) == json!(ban));
+    room.until_in_step();
+
+    let sender = room.member.user("new");
+    let kick = json!({"sender": sender, "user_id": moderator, "membership": "leave"});
+    eventually(|| {
+        let reply = room.member.in_room(&room.scene.room_id, "membership", kick.clone());
+        assert_eq!(reply.status, 503, "{}", reply.json);
+        reply.json["error"].as_str().is_some_and(|it| it.contains("merged"))
+    });
+}
+
+#[test]
 fn a_demotion_by_a_member_with_more_heads_than_it_can_cite_undoes_no_ban() {
     let mut room = Muted::with_member_at(100);
     let banned = room.crowd(MAX_HEADS, "ban");

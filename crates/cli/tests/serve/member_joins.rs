@@ -639,6 +639,10 @@ fn the_answers_and_links_of_a_member_hold_while_it_lacks_the_event_as_a_resident
         );
     }
     assert_eq!(ask(format!("events/{id}")).status, 200);
+    for rest in ["explain?at=", "explain?heads=", "state_ids?at=", "search?at=", "graph?at="] {
+        ask(format!("{rest}{id}")).assert_error(409, "M_NOT_YET_RESOLVABLE");
+        assert_eq!(ask(format!("{rest}{}", EventId::from_bytes([7; 32]))).status, 404, "{rest}");
+    }
     let history = crate::sending::patiently(|| node.get(&link));
     assert_eq!(history.status, 200, "{}", history.json);
     let unknown = cast.path(&format!("history?at={}", EventId::from_bytes([7; 32])));

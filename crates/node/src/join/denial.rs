@@ -95,7 +95,7 @@ impl Inquiry<'_> {
             let denial = self.join.ended.child_token();
             let _until_vouched_for = denial.drop_guard_ref();
             while let Some(denier) = self.denier() {
-                // The room forgets this whenever it is read from disk again.
+                // This is repeated, since a job is lost if the room fails before it.
                 let denial = denial.clone();
                 let note = move |room: &mut LiveRoom| {
                     room.doubt_until(denial);

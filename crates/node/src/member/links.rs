@@ -31,12 +31,15 @@ impl Member {
         .await
     }
 
-    /// Whether a link to one of these events may have been given before the handover.
-    pub async fn may_have_linked(&self, events: &[EventId]) -> Result<bool, MemberError> {
-        let events = events.to_vec();
+    /// One of these events to which a link may have been given before the handover.
+    pub async fn linked_among(&self, events: Vec<EventId>) -> Result<Option<EventId>, MemberError> {
         self.read(move |member, database, _| {
-            let mut rows = events.iter().map(|id| database.get(TABLE, &key(member, id)));
-            rows.try_fold(false, |is_found, row| Ok(is_found || row?.is_some()))
+            for id in events {
+                if database.get(TABLE, &key(member, &id))?.is_some() {
+                    return Ok(Some(id));
+                }
+            }
+            Ok(None)
         })
         .await
     }

@@ -60,11 +60,18 @@ impl Member {
         Ok(heads)
     }
 
-    /// Whether an event descends from every restriction that the heads lead to.
-    async fn follows_all_restrictions(&self, event: &Pdu) -> Result<bool, MemberError> {
-        let ban_heads = self.view.borrow().progress.ban_heads.clone();
-        let reached = self.ancestors_among(&ban_heads, event.prev_events()).await?;
-        Ok(!ban_heads.is_empty() && reached.len() == ban_heads.len())
+    /// Whether an event, and each head that it leaves out, descends from every restriction that the heads lead to.
+    /// A ban that one of them lacks is judged again at their merge, and perhaps after the event.
+    async fn disputes_no_restriction(&self, event: &Pdu) -> Result<bool, MemberError> {
+        let view = self.view.borrow().clone();
+        let (ban_heads, heads) = (&view.progress.ban_heads, view.uncited_heads());
+        let left_out = heads.chunks(1).filter(|head| !event.prev_events().contains(&head[0]));
+        for branch in Vec::from_iter(left_out.chain([event.prev_events()])) {
+            if self.ancestors_among(ban_heads, branch).await?.len() < ban_heads.len() {
+                return Ok(false);
+            }
+        }
+        Ok(!ban_heads.is_empty())
     }
 
     /// Like [`make`](Self::make), but a restriction descends from all the heads, with dummy events before
@@ -88,7 +95,7 @@ impl Member {
                 // A ban goes out from stale heads too.
                 Err(MemberError::Forbidden(_)) => match membership_of(&event).as_deref() {
                     Some("ban") => return Ok(Made::New(event)),
-                    _ if self.follows_all_restrictions(&event).await? => {
+                    _ if self.disputes_no_restriction(&event).await? => {
                         return Ok(Made::New(event));
                     }
                     _ => return Err(Hold::Unmerged.into()),

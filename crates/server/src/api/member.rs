@@ -8,10 +8,10 @@ use roomstate_certificate::chunk::Range;
 use roomstate_event::{EventId, RoomId};
 use roomstate_federation::MatrixError;
 use roomstate_node::member::{Chunk, Member, Proven};
-use roomstate_node::{LiveRoom, Priority};
 
 use super::answer::{AnswerQuery, Resolved};
 use super::place::Place;
+use super::unresolvable::owed_among;
 use crate::Server;
 
 /// The membership that answers for a place. After the handover it still does for the events that it has
@@ -25,14 +25,8 @@ pub(super) async fn answering(
     if member.is_in_charge() {
         return Ok(Some(member));
     }
-    let (Ok(Some(at)), Some(room)) = (place.spelt_out(), server.rooms.get(room_id)) else {
-        return Ok(None);
-    };
-    let find_lacking = move |room: &mut LiveRoom| {
-        Ok(Vec::from_iter(at.events().iter().copied().filter(|id| room.position(id).is_none())))
-    };
-    let lacking = room.run(Priority::Live, find_lacking).await?;
-    Ok((!lacking.is_empty() && member.may_have_linked(&lacking).await?).then_some(member))
+    let Ok(Some(at)) = place.spelt_out() else { return Ok(None) };
+    Ok(owed_among(server, room_id, at.events().into()).await?.map(|_| member))
 }
 
 /// The state at a place.

@@ -95,10 +95,7 @@ pub(crate) fn routes(server: &Arc<Server>) -> Router<AppState> {
         .split_for_parts();
     let description = openapi::complete(description);
     guarded
-        .route_layer(middleware::from_fn_with_state(
-            server.clone(),
-            unresolvable::never_deny_parked,
-        ))
+        .route_layer(middleware::from_fn_with_state(server.clone(), unresolvable::never_deny_known))
         .route("/openapi.json", get(async move || Json(description)))
         .route("/inspector/verifier.wasm", get(inspector::verifier))
         .merge(inspector::routes())

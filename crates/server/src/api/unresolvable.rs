@@ -101,37 +101,62 @@ pub(super) async fn minding_parked<T, F: Future<Output = Result<T, MatrixError>>
     look_up().await
 }
 
-/// Stands before every endpoint, so that none says 404 about a parked event that its address names.
-pub(super) async fn never_deny_parked(
+/// Stands before every endpoint, so that none says 404 about an event that its address names, and that is
+/// parked or that this server has answered for as a member.
+pub(super) async fn never_deny_known(
     State(server): State<Arc<Server>>,
     path: Result<RawPathParams, RawPathParamsRejection>,
     request: Request,
     next: Next,
 ) -> Result<Response, MatrixError> {
-    // This comes first, since an event leaves there only after it has entered its room.
-    let parked = path.ok().and_then(|path| parked_event_named_by(&server, &path, &request));
+    let Some((room_id, named)) = path.ok().and_then(|path| events_named_by(&path, &request)) else {
+        return Ok(next.run(request).await);
+    };
+    // These come first, since the event may enter its room meanwhile.
+    let parked = named.iter().copied().find(|id| server.intake().parked.holds(&room_id, id));
+    let owed = owed_among(&server, &room_id, named).await?;
     let response = next.run(request).await;
-    let Some((room_id, id)) = parked.filter(|_| response.status() == StatusCode::NOT_FOUND) else {
+    let Some(id) = parked.or(owed).filter(|_| response.status() == StatusCode::NOT_FOUND) else {
         return Ok(response);
     };
-    once_resolved(&server, &room_id, id, |_, _| Ok(())).await?.map_err(|it| it.answer)?;
-    Err(errors::unavailable("the event has only just entered its room"))
+    match once_resolved(&server, &room_id, id, |_, _| Ok(())).await {
+        Err(error) if error.status == StatusCode::NOT_FOUND && owed == Some(id) => {
+            Err(not_yet_resolvable(&id, &[id], &[]))
+        }
+        outcome => {
+            outcome?.map_err(|it| it.answer)?;
+            Err(errors::unavailable("the event has only just entered its room"))
+        }
+    }
 }
 
-fn parked_event_named_by(
+/// One of these events that this server has answered for as a member, and that it lacks as a resident.
+pub(super) async fn owed_among(
     server: &Server,
-    path: &RawPathParams,
-    request: &Request,
-) -> Option<(RoomId, EventId)> {
+    room_id: &RoomId,
+    mut events: Vec<EventId>,
+) -> Result<Option<EventId>, MatrixError> {
+    let member = server.members.get(room_id).filter(|member| !member.is_in_charge());
+    let Some((member, room)) = member.zip(server.rooms.get(room_id)) else { return Ok(None) };
+    let find_lacking = move |room: &mut LiveRoom| {
+        events.retain(|id| room.position(id).is_none());
+        Ok(events)
+    };
+    match room.run(Priority::Live, find_lacking).await? {
+        lacking if lacking.is_empty() => Ok(None),
+        lacking => Ok(member.linked_among(lacking).await?),
+    }
+}
+
+fn events_named_by(path: &RawPathParams, request: &Request) -> Option<(RoomId, Vec<EventId>)> {
     // What a deletion does not find is not the event.
     let names_room =
         |(name, _): &(&str, _)| *name == "room_id" && request.method() != Method::DELETE;
     let room_id = RoomId::from(path.iter().find(names_room)?.1);
     let Query::<Vec<(String, String)>>(query) = Query::try_from_uri(request.uri()).ok()?;
     let values = path.iter().map(|it| it.1).chain(query.iter().flat_map(|it| it.1.split(',')));
-    let mut ids = values.filter_map(|value| value.parse().ok());
-    let id = ids.find(|id| server.intake().parked.holds(&room_id, id))?;
-    Some((room_id, id))
+    let ids = Vec::from_iter(values.filter_map(|value| value.parse().ok()));
+    (!ids.is_empty()).then_some((room_id, ids))
 }
 
 /// Why there is no answer yet.

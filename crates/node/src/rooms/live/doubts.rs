@@ -99,6 +99,12 @@ impl Doubts {
         Ok(doubts)
     }
 
+    /// Takes over what the room's file does not tell, from before the room was read again.
+    pub fn inherit(&mut self, Self { awaits_witnesses, denial, denied_replicas, .. }: Self) {
+        (self.awaits_witnesses, self.denial) = (awaits_witnesses, denial);
+        self.denied_replicas = denied_replicas;
+    }
+
     /// The events by which servers that we deny have shut us out.
     pub fn denials(&self) -> Vec<Pdu> {
         self.denials.values().cloned().collect()
@@ -327,4 +333,63 @@ fn waits(room: &Room<Database>, context: &Context, id: &EventId) -> bool {
 
 fn is_overdue(since: Time) -> bool {
     now().since(since) >= Timers::DEFAULT.doubt
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use roomstate_event::{RoomVersion, Template};
+
+    use super::*;
+    use crate::rooms::{Completeness, Gaps, Rooms};
+    use crate::{Priority, Settings, Standing};
+
+    struct NoGaps;
+
+    impl Gaps for NoGaps {
+        fn are_assumed(&self, _: &mut LiveRoom) -> Result<bool, JobError> {
+            Ok(false)
+        }
+        fn has_assumed_user(&self, _: &mut LiveRoom, _: &str) -> Result<bool, JobError> {
+            Ok(false)
+        }
+        fn answerable(&self, _: &mut LiveRoom, _: Vec<EventId>) -> Result<Vec<EventId>, JobError> {
+            Ok(Vec::new())
+        }
+        fn have_narrowed(&self, _: &mut LiveRoom) {}
+    }
+
+    #[tokio::test]
+    async fn a_room_that_is_read_from_disk_again_stays_in_doubt() {
+        let folder = tempfile::tempdir().unwrap();
+        let (name, data) = ("a.example".into(), folder.path().into());
+        let (context, client) =
+            Context::open(Settings { name, data, ..Settings::default() }, None).unwrap();
+        let rooms = Rooms::find(context, Arc::new(NoGaps), |_| false).unwrap();
+        let causes: [fn(&mut LiveRoom); 3] = [
+            |room| room.doubt_until(CancellationToken::new()),
+            |room| room.note_join_of_replica("b.example".into(), true),
+            |room| room.set_awaits_witnesses(true),
+        ];
+        for (number, cause) in causes.into_iter().enumerate() {
+            let template = Template {
+                sender: format!("@{number}:a.example"),
+                event_type: "m.room.create".into(),
+                state_key: Some(String::new()),
+                content: r#"{"room_version":"12"}"#.into(),
+                ..Template::default()
+            };
+            let create = template.build(RoomVersion::V12).unwrap().sign(client.signing_key());
+            let room = rooms.add(create, Standing::Current).unwrap();
+            let look = |room: &mut LiveRoom| Ok(Completeness::of(room)?.is_complete);
+            assert!(room.run(Priority::Live, look).await.unwrap());
+            let doubt_and_fail = move |room: &mut LiveRoom| -> Result<(), JobError> {
+                cause(room);
+                panic!("this has the room read again")
+            };
+            room.run(Priority::Live, doubt_and_fail).await.unwrap_err();
+            assert!(!room.run(Priority::Live, look).await.unwrap());
+        }
+    }
 }
