@@ -10,7 +10,7 @@ resolution of those that were left, so the dropped branch was never held against
 **Fix.** The accepted branches that lead to no stored extremity are resolved together with the stored ones, even if a purge has made outliers of them. If that changes the current state, the room is
 `incomplete`, whoever has dropped them, and a stored entry that agrees with this resolution is not called wrong. A branch that is less deep than a gap in the present's
 past is left out, as in a dump. The missing events may build on it or not, the rows are the same, and after each new join or long absence they do.
-A current state that still has such a branch's entry is reported as wrong, and marked as assumed.
+A current state that still has such a branch's entry is reported as wrong, and marked as assumed. Its bans [are looked for all the same](a-ban-vanished-behind-a-gap.md).
 
 Random histories with gaps, purges and the admin API also give wrong states at events. Synapse's own resolver, run on the same tables, found the same events and entries.
 Each goes back to a state that Synapse was told at a gap, and that its events have contradicted since.

@@ -23,7 +23,7 @@ a rejected event, so an extremity can stay behind one. Letting only accepted eve
 |---|---|
 | Events are gone, with their states, and the extremities and the current state fit the rest | They never arrived, and Synapse was told the state after them. Or the whole database is older |
 | Old events are outliers and have lost their state groups | The history was purged |
-| The oldest extremities are gone. They add nothing to the current state, or are older than a gap | The admin API dropped all but the newest, before the others arrived |
+| The oldest extremities are gone. They add nothing to the current state, or are older than a gap and [gave way to a concurrent change](a-branch-behind-a-gap-is-not-missed.md) | The admin API dropped all but the newest, before the others arrived |
 | Likewise another server's extremity, far behind a later event | Synapse gave it up |
 | There is a further extremity, on which only backfilled or failed events build | It was one until they came, and no event has been stored since that would replace it |
 | The newest events are marked as soft-failed, and the extremity is moved behind them | A spam checker or a policy server had them fail |
@@ -33,8 +33,8 @@ a rejected event, so an extremity can stay behind one. Letting only accepted eve
 
 In the two rows about one extremity, the audit does not replay what Synapse's extremities and clock were at each moment, so it excuses somewhat more than Synapse would do.
 Every event and state is judged there all the same. A further extremity takes part in the present, so what it undoes is a reset, and a lost one
-[must change nothing](a-ban-vanished-with-its-forward-extremity.md). In one case the doubt goes the other way: a purge deletes an event that is less deep than its
-parent, which then looks like a lost extremity, with exit code 3. All this is about the tables that the audit reads.
+[must add nothing](a-ban-vanished-with-its-forward-extremity.md). In one case the doubt goes the other way: a purge deletes an event that is less deep than its
+parent, which then [looks like a lost extremity](a-purged-child-looks-like-a-lost-row.md), with exit code 3. All this is about the tables that the audit reads.
 It does not judge Synapse's others, such as `event_edges` or `room_memberships`, nor rows that no room's events lead to.
 
 **Test.** `crates/cli/tests/real_rooms/databases.rs`: `forward_extremities_pass_only_if_synapse_could_have_left_them`, `no_table_loses_rows_unnoticed`,

@@ -28,7 +28,7 @@ pub use explanation::{
 pub use inquiry::{Findings, Inquiry, explain};
 pub use question::{ExplainError, Question};
 pub use repair::Repair;
-pub use resets::{Reset, ResetKind, ResetSearch, resets};
+pub use resets::{Reset, ResetKind, ResetSearch, resets, resets_behind_gaps};
 pub use seals::{SealPage, keys_of, seals_of};
 pub use sentences::{describe, room_name};
 

@@ -106,6 +106,43 @@ pub fn resets(
     Ok(search.found)
 }
 
+/// What the state `present` has lost of the state events among `earlier`, which a homeserver has
+/// accepted before a gap. Either the gap hides a reset, or their branch never led into it and was
+/// dropped. The losses that are `known` are left out.
+pub fn resets_behind_gaps(
+    room: &mut impl RoomView,
+    earlier: &[EventId],
+    present: StateId,
+    known: &[Reset],
+) -> Result<Vec<Reset>, ExplainError> {
+    let earlier = earlier.iter().filter_map(|id| room.with_state(id).ok());
+    let mut entries = Vec::from_iter(earlier);
+    let history = room.states();
+    entries.retain(|&it| history.key_at(it).is_some() && history.verdict(it).is_ok());
+    let mut settled = HashSet::new();
+    settled.extend(entries.iter().filter_map(|&it| predecessor(history, it)));
+    settled.extend(known.iter().filter_map(|it| history.find(&it.lost)));
+    entries.retain(|it| !settled.contains(it));
+    entries.sort_unstable();
+    history.tidy();
+    let state = history.snapshot(present);
+    let now = |entry| history.key_at(entry).and_then(|key| history.get(state, key));
+    let losses = entries.into_iter().map(|entry| (entry, now(entry)));
+    let losses = Vec::from_iter(losses.filter(|&loss| is_forgotten(history, loss)));
+    let mut search = ResetSearch::new(present);
+    search.report_untraced(room, None, vec![losses], Cause::Gap)?;
+    Ok(search.found)
+}
+
+/// Whether nothing has happened at an entry's key since what it replaced, or nothing that could
+/// stand in for a ban or a kick.
+fn is_forgotten(history: &History, (lost, winner): Loss) -> bool {
+    let removal = history.auth_fields_at(lost);
+    let later = winner.into_iter().flat_map(|it| lineage(history, it));
+    let mut since = later.take_while(|&it| it == lost || !descends(history, lost, it));
+    since.all(|it| lifts_removal(&removal, &history.auth_fields_at(it)))
+}
+
 impl ResetSearch {
     /// Begins at the create event. Repairs are worked out for the state `present`.
     pub fn new(present: StateId) -> Self {
@@ -251,7 +288,8 @@ impl ResetSearch {
             winner: winner.map(|winner| history.id(winner)),
             because_of: because_of.map(|cause| history.id(cause)),
             why,
-            assumed: room.footing(at.unwrap_or(lost)) != Footing::Resolved,
+            assumed: kind == ResetKind::Gap
+                || room.footing(at.unwrap_or(lost)) != Footing::Resolved,
             in_effect,
             repairs,
         });

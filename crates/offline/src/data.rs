@@ -44,6 +44,8 @@ pub(crate) struct Claims {
     pub left_by: Option<String>,
     /// That the current state can do without these former forward extremities.
     pub dropped: Vec<EventId>,
+    /// That these events have gone into the state after a gap.
+    pub behind_gaps: Vec<EventId>,
 }
 
 /// A room of a database, before it is read.

@@ -6,7 +6,7 @@ use roomstate_event::{EventId, server_of};
 use roomstate_resolve::{Event, History, World};
 use roomstate_room::assumed::Standing;
 use roomstate_room::reconstruction::{Discrepancy, InDoubt, Present, Reconstruction, WrongEntry};
-use roomstate_room::{Answer, Membership, RoomError, RoomView};
+use roomstate_room::{Answer, Footing, Membership, RoomError, RoomView};
 use roomstate_store::FileLog;
 use roomstate_store::import::{Imported, KeepRedacted, Lack, Stage};
 
@@ -20,6 +20,9 @@ pub struct OpenedRoom {
     pub is_verified: bool,
     /// What a database lacks, so that it cannot all be compared with its events.
     pub missing_rows: MissingRows,
+    /// The events that a database has accepted as they arrived, and that lead to its forward
+    /// extremities only through a gap, if at all.
+    pub behind_gaps: Vec<EventId>,
     /// What was left out. Its room has moved into the reconstruction.
     left_out: Imported<FileLog>,
     /// For a database: the events whose rows cannot be read, and those that are no outliers.
@@ -71,11 +74,13 @@ impl OpenedRoom {
         let (unreadable_rows, timeline) =
             (data.unreadable_rows(&left_out).collect(), data.timeline.take());
         let mut missing_rows = std::mem::take(&mut data.missing_rows);
+        let behind_gaps = std::mem::take(&mut data.claims.behind_gaps);
         let Some(room) = left_out.room.take() else {
             return Ok(Self {
                 room: None,
                 is_verified,
                 missing_rows,
+                behind_gaps,
                 left_out,
                 unreadable_rows,
                 timeline,
@@ -100,28 +105,42 @@ impl OpenedRoom {
             }
         }
         let (room, disputed) = (Some(room), HashSet::new());
-        let mut opened =
-            Self { room, is_verified, missing_rows, left_out, unreadable_rows, timeline, disputed };
+        let mut opened = Self {
+            room,
+            is_verified,
+            missing_rows,
+            behind_gaps,
+            left_out,
+            unreadable_rows,
+            timeline,
+            disputed,
+        };
         opened.check_what_was_dropped(&data.claims.dropped)?;
         data.claims.left_by.iter().try_for_each(|server| opened.check_that_it_has_left(server))?;
         Ok(opened)
     }
 
     /// Whatever has taken these forward extremities from the table, they are missing there if the
-    /// current state would be another with them.
+    /// current state would be another with them. A branch that brings nothing of its own is no loss.
     fn check_what_was_dropped(&mut self, dropped: &[EventId]) -> Result<(), RoomError> {
         let (Some(room), false) = (&mut self.room, dropped.is_empty()) else { return Ok(()) };
-        let Present { mut heads, state, .. } = room.present()?;
+        let Present { heads: kept, state, .. } = room.present()?;
+        let mut heads = kept.clone();
         // An event without a state makes the room incomplete as it is.
         heads.extend(dropped.iter().filter_map(|id| room.with_state(id).ok()));
         let history = room.states();
         history.tidy();
         let Ok(whole) = history.state_after(&heads);
         let states = [history.snapshot(state), whole];
+        let mut gained = Vec::new();
         history.visit_differing_entries(states, |_, change| {
             self.disputed.insert(change.map(|it| it.map(|event| history.id(event))));
+            gained.extend(change[1]);
         });
-        self.missing_rows.at_least("event_forward_extremities", (!self.disputed.is_empty()).into());
+        let is_missed = !self.disputed.is_empty()
+            && (!are_in_the_past(room, gained, kept)
+                || room.discrepancies()?.iter().any(|it| it.events.is_empty()));
+        self.missing_rows.at_least("event_forward_extremities", is_missed.into());
         Ok(())
     }
 
@@ -220,6 +239,31 @@ impl OpenedRoom {
         faults.states.retain(|it| !doubt.contains(it.events.first().copied()));
         Ok(StoredFaults { after_pruning: doubt, ..faults })
     }
+}
+
+/// Whether each of these state events is among `heads` and their ancestors, or in the state that one
+/// of those was given after a gap. A merge with any old state can bring such an event back.
+fn are_in_the_past(
+    room: &mut Reconstruction<FileLog>,
+    mut events: Vec<Event>,
+    mut heads: Vec<Event>,
+) -> bool {
+    let (mut past, mut gaps) = (HashSet::new(), Vec::new());
+    while let Some(event) = heads.pop() {
+        if past.insert(event) {
+            heads.extend(room.known_prev(event));
+            gaps.extend((room.footing(event) == Footing::AfterGap).then_some(event));
+        }
+    }
+    events.retain(|event| !past.contains(event));
+    let history = room.states();
+    events.into_iter().all(|event| {
+        gaps.iter().any(|&gap| {
+            history.tidy();
+            let state = history.snapshot(history.before(gap));
+            history.key_at(event).and_then(|key| history.get(state, key)) == Some(event)
+        })
+    })
 }
 
 fn is_join_from(server: &str, history: &History, event: Event) -> bool {

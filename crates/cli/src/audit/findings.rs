@@ -4,7 +4,7 @@ use std::collections::HashSet;
 
 use anyhow::Result;
 use roomstate_event::{EventId, RoomId};
-use roomstate_explain::{Reset, ResetKind, describe, resets, room_name};
+use roomstate_explain::{Reset, ResetKind, describe, resets, resets_behind_gaps, room_name};
 use roomstate_offline::{InputError, MissingRows, OpenedRoom, RoomListing, StoredFaults};
 use roomstate_room::reconstruction::{Discrepancy, Reconstruction, WrongEntry};
 use roomstate_room::{Footing, RoomView};
@@ -117,13 +117,18 @@ impl RoomAudit {
         let room = opened.room.as_mut().ok_or(InputError::NoCreate)?;
         let present = room.present()?;
         let mut found = resets(room, &present.heads, present.state)?;
+        found.extend(resets_behind_gaps(room, &opened.behind_gaps, present.state, &found)?);
         // An entry that cannot be judged is left out of the state after a gap, which is no loss.
         let unjudged = HashSet::<_>::from_iter(unjudged.into_iter().filter_map(|it| it.key));
         found.retain(|it| {
             let is_left_out = it.kind == ResetKind::Gap && it.winner.is_none();
             !(is_left_out && unjudged.contains(&(it.event_type.clone(), it.state_key.clone())))
         });
-        found.retain(|it| !doubt.contains(it.at.and_then(|id| room.events().find(&id))));
+        let history = room.events();
+        found.retain(|it| {
+            let key = history.names().find(&it.event_type, &it.state_key);
+            !doubt.covers(it.at.and_then(|id| history.find(&id)), key)
+        });
         let mut findings = Vec::from_iter(found.into_iter().map(Finding::StateReset));
         for discrepancy in states {
             findings.push(Finding::WrongState(WrongState::of(

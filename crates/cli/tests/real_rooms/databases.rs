@@ -539,16 +539,121 @@ fn a_purged_branch_counts_as_dropped_and_an_out_of_band_membership_does_not() {
     assert_eq!(desk.run("audit db").code, 0);
 }
 
+fn lose(desk: &Desk, event: EventId) {
+    for table in ["events", "event_json", "event_to_state_groups"] {
+        change(desk, &format!("DELETE FROM {table} WHERE event_id = '{event}'"));
+    }
+}
+
 #[test]
 fn a_former_forward_extremity_may_lie_behind_a_later_gap() {
     let (desk, [join, ban, message]) = ban_without_its_extremity();
     put_in_current_state(&desk, join);
-    for table in ["events", "event_json", "event_to_state_groups"] {
-        change(&desk, &format!("DELETE FROM {table} WHERE event_id = '{message}'"));
-    }
-    assert_eq!(desk.run("audit db").code, 0);
+    lose(&desk, message);
+    let lines = desk.run("audit db --json").answers();
+    assert_eq!(Vec::from_iter(lines.iter().map(|it| &it["finding"])), ["state_reset", "totals"]);
     change(&desk, &format!("UPDATE events SET topological_ordering = 99 WHERE event_id = '{ban}'"));
     assert_eq!(desk.run("audit db").code, 3);
+}
+
+#[test]
+fn a_ban_that_was_dropped_before_a_gap_is_not_passed_over() {
+    let (desk, [join, ban, message]) = ban_without_its_extremity();
+    put_in_current_state(&desk, join);
+    lose(&desk, message);
+    assert_eq!(desk.run("audit db").code, 1);
+    let reset = &findings(&desk, "state_reset")[0];
+    let found = json!([reset["kind"], reset["lost"], reset["in_effect"], reset["assumed"]]);
+    assert_eq!(found, json!(["gap", ban, true, true]));
+    let soft_failed = r#"UPDATE event_json SET internal_metadata = '{"soft_failed":true}'"#;
+    change(&desk, &format!("{soft_failed} WHERE event_id = '{ban}'"));
+    assert_eq!(desk.run("audit db").code, 0);
+}
+
+#[test]
+fn only_another_ban_stands_in_for_one_that_was_dropped_before_a_gap() {
+    for (steps, code) in [(&["join"][..], 1), (&["leave", "join"], 1), (&["ban", "leave"], 0)] {
+        let mut script = Script::new(RoomVersion::V10);
+        let join = script.join(BOB);
+        let ban = script.add(script.state(ALICE, MEMBER, BOB, json!({"membership": "ban"})));
+        script.add(script.message(&[join]));
+        for &step in steps {
+            let sender = if steps[0] == "ban" { ALICE } else { BOB };
+            script.add(script.state(sender, MEMBER, BOB, json!({"membership": step})));
+        }
+        let (last, hidden) = (script.head, script.add(script.message(&[script.head])));
+        script.add(script.message(&[hidden]));
+        let desk = database_of(script);
+        change(&desk, &format!("DELETE FROM event_forward_extremities WHERE event_id = '{ban}'"));
+        put_in_current_state(&desk, last);
+        lose(&desk, hidden);
+        assert_eq!(desk.run("audit db").code, code, "{steps:?}");
+    }
+}
+
+/// A known issue, which no fix can close: see `journal/bugs/a-branch-behind-a-gap-is-not-missed.md`.
+#[test]
+#[should_panic(expected = "the topic that should have won is gone, and the audit passes")]
+fn a_topic_that_was_dropped_for_a_concurrent_one_before_a_gap_is_missed() {
+    let mut script = Script::new(RoomVersion::V10);
+    let fork = script.head;
+    let before = script.add(script.message(&[fork]));
+    let kept = script.add(script.state(ALICE, "m.room.topic", "", json!({"topic": "kept"})));
+    script.head = fork;
+    let lost = script.add(script.state(ALICE, "m.room.topic", "", json!({"topic": "lost"})));
+    let hidden = script.add(script.message(&[kept]));
+    script.add(script.message(&[hidden]));
+    let desk = database_of(script);
+    change(&desk, &format!("DELETE FROM event_forward_extremities WHERE event_id = '{lost}'"));
+    let update = format!("UPDATE current_state_events SET event_id = '{kept}'");
+    change(&desk, &format!("{update} WHERE type = 'm.room.topic'"));
+    assert_eq!(desk.run("audit db").code, 3);
+    lose(&desk, before);
+    lose(&desk, hidden);
+    let code = desk.run("audit db").code;
+    assert_ne!(code, 0, "the topic that should have won is gone, and the audit passes");
+}
+
+/// A known issue, which no fix can close: see `journal/bugs/a-purged-child-looks-like-a-lost-row.md`.
+#[test]
+#[should_panic(expected = "a sound database is said to lack rows")]
+fn a_purged_event_that_was_less_deep_than_its_parent_is_not_missed() {
+    // The first message is a forward extremity. The other three form a line beside it.
+    let (desk, ids) = conversation(&[0, 0, 2, 3]);
+    let understate = "UPDATE events SET topological_ordering = 0";
+    change(&desk, &format!("{understate} WHERE event_id = '{}'", ids[3]));
+    assert_eq!(desk.run("audit db").code, 0);
+    lose(&desk, ids[3]);
+    assert_eq!(desk.run("audit db").code, 0, "a sound database is said to lack rows");
+}
+
+#[test]
+fn a_dropped_branch_that_has_set_no_state_is_not_missed() {
+    for is_joined_late in [false, true] {
+        let mut script = Script::new(RoomVersion::V10);
+        let levels = |of_bob: i64| json!({"users": {ALICE: 100, BOB: of_bob}});
+        script.join(BOB);
+        script.add(script.state(ALICE, POWER_LEVELS, "", levels(50)));
+        let first_topic = script.add(script.state(ALICE, "m.room.topic", "", json!({})));
+        let before_gap = script.add(script.message(&[first_topic]));
+        let fork = script.add(script.message(&[before_gap]));
+        let stale = script.add(script.message(&[fork]));
+        script.head = fork;
+        // A merge with any older state would undo this topic.
+        script.add(script.state(BOB, "m.room.topic", "", json!({"topic": "new"})));
+        script.add(script.state(ALICE, POWER_LEVELS, "", levels(0)));
+        let desk = database_of(script);
+        if is_joined_late {
+            lose(&desk, before_gap);
+        }
+        change(&desk, &format!("DELETE FROM event_forward_extremities WHERE event_id = '{stale}'"));
+        // The admin API has left the current state as it was.
+        assert_eq!(desk.run("audit db").code, 3);
+        let topic = "SELECT event_id FROM event_json WHERE json LIKE '%\"topic\":\"new\"%'";
+        let update = format!("UPDATE current_state_events SET event_id = ({topic})");
+        change(&desk, &format!("{update} WHERE type = 'm.room.topic'"));
+        assert_eq!(desk.run("audit db").code, 0);
+    }
 }
 
 fn store_copy(desk: &Desk, copy: &Pdu) {
@@ -633,6 +738,30 @@ fn a_merge_that_rests_on_pruned_levels_is_not_called_wrong() {
         assert_eq!([desk.run("audit db").code, desk.run("diff db db").code], [3, 3], "{steps:?}");
         let in_doubt = 1 + usize::from(is_merged);
         assert_eq!(findings(&desk, "incomplete")[0]["after_pruning"], in_doubt, "{steps:?}");
+    }
+}
+
+#[test]
+fn a_reset_that_rests_on_pruned_levels_is_in_doubt_if_its_merge_has_overwritten_it() {
+    // Pruning would invent a reset in the first case, and hide one in the second.
+    for (of_bob, [old, new], code) in [(-5, [-10, -9], 0), (0, [0, 50], 1)] {
+        let mut script = Script::new(RoomVersion::V10);
+        let levels = |invite: i64| json!({"users": {ALICE: 100, BOB: of_bob}, "invite": invite});
+        let (guest, invite) = ("@guest:b.test", json!({"membership": "invite"}));
+        script.join(BOB);
+        let fork = script.add(script.state(ALICE, POWER_LEVELS, "", levels(old)));
+        let invited = script.add(script.state(BOB, MEMBER, guest, invite.clone()));
+        script.head = fork;
+        script.add(script.state(ALICE, POWER_LEVELS, "", levels(new)));
+        let pruned = script.fixture.pdus.last().unwrap().redacted();
+        let mut merge = script.state(ALICE, MEMBER, guest, invite);
+        merge.prev_events.push(invited);
+        script.add(merge);
+        let desk = database_of(script);
+        assert_eq!(desk.run("audit db").code, code);
+        store_copy(&desk, &pruned);
+        assert_eq!(desk.run("audit db").code, 3, "{of_bob}");
+        assert_eq!(findings(&desk, "incomplete")[0]["after_pruning"], 1);
     }
 }
 

@@ -46,6 +46,8 @@ pub struct Findings {
     /// The former extremities that the stored ones do not descend from, not even through a gap.
     /// Synapse may have had a reason to drop them, but their state must not go with them.
     pub dropped: Vec<EventId>,
+    /// The accepted events that the stored ones descend from through a gap, if at all.
+    pub behind_gaps: Vec<EventId>,
 }
 
 pub fn check(
@@ -60,8 +62,11 @@ pub fn check(
         wrong(events, &extremities).max(lost(events, &extremities))
     };
     // No index finds a room's revised events, so they are sought only if they could matter.
-    if count(events) == 0 && dropped(events, &extremities, |_| true).is_empty() {
-        return Ok(Findings::default());
+    if count(events) == 0 {
+        let (dropped, behind_gaps) = cut_off(events, &extremities, |_| true);
+        if dropped.is_empty() {
+            return Ok(Findings { faults: 0, dropped, behind_gaps });
+        }
     }
     let revisions =
         connection.rows(REVISIONS, &[room_id], |row| (event_id(row.text(0)), row.integer(1)))?;
@@ -72,7 +77,8 @@ pub fn check(
         }
     }
     let faults = count(events);
-    Ok(Findings { faults, dropped: dropped(events, &extremities, |it| it.order > 0) })
+    let (dropped, behind_gaps) = cut_off(events, &extremities, |it| it.order > 0);
+    Ok(Findings { faults, dropped, behind_gaps })
 }
 
 impl Arrival {
@@ -143,22 +149,25 @@ fn built_on(events: &[Arrival]) -> HashSet<&EventId> {
 }
 
 /// The newest accepted event of each branch that does not lead to an extremity, of those that
-/// count. One that is older than a gap in the extremities' past is taken for an ancestor of that gap.
-fn dropped(
+/// count. Those that are older than a gap in the extremities' past may be ancestors of that gap, and
+/// are all returned apart.
+fn cut_off(
     events: &[Arrival],
     extremities: &HashSet<EventId>,
     counts: fn(&Arrival) -> bool,
-) -> Vec<EventId> {
+) -> (Vec<EventId>, Vec<EventId>) {
     // Outliers count too: a purge makes one of a branch's ban, and leaves the current state alone.
     let timeline = events.iter().filter(|it| !(it.is_outlier && it.is_out_of_band));
     let mut timeline = Timeline(timeline.map(|it| (&it.id, (it, false))).collect());
     let newest_gap = timeline.visit_past(extremities.iter().collect());
     let unvisited = timeline.0.values().filter(|(_, is_visited)| !is_visited).map(|it| it.0);
     let accepted = unvisited.filter(|it| !it.is_rejected && !it.is_soft_failed && counts(it));
-    let mut newer = Vec::from_iter(accepted.filter(|it| Some(it.rank()) > newest_gap));
+    let (mut newer, older): (Vec<_>, Vec<_>) =
+        accepted.partition(|it| Some(it.rank()) > newest_gap);
     timeline.visit_past(newer.iter().flat_map(|it| &it.prev).collect());
     newer.retain(|it| !timeline.0[&it.id].1);
-    newer.iter().map(|it| it.id).collect()
+    let older = older.iter().filter(|it| it.order > 0);
+    (newer.iter().map(|it| it.id).collect(), older.map(|it| it.id).collect())
 }
 
 /// The events of a room's history, each with whether it has been visited.

@@ -26,19 +26,21 @@ pub fn in_room(
     // Synapse deletes the current state of a room that it leaves, and later perhaps the extremities.
     let has_left = current.is_empty() && !has_local_member(connection, room_id)?;
     let has_timeline = events.iter().any(|it| !it.is_outlier);
-    let Findings { faults, dropped } = match stored.extremities.is_empty() {
-        true => Findings { faults: usize::from(!(has_left && has_timeline)), dropped: Vec::new() },
+    let Findings { faults, dropped, behind_gaps } = match stored.extremities.is_empty() {
+        true => {
+            Findings { faults: usize::from(!(has_left && has_timeline)), ..Findings::default() }
+        }
         false => extremities::check(connection, room_id, &mut events, &stored.extremities)?,
     };
     missing.add("event_forward_extremities", faults);
     missing.add("current_state_events", (current.is_empty() && !has_left).into());
     // An invite or a failed join leaves only outliers, which may have an old join among them.
     if !has_left || (!has_timeline && stored.extremities.is_empty()) {
-        return Ok((missing, Claims { left_by: None, dropped }));
+        return Ok((missing, Claims { left_by: None, dropped, behind_gaps }));
     }
     let server = server_name(connection)?;
     missing.add("users", server.is_none().into());
-    Ok((missing, Claims { left_by: server, dropped }))
+    Ok((missing, Claims { left_by: server, dropped, behind_gaps }))
 }
 
 /// The events that have a stored state or are forward extremities, but have no row in `events`.

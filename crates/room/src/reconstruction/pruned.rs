@@ -21,6 +21,8 @@ const THIRD_PARTY_INVITE: &str = "m.room.third_party_invite";
 pub struct InDoubt {
     events: HashSet<Event>,
     has_present: bool,
+    /// The other merges that set a key which is in doubt right before them. Nothing follows from it.
+    overwriting: HashMap<Event, Key>,
 }
 
 impl InDoubt {
@@ -29,9 +31,15 @@ impl InDoubt {
         place.map_or(self.has_present, |event| self.events.contains(&event))
     }
 
+    /// Whether the entry at this key is in doubt in the state before that place.
+    pub fn covers(&self, place: Option<Event>, key: Option<Key>) -> bool {
+        let overwritten = place.and_then(|event| self.overwriting.get(&event));
+        self.contains(place) || overwritten.is_some_and(|&it| key == Some(it))
+    }
+
     /// How many there are.
     pub fn count(&self) -> usize {
-        self.events.len() + usize::from(self.has_present)
+        self.events.len() + self.overwriting.len() + usize::from(self.has_present)
     }
 }
 
@@ -60,6 +68,9 @@ impl<L: Log> Reconstruction<L> {
                 if self.may_be_right(state, &parents, &doubt) {
                     doubt.events.insert(event);
                 }
+            }
+            if !doubt.events.contains(&event) {
+                doubt.overwriting.extend(self.uncertain_own_key(event).map(|key| (event, key)));
             }
         }
         let heads = self.present()?.heads;
@@ -102,6 +113,24 @@ impl<L: Log> Reconstruction<L> {
             stored.is_some_and(|it| doubt.events.contains(&it))
                 || key.is_some_and(|it| uncertain.contains(&it))
         })
+    }
+
+    /// A merge's own key, if it could have had another entry before it. A homeserver stores only
+    /// the state after an event, which cannot bear that entry out.
+    fn uncertain_own_key(&mut self, event: Event) -> Option<Key> {
+        let key = self.events().key_at(event)?;
+        let is_merged_here = matches!(self.footing(event), Footing::Resolved | Footing::Assumed);
+        if !is_merged_here || self.known_prev(event).len() < 2 {
+            return None;
+        }
+        let (parents, history) = (self.known_prev(event).to_vec(), self.states());
+        history.tidy();
+        let entries = HashSet::<_>::from_iter(parents.iter().map(|&parent| {
+            let state = history.snapshot(history.after(parent));
+            history.get(state, key)
+        }));
+        // Tracing is costly, and an entry that all parents share cannot be lost.
+        (entries.len() > 1 && self.uncertain_keys(&parents).contains(&key)).then_some(key)
     }
 
     /// The keys at which a merge of these events could end otherwise with the whole copies.
