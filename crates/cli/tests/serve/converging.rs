@@ -726,3 +726,19 @@ fn every_absent_ancestor_is_missing_although_another_only_waits() {
     missing.sort();
     assert_eq!(missing, absent);
 }
+
+#[test]
+fn a_resident_is_asked_for_what_it_has_although_its_events_wait_for_many_that_it_lacks() {
+    let [node, other] = [(); 2].map(|()| Node::new().started());
+    let room_id = create(&node, "public");
+    let (visitor, levels) = (Visitor::joining(&node, &room_id), levels(&node, &room_id));
+    join(&other, &room_id, &node);
+    // More than one request names. Each that comes waits for an event that the other lacks too.
+    let on = |parent| visitor.event(parent, levels, |_| ());
+    let parents = Vec::from_iter((0..140).map(|byte| on(EventId::from_bytes([byte; 32]))));
+    let children = Vec::from_iter(parents.iter().map(|parent| on(parent.id())));
+    other.save(&parents);
+    node.save(&children);
+    let waiting = || node.get("/_roomstate/v1/rooms").json["rooms"][0]["waiting"].take();
+    eventually(|| waiting() == parents.len() + children.len());
+}

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use rand::seq::{IndexedRandom, IteratorRandom};
+use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
 use roomstate_event::{EventId, ServerName};
 use roomstate_protocol::Backoff;
 use roomstate_protocol::admission::Role;
@@ -80,11 +80,15 @@ pub(super) fn holders(sync: &RoomSync) -> Vec<Holder> {
 }
 
 /// The missing events to ask a server for. Those that its own events wait for come first, since
-/// any member can make thousands of others up.
+/// any member can make thousands of others up. It may be waiting for those itself, so they leave
+/// half of the request to the others.
 pub fn missing_to_ask(room: &LiveRoom, holder: &str) -> Vec<EventId> {
     let mut ids = some_of(room.missing_behind(holder).take(CONSIDERED));
     let mut others = some_of(room.missing(CONSIDERED).into_iter());
     others.retain(|id| !ids.contains(id));
+    // A sample is not in random order.
+    [&mut ids, &mut others].into_iter().for_each(|it| it.shuffle(&mut rand::rng()));
+    ids.truncate(ASKED - others.len().min(ASKED / 2));
     ids.extend(others);
     ids.truncate(ASKED);
     ids
