@@ -22,5 +22,5 @@ Other ways were tried first, with `--newcomers 150 --duration 200`:
 **Test.** `a_large_room_does_not_merge_half_of_a_slow_backlog_with_bans` and `what_does_not_wait_for_a_slow_backlog_descends_from_its_bans_all_the_same` in `crates/protocol/src/parents/tests.rs`.
 
 **Cost.** Availability, in a heal that takes a resident more than 29 seconds: its users wait for the end, for 90 seconds at most, and its members are stale. In the first run above there are now 37 large merges and no join fails,
-but a join's p99 is 10.8 s where it was 7.6 s before either fix. A hostile moderator who sends 256 events a second can bring that wait about again and again, until it is demoted or banned.
+but a join's p99 is 10.8 s where it was 7.6 s before either fix. A hostile moderator who sends 256 events a second can [bring that wait about again and again](a-moderator-s-backlog-stops-messages.md), until it is demoted or banned.
 A backlog that is slower than that, or has few restrictions, is still merged in parts. The storm has not been run on separate machines with this change.

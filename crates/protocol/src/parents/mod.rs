@@ -38,7 +38,7 @@ use self::held_back::HeldBack;
 use self::order::{origins_in_turn, senders_in_turn};
 pub use self::templates::Joiner;
 use self::templates::Templates;
-use crate::{Random, Time, Timers};
+use crate::{Now, Random, Time, Timers};
 
 /// The most parents that are chosen. A new event has four more slots, so a restriction finds one
 /// even when a flood has filled all of these for good.
@@ -69,6 +69,8 @@ pub struct Parents {
     last_own: Option<Position>,
     /// Whether a merge of part of the present backlog could wait no longer.
     has_merged_amid_backlog: bool,
+    /// When a backlog was last announced, by both clocks.
+    backlog_announced: Option<Now>,
     held_back: HeldBack,
     /// How many costly merges have been held back in this run.
     costly_merges: u64,
@@ -132,6 +134,7 @@ impl Parents {
             last_restricting: None,
             last_own: room.forward_extremities().into_iter().rfind(is_own),
             has_merged_amid_backlog: false,
+            backlog_announced: None,
             held_back: HeldBack::default(),
             costly_merges: 0,
             has_dummy_events: false,
@@ -571,10 +574,11 @@ impl Parents {
     }
 
     /// Says that many events are about to arrive at once.
-    pub fn expect_backlog(&mut self, now: crate::Now, room: &mut impl Graph) {
+    pub fn expect_backlog(&mut self, now: Now, room: &mut impl Graph) {
         if !self.is_amid_backlog(now.time) {
             self.keep_pre_heal_parents(now, room);
         }
+        self.backlog_announced = Some(now);
         self.note_backlog(now.time, true);
     }
 
@@ -603,18 +607,30 @@ impl Parents {
     /// merges would keep the backlog from ever ending. Anybody can claim to have one, so it counts only
     /// while events do come in bulk, and with restrictions in force, which only moderators can make.
     fn is_healing(&self, now: Time, room: &impl Graph, restrictions: &[Position]) -> bool {
+        if !(self.has_dummy_events && self.deferred.is_healing(now)) {
+            return false;
+        }
         let with_age =
             |event: &Position| Some((*event, now.since(*self.restricting_since.get(event)?)));
-        let ends = [restrictions.iter().min(), restrictions.iter().max()];
-        let [Some((first, span)), Some((_, pause))] = ends.map(|it| it.and_then(with_age)) else {
+        let Some((first, span)) = restrictions.iter().min().and_then(with_age) else {
             return false;
         };
-        self.has_dummy_events
-            && restrictions.len() > MAX_PREV_EVENTS
-            && self.deferred.is_healing(now)
-            && pause < self.timers.longest_deferral
+        let brought = self.made_before(now - span, room, restrictions);
+        let pause = brought.iter().max().and_then(with_age);
+        brought.len() > MAX_PREV_EVENTS
+            && pause.is_some_and(|(_, pause)| pause < self.timers.longest_deferral)
             && span < self.timers.longest_heal
             && 1000 * (room.end() - first) as u128 >= HEALING_RATE * span.as_millis()
+    }
+
+    /// The `events` that can be part of a backlog which was arriving at `time`. If later ones counted,
+    /// any member could make a heal out of its own flood and the bans with which a moderator answers.
+    fn made_before(&self, time: Time, room: &impl Graph, events: &[Position]) -> Vec<Position> {
+        let Some(clocks) = self.backlog_announced else { return Vec::new() };
+        let [after, before] =
+            [time.since(clocks.time), clocks.since(time)].map(|it| it.as_millis() as i64);
+        let unix_ms = clocks.unix_ms + after - before;
+        events.iter().copied().filter(|&event| room.timestamp(event) <= unix_ms).collect()
     }
 
     fn has_overdue_restriction(&self, now: Time, room: &mut impl Graph) -> bool {

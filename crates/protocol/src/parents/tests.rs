@@ -48,6 +48,12 @@ impl Server {
         self.room.push(ModelEvent { parents: parents.to_vec(), effect, sender, timestamp })
     }
 
+    /// A ban that was made long ago, as those of a backlog are.
+    fn push_old_ban(&mut self, parent: Position) -> Position {
+        let (parents, effect) = (vec![parent], Effect::Restricts);
+        self.room.push(ModelEvent { parents, effect, sender: HONEST.to_owned(), timestamp: 0 })
+    }
+
     fn siblings(&mut self, parent: Position, count: usize) -> Vec<Position> {
         (0..count).map(|_| self.room.chain(&[parent], 1)).collect()
     }
@@ -371,7 +377,7 @@ impl Backlog {
                 if second < self.seconds {
                     tip = server.room.chain(&[tip], 2000);
                     for _ in 0..self.bans_a_second {
-                        tip = server.push(&[tip], HONEST, Effect::Restricts);
+                        tip = server.push_old_ban(tip);
                     }
                 }
                 if server.parents.must_wait(server.now.time, &mut server.room) {
@@ -411,7 +417,7 @@ fn what_does_not_wait_for_a_slow_backlog_descends_from_its_bans_all_the_same() {
     for _ in 0..PROMISE.as_secs() {
         server.parents.expect_backlog(server.now, &mut server.room);
         tip = server.room.chain(&[tip], 2000);
-        (0..5).for_each(|_| tip = server.push(&[tip], HONEST, Effect::Restricts));
+        (0..5).for_each(|_| tip = server.push_old_ban(tip));
         server.for_feed();
         assert!(!server.parents.wants_dummy_event());
         server.wait(Duration::from_secs(1));
@@ -419,6 +425,27 @@ fn what_does_not_wait_for_a_slow_backlog_descends_from_its_bans_all_the_same() {
     assert!(server.parents.must_wait(server.now.time, &mut server.room));
     for parents in &server.all_parents()[1..] {
         assert!(server.ancestors(parents).contains(first), "{parents:?}");
+    }
+}
+
+#[test]
+fn a_flood_makes_no_heal_of_the_bans_that_a_moderator_sends_meanwhile() {
+    for old_bans in [0, 21] {
+        let mut server = Server::new(1);
+        server.parents.use_dummy_events(true);
+        server.room.chain(&[TIP], 5000);
+        server.choose();
+        server.wait(TIMERS.settling);
+        let first = server.push(&[TIP], HONEST, Effect::Restricts);
+        let mut tip = (0..old_bans).fold(first, |tip, _| server.push_old_ban(tip));
+        for second in 0..PROMISE.as_secs() {
+            server.parents.expect_backlog(server.now, &mut server.room);
+            tip = server.room.chain(&[tip], 2000);
+            (0..5).for_each(|_| tip = server.push(&[tip], HONEST, Effect::Restricts));
+            assert!(!server.parents.must_wait(server.now.time, &mut server.room), "{second} s");
+            server.wait(Duration::from_secs(1));
+        }
+        assert!(server.for_event().contains(&tip));
     }
 }
 
@@ -486,7 +513,7 @@ fn every_ban_of_an_endless_backlog_is_merged_in_time_and_by_few_merges() {
         for second in 0..120 {
             server.parents.expect_backlog(server.now, &mut server.room);
             let mut tip = server.room.chain(&[tips[second]], 200);
-            (0..21).for_each(|_| tip = server.push(&[tip], HONEST, Effect::Restricts));
+            (0..21).for_each(|_| tip = server.push_old_ban(tip));
             tips.push(tip);
             assert!(!server.parents.must_wait(server.now.time, &mut server.room));
             let template = server.for_template(WIDE);
