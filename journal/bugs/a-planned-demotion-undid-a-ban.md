@@ -8,7 +8,7 @@ A member also gave 200 for the planned message of a user who had been banned sin
 A member left the check of a retry to its witnesses, and they take any event that a later one in the outbox cites.
 
 **Fix.** A resident checks the state events that have come since against planned power levels, join rules, bans, kicks and leaves. If one fails, a new event is drafted again, since it cannot have left.
-After three times it goes ahead, as it would beside another server's events: a moderator must not put off their own demotion for ever. The plan of an earlier request may have left, so its retry gets 403.
+Meanwhile [our own state events wait](a-busy-moderator-lost-acknowledged-bans.md). The plan of an earlier request may have left, so its retry gets 403.
 A member cannot list those events, and refuses the retry of a restriction if the state has changed at all. It checks every retry against its present state.
 
 **Test.** In `planning`: `a_demotion_undoes_no_ban_that_was_acknowledged_while_its_plan_was_being_saved`, `a_late_retry_of_a_demotion_is_refused_only_if_it_would_undo_something`,

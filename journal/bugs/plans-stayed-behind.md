@@ -11,4 +11,5 @@ A server that has deleted many rows since it last reached a replica takes all th
 **Test.** `planning::a_client_that_hangs_up_leaves_no_plan_behind`, `planning::a_replica_that_has_missed_many_deletions_erases_its_plans_all_the_same` and
 `retrying::the_plan_of_a_refused_event_goes_once_that_has_its_copies_although_nobody_retries`.
 
-**Cost.** A plan still stays until it is retried or its room is deleted, if another server may have its event and no room here does: after a crash, a failed invite or a member's failed request. A retry needs it. Backups have the plans of their moment.
+**Cost.** A plan still stays until it is retried or its room is deleted, if another server may have its event and no room here does: after a crash, a failed invite or a member's failed request. A retry needs it, and an ID never expires. That is one row for each `txn_id` of our own clients, where a success would have left an event. Looking at 1,000 such rows each second took 4% of a core in a debug build.
+Backups have the plans of their moment.

@@ -3,6 +3,7 @@
 use std::io::Write;
 use std::net::TcpStream;
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::Router;
 use axum::body::{Bytes, to_bytes};
@@ -146,6 +147,49 @@ fn a_late_retry_of_a_demotion_is_refused_only_if_it_would_undo_something() {
     }
 }
 
+#[test]
+fn a_moderator_who_overtakes_every_draft_of_a_demotion_loses_no_ban_and_is_demoted() {
+    let (replica, node) = SlowReplica::of(Node::new());
+    let (room_id, demotion) = moderated_room(&node);
+    let ban = |user: &str| {
+        let ban = json!({"sender": node.user("mod"), "user_id": user, "membership": "ban"});
+        (user.to_owned(), patiently(|| node.in_room(&room_id, "membership", ban.clone())))
+    };
+    let talk = json!({"sender": node.user("alice"), "type": "m.room.message", "content": {}});
+    replica.gate.send_replace(Gate::Armed);
+    let bans: Vec<_> = std::thread::scope(|scope| {
+        let (demoting, mut bans) = (scope.spawn(|| send(&node, &room_id, &demotion)), Vec::new());
+        loop {
+            eventually(|| demoting.is_finished() || *replica.gate.borrow() != Gate::Armed);
+            if demoting.is_finished() {
+                break;
+            }
+            let user = node.user(&format!("bob{}", bans.len()));
+            bans.push(scope.spawn(move || ban(&user)));
+            event_id(&send(&node, &room_id, &talk));
+            // The ban may wait for its turn, so this is only its chance to overtake.
+            std::thread::sleep(Duration::from_secs(1));
+            replica.gate.send_replace(Gate::Armed);
+        }
+        event_id(&demoting.join().unwrap());
+        bans.into_iter().map(|it| it.join().unwrap()).collect()
+    });
+    for (user, reply) in bans.iter().filter(|(_, reply)| reply.status != 403) {
+        let entry = room_path(&room_id, &format!("entry?type=m.room.member&state_key={user}"));
+        assert_eq!(node.get(&entry).json["entry"], event_id(reply));
+    }
+}
+
+#[test]
+fn a_retry_of_a_demotion_undoes_no_ban_that_overtakes_it() {
+    let (replica, mut node) = SlowReplica::of(Node::new());
+    let (room_id, demotion) = moderated_room(&node);
+    replica.interrupt(&mut node, &room_id, &demotion);
+    let retry = || send(&node, &room_id, &demotion);
+    let retried = replica.overtake(retry, || drop(change(&node, &room_id, ["mod", "bob", "ban"])));
+    retried.assert_error(403, "M_FORBIDDEN");
+}
+
 /// A member with a replica, and a room in which its user `new` has spoken.
 fn member_with_replica() -> (Cast, SlowReplica, Node, String) {
     let cast = Cast::new(room_of(20), 1, &[None]);
@@ -179,9 +223,9 @@ fn a_member_s_retry_whose_parent_went_with_the_disk_gets_a_final_answer() {
     assert_eq!([parent, child].map(|it| json!(event_id(&send(&member, &room_id, &it)))), left);
 }
 
-#[test]
-fn a_member_s_late_retry_of_a_demotion_undoes_no_ban() {
-    let (cast, replica, mut member, room_id) = member_with_replica();
+/// The same, where `mod` is a moderator, and the request that demotes that user.
+fn moderating_member() -> (Cast, SlowReplica, Node, String, Value) {
+    let (cast, replica, member, room_id) = member_with_replica();
     let (admin, moderator) = (member.user("new"), member.user("mod"));
     change(&member, &room_id, ["mod", "mod", "join"]);
     let path = room_path(&room_id, "entry?type=m.room.power_levels&state_key=");
@@ -192,7 +236,33 @@ fn a_member_s_late_retry_of_a_demotion_undoes_no_ban() {
     let mut demotion = levels(&admin, Value::Null, "down");
     content["users"][&moderator] = json!(0);
     demotion["content"] = content;
+    (cast, replica, member, room_id, demotion)
+}
 
+#[test]
+fn a_member_s_retry_of_a_demotion_undoes_no_ban_that_overtakes_it() {
+    let (_cast, replica, mut member, room_id, demotion) = moderating_member();
+    replica.interrupt(&mut member, &room_id, &demotion);
+    let ban = || drop(change(&member, &room_id, ["mod", "bob", "ban"]));
+    let retried = replica.overtake(|| send(&member, &room_id, &demotion), ban);
+    retried.assert_error(403, "M_FORBIDDEN");
+}
+
+#[test]
+fn a_member_s_late_retry_of_a_leave_undoes_nothing_and_a_new_transaction_leaves() {
+    let (_cast, replica, mut member, room_id, _) = moderating_member();
+    let user = member.user("mod");
+    let mut leave = json!({"sender": user, "type": "m.room.member", "state_key": user, "content": {"membership": "leave"}, "txn_id": "old"});
+    replica.interrupt(&mut member, &room_id, &leave);
+    change(&member, &room_id, ["mod", "bob", "ban"]);
+    send(&member, &room_id, &leave).assert_error(403, "M_FORBIDDEN");
+    leave["txn_id"] = json!("new");
+    event_id(&send(&member, &room_id, &leave));
+}
+
+#[test]
+fn a_member_s_late_retry_of_a_demotion_undoes_no_ban() {
+    let (_cast, replica, mut member, room_id, demotion) = moderating_member();
     replica.interrupt(&mut member, &room_id, &demotion);
     let ban = change(&member, &room_id, ["mod", "bob", "ban"]);
     eventually(|| entry_of_bob(&member, &room_id) == ban);

@@ -15,10 +15,11 @@ use tokio::sync::OwnedMutexGuard;
 
 use super::overtaken::would_undo;
 use super::retries::{self, Transaction};
-use super::{Author, admit, sign_alone};
+use super::{Author, admit, shared_turn, sign_alone};
 use crate::{Draft, JobError, LiveRoom, Priority, RoomHandle};
 
-/// A user who keeps changing the state must not put off their own ban for ever.
+/// Another server's user who keeps changing the state must not put off their own ban for ever.
+/// What arrives during the last draft fares as if it had arrived after it.
 const MAX_REDRAFTS: usize = 3;
 
 /// One request's turn at its transaction. Cheap to clone.
@@ -165,36 +166,44 @@ impl Planner {
         priority: Priority,
         draft: Draft,
     ) -> Result<Pdu, JobError> {
-        let mut redrafts = 0;
+        let (mut redrafts, mut sole_turn) = (0, None);
         loop {
             let (event, is_new) = self.plan_in(room, priority, draft.clone()).await?;
-            let (planner, may_redraft) = (self.clone(), is_new && redrafts < MAX_REDRAFTS);
-            let save = move |room: &mut LiveRoom| planner.admit_planned(room, event, may_redraft);
-            match room.run_admitted(priority, save).await {
+            let (planner, is_last) = (self.clone(), redrafts == MAX_REDRAFTS);
+            let save =
+                move |room: &mut LiveRoom| planner.admit_planned(room, event, is_new && is_last);
+            let turn = if sole_turn.is_none() { shared_turn(room, &draft).await } else { None };
+            let outcome = room.run_admitted(priority, save).await;
+            drop(turn);
+            match outcome {
                 Ok(Some(event)) => return Ok(event),
-                Ok(None) => self.discard().await?,
+                Ok(None) if is_new => self.discard().await?,
+                Ok(None) => return Err(Plan::overtaken()),
                 Err(error) if is_new && error.is_forbidden() => {
                     return self.discard().await.and(Err(error));
                 }
                 Err(error) => return Err(error),
             }
+            if sole_turn.is_none() {
+                sole_turn = Some(room.own_state_turn().write().await);
+            }
             redrafts += 1;
         }
     }
 
-    /// Gives nothing if the event should be drafted again, on the events that have overtaken it.
+    /// Gives nothing if the event would undo those that have overtaken it, unless it `goes_ahead`.
     fn admit_planned(
         &self,
         room: &mut LiveRoom,
         event: Pdu,
-        may_redraft: bool,
+        goes_ahead: bool,
     ) -> Result<Option<Pdu>, JobError> {
         let transaction = Some(self.transaction);
         if let Some(event) = retries::event_of(room, transaction)? {
             return Ok(Some(event));
         }
         require_still_allowed(room, &event)?;
-        if may_redraft && would_undo(room, &event)? {
+        if !goes_ahead && would_undo(room, &event)? {
             return Ok(None);
         }
         let event = admit(room, sign_alone(event, &self.author.key)?)?;
@@ -242,7 +251,7 @@ impl Planner {
             let event = self.follow(&plan)?;
             require_still_allowed(room, &event)?;
             return match would_undo(room, &event)? {
-                true => Err(JobError::forbidden(Plan::dead_end("it would undo later changes"))),
+                true => Err(Plan::overtaken()),
                 false => Ok((event, false)),
             };
         }
@@ -302,6 +311,10 @@ impl Plan {
             "the event of that txn_id cannot be sent, since {reason}. \
              Another server may have it, so only a new txn_id makes another"
         )
+    }
+
+    fn overtaken() -> JobError {
+        JobError::forbidden(Self::dead_end("it would undo later changes"))
     }
 
     /// The resident that was handed the event, if it is on a resident's template.

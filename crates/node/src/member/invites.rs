@@ -47,7 +47,10 @@ impl Member {
         let _turn = self.turn_with_empty_outbox().await?;
         match self.event_of(transaction).await? {
             Some(meanwhile) => Ok(meanwhile),
-            None => self.enqueue(event, transaction).await,
+            None => {
+                self.require_nothing_undone(&event).await?;
+                self.enqueue(event, transaction).await
+            }
         }
     }
 

@@ -9,6 +9,7 @@ use super::bans::restricts;
 use super::{Member, MemberError, View};
 use crate::JobError;
 use crate::author::{Elsewhere, Plan, Planner, draft_of};
+use crate::rooms::membership_of;
 
 impl Member {
     /// The event of an earlier request, if its plan is all that is left.
@@ -25,9 +26,6 @@ impl Member {
         // The witnesses check that only while no later event cites it.
         self.make(draft_of(&event), None, true).await?;
         self.require_parents(&event).await?;
-        if restricts(&event) {
-            self.require_same_state(&event).await?;
-        }
         save(Some(planner), &event, false).await.map(|()| Some(event))
     }
 
@@ -48,8 +46,12 @@ impl Member {
         })
     }
 
-    /// A restriction on old parents could undo what has happened since, and we cannot tell what that is.
-    async fn require_same_state(&self, event: &Pdu) -> Result<(), MemberError> {
+    /// A restriction or a leave on old parents could undo what has happened since, and we cannot tell
+    /// what that is. Our own events show in the state only while the outbox is empty.
+    pub(super) async fn require_nothing_undone(&self, event: &Pdu) -> Result<(), MemberError> {
+        if !restricts(event) && membership_of(event).as_deref() != Some("leave") {
+            return Ok(());
+        }
         let before = self.state_at(&At::heads(event.prev_events().iter().copied())).await?;
         match before.finding.state_hash == self.current().await?.finding.state_hash {
             true => Ok(()),
