@@ -14,4 +14,5 @@ unless another has stood in for it. Resolving such branches with the present wou
 **Test.** `crates/cli/tests/real_rooms/databases.rs`: `a_ban_that_was_dropped_before_a_gap_is_not_passed_over` and
 `only_another_ban_stands_in_for_one_that_was_dropped_before_a_gap`.
 
-**Cost.** The IDs of those events are held, and each of their keys is looked up in the present.
+**Cost.** The IDs of those events are held, and each of their keys is looked up in the present. Where a ban and the present each end a long chain of one user's
+memberships, the time is quadratic: a debug build took 1.5, 3.6 and 11 seconds for the whole audit with two chains of 8,000, 16,000 and 32,000.

@@ -7,6 +7,7 @@ fork at all. From then on `audit` exited with 3, and named `event_forward_extrem
 newer entries, which is why that API exists.
 
 **Fix.** It counts only if the merge brings an entry that is not from the present's own past, or if the stored current state differs from the present.
+A dropped topic that had lost fairly, and would win after a later demotion, still counts, and rightly: a Synapse with the same events that has kept the branch shows that topic.
 
 **Test.** `crates/cli/tests/real_rooms/databases.rs`: `a_dropped_branch_that_has_set_no_state_is_not_missed`.
 
