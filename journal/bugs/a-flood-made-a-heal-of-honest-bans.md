@@ -6,7 +6,7 @@ and then one a second. From the 29th second on, A answered every message with 42
 **Cause.** The [wait for a slow heal](merging-at-the-deadline-made-a-slow-heal-collapse.md) asked for restrictions in force, because only moderators can make those. But it took any that were unmerged,
 and a claimed backlog keeps a resident off the branch on which they are being made.
 
-**Fix.** A backlog was made before it arrives. So only restrictions count whose timestamp is no later than the arrival of the first. An honest moderator's new bans neither begin the wait nor prolong it.
+**Fix.** A backlog was made before it arrives. So only restrictions count whose timestamp is no later than the arrival of the first. An honest moderator's new bans neither begin the wait nor prolong it, [unless they arrive late or its clock is behind](a-flood-delays-honest-bans-into-a-heal.md).
 
 **Test.** `a_flood_makes_no_heal_of_the_bans_that_a_moderator_sends_meanwhile` in `crates/protocol/src/parents/tests.rs`.
 

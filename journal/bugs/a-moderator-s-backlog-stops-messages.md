@@ -5,7 +5,7 @@ That breaks the 10 seconds of [promise 1 and the 3 seconds of promise 2](../../S
 
 **Cause.** That is just what a slow heal looks like, and [a resident waits for the end of one](merging-at-the-deadline-made-a-slow-heal-collapse.md), until its first ban has been here for two minutes.
 The moderator can then begin again. It takes the power to ban, kick or set an ACL: rejected bans, those of a demoted moderator and leaves do not count,
-nor do [an honest moderator's new bans](a-flood-made-a-heal-of-honest-bans.md). But after a real partition with many bans, any member that serves the backlog slowly, or claims to have more, can stretch that one wait within the two minutes.
+nor do [an honest moderator's new bans](a-flood-made-a-heal-of-honest-bans.md), [if they arrive in time](a-flood-delays-honest-bans-into-a-heal.md). But after a real partition with many bans, any member that serves the backlog slowly, or claims to have more, can stretch that one wait within the two minutes.
 
 **Fix.** None yet. Restrictions never wait, so an admin can demote or ban the moderator, which ends the wait at once.
 
