@@ -6,6 +6,8 @@ gave 404 for the room as well.
 **Cause.** Joins were looked up past the check for lost rooms. That check asked whether the server has replicas now, though a new one cannot know what it had.
 
 **Fix.** Joins go through the same check. A loss records whether the server was alone when it counted as recovered.
+Still open, with no fix tried: a replica that is added at the very start which notices the loss counts as one that was always there, so the lost room is 404.
+`replica-that-comes-with-a-loss-hides-no-room`, in `tools/known-issues`, is expected to fail.
 
 **Test.** `catching_up::an_old_folder_denies_no_room_that_came_later_until_its_loss_is_accepted` and `a_new_replica_does_not_make_a_server_deny_a_room_that_it_lost_alone`.
 

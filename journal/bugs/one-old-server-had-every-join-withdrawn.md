@@ -14,3 +14,4 @@ The join records who has denied it, and holds again once that server no longer c
 **Cost.** Newcomers that have lost together keep their joins until a contact, a witness or a moderator's server answers. That cannot be helped. In one run the room has closed behind them, and
 an old server without power says so. In another it lies, while the moderators are down. It may show them nothing in either, so they look the same. The first demands that they withdraw, and the
 second that one hostile server stops nobody. `newcomers-that-have-lost-together-learn-of-it`, in `tools/known-issues`, is expected to fail.
+A contact, a witness or a moderator's server that lies [is still believed](a-join-that-no-server-of-the-room-took-stood.md) while no honest older server answers: `lying-contact-has-no-sound-join-withdrawn` is expected to fail too.
