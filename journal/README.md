@@ -150,13 +150,20 @@ the README's [known issues](../README.md#known-issues).
 - [One user's request stopped all of a member's sends in a room for good](bugs/a-bad-event-blocked-a-members-outbox.md).
 - [A server showed a ban and did not obey it, because the ban failed in the replay of unmerged events](bugs/a-ban-failed-only-in-the-replay.md).
 - [A member without power could make the admin's next ban get 200 and never exist](bugs/a-ban-got-200-and-was-never-made.md).
+- [A member's ban of a moderator undoes that moderator's bans in a crowd that nobody can merge](bugs/a-ban-of-a-moderator-in-a-crowd-undoes-its-bans.md).
+- [`audit` passed a room whose ban had vanished with a branch that was older than a gap](bugs/a-ban-vanished-behind-a-gap.md).
+- [`audit` passed a room whose ban had vanished with a forward extremity, and called the ban wrong while it was still there](bugs/a-ban-vanished-with-its-forward-extremity.md).
 - [The banned server itself ended the wait of a restored server, and read on](bugs/a-banned-server-ended-the-wait.md).
 - [A banned server got a user back into a closed room through a resident that was fetching the history](bugs/a-banned-server-got-in-through-a-newcomer.md).
+- [A banned server had a second in which to deliver a backdated join](bugs/a-banned-server-had-a-second-to-get-back-in.md).
 - [A banned server ended a restored server's wait, if the honest residents were silent for 10 seconds](bugs/a-banned-server-outwaited-the-honest-ones.md).
 - [A message that came blank came blank a second time](bugs/a-blank-message-came-blank-again.md).
+- [`audit` passes a database that has dropped a branch older than a gap, whose state should have won against a concurrent change](bugs/a-branch-behind-a-gap-is-not-missed.md).
+- [A planned demotion still undid the server's own acknowledged bans, if they kept coming or overtook a retry](bugs/a-busy-moderator-lost-acknowledged-bans.md).
 - [Checking a `checkpoint` certificate could cost more than resolving the whole room](bugs/a-checkpoint-cost-more-than-resolving.md).
 - [An acknowledged event was dropped as rejected, although an acknowledged child waited for it](bugs/a-cited-event-was-dropped.md).
-- [A moderator and members that claim a backlog keep a ban out of new events for two minutes](bugs/a-claimed-backlog-keeps-bans-unmerged.md).
+- [A moderator and members that claimed a backlog kept a ban out of new events for two minutes](bugs/a-claimed-backlog-keeps-bans-unmerged.md).
+- [In a quiet large room, a claimed backlog kept a far ban from members for a minute or more](bugs/a-claimed-backlog-kept-a-ban-from-members.md).
 - [With the module, a contact could blank our own join, and the join was called verified](bugs/a-contact-blanked-our-own-join.md).
 - [A contact chose the room version, and the newcomer called a false state recomputed](bugs/a-contact-chose-the-room-version.md).
 - [A contact that was in no room took gigabytes of a joining server's memory](bugs/a-contact-filled-a-joining-server-s-memory.md).
@@ -164,6 +171,7 @@ the README's [known issues](../README.md#known-issues).
 - [A contact smuggled a redaction into a join that the module called verified](bugs/a-contact-smuggled-a-redaction-into-a-verified-join.md).
 - [An export that was continued after a lost disk silently lacked events](bugs/a-continued-export-lacked-events.md).
 - [A creator who had left a private room could read it whenever it liked](bugs/a-creator-who-had-left-read-the-room.md).
+- [A crowd of joins kept a member's moderator from kicking anybody](bugs/a-crowd-of-joins-kept-a-member-from-kicking.md).
 - [In a room where no resident's user may send messages, members never caught up with a burst of joins](bugs/a-crowded-room-in-which-nobody-may-speak-left-members-behind.md).
 - [A file that was cut inside a large row kept the server from ever starting](bugs/a-cut-file-stopped-a-server.md).
 - [A file that broke off in the middle of a line was called current](bugs/a-cut-file-was-called-current.md).
@@ -173,6 +181,7 @@ the README's [known issues](../README.md#known-issues).
 - [One deeply nested key document made `keys fetch` lose everybody's keys](bugs/a-deep-key-document-spoilt-all-keys.md).
 - [A deeply nested JSON5 file aborted the offline commands](bugs/a-deep-scenario-overflowed-the-stack.md).
 - [A name that was delegated to an honest server spent that server's shares](bugs/a-delegated-name-spent-another-server-s-shares.md).
+- [A denied moderator could put a server in doubt by banning a user that does not exist](bugs/a-denied-moderator-put-a-server-in-doubt.md).
 - [A ban that had failed was not obeyed when a later event made the resolution uphold it](bugs/a-failed-ban-was-not-looked-at-again.md).
 - [A failed join passed on any one contact's error](bugs/a-failed-join-passed-on-any-contacts-error.md).
 - [A resident showed a banned user's messages while the ban was on a far branch](bugs/a-far-ban-hid-no-messages.md).
@@ -181,9 +190,11 @@ the README's [known issues](../README.md#known-issues).
 - [A hostile feeder could show a member's client old messages a second time](bugs/a-feeder-showed-forgotten-events-again.md).
 - [A member acknowledged an event on its feeder's word, so one lost disk lost it](bugs/a-feeders-word-acknowledged-an-event.md).
 - [In a large file, one flipped bit dropped an acknowledged ban, and no loss was named](bugs/a-flipped-inner-key-hid-a-ban.md).
+- [A member without power can still have messages refused, if an honest moderator's bans arrive late or look older](bugs/a-flood-delays-honest-bans-into-a-heal.md).
+- [Members without power could have a resident refuse all messages, by using an honest moderator's bans](bugs/a-flood-made-a-heal-of-honest-bans.md).
 - [A member without power took a ban out of the current state](bugs/a-flood-took-a-ban-out-of-the-present.md).
 - [A member without power took an entry out of the current state](bugs/a-flood-took-a-topic-out-of-the-present.md).
-- [A Matrix server gets no events while the one resident that knows of it is down](bugs/a-follower-is-known-to-one-resident-alone.md).
+- [A Matrix server got no events while the one resident that knew of it was down](bugs/a-follower-is-known-to-one-resident-alone.md).
 - [Any member could keep the creator's server from sending dummy events](bugs/a-forged-first-join-stopped-a-creators-dummy-events.md).
 - [A fraud proof from a private room was given to anybody in a public one](bugs/a-fraud-proof-left-its-room.md).
 - [`roomstate key` panicked if it could not write to its output](bugs/a-full-output-made-key-panic.md).
@@ -191,9 +202,13 @@ the README's [known issues](../README.md#known-issues).
 - [A server showed a ban, and still let the banned server read and talk](bugs/a-held-ban-was-not-obeyed.md).
 - [A member split a room that hides its history, with a message that counts only as a whole copy](bugs/a-hidden-odd-message-split-a-room.md).
 - [A join claimed a copy that its record did not have yet](bugs/a-join-claimed-a-copy-that-its-record-lacked.md).
+- [A join that a contact leaves waiting while we fetch the history outlasts its server's ban](bugs/a-join-from-a-contact-outlasts-a-ban.md).
+- [A join that was left waiting while a room caught up outlasted its server's ban](bugs/a-join-from-catching-up-outlasted-a-ban.md).
 - [A request for a join never ended if its user left during stage 2](bugs/a-join-request-never-ended-after-a-leave.md).
 - [A server without witnesses called its join "verified" after a ban, for as long as it fetched the history](bugs/a-join-stayed-verified-after-a-ban-during-the-fetch.md).
+- [A join that a replica handed back stayed withdrawn until the next restart](bugs/a-join-that-came-back-before-its-room-was-not-watched.md).
 - [A member stayed out of a room in which one of its users had just joined](bugs/a-join-that-crossed-a-leave-left-its-member-out.md).
+- [A verified join stood although only a removed resident had taken it](bugs/a-join-that-no-server-of-the-room-took-stood.md).
 - [A resident undid its user's kick with a join that nobody had asked for](bugs/a-join-that-nobody-asked-for-undid-a-kick.md).
 - [A refused join brought a deleted room back, and a join beside a deletion was stuck](bugs/a-join-undid-a-deletion-too-early.md).
 - [A join was acknowledged before its key was on the disk](bugs/a-join-was-acknowledged-before-its-key-was-saved.md).
@@ -201,11 +216,13 @@ the README's [known issues](../README.md#known-issues).
 - [Any server's key document could plant keys for other servers in a keys file](bugs/a-key-document-planted-keys-for-others.md).
 - [A stranger split a room with a key document that only its first reader could parse](bugs/a-key-document-split-a-room.md).
 - [A kick was called undone although its user was still out of the room](bugs/a-kick-beside-a-ban-was-called-undone.md).
-- [A pushed knock and its withdrawal behind a far leave get 503 for as long as the room is quiet](bugs/a-knock-behind-a-far-leave-is-put-off.md).
+- [A member's kick of a moderator undid a ban that the member had shown](bugs/a-kick-in-a-crowd-undid-a-ban.md).
+- [A pushed knock and its withdrawal behind a far leave got 503 for as long as the room was quiet](bugs/a-knock-behind-a-far-leave-is-put-off.md).
 - [A banned server got a user back into a closed room, as an ancestor of a knock or of a waiting message](bugs/a-knock-brought-a-backdated-join.md).
 - [A feeder that lagged moved a member's state backwards](bugs/a-lagging-feeder-moved-a-member-back.md).
 - [After creating a room with a very large create event, the server never started again](bugs/a-large-create-event-stopped-a-server.md).
 - [A large file's wrong pointer was found only after the start, and a wrong free list never](bugs/a-large-file-s-structure-was-checked-late.md).
+- [The last draft of a planned demotion undoes another server's bans that this server has already shown](bugs/a-last-draft-undoes-bans-that-were-shown.md).
 - [A retry made a second event, because the first one's copy arrived after the refill](bugs/a-late-copy-doubled-a-retry.md).
 - [A leave that another server had spoilt was acknowledged, and never counted](bugs/a-leave-of-another-version-was-acknowledged.md).
 - [A server that had left a room called its old state complete](bugs/a-left-room-was-called-current.md).
@@ -216,7 +233,7 @@ the README's [known issues](../README.md#known-issues).
 - [A server took its lost key back from a replica although `borrow_keys` was off](bugs/a-lost-key-was-borrowed-against-the-settings.md).
 - [A lost page of a room's file also cost the intact events that cited it](bugs/a-lost-page-cost-the-next-event.md).
 - [A resident without replicas never refilled a lost room if its neighbours restarted](bugs/a-lost-room-knew-nobody-to-ask.md).
-- [A lying witness and one that lacks a ban move a member off that ban](bugs/a-lying-witness-moves-a-member-off-a-ban.md).
+- [A lying witness and one that lacks a ban moved a member off that ban](bugs/a-lying-witness-moves-a-member-off-a-ban.md).
 - [A member threw an acknowledged message away because another user's event was refused](bugs/a-member-dropped-an-acknowledged-event.md).
 - [One transaction ID made two events on a member that had kept its disk](bugs/a-member-freed-a-used-transaction-id.md).
 - [A member lacked a ban and said `stale: false`](bugs/a-member-lacked-a-ban-and-was-not-stale.md).
@@ -233,7 +250,10 @@ the README's [known issues](../README.md#known-issues).
 - [A mirror stopped for good at the first event that it might not read](bugs/a-mirror-stopped-and-did-not-say-so.md).
 - [After one join of a room that declared an unsupported version, the server never started again](bugs/a-mislabelled-room-stopped-a-server.md).
 - [A resident that lacked one key stopped for good, and called its old state complete](bugs/a-missing-key-hid-a-gap.md).
+- [A hostile moderator can have the residents of a large room refuse messages and joins](bugs/a-moderator-s-backlog-stops-messages.md).
 - [A new key and an older backup shut a notary out of its own room](bugs/a-new-key-shut-a-notary-out.md).
+- [A new resident's `explain` called an event unknown whose state it was giving](bugs/a-new-resident-called-an-answered-event-unknown-in-explain.md).
+- [A new resident denied an event whose state it had given as a member](bugs/a-new-resident-denies-what-it-had-resolved.md).
 - [A server that had just become a resident gave a state whose `history` link was 404](bugs/a-new-resident-gave-a-link-that-it-could-not-serve.md).
 - [A new Synapse's first message got 200 and was dropped](bugs/a-new-synapse-s-first-message-was-dropped.md).
 - [With `--believe-notaries`, a real event verified under an invented create event](bugs/a-notaries-file-pinned-an-invented-room.md).
@@ -244,8 +264,10 @@ the README's [known issues](../README.md#known-issues).
 - [An acknowledged event that was parked got 404 from every endpoint but one](bugs/a-parked-event-was-denied.md).
 - [An acknowledged parked event was dropped when its key came](bugs/a-parked-event-was-dropped.md).
 - [After a join through Synapse, a resident had a blank ACL and blank encryption, and handed them on](bugs/a-plain-join-left-the-state-blank.md).
+- [A demotion that had waited as a plan undid a ban that was acknowledged meanwhile](bugs/a-planned-demotion-undid-a-ban.md).
 - [A create event that Synapse accepts was rejected](bugs/a-port-in-other-digits-was-rejected.md).
 - [A member's copy of the state could outlast its promotion, and nothing erased from it](bugs/a-promotion-left-a-copy-of-the-state.md).
+- [`audit` says that a sound database lacks a forward extremity, after a purge has deleted an event that lied about its depth](bugs/a-purged-child-looks-like-a-lost-row.md).
 - [A question about the current state stopped a room that had many or old forward extremities](bugs/a-question-about-many-heads-froze-the-room.md).
 - [A caller over QUIC could have its requests counted against another's address](bugs/a-quic-caller-chose-its-address.md).
 - [In a quiet room with more than 19 forward extremities, members never caught up](bugs/a-quiet-crowded-room-left-members-behind.md).
@@ -258,9 +280,10 @@ the README's [known issues](../README.md#known-issues).
 - [An acknowledged, rejected event was dropped although it was cited, because a stranger had relayed it](bugs/a-relayed-event-was-dropped-although-cited.md).
 - [A server stayed shut out although its own events had undone its removal](bugs/a-removal-that-own-events-undid-stayed.md).
 - [Two honest residents differed for good once one took the other for removed](bugs/a-removal-was-undone-on-one-side-only.md).
-- [A removed member's last page can show a kicked user's message, and obey a demoted moderator](bugs/a-removed-member-obeys-a-demoted-moderator.md).
+- [A removed member's last pages showed a kicked user's message, and obeyed a demoted moderator](bugs/a-removed-member-obeys-a-demoted-moderator.md).
 - [A member that was removed on another branch showed the messages of a user whose ban it had shown](bugs/a-removed-member-showed-a-banned-users-messages.md).
 - [A kicked or banned server read all later messages of a knock room](bugs/a-removed-server-widened-what-it-may-read.md).
+- [A repair brought back a replaced or withdrawn assumption, although the room's file was intact](bugs/a-repair-brings-back-a-replaced-assumption.md).
 - [A repair brought back a withdrawn assumption, although the withdrawal was intact](bugs/a-repair-brought-back-a-withdrawn-assumption.md).
 - [A repair of `server.db` deleted a room that the operator had brought back](bugs/a-repair-deleted-a-room-again.md).
 - [A repair told the admin to send an ACL that denies every server](bugs/a-repair-sent-an-empty-acl.md).
@@ -269,34 +292,44 @@ the README's [known issues](../README.md#known-issues).
 - [A repeated join claimed a copy that was never made](bugs/a-repeated-join-claimed-a-copy.md).
 - [`audit` missed a reset if the merging event was rejected](bugs/a-reset-at-a-rejected-merge-was-missed.md).
 - [A resident kept a message blank for minutes or days, although others had it whole](bugs/a-resident-kept-a-message-blank.md).
+- [A resident was asked only for events that it lacked too, so scattered events resolved at three a second](bugs/a-resident-was-asked-only-for-what-it-lacked.md).
 - [A resident that does not hold a ban yet takes the banned server's backdated join, and passes it on](bugs/a-resident-without-the-ban-lets-a-server-back-in.md).
 - [A join whose history had been late stayed withdrawn for good after a restart](bugs/a-restart-ended-a-late-fetch-for-good.md).
+- [After a restart, a server's events lacked a ban that it had held for more than 30 seconds](bugs/a-restart-gave-a-far-ban-more-time.md).
 - [A restart could shuffle a member's outbox, and it never sent again](bugs/a-restart-shuffled-the-outbox.md).
 - [A member's scrollback token in a wide fork got 400 after a restart](bugs/a-restart-spoilt-a-token-in-a-wide-fork.md).
+- [A restart of the residents took a crowd's joins out of a member's state again](bugs/a-restart-took-a-crowd-out-of-a-member-s-state.md).
 - [A member that restarted on the other side of a partition lost a ban that it had shown](bugs/a-restarted-member-lost-a-ban.md).
+- [A restarted replica stays unready while the others take events as fast as it fetches them](bugs/a-restarted-replica-chases-the-end-of-a-log.md).
 - [After a restore or an import, expired keys signed requests again](bugs/a-restore-revived-expired-keys.md).
 - [After a restore, a member sent a retried message twice](bugs/a-restored-member-sent-a-retry-again.md).
 - [A restored server never became ready if its only source had been let into a closed room since the backup](bugs/a-restored-server-never-asked-for-an-offer.md).
 - [A server that was catching up obeyed a banned moderator's redaction](bugs/a-restored-server-obeyed-a-banned-moderator.md).
 - [A restored server pulled a backdated join from a server whose ban it held](bugs/a-restored-server-pulled-from-a-banned-one.md).
 - [A restored server shut out the resident that had what it lost, for good](bugs/a-restored-server-shut-out-what-it-lost.md).
-- [A restored server does not get a closed room back from a server that has joined and left since the backup](bugs/a-restored-server-waits-for-one-that-came-and-went.md).
+- [A restored server did not get a closed room back from a server that had joined and left since the backup](bugs/a-restored-server-waits-for-one-that-came-and-went.md).
 - [A resident signed a restricted join for a user whose ban it held](bugs/a-restricted-join-was-signed-after-a-ban.md).
 - [A retried invite of a remote user was made twice](bugs/a-retried-invite-was-made-twice.md).
 - [The late retry of a join let in a user who had left since](bugs/a-retry-of-a-join-undid-a-leave.md).
 - [After a lost disk, a retry sent a redacted message again](bugs/a-retry-sent-a-redacted-message-again.md).
 - [After a lost disk, the retry of a change that had been in force already undid a later one](bugs/a-retry-undid-a-later-change.md).
+- [A member told a retry to wait for ever, if the parent of its planned event was lost](bugs/a-retry-whose-parent-was-lost-waited-for-ever.md).
 - [A server that joined a room again pulled a backdated join from a banned server](bugs/a-returning-server-pulled-from-a-banned-one.md).
+- [One member could leave minutes of work waiting, with merges of history that had yet to come](bugs/a-room-grew-while-its-merges-waited.md).
 - [A room that an earlier version had imported still sent to no Synapse](bugs/a-room-imported-earlier-sent-to-no-synapse.md).
+- [A room that was read from disk again said that it had caught up, although its join was denied](bugs/a-room-that-was-read-again-forgot-its-doubts.md).
 - [One member's second of sending left residents many minutes of merges to work out](bugs/a-second-of-sending-left-hours-of-merges.md).
 - [A server name could have any number of zeros before its port](bugs/a-server-name-could-be-endless.md).
 - [A server whose join had lost on another branch never learnt of it](bugs/a-server-never-learnt-that-its-join-had-lost.md).
 - [Anybody could pad the key document that a server staples to all its requests](bugs/a-server-stapled-a-padded-document.md).
 - [A server that had asked to be a member acknowledged an event on its own disk alone, and lost it](bugs/a-server-that-asked-to-be-a-member-lost-an-event.md).
+- [A server that was catching up refused its clients so fast that a fault test failed](bugs/a-server-that-caught-up-refused-clients-in-a-tight-loop.md).
 - [A server that was shown as having left a private room went on reading it](bugs/a-server-that-had-left-went-on-reading.md).
+- [A server that hid its leave ended a restored server's wait, and read on](bugs/a-server-that-hid-its-leave-ended-a-wait.md).
 - [A contact that refused `/state_ids` kept its false members for ever](bugs/a-silent-contact-kept-false-members.md).
 - [A slow machine did not build on the one merge of an honest heal](bugs/a-slow-machine-held-back-the-merge-of-a-heal.md).
 - [With the module, a contact could smuggle in a redaction that blanked a verified state](bugs/a-smuggled-redaction-blanked-a-verified-state.md).
+- [`audit` said for ever that a sound database lacked rows, once the admin API had dropped a branch with nothing but a message](bugs/a-stale-branch-made-a-sound-database-incomplete.md).
 - [A stale member answered a ban with 200 and sent nothing](bugs/a-stale-member-answered-a-ban-with-an-old-event.md).
 - [A server that stood in for a member could never send again once its contact was gone](bugs/a-stand-in-could-not-send-without-its-contact.md).
 - [A server that stood in for a member gave every new event to its contact, also after that was banned](bugs/a-stand-in-gave-its-events-to-a-banned-contact.md).
@@ -305,7 +338,8 @@ the README's [known issues](../README.md#known-issues).
 - [Small storms ended with servers that disagreed](bugs/a-storm-ended-before-its-servers-agreed.md).
 - [Anybody who joined through a mirror could make it call an old state the present](bugs/a-stranger-ended-a-mirror-s-doubt.md).
 - [A stranger's signatures took all the threads that check events, almost uncharged](bugs/a-stranger-s-signatures-were-not-charged.md).
-- [A stranger can have rejected events stored in a room that cannot tell who is in it](bugs/a-stranger-stores-rejected-events-beside-assumptions.md).
+- [A waiting join still outlasted a ban if it came from a stranger, or in a room with assumptions](bugs/a-stranger-s-waiting-join-outlasted-a-ban.md).
+- [A stranger could have rejected events stored in a room that had assumptions or was being joined](bugs/a-stranger-stores-rejected-events-beside-assumptions.md).
 - [A witness that knew of a gap signed that its old heads were complete](bugs/a-stuck-witness-signed-fresh-times.md).
 - [The test of 16,400 siblings now and then made one event twice, and never ended](bugs/a-test-made-one-event-twice.md).
 - [A test of a lost join failed now and then on a busy machine](bugs/a-test-read-before-its-join-was-resolved.md).
@@ -314,21 +348,26 @@ the README's [known issues](../README.md#known-issues).
 - [A timeline token that outlived a loss got a message a second time](bugs/a-timeline-repeated-a-message-after-a-loss.md).
 - [A contact kept a newcomer out for as long as it liked, by handing out the history slowly](bugs/a-trickle-of-history-kept-a-newcomer-out.md).
 - [A user who asked to join got the refusal of another user of the same server](bugs/a-user-got-anothers-refusal.md).
-- [A witness that signs heads which only it has, and vanishes, keeps a restarted member on them](bugs/a-vanished-witness-pins-a-restarted-member.md).
+- [A gap whose events had vanished kept every later gap of a member open](bugs/a-vanished-gap-kept-later-messages-from-a-member.md).
+- [A vanished message pinned a member, because it had come with a ban that all witnesses had](bugs/a-vanished-message-pinned-a-member-to-a-ban-that-all-had.md).
+- [A witness that signs heads which only it has, and vanishes, kept a restarted member on them](bugs/a-vanished-witness-pins-a-restarted-member.md).
 - [A contact could blank the state of a join that the module called verified](bugs/a-verified-join-had-blank-state.md).
 - [A join was answered "verified" although its user was not in the room](bugs/a-verified-join-left-its-user-outside.md).
 - [A contact could drop any ban from a state that the module called verified](bugs/a-verified-join-lost-a-ban.md).
 - [A verified join left a member that could never talk or read](bugs/a-verified-member-could-never-talk.md).
-- [A join that was acknowledged before a ban resolves after it, and lets the banned server read](bugs/a-waiting-join-outlasts-a-ban.md).
+- [A join that was acknowledged before a ban resolved after it, and let the banned server read](bugs/a-waiting-join-outlasts-a-ban.md).
+- [A waiting message resolves after its server's ban, and undoes the leave of another of its users](bugs/a-waiting-message-undoes-a-leave.md).
 - [A wide fork cut honest messages out of everybody's scrollback](bugs/a-wide-fork-cut-the-scrollback.md).
+- [A wiped server without replicas refused its list of rooms, so nobody joined them again](bugs/a-wiped-server-refused-its-list-of-rooms.md).
 - [Making a room world-readable published its whole private past](bugs/a-world-readable-room-published-its-past.md).
 - [The few merges that may wait kept the state changing for minutes, and other merges could keep a ban waiting](bugs/acknowledged-merges-rested-for-minutes.md).
 - [After approving a key of a server called `server_keys`, the server never started again](bugs/an-approved-key-stopped-a-server.md).
 - [`audit` blamed a sound database for a merge that had dropped an invite and its join](bugs/an-audit-blamed-a-join-under-pruned-levels.md).
 - [`audit` blamed a sound database for a merge that had dropped an invite and its refusal](bugs/an-audit-blamed-a-leave-under-pruned-levels.md).
 - [`audit` blamed a sound database for a verdict under power levels that had been pruned since](bugs/an-audit-blamed-a-verdict-under-pruned-levels.md).
+- [`audit` blamed a sound database for what followed from content that had been pruned](bugs/an-audit-blamed-what-followed-from-pruned-content.md).
 - [Reading a stopped Synapse's SQLite file could lock Synapse out](bugs/an-audit-locked-a-stopped-synapse-out.md).
-- [`audit` passes some damaged databases, and blames some sound ones whose power levels were pruned](bugs/an-audit-misjudges-some-databases.md).
+- [`audit` and `diff` passed databases whose tables contradict each other](bugs/an-audit-misjudges-some-databases.md).
 - [`audit` and `diff` passed a database that had lost its stored states](bugs/an-audit-passed-a-database-that-lacked-rows.md).
 - [`audit` passed a room all of whose events were marked as outliers](bugs/an-audit-passed-a-room-of-outliers.md).
 - [`audit` passed a database that it had not read, and blamed a sound one](bugs/an-audit-passed-what-it-had-not-read.md).
@@ -346,12 +385,16 @@ the README's [known issues](../README.md#known-issues).
 - [A notary's retired key vouched for any server once an import had brought it](bugs/an-imported-key-of-a-notary-vouched.md).
 - [After an import, acknowledged events were sent to no Synapse](bugs/an-imported-room-sent-to-no-synapse.md).
 - [An acknowledged invite was gone after a restart if the room's name was deeply nested](bugs/an-invite-with-a-deep-preview-was-lost.md).
+- [A folder that was put back still answered 404 for a later join, and for a later room once it had a replica](bugs/an-old-folder-denied-its-later-joins.md).
+- [A folder that was put back answered 404 for the rooms that had come since](bugs/an-old-folder-denied-its-later-rooms.md).
 - [A folder that was put back or emptied in secret answered at once, and lifted a ban](bugs/an-old-folder-lifted-a-ban.md).
 - [Any member could make a server say `caught_up: false`, by naming the kick of one of its users](bugs/an-old-kick-put-a-server-in-doubt.md).
 - [A machine that was put back called its old state the present, without a word from its witnesses](bugs/an-old-machine-did-not-wait-for-its-witnesses.md).
 - [A member can make a server say `caught_up: false` by naming a removal that is long over](bugs/an-old-removal-puts-a-server-in-doubt.md).
+- [A member could give an outdated state with `stale: false`, if it caught up while it answered](bugs/an-old-state-went-out-with-a-fresh-status.md).
 - [An older database under a newer write-ahead log undid a redaction](bugs/an-older-file-undid-a-redaction.md).
 - [An older write-ahead log cost a newer, intact database its events](bugs/an-older-log-cost-a-newer-file-its-events.md).
+- [A server that had left a world-readable room ended a restored server's wait](bugs/an-onlooker-ended-a-wait.md).
 - [An honest server's origin note made a notary's forgery verify under the true keys](bugs/an-origin-note-covered-a-forgery.md).
 - [An event that an earlier version signed a few bytes too large cannot reach other servers](bugs/an-oversized-event-stays-unreadable.md).
 - [`audit` had nothing to put back while the banned user was in the room](bugs/an-undone-ban-was-called-harmless.md).
@@ -380,6 +423,7 @@ the README's [known issues](../README.md#known-issues).
 - [After a burst of merges with ancient parents, a restarted replica stayed unready for minutes](bugs/hostile-merges-kept-a-replica-unready.md).
 - [A history of invented third-party invites cost its verifier a thousand signature checks for each](bugs/invented-invites-kept-a-verifier-busy.md).
 - [Seventeen third-party invites made a lie impossible to convict](bugs/invites-kept-a-liar-from-being-convicted.md).
+- [A kicked server read later messages after an accomplice had invited it a few hundred times](bugs/invites-let-a-kicked-server-read-on.md).
 - [Junk in gossip was relayed to every resident, and charged to nobody](bugs/junk-gossip-was-relayed-and-charged-to-nobody.md).
 - [Invites from servers that had gone could not be cleared, so a full table stayed full](bugs/junk-invites-could-not-be-cleared.md).
 - [A stranger's junk invites pushed out an honest one](bugs/junk-invites-pushed-out-an-honest-one.md).
@@ -387,37 +431,48 @@ the README's [known issues](../README.md#known-issues).
 - [A member obeyed a backdated redaction that residents ignored, after its sender had knocked many times](bugs/knocks-hid-a-kick-from-a-member.md).
 - [A kicked server read later messages after it had knocked a few hundred times](bugs/knocks-let-a-kicked-server-read-on.md).
 - [A replica that lost a file called half a room the current state](bugs/losing-the-list-made-half-a-room-whole.md).
+- [A member's made-up ancestors keep a server from asking for real ones](bugs/made-up-ancestors-hide-real-ones.md).
 - [`audit` found no reset among more than 256 forward extremities](bugs/many-heads-hid-a-reset.md).
 - [Merges that came before their far parent, or before their key, got around the limit on waiting work](bugs/merges-before-their-far-parent-escaped-the-limit.md).
+- [Merging every backlog at its deadline made a very slow heal collapse](bugs/merging-at-the-deadline-made-a-slow-heal-collapse.md).
 - [A request with nested, unsorted JSON held a network thread for seconds before its signature failed](bugs/nested-json-held-a-network-thread.md).
 - [One user's old timestamps made a member drop other users' messages from a gap](bugs/old-timestamps-emptied-a-members-gap.md).
 - [One flipped bit discarded every intact event after it](bugs/one-bit-discarded-every-later-event.md).
 - [One request for a join left three events in the room](bugs/one-join-left-three-events.md).
 - [One JSON key in an event stopped every timeline, and kept a room from its replicas](bugs/one-json-key-stopped-timelines.md).
+- [One member's merges had an honest server's events held back, if many of those had the same parents](bugs/one-merge-counted-for-each-event-on-it.md).
+- [One old server without power had the joins of all later servers withdrawn for good](bugs/one-old-server-had-every-join-withdrawn.md).
 - [One server's refusal put a mirror in doubt, though another gave it every event](bugs/one-refusal-put-a-mirror-in-doubt.md).
 - [One hostile resident emptied a member's gap, or filled it with history](bugs/one-resident-emptied-a-members-gap.md).
 - [One stranger that tried many rooms could end the fetching of an honest far side](bugs/one-stranger-took-the-scratch-space-of-others.md).
 - [A member acknowledged an event on one witness's word, and the event never reached the room](bugs/one-witness-acknowledged-an-event.md).
 - [One witness of three made a member read-only, and spoilt joins](bugs/one-witness-made-a-member-read-only.md).
 - [Overlapping retries of a member's join through a resident make an event each](bugs/overlapping-retries-of-a-join-make-several-events.md).
+- [Many overtaken plans hold back the server's own bans while a replica is slow or silent](bugs/overtaken-plans-hold-back-a-ban.md).
 - [A server got its own lost events back, and named no loss](bugs/own-events-came-back-and-named-no-loss.md).
 - [Events that were padded outside their content counted as small](bugs/padded-events-counted-as-small.md).
-- [In a crowded room, a deliverer's forged events seem to be checked again for free under each page of its documents](bugs/pages-of-documents-are-tried-for-free.md).
+- [A stranger had its forged events checked again for free under each page of its key documents](bugs/pages-of-documents-are-tried-for-free.md).
+- [One member could leave minutes of work waiting, with messages whose parents grew old while they waited](bugs/parents-grew-old-while-their-children-waited.md).
+- [Plans stayed for good, and a replica kept redacted words in one](bugs/plans-stayed-behind.md).
+- [After pruning, `audit` reported a reset that never happened, or missed one and exited with 0](bugs/pruning-invented-or-hid-a-reset-at-a-merges-own-key.md).
 - [A long chain of rejected ancestors split a room for ten minutes and more](bugs/rejected-ancestors-split-a-room.md).
 - [Gossip that was costly to read used up the budget for all of a neighbour's events](bugs/relayed-gossip-used-up-an-honest-relay-s-budget.md).
 - [Replicas of one operator disagreed for good about an acknowledged redaction](bugs/replicas-disagreed-about-a-redaction.md).
 - [Waiting events that were scattered over several residents resolved at about 55 a second](bugs/scattered-events-resolved-slowly.md).
-- [Two servers whose own ACLs deny each other keep different states, and both say that they have caught up](bugs/servers-that-deny-each-other-differ.md).
+- [Two servers whose own ACLs denied each other kept different states, and both said that they had caught up](bugs/servers-that-deny-each-other-differ.md).
 - [A stranger froze every room by having slow host names looked up](bugs/slow-names-froze-every-room.md).
 - [Slow readers could keep all streams of histories, and names could keep a witness's one place for readers](bugs/slow-readers-took-all-history-streams.md).
 - [Waiting events, invites, appointments, fraud proofs and deletions did not outlast a disk](bugs/some-acknowledged-things-were-not-refilled.md).
-- [One member can still leave minutes of work waiting](bugs/some-waiting-work-is-not-counted.md).
+- [One member could leave minutes of work waiting, with merges of old states that are as large as the present one](bugs/some-waiting-work-is-not-counted.md).
 - [A stranger could make a server keep 32 MiB of key documents for every room](bugs/stapled-key-documents-had-no-bound-over-all-rooms.md).
 - [Strangers that pushed for an unreadable room stopped all rooms of a Synapse](bugs/strangers-filled-an-unreadable-room-s-notes.md).
 - [The simulation's checker refused a good certificate](bugs/the-checker-refused-a-good-certificate.md).
+- [The simulation blamed a member for two events that were made after it had lost its disk](bugs/the-checker-wiped-a-member-before-a-ban-was-made.md).
 - [The inspector's graph and the assumptions denied a parked event](bugs/the-graph-denied-a-parked-event.md).
 - [The module resolved with a copy of an event that Synapse had not stored](bugs/the-module-resolved-with-an-unstored-copy.md).
 - [A power cut could hide that a folder had been put back](bugs/the-note-of-a-folder-s-age-was-not-synced.md).
+- [The promise check blames a certificate that it verifies without the room's create event](bugs/the-promise-check-names-no-create-event.md).
+- [The replica of a server whose join had lost said that it had caught up](bugs/the-replica-of-a-denied-server-was-caught-up.md).
 - [A second address had twins of held-back merges built on](bugs/twins-of-held-back-merges-were-built-on.md).
 - [A parked event, and the events that a join quotes, keep redacted words](bugs/two-copies-outside-the-room-keep-redacted-words.md).
 - [Two servers with empty disks vouched for each other, and denied what they had acknowledged](bugs/two-empty-disks-vouched-for-each-other.md).
