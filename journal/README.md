@@ -326,6 +326,7 @@ the README's [known issues](../README.md#known-issues).
 - [A server that was catching up refused its clients so fast that a fault test failed](bugs/a-server-that-caught-up-refused-clients-in-a-tight-loop.md).
 - [A server that was shown as having left a private room went on reading it](bugs/a-server-that-had-left-went-on-reading.md).
 - [A server that hid its leave ended a restored server's wait, and read on](bugs/a-server-that-hid-its-leave-ended-a-wait.md).
+- [A replica that serves takes in a large backlog too slowly to converge](bugs/a-serving-replica-fell-far-behind.md).
 - [A contact that refused `/state_ids` kept its false members for ever](bugs/a-silent-contact-kept-false-members.md).
 - [A slow machine did not build on the one merge of an honest heal](bugs/a-slow-machine-held-back-the-merge-of-a-heal.md).
 - [With the module, a contact could smuggle in a redaction that blanked a verified state](bugs/a-smuggled-redaction-blanked-a-verified-state.md).
