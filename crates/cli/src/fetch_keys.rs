@@ -40,6 +40,9 @@ pub struct Args {
     #[arg(long, value_name = "ROOM")]
     room: Option<String>,
     /// Accept a self-signed certificate.
+    // It reaches the notary of a trial. No gain was measured. It is off because anybody on the path
+    // could then hand us false keys. Use it only on one machine or a private network. No journal
+    // entry weighs it; journal/real-rooms.md says why keys are fetched.
     #[arg(long)]
     trial: bool,
 }

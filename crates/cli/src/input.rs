@@ -44,6 +44,9 @@ pub struct Reading {
     #[arg(long)]
     keys: Option<PathBuf>,
     /// Take events whose signatures cannot be checked. Every answer says so.
+    // It gives answers where keys are missing, as they were for five of eight real dumps. The time
+    // that it saves was not measured. It is off because a forged event then counts. Use it for a
+    // dump that you trust and whose keys cannot be had. See journal/real-rooms.md.
     #[arg(long)]
     unverified: bool,
     #[command(flatten)]
@@ -59,6 +62,9 @@ pub struct Reading {
     #[arg(long, value_name = "EVENT_ID", help_heading = ASSUMPTIONS)]
     assume_copy: Vec<EventId>,
     /// Assume that of every redacted copy.
+    // It gives answers past redacted events whose content the rules need. That gain was not
+    // measured. It is off because such an answer is assumed, and can differ from the true one. Use
+    // it when nobody has the whole events any more. See journal/assumed.md.
     #[arg(long, help_heading = ASSUMPTIONS)]
     assume_copies: bool,
 }

@@ -56,6 +56,10 @@ pub struct Args {
     notaries: Vec<String>,
     /// For trying out several servers at home: accept self-signed certificates and private addresses,
     /// and do not limit 127.0.0.1 as if it were one server.
+    // It saves a trial from needing certificates and public addresses. No gain was measured. It is
+    // off because others could then pose as any server, or aim our requests at internal services.
+    // Use it only on one machine or a private network. See journal/wire.md and
+    // journal/admission.md.
     #[arg(long)]
     trial: bool,
     /// Any other setting, such as limits.rooms=10. May be repeated.

@@ -47,16 +47,27 @@ pub struct Settings {
     /// The bearer token of the local API. Required unless it listens on loopback.
     pub api_token: Option<String>,
     /// The verifier as a WebAssembly module, with which the inspector checks certificates itself.
+    // With it, the reader's browser checks an answer and need not believe this server. That gain
+    // was not measured. It is off because the module (1.5 MB) needs a toolchain that the ordinary
+    // build does not. Set it once `crates/wasm/build` has made the file. See
+    // journal/inspector-for-admins.md.
     pub inspector_verifier: Option<PathBuf>,
     /// The folder for everything that is stored.
     pub data: PathBuf,
     /// The signing key's file, by default in `data`. It is made if it is not there.
     pub signing_key: Option<PathBuf>,
     /// A folder outside `data`, in which its age is noted. By default that of `signing_key`.
+    // With it, a server notices that its folder was emptied or put back, and does not answer from
+    // it. That gain was not measured; syncing the note took the median send from 6.9 to 7.7 ms. It
+    // is off while the key is in `data`, since we then know of no place outside. Set it on every
+    // real server. See journal/bugs/an-old-folder-lifted-a-ban.md.
     pub age_notes: Option<PathBuf>,
     /// A `KEYS` file of pinned server keys.
     pub keys: Option<PathBuf>,
     /// Servers that are trusted with every room: they hold its copies, and it catches up with them.
+    // With them, an acknowledged event outlives this server's disk. That gain was not measured
+    // apart. There are none by default, since they read every room and each start waits for all of
+    // them. Name them if you run several servers. See journal/replicas-and-readiness.md.
     #[serde(alias = "peers")]
     pub replicas: Vec<ServerName>,
     /// How many replicas must have saved an event before it is acknowledged, if there are any.
@@ -86,8 +97,15 @@ pub struct FederationSettings {
     /// More certificate authorities to trust, in PEM.
     pub ca_file: Option<PathBuf>,
     /// Whether other servers may present certificates that no authority signed. For trials.
+    // It lets servers federate without a certificate authority. No gain was measured. It is off
+    // because anybody on the path could then pose as a server and hand us its keys. Turn it on only
+    // on one machine or a private network. No journal entry weighs it; journal/wire.md has the
+    // transport.
     pub accept_self_signed: bool,
     /// Whether to connect to loopback and private addresses.
+    // It lets servers on one machine or a private network reach each other. No gain was measured.
+    // It is off because a stranger's server name could then aim our requests at internal services.
+    // Turn it on only if the other servers have such addresses. See journal/wire.md.
     pub allow_private_addresses: bool,
     /// An HTTP proxy for every outbound connection.
     pub proxy: Option<String>,
@@ -98,6 +116,9 @@ pub struct FederationSettings {
     /// Whether a room's events need, and need only, keys signed by the notaries that it names.
     pub believe_room_notaries: bool,
     /// The IDs of rooms in which this server uses its own sources of keys all the same.
+    // A listed room goes on without its notaries, and they cannot forge events in it. No gain was
+    // measured. None is listed by default, since one server with two keys can split such a room.
+    // List a room whose notaries are all lost, or not to be trusted. See journal/room-notaries.md.
     pub ignore_notaries_in: Vec<RoomId>,
     /// Whether replicas and witnesses may vouch for a vanished server's keys, if no notary has them.
     pub borrow_keys: bool,
@@ -110,6 +131,9 @@ pub struct FederationSettings {
 #[serde(default, deny_unknown_fields)]
 pub struct WitnessSettings {
     /// Their server names. Without any, a join checks the whole history.
+    // With them, a join to the full room was verified in 263 ms, where fetching and recomputing it
+    // took 7 to 13 minutes. There are none by default, since only the operator can choose whom to
+    // believe. Name them before joining large rooms. See journal/members.md.
     pub servers: Vec<ServerName>,
     /// How many of them must agree. 0 means more than half.
     pub threshold: usize,
@@ -127,6 +151,9 @@ pub struct Limits {
     pub requests_per_address: usize,
     /// The addresses or networks of reverse proxies. They have no limits of their own, and only
     /// their `X-Forwarded-For` is believed.
+    // With them, each caller behind a proxy has limits of its own. No gain was measured. There are
+    // none by default, since a listed address escapes the limits and can blame any other. List
+    // those of your reverse proxies, and no others. See journal/admission.md.
     pub proxies: Vec<String>,
     /// Rooms that the server holds.
     pub rooms: usize,
@@ -173,6 +200,9 @@ pub struct LogSettings {
     /// A level, or a list such as `warn,roomstate_server=debug`.
     pub level: String,
     /// One JSON object a line, in place of text.
+    // A log collector can then read the fields without parsing text. No gain was measured. It is
+    // off because people read text more easily. Turn it on if a program reads the log. No journal
+    // entry weighs it.
     pub json: bool,
 }
 

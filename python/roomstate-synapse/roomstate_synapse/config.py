@@ -29,10 +29,20 @@ class Config:
                 raise ConfigError(f"`{name}` must {must}, not {value!r}", (name,))
             return value
 
+        # With `on`, a fork at 100,000 members took 79 ms where stock Synapse took 5.2 s, and a join with a
+        # false state is refused. At 500 members forks gained nothing. It is off because the module replaces
+        # private methods of Synapse. Turn it on once `shadow` has checked answers and found no disagreement.
+        # See journal/synapse-module.md.
         # YAML reads a bare `on` as true.
         mode = take("mode", "shadow", lambda it: it in ("shadow", "on", True), "be shadow or on")
         is_on = mode != "shadow"
+        # It catches a wrong answer of ours in mode `on`. That gain was not measured. It is off because each
+        # checked answer costs what it does in stock Synapse, 5.2 s in that room. Set a small share to keep
+        # watch after an upgrade. See journal/synapse-module.md.
         cross_check = take("cross_check", 0, is_share, "be between 0 and 1")
+        # With them, all six lies in a join's state were refused; a stock Synapse accepted the two that apply
+        # to it. There are none by default, since only the operator can choose whom to believe. Name them if
+        # they hold the rooms that your users join. See journal/synapse-module.md.
         witnesses = sorted(set(take("witnesses", [], are_strings, "be a list of server names")))
         threshold = take(
             "threshold",
@@ -40,6 +50,10 @@ class Config:
             lambda it: is_count(it) and it <= max(1, len(witnesses)),
             "be from 1 to the number of `witnesses`",
         )
+        # With `refuse`, no join goes unverified. That gain was not measured. It is off because users then
+        # cannot join a room that the witnesses do not hold, or while those are down. Turn it on if a false
+        # state is worse than a failed join. See journal/synapse-module.md and
+        # journal/bugs/an-unknown-synapse-refused-no-join.md.
         unverifiable = take(
             "unverifiable",
             "join",
@@ -54,6 +68,9 @@ class Config:
             witnesses=witnesses,
             threshold=threshold,
             refuses_unverified=is_on and unverifiable == "refuse",
+            # It keeps the module running on a release that we have not tested, so no gain was measured. It is
+            # empty because a release can change what the private methods mean. List one after trying it in
+            # mode `shadow`. See journal/bugs/an-unknown-synapse-refused-no-join.md.
             also_on_synapse=take("also_on_synapse", [], are_strings, "be a list of versions"),
         )
         if unread:

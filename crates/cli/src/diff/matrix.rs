@@ -41,6 +41,9 @@ pub struct Args {
     #[arg(long, value_name = "EVENT_ID")]
     at: Option<EventId>,
     /// Accept a self-signed certificate and a private address.
+    // It reaches the servers of a trial. No gain was measured. It is off because anybody on the
+    // path could then answer in the server's place. Use it only on one machine or a private
+    // network. No journal entry weighs it; journal/diff.md has the command.
     #[arg(long)]
     trial: bool,
 }

@@ -9,6 +9,9 @@ use utoipa::IntoParams;
 #[into_params(parameter_in = Query)]
 pub(super) struct Partial {
     /// Asks for what the server has, even if it may lack something that it has acknowledged.
+    // It gets data out of a server that is behind or damaged. No gain was measured. It is off
+    // because such an answer can pass for a whole one, and replace a good backup. Use it to rescue
+    // or to look at what is left. See journal/bugs/an-empty-backup-got-200.md.
     #[serde(default)]
     partial: bool,
 }
