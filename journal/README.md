@@ -472,7 +472,7 @@ the README's [known issues](../README.md#known-issues).
 - [The inspector's graph and the assumptions denied a parked event](bugs/the-graph-denied-a-parked-event.md).
 - [The module resolved with a copy of an event that Synapse had not stored](bugs/the-module-resolved-with-an-unstored-copy.md).
 - [A power cut could hide that a folder had been put back](bugs/the-note-of-a-folder-s-age-was-not-synced.md).
-- [The promise check blames a certificate that it verifies without the room's create event](bugs/the-promise-check-names-no-create-event.md).
+- [The promise check blamed a certificate that it verified without the room's create event](bugs/the-promise-check-names-no-create-event.md).
 - [The replica of a server whose join had lost said that it had caught up](bugs/the-replica-of-a-denied-server-was-caught-up.md).
 - [A second address had twins of held-back merges built on](bugs/twins-of-held-back-merges-were-built-on.md).
 - [A parked event, and the events that a join quotes, keep redacted words](bugs/two-copies-outside-the-room-keep-redacted-words.md).

@@ -1,13 +1,13 @@
-# The promise check blames a certificate that it verifies without the room's create event
+# The promise check blamed a certificate that it verified without the room's create event
 
 **How it showed.** Seed 5600004 broke line 3 for two certificates on the `history` basis. Made again with `prove`, both fail without `--create`, and with it
 both give the answer that the servers had claimed.
 
 **Cause.** They are for rejected events that do not descend from the create event, for which [`verify` needs `--create`](../../docs/protocol/certificates.md).
-The check does not pass it.
+The check did not pass it.
 
-**Fix.** None yet. `calls.py` should pass `--create` on that basis.
+**Fix.** `calls.py` passes `--create` for just those events, by its own copy of the room. Any other certificate must still pass without it.
 
-**Test.** None so far, other than that seed.
+**Test.** `tools/promise-check/test_calls.py`, on the room of that seed.
 
 **Cost.** None.
