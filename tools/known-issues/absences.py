@@ -1,33 +1,11 @@
 """Nobody is there who could tell a server the truth."""
-import shutil
 import time
 
-from lib.federation import API, Server, in_room, require_alike, start_all
+from lib.federation import Server, in_room, require_alike, start_all
 from lib.members import Front, Links, Room
-from lib.scenarios import CONTROL, FOLDER, eventually, require, run, set_up, throughout, within
+from lib.scenarios import CONTROL, eventually, require, run, set_up, throughout, within
 
 STREAMED = ("history", "log", "packed", "chunk")  # a `Front` must give these a length
-
-
-def replica_that_comes_with_a_loss_hides_no_room():
-    """The folder of a server without replicas is put back to before its only room, and its next start names a new replica.
-    It must not answer 404 for that room before the loss is accepted. In the control it starts once without the replica first."""
-    server = Server("S").start()
-    server.kill()
-    copy = shutil.copytree(server.data, FOLDER / "copy")
-    room = server.start().create()
-    server.wipe()
-    shutil.copytree(copy, server.data)
-    if CONTROL:
-        server.start().kill()
-    replica = Server("R", peers=[server])
-    server.name_as("peer", [replica])
-    start_all([server, replica])
-
-    def check():
-        reply = server.state(room)
-        require(reply.status == 503, f"the room is {reply}, with the losses {server.ok('the status', f'{API}/status').json.get('losses')}")
-    throughout(10, check)
 
 
 def vanished_ban_pins_no_restarted_member():
@@ -87,4 +65,4 @@ def lying_contact_has_no_sound_join_withdrawn():
     throughout(50, check)
 
 
-run([replica_that_comes_with_a_loss_hides_no_room, vanished_ban_pins_no_restarted_member, lying_contact_has_no_sound_join_withdrawn], seconds=150)
+run([vanished_ban_pins_no_restarted_member, lying_contact_has_no_sound_join_withdrawn], seconds=150)

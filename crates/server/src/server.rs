@@ -224,7 +224,7 @@ impl Server {
     }
 
     /// Whether a loss outside the rooms is yet to be accepted, and no replica can make it good.
-    fn has_lost_alone(&self, causes: &[Cause]) -> bool {
+    pub(crate) fn has_lost_alone(&self, causes: &[Cause]) -> bool {
         let is_alone = self.replicas.all().is_empty();
         self.losses().all().iter().any(|it| {
             (is_alone || it.recovered_alone) && it.room_id.is_none() && causes.contains(&it.cause)

@@ -23,6 +23,7 @@ use roomstate_event::RoomId;
 use sha2::{Digest, Sha256};
 
 use crate::checksum;
+use crate::commit_count::warn;
 use crate::files::{self, remove_if_there};
 
 const REMOVAL_NOTE_SEED: u32 = u32::from_le_bytes(*b"rem1");
@@ -56,6 +57,25 @@ impl Folder {
     /// The note that goes with one of the databases.
     pub(crate) fn age_note(&self, database: &Path) -> Option<PathBuf> {
         Some(self.age_notes.as_ref()?.join(database.file_name()?).with_extension("count"))
+    }
+
+    /// Whether the note of the folder's age says that no replica has seen its latest runs.
+    pub fn has_run_alone(&self) -> bool {
+        self.alone_note().is_some_and(|it| it.exists())
+    }
+
+    /// Changes what [`has_run_alone`](Self::has_run_alone) says. A failure is only logged, as for any note.
+    pub fn note_running_alone(&self, is_alone: bool) {
+        let Some(note) = self.alone_note().filter(|it| it.exists() != is_alone) else { return };
+        let changed = match is_alone {
+            true => files::private_file().write(true).create(true).open(&note).map(drop),
+            false => remove_if_there(&note),
+        };
+        let _ = changed.and_then(|()| files::sync_folder_of(&note)).inspect_err(warn);
+    }
+
+    fn alone_note(&self) -> Option<PathBuf> {
+        Some(self.age_notes.as_ref()?.join("alone"))
     }
 
     /// What was last [noted](Self::set_removal_note) about a room, unless that is lost or damaged.

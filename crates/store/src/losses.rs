@@ -4,12 +4,13 @@
 //! stays listed until the operator accepts it. The list is in `server.db`, so losing the list is a
 //! known loss too.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 use std::time::SystemTime;
 
 use parking_lot::Mutex;
-use roomstate_event::RoomId;
+use roomstate_event::{RoomId, ServerName};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
@@ -35,9 +36,12 @@ pub struct Loss {
     pub noticed_ms: u64,
     /// Whether the server has since caught up with those who may hold what was lost.
     pub recovered: bool,
-    /// Whether it had no replicas then. One that it has got since cannot know what rooms it had.
+    /// Whether it had no replica then that knew the lost disk. No other can know what rooms it had.
     #[serde(default)]
     pub recovered_alone: bool,
+    /// The replicas that did not know the lost disk, for example because they came after it.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub unknown_to: BTreeSet<ServerName>,
 }
 
 /// How a loss came to light.
@@ -162,11 +166,20 @@ impl Losses {
         })
     }
 
+    /// Notes in the outstanding losses that these replicas did not know the lost disk.
+    pub fn mark_unknown_to(&self, replicas: &[ServerName]) -> io::Result<()> {
+        self.edit(|list| {
+            for loss in list.iter_mut().filter(|it| it.is_outstanding()) {
+                loss.unknown_to.extend(replicas.iter().cloned());
+            }
+        })
+    }
+
     /// Notes that the server has caught up after a loss. It stays listed.
     pub fn mark_recovered(&self, serial: u64, is_alone: bool) -> io::Result<()> {
         self.edit(|list| {
             for loss in list.iter_mut().filter(|it| it.serial == serial) {
-                (loss.recovered, loss.recovered_alone) = (true, is_alone);
+                (loss.recovered, loss.recovered_alone) = (true, loss.recovered_alone || is_alone);
             }
         })
     }
@@ -207,9 +220,11 @@ pub(crate) fn record_in(
     tracing::error!(room = room_id.map(RoomId::as_str), "known loss: {detail}");
     let serial = read::<u64>(records, LAST_SERIAL)? + 1;
     let mut list: Vec<Loss> = read(records, LIST)?;
-    list.retain(|loss| {
-        (loss.room_id.as_deref(), loss.cause) != (room_id.map(|it| it.as_str()), cause)
-    });
+    let is_replaced = |loss: &mut Loss| (loss.room_id.as_ref(), loss.cause) == (room_id, cause);
+    // What no replica could give back after the earlier loss is still gone.
+    let earlier = list.extract_if(.., is_replaced).last();
+    let (recovered_alone, unknown_to) =
+        earlier.map(|it| (it.recovered_alone, it.unknown_to)).unwrap_or_default();
     list.push(Loss {
         serial,
         room_id: room_id.map(RoomId::from),
@@ -217,7 +232,8 @@ pub(crate) fn record_in(
         detail,
         noticed_ms: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64,
         recovered: cause == Cause::SigningKey,
-        recovered_alone: false,
+        recovered_alone,
+        unknown_to,
     });
     write(records, LAST_SERIAL, &serial)?;
     write(records, LIST, &list)

@@ -663,6 +663,76 @@ fn a_new_replica_does_not_make_a_server_deny_a_room_that_it_lost_alone() {
     assert_eq!(present(&node, &room_id).status, 404);
 }
 
+/// Two servers that list each other as replicas.
+fn paired(node: Node, replica: Node) -> [Node; 2] {
+    let replica = replica.with("--replica", &node.name);
+    [node.with("--replica", &replica.name), replica]
+}
+
+fn assert_denies_nothing_until_accepted(node: &mut Node, room_id: &str) {
+    for _ in 0..2 {
+        node.kill();
+        node.start();
+        node.wait_until_ready();
+        assert_eq!(present(node, room_id).status, 503);
+        assert_eq!(node.get("/_roomstate/v1/rooms").json["may_lack_rooms"], true);
+        assert_eq!(node.get("/_roomstate/v1/backup").status, 503);
+    }
+    accept_loss(node);
+    assert_eq!(present(node, room_id).status, 404);
+}
+
+#[test]
+fn a_replica_that_comes_with_a_loss_does_not_make_a_server_deny_a_room() {
+    for (lose, has_note) in [(put_back as fn(&mut Node), true), (wipe, true), (put_back, false)] {
+        let node = with_key_outside(Node::new());
+        let notes = node.path("notes");
+        let mut node = node.with("--set", &format!("age_notes={}", notes.display())).started();
+        take_snapshot(&mut node);
+        let room_id = create(&node, "public");
+        lose(&mut node);
+        if !has_note {
+            // As after a restore on a new machine, only the replica can tell that it is new.
+            let mut folders = fs::read_dir(&notes).unwrap();
+            fs::remove_file(folders.next().unwrap().unwrap().path().join("alone")).unwrap();
+        }
+        let [mut node, mut replica] = paired(node, Node::new());
+        replica.start();
+        assert_denies_nothing_until_accepted(&mut node, &room_id);
+    }
+}
+
+#[test]
+fn a_replica_that_comes_back_with_a_loss_does_not_make_a_server_deny_a_room() {
+    let [mut node, mut replica] = paired(with_key_outside(Node::new()), Node::new());
+    replica.start();
+    node.start();
+    take_snapshot(&mut node);
+    node.kill();
+    replica.kill();
+    let mut node = node.without("--replica").started();
+    let room_id = create(&node, "public");
+    put_back(&mut node);
+    replica.start();
+    assert_denies_nothing_until_accepted(&mut node.with("--replica", &replica.name), &room_id);
+}
+
+#[test]
+fn a_replica_that_came_before_a_loss_lets_a_server_deny_unknown_rooms() {
+    let mut node = with_key_outside(Node::new()).started();
+    take_snapshot(&mut node);
+    node.kill();
+    let [mut node, mut replica] = paired(node, Node::new());
+    replica.start();
+    node.start();
+    node.wait_until_ready();
+    let room_id = create(&node, "public");
+    put_back(&mut node);
+    node.start();
+    node.wait_until_ready();
+    assert_eq!([&room_id, "!other:x.invalid"].map(|it| present(&node, it).status), [200, 404]);
+}
+
 /// A public room's creator with a snapshot, another resident, and a third that is about to leave.
 fn before_a_leave(visibility: &str) -> ([Node; 3], String) {
     let [mut node, other, leaver] = [(); 3].map(|()| with_key_outside(Node::new()).started());

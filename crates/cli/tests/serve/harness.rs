@@ -59,6 +59,13 @@ impl Node {
         self
     }
 
+    /// Drops a flag and its value.
+    pub fn without(mut self, flag: &str) -> Self {
+        let at = self.arguments.iter().position(|it| it == flag).unwrap();
+        self.arguments.drain(at..at + 2);
+        self
+    }
+
     /// Two running servers, each the other's replica.
     pub fn replicas() -> [Self; 2] {
         let (first, second) = (Self::new(), Self::new());

@@ -65,9 +65,10 @@ impl Generations {
         name: &ServerName,
         held: Option<DiskGeneration>,
     ) -> Result<(), JobError> {
-        if let Some(DiskGeneration { run, tick }) =
-            held.filter(|_| !self.examined.lock().contains(name))
-        {
+        if self.examined.lock().contains(name) {
+            return Ok(());
+        }
+        if let Some(DiskGeneration { run, tick }) = held {
             let stored = self.context.records.run(move |it| it.get(RUNS_TABLE, &run.to_be_bytes()));
             let reached = stored.await?.and_then(|it| it.try_into().ok()).map(u64::from_be_bytes);
             if reached < Some(tick) {
@@ -80,8 +81,31 @@ impl Generations {
                 errors::blocking(record).await?;
             }
         }
+        self.note_if_unknown(name, held).await?;
         self.examined.lock().insert(name.clone());
         Ok(())
+    }
+
+    /// Records which replicas cannot list the rooms of a lost disk. That is durable before they get a
+    /// generation, after which a new replica looks like an old one.
+    async fn note_if_unknown(
+        &self,
+        name: &ServerName,
+        held: Option<DiskGeneration>,
+    ) -> Result<(), JobError> {
+        if self.context.losses.outstanding().is_empty() {
+            return Ok(());
+        }
+        let (context, name) = (self.context.clone(), name.clone());
+        errors::blocking_job(move || {
+            let replicas = match (context.folder.has_run_alone(), held) {
+                (true, _) => context.settings.replica_names(),
+                (false, None) => vec![name],
+                (false, Some(_)) => return Ok(()),
+            };
+            context.losses.mark_unknown_to(&replicas).map_err(JobError::unavailable)
+        })
+        .await
     }
 
     /// Keeps a replica's new generation, if it gives one, and returns the one before.

@@ -215,11 +215,11 @@ impl Driver {
     /// Records as recovered each loss whose rooms have all caught up since.
     async fn end_losses(&self) {
         let outstanding = self.replicas.0.context.losses.outstanding();
-        for Loss { serial, detail, .. } in
+        for Loss { serial, detail, unknown_to, .. } in
             outstanding.into_iter().filter(|it| self.is_made_good(it))
         {
             let losses = self.replicas.0.context.losses.clone();
-            let is_alone = self.replicas.all().is_empty();
+            let is_alone = self.replicas.all().iter().all(|it| unknown_to.contains(&it.name));
             let mark = move || losses.mark_recovered(serial, is_alone).map_err(errors::unavailable);
             if errors::blocking(mark).await.is_ok() {
                 tracing::info!("caught up after a known loss: {detail}");

@@ -76,6 +76,9 @@ impl Context {
             age_notes.as_deref(),
             on_failure,
         )?;
+        if settings.replica_names().is_empty() {
+            folder.note_running_alone(true);
+        }
         let partial_rooms = PartialRooms::load(records.clone())?;
         let records = Records(records);
         let limits = &settings.limits;
