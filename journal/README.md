@@ -150,7 +150,7 @@ the README's [known issues](../README.md#known-issues).
 - [One user's request stopped all of a member's sends in a room for good](bugs/a-bad-event-blocked-a-members-outbox.md).
 - [A server showed a ban and did not obey it, because the ban failed in the replay of unmerged events](bugs/a-ban-failed-only-in-the-replay.md).
 - [A member without power could make the admin's next ban get 200 and never exist](bugs/a-ban-got-200-and-was-never-made.md).
-- [A member's ban of a moderator undoes that moderator's bans in a crowd that nobody can merge](bugs/a-ban-of-a-moderator-in-a-crowd-undoes-its-bans.md).
+- [A member's ban of a moderator undid that moderator's bans in a crowd that nobody could merge](bugs/a-ban-of-a-moderator-in-a-crowd-undoes-its-bans.md).
 - [`audit` passed a room whose ban had vanished with a branch that was older than a gap](bugs/a-ban-vanished-behind-a-gap.md).
 - [`audit` passed a room whose ban had vanished with a forward extremity, and called the ban wrong while it was still there](bugs/a-ban-vanished-with-its-forward-extremity.md).
 - [The banned server itself ended the wait of a restored server, and read on](bugs/a-banned-server-ended-the-wait.md).

@@ -9,4 +9,4 @@ So resolution judged the ban again, and after the kick, whose sender had more po
 
 **Test.** `crowds::a_member_s_kick_waits_while_only_some_of_a_crowd_s_heads_have_a_ban`.
 
-**Cost.** Such a user's restriction asks the witnesses one question for each head that it leaves out, and waits in more cases. A ban still goes out at once, as it does from stale heads, so [a ban of that moderator can have the same effect](a-ban-of-a-moderator-in-a-crowd-undoes-its-bans.md).
+**Cost.** Such a user's restriction asks the witnesses one question for each head that it leaves out, and waits in more cases. A ban still went out at once, as it does from stale heads, so [a ban of that moderator had the same effect](a-ban-of-a-moderator-in-a-crowd-undoes-its-bans.md).

@@ -30,28 +30,6 @@ def member_catches_up_where_no_resident_may_send():
     eventually(75, check)
 
 
-def ban_of_a_moderator_in_a_crowd_undoes_no_ban():
-    """A moderator bans a user on one of 40 heads that nobody may merge. A member's user, who may not speak either, bans
-    that moderator. The first ban must stay. In the control that user may speak."""
-    room, other, victim = Room(), Hostile(), "@victim:x.invalid"
-    member = room.let_in()
-    with set_up():
-        room.set_levels(events_default=70 if CONTROL else 100, users={member.user: 70, other.user: 60})
-        room.admin.set_membership(room.id, f"@plain:{room.admin.name}", "join")
-        room.admin.set_membership(room.id, room.admin.user, "leave")
-        join, auth = other.become_member(room.admin, room.id)
-        users = [f"@u{number}:{other.name}" for number in range(40)]
-        joins = [other.event(room.id, "m.room.member", {"membership": "join"}, [join], other.join_auth[:-1], sender=user, state_key=user)
-                 for user in users]
-        ban = other.event(room.id, "m.room.member", {"membership": "ban"}, [event_id(joins[0])], auth, state_key=victim)
-        require(other.push(room.admin, [*joins, ban]), "the events are not taken")
-        eventually(90, lambda: require(len(member.state(room.id).json.get("heads", [])) == 40, "the member lacks heads"))
-        require(member.membership(room.id, victim) == "ban", "the member lacks the ban")
-        member.set_membership(room.id, other.user, "ban")
-        eventually(20, lambda: require(room.admin.membership(room.id, other.user) == "ban", "the moderator is not banned"))
-    require(room.admin.membership(room.id, victim) == "ban", "the first ban is undone")
-
-
 def member_gets_an_ancient_branch_where_no_resident_may_send():
     """In such a room one user joins on an ancient parent. The member must come to the residents' state. In the
     control the parent lags as far, but is not ancient."""
@@ -114,4 +92,4 @@ def newcomers_that_have_lost_together_learn_of_it():
 
 
 run([member_catches_up_where_no_resident_may_send, member_gets_an_ancient_branch_where_no_resident_may_send,
-     ban_of_a_moderator_in_a_crowd_undoes_no_ban, newcomers_that_have_lost_together_learn_of_it], seconds=200)
+     newcomers_that_have_lost_together_learn_of_it], seconds=200)

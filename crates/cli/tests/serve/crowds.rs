@@ -148,6 +148,44 @@ fn a_member_s_kick_waits_while_only_some_of_a_crowd_s_heads_have_a_ban() {
     });
 }
 
+/// A crowd of joins, on one of which the moderator has banned a user. Returns that user and the ban.
+fn crowd_with_a_ban(room: &mut Muted) -> (String, EventId) {
+    room.until_in_step();
+    let moderator = room.moderator.user.clone();
+    let banned = room.crowd(MAX_HEADS, "join").remove(0);
+    room.moderator.user = moderator;
+    room.until_in_step();
+    let head = room.state(&room.member)["heads"][0].as_str().unwrap().parse().unwrap();
+    let mut sketch = room.scene.sketch(1);
+    let ban = sketch.set_membership(&room.moderator, head, &banned, "ban");
+    room.scene.deliver(1, &mut sketch);
+    eventually(|| room.scene.membership(1, &banned) == json!(ban));
+    room.until_in_step();
+    (banned, ban)
+}
+
+#[test]
+fn a_ban_of_a_moderator_by_a_member_s_user_who_may_not_speak_undoes_no_ban() {
+    let mut room = Muted::with_levels(60, 100);
+    let (banned, ban) = crowd_with_a_ban(&mut room);
+    let user = &room.moderator.user;
+    let its_ban = room.member_sends("membership", json!({"user_id": user, "membership": "ban"}));
+    eventually(|| room.scene.membership(1, user) == json!(its_ban));
+    assert_eq!(room.scene.membership(1, &banned), json!(ban));
+}
+
+#[test]
+fn a_ban_of_a_user_without_power_in_a_crowd_brings_no_other_event() {
+    let mut room = Muted::with_levels(60, 100);
+    let (banned, ban) = crowd_with_a_ban(&mut room);
+    let entries = room.state(&room.scene.residents[1])["entries"].as_u64().unwrap();
+    let user = "@plain:x.invalid";
+    let its_ban = room.member_sends("membership", json!({"user_id": user, "membership": "ban"}));
+    eventually(|| room.scene.membership(1, user) == json!(its_ban));
+    assert_eq!(room.scene.membership(1, &banned), json!(ban));
+    assert_eq!(room.state(&room.scene.residents[1])["entries"], entries + 1);
+}
+
 #[test]
 fn a_demotion_by_a_member_with_more_heads_than_it_can_cite_undoes_no_ban() {
     let mut room = Muted::with_member_at(100);

@@ -9,6 +9,7 @@ use roomstate_event::{EventId, Pdu};
 use roomstate_protocol::feed::Hold;
 use roomstate_protocol::feed::wire::MAX_CITED_HEADS;
 use roomstate_store::Database;
+use serde_json::json;
 
 use super::bans::restricts;
 use super::entries::entry_of;
@@ -16,7 +17,10 @@ use super::sending::Made;
 use super::{Inner, Member, MemberError, View};
 use crate::Draft;
 use crate::author::retries::Transaction;
-use crate::rooms::membership_of;
+use crate::rooms::{Levels, membership_of};
+
+/// No server can have this user, since the domain is reserved.
+const NOBODY: &str = "@nobody:roomstate.invalid";
 
 impl View {
     fn has_too_many_heads(&self) -> bool {
@@ -87,22 +91,54 @@ impl Member {
                 Made::New(it) if restricts(&it) && self.view.borrow().leaves_out_a_head(&it) => it,
                 made => return Ok(made),
             };
-            match self.make(Draft::dummy(draft.sender.clone()), None, true).await {
-                Ok(Made::New(dummy) | Made::InForce(dummy)) => {
+            let is_ban = membership_of(&event).as_deref() == Some("ban");
+            let mut merge = self.make_if_allowed(Draft::dummy(draft.sender.clone())).await?;
+            if merge.is_none() && is_ban && self.targets_a_moderator(&event).await? {
+                merge = self.make_if_allowed(dummy_ban(&event)).await?;
+            }
+            match merge {
+                Some(merge) => {
                     self.require_room_in_outbox()?;
-                    self.enqueue(dummy, None).await?
+                    self.enqueue(merge, None).await?
                 }
                 // A ban goes out from stale heads too.
-                Err(MemberError::Forbidden(_)) => match membership_of(&event).as_deref() {
-                    Some("ban") => return Ok(Made::New(event)),
-                    _ if self.disputes_no_restriction(&event).await? => {
-                        return Ok(Made::New(event));
-                    }
-                    _ => return Err(Hold::Unmerged.into()),
-                },
-                Err(error) => return Err(error),
+                None if is_ban || self.disputes_no_restriction(&event).await? => {
+                    return Ok(Made::New(event));
+                }
+                None => return Err(Hold::Unmerged.into()),
             };
         }
+    }
+
+    async fn make_if_allowed(&self, draft: Draft) -> Result<Option<Pdu>, MemberError> {
+        match self.make(draft, None, true).await {
+            Ok(Made::New(event) | Made::InForce(event)) => Ok(Some(event)),
+            Err(MemberError::Forbidden(_)) => Ok(None),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Whether a ban is of a user who may have made restrictions.
+    async fn targets_a_moderator(&self, ban: &Pdu) -> Result<bool, MemberError> {
+        let view = self.view.borrow().clone();
+        let entries = self.entries_for(ban, &view).await?;
+        let levels = entries.iter().find(|it| it.event_type() == "m.room.power_levels");
+        let levels = Levels { levels, create: &self.create };
+        Ok(ban.state_key().is_some_and(|user| levels.lets_restrict(user)))
+    }
+}
+
+/// Merges heads before a `ban` whose sender may send no dummy event. It takes nothing from anybody,
+/// and cannot undo a kick, as a repeated join would.
+fn dummy_ban(ban: &Pdu) -> Draft {
+    // An entry is not sent again with the same content.
+    let reason = "Merges forward extremities";
+    let content = json!({"membership": "ban", "reason": reason, "nonce": ban.id().to_string()});
+    Draft {
+        sender: ban.sender().into(),
+        event_type: "m.room.member".into(),
+        state_key: Some(NOBODY.into()),
+        content: content.to_string(),
     }
 }
 

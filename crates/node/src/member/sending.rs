@@ -204,7 +204,11 @@ impl Member {
 
     /// The entries that an event is checked against, and that which it would replace. A message
     /// that passes against the entries at hand costs no request, so the first needs only the join.
-    async fn entries_for(&self, event: &Pdu, view: &View) -> Result<Vec<Pdu>, MemberError> {
+    pub(super) async fn entries_for(
+        &self,
+        event: &Pdu,
+        view: &View,
+    ) -> Result<Vec<Pdu>, MemberError> {
         let mut keys = auth_keys_of(event, &self.create);
         keys.extend(event.state_key().map(|key| (event.event_type().into(), key.into())));
         keys.sort_unstable();

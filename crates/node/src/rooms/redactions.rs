@@ -225,6 +225,14 @@ impl Levels<'_> {
         self.levels.is_none() || self.has(user, needed.unwrap_or(DEFAULT_STATE_LEVEL.into()))
     }
 
+    /// Whether a joined user may ban or kick, or set power levels, join rules or an ACL.
+    pub fn lets_restrict(&self, user: &str) -> bool {
+        let may_remove = |how| self.has(user, self.named(how).unwrap_or(DEFAULT_BAN_LEVEL.into()));
+        let settings = ["m.room.power_levels", "m.room.join_rules", "m.room.server_acl"];
+        ["ban", "kick"].into_iter().any(may_remove)
+            || settings.iter().any(|it| self.lets_set(user, it))
+    }
+
     fn has(&self, user: &str, level: Power) -> bool {
         self.level_of(user) >= level || self.outranks_levels(user)
     }
