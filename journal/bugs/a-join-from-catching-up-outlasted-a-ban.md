@@ -5,7 +5,7 @@
 **Cause.** A room that is catching up takes its history unmetered. Nothing noted who had brought a waiting event, so the join counted as the operator's and was not [judged again](a-waiting-join-outlasts-a-ban.md).
 
 **Fix.** Such a join gets an entry in the ledger, like any that was fetched, but takes up no allowance. A room that is not whole yet is left as it was: a join through a Matrix server has most of its history waiting.
-[A hostile contact can leave such a join then](a-join-from-a-contact-outlasts-a-ban.md).
+[What a hostile contact leaves then](a-join-from-a-contact-outlasts-a-ban.md) is judged too, once the room is whole.
 
 **Test.** `matrix_servers::a_join_that_was_left_waiting_while_the_room_caught_up_is_judged_again`.
 

@@ -186,6 +186,57 @@ fn a_join_is_unverified_until_all_its_history_has_come_also_across_a_restart() {
 }
 
 #[test]
+fn a_join_that_the_contact_has_left_waiting_in_the_history_is_judged_again() {
+    for (is_removed, is_posted) in [(true, false), (false, false), (true, true)] {
+        let (home, mut node) = (Homeserver::new("public"), Node::new().started());
+        let (user, joined) =
+            (format!("@second:{}", home.stranger.name), json!({"membership": "join"}));
+        let parent = home.add("m.room.message", None, json!({}));
+        let hidden = {
+            let line = &mut home.line.lock().unwrap();
+            let template = line.template(&user, "m.room.member", Some(&user), joined);
+            let hidden = template.build(RoomVersion::V12).unwrap().sign(home.key());
+            line.events.push(hidden.clone());
+            hidden
+        };
+        let child = home.add("m.room.message", None, json!({}));
+        home.line.lock().unwrap().events.truncate(3);
+        let withheld = home.add_topics(2, 1)[0].id();
+        home.line.lock().unwrap().withheld.insert(withheld);
+        home.line.lock().unwrap().events.insert(3, hidden.clone());
+        assert_eq!(last_status(&home.join(&node, "unverified"))["stage"], "unverified");
+        node.save(&[child]);
+        eventually(|| node.state_at(&hidden).status == 409);
+        is_posted.then(|| node.save(std::slice::from_ref(&hidden)));
+        node.kill();
+        node.start();
+        home.line.lock().unwrap().withheld.clear();
+        assert_eq!(last_status(&home.join(&node, "resident"))["stage"], "resident");
+
+        let set_later = |event_type, key: &str, content| {
+            let mut line = home.line.lock().unwrap();
+            let template = line.template(&home.creator(), event_type, Some(key), content);
+            let template = Template {
+                auth_events: vec![line.events[1].id()],
+                origin_server_ts: 2,
+                ..template
+            };
+            line.events.push(template.build(RoomVersion::V12).unwrap().sign(home.key()));
+        };
+        set_later("m.room.join_rules", "", json!({"join_rule": "invite"}));
+        is_removed
+            .then(|| set_later("m.room.member", &home.creator(), json!({"membership": "leave"})));
+        node.save(&home.events()[7..]);
+        node.kill();
+        node.start();
+        node.wait_until_ready();
+        node.save(&[parent]);
+        eventually(|| node.state_at(&hidden).status != 409);
+        assert_eq!(node.state_at(&hidden).status == 200, is_posted || !is_removed);
+    }
+}
+
+#[test]
 fn events_that_a_matrix_server_has_not_taken_are_sent_in_order_after_a_restart() {
     let (home, mut node) = (Homeserver::new("public"), Node::new().started());
     let user = last_status(&home.join(&node, "resident"))["user"].take();

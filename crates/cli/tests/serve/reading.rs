@@ -21,11 +21,16 @@ const VISIBILITY: &str = "m.room.history_visibility";
 const FAR: usize = 1100;
 
 /// A membership event of a player's server, with whatever auth events it likes.
-fn forge(
+fn forge(scene: &Scene, own: (&Player, &str), membership: &str, cited: [&[EventId]; 2]) -> Pdu {
+    forge_at(scene, own, membership, cited, now_ms() + 1000)
+}
+
+fn forge_at(
     scene: &Scene,
     (player, user): (&Player, &str),
     membership: &str,
     [prev_events, auth_events]: [&[EventId]; 2],
+    origin_server_ts: i64,
 ) -> Pdu {
     let template = Template {
         room_id: scene.room_id.clone(),
@@ -36,7 +41,7 @@ fn forge(
         prev_events: prev_events.into(),
         auth_events: auth_events.into(),
         depth: 1,
-        origin_server_ts: now_ms() + 1000,
+        origin_server_ts,
     };
     let version = scene.sketch(0).room.version();
     template.build(version).unwrap().sign(player.server.client.signing_key())
@@ -222,6 +227,104 @@ fn a_waiting_message_brings_no_backdated_join_once_its_server_is_banned() {
     let (ban, secret) = (it.ban(&scene), scene.say(0));
     push(&it.second.server, &scene.residents[0], &events);
     assert_reads_up_to(&mut scene, &it.second, ban, secret);
+}
+
+/// Closes the room, and has the player's second user leave or be kicked. Returns that user, and a join of
+/// it that any message on that join brings back.
+fn hide_second_user(scene: &Scene, first: &Player, is_kicked: bool) -> (String, EventId) {
+    let [public, levels] = ["m.room.join_rules", POWER_LEVELS].map(|it| entry(scene, it, ""));
+    let user = format!("@second:{}", first.server.name);
+    let change = |membership, parent, cited, timestamp| {
+        let cited = [&[parent][..], &[levels, cited]];
+        let event = forge_at(scene, (first, &user), membership, cited, timestamp);
+        import(&scene.residents[0], std::slice::from_ref(&event));
+        event.id()
+    };
+    change("join", scene.say(0), public, now_ms());
+    let join = change("join", scene.set_join_rule("invite"), public, now_ms());
+    if !is_kicked {
+        change("leave", join, join, 1);
+        return (user, join);
+    }
+    let (lost, mut sketch) = (change("join", join, public, 1), scene.sketch(0));
+    sketch.messages(first, join, 1);
+    scene.deliver(0, &mut sketch);
+    scene.set_membership(0, &user, "leave");
+    (user, lost)
+}
+
+#[test]
+fn a_user_whom_a_late_message_brings_back_after_a_ban_opens_nothing() {
+    for is_kicked in [false, true] {
+        let mut scene = Scene::new(1);
+        let [first, inviter] = [(); 2].map(|()| scene.add_player());
+        let (user, join) = hide_second_user(&scene, &first, is_kicked);
+        let mut sketch = scene.sketch(0);
+        sketch.messages(&first, join, 1);
+        let (ban, secret) = (scene.set_membership(0, &first.user, "ban"), scene.say(0));
+        scene.deliver(0, &mut sketch);
+        let merge = scene.say(0);
+        assert_eq!(scene.membership(0, &user), json!(join));
+        assert_reads_up_to(&mut scene, &first, ban, secret);
+
+        let (second, mut sketch) = (Player { user, ..first }, scene.sketch(0));
+        let third = second.user.replace("second", "third");
+        sketch.set_membership(&second, merge, &second.user, "join");
+        sketch.set_membership(&second, merge, &third, "invite");
+        for event in sketch.take_unsent() {
+            push(&second.server, &scene.residents[0], std::slice::from_ref(&event));
+            assert_eq!(scene.residents[0].state_at(&event).status, 404);
+        }
+        scene.set_membership(0, &second.user, "leave");
+        assert_reads_up_to(&mut scene, &second, ban, secret);
+
+        let mut sketch = scene.sketch(0);
+        let invite = sketch.set_membership(&inviter, sketch.head(), &second.user, "invite");
+        scene.deliver(0, &mut sketch);
+        sketch.set_membership(&second, invite, &second.user, "join");
+        push(&second.server, &scene.residents[0], &sketch.take_unsent());
+        assert!(scene.shows(0, &second, secret), "an invite does not let it back in");
+    }
+}
+
+#[test]
+fn a_join_that_had_lost_and_then_wins_over_its_server_s_only_kick_opens_nothing() {
+    let mut scene = Scene::new(1);
+    let first = scene.add_player();
+    let (user, join) = hide_second_user(&scene, &first, true);
+    let (kick, mut sketch) = (entry(&scene, MEMBER, &user), scene.sketch(0));
+    sketch.set_membership(&first, kick, &first.user, "leave");
+    scene.deliver(0, &mut sketch);
+    let (secret, second) = (scene.say(0), Player { user, ..first });
+    sketch.messages(&second, join, 1);
+    scene.deliver(0, &mut sketch);
+    scene.say(0);
+    assert_eq!(scene.membership(0, &second.user), json!(join));
+    assert_reads_up_to(&mut scene, &second, kick, secret);
+}
+
+#[test]
+fn a_user_whose_removal_a_demotion_defeats_reads_on_although_another_was_banned_since() {
+    for membership in ["leave", "ban"] {
+        let scene = Scene::new(1);
+        let [first, moderator, boss] = [(); 3].map(|()| scene.add_player());
+        scene.set_power(0, json!({&moderator.user: 50, &boss.user: 100}));
+        let (banned, mut sketch) = (first.user.clone(), scene.sketch(0));
+        let second = Player { user: banned.replace("player", "second"), ..first };
+        let join = sketch.set_membership(&second, sketch.head(), &second.user, "join");
+        scene.deliver(0, &mut sketch);
+        let (fork, mut sketch) = (scene.set_join_rule("invite"), scene.sketch(0));
+        sketch.set_membership(&moderator, fork, &second.user, membership);
+        scene.deliver(0, &mut sketch);
+        scene.set_membership(0, &banned, "ban");
+        let secret = scene.say(0);
+        assert!(!scene.shows(0, &second, secret));
+        sketch.write(&boss, &[fork], (POWER_LEVELS, Some("")), json!({"users": {&boss.user: 100}}));
+        scene.deliver(0, &mut sketch);
+        scene.say(0);
+        assert_eq!(scene.membership(0, &second.user), json!(join));
+        assert!(scene.shows(0, &second, secret));
+    }
 }
 
 #[test]

@@ -53,7 +53,8 @@ pub use self::live::door::{
     role_as_source,
 };
 pub(crate) use self::live::door::{
-    Preparation, add_sponsor, close_way_in, entrant, is_in_room, is_join, join_contacts, ways_in,
+    Preparation, add_sponsor, close_way_in, entrant, is_in_room, is_join, join_contacts,
+    keep_assumed_joins, ways_in,
 };
 pub(crate) use self::live::doubts::{Finding, MAX_NAMED};
 pub use self::membership::{membership_in, membership_of};

@@ -49,8 +49,9 @@ pub(super) fn newest(room: &mut LiveRoom, is_replica: bool) -> Option<EventId> {
     position.map(|position| room.id_at(position))
 }
 
-pub(super) fn waiting_digest(room: &LiveRoom) -> u32 {
-    wire::digest(0, room.acknowledged_waiting())
+pub(super) fn waiting_digest(room: &mut LiveRoom) -> Result<u32, JobError> {
+    crate::rooms::keep_assumed_joins(room)?;
+    Ok(wire::digest(0, room.acknowledged_waiting()))
 }
 
 /// The part of a room that one server may read.

@@ -547,7 +547,7 @@ impl<'a> Driver<'a> {
     /// copy may be out of reach just then.
     async fn fetch_waiting(&self) -> Result<(), StepError> {
         let (room, theirs) = (&self.sync.room, self.theirs.waiting);
-        let differs = move |room: &mut LiveRoom| Ok(log::waiting_digest(room) != theirs);
+        let differs = move |room: &mut LiveRoom| Ok(log::waiting_digest(room)? != theirs);
         let (mut has_more, mut after) =
             (theirs != 0 && room.run(Priority::Live, differs).await?, None);
         while has_more {

@@ -163,7 +163,7 @@ async fn serve_heads(
         let has_source = crate::rooms::is_followed_through(room, &sources)?;
         let is_join_denied = is_replica && room.is_join_denied();
         let heads = Heads { is_whole, has_source, is_join_denied, run, posted_waiting, ..heads };
-        let waiting = if is_replica { log::waiting_digest(room) } else { 0 };
+        let waiting = if is_replica { log::waiting_digest(room)? } else { 0 };
         let (amid_backlog, followers) =
             (room.present().is_amid_backlog(), syncing.host().followers_digest(room)?);
         Ok((Heads { amid_backlog, waiting, followers, contacts, ..heads }, has_news))

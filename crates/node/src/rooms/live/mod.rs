@@ -240,7 +240,7 @@ impl LiveRoom {
 
     /// Whether an event is here to stay: it has resolved, or waits and will not expire.
     pub(crate) fn keeps(&self, id: &EventId) -> bool {
-        self.holds(id) && !self.door.is_expiring(id)
+        self.position(id).is_some() || self.is_waiting(id) && !self.door.is_expiring(id)
     }
 
     /// The waiting events that somebody may have been told are saved. Replicas share those.

@@ -98,6 +98,11 @@ impl Present<'_> {
                 return Err(JobError::forbidden("the inviting server is not in this room"));
             }
         }
+        for event in rests_on.iter().chain([event]) {
+            if self.rests_on_revived_join(event)? {
+                return Err(JobError::forbidden("only a state reset has put that user back"));
+            }
+        }
         Ok(())
     }
 
@@ -122,16 +127,18 @@ impl Present<'_> {
 
     /// Whether a server has a joined user, or an unmerged join that would pass.
     pub fn is_in_room(&mut self, server: &str) -> Result<bool, JobError> {
-        let leaves = self.unmerged_leaves(server)?;
-        let (view, room) = self.view()?;
-        if leaves.is_empty() && room.keeps_joined_member(view.state, &view.restrictions, server) {
+        let (leaves, removals) = (self.unmerged_leaves(server)?, self.removals_of(server)?);
+        let (is_plain, (view, room)) = (leaves.is_empty() && removals.is_empty(), self.view()?);
+        if is_plain && room.keeps_joined_member(view.state, &view.restrictions, server) {
             return Ok(true);
         }
-        let merged =
-            if leaves.is_empty() { Vec::new() } else { room.memberships_of(view.state, server) };
+        let mut merged =
+            if is_plain { Vec::new() } else { room.memberships_of(view.state, server) };
+        // The newest join mostly follows all removals, and then no old state is needed.
+        merged.sort_unstable_by(|a, b| b.cmp(a));
         let unmerged = unmerged_joins(view, room, server);
         for membership in merged.into_iter().chain(unmerged) {
-            if self.is_join_in_force(membership, &leaves)? {
+            if self.is_join_in_force(membership, &leaves, &removals)? {
                 return Ok(true);
             }
         }
@@ -140,15 +147,24 @@ impl Present<'_> {
 
     /// Whether a user is joined in the state of the chosen parents, and nothing unmerged ends that.
     pub fn is_joined(&mut self, user: &str) -> Result<bool, JobError> {
-        let leaves = self.unmerged_leaves(server_of(user).unwrap_or_default())?;
+        let server = server_of(user).unwrap_or_default();
+        let (leaves, removals) = (self.unmerged_leaves(server)?, self.removals_of(server)?);
         let (view, room) = self.view()?;
         let entry = room.get(view.state, MEMBER, user).and_then(|id| room.position(&id));
-        entry.map_or(Ok(false), |entry| self.is_join_in_force(entry, &leaves))
+        entry.map_or(Ok(false), |entry| self.is_join_in_force(entry, &leaves, &removals))
     }
 
     /// Whether an entry of the chosen parents' state, or an unmerged event, is a join that holds.
-    fn is_join_in_force(&mut self, join: Position, leaves: &[Position]) -> Result<bool, JobError> {
-        if self.room.effect_at(join) != Effect::Joins || self.leave_after(join, leaves)?.is_some() {
+    fn is_join_in_force(
+        &mut self,
+        join: Position,
+        leaves: &[Position],
+        removals: &[Position],
+    ) -> Result<bool, JobError> {
+        if self.room.effect_at(join) != Effect::Joins
+            || self.leave_after(join, leaves)?.is_some()
+            || self.revived(join, removals)?.is_some()
+        {
             return Ok(false);
         }
         let (view, room) = self.view()?;

@@ -81,7 +81,7 @@ fn ended_join(room: &Room<Database>, event: Position) -> Option<Position> {
 }
 
 /// An event and its ancestors by `prev_events`, as far back as `first`.
-fn ancestors_from(room: &Room<Database>, first: Position, event: Position) -> Ancestors {
+pub(super) fn ancestors_from(room: &Room<Database>, first: Position, event: Position) -> Ancestors {
     let mut ancestors = Ancestors::default();
     ancestors.add(&[event], |it| room.prev_events_at(it).filter(|&parent| parent >= first));
     ancestors

@@ -1,7 +1,7 @@
 //! What Matrix's own resolution has taken from the present state: state resets, which are reported,
 //! and servers that a merge has removed, which may read enough to learn of it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use roomstate_event::{EventId, MAX_PREV_EVENTS, server_of};
 use roomstate_federation::now;
@@ -86,17 +86,24 @@ impl Present<'_> {
             // Otherwise a restart would find the same losses again, between later parents.
             self.store_parents()?;
         }
-        let mut removed = BTreeMap::<String, Vec<Position>>::new();
+        let mut removed = BTreeMap::<String, Vec<_>>::new();
         for (join, remover) in change.removed {
             let server = server_of(self.room.sender_at(join)).unwrap_or_default();
-            let tips = removed.entry(server.to_owned()).or_default();
-            tips.extend(remover.map_or_else(|| new.parents.clone(), |remover| vec![remover]));
-            tips.sort_unstable();
-            tips.dedup();
+            removed.entry(server.to_owned()).or_default().push((join, remover));
         }
-        for (server, tips) in removed {
-            if !self.room.has_joined_member(new.state, &server) {
-                let tips = self.ids(&tips);
+        for (server, joins) in removed {
+            if self.room.has_joined_member(new.state, &server) {
+                continue;
+            }
+            let removals = self.memory.revived_joins.removals(self.room, old, &server)?;
+            let mut tips = BTreeSet::new();
+            for (join, remover) in joins {
+                if self.revived(join, &removals)?.is_none() {
+                    tips.extend(remover.map_or_else(|| new.parents.clone(), |it| vec![it]));
+                }
+            }
+            if !tips.is_empty() {
+                let tips = self.ids(&Vec::from_iter(tips));
                 write(self.room, REMOVED_TABLE, &server, &tips)?;
             }
         }

@@ -13,6 +13,7 @@ mod late_removals;
 mod leaves;
 mod losses;
 mod removal;
+mod revived_joins;
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
@@ -80,6 +81,7 @@ pub(super) struct PresentMemory {
     late_removals: late_removals::LateRemovals,
     leaves: leaves::Leaves,
     readers: removal::Readers,
+    revived_joins: revived_joins::RevivedJoins,
 }
 
 /// The two states that permissions rest on: that of the chosen parents, and the replayed one.
@@ -142,6 +144,7 @@ impl PresentMemory {
             visibility: access::VisibilityHistory::default(),
             late_removals: late_removals::LateRemovals::default(),
             readers: removal::Readers::default(),
+            revived_joins: revived_joins::RevivedJoins::default(),
         }
     }
 }

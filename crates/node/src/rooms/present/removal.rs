@@ -151,8 +151,13 @@ impl Present<'_> {
         // Whatever became of its users after the ACL does not let it read on.
         let end = first_acl.unwrap_or(self.room.end());
         tips.retain(|&tip| tip < end);
-        let (leaves, (view, room)) = (self.unmerged_leaves(server)?, self.view()?);
+        let (leaves, removals) = (self.unmerged_leaves(server)?, self.removals_of(server)?);
+        let (view, room) = self.view()?;
         for entry in room.memberships_of(view.state, server) {
+            // Neither a revived join nor whatever ends it lets its server read on.
+            let join = last_join(self.room, entry, end).map(|(join, _)| join);
+            let revived = join.map(|it| self.revived(it, &removals)).transpose()?.flatten();
+            let Some(entry) = revived.map_or(Some(entry), |it| it.entry_then) else { continue };
             tips.extend(match last_join(self.room, entry, end) {
                 Some((_, Some(removal))) => Some(removal),
                 Some((join, None)) => self.unmerged_end((entry, join), &leaves, end)?.or(first_acl),

@@ -281,22 +281,29 @@ pub(super) fn insert_waiting(
     }
     let inserted = room.room.insert_postponed(event);
     if matches!(inserted, Ok(Inserted::Waiting)) {
-        let is_expiring = !entry.is_acknowledged;
-        let expiry = room.door.ledger.put(&mut room.room, id, entry)?;
-        room.door.wake_at(is_expiring.then_some(expiry));
+        add_entry(room, id, entry)?;
     } else {
         context.allowance.lock().refund(&entry.sender.name, entry.bytes);
     }
     Ok(inserted?)
 }
 
+/// Opens the entry of a waiting event. Its bytes must have been charged.
+pub(super) fn add_entry(room: &mut LiveRoom, id: EventId, entry: Entry) -> io::Result<()> {
+    let is_expiring = !entry.is_acknowledged;
+    let expiry = room.door.ledger.put(&mut room.room, id, entry)?;
+    room.door.wake_at(is_expiring.then_some(expiry));
+    Ok(())
+}
+
 /// Acknowledges a waiting join if it has an assumed answer. It then shows in the assumed state, and
 /// may have to wait for good.
 pub(super) fn acknowledge_if_assumed(room: &mut LiveRoom, id: EventId) -> Result<(), JobError> {
-    let held = room.door.ledger.get(&id).filter(|held| !held.is_acknowledged).cloned();
-    if let Some(held) = held
-        && !room.gaps.clone().answerable(room, vec![id])?.is_empty()
-    {
+    if !room.door.is_expiring(&id) || room.gaps.clone().answerable(room, vec![id])?.is_empty() {
+        return Ok(());
+    }
+    room.door.fetched_joins.remove(room.room.log_mut(), &id)?;
+    if let Some(held) = room.door.ledger.get(&id).cloned() {
         room.door.ledger.put(&mut room.room, id, Entry { is_acknowledged: true, ..held })?;
     }
     Ok(())

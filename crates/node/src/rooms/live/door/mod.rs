@@ -7,6 +7,7 @@
 
 mod beside;
 mod dropped;
+mod fetched_joins;
 mod late_joins;
 mod ledger;
 mod postponed;
@@ -34,6 +35,8 @@ use roomstate_store::Database;
 
 pub(crate) use self::beside::Begun;
 use self::dropped::Dropped;
+use self::fetched_joins::FetchedJoins;
+pub(crate) use self::fetched_joins::keep_assumed_joins;
 use self::late_joins::Came;
 pub(crate) use self::late_joins::is_join;
 pub use self::ledger::Gaps;
@@ -58,6 +61,7 @@ const TIMERS: Timers = Timers::DEFAULT;
 /// What a room remembers about those who deliver to it.
 pub(crate) struct Door {
     ledger: Ledger,
+    fetched_joins: FetchedJoins,
     lanes: MergeLanes,
     hidden_work: HiddenWork,
     /// The parents that were found to be large merges, for as long as events are postponed.
@@ -83,6 +87,7 @@ impl Door {
         let due = if queued > 0 { Some(now().time) } else { ledger.expiry() };
         Ok(Self {
             ledger,
+            fetched_joins: FetchedJoins::load(room)?,
             lanes: MergeLanes::default(),
             hidden_work: HiddenWork::default(),
             large_merges: HashSet::new(),
@@ -106,9 +111,10 @@ impl Door {
         self.ledger.get(waiting).is_some()
     }
 
-    /// Whether a waiting event will expire, since nobody was told that it is saved.
+    /// Whether a waiting event may expire, since nobody was told that it is saved.
     pub fn is_expiring(&self, waiting: &EventId) -> bool {
         self.ledger.get(waiting).is_some_and(|entry| !entry.is_acknowledged)
+            || self.fetched_joins.contains(waiting)
     }
 
     /// The waiting events that a remote server has delivered or signed.
@@ -203,6 +209,7 @@ impl Delivery {
         if self.source == Source::Operator && room.context.settings.name != *event.origin() {
             unmet::note_unmet_servers(room)?;
         }
+        fetched_joins::enter_in_ledger(room)?;
         let outcome = match self.admit_metered(room, event) {
             Err(error @ JobError::Storage(_)) => return Err(error),
             outcome => outcome,
@@ -331,11 +338,13 @@ impl Delivery {
         }
         let inserted = self.enter(room, role, &event, must_be_accepted)?;
         match self.source {
-            Source::Pushed(_) if room.door.is_expiring(&event.id()) => Err(if self.has_withheld {
-                work::too_much()
-            } else {
-                Refusal::AncestorsMissing.into()
-            }),
+            Source::Pushed(_) if room.is_waiting(&event.id()) && !room.keeps(&event.id()) => {
+                Err(if self.has_withheld {
+                    work::too_much()
+                } else {
+                    Refusal::AncestorsMissing.into()
+                })
+            }
             _ => Ok(inserted),
         }
     }
@@ -434,6 +443,30 @@ impl Delivery {
         Some(Entry::unacknowledged(sender.clone(), event, Some(came)))
     }
 
+    /// Keeps track of who has brought a join that waits in a room which is not whole. `was_kept` says
+    /// whether somebody may have been told before that it is saved.
+    fn note_fetched_join(
+        &self,
+        room: &mut LiveRoom,
+        (role, was_kept): (Role, bool),
+        event: &Pdu,
+    ) -> io::Result<()> {
+        let (id, LiveRoom { door, room, .. }) = (event.id(), room);
+        match self.sender() {
+            _ if role == Role::Trusted => door.fetched_joins.remove(room.log_mut(), &id),
+            Some(sender)
+                if role == Role::HistorySource
+                    && !was_kept
+                    && room.is_waiting(&id)
+                    && door.ledger.get(&id).is_none()
+                    && self.as_late_join(role, event).is_some() =>
+            {
+                door.fetched_joins.add(room.log_mut(), id, &sender.name)
+            }
+            _ => Ok(()),
+        }
+    }
+
     fn decide(
         &self,
         room: &mut LiveRoom,
@@ -499,6 +532,7 @@ impl Delivery {
         if sender.is_some() && room.room.is_better_copy(event)? {
             self.bytes_stored += event.to_json().len();
         }
+        let (was_whole, was_kept) = (room.is_whole(), room.keeps(&id));
         let inserted = match sender {
             Some(sender) if room.position(&id).is_none() => {
                 let bytes = if room.is_waiting(&id) { 0 } else { event.to_json().len() };
@@ -524,6 +558,9 @@ impl Delivery {
                 None => resolve_now(room, event)?,
             },
         };
+        if !was_whole || role == Role::Trusted {
+            self.note_fetched_join(room, (role, was_kept), event)?;
+        }
         event.keep_keys();
         if self.kind == Kind::InOrder && room.position(&id).is_none() {
             self.dropped.note_waiting(id);

@@ -16,7 +16,9 @@ use roomstate_protocol::merges::Need;
 use super::beside::{self, Begun};
 use super::sponsors::Sponsor;
 use super::turn::Turn;
-use super::{Entry, TIMERS, check_against_own_past, in_merge_budget, late_joins, work};
+use super::{
+    Entry, TIMERS, check_against_own_past, fetched_joins, in_merge_budget, late_joins, work,
+};
 use crate::{JobError, LiveRoom, Standing};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -41,6 +43,7 @@ pub(super) fn resume_new(
 
 /// Gives every postponed event that is due its turn. Returns the merges that have begun.
 pub(crate) fn resume_all(room: &mut LiveRoom) -> Result<Vec<Begun>, JobError> {
+    fetched_joins::enter_in_ledger(room)?;
     let LiveRoom { door, room: inner, .. } = room;
     door.ledger.expire(inner, now().time)?;
     door.turns.retain(|id, _| inner.is_waiting(id));

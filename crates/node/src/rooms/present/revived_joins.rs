@@ -1,0 +1,187 @@
+//! Joins that a state reset has brought back after their server was kicked or banned.
+//!
+//! One event on an old parent can undo a leave, and a server can have that event resolve after its ban.
+//! The moderator saw no such user. So in a room that is not public, a join is *revived* if a kick or ban of
+//! its server descends from it, and its user was not joined then. A revived join gives no rights.
+//!
+//! This needs only the log, so it holds after a restart and on a server that comes later.
+
+use std::collections::HashMap;
+
+use roomstate_event::{Pdu, json, server_of};
+use roomstate_protocol::join::AUTHORISER;
+use roomstate_protocol::parents::{Effect, Position};
+use roomstate_room::{Membership, Room};
+use roomstate_store::Database;
+
+use super::late_removals::ancestors_from;
+use super::{Present, PresentMemory, View, catching_up};
+use crate::JobError;
+
+/// How many of a server's newest kicks and bans count. Each may have an old state recalled.
+const MAX_REMOVALS: usize = 32;
+/// For how many pairs of a join and a removal the outcome is remembered.
+const MAX_REMEMBERED: usize = 1 << 16;
+
+#[derive(Default)]
+pub(super) struct RevivedJoins {
+    /// What was found of each join and removal that were asked about.
+    known: HashMap<(Position, Position), Option<Revived>>,
+    /// By user, the kicks by other servers, as far as the log has been `searched`.
+    kicks: HashMap<String, Vec<Position>>,
+    searched: Position,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Revived {
+    /// The membership that the user had at the removal.
+    pub entry_then: Option<Position>,
+}
+
+impl RevivedJoins {
+    /// The kicks and bans by other servers that users of a server have not come back from, or only by
+    /// a revived join. The oldest is first.
+    pub fn removals(
+        &mut self,
+        room: &mut Room<Database>,
+        view: &View,
+        server: &str,
+    ) -> Result<Vec<Position>, JobError> {
+        self.note_kicks(room);
+        let mut removals = Vec::new();
+        for entry in room.memberships_of(view.state, server) {
+            let newest = room.restricted_by(&view.restrictions, entry).into_iter().chain([entry]);
+            let since_join =
+                newest.flat_map(|it| line(room, it).take_while(|&it| !is_join(room, it)));
+            removals.extend(since_join.filter(|&it| is_forced(room, it)));
+            let Some(join) = line(room, entry).find(|&it| is_join(room, it)) else { continue };
+            let kicks = self.kicks.get(room.sender_at(join)).into_iter().flatten();
+            let passed_over = kicks.filter(|&&it| it > join && room.replaced_at(it) != Some(join));
+            for kick in Vec::from_iter(passed_over.copied().take(MAX_REMOVALS)) {
+                removals.extend(self.find(room, join, &[kick])?.map(|_| kick));
+            }
+        }
+        removals.sort_unstable();
+        removals.dedup();
+        Ok(removals.split_off(removals.len().saturating_sub(MAX_REMOVALS)))
+    }
+
+    /// Whether a join is revived after one of its server's `removals`.
+    pub fn find(
+        &mut self,
+        room: &mut Room<Database>,
+        join: Position,
+        removals: &[Position],
+    ) -> Result<Option<Revived>, JobError> {
+        if self.known.len() >= MAX_REMEMBERED {
+            self.known.clear();
+        }
+        for &removal in removals {
+            let found = match self.known.get(&(join, removal)) {
+                Some(&found) => found,
+                None => revived_after(room, join, removal)?,
+            };
+            self.known.insert((join, removal), found);
+            if found.is_some() {
+                return Ok(found);
+            }
+        }
+        Ok(None)
+    }
+
+    fn note_kicks(&mut self, room: &Room<Database>) {
+        for event in std::mem::replace(&mut self.searched, room.end()).until(room.end()) {
+            if room.membership_at(event) == Some(Membership::Leave)
+                && let Some((_, user)) = room.key_at(event).filter(|_| is_forced(room, event))
+            {
+                self.kicks.entry(user.into()).or_default().push(event);
+            }
+        }
+    }
+}
+
+impl Present<'_> {
+    /// A server's [removals](RevivedJoins::removals). None counts in a public room, where it could join anyway.
+    pub(super) fn removals_of(&mut self, server: &str) -> Result<Vec<Position>, JobError> {
+        if self.is_public()? {
+            return Ok(Vec::new());
+        }
+        // That check has renewed the view.
+        let PresentMemory { view, revived_joins, .. } = &mut *self.memory;
+        revived_joins.removals(self.room, view.as_ref().ok_or_else(catching_up)?, server)
+    }
+
+    /// Whether a join is revived after one of its server's `removals`.
+    pub(super) fn revived(
+        &mut self,
+        join: Position,
+        removals: &[Position],
+    ) -> Result<Option<Revived>, JobError> {
+        self.memory.revived_joins.find(self.room, join, removals)
+    }
+
+    /// Whether a membership event is made or authorised by a user whose join is revived, and whose
+    /// server has no other place in the room. The rules take that user for joined.
+    pub(super) fn rests_on_revived_join(&mut self, event: &Pdu) -> Result<bool, JobError> {
+        let authoriser = json::get(event.content(), AUTHORISER).and_then(json::string);
+        for user in authoriser.as_deref().into_iter().chain([event.sender()]) {
+            let (server, (view, room)) = (server_of(user).unwrap_or_default(), self.view()?);
+            let entry =
+                room.get(view.state, "m.room.member", user).and_then(|it| room.position(&it));
+            let Some(join) = entry.filter(|&it| is_join(room, it)) else { continue };
+            let removals = self.removals_of(server)?;
+            if self.revived(join, &removals)?.is_some() && !self.is_in_room(server)? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+}
+
+fn revived_after(
+    room: &mut Room<Database>,
+    join: Position,
+    removal: Position,
+) -> Result<Option<Revived>, JobError> {
+    // A change of profile is no better than the join that it builds on.
+    let first = line(room, join).take_while(|&it| is_join(room, it)).last().unwrap_or(join);
+    if first > removal {
+        return Ok(None);
+    }
+    let (user, state) =
+        (room.sender_at(join).to_owned(), room.state_after(&[room.id_at(removal)])?);
+    let entry_then = room.get(state, "m.room.member", &user).and_then(|it| room.position(&it));
+    let holds = entry_then.is_some_and(|it| is_join(room, it) || had_to_fail(room, it, join));
+    Ok((!holds && descends(room, removal, first)).then_some(Revived { entry_then }))
+}
+
+/// Whether another server's ban or kick, which is `entry` or came just before it, must have failed for
+/// `join` to be in force. It does if its sender turns out to have been demoted. But a kick also gives way,
+/// without failing, to a join that had lost before it.
+fn had_to_fail(room: &Room<Database>, entry: Position, join: Position) -> bool {
+    let is_ban = is_forced(room, entry) && room.membership_at(entry) == Some(Membership::Ban);
+    let exit = line(room, entry).take_while(|&it| !is_join(room, it)).last();
+    is_ban
+        || exit
+            .filter(|&it| is_forced(room, it))
+            .is_some_and(|exit| room.replaced_at(exit) == Some(join) || !descends(room, exit, join))
+}
+
+/// A membership event and the earlier ones of its user, each replaced by the one before it.
+fn line(room: &Room<Database>, newest: Position) -> impl Iterator<Item = Position> {
+    std::iter::successors(Some(newest), |&event| room.replaced_at(event))
+}
+
+fn is_join(room: &Room<Database>, event: Position) -> bool {
+    room.effect_at(event) == Effect::Joins
+}
+
+/// Whether a membership event is a kick, a ban or an unban by another server than its target's.
+fn is_forced(room: &Room<Database>, event: Position) -> bool {
+    room.effect_at(event) == Effect::Restricts
+        && room.key_at(event).and_then(|it| server_of(it.1)) != server_of(room.sender_at(event))
+}
+
+fn descends(room: &Room<Database>, event: Position, ancestor: Position) -> bool {
+    ancestor < event && ancestors_from(room, ancestor, event).contains(ancestor)
+}
