@@ -222,7 +222,7 @@ the README's [known issues](../README.md#known-issues).
 - [A feeder that lagged moved a member's state backwards](bugs/a-lagging-feeder-moved-a-member-back.md).
 - [After creating a room with a very large create event, the server never started again](bugs/a-large-create-event-stopped-a-server.md).
 - [A large file's wrong pointer was found only after the start, and a wrong free list never](bugs/a-large-file-s-structure-was-checked-late.md).
-- [The last draft of a planned demotion undoes another server's bans that this server has already shown](bugs/a-last-draft-undoes-bans-that-were-shown.md).
+- [The last draft of a planned demotion undid another server's bans that this server had already shown](bugs/a-last-draft-undoes-bans-that-were-shown.md).
 - [A retry made a second event, because the first one's copy arrived after the refill](bugs/a-late-copy-doubled-a-retry.md).
 - [A leave that another server had spoilt was acknowledged, and never counted](bugs/a-leave-of-another-version-was-acknowledged.md).
 - [A server that had left a room called its old state complete](bugs/a-left-room-was-called-current.md).
@@ -449,7 +449,7 @@ the README's [known issues](../README.md#known-issues).
 - [A member acknowledged an event on one witness's word, and the event never reached the room](bugs/one-witness-acknowledged-an-event.md).
 - [One witness of three made a member read-only, and spoilt joins](bugs/one-witness-made-a-member-read-only.md).
 - [Overlapping retries of a member's join through a resident make an event each](bugs/overlapping-retries-of-a-join-make-several-events.md).
-- [Many overtaken plans hold back the server's own bans while a replica is slow or silent](bugs/overtaken-plans-hold-back-a-ban.md).
+- [Many overtaken plans held back the server's own bans while a replica was slow or silent](bugs/overtaken-plans-hold-back-a-ban.md).
 - [A server got its own lost events back, and named no loss](bugs/own-events-came-back-and-named-no-loss.md).
 - [Events that were padded outside their content counted as small](bugs/padded-events-counted-as-small.md).
 - [A stranger had its forged events checked again for free under each page of its key documents](bugs/pages-of-documents-are-tried-for-free.md).

@@ -9,10 +9,10 @@ A member compared states while its own acknowledged events could still be in the
 **Fix.** Once a plan has been overtaken, our users' other state events in that room wait until it has entered. Messages do not wait. A retry is checked in the job that admits it.
 A member checks a restriction or a leave as it enters the empty outbox. A retry hint alone would have let a moderator put off their own demotion for ever.
 
-Other servers' events do not wait, and after three drafts the plan goes ahead of them. That can [undo bans which this server has shown](a-last-draft-undoes-bans-that-were-shown.md), and is still open.
-So is [the wait behind many overtaken plans](overtaken-plans-hold-back-a-ban.md).
+Other servers' events did not wait, and after three drafts the plan went ahead of them. That [undid bans which this server had shown](a-last-draft-undoes-bans-that-were-shown.md),
+and [many overtaken plans held back a ban](overtaken-plans-hold-back-a-ban.md). So void plans have replaced both the new drafts and the wait.
 
 **Test.** In `planning`: `a_moderator_who_overtakes_every_draft_of_a_demotion_loses_no_ban_and_is_demoted`, `a_retry_of_a_demotion_undoes_no_ban_that_overtakes_it`,
 `a_member_s_retry_of_a_demotion_undoes_no_ban_that_overtakes_it` and `a_member_s_late_retry_of_a_leave_undoes_nothing_and_a_new_transaction_leaves`.
 
-**Cost.** State events wait up to three round trips to the replicas for each overtaken plan. A member's late retry of a leave needs a new `txn_id` if the state has changed.
+**Cost.** A member's late retry of a leave needs a new `txn_id` if the state has changed.

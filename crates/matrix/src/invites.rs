@@ -294,7 +294,6 @@ pub(crate) async fn invite(
     let (event, preview) = room.run(Priority::Live, make).await?;
     let Some(preview) = preview else { return Ok(event) };
     let event = deliver(matrix, invited, &event, &preview).await?;
-    let _turn = room.own_state_turn().read().await;
     let outcomes =
         matrix.intake.submit(Source::Operator, Priority::Live, vec![event.clone()]).await?;
     Ok(outcomes.into_iter().try_for_each(|outcome| outcome.map(drop)).map(|()| event)?)

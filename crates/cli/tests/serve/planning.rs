@@ -65,6 +65,27 @@ impl SlowReplica {
         })
     }
 
+    /// The same for every plan that the request saves.
+    fn keep_overtaking<T: Send>(
+        &self,
+        request: impl FnOnce() -> T + Send,
+        mut meanwhile: impl FnMut(),
+    ) -> T {
+        self.gate.send_replace(Gate::Armed);
+        std::thread::scope(|scope| {
+            let request = scope.spawn(request);
+            while {
+                eventually(|| request.is_finished() || *self.gate.borrow() != Gate::Armed);
+                !request.is_finished()
+            } {
+                meanwhile();
+                self.gate.send_replace(Gate::Armed);
+            }
+            self.gate.send_replace(Gate::Open);
+            request.join().unwrap()
+        })
+    }
+
     /// Has a server crash between a request's plan and its event.
     fn interrupt(&self, node: &mut Node, room_id: &str, event: &Value) {
         let (path, body) = (room_path(room_id, "send"), event.to_string());
@@ -121,7 +142,11 @@ fn moderated_room(node: &Node) -> (String, Value) {
 }
 
 fn entry_of_bob(node: &Node, room_id: &str) -> Value {
-    let entry = format!("entry?type=m.room.member&state_key={}", node.user("bob"));
+    entry_of(node, room_id, &node.user("bob"))
+}
+
+fn entry_of(node: &Node, room_id: &str, user: &str) -> Value {
+    let entry = format!("entry?type=m.room.member&state_key={user}");
     node.get(&room_path(room_id, &entry)).json["entry"].take()
 }
 
@@ -190,6 +215,111 @@ fn a_retry_of_a_demotion_undoes_no_ban_that_overtakes_it() {
     retried.assert_error(403, "M_FORBIDDEN");
 }
 
+/// Has `node` demote the user `mod` of `other`, who bans somebody whenever a plan is being saved.
+fn assert_shown_bans_stay(
+    replica: &SlowReplica,
+    [node, other]: [&Node; 2],
+    room_id: &str,
+    demotion: &Value,
+) {
+    let mut bans = Vec::new();
+    let ban = || {
+        let name = format!("bob{}", bans.len());
+        let (user, ban) = (other.user(&name), change(other, room_id, ["mod", &name, "ban"]));
+        eventually(|| entry_of(node, room_id, &user) == ban);
+        bans.push((user, ban));
+    };
+    let demoted = event_id(&replica.keep_overtaking(|| send(node, room_id, demotion), ban));
+    let levels = room_path(room_id, "entry?type=m.room.power_levels&state_key=");
+    eventually(|| node.get(&levels).json["entry"] == demoted);
+    for (user, ban) in bans {
+        assert_eq!(entry_of(node, room_id, &user), ban);
+    }
+    assert_eq!(event_id(&send(node, room_id, demotion)), demoted);
+}
+
+#[test]
+fn a_demotion_undoes_no_ban_of_another_server_that_was_shown() {
+    let ((replica, node), other) = (SlowReplica::of(Node::new()), Node::new().started());
+    let (room_id, demotion) = moderated_room(&node);
+    let join = json!({"user": other.user("mod"), "via": [node.name], "until": "resident"});
+    assert_eq!(patiently(|| other.in_room(&room_id, "join", join.clone())).status, 200);
+    let promotion = levels(&node.user("alice"), json!({other.user("mod"): 50}), "other");
+    let promotion = event_id(&send(&node, &room_id, &promotion));
+    let path = room_path(&room_id, "entry?type=m.room.power_levels&state_key=");
+    eventually(|| other.get(&path).json["entry"] == promotion);
+    assert_shown_bans_stay(&replica, [&node, &other], &room_id, &demotion);
+}
+
+#[test]
+fn no_plan_holds_back_a_ban() {
+    let (replica, node) = SlowReplica::of(Node::new());
+    let (room_id, demotion) = moderated_room(&node);
+    let mut bans = 0..;
+    let ban =
+        || drop(change(&node, &room_id, ["mod", &format!("bob{}", bans.next().unwrap()), "ban"]));
+    event_id(&replica.keep_overtaking(|| send(&node, &room_id, &demotion), ban));
+}
+
+/// The event that the request makes in its place may have reached another server before the disk was lost.
+#[test]
+fn the_retry_of_a_void_plan_makes_no_event_although_it_would_undo_nothing_by_then() {
+    let (replica, mut node) = SlowReplica::of(Node::new());
+    let ((room_id, demotion), alice) = (moderated_room(&node), node.user("alice"));
+    let (path, slow) = (room_path(&room_id, "send"), message(&alice, SECRET));
+    let mut is_overtaken = false;
+    let overtake_then_crash = || match std::mem::replace(&mut is_overtaken, true) {
+        false => drop(ban_and_demote(&node, &room_id, &demotion)),
+        true => node.signal("KILL"),
+    };
+    let say = || node.try_request("POST", &path, &[], &slow.to_string());
+    replica.keep_overtaking(say, overtake_then_crash);
+    crate::retrying::wipe(&mut node);
+    event_id(&send(&node, &room_id, &levels(&alice, json!({node.user("mod"): 50}), "up again")));
+    send(&node, &room_id, &slow).assert_error(403, "M_FORBIDDEN");
+    eventually(|| !disk_has_secret(&node) && !disk_has_secret(&replica.home));
+}
+
+/// Has `mod` ban `bob`, and then be demoted without a plan. Returns the ban.
+fn ban_and_demote(node: &Node, room_id: &str, demotion: &Value) -> String {
+    let (ban, mut demotion) = (change(node, room_id, ["mod", "bob", "ban"]), demotion.clone());
+    demotion["txn_id"].take();
+    event_id(&send(node, room_id, &demotion));
+    ban
+}
+
+#[test]
+fn a_message_that_a_ban_and_a_demotion_overtake_undoes_no_ban() {
+    let (replica, node) = SlowReplica::of(Node::new());
+    let ((room_id, demotion), mut ban) = (moderated_room(&node), String::new());
+    let say = || send(&node, &room_id, &message(&node.user("alice"), "slow"));
+    event_id(&replica.overtake(say, || ban = ban_and_demote(&node, &room_id, &demotion)));
+    assert_eq!(entry_of_bob(&node, &room_id), ban);
+}
+
+#[test]
+fn a_demotion_undoes_no_ban_by_passing_over_a_message_from_before_it() {
+    let (replica, mut node) = SlowReplica::of(Node::new());
+    let (room_id, demotion) = moderated_room(&node);
+    let late = message(&node.user("alice"), "late");
+    replica.interrupt(&mut node, &room_id, &late);
+    let ban = change(&node, &room_id, ["mod", "bob", "ban"]);
+    let retry = || drop(event_id(&send(&node, &room_id, &late)));
+    event_id(&replica.overtake(|| send(&node, &room_id, &demotion), retry));
+    assert_eq!(entry_of_bob(&node, &room_id), ban);
+}
+
+#[test]
+fn a_late_retry_of_a_message_undoes_no_ban() {
+    let (replica, mut node) = SlowReplica::of(Node::new());
+    let (room_id, demotion) = moderated_room(&node);
+    let late = message(&node.user("alice"), "late");
+    replica.interrupt(&mut node, &room_id, &late);
+    let ban = ban_and_demote(&node, &room_id, &demotion);
+    send(&node, &room_id, &late).assert_error(403, "M_FORBIDDEN");
+    assert_eq!(entry_of_bob(&node, &room_id), ban);
+}
+
 /// A member with a replica, and a room in which its user `new` has spoken.
 fn member_with_replica() -> (Cast, SlowReplica, Node, String) {
     let cast = Cast::new(room_of(20), 1, &[None]);
@@ -237,6 +367,46 @@ fn moderating_member() -> (Cast, SlowReplica, Node, String, Value) {
     content["users"][&moderator] = json!(0);
     demotion["content"] = content;
     (cast, replica, member, room_id, demotion)
+}
+
+#[test]
+fn a_member_s_demotion_undoes_no_ban_of_another_server_that_was_shown() {
+    let (cast, replica, member, room_id, demotion) = moderating_member();
+    let (other, mut content) = (&cast.honest[0], demotion["content"].clone());
+    change(other, &room_id, ["mod", "mod", "join"]);
+    content["users"][other.user("mod")] = json!(60);
+    let promotion = cast.set_entry("m.room.power_levels", "", content);
+    let path = room_path(&room_id, "entry?type=m.room.power_levels&state_key=");
+    eventually(|| member.get(&path).json["entry"] == json!(promotion));
+    assert_shown_bans_stay(&replica, [&member, other], &room_id, &demotion);
+}
+
+#[test]
+fn no_plan_holds_back_a_member_s_ban_and_the_message_comes_after_it() {
+    let (_cast, replica, member, room_id, _) = moderating_member();
+    let mut tries = 0;
+    // The ban must get through before the plan has timed out.
+    eventually(|| {
+        tries += 1;
+        let (name, mut ban) = (format!("bob{tries}"), String::new());
+        let say = || member.in_room(&room_id, "send", message(&member.user("new"), &name));
+        let said = replica.overtake(say, || ban = change(&member, &room_id, ["mod", &name, "ban"]));
+        said.json["event"]["prev_events"].as_array().is_some_and(|it| it.contains(&json!(ban)))
+    });
+}
+
+#[test]
+fn a_member_s_late_retry_of_a_message_is_refused_only_if_it_would_undo_something() {
+    for (is_demoted, status) in [(true, 403), (false, 200)] {
+        let (_cast, replica, mut member, room_id, demotion) = moderating_member();
+        let late = message(&member.user("new"), "late");
+        replica.interrupt(&mut member, &room_id, &late);
+        match is_demoted {
+            true => ban_and_demote(&member, &room_id, &demotion),
+            false => change(&member, &room_id, ["mod", "bob", "ban"]),
+        };
+        assert_eq!(send(&member, &room_id, &late).status, status);
+    }
 }
 
 #[test]

@@ -12,7 +12,6 @@ use std::sync::Arc;
 use roomstate_event::{EventError, EventId, Keys, Pdu, RoomId, SigningKey, is_user_of, json};
 use roomstate_federation::{MatrixError, now};
 use roomstate_protocol::Timers;
-use tokio::sync::RwLockReadGuard;
 
 pub use self::create::NewRoom;
 pub(crate) use self::plans::draft_of;
@@ -255,7 +254,6 @@ impl Author {
         {
             return planner.save_in(room, priority, draft).await;
         }
-        let _turn = shared_turn(room, &draft).await;
         room.run(priority, move |room| save_once(room, draft, transaction, &key)).await
     }
 
@@ -267,12 +265,6 @@ impl Author {
             self.rooms.context().stop.spawn(discard);
         }
     }
-}
-
-/// Waits while an overtaken event is planned again. Nothing undoes a message, so that need not wait.
-async fn shared_turn<'a>(room: &'a RoomHandle, draft: &Draft) -> Option<RwLockReadGuard<'a, ()>> {
-    draft.state_key.as_ref()?;
-    Some(room.own_state_turn().read().await)
 }
 
 fn priority_of(draft: &Draft) -> Priority {

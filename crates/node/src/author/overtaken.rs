@@ -1,7 +1,8 @@
 //! Telling whether a planned event would take back what has happened since it was drafted.
 //!
 //! It does not descend from those events. So the resolution applies a demotion or a ban first, and
-//! then drops what the user has done meanwhile, such as banning somebody else.
+//! then drops what the user has done meanwhile, such as banning somebody else. Even a message does
+//! that, if both the ban and the demotion have overtaken it: its fork puts them in conflict.
 
 use roomstate_event::Pdu;
 use roomstate_room::{Position, check_with};
@@ -13,9 +14,44 @@ const MEMBER: &str = "m.room.member";
 /// With more events at stake, one of them is taken to be undone.
 const MAX_CHECKED: usize = 1024;
 
-/// Whether a state event that came after the parents of `planned` is not allowed once that is in force.
+/// Whether a state event that `planned` could have descended from would be lost.
 pub(super) fn would_undo(room: &mut LiveRoom, planned: &Pdu) -> Result<bool, JobError> {
-    let at_stake = at_stake(room, planned);
+    let last_parent = planned.prev_events().iter().filter_map(|id| room.position(id)).max();
+    let last_parent = last_parent.unwrap_or_default();
+    Ok(forbids_later(room, planned, last_parent)? || fork_resets(room, planned, last_parent)?)
+}
+
+/// Whether a later entry is lost at the merge of the present with the parents of `planned`.
+fn fork_resets(
+    room: &mut LiveRoom,
+    planned: &Pdu,
+    last_parent: Position,
+) -> Result<bool, JobError> {
+    // Nothing is lost unless one state event has come after another.
+    if accepted_after(room, last_parent).filter(|&it| room.key_at(it).is_some()).nth(1).is_none() {
+        return Ok(false);
+    }
+    let mut parents = [&room.present().parents()?[..], planned.prev_events()].concat();
+    parents.sort_unstable();
+    parents.dedup();
+    if room.is_costly(&parents)? {
+        return Ok(true);
+    }
+    let (present, merged) = (room.present().state()?, room.state_after(&parents)?);
+    let Some(keys) = room.differing_keys([present, merged], MAX_CHECKED) else { return Ok(true) };
+    Ok(keys.iter().any(|(event_type, state_key)| {
+        let entry = room.get(present, event_type, state_key);
+        entry.and_then(|id| room.position(&id)).is_some_and(|it| it > last_parent)
+    }))
+}
+
+/// Whether a state event that is in conflict with `planned` is not allowed once that is in force.
+fn forbids_later(
+    room: &mut LiveRoom,
+    planned: &Pdu,
+    last_parent: Position,
+) -> Result<bool, JobError> {
+    let at_stake = at_stake(room, planned, last_parent);
     if at_stake.len() > MAX_CHECKED {
         return Ok(true);
     }
@@ -34,7 +70,7 @@ pub(super) fn would_undo(room: &mut LiveRoom, planned: &Pdu) -> Result<bool, Job
 }
 
 /// The later state events that rest on the entry which `planned` replaces.
-fn at_stake(room: &LiveRoom, planned: &Pdu) -> Vec<Position> {
+fn at_stake(room: &LiveRoom, planned: &Pdu, last_parent: Position) -> Vec<Position> {
     let is_removal = matches!(membership_of(planned).as_deref(), Some("ban" | "leave"));
     let removed = match (planned.event_type(), planned.state_key()) {
         ("m.room.power_levels" | "m.room.join_rules", Some("")) => None,
@@ -46,7 +82,12 @@ fn at_stake(room: &LiveRoom, planned: &Pdu) -> Vec<Position> {
         let Some(key) = room.key_at(event) else { return false };
         removed.is_none_or(|user| room.sender_at(event) == user && key != (MEMBER, user))
     };
-    let last_parent = planned.prev_events().iter().filter_map(|id| room.position(id)).max();
-    let later = last_parent.unwrap_or_default().until(room.end()).skip(1).filter(rests_on_it);
-    later.filter(|&event| room.verdict_at(event).is_ok()).take(MAX_CHECKED + 1).collect()
+    // A later event with older parents puts all since those in conflict too.
+    let forks = accepted_after(room, last_parent).filter_map(|it| room.prev_events_at(it).max());
+    let fork = forks.fold(last_parent, Position::min);
+    accepted_after(room, fork).filter(rests_on_it).take(MAX_CHECKED + 1).collect()
+}
+
+fn accepted_after(room: &LiveRoom, position: Position) -> impl Iterator<Item = Position> {
+    position.until(room.end()).skip(1).filter(|&event| room.verdict_at(event).is_ok())
 }

@@ -11,7 +11,7 @@ use roomstate_room::is_kept_whole;
 use roomstate_store::Database;
 use roomstate_store::copied::{self, PLANS};
 
-use super::{Author, Plan, Transaction};
+use super::{Author, Plan, Transaction, retries};
 use crate::{JobError, LiveRoom, Priority, errors};
 
 impl Author {
@@ -62,12 +62,13 @@ impl Author {
         Ok(())
     }
 
-    /// Does what a retry would, if a plan's event is in its room. Fails if the replicas take no copy.
+    /// Does what a retry would, if the event of a plan's transaction is in its room. Fails if the replicas take no copy.
     async fn replace_by_copies(&self, planned: &Pdu) -> Result<(), JobError> {
-        let (id, room) = (planned.id(), self.rooms.get(&planned.room_id().into()));
+        let room = self.rooms.get(&planned.room_id().into());
         let Some((room, transaction)) = room.zip(Transaction::of(planned)) else { return Ok(()) };
         let find = move |room: &mut LiveRoom| {
-            Ok(room.position(&id).map(|position| room.event_at(position)).transpose()?)
+            let event = retries::event_of(room, Some(transaction))?;
+            Ok(event.filter(|it| room.position(&it.id()).is_some()))
         };
         let Ok(Some(event)) = room.run(Priority::Live, find).await else { return Ok(()) };
         self.replicas.save_copies_with_past(&event).await?;

@@ -3,6 +3,9 @@
 //! An event leaves this server before it is acknowledged. If the disk is then lost, or another server
 //! has taken the event and its answer is lost, nobody can tell whether it exists. So the signed event is
 //! first saved as a *plan*, here and on the replicas, which pass it on to nobody. A retry goes on with that.
+//!
+//! The room moves on meanwhile. If the event would [undo](super::overtaken) some of that, the replicas save that
+//! its plan is *void*. The event is then made like one without a plan, and a retry can only find it or be refused.
 
 use std::io;
 use std::sync::Arc;
@@ -15,12 +18,8 @@ use tokio::sync::OwnedMutexGuard;
 
 use super::overtaken::would_undo;
 use super::retries::{self, Transaction};
-use super::{Author, admit, shared_turn, sign_alone};
+use super::{Author, admit, save_once, sign_alone};
 use crate::{Draft, JobError, LiveRoom, Priority, RoomHandle};
-
-/// Another server's user who keeps changing the state must not put off their own ban for ever.
-/// What arrives during the last draft fares as if it had arrived after it.
-const MAX_REDRAFTS: usize = 3;
 
 /// One request's turn at its transaction. Cheap to clone.
 #[derive(Clone)]
@@ -37,6 +36,8 @@ pub struct Plan {
     pub(super) event: Pdu,
     /// Who takes the event, unless it is saved in a room that is held here.
     pub elsewhere: Option<Elsewhere>,
+    /// Whether another event may have been made in its place.
+    pub(super) is_void: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -44,6 +45,8 @@ struct StoredPlan {
     version: RoomVersion,
     event: String,
     elsewhere: Option<Elsewhere>,
+    #[serde(default)]
+    is_void: bool,
 }
 
 /// The servers to which a member hands an event.
@@ -116,6 +119,9 @@ impl Planner {
 
     /// The event of an earlier plan, signed with our present key too.
     pub fn follow(&self, plan: &Plan) -> Result<Pdu, JobError> {
+        if plan.is_void {
+            return Err(Plan::overtaken());
+        }
         Ok(plan.event.clone().try_sign(&self.author.key)?)
     }
 
@@ -132,7 +138,20 @@ impl Planner {
         event: &Pdu,
         is_new: bool,
     ) -> Result<(), JobError> {
-        self.save(event, Some(takers), is_new).await
+        self.save(Plan { event: event.clone(), elsewhere: Some(takers), is_void: false }, is_new)
+            .await
+    }
+
+    /// Makes the plan of an event that has never left void. Its words go, since a redaction would
+    /// name the other event.
+    pub(crate) async fn void(
+        &self,
+        event: &Pdu,
+        elsewhere: Option<Elsewhere>,
+    ) -> Result<Unsent, JobError> {
+        self.save(Plan { event: event.redacted(), elsewhere, is_void: true }, true).await?;
+        self.author.replicas.scrub_records_soon();
+        Ok(Unsent(Some(self.clone())))
     }
 
     /// The transaction's signed event in a room that is held here, once its plan is saved.
@@ -166,44 +185,38 @@ impl Planner {
         priority: Priority,
         draft: Draft,
     ) -> Result<Pdu, JobError> {
-        let (mut redrafts, mut sole_turn) = (0, None);
-        loop {
-            let (event, is_new) = self.plan_in(room, priority, draft.clone()).await?;
-            let (planner, is_last) = (self.clone(), redrafts == MAX_REDRAFTS);
-            let save =
-                move |room: &mut LiveRoom| planner.admit_planned(room, event, is_new && is_last);
-            let turn = if sole_turn.is_none() { shared_turn(room, &draft).await } else { None };
-            let outcome = room.run_admitted(priority, save).await;
-            drop(turn);
-            match outcome {
-                Ok(Some(event)) => return Ok(event),
-                Ok(None) if is_new => self.discard().await?,
-                Ok(None) => return Err(Plan::overtaken()),
-                Err(error) if is_new && error.is_forbidden() => {
-                    return self.discard().await.and(Err(error));
-                }
-                Err(error) => return Err(error),
+        let (event, is_new) = self.plan_in(room, priority, draft.clone()).await?;
+        let (planner, planned) = (self.clone(), event.clone());
+        let save = move |room: &mut LiveRoom| planner.admit_planned(room, planned);
+        match room.run_admitted(priority, save).await {
+            Ok(Some(event)) => return Ok(event),
+            Ok(None) if is_new => {}
+            Ok(None) => return Err(Plan::overtaken()),
+            Err(error) if is_new && error.is_forbidden() => {
+                return self.discard().await.and(Err(error));
             }
-            if sole_turn.is_none() {
-                sole_turn = Some(room.own_state_turn().write().await);
-            }
-            redrafts += 1;
+            Err(error) => return Err(error),
+        }
+        let (unsent, planner) = (self.void(&event, None).await?, self.clone());
+        // One job chooses the parents and admits the event, so nothing can overtake it again.
+        let save = move |room: &mut LiveRoom| {
+            unsent.keep();
+            Ok(save_once(room, draft, Some(planner.transaction), &planner.author.key))
+        };
+        match room.run_admitted(priority, save).await? {
+            Err(error) => self.discard().await.and(Err(error)),
+            saved => saved,
         }
     }
 
-    /// Gives nothing if the event would undo those that have overtaken it, unless it `goes_ahead`.
-    fn admit_planned(
-        &self,
-        room: &mut LiveRoom,
-        event: Pdu,
-        goes_ahead: bool,
-    ) -> Result<Option<Pdu>, JobError> {
+    /// Gives nothing if the event would undo those that have overtaken it.
+    fn admit_planned(&self, room: &mut LiveRoom, event: Pdu) -> Result<Option<Pdu>, JobError> {
         let transaction = Some(self.transaction);
         if let Some(event) = retries::event_of(room, transaction)? {
             return Ok(Some(event));
         }
         require_still_allowed(room, &event)?;
-        if !goes_ahead && would_undo(room, &event)? {
+        if would_undo(room, &event)? {
             return Ok(None);
         }
         let event = admit(room, sign_alone(event, &self.author.key)?)?;
@@ -220,7 +233,8 @@ impl Planner {
         let (earlier, planner) = (self.earlier().await?, self.clone());
         let choose = move |room: &mut LiveRoom| planner.choose(room, earlier, draft);
         let (event, is_new) = room.run(priority, choose).await?;
-        self.save(&event, None, is_new).await.map(|()| (event, is_new))
+        let plan = Plan { event: event.clone(), elsewhere: None, is_void: false };
+        self.save(plan, is_new).await.map(|()| (event, is_new))
     }
 
     fn choose(
@@ -247,7 +261,7 @@ impl Planner {
             )));
         }
         // A resident's event leaves only once replicas have its past. If that is lost, it never has.
-        if let Some(plan) = earlier.filter(has_past) {
+        if let Some(plan) = earlier.filter(|plan| plan.is_void || has_past(plan)) {
             let event = self.follow(&plan)?;
             require_still_allowed(room, &event)?;
             return match would_undo(room, &event)? {
@@ -259,14 +273,9 @@ impl Planner {
         Ok((unsigned.try_sign(&self.author.key)?, true))
     }
 
-    async fn save(
-        &self,
-        event: &Pdu,
-        elsewhere: Option<Elsewhere>,
-        is_new: bool,
-    ) -> Result<(), JobError> {
-        let in_held_room = elsewhere.is_none().then_some(event);
-        let json = Plan { event: event.clone(), elsewhere }.to_row().map_err(JobError::internal)?;
+    async fn save(&self, plan: Plan, is_new: bool) -> Result<(), JobError> {
+        let in_held_room = plan.elsewhere.is_none().then_some(&plan.event);
+        let json = plan.to_row().map_err(JobError::internal)?;
         // The write has the guard meanwhile, so that no deletion comes before it.
         let unsent = Unsent(is_new.then(|| self.clone()));
         let write = move |records: &mut Database, key: &[u8]| {
@@ -296,7 +305,14 @@ impl Planner {
 
 /// Discards a new plan if its client hangs up, as happens if it cannot be saved. A retry that comes
 /// much later should get the parents of its own time.
-struct Unsent(Option<Planner>);
+pub(crate) struct Unsent(Option<Planner>);
+
+impl Unsent {
+    /// Leaves the plan alone from now on.
+    pub fn keep(mut self) {
+        self.0 = None;
+    }
+}
 
 impl Drop for Unsent {
     fn drop(&mut self) {
@@ -334,15 +350,16 @@ impl Plan {
     }
 
     pub(super) fn read(row: &[u8]) -> Result<Self, JobError> {
-        let StoredPlan { version, event, elsewhere } =
+        let StoredPlan { version, event, elsewhere, is_void } =
             serde_json::from_slice(row).map_err(JobError::internal)?;
         let event = Pdu::parse_stored(event.as_bytes(), version).map_err(JobError::internal)?;
-        Ok(Self { event, elsewhere })
+        Ok(Self { event, elsewhere, is_void })
     }
 
     pub(super) fn to_row(&self) -> serde_json::Result<Vec<u8>> {
         let (version, event) = (self.event.version(), self.event.to_json());
-        serde_json::to_vec(&StoredPlan { version, event, elsewhere: self.elsewhere.clone() })
+        let (elsewhere, is_void) = (self.elsewhere.clone(), self.is_void);
+        serde_json::to_vec(&StoredPlan { version, event, elsewhere, is_void })
     }
 }
 

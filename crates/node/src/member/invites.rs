@@ -88,7 +88,7 @@ impl Member {
         }
     }
 
-    async fn turn_with_empty_outbox(&self) -> Result<MutexGuard<'_, ()>, MemberError> {
+    pub(super) async fn turn_with_empty_outbox(&self) -> Result<MutexGuard<'_, ()>, MemberError> {
         let turn = self.authoring.lock().await;
         let emptied = self.until(|view| match &view.progress.ending {
             Some(ending) => Some(Err(ending.into())),

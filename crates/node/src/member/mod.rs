@@ -129,6 +129,8 @@ pub struct Inner {
     writing: Mutex<()>,
     /// Held while an event is made, so that each cites the one before.
     authoring: tokio::sync::Mutex<()>,
+    /// Taken before that, and held while the event's plan is saved too. A restriction without a plan goes first.
+    planning: tokio::sync::Mutex<()>,
     /// The last events that were dropped from the outbox unsaved, and why.
     given_up: Mutex<VecDeque<(EventId, MemberError)>>,
     /// Whether the witnesses have listed in this run all transaction IDs that have been used.
@@ -343,6 +345,7 @@ impl Member {
             view: watch::Sender::new(view),
             writing: Mutex::default(),
             authoring: tokio::sync::Mutex::default(),
+            planning: tokio::sync::Mutex::default(),
             given_up: Mutex::default(),
             knows_transactions: AtomicBool::new(false),
             known_entries: Mutex::default(),

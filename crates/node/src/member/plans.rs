@@ -1,17 +1,58 @@
 //! The [plans](crate::author::Planner) of a member's events. An event that fewer than `threshold`
 //! witnesses have is on no list that a member believes, and can still come back after a lost disk.
 
+use std::collections::BTreeSet;
+
 use futures::future::try_join_all;
 use roomstate_certificate::At;
 use roomstate_event::Pdu;
+use roomstate_protocol::feed::wire::MAX_HEADS;
+use tokio::sync::MutexGuard;
 
 use super::bans::restricts;
-use super::{Member, MemberError, View};
+use super::sending::Made;
+use super::{Member, MemberError, Proven, View};
 use crate::JobError;
 use crate::author::{Elsewhere, Plan, Planner, draft_of};
 use crate::rooms::membership_of;
 
 impl Member {
+    /// Saves the plan of a new event that was made on the view `before`. Returns the event to enqueue,
+    /// which is another if that one has been overtaken meanwhile, and the turn for it.
+    pub(super) async fn plan(
+        &self,
+        planner: &Planner,
+        event: Pdu,
+        before: &View,
+    ) -> Result<(Pdu, MutexGuard<'_, ()>), MemberError> {
+        save(Some(planner), &event, true).await?;
+        let turn = self.authoring.lock().await;
+        if !self.is_overtaken(&event, before) {
+            return Ok((event, turn));
+        }
+        drop(turn);
+        let unsent = planner.void(&event, Some(Elsewhere::Witnesses)).await.map_err(refusal)?;
+        let turn = self.authoring.lock().await;
+        let (draft, mark) = (draft_of(&event), Some(planner.transaction()));
+        let made = self.make_after_merging(&draft, mark, true).await;
+        unsent.keep();
+        match made.and_then(|made| self.require_room_in_outbox().map(|()| made)) {
+            Ok(Made::New(event) | Made::InForce(event)) => Ok((event, turn)),
+            Err(error) => planner.discard().await.map_err(refusal).and(Err(error)),
+        }
+    }
+
+    /// Whether an event no longer fits the end of the outbox, or could undo what has come since the view `before`.
+    fn is_overtaken(&self, event: &Pdu, before: &View) -> bool {
+        let (View { progress, outbox, .. }, parents) =
+            (self.view.borrow().clone(), event.prev_events());
+        progress.ending.is_some()
+            || outbox.last().is_some_and(|last| !parents.contains(&last.pdu.id()))
+            || parents.iter().any(|id| self.failure_of(id).is_some())
+            || progress.ban_heads != before.progress.ban_heads
+            || can_undo(event) && progress.state_hash != before.progress.state_hash
+    }
+
     /// The event of an earlier request, if its plan is all that is left.
     pub(super) async fn planned_event(
         &self,
@@ -26,7 +67,8 @@ impl Member {
         // The witnesses check that only while no later event cites it.
         self.make(draft_of(&event), None, true).await?;
         self.require_parents(&event).await?;
-        save(Some(planner), &event, false).await.map(|()| Some(event))
+        save(Some(planner), &event, false).await?;
+        self.require_no_reset(&event).await.map(|()| Some(event))
     }
 
     /// Without its parents an event would hold up the outbox for good. They may have gone with the disk.
@@ -49,15 +91,37 @@ impl Member {
     /// A restriction or a leave on old parents could undo what has happened since, and we cannot tell
     /// what that is. Our own events show in the state only while the outbox is empty.
     pub(super) async fn require_nothing_undone(&self, event: &Pdu) -> Result<(), MemberError> {
-        if !restricts(event) && membership_of(event).as_deref() != Some("leave") {
+        if !can_undo(event) {
             return Ok(());
         }
         let before = self.state_at(&At::heads(event.prev_events().iter().copied())).await?;
-        match before.finding.state_hash == self.current().await?.finding.state_hash {
-            true => Ok(()),
-            false => Err(MemberError::Forbidden(Plan::dead_end("it could undo later changes"))),
-        }
+        require_alike(&before, &self.current().await?)
     }
+
+    /// The fork of any other event undoes a ban, if its moderator has been demoted since.
+    async fn require_no_reset(&self, event: &Pdu) -> Result<(), MemberError> {
+        drop(self.turn_with_empty_outbox().await?);
+        let current = self.current().await?;
+        let mut merged = BTreeSet::from_iter(event.prev_events().iter().copied());
+        // Witnesses merge only so many. Otherwise the state must not have changed at all.
+        if let At::Heads(heads) = &current.finding.at
+            && merged.len() + heads.len() <= MAX_HEADS
+        {
+            merged.extend(heads.iter());
+        }
+        require_alike(&self.state_at(&At::heads(merged)).await?, &current)
+    }
+}
+
+fn require_alike(one: &Proven, other: &Proven) -> Result<(), MemberError> {
+    match one.finding.state_hash == other.finding.state_hash {
+        true => Ok(()),
+        false => Err(MemberError::Forbidden(Plan::dead_end("it could undo later changes"))),
+    }
+}
+
+fn can_undo(event: &Pdu) -> bool {
+    restricts(event) || membership_of(event).as_deref() == Some("leave")
 }
 
 /// Saves an event's plan. Only one that `is_new` cannot have left yet.
@@ -72,6 +136,7 @@ pub(super) async fn save(
 
 fn refusal(error: JobError) -> MemberError {
     match error.retry_after() {
+        None if error.is_forbidden() => MemberError::Forbidden(error.to_string()),
         Some(_) => MemberError::unanswered(error),
         None => MemberError::Invalid(error.to_string()),
     }

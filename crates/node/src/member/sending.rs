@@ -10,7 +10,7 @@ use tokio::time::timeout;
 
 use super::outgoing::Outgoing;
 use super::progress::OUTBOX;
-use super::{Inner, Member, MemberError, TIMERS, View, plans, transactions};
+use super::{Inner, Member, MemberError, TIMERS, View, transactions};
 use crate::Draft;
 use crate::author::retries::{self, Transaction};
 use crate::author::{Planner, sign_alone};
@@ -83,18 +83,26 @@ impl Member {
     ) -> Result<Pdu, MemberError> {
         let asked_at = now().time;
         let attempt = async |is_sure| {
-            let _turn = self.authoring.lock().await;
+            let goes_first = planner.is_none() && draft.restricts();
+            let _place = if goes_first { None } else { Some(self.planning.lock().await) };
+            let turn = self.authoring.lock().await;
             if let Some(earlier) = self.event_of(transaction).await? {
                 return Ok(Made::New(earlier));
             }
-            match self.make_after_merging(&draft, transaction, is_sure).await? {
-                Made::New(event) => {
-                    self.require_room_in_outbox()?;
-                    plans::save(planner, &event, true).await?;
-                    self.enqueue(event, transaction).await.map(Made::New)
+            let before = self.view.borrow().clone();
+            let event = match self.make_after_merging(&draft, transaction, is_sure).await? {
+                Made::New(event) => event,
+                in_force => return Ok(in_force),
+            };
+            self.require_room_in_outbox()?;
+            let (event, _turn) = match planner {
+                Some(planner) => {
+                    drop(turn);
+                    self.plan(planner, event, &before).await?
                 }
-                in_force => Ok(in_force),
-            }
+                None => (event, turn),
+            };
+            self.enqueue(event, transaction).await.map(Made::New)
         };
         let mut made = attempt(false).await?;
         if let Made::InForce(event) = &made {

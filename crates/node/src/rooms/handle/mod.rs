@@ -58,7 +58,6 @@ pub(super) struct Shared {
     templates: Semaphore,
     /// The room keeps only a few old states ready, so questions about them take turns.
     old_state: Semaphore,
-    own_state: tokio::sync::RwLock<()>,
     is_in_background: AtomicBool,
 }
 
@@ -123,7 +122,6 @@ impl RoomHandle {
             summary,
             templates: Semaphore::new(MAX_TEMPLATES),
             old_state: Semaphore::new(1),
-            own_state: tokio::sync::RwLock::default(),
             is_in_background: AtomicBool::new(false),
         }))
     }
@@ -286,12 +284,6 @@ impl RoomHandle {
             room.present().require_full_access(&server).and_then(|()| job(room))
         };
         Ok(self.run(priority, job).await?)
-    }
-
-    /// Shared by our users' state events while they enter the room. A planned event that has been
-    /// overtaken takes it alone, since it would undo them.
-    pub fn own_state_turn(&self) -> &tokio::sync::RwLock<()> {
-        &self.0.own_state
     }
 
     /// Refuses a remote server unless it may read the whole room.

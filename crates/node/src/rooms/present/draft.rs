@@ -26,7 +26,7 @@ pub struct Draft {
 
 impl Draft {
     /// Whether it is a ban, a kick, an unban, an ACL, a join rule or power levels.
-    fn restricts(&self) -> bool {
+    pub(crate) fn restricts(&self) -> bool {
         #[derive(Deserialize)]
         struct Content {
             membership: String,
