@@ -436,6 +436,7 @@ the README's [known issues](../README.md#known-issues).
 - [`audit` found no reset among more than 256 forward extremities](bugs/many-heads-hid-a-reset.md).
 - [Merges that came before their far parent, or before their key, got around the limit on waiting work](bugs/merges-before-their-far-parent-escaped-the-limit.md).
 - [Merging every backlog at its deadline made a very slow heal collapse](bugs/merging-at-the-deadline-made-a-slow-heal-collapse.md).
+- [Timelines left out what a user had said before its ban, and a member ignored that user's redactions](bugs/messages-from-before-a-ban-were-hidden.md).
 - [A request with nested, unsorted JSON held a network thread for seconds before its signature failed](bugs/nested-json-held-a-network-thread.md).
 - [One user's old timestamps made a member drop other users' messages from a gap](bugs/old-timestamps-emptied-a-members-gap.md).
 - [One flipped bit discarded every intact event after it](bugs/one-bit-discarded-every-later-event.md).

@@ -8,7 +8,7 @@ levels descended from it.
 behind, and for every gap of a member, and the sender controls both.
 
 **Fix.** One rule holds at any age: a message is hidden if the present forbids it, unless it is an ancestor of the first kick,
-leave or power levels of the unbroken line that forbids it. A resident applies it in `Present::evading`. A frame names the
+leave or power levels of the unbroken line that forbids it. A resident applies it in `Present::forbidden`. A frame names the
 messages of former members that it cannot settle, and a member's `hide_backdated` asks the witnesses about those.
 
 **Test.** `evading::a_resident_hides_a_burst_of_backdated_messages_and_shows_what_was_said_before`,

@@ -74,7 +74,7 @@ pub struct Frame {
     pub events: Vec<SealedEvent>,
     /// The power levels of the current state, which a member's next message must cite.
     pub power_levels: Option<EventId>,
-    /// Shown messages whose senders are no longer joined, each with its sender's entry. Only those
+    /// Accepted messages whose senders are no longer joined, each with its sender's entry. Just those
     /// should be shown that precede their sender's removal, and the frame cannot tell which.
     pub of_former_members: Vec<(EventId, Option<EventId>)>,
 }
@@ -229,10 +229,10 @@ impl<'a> CurrentState<'a> {
         };
         let Some(entry) = forbidding else { return Ok(true) };
         let is_shown = self.ancestors_of(entry).contains(&pdu.id());
-        if is_shown
-            && is_message(pdu)
-            && self.in_frame.get(&entry).is_some_and(|it| it.event_type() == "m.room.member")
-        {
+        let is_removal =
+            self.in_frame.get(&entry).is_some_and(|it| it.event_type() == "m.room.member");
+        // The path from an old message to its sender's ban may lie in later pages.
+        if is_message(pdu) && (self.context.age == Age::Old || is_shown && is_removal) {
             self.note_former_member(pdu, Some(entry));
         }
         Ok(is_shown)

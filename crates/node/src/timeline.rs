@@ -299,9 +299,11 @@ fn judge(
             };
     }
     // A frame knows neither the restrictions nor the ancestors of what is not in it.
-    let evading =
-        room.present().evading(events.iter().filter(|it| it.is_shown).map(|it| &it.pdu))?;
-    events.iter_mut().for_each(|event| event.is_shown &= !evading.contains(&event.pdu.id()));
+    let accepted = events.iter().filter(|it| it.record.accepted).map(|it| &it.pdu);
+    let forbidden = room.present().forbidden(accepted)?;
+    for event in &mut events {
+        event.is_shown = forbidden.get(&event.pdu.id()).copied().unwrap_or(event.is_shown);
+    }
     Ok(events)
 }
 

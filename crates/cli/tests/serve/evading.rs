@@ -204,3 +204,73 @@ fn many_later_memberships_do_not_make_a_member_obey_a_backdated_redaction() {
         "secret"
     );
 }
+
+#[test]
+fn a_resident_shows_what_a_user_has_said_long_before_its_ban() {
+    let scene = Scene::new(1);
+    let (node, player) = (&scene.residents[0], scene.add_player());
+    let (token, mut sketch) = (newest_token(&scene, node), scene.sketch(0));
+    let said = sketch.messages(&player, sketch.head(), 700);
+    scene.deliver(0, &mut sketch);
+    scene.set_membership(0, &player.user, "ban");
+    sketch.messages(&player, said, 150);
+    scene.deliver(0, &mut sketch);
+    for pages in [("timeline", token.as_str()), ("messages", "")] {
+        assert_eq!(shown(&scene, node, &player, pages), 700, "{pages:?}");
+    }
+}
+
+#[test]
+fn a_kick_on_a_far_branch_hides_none_of_the_messages_that_it_descends_from() {
+    let scene = Scene::new(1);
+    let (node, [moderator, player]) = (&scene.residents[0], [(); 2].map(|()| scene.add_player()));
+    let fork = scene.set_power(0, json!({&moderator.user: 50}));
+    let mut sketch = scene.sketch(0);
+    sketch.messages(&moderator, fork, MANY);
+    scene.deliver(0, &mut sketch);
+    let token = newest_token(&scene, node);
+    let said = sketch.messages(&player, fork, 5);
+    sketch.set_membership(&moderator, said, &player.user, "leave");
+    sketch.messages(&player, said, 3);
+    scene.deliver(0, &mut sketch);
+    assert_eq!(shown(&scene, node, &player, ("timeline", &token)), 5);
+}
+
+#[test]
+fn a_member_shows_and_obeys_what_a_user_has_sent_in_a_gap_before_its_ban() {
+    let scene = Scene::new(3);
+    let (mut member, player) = (join_as_member(&scene), scene.add_player());
+    scene.converge();
+    scene.set_power(0, json!({&player.user: 50}));
+    let [erased, kept] = [(); 2].map(|()| scene.say(0));
+    Reader::new(&scene.room_id).until(&member, &kept.to_string());
+    let token = newest_token(&scene, &member);
+    member.kill();
+    let mut sketch = scene.sketch(0);
+    let redact_and_say_much = |sketch: &mut Sketch, parent, target: EventId| {
+        let redaction = ("m.room.redaction", None);
+        let redaction = sketch.write(&player, &[parent], redaction, json!({"redacts": target}));
+        let content = json!({"body": "x".repeat(50_000)});
+        (0..12).fold(redaction, |last, _| {
+            sketch.write(&player, &[last], ("m.room.message", None), content.clone())
+        })
+    };
+    let said = redact_and_say_much(&mut sketch, kept, erased);
+    scene.deliver(0, &mut sketch);
+    scene.set_membership(0, &player.user, "ban");
+    redact_and_say_much(&mut sketch, said, kept);
+    scene.deliver(0, &mut sketch);
+    let last = scene.say(0);
+    scene.converge();
+    member.start();
+    eventually(|| {
+        let state = member.get(&scene.path("state?inline=false")).json;
+        state["heads"] == json!([last]) && state["member"]["has_gap"] == false
+    });
+    for pages in [("timeline", token.as_str()), ("messages", "")] {
+        assert_eq!(shown(&scene, &member, &player, pages), 12, "{pages:?}");
+    }
+    let body =
+        |id| member.get(&scene.path(&format!("events/{id}"))).json["content"]["body"].clone();
+    assert_eq!([body(erased), body(kept)], [Value::Null, json!("secret")]);
+}

@@ -2,7 +2,7 @@
 //! power levels that it cites allow, unless it evades a demotion or a removal of its sender. A
 //! message that evades one is not shown.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use roomstate_certificate::frame::{Age, Frame, SealedEvent, is_message};
@@ -56,15 +56,17 @@ impl Member {
         Ok(reaches)
     }
 
-    /// A page hides only what banned users have sent. So a user who has been kicked or muted could
-    /// backdate messages and redactions, and have them arrive in a gap. And any frame shows those
-    /// that a later ban descends from. This hides those that do not precede the kick or the mute.
+    /// A page hides what banned users have sent, also before the ban, and shows what kicked or muted
+    /// users have backdated. And any frame shows what a later ban descends from. Of all those, this
+    /// leaves just the ones shown that precede the first ban, kick or mute.
     pub(super) async fn hide_backdated(
         &self,
         at: &At,
         state_hash: Hash,
         page: &mut Frame,
     ) -> Result<(), MemberError> {
+        let undecided = BTreeSet::from_iter(page.of_former_members.iter().map(|(id, _)| *id));
+        page.events.iter_mut().for_each(|it| it.is_shown |= undecided.contains(&it.pdu.id()));
         let mut by_entry = BTreeMap::<_, Vec<_>>::new();
         let muted = self.muted_in(at, state_hash, page).await?;
         for (id, entry) in page.of_former_members.iter().copied().chain(muted) {

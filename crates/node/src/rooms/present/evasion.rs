@@ -1,6 +1,6 @@
 //! Which accepted events a user is not shown, however long ago they came.
 
-use std::collections::HashSet;
+use std::collections::HashMap;
 
 use roomstate_event::{EventId, Pdu, server_of};
 use roomstate_protocol::parents::Position;
@@ -9,12 +9,12 @@ use super::Present;
 use crate::JobError;
 
 impl Present<'_> {
-    /// Those of the accepted events that the present forbids, and that are no ancestors of what
-    /// forbids them.
-    pub fn evading<'e>(
+    /// Those of the accepted events that an entry of the present forbids, each with whether it is
+    /// shown all the same: it is if it is an ancestor of all that forbids it.
+    pub fn forbidden<'e>(
         &mut self,
         events: impl Iterator<Item = &'e Pdu>,
-    ) -> Result<HashSet<EventId>, JobError> {
+    ) -> Result<HashMap<EventId, bool>, JobError> {
         let mut pairs = Vec::new();
         for event in events {
             let (view, room) = self.view()?;
@@ -28,8 +28,11 @@ impl Present<'_> {
                 pairs.push([position, self.true_removal(entry)?]);
             }
         }
-        let evading = pairs.iter().zip(self.room.precede(&pairs)).filter(|(_, is)| !is);
-        Ok(evading.map(|([event, _], _)| self.room.id_at(*event)).collect())
+        let mut is_shown = HashMap::new();
+        for ([event, _], precedes) in pairs.iter().zip(self.room.precede(&pairs)) {
+            *is_shown.entry(self.room.id_at(*event)).or_insert(true) &= precedes;
+        }
+        Ok(is_shown)
     }
 
     /// The kick that a user's own leave has passed over, or else the event itself. A leave that cites
