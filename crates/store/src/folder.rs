@@ -23,7 +23,6 @@ use roomstate_event::RoomId;
 use sha2::{Digest, Sha256};
 
 use crate::checksum;
-use crate::commit_count::warn;
 use crate::files::{self, remove_if_there};
 
 const REMOVAL_NOTE_SEED: u32 = u32::from_le_bytes(*b"rem1");
@@ -71,7 +70,9 @@ impl Folder {
             true => files::private_file().write(true).create(true).open(&note).map(drop),
             false => remove_if_there(&note),
         };
-        let _ = changed.and_then(|()| files::sync_folder_of(&note)).inspect_err(warn);
+        if let Err(error) = changed.and_then(|()| files::sync_folder_of(&note)) {
+            tracing::warn!(%error, "cannot note in `age_notes` whether the server runs alone");
+        }
     }
 
     fn alone_note(&self) -> Option<PathBuf> {
