@@ -292,6 +292,7 @@ the README's [known issues](../README.md#known-issues).
 - [A repeated join claimed a copy that was never made](bugs/a-repeated-join-claimed-a-copy.md).
 - [`audit` missed a reset if the merging event was rejected](bugs/a-reset-at-a-rejected-merge-was-missed.md).
 - [A resident kept a message blank for minutes or days, although others had it whole](bugs/a-resident-kept-a-message-blank.md).
+- [A resident's ban or demotion of a moderator undid that moderator's bans in a crowd](bugs/a-resident-s-ban-in-a-crowd-undid-bans.md).
 - [A resident was asked only for events that it lacked too, so scattered events resolved at three a second](bugs/a-resident-was-asked-only-for-what-it-lacked.md).
 - [A resident that does not hold a ban yet takes the banned server's backdated join, and passes it on](bugs/a-resident-without-the-ban-lets-a-server-back-in.md).
 - [A join whose history had been late stayed withdrawn for good after a restart](bugs/a-restart-ended-a-late-fetch-for-good.md).

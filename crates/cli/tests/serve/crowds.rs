@@ -187,6 +187,37 @@ fn a_ban_of_a_user_without_power_in_a_crowd_brings_no_other_event() {
 }
 
 #[test]
+fn a_resident_s_user_who_takes_a_moderator_s_power_in_a_crowd_undoes_no_ban() {
+    for (events_default, is_ban) in [(0, true), (100, true), (0, false)] {
+        let scene = Scene::new(1);
+        let (mut player, resident) = (scene.add_player(), &scene.residents[0]);
+        let (sender, moderator) = (resident.user("senior"), player.user.clone());
+        let join = json!({"user_id": sender, "membership": "join"});
+        event_id(&resident.in_room(&scene.room_id, "membership", join));
+        let levels = |level| json!({"users": {&sender: 60, &moderator: level}, "events_default": events_default});
+        scene.send(0, "m.room.power_levels", Some(""), levels(50));
+        scene.set_membership(0, &scene.admin(0), "leave");
+        let mut sketch = scene.sketch(0);
+        let (fork, banned) = (sketch.head(), "@banned:x.invalid");
+        let ban = sketch.set_membership(&player, fork, banned, "ban");
+        for number in 0..200 {
+            player.user = format!("@{number}:{}", player.server.name);
+            sketch.set_membership(&player, fork, &player.user, "join");
+        }
+        scene.deliver(0, &mut sketch);
+        eventually(|| scene.membership(0, banned) == json!(ban));
+
+        let (kind, key, content) = match is_ban {
+            true => ("m.room.member", &*moderator, json!({"membership": "ban"})),
+            false => ("m.room.power_levels", "", levels(0)),
+        };
+        let event = json!({"sender": sender, "type": kind, "state_key": key, "content": content});
+        event_id(&patiently(|| resident.in_room(&scene.room_id, "send", event.clone())));
+        assert_eq!(scene.membership(0, banned), json!(ban));
+    }
+}
+
+#[test]
 fn a_demotion_by_a_member_with_more_heads_than_it_can_cite_undoes_no_ban() {
     let mut room = Muted::with_member_at(100);
     let banned = room.crowd(MAX_HEADS, "ban");

@@ -5,7 +5,7 @@
 //! does that. And in a large room, feeds and templates leave all far branches to events, and users'
 //! events leave the other side of a partition, so that it can be merged beside the room.
 //! Last, a feed has only so many heads, and its feeder may leave far branches out. In a quiet room
-//! nothing else would merge those.
+//! nothing else would merge those. They also go before a restriction that has too few slots for a crowd.
 
 use std::time::Duration;
 
@@ -16,8 +16,12 @@ use roomstate_protocol::Timers;
 use roomstate_protocol::merges::ancient_merge_delay;
 use tokio::time::{sleep, timeout};
 
+use super::overtaken::would_undo_restriction;
 use super::{Author, sign_and_admit, uncertified};
-use crate::{JobError, LiveRoom, Priority, RoomHandle};
+use crate::{Draft, JobError, LiveRoom, Priority, RoomHandle};
+
+/// The most dummy events that go before one restriction. They merge about a thousand extremities.
+const MAX_BEFORE_RESTRICTION: usize = 64;
 
 impl Author {
     /// Sends a dummy event whenever one is wanted. After a failure, events, feeds and templates
@@ -110,6 +114,21 @@ impl Author {
         }
     }
 
+    /// Merges a crowd before a `draft` that takes a moderator's power, since it would otherwise undo those
+    /// of its restrictions that an extremity lacks. Nobody may hold the draft up, so a failure is ignored.
+    pub(super) async fn merge_before(&self, room: &RoomHandle, draft: &Draft) {
+        if !draft.restricts() {
+            return;
+        }
+        for _ in 0..MAX_BEFORE_RESTRICTION {
+            let (draft, key) = (draft.clone(), self.key.clone());
+            let merge = move |room: &mut LiveRoom| merge_once_before(room, draft, &key);
+            if !matches!(room.run(Priority::Live, merge).await, Ok(true)) {
+                return;
+            }
+        }
+    }
+
     /// Merges a room's ancient branches after a random delay. It begins again whenever a costly
     /// merge resolves, since that may be another resident's.
     pub async fn keep_merging_ancient_branches(self, room: RoomHandle) {
@@ -154,6 +173,31 @@ impl Author {
         }
         Ok(())
     }
+}
+
+/// Returns whether a dummy event was needed.
+fn merge_once_before(
+    room: &mut LiveRoom,
+    draft: Draft,
+    key: &SigningKey,
+) -> Result<bool, JobError> {
+    if room.head_positions().nth(MAX_PREV_EVENTS).is_none() {
+        return Ok(false);
+    }
+    let parents = room.present().parents_for_event()?;
+    let Some(&oldest) = room.present().crowded_out(&parents).first() else { return Ok(false) };
+    let restriction = room.present().draft_on(parents.clone(), draft)?;
+    if !would_undo_restriction(room, &restriction, oldest)? {
+        return Ok(false);
+    }
+    let senders = [vec![restriction.sender().into()], room.present().dummy_senders()?].concat();
+    let unsigned = match room.present().draft_dummy(senders, parents.clone()) {
+        Err(JobError::Forbidden(_)) => {
+            room.present().draft_on(parents, Draft::dummy_ban(&restriction))?
+        }
+        outcome => outcome?,
+    };
+    sign_and_admit(room, unsigned, key).map(|_| true)
 }
 
 async fn until_quiet(room: &RoomHandle) {

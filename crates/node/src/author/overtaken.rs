@@ -3,8 +3,10 @@
 //! It does not descend from those events. So the resolution applies a demotion or a ban first, and
 //! then drops what the user has done meanwhile, such as banning somebody else. Even a message does
 //! that, if both the ban and the demotion have overtaken it: its fork puts them in conflict.
+//! So does a forward extremity for which an event has no slot.
 
 use roomstate_event::Pdu;
+use roomstate_protocol::parents::{Effect, NEAR};
 use roomstate_room::{Position, check_with};
 
 use crate::rooms::membership_of;
@@ -51,7 +53,30 @@ fn forbids_later(
     planned: &Pdu,
     last_parent: Position,
 ) -> Result<bool, JobError> {
-    let at_stake = at_stake(room, planned, last_parent);
+    // A later event with older parents puts all since those in conflict too.
+    let forks = accepted_after(room, last_parent).filter_map(|it| room.prev_events_at(it).max());
+    let fork = forks.fold(last_parent, Position::min);
+    let at_stake = at_stake(room, planned, accepted_after(room, fork));
+    forbids_any(room, planned, at_stake)
+}
+
+/// Whether that holds for a restriction that the `oldest` near forward extremity, or a later one, may lack.
+pub(super) fn would_undo_restriction(
+    room: &mut LiveRoom,
+    planned: &Pdu,
+    oldest: Position,
+) -> Result<bool, JobError> {
+    let recent = room.all_positions().rev().take_while(|&event| event + NEAR >= oldest);
+    let restrictions = recent.filter(|&it| room.effect_at(it) == Effect::Restricts);
+    let at_stake = at_stake(room, planned, restrictions);
+    forbids_any(room, planned, at_stake)
+}
+
+fn forbids_any(
+    room: &mut LiveRoom,
+    planned: &Pdu,
+    at_stake: Vec<Position>,
+) -> Result<bool, JobError> {
     if at_stake.len() > MAX_CHECKED {
         return Ok(true);
     }
@@ -69,8 +94,12 @@ fn forbids_later(
     Ok(false)
 }
 
-/// The later state events that rest on the entry which `planned` replaces.
-fn at_stake(room: &LiveRoom, planned: &Pdu, last_parent: Position) -> Vec<Position> {
+/// The state events among `events` that rest on the entry which `planned` replaces.
+fn at_stake(
+    room: &LiveRoom,
+    planned: &Pdu,
+    events: impl Iterator<Item = Position>,
+) -> Vec<Position> {
     let is_removal = matches!(membership_of(planned).as_deref(), Some("ban" | "leave"));
     let removed = match (planned.event_type(), planned.state_key()) {
         ("m.room.power_levels" | "m.room.join_rules", Some("")) => None,
@@ -82,10 +111,7 @@ fn at_stake(room: &LiveRoom, planned: &Pdu, last_parent: Position) -> Vec<Positi
         let Some(key) = room.key_at(event) else { return false };
         removed.is_none_or(|user| room.sender_at(event) == user && key != (MEMBER, user))
     };
-    // A later event with older parents puts all since those in conflict too.
-    let forks = accepted_after(room, last_parent).filter_map(|it| room.prev_events_at(it).max());
-    let fork = forks.fold(last_parent, Position::min);
-    accepted_after(room, fork).filter(rests_on_it).take(MAX_CHECKED + 1).collect()
+    events.filter(rests_on_it).take(MAX_CHECKED + 1).collect()
 }
 
 fn accepted_after(room: &LiveRoom, position: Position) -> impl Iterator<Item = Position> {

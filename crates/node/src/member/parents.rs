@@ -9,7 +9,6 @@ use roomstate_event::{EventId, Pdu};
 use roomstate_protocol::feed::Hold;
 use roomstate_protocol::feed::wire::MAX_CITED_HEADS;
 use roomstate_store::Database;
-use serde_json::json;
 
 use super::bans::restricts;
 use super::entries::entry_of;
@@ -18,9 +17,6 @@ use super::{Inner, Member, MemberError, View};
 use crate::Draft;
 use crate::author::retries::Transaction;
 use crate::rooms::{Levels, membership_of};
-
-/// No server can have this user, since the domain is reserved.
-const NOBODY: &str = "@nobody:roomstate.invalid";
 
 impl View {
     fn has_too_many_heads(&self) -> bool {
@@ -94,7 +90,7 @@ impl Member {
             let is_ban = membership_of(&event).as_deref() == Some("ban");
             let mut merge = self.make_if_allowed(Draft::dummy(draft.sender.clone())).await?;
             if merge.is_none() && is_ban && self.targets_a_moderator(&event).await? {
-                merge = self.make_if_allowed(dummy_ban(&event)).await?;
+                merge = self.make_if_allowed(Draft::dummy_ban(&event)).await?;
             }
             match merge {
                 Some(merge) => {
@@ -125,20 +121,6 @@ impl Member {
         let levels = entries.iter().find(|it| it.event_type() == "m.room.power_levels");
         let levels = Levels { levels, create: &self.create };
         Ok(ban.state_key().is_some_and(|user| levels.lets_restrict(user)))
-    }
-}
-
-/// Merges heads before a `ban` whose sender may send no dummy event. It takes nothing from anybody,
-/// and cannot undo a kick, as a repeated join would.
-fn dummy_ban(ban: &Pdu) -> Draft {
-    // An entry is not sent again with the same content.
-    let reason = "Merges forward extremities";
-    let content = json!({"membership": "ban", "reason": reason, "nonce": ban.id().to_string()});
-    Draft {
-        sender: ban.sender().into(),
-        event_type: "m.room.member".into(),
-        state_key: Some(NOBODY.into()),
-        content: content.to_string(),
     }
 }
 

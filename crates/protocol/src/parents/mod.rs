@@ -535,6 +535,13 @@ impl Parents {
         tips
     }
 
+    /// The forward extremities that could be merged now, but have no slot among `cited`. Oldest first.
+    pub fn crowded_out(&self, room: &impl Graph, cited: &[Position]) -> Vec<Position> {
+        let mut tips = self.waiting(&room.forward_extremities());
+        tips.retain(|tip| !cited.contains(tip));
+        tips
+    }
+
     /// Keeps new events off costly merges, for which other servers may have had no turn yet, and off
     /// all that descends from them. It must be called before the next choice.
     pub fn hold_back(&mut self, now: Time, room: &impl Graph, merges: &[Position]) {

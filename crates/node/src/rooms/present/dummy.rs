@@ -4,6 +4,7 @@ use roomstate_event::{EventId, Pdu};
 use roomstate_federation::now;
 use roomstate_protocol::feed::wire::MAX_HEADS;
 use roomstate_room::Position;
+use serde_json::json;
 
 use super::{Draft, Present, held};
 use crate::JobError;
@@ -18,6 +19,19 @@ impl Draft {
     pub fn dummy(sender: String) -> Self {
         let event_type = "org.matrix.dummy_event".into();
         Self { sender, event_type, state_key: None, content: "{}".into() }
+    }
+
+    /// The same before a `restriction` whose sender may send no messages. It bans a user who cannot
+    /// exist, and so takes nothing from anybody.
+    pub(crate) fn dummy_ban(restriction: &Pdu) -> Self {
+        // An entry is not sent again with the same content.
+        let (reason, nonce) = ("Merges forward extremities", restriction.id().to_string());
+        Self {
+            sender: restriction.sender().into(),
+            event_type: "m.room.member".into(),
+            state_key: Some("@nobody:roomstate.invalid".into()),
+            content: json!({"membership": "ban", "reason": reason, "nonce": nonce}).to_string(),
+        }
     }
 }
 
@@ -53,6 +67,13 @@ impl Present<'_> {
             Err(JobError::Forbidden(_)) => Ok(false),
             outcome => outcome.map(|_| true),
         }
+    }
+
+    /// The near forward extremities that an event on these `parents` would leave out, oldest first.
+    pub(crate) fn crowded_out(&mut self, parents: &[EventId]) -> Vec<Position> {
+        let cited = Vec::from_iter(parents.iter().filter_map(|id| self.room.position(id)));
+        let (parents, graph) = self.parts();
+        parents.crowded_out(&graph, &cited)
     }
 
     /// The oldest forward extremity that `heads` leave out, if a feed should have had it by now.
