@@ -190,7 +190,7 @@ the README's [known issues](../README.md#known-issues).
 - [A hostile feeder could show a member's client old messages a second time](bugs/a-feeder-showed-forgotten-events-again.md).
 - [A member acknowledged an event on its feeder's word, so one lost disk lost it](bugs/a-feeders-word-acknowledged-an-event.md).
 - [In a large file, one flipped bit dropped an acknowledged ban, and no loss was named](bugs/a-flipped-inner-key-hid-a-ban.md).
-- [A member without power can still have messages refused, if an honest moderator's bans arrive late or look older](bugs/a-flood-delays-honest-bans-into-a-heal.md).
+- [A member without power could still have messages refused, if an honest moderator's bans arrived late or looked older](bugs/a-flood-delays-honest-bans-into-a-heal.md).
 - [Members without power could have a resident refuse all messages, by using an honest moderator's bans](bugs/a-flood-made-a-heal-of-honest-bans.md).
 - [A member without power took a ban out of the current state](bugs/a-flood-took-a-ban-out-of-the-present.md).
 - [A member without power took an entry out of the current state](bugs/a-flood-took-a-topic-out-of-the-present.md).
@@ -250,7 +250,7 @@ the README's [known issues](../README.md#known-issues).
 - [A mirror stopped for good at the first event that it might not read](bugs/a-mirror-stopped-and-did-not-say-so.md).
 - [After one join of a room that declared an unsupported version, the server never started again](bugs/a-mislabelled-room-stopped-a-server.md).
 - [A resident that lacked one key stopped for good, and called its old state complete](bugs/a-missing-key-hid-a-gap.md).
-- [A hostile moderator can have the residents of a large room refuse messages and joins](bugs/a-moderator-s-backlog-stops-messages.md).
+- [A hostile moderator could have the residents of a large room refuse messages and joins](bugs/a-moderator-s-backlog-stops-messages.md).
 - [A new key and an older backup shut a notary out of its own room](bugs/a-new-key-shut-a-notary-out.md).
 - [A new resident's `explain` called an event unknown whose state it was giving](bugs/a-new-resident-called-an-answered-event-unknown-in-explain.md).
 - [A new resident denied an event whose state it had given as a member](bugs/a-new-resident-denies-what-it-had-resolved.md).
@@ -329,6 +329,7 @@ the README's [known issues](../README.md#known-issues).
 - [A server that hid its leave ended a restored server's wait, and read on](bugs/a-server-that-hid-its-leave-ended-a-wait.md).
 - [A replica that serves takes in a large backlog too slowly to converge](bugs/a-serving-replica-fell-far-behind.md).
 - [A contact that refused `/state_ids` kept its false members for ever](bugs/a-silent-contact-kept-false-members.md).
+- [A flood with many bans keeps those out of a large room's new events for two minutes](bugs/a-slow-backlog-keeps-bans-unmerged.md).
 - [A slow machine did not build on the one merge of an honest heal](bugs/a-slow-machine-held-back-the-merge-of-a-heal.md).
 - [With the module, a contact could smuggle in a redaction that blanked a verified state](bugs/a-smuggled-redaction-blanked-a-verified-state.md).
 - [`audit` said for ever that a sound database lacked rows, once the admin API had dropped a branch with nothing but a message](bugs/a-stale-branch-made-a-sound-database-incomplete.md).
@@ -433,7 +434,7 @@ the README's [known issues](../README.md#known-issues).
 - [A member obeyed a backdated redaction that residents ignored, after its sender had knocked many times](bugs/knocks-hid-a-kick-from-a-member.md).
 - [A kicked server read later messages after it had knocked a few hundred times](bugs/knocks-let-a-kicked-server-read-on.md).
 - [A replica that lost a file called half a room the current state](bugs/losing-the-list-made-half-a-room-whole.md).
-- [A member's made-up ancestors keep a server from asking for real ones](bugs/made-up-ancestors-hide-real-ones.md).
+- [A member's made-up ancestors kept a server from asking for real ones](bugs/made-up-ancestors-hide-real-ones.md).
 - [`audit` found no reset among more than 256 forward extremities](bugs/many-heads-hid-a-reset.md).
 - [Merges that came before their far parent, or before their key, got around the limit on waiting work](bugs/merges-before-their-far-parent-escaped-the-limit.md).
 - [Merging every backlog at its deadline made a very slow heal collapse](bugs/merging-at-the-deadline-made-a-slow-heal-collapse.md).

@@ -23,7 +23,7 @@ The first two were reasoned about, and not built. The price is that an event can
 The refusals also shed load, and what that was worth in a storm has not been measured by itself. The wait ends 15 s after the last restriction, so a mere claim prolongs nothing.
 Under the same attack no event was then refused and no join took over 1.1 s, but a member was stale for 25 s.
 It used to count restrictions that are not in force, with which a demoted moderator could have switched it off for good.
-Since it broke the promise of 30 s, [this wait was later taken out](bugs/a-claimed-backlog-keeps-bans-unmerged.md), and the first option [was built after all](bugs/merging-at-the-deadline-made-a-slow-heal-collapse.md).
+Since it broke the promise of 30 s, [this wait was later taken out](bugs/a-claimed-backlog-keeps-bans-unmerged.md), and the first option [was built after all](bugs/merging-at-the-deadline-made-a-slow-heal-collapse.md). It [was attacked as foreseen](bugs/a-moderator-s-backlog-stops-messages.md), and the last option is back, for backlogs that really arrive.
 
 ## A redacted ACL
 

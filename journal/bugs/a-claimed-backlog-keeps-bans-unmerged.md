@@ -6,7 +6,7 @@ The server's own events lacked the first ban for 120 seconds, where 30 are promi
 **Cause.** A backlog with more than 20 restrictions outranked every deadline, so that slow residents would not [each merge their own half of it](../heal-in-slices.md).
 A claimed backlog looks like one that is arriving slowly, and a true one broke the promise just the same.
 
-**Fix.** That exception is gone, and only a backlog that [really comes in bulk is waited for](merging-at-the-deadline-made-a-slow-heal-collapse.md). What keeps such merges few was there already, for backlogs with fewer restrictions. Each resident draws its own deadline between 18 and 24 seconds,
+**Fix.** That exception is gone, and only a backlog that [really comes in bulk stays unmerged](merging-at-the-deadline-made-a-slow-heal-collapse.md). What keeps such merges few was there already, for backlogs with fewer restrictions. Each resident draws its own deadline between 18 and 24 seconds,
 moves to another's merge if it can, and otherwise has one dummy event merge all that it holds.
 
 **Test.** `every_ban_of_an_endless_backlog_is_merged_in_time_and_by_few_merges` in `crates/protocol/src/parents/tests.rs`.

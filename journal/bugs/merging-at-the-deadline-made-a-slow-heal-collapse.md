@@ -5,8 +5,8 @@ Joins failed, and the run ended before every resident had every event.
 
 **Cause.** That backlog takes 45 seconds. Gossip is unreliable meanwhile, so some thirty residents each merged a part of their own at the deadline. Working those out kept the backlog from ending before the next deadline, and so on.
 
-**Fix.** A resident amid such a backlog can merge a part, make events that lack an overdue ban, or make none. It now makes none. No merge is due while a backlog brings more than 20 restrictions and 256 events a second,
-and from the 29th second events and templates get 429. A claim alone does not count. Restrictions never wait, so whoever keeps up such a backlog can be demoted or banned.
+**Fix.** A resident amid such a backlog can merge a part, make events that lack an overdue ban, or make none. No merge is due while a backlog brings more than 20 restrictions and 256 events a second. A claim alone does not count.
+At first, events and templates then got 429 from the 29th second. That [let a hostile server stop the room](a-moderator-s-backlog-stops-messages.md), so now they stay on our side and lack the ban.
 
 Other ways were tried first, with `--newcomers 150 --duration 200`:
 
@@ -17,10 +17,9 @@ Other ways were tried first, with `--newcomers 150 --duration 200`:
 | And look for another resident's merge before every event and template | 268 | yes |
 | And merge only what came 5 or 9 seconds ago, which others should hold too | 420, 476 | yes |
 | The same with 5 seconds, and feeds ask for no merge | 90 | yes |
-| **Wait** | 28 | no |
+| Wait | 28 | no |
 
-**Test.** `a_large_room_does_not_merge_half_of_a_slow_backlog_with_bans` and `what_does_not_wait_for_a_slow_backlog_descends_from_its_bans_all_the_same` in `crates/protocol/src/parents/tests.rs`.
+**Test.** `a_large_room_does_not_merge_half_of_a_slow_backlog_with_bans` and `all_parents_stay_on_our_side_amid_a_slow_backlog_and_have_its_bans_once_it_ends` in `crates/protocol/src/parents/tests.rs`.
 
-**Cost.** Availability, in a heal that takes a resident more than 29 seconds: its users wait for the end, for 90 seconds at most, and its members are stale. In the first run above there are now 37 large merges and no join fails,
-but a join's p99 is 10.8 s where it was 7.6 s before either fix. A hostile moderator who sends 256 events a second can [bring that wait about again and again](a-moderator-s-backlog-stops-messages.md), until it is demoted or banned.
+**Cost.** In a heal that takes a resident more than 29 seconds, its events [lack the other side's bans](a-slow-backlog-keeps-bans-unmerged.md) and its members are stale. In the first run above there are 27 large merges again, and no join fails.
 A backlog that is slower than that, or has few restrictions, is still merged in parts. The storm has not been run on separate machines with this change.

@@ -3,7 +3,7 @@ import os
 import time
 from urllib.parse import parse_qs, urlsplit
 
-from lib.federation import API, Server, escape, in_room, start_all
+from lib.federation import API, Server, escape, start_all
 from lib.hostile import Hostile, canonical, event_id, now_ms
 from lib.scenarios import CONTROL, require, run, set_up
 
@@ -31,55 +31,16 @@ class Boaster(Hostile):
         return super()._answer(path)
 
 
-class Distant(Hostile):
-    """An honest Matrix server, which takes 150 ms to serve a page of its line of events."""
-
-    def __init__(self):
-        super().__init__()
-        self.agent, self.line, self.places = "Synapse/1.140", [], {}
-        self.answer = self.page
-
-    def add(self, event):
-        self.places[event_id(event)] = len(self.line)
-        self.line.append(event)
-        return event_id(event)
-
-    def page(self, path, _):
-        if "/backfill/" in path:
-            time.sleep(0.15)
-            end = 1 + max(self.places.get(it, -1) for it in parse_qs(urlsplit(path).query)["v"])
-            return {"origin": self.name, "origin_server_ts": now_ms(), "pdus": self.line[max(0, end - 100):end]}
-
-
-def moderator_s_backlog_stops_no_message():
-    """A moderator feeds a far branch with 14,000 messages and backdated bans, while members claim a backlog. Each of the
-    admin's messages must be taken within 10 seconds. In the control nobody claims one."""
+def moderator_s_backlog_is_merged_in_time():
+    """A moderator feeds a far branch with 14,000 messages and backdated bans, while members claim a backlog. The admin's
+    messages must descend from the first ban within 30 seconds. In the control nobody claims one."""
     moderator = Hostile()
     flood_with_bans(moderator, moderator, lambda: 1)
 
 
-def slow_clock_stops_no_message():
+def slow_clock_s_bans_are_merged_in_time():
     """The same, but the flood comes from a member without power. The moderator is honest, and its clock is a minute behind."""
     flood_with_bans(Hostile(), Hostile(), lambda: now_ms() - 60_000)
-
-
-def flood_elsewhere_stops_no_message():
-    """A member without power floods only the distant server of an honest moderator, who pushes each new ban at once."""
-    flooder, moderator = Hostile(), Distant()
-    server, room, tip, boasters = large_room(flooder, moderator)
-    auth, flooder_auth = ([tip, member.join_auth[-1]] for member in (moderator, flooder))
-    began = taken_at = time.monotonic()
-    while time.monotonic() < began + 100:
-        for _ in range(500 if moderator.line else 5500):
-            tip = moderator.add(flooder.event(room, "m.room.message", {}, [tip], flooder_auth, depth=10 + len(moderator.line)))
-        for _ in range(3):
-            fields = {"state_key": f"@spam{time.time_ns()}:far.invalid", "depth": 10 + len(moderator.line)}
-            tip = moderator.add(moderator.event(room, "m.room.member", {"membership": "ban"}, [tip], auth, **fields))
-        for boaster in boasters:
-            boaster.boast(server, room)
-        moderator.push(server, moderator.line[-3:])
-        taken_at = try_to_say(server, room, taken_at)
-        time.sleep(0.8)
 
 
 @set_up()
@@ -98,23 +59,16 @@ def large_room(flooder, moderator):
     return server, room, levels, boasters
 
 
-def try_to_say(server, room, taken_at):
-    """Returns when a message of the admin was last taken."""
-    reply = server.call(in_room(room, "send"), {"sender": server.user, "type": "m.room.message", "content": {}})
-    taken_at = time.monotonic() if reply.status == 200 else taken_at
-    require(time.monotonic() < taken_at + 10, f"no message has been taken for 10 s: {reply}")
-    return taken_at
-
-
 def flood_with_bans(flooder, moderator, clock):
     server, room, tip, boasters = large_room(flooder, moderator)
     auth, flooder_auth = ([tip, member.join_auth[-1]] for member in (moderator, flooder))
+    banned = []
 
     def message():
         return flooder.message(room, [tip], flooder_auth)
 
     def ban():
-        user = f"@spam{time.time_ns()}:far.invalid"
+        banned.append(user := f"@spam{time.time_ns()}:far.invalid")
         return moderator.event(room, "m.room.member", {"membership": "ban"}, [tip], auth, state_key=user, origin_server_ts=clock())
 
     @set_up()
@@ -135,11 +89,13 @@ def flood_with_bans(flooder, moderator, clock):
     for _ in range(14):
         extend(1000, message)
         extend(1, ban)
-    taken_at = time.monotonic()
     while time.monotonic() < began + 50:
         time.sleep(1)
         extend(1, ban)
-        taken_at = try_to_say(server, room, taken_at)
+        age = time.monotonic() - began
+        with set_up():
+            has_ban = server.membership(room, banned[0], at=server.say(room)) == "ban"
+        require(has_ban or age < 30, f"a message lacks a ban that came {age:.0f} s before")
 
 
-run([moderator_s_backlog_stops_no_message, slow_clock_stops_no_message, flood_elsewhere_stops_no_message], seconds=200)
+run([moderator_s_backlog_is_merged_in_time, slow_clock_s_bans_are_merged_in_time], seconds=200)

@@ -12,7 +12,7 @@ use roomstate_federation::{ClientError, MatrixError};
 use roomstate_node::keys::Verified;
 use roomstate_node::pace::Pace;
 use roomstate_node::rooms::add_join_contact;
-use roomstate_node::sync::{CONSIDERED, missing_to_ask};
+use roomstate_node::sync::missing_to_ask;
 use roomstate_node::{Delivery, JobError, LiveRoom, Priority, RoomHandle, Source, intake};
 use roomstate_protocol::Timers;
 use roomstate_room::{Inserted, Position};
@@ -127,7 +127,7 @@ impl<'a> Backfill<'a> {
     }
 
     async fn missing(&self) -> Result<Vec<EventId>, ClientError> {
-        let list = |room: &mut LiveRoom| Ok(room.missing(CONSIDERED));
+        let list = |room: &mut LiveRoom| Ok(room.missing(usize::MAX));
         Ok(self.history.room.run(Priority::Bulk, list).await?)
     }
 

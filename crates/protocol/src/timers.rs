@@ -116,7 +116,7 @@ timers! {
     merge_overdue: Duration = secs(3),
     /// Templates must descend from a ban within 30 seconds, even if no dummy event has merged it.
     longest_unmerged_restriction: Duration = secs(29),
-    /// In a large room, new events wait for a backlog with many restrictions until it is this old.
+    /// A large room leaves an unfinished backlog with many restrictions unmerged until it is this old.
     longest_heal: Duration = secs(120),
     /// Feeds leave lagging branches to events for this long. A feed's merge is no event, so no other
     /// feeder would see it and stand back, and members get those branches' events anyway.

@@ -9,6 +9,7 @@ use roomstate_node::sync::chunk::Packer;
 use roomstate_protocol::sync::wire::Heads;
 use serde_json::{Value, json};
 
+use crate::abusing::send;
 use crate::catching_up::{
     accept_loss, losses, network, present, put_back, take_snapshot, throughout_the_wait,
 };
@@ -741,4 +742,30 @@ fn a_resident_is_asked_for_what_it_has_although_its_events_wait_for_many_that_it
     node.save(&children);
     let waiting = || node.get("/_roomstate/v1/rooms").json["rooms"][0]["waiting"].take();
     eventually(|| waiting() == parents.len() + children.len());
+}
+
+#[test]
+fn a_resident_is_asked_for_an_ancestor_although_a_member_keeps_leaving_events_waiting() {
+    let [node, other] = [(); 2].map(|()| Node::new().started());
+    let room_id = create(&node, "public");
+    let (visitor, levels) = (Visitor::joining(&node, &room_id), levels(&node, &room_id));
+    join(&other, &room_id, &node);
+    let leave_orphan = || {
+        let content = json!({"number": rand::random::<u32>()}).to_string();
+        let orphan = visitor.event(EventId::from_bytes([7; 32]), levels, |it| it.content = content);
+        _ = send(&visitor.server, &node, &[orphan]);
+    };
+    // It is rejected, so no pull brings it.
+    let parent = visitor.event(visitor.join.id(), levels, |it| {
+        (it.event_type, it.state_key) = ("m.room.name".into(), Some(String::new()));
+    });
+    let child = visitor.event(parent.id(), levels, |_| ());
+    other.save(std::slice::from_ref(&parent));
+    assert_eq!(other.state_at(&parent).json["status"], "rejected");
+    leave_orphan();
+    node.save(std::slice::from_ref(&child));
+    eventually(|| {
+        leave_orphan();
+        node.state_at(&child).status == 200
+    });
 }

@@ -208,11 +208,7 @@ impl Joining {
         let witnesses = self.arrival.witnesses.iter().map(|&it| world.network.name(it)).collect();
         let query = TemplateQuery { witnesses, threshold: self.arrival.threshold, wants_signed };
         let (node, events) = (&world.residents[server], world.events.borrow());
-        let signed = self.signed_parents(server, &query);
-        if signed.is_none() && world.room(server).must_wait(now.time, &events) {
-            return Err(Failure::Busy("a long backlog".into(), world.timers.retry_hint));
-        }
-        let (parents, statements) = signed.unwrap_or_else(|| {
+        let (parents, statements) = self.signed_parents(server, &query).unwrap_or_else(|| {
             node.dummy_inbox.send(());
             let is_wide = node.sync.borrow().contacts().are_widespread(world.timers);
             let parents = world.room(server).choose(&events, |parents, room| {

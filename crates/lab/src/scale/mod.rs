@@ -160,16 +160,11 @@ fn timers_without(mechanism: Option<Mechanism>) -> &'static Timers {
 }
 
 /// A new user of a resident joins the room, if that resident is up.
-fn add_user(world: &Rc<World>, gossip: &Rc<Gossip>, server: Server, number: usize) {
+fn add_user(world: &World, gossip: &Rc<Gossip>, server: Server, number: usize) {
     if !world.network.is_up(server) {
         return;
     }
     let now = world.clock.time();
-    if world.room(server).must_wait(now, &world.events.borrow()) {
-        let (retry_at, later, gossip) =
-            (now + world.timers.retry_hint, world.clone(), gossip.clone());
-        return world.clock.call_at(retry_at, move || add_user(&later, &gossip, server, number));
-    }
     let parents =
         world.room(server).choose(&world.events.borrow(), |it, room| it.for_event(now, room));
     send_event(world, gossip, (server, number), parents, Effect::Joins);

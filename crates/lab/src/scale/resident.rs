@@ -69,11 +69,6 @@ impl Resident {
         chosen.into_iter().map(|position| self.log.at(position)).collect()
     }
 
-    /// Whether it refuses events and templates until a heal has ended.
-    pub fn must_wait(&mut self, now: Time, events: &Events) -> bool {
-        self.with_parents(events, |parents, room| parents.must_wait(now, room))
-    }
-
     /// Whether a choice of parents has left a merge to a dummy event.
     pub fn wants_dummy_event(&self) -> bool {
         self.parents.wants_dummy_event()

@@ -3,9 +3,12 @@
 //! Pulling brings all that a roomstate server has accepted. This is for the rest: ancestors that
 //! only a Matrix server has, that are themselves waiting elsewhere, or that we once dropped.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
-use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
+use futures::future::join;
+use rand::seq::{IteratorRandom, SliceRandom};
 use roomstate_event::{EventId, ServerName};
 use roomstate_protocol::Backoff;
 use roomstate_protocol::admission::Role;
@@ -20,9 +23,8 @@ use super::{Syncing, TIMERS};
 use crate::rooms::role_as_source;
 use crate::{LiveRoom, Outcomes, Priority, Source};
 
-/// How many missing events are considered. Each request is for a random few of them, so that IDs
-/// which nobody has cannot starve the rest.
-pub const CONSIDERED: usize = 4096;
+/// Each request is for a random few of the missing events, so that IDs which nobody has cannot
+/// starve the rest.
 pub(super) const ASKED: usize = 128;
 
 #[derive(Clone)]
@@ -31,18 +33,40 @@ pub(super) enum Holder {
     Matrix(ServerName),
 }
 
+/// Residents and Matrix servers are asked side by side. Any member can have itself asked next, again
+/// and again, and take its time to answer.
 pub(super) async fn keep_fetching_ancestors(syncing: Syncing, sync: Arc<RoomSync>) {
+    let holders = &sync.matrix_holders;
+    let resident = |pause| {
+        let sync = &sync;
+        async move {
+            sleep(pause).await;
+            sync.residents(1).pop().map(Holder::Roomstate)
+        }
+    };
+    let matrix_server = |pause| async move {
+        let is_named = timeout(pause, holders.added.notified()).await.is_ok();
+        let names = holders.names.lock();
+        let name = if is_named { names.front() } else { names.iter().choose(&mut rand::rng()) };
+        name.cloned().map(Holder::Matrix)
+    };
+    join(keep_asking(&syncing, &sync, resident), keep_asking(&syncing, &sync, matrix_server)).await;
+}
+
+/// `next` gives the server to ask, after this pause at most.
+async fn keep_asking<F: Future<Output = Option<Holder>>>(
+    syncing: &Syncing,
+    sync: &RoomSync,
+    next: impl Fn(Duration) -> F,
+) {
     let (holders, mut summary) = (&sync.matrix_holders, sync.room.watch());
     let mut backoff = Backoff::new(&TIMERS.missing_ancestors);
     while summary.wait_for(|it| it.waiting > 0).await.is_ok() {
         let pause = backoff.fail(&mut rand::rng());
-        let holder = match timeout(pause, holders.added.notified()).await {
-            Ok(()) => holders.names.lock().front().cloned().map(Holder::Matrix),
-            Err(_) => any_holder(&sync),
-        };
+        let holder = next(pause).await;
         let is_free = || !sync.is_transferring() && Arc::strong_count(&holders.backfills) == 1;
         while let Some(holder) = holder.as_ref().filter(|_| is_free())
-            && fetch_ancestors(&syncing, &sync, holder).await
+            && fetch_ancestors(syncing, sync, holder).await
         {
             backoff.reset();
         }
@@ -67,10 +91,6 @@ async fn fetch_ancestors(syncing: &Syncing, sync: &RoomSync, holder: &Holder) ->
     any(Inserted::Resolved) || any(Inserted::Waiting)
 }
 
-fn any_holder(sync: &RoomSync) -> Option<Holder> {
-    holders(sync).choose(&mut rand::rng()).cloned()
-}
-
 /// Some residents, and then the Matrix servers that have lately been of use.
 pub(super) fn holders(sync: &RoomSync) -> Vec<Holder> {
     let mut holders =
@@ -79,24 +99,49 @@ pub(super) fn holders(sync: &RoomSync) -> Vec<Holder> {
     holders
 }
 
-/// The missing events to ask a server for. Those that its own events wait for come first, since
-/// any member can make thousands of others up. It may be waiting for those itself, so they leave
-/// half of the request to the others.
+/// The missing events to ask a server for. Those that its own events wait for come first. It may be
+/// waiting for those itself, so they leave half of the request to the others.
+///
+/// Any member can make thousands up, and have honest servers pass its events on. So deliverers take
+/// turns, and within a deliverer's turn the origins do.
 pub fn missing_to_ask(room: &LiveRoom, holder: &str) -> Vec<EventId> {
-    let mut ids = some_of(room.missing_behind(holder).take(CONSIDERED));
-    let mut others = some_of(room.missing(CONSIDERED).into_iter());
+    let (mut own, mut posted, mut delivered) = (Vec::new(), Vec::new(), BTreeMap::new());
+    for (source, ids) in room.missing_by_source() {
+        let lists = match source {
+            None => &mut posted,
+            Some(servers) if servers.iter().any(|it| **it == *holder) => &mut own,
+            Some([deliverer, _]) => delivered.entry(deliverer).or_default(),
+        };
+        lists.push(some_of(ids.into_iter()));
+    }
+    let delivered = in_turn(delivered.into_values().map(in_turn).collect());
+    // An event waits for one ancestor at a time, and may lack others.
+    let any = some_of(room.missing(usize::MAX).into_iter());
+    let (mut ids, mut others) = (in_turn(own), in_turn(vec![in_turn(posted), delivered, any]));
     others.retain(|id| !ids.contains(id));
-    // A sample is not in random order.
-    [&mut ids, &mut others].into_iter().for_each(|it| it.shuffle(&mut rand::rng()));
     ids.truncate(ASKED - others.len().min(ASKED / 2));
     ids.extend(others);
     ids.truncate(ASKED);
     ids
 }
 
-/// As many of the IDs as are asked for at once, chosen at random.
+/// Each list's first ID, then each one's second, and so on, until a request is full.
+fn in_turn(mut lists: Vec<Vec<EventId>>) -> Vec<EventId> {
+    lists.shuffle(&mut rand::rng());
+    let mut ids = Vec::new();
+    for id in (0..ASKED).flat_map(|turn| lists.iter().filter_map(move |list| list.get(turn))) {
+        if ids.len() < ASKED && !ids.contains(id) {
+            ids.push(*id);
+        }
+    }
+    ids
+}
+
+/// As many of the IDs as are asked for at once, chosen and ordered at random.
 pub(super) fn some_of(ids: impl Iterator<Item = EventId>) -> Vec<EventId> {
-    ids.choose_multiple(&mut rand::rng(), ASKED)
+    let mut ids = ids.choose_multiple(&mut rand::rng(), ASKED);
+    ids.shuffle(&mut rand::rng());
+    ids
 }
 
 pub(super) async fn fetch(

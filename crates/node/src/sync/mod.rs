@@ -38,7 +38,6 @@ pub use self::agreement::{Agreement, ServerAgreement};
 
 pub use self::gossip::read_message;
 pub use self::gossip::resolved;
-pub use self::missing::CONSIDERED;
 pub use self::missing::missing_to_ask;
 pub use self::room::RoomSync;
 use self::runs::Runs;

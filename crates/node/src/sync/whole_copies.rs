@@ -13,7 +13,7 @@ use roomstate_protocol::Backoff;
 use roomstate_room::Position;
 use tokio::time::sleep;
 
-use super::missing::{ASKED, CONSIDERED, Holder, fetch, holders, some_of};
+use super::missing::{ASKED, Holder, fetch, holders, some_of};
 use super::room::{MAX_HOLDERS, RoomSync};
 use super::{Syncing, TIMERS};
 use crate::rooms::{join_contacts, role_as_source};
@@ -21,6 +21,8 @@ use crate::{JobError, LiveRoom, Priority};
 
 /// For how many events one job finds out whether the history visibility hides them from us.
 const SORTED_AT_ONCE: usize = 256;
+/// How many residents are told apart from the Matrix servers in a room.
+const KNOWN_RESIDENTS: usize = 4096;
 
 /// The redacted copies whose content other servers would give us.
 #[derive(Default)]
@@ -103,7 +105,7 @@ async fn ask_for_state(
     if still_blank(sync, entries).await?.is_empty() {
         return Ok(());
     }
-    let residents = sync.residents(CONSIDERED);
+    let residents = sync.residents(KNOWN_RESIDENTS);
     let choose = move |room: &mut LiveRoom| {
         Ok((room.present().parents()?.last().copied(), matrix_servers(room, &residents)?))
     };

@@ -413,17 +413,6 @@ impl Parents {
 
 /// The parents of new events.
 impl Parents {
-    /// Whether new events and templates should wait for the end of a heal. They may lack its first
-    /// restriction no longer, and so could only merge half of it.
-    pub fn must_wait(&mut self, now: Time, room: &mut impl Graph) -> bool {
-        self.observe(now, room);
-        let restrictions = match self.has_dummy_events && self.deferred.is_healing(now) {
-            true => self.restrictions(room),
-            false => return false,
-        };
-        self.is_healing(now, room, &restrictions) && self.has_overdue_restriction(now, room)
-    }
-
     /// The `prev_events` for a new event of one of our users. It merges far branches when that is
     /// due. The other side of a large room's partition takes a second to merge, so that is left to
     /// a dummy event, for which nobody waits, unless a restriction can wait no longer.
@@ -608,7 +597,7 @@ impl Parents {
     }
 
     /// Whether a large room is still taking in a backlog with these restrictions, or another
-    /// server's merge of it. No merge is due then.
+    /// server's merge of it. No merge is due then, and new events stay on our side.
     ///
     /// Otherwise each resident would merge the part that it has so far, and working out all those
     /// merges would keep the backlog from ever ending. Anybody can claim to have one, so it counts only
@@ -645,7 +634,7 @@ impl Parents {
         let longest = self.timers.longest_unmerged_restriction;
         restrictions.iter().min().is_some_and(|&oldest| {
             self.is_from_earlier_run(oldest) || now.since(self.arrivals.of(oldest)) >= longest
-        })
+        }) && !self.is_healing(now, room, &restrictions)
     }
 
     /// Whether an unmerged restriction was here at the start, and so may have waited for any time.

@@ -352,7 +352,7 @@ struct Backlog {
 
 impl Backlog {
     /// The seconds in which an event first merges it, and in which a template does. Until then
-    /// neither may be made once its bans are overdue.
+    /// they stay on our side, and all its bans are in force.
     fn merged_at(&self, before: impl Fn(&mut Server)) -> [Option<u64>; 2] {
         let event_or_dummy = |it: &mut Server| {
             let parents = it.for_event();
@@ -363,7 +363,7 @@ impl Backlog {
         [event_or_dummy, |it: &mut Server| it.for_template(WIDE)].map(|parents_of| {
             let mut server = Server::new(1);
             server.parents.use_dummy_events(true);
-            server.room.chain(&[TIP], 5000);
+            let ours = server.room.chain(&[TIP], 5000);
             server.choose();
             before(&mut server);
             server.wait(TIMERS.settling);
@@ -380,14 +380,10 @@ impl Backlog {
                         tip = server.push_old_ban(tip);
                     }
                 }
-                if server.parents.must_wait(server.now.time, &mut server.room) {
-                    assert!(second + 1 >= PROMISE.as_secs());
-                    server.wait(Duration::from_secs(1));
-                    return false;
-                }
                 let parents = parents_of(&mut server);
-                let is_overdue = self.bans_a_second > 0 && second >= PROMISE.as_secs();
-                assert!(!is_overdue || parents.contains(&tip), "{second} s");
+                let bans = self.bans_a_second * self.seconds.min(second + 1) as usize;
+                assert_eq!(server.parents.restrictions(&mut server.room).len(), bans, "{second} s");
+                assert!(server.ancestors(&parents).contains(ours), "{second} s: {parents:?}");
                 server.push(&parents, OWN, Effect::Joins);
                 server.wait(Duration::from_secs(1));
                 parents.contains(&tip)
@@ -406,14 +402,13 @@ fn a_large_room_does_not_merge_half_of_a_slow_backlog_with_bans() {
 }
 
 #[test]
-fn what_does_not_wait_for_a_slow_backlog_descends_from_its_bans_all_the_same() {
+fn all_parents_stay_on_our_side_amid_a_slow_backlog_and_have_its_bans_once_it_ends() {
     let mut server = Server::new(1);
     server.parents.use_dummy_events(true);
-    server.room.chain(&[TIP], 5000);
+    let ours = server.room.chain(&[TIP], 5000);
     server.choose();
     server.wait(TIMERS.settling);
-    let first = server.push(&[TIP], HONEST, Effect::Restricts);
-    let mut tip = first;
+    let mut tip = server.push(&[TIP], HONEST, Effect::Restricts);
     for _ in 0..PROMISE.as_secs() {
         server.parents.expect_backlog(server.now, &mut server.room);
         tip = server.room.chain(&[tip], 2000);
@@ -422,9 +417,10 @@ fn what_does_not_wait_for_a_slow_backlog_descends_from_its_bans_all_the_same() {
         assert!(!server.parents.wants_dummy_event());
         server.wait(Duration::from_secs(1));
     }
-    assert!(server.parents.must_wait(server.now.time, &mut server.room));
+    assert_eq!(server.all_parents(), [[ours]; 4]);
+    server.parents.note_backlog(server.now.time, false);
     for parents in &server.all_parents()[1..] {
-        assert!(server.ancestors(parents).contains(first), "{parents:?}");
+        assert!(server.ancestors(parents).contains(tip), "{parents:?}");
     }
 }
 
@@ -442,7 +438,9 @@ fn a_flood_makes_no_heal_of_the_bans_that_a_moderator_sends_meanwhile() {
             server.parents.expect_backlog(server.now, &mut server.room);
             tip = server.room.chain(&[tip], 2000);
             (0..5).for_each(|_| tip = server.push(&[tip], HONEST, Effect::Restricts));
-            assert!(!server.parents.must_wait(server.now.time, &mut server.room), "{second} s");
+            let is_overdue = second + 1 >= PROMISE.as_secs();
+            server.choose();
+            assert!(!is_overdue || server.for_event().contains(&tip), "{second} s");
             server.wait(Duration::from_secs(1));
         }
         assert!(server.for_event().contains(&tip));
@@ -515,7 +513,6 @@ fn every_ban_of_an_endless_backlog_is_merged_in_time_and_by_few_merges() {
             let mut tip = server.room.chain(&[tips[second]], 200);
             (0..21).for_each(|_| tip = server.push_old_ban(tip));
             tips.push(tip);
-            assert!(!server.parents.must_wait(server.now.time, &mut server.room));
             let template = server.for_template(WIDE);
             let event = server.for_event();
             let overdue = tips[(second + 1).saturating_sub(PROMISE.as_secs() as usize - 1)];

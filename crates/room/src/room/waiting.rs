@@ -71,17 +71,15 @@ impl Waiting {
         slots(true).chain(slots(false)).map(|slot| slot.id)
     }
 
-    /// Whether one of the `chosen` events waits for the one in a slot, directly or through others.
-    fn holds_up_one_of(&self, slot: u32, chosen: &impl Fn(&EventId) -> bool) -> bool {
+    /// The events that wait for the one in a slot, directly or through others.
+    fn waiters_of(&self, slot: u32) -> impl Iterator<Item = EventId> {
         let mut unvisited = vec![self.slots[slot as usize].first_waiter];
-        while let Some(waiter) = unvisited.pop() {
-            let Some(waiter) = self.slots.get(waiter as usize) else { continue };
-            if chosen(&waiter.id) {
-                return true;
-            }
-            unvisited.extend([waiter.first_waiter, waiter.next_waiter]);
-        }
-        false
+        std::iter::from_fn(move || {
+            let waiter = self.slots.get(unvisited.pop()? as usize)?;
+            let further = [waiter.first_waiter, waiter.next_waiter];
+            unvisited.extend(further.into_iter().filter(|&it| it != END));
+            Some(waiter.id)
+        })
     }
 
     /// Makes an event wait for `missing`. It must not be waiting for anything else.
@@ -257,11 +255,12 @@ impl<L: Log> Room<L> {
         self.dag.waiting.is_awaited(id)
     }
 
-    /// The events that have not come, and that hold up one of the `chosen` events.
-    pub fn missing_for(&self, chosen: impl Fn(&EventId) -> bool) -> impl Iterator<Item = EventId> {
+    /// Each event that has not come, with the events that it holds up. No event is held up by two.
+    pub fn missing_with_waiters(
+        &self,
+    ) -> impl Iterator<Item = (EventId, impl Iterator<Item = EventId>)> {
         let waiting = &self.dag.waiting;
-        let slots = waiting.absent.iter().filter(move |&&it| waiting.holds_up_one_of(it, &chosen));
-        slots.map(|&slot| waiting.slots[slot as usize].id)
+        waiting.absent.iter().map(|&it| (waiting.slots[it as usize].id, waiting.waiters_of(it)))
     }
 
     /// Forgets a waiting event, unless another cites it. Returns whether it did.

@@ -5,6 +5,7 @@ pub(super) mod doubts;
 mod epochs;
 mod shown;
 
+use std::collections::BTreeMap;
 use std::io;
 use std::ops::{Deref, DerefMut, Range};
 use std::sync::Arc;
@@ -94,10 +95,17 @@ impl LiveRoom {
         result
     }
 
-    /// The missing events that a server's own events and deliveries wait for.
-    pub(crate) fn missing_behind(&self, server: &str) -> impl Iterator<Item = EventId> {
-        let theirs = Some(self.door.waiting_from(server)).filter(|theirs| !theirs.is_empty());
-        theirs.into_iter().flat_map(|theirs| self.room.missing_for(move |it| theirs.contains(it)))
+    /// The missing events, by the deliverer and the origin of the events that they hold up. Those
+    /// are `None` for events that no remote server answers for, like the operator's.
+    pub(crate) fn missing_by_source(&self) -> BTreeMap<Option<[&ServerName; 2]>, Vec<EventId>> {
+        let mut lists = BTreeMap::<_, Vec<_>>::new();
+        for (missing, waiters) in self.room.missing_with_waiters() {
+            for waiter in waiters {
+                let list = lists.entry(self.door.deliverer_and_origin(&waiter)).or_default();
+                list.extend((list.last() != Some(&missing)).then_some(missing));
+            }
+        }
+        lists
     }
 
     /// Records who delivered the events that have resolved from position `first` on.

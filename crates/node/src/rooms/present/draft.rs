@@ -44,10 +44,6 @@ impl Draft {
 impl Present<'_> {
     /// The unsigned event for a draft, or 403 if it is not allowed.
     pub fn draft(&mut self, draft: Draft) -> Result<Pdu, JobError> {
-        // Whoever keeps up such a heal must not keep the others from stopping it.
-        if !draft.restricts() {
-            self.require_no_slow_heal()?;
-        }
         let parents = self.parents_for_event()?;
         let is_ours = server_of(&draft.sender) == Some(&self.context.settings.name);
         let lacks_something =

@@ -188,15 +188,6 @@ impl Present<'_> {
         self.derive(|parents, graph| parents.for_event(now().time, graph))
     }
 
-    /// Refuses with a retry hint while a new event could only merge half of a slow heal.
-    fn require_no_slow_heal(&mut self) -> Result<(), JobError> {
-        let (parents, mut graph) = self.parts();
-        match parents.must_wait(now().time, &mut graph) {
-            true => Err(JobError::overloaded("the room is taking in a long backlog with bans")),
-            false => Ok(()),
-        }
-    }
-
     /// The `prev_events` for a dummy event that is wanted, if it is still needed.
     pub fn parents_for_dummy_event(&mut self) -> Result<Option<Vec<EventId>>, JobError> {
         let parents =
@@ -225,7 +216,6 @@ impl Present<'_> {
     /// The `prev_events` for a dummy event that makes the forward extremities fewer.
     pub fn parents_for_crowd(&mut self) -> Result<Vec<EventId>, JobError> {
         // A heal has its own time for merging.
-        self.require_no_slow_heal()?;
         let is_healing = self.is_amid_backlog() || self.has_other_side();
         self.derive(|parents, graph| match is_healing {
             true => parents.for_event(now().time, graph),
@@ -277,7 +267,6 @@ impl Present<'_> {
 
     /// The `prev_events` for a join template.
     pub fn parents_for_template(&mut self, joiner: Joiner) -> Result<Vec<EventId>, JobError> {
-        self.require_no_slow_heal()?;
         self.derive(|parents, graph| parents.for_template(now(), graph, joiner))
     }
 

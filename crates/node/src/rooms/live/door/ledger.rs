@@ -123,12 +123,6 @@ impl Ledger {
         entries.take_while(move |(name, _)| *name == *server).filter_map(|(_, id)| *id)
     }
 
-    pub fn delivered_or_signed_by(&self, server: &str) -> impl Iterator<Item = EventId> {
-        self.entries.iter().filter_map(move |(id, (entry, _))| {
-            entry.origin.iter().chain([&entry.sender.name]).any(|it| *it == *server).then_some(*id)
-        })
-    }
-
     pub fn get(&self, id: &EventId) -> Option<&Entry> {
         self.entries.get(id).map(|(entry, _)| entry)
     }

@@ -117,9 +117,10 @@ impl Door {
             || self.fetched_joins.contains(waiting)
     }
 
-    /// The waiting events that a remote server has delivered or signed.
-    pub fn waiting_from(&self, server: &str) -> HashSet<EventId> {
-        self.ledger.delivered_or_signed_by(server).collect()
+    /// The remote server that has delivered a waiting event, and the one that has signed it.
+    pub fn deliverer_and_origin(&self, waiting: &EventId) -> Option<[&ServerName; 2]> {
+        let Entry { sender, origin, .. } = self.ledger.get(waiting)?;
+        Some([&sender.name, origin.as_ref().unwrap_or(&sender.name)])
     }
 
     fn wake_at(&mut self, time: Option<Time>) {
