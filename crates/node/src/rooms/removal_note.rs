@@ -114,15 +114,17 @@ pub(super) fn note_removals(room: &mut LiveRoom) -> Result<(), JobError> {
     if start == end || !room.standing().is_caught_up() {
         return Ok(());
     }
+    // Replicas give a lost removal back, and finding one takes a new view of the present.
+    if !room.context.settings.replica_names().is_empty() {
+        return if room.slot::<IsDeserted>().0.0 { note_last_events(room) } else { Ok(()) };
+    }
     let restrictions = start.until(end).rev().filter(|&it| room.effect_at(it) == Effect::Restricts);
     let restrictions = Vec::from_iter(restrictions.take(MAX_SEARCHED));
     let departures = departures(room, start)?;
-    if room.context.settings.replica_names().is_empty() {
-        if !restrictions.is_empty() {
-            note_among(room, restrictions)?;
-        }
-        note_leaves_among(room, &departures);
+    if !restrictions.is_empty() {
+        note_among(room, restrictions)?;
     }
+    note_leaves_among(room, &departures);
     if room.slot::<IsDeserted>().0.0 || !departures.is_empty() {
         note_last_events(room)?;
     }

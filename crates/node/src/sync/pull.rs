@@ -159,7 +159,8 @@ async fn compare_and_pull(
             "pulled"
         );
     }
-    Report { cursor, round_trip, was_far_ahead: events > NEARBY, ..Report::new(request, outcome) }
+    let (goal, was_far_ahead) = (driver.has_goal.then_some(driver.theirs), events > NEARBY);
+    Report { cursor, goal, round_trip, was_far_ahead, ..Report::new(request, outcome) }
 }
 
 /// Takes up the contacts that a server names. A room that is being joined cannot tell yet whether
@@ -236,7 +237,9 @@ struct Driver<'a> {
     sync: &'a RoomSync,
     request: &'a Request,
     sources: Arc<Sources>,
-    theirs: Heads,
+    theirs: Arc<Heads>,
+    /// Whether `theirs` is the [goal](Report::goal) of later turns too.
+    has_goal: bool,
     /// The leader, unless it is exempt from budgets.
     payer: Option<Sender>,
     /// This moves into each job that inserts events, and is lost if that job fails.
@@ -245,14 +248,13 @@ struct Driver<'a> {
 
 impl<'a> Driver<'a> {
     fn new(leader: Remote<'a>, sync: &'a RoomSync, request: &'a Request, theirs: Heads) -> Self {
-        let turn = match sync.room.is_in_background() {
-            true => TIMERS.background_transfer_turn,
-            false => TIMERS.transfer_turn,
-        };
-        let pull = Pull::new(now(), request, &theirs, turn);
+        let goal = request.standing_goal(&theirs);
+        let (has_goal, theirs) = (goal.is_some(), goal.unwrap_or_else(|| theirs.into()));
+        let pull = new_pull(sync, request, &theirs);
         let helpers = sync.machine.lock().helpers(&request.name);
         let sources = Sources::new(leader.syncing, &sync.room, &request.name, helpers);
-        Self { pull, leader, sync, request, sources, theirs, payer: None, insertion: None }
+        let (payer, insertion) = (None, None);
+        Self { pull, leader, sync, request, sources, theirs, has_goal, payer, insertion }
     }
 
     async fn run(&mut self) -> Outcome {
@@ -313,27 +315,35 @@ impl<'a> Driver<'a> {
         if request.is_replica && (request.is_after_loss || !room.summary().standing.is_serving()) {
             room.keys().take_kept_from(self.leader.name).await?;
         }
+        if request.is_replica && request.is_after_loss && !self.has_goal && !self.set_goal().await?
+        {
+            return Ok(Ending::Later);
+        }
         let ending = self.take_steps().await?;
         if ending != Ending::UpToDate || !self.request.is_replica {
             return Ok(ending);
         }
         self.fetch_waiting().await?;
         self.note_posted().await?;
-        // An event that was waiting when the leader named its log may have been resolved before it
-        // listed the waiting ones. It is then in neither list, but in the log as it is now.
-        if self.request.is_after_loss && self.theirs.waiting != 0 {
-            let request = Request { cursor: self.pull.cursor(), ..self.request.clone() };
-            let theirs = self.leader.heads(None).await?;
-            if theirs.run != self.theirs.run {
-                return Ok(Ending::Later);
-            }
-            let ending = Driver::new(self.leader, self.sync, &request, theirs).take_steps().await?;
-            if ending != Ending::UpToDate {
-                return Ok(ending);
-            }
-        }
         self.fetch_whole_copies().await?;
         Ok(Ending::UpToDate)
+    }
+
+    /// Fixes where the log of a replica that has to hand over ends for us. False if it has restarted.
+    ///
+    /// An event that waits there may resolve at any time, and is then beyond that end. So the waiting
+    /// events are taken first, and the end is asked for after that.
+    async fn set_goal(&mut self) -> Result<bool, StepError> {
+        if self.theirs.waiting != 0 {
+            self.fetch_waiting().await?;
+            let theirs = self.leader.heads(None).await?;
+            if theirs.run != self.theirs.run {
+                return Ok(false);
+            }
+            (self.pull, self.theirs) = (new_pull(self.sync, self.request, &theirs), theirs.into());
+        }
+        self.has_goal = self.theirs.shares_rejected;
+        Ok(true)
     }
 
     async fn take_steps(&mut self) -> Result<Ending, StepError> {
@@ -610,6 +620,14 @@ impl<'a> Driver<'a> {
         !self.request.is_after_loss
             || matches!(self.sync.room.run(Priority::Live, is_resident).await, Ok(true))
     }
+}
+
+fn new_pull(sync: &RoomSync, request: &Request, theirs: &Heads) -> Pull {
+    let turn = match sync.room.is_in_background() {
+        true => TIMERS.background_transfer_turn,
+        false => TIMERS.transfer_turn,
+    };
+    Pull::new(now(), request, theirs, turn)
 }
 
 /// Whether an event need not be fetched: it has resolved, or it is only postponed in a room that

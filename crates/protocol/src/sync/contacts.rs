@@ -1,12 +1,14 @@
 //! The servers that one room syncs with: a bounded, changing sample of those that hold it.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use rand::Rng;
 use rand::seq::IteratorRandom;
 use roomstate_event::ServerName;
 
+use super::wire::Heads;
 use super::{Cursor, Report};
 use crate::readiness::Outcome;
 use crate::{Backoff, Now, Random, Time, Timers};
@@ -41,6 +43,7 @@ pub(super) struct Contact {
     /// We know it only from the room's state, which does not say whether it is a resident.
     pub is_guess: bool,
     pub cursor: Option<Cursor>,
+    pub goal: Option<Arc<Heads>>,
     pub outcome: Option<Outcome>,
     /// The last outcome that left nothing to fetch, since the room began to catch up.
     settled: Option<Outcome>,
@@ -208,6 +211,7 @@ impl Contact {
             is_witness: false,
             is_guess: false,
             cursor: None,
+            goal: None,
             outcome: None,
             settled: None,
             backoff: Backoff::new(&timers.retry),
@@ -243,6 +247,7 @@ impl Contact {
         self.is_proven |=
             report.was_far_ahead || matches!(report.outcome, Outcome::UpToDate { .. });
         (self.cursor, self.outcome) = (report.cursor, Some(report.outcome));
+        self.goal = report.goal.clone().filter(|_| !report.outcome.has_nothing_more());
         (self.is_syncing, self.synced_at, self.not_before) =
             (false, Some(now.time), now.time + pause);
         self.round_trip = self.round_trip.into_iter().chain(report.round_trip).min();
@@ -271,7 +276,7 @@ impl Contact {
     /// Forgets what syncs have shown, because the room may have lost events.
     pub fn start_over(&mut self) {
         (self.cursor, self.outcome, self.is_syncing) = (None, None, false);
-        (self.settled, self.not_before) = (None, Time::ZERO);
+        (self.goal, self.settled, self.not_before) = (None, None, Time::ZERO);
     }
 
     /// What it has shown since the room began to catch up. Having had all that it had stays true,
@@ -328,6 +333,7 @@ mod tests {
                 name,
                 outcome,
                 cursor: None,
+                goal: None,
                 round_trip,
                 was_far_ahead: false,
                 is_linked: true,

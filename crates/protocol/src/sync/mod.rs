@@ -16,6 +16,7 @@ mod transfer;
 pub mod wire;
 mod withheld;
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use roomstate_event::ServerName;
@@ -24,6 +25,7 @@ pub use self::contacts::Contacts;
 pub use self::meshes::Meshes;
 pub use self::readers::Readers;
 pub use self::room::RoomSync;
+use self::wire::Heads;
 pub use self::withheld::Withheld;
 use crate::readiness::{Need, Outcome};
 
@@ -106,6 +108,8 @@ pub struct Request {
     pub is_after_loss: bool,
     /// How far its log has been read.
     pub cursor: Option<Cursor>,
+    /// The [`Report::goal`] of the last sync, unless that has reached it or the room has started over.
+    pub goal: Option<Arc<Heads>>,
 }
 
 /// A sync that has ended.
@@ -117,6 +121,9 @@ pub struct Report {
     pub outcome: Outcome,
     /// How far its log has now been read.
     pub cursor: Option<Cursor>,
+    /// For a replica that has to hand over: an answer whose log has all that the replica held when
+    /// we first asked, but for waiting events that we have taken.
+    pub goal: Option<Arc<Heads>>,
     /// How long its first answer took.
     pub round_trip: Option<Duration>,
     /// Whether it has brought more events than gossip would have dropped.
@@ -134,6 +141,16 @@ pub struct Cursor {
     pub position: usize,
 }
 
+impl Request {
+    /// The goal of the earlier turns, if the server's `latest` answer is of the same run and log.
+    /// Aiming at its latest answer instead, a pull could chase a growing log for ever.
+    pub fn standing_goal(&self, latest: &Heads) -> Option<Arc<Heads>> {
+        let is_same_log =
+            |goal: &Arc<Heads>| (goal.run, goal.log.epoch) == (latest.run, latest.log.epoch);
+        self.goal.clone().filter(|goal| self.is_after_loss && is_same_log(goal))
+    }
+}
+
 impl Report {
     /// The report of a sync that has brought nothing.
     pub fn new(request: &Request, outcome: Outcome) -> Self {
@@ -141,6 +158,7 @@ impl Report {
             name: request.name.clone(),
             outcome,
             cursor: request.cursor,
+            goal: request.goal.clone(),
             round_trip: None,
             was_far_ahead: false,
             is_linked: false,

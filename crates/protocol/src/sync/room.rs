@@ -255,8 +255,12 @@ impl RoomSync {
     }
 
     fn pass_lease_on(&mut self) {
+        // A server that has handed over may stay ahead for ever, and be the fastest.
+        let is_awaited_next = self.awaited().any(|name| self.transfers.is_waiting(&name));
+        let stands_back =
+            |it: &Contact| is_awaited_next && readiness::has_handed_over(it.evidence());
         let contacts = &mut self.contacts.0;
-        self.transfers.retain(|name| contacts.contains_key(name));
+        self.transfers.retain(|name| contacts.get(name).is_some_and(|it| !stands_back(it)));
         let trust = |name: &ServerName| (contacts[name].is_replica, contacts[name].is_chosen);
         for name in self.transfers.pass_on(self.now, &self.timers, trust) {
             contacts.entry(name).and_modify(|it| it.is_urgent = true);
@@ -365,6 +369,7 @@ impl RoomSync {
             is_replica: contact.is_replica,
             is_after_loss: self.need.is_some_and(may_have_lost),
             cursor: contact.cursor,
+            goal: contact.goal.clone(),
             name,
         }));
     }

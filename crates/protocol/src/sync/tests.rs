@@ -1,5 +1,7 @@
 //! A [`RoomSync`] against scripted servers.
 
+use std::collections::BTreeMap;
+
 use rand::SeedableRng;
 
 use super::contacts::{Contact, MAX_CONTACTS, MAX_UNASKED, PARTNERS};
@@ -194,4 +196,53 @@ fn work_is_bounded_in_a_large_federation_and_the_far_side_of_a_partition_is_reme
     bench.asked.clear();
     bench.run(60, |_| Some(RESIDENT));
     assert!(bench.asked.iter().any(|name| !is_near(name)));
+}
+
+/// Begins the syncs that are due after a second, and returns them by name.
+fn next_requests(bench: &mut Bench) -> BTreeMap<ServerName, Request> {
+    bench.now += Duration::from_secs(1);
+    bench.tell(Input::Timeout);
+    let requests = std::iter::from_fn(|| bench.sync.poll_action()).filter_map(|it| match it {
+        Action::SyncWith(request) => Some((request.name.clone(), request)),
+        _ => None,
+    });
+    requests.collect()
+}
+
+#[test]
+fn a_goal_stands_until_it_is_reached_or_either_side_starts_over() {
+    let answer = |run, epoch| Heads {
+        run: Some(run),
+        log: wire::LogSummary { epoch, ..Default::default() },
+        ..Heads::default()
+    };
+    let (goal, is_partial) = (Some(Arc::new(answer(1, 1))), Outcome::UpToDate { is_whole: false });
+    let next = |outcome, starts_over: bool| {
+        let mut bench = Bench::new(&["replica"], &[], Some(Need::Restart));
+        let first = Report::new(&next_requests(&mut bench)["replica"], outcome);
+        bench.tell(Input::Synced(Report { goal: goal.clone(), ..first }));
+        if starts_over {
+            bench.tell(Input::CatchUp(Need::Restart));
+        }
+        next_requests(&mut bench).remove("replica").unwrap()
+    };
+    let going_on = next(Outcome::Ahead, false);
+    assert_eq!(going_on.standing_goal(&answer(1, 1)), goal);
+    assert_eq!([answer(2, 1), answer(1, 2)].map(|it| going_on.standing_goal(&it)), [None, None]);
+    assert_eq!([next(is_partial, false).goal, next(Outcome::Ahead, true).goal], [None, None]);
+}
+
+#[test]
+fn a_replica_that_has_handed_over_leaves_the_transfer_to_one_that_is_awaited() {
+    let mut bench = Bench::new(&["fast", "slow"], &[], Some(Need::Restart));
+    let (requests, [fast, slow]) = (next_requests(&mut bench), ["fast", "slow"].map(Into::into));
+    for (name, events, outcome) in
+        [(&fast, 1000, RESIDENT), (&slow, 1, Outcome::Ahead), (&slow, 1, Outcome::Ahead)]
+    {
+        assert!(bench.sync.request_transfer(bench.now, name));
+        assert!(bench.sync.transferred(bench.now, name, events));
+        assert_eq!(bench.sync.request_transfer(bench.now, &fast), *name == fast);
+        bench.now += Duration::from_secs(1);
+        bench.tell(Input::Synced(Report::new(&requests[name], outcome)));
+    }
 }

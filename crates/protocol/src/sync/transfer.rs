@@ -108,9 +108,13 @@ impl Transfers {
         names
     }
 
-    /// Forgets the servers that are no longer contacts.
-    pub fn retain(&mut self, is_contact: impl Fn(&ServerName) -> bool) {
-        self.waiting.retain(|name, _| is_contact(name));
+    /// Forgets the servers that are not to get the next turn.
+    pub fn retain(&mut self, may_be_next: impl Fn(&ServerName) -> bool) {
+        self.waiting.retain(|name, _| may_be_next(name));
+    }
+
+    pub fn is_waiting(&self, name: &ServerName) -> bool {
+        self.waiting.contains_key(name)
     }
 
     pub fn holder(&self) -> Option<&ServerName> {

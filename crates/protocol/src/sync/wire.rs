@@ -15,7 +15,7 @@ pub const MAX_HEADS: usize = 64;
 pub const SHARED_CONTACTS: usize = 2;
 
 /// What a server says that it has of a room.
-#[derive(Clone, Debug, Default, Deserialize, Serialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Deserialize, Serialize)]
 pub struct Heads {
     /// Its newest forward extremities.
     pub heads: Vec<EventId>,
@@ -59,7 +59,7 @@ pub struct Heads {
 }
 
 /// What a server says about its log, without listing it.
-#[derive(Clone, Copy, Debug, Default, Deserialize, Serialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize, Serialize)]
 pub struct LogSummary {
     /// It changes whenever the room is read from disk, since the disk may be another one.
     pub epoch: u32,

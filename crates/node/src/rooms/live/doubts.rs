@@ -336,7 +336,7 @@ fn is_overdue(since: Time) -> bool {
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use std::sync::Arc;
 
     use roomstate_event::{RoomVersion, Template};
@@ -345,7 +345,7 @@ mod tests {
     use crate::rooms::{Completeness, Gaps, Rooms};
     use crate::{Priority, Settings, Standing};
 
-    struct NoGaps;
+    pub struct NoGaps;
 
     impl Gaps for NoGaps {
         fn are_assumed(&self, _: &mut LiveRoom) -> Result<bool, JobError> {

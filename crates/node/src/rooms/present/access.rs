@@ -14,13 +14,11 @@ use roomstate_store::Database;
 use super::{Present, View, acl, held};
 use crate::{JobError, Standing};
 
-const MEMBER: &str = "m.room.member";
+pub(super) const MEMBER: &str = "m.room.member";
 const VISIBILITY: &str = "m.room.history_visibility";
 const WORLD_READABLE: &str = "world_readable";
 /// How many unmerged memberships one event may rest on.
 const MAX_UNMERGED_ENTRIES: usize = 64;
-/// How many of a server's unmerged joins are tried, newest first.
-const MAX_JOINS_TRIED: usize = 8;
 
 /// How much of a room a remote server may read.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -136,7 +134,7 @@ impl Present<'_> {
             if is_plain { Vec::new() } else { room.memberships_of(view.state, server) };
         // The newest join mostly follows all removals, and then no old state is needed.
         merged.sort_unstable_by(|a, b| b.cmp(a));
-        let unmerged = unmerged_joins(view, room, server);
+        let unmerged = self.unmerged_joins(server)?;
         for membership in merged.into_iter().chain(unmerged) {
             if self.is_join_in_force(membership, &leaves, &removals)? {
                 return Ok(true);
@@ -467,17 +465,6 @@ impl EntrySearch<'_> {
             }
         }))
     }
-}
-
-/// The unmerged joins of a server's users that no later unmerged event has undone.
-fn unmerged_joins(view: &View, room: &mut Room<Database>, server: &str) -> Vec<Position> {
-    let memberships = room.memberships_among(server, view.merged.others(room.end()).rev());
-    let mut replaced = HashSet::new();
-    let is_join_in_force = |&event: &Position| {
-        replaced.extend(room.replaced_at(event));
-        room.effect_at(event) == Effect::Joins && !replaced.contains(&event)
-    };
-    memberships.into_iter().filter(is_join_in_force).take(MAX_JOINS_TRIED).collect()
 }
 
 fn visibility(room: &mut Room<Database>, state: StateId) -> Result<String, JobError> {

@@ -1,40 +1,73 @@
-//! Users' own leaves that the chosen parents lack.
+//! Users' own joins and leaves that the chosen parents lack.
 //!
 //! Such a leave is no restriction, since anybody can make one and must not force a merge by that.
 //! But it ends its user's place in the room at once, as a ban does.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use roomstate_event::server_of;
 use roomstate_protocol::parents::{Ancestors, Effect, Position};
 use roomstate_room::{Membership, Room};
 use roomstate_store::Database;
 
-use super::Present;
+use super::access::MEMBER;
+use super::{Present, PresentMemory};
 use crate::JobError;
 
 /// How many of a user's memberships are replayed before a join.
 const MAX_REPLAYED: usize = 16;
+/// How many of a server's unmerged joins are tried, newest first.
+const MAX_JOINS_TRIED: usize = 8;
 
-/// The leaves that were not merged when the room was loaded, and all since. A new choice of parents
-/// can drop one that is merged.
-pub(super) struct Leaves {
+/// The memberships that were not merged when the room was loaded, and all since. A new choice of
+/// parents can drop one that is merged. A whole backlog may be unmerged, so no question searches the log.
+#[derive(Default)]
+pub(super) struct Memberships {
     searched: Position,
-    by_server: HashMap<String, Vec<Position>>,
+    by_server: HashMap<String, OfServer>,
+    /// How many events all questions together may have looked at.
+    #[cfg(test)]
+    visited: usize,
 }
 
-impl Leaves {
+/// The membership events of one server's users, oldest first.
+#[derive(Default)]
+struct OfServer {
+    all: Vec<Position>,
+    leaves: Vec<Position>,
+}
+
+impl Memberships {
     pub fn load(room: &Room<Database>, merged: &Ancestors) -> Self {
-        let mut leaves = Self { searched: room.end(), by_server: HashMap::new() };
-        leaves.note(room, merged.others(room.end()));
-        leaves
+        let mut memberships = Self { searched: room.end(), ..Self::default() };
+        memberships.note(room, merged.others(room.end()));
+        memberships
+    }
+
+    fn of(&mut self, room: &Room<Database>, server: &str) -> Option<&OfServer> {
+        let new = std::mem::replace(&mut self.searched, room.end()).until(room.end());
+        #[cfg(test)]
+        {
+            let known = self.by_server.get(server).map_or(0, |it| it.all.len());
+            self.visited += new.clone().count() + known;
+        }
+        self.note(room, new);
+        self.by_server.get(server)
     }
 
     fn note(&mut self, room: &Room<Database>, events: impl Iterator<Item = Position>) {
-        for event in events.filter(|&it| room.effect_at(it) == Effect::SetsState) {
-            if room.membership_at(event) == Some(Membership::Leave) {
-                let server = server_of(room.sender_at(event)).unwrap_or_default();
-                self.by_server.entry(server.into()).or_default().push(event);
+        for event in events {
+            let Some((MEMBER, user)) = room.key_at(event) else { continue };
+            let Some(server) = server_of(user) else { continue };
+            let of_server = match self.by_server.get_mut(server) {
+                Some(known) => known,
+                None => self.by_server.entry(server.into()).or_default(),
+            };
+            of_server.all.push(event);
+            if room.membership_at(event) == Some(Membership::Leave)
+                && room.effect_at(event) == Effect::SetsState
+            {
+                of_server.leaves.push(event);
             }
         }
     }
@@ -43,13 +76,27 @@ impl Leaves {
 impl Present<'_> {
     /// The unmerged leaves of a server's users, oldest first.
     pub(super) fn unmerged_leaves(&mut self, server: &str) -> Result<Vec<Position>, JobError> {
-        let (leaves, end) = (&mut self.memory.leaves, self.room.end());
-        let new = std::mem::replace(&mut leaves.searched, end).until(end);
-        leaves.note(self.room, new);
-        let mut found = leaves.by_server.get(server).cloned().unwrap_or_default();
+        let of_server = self.memory.memberships.of(self.room, server);
+        let mut found = of_server.map(|it| it.leaves.clone()).unwrap_or_default();
         let (view, _) = self.view()?;
         found.retain(|&leave| !view.merged.contains(leave));
         Ok(found)
+    }
+
+    /// The newest unmerged joins of a server's users that no later unmerged event has undone.
+    pub(super) fn unmerged_joins(&mut self, server: &str) -> Result<Vec<Position>, JobError> {
+        self.view()?;
+        let (PresentMemory { memberships, view, .. }, room) = (&mut *self.memory, &*self.room);
+        let (Some(of_server), Some(view)) = (memberships.of(room, server), view) else {
+            return Ok(Vec::new());
+        };
+        let unmerged = of_server.all.iter().rev().copied().filter(|&it| !view.merged.contains(it));
+        let mut replaced = HashSet::new();
+        let is_join_in_force = |&event: &Position| {
+            replaced.extend(room.replaced_at(event));
+            room.effect_at(event) == Effect::Joins && !replaced.contains(&event)
+        };
+        Ok(unmerged.filter(is_join_in_force).take(MAX_JOINS_TRIED).collect())
     }
 
     /// Whether an unmerged join also passes now after those of the `leaves` that it builds on. The
@@ -91,5 +138,97 @@ impl Present<'_> {
             }
         }
         Ok(None)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    //! What a serving room does after each commit, while a whole backlog is unmerged.
+    #![expect(clippy::disallowed_methods, reason = "these events need no door")]
+
+    use std::sync::Arc;
+
+    use roomstate_event::{EventId, RoomVersion, SigningKey, Template};
+    use roomstate_protocol::parents::NEAR;
+
+    use super::*;
+    use crate::rooms::live::doubts::tests::NoGaps;
+    use crate::rooms::{Context, Rooms};
+    use crate::{LiveRoom, Priority, Settings, Standing};
+
+    const ADMIN: &str = "@admin:a.example";
+    const BACKLOG: usize = 3 * NEAR;
+    const COMMITS: usize = 40;
+
+    /// Adds an event on top of all others.
+    fn append(room: &mut LiveRoom, key: &SigningKey, mut template: Template) -> EventId {
+        (template.room_id, template.prev_events) = (room.room_id().into(), room.heads());
+        let state = room.state_after(&template.prev_events).unwrap();
+        template.auth_events =
+            room.auth_events_for(state, &template.build(RoomVersion::V12).unwrap());
+        let event = template.build(RoomVersion::V12).unwrap().sign(key);
+        room.insert(&event).unwrap();
+        assert!(room.verdict_at(room.end().back(1)).is_ok());
+        event.id()
+    }
+
+    fn draft(sender: &str, event_type: &str, state_key: Option<&str>, content: &str) -> Template {
+        Template {
+            sender: sender.into(),
+            event_type: event_type.into(),
+            state_key: state_key.map(Into::into),
+            content: content.into(),
+            ..Template::default()
+        }
+    }
+
+    fn membership(user: &str, membership: &str) -> Template {
+        draft(user, MEMBER, Some(user), &format!(r#"{{"membership":"{membership}"}}"#))
+    }
+
+    /// Takes in a backlog and then many commits, in each of which a server comes and goes. Returns how
+    /// many events were looked at to tell who is in the room.
+    async fn events_visited(replicas: &[&str]) -> usize {
+        let folder = tempfile::tempdir().unwrap();
+        let (name, data) = ("a.example".into(), folder.path().into());
+        let replicas = replicas.iter().map(|it| (*it).into()).collect();
+        let settings = Settings { name, data, replicas, ..Settings::default() };
+        let (context, client) = Context::open(settings, None).unwrap();
+        let rooms = Rooms::find(context, Arc::new(NoGaps), |_| false).unwrap();
+        let create = draft(ADMIN, "m.room.create", Some(""), r#"{"room_version":"12"}"#);
+        let create = create.build(RoomVersion::V12).unwrap().sign(client.signing_key());
+        let room = rooms.add(create, Standing::Current).unwrap();
+
+        let opening = vec![
+            membership(ADMIN, "join"),
+            draft(ADMIN, "m.room.join_rules", Some(""), r#"{"join_rule":"public"}"#),
+        ];
+        let backlog =
+            Vec::from_iter((0..BACKLOG).map(|_| draft(ADMIN, "m.room.message", None, "{}")));
+        let visits = (0..COMMITS).map(|number| {
+            Vec::from(["join", "leave"].map(|it| membership(&format!("@u:b{number}.example"), it)))
+        });
+        for (number, drafts) in [opening, backlog].into_iter().chain(visits).enumerate() {
+            let key = client.signing_key().clone();
+            let commit = move |room: &mut LiveRoom| {
+                let ids = Vec::from_iter(drafts.into_iter().map(|it| append(room, &key, it)));
+                room.present().note_backlog(number > 0);
+                room.present().has_merged(&ids[0])
+            };
+            assert_eq!(room.run(Priority::Live, commit).await.unwrap(), number == 0);
+        }
+        let count = |room: &mut LiveRoom| Ok(room.present().memory.memberships.visited);
+        room.run(Priority::Live, count).await.unwrap()
+    }
+
+    #[tokio::test]
+    async fn no_commit_searches_the_whole_backlog_for_a_server_s_joins() {
+        let visited = events_visited(&[]).await;
+        assert!((BACKLOG..2 * BACKLOG).contains(&visited), "{visited}");
+    }
+
+    #[tokio::test]
+    async fn with_replicas_no_commit_asks_who_has_gone() {
+        assert_eq!(events_visited(&["replica.example"]).await, 0);
     }
 }

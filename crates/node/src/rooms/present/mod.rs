@@ -79,7 +79,7 @@ pub(super) struct PresentMemory {
     past_joins: HashMap<String, (Position, bool)>,
     visibility: access::VisibilityHistory,
     late_removals: late_removals::LateRemovals,
-    leaves: leaves::Leaves,
+    memberships: leaves::Memberships,
     readers: removal::Readers,
     revived_joins: revived_joins::RevivedJoins,
 }
@@ -129,7 +129,7 @@ impl PresentMemory {
         parents.hold_back(now, &graph, &held_back);
         let view = (!parents.chosen().is_empty()).then(|| View::of(now, &parents, &mut graph).ok());
         Self {
-            leaves: leaves::Leaves::load(room, parents.merged()),
+            memberships: leaves::Memberships::load(room, parents.merged()),
             parents,
             last_replay,
             view: view.flatten(),

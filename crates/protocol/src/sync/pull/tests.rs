@@ -27,7 +27,8 @@ impl Scene {
 
     /// Pulls to the end. Every step takes a second.
     fn pull(&mut self, is_replica: bool, is_after_loss: bool) -> Ending {
-        let request = Request { name: "leader".into(), is_replica, is_after_loss, cursor: None };
+        let request =
+            Request { name: "leader".into(), is_replica, is_after_loss, cursor: None, goal: None };
         let digest = wire::digest(0, (0..self.length.min(1 << 20)).map(id));
         let log = LogSummary { epoch: 1, length: self.length, digest };
         let theirs = Heads {
@@ -120,8 +121,13 @@ fn a_leader_that_lists_what_it_cannot_deliver_or_lists_for_ever_fails() {
     assert!(matches!(scene.pull(false, false), Ending::Failed(_)));
 
     let log = LogSummary { epoch: 1, length: usize::MAX, digest: 0 };
-    let request =
-        Request { name: "leader".into(), is_replica: false, is_after_loss: false, cursor: None };
+    let request = Request {
+        name: "leader".into(),
+        is_replica: false,
+        is_after_loss: false,
+        cursor: None,
+        goal: None,
+    };
     let mut now = Now::default();
     let mut pull =
         Pull::new(now, &request, &Heads { log, ..Heads::default() }, Duration::from_secs(20));
@@ -142,8 +148,13 @@ fn a_leader_that_lists_what_it_cannot_deliver_or_lists_for_ever_fails() {
 
 #[test]
 fn an_endless_log_of_refused_events_is_left_even_if_no_time_passes() {
-    let request =
-        Request { name: "leader".into(), is_replica: false, is_after_loss: false, cursor: None };
+    let request = Request {
+        name: "leader".into(),
+        is_replica: false,
+        is_after_loss: false,
+        cursor: None,
+        goal: None,
+    };
     let theirs =
         Heads { log: LogSummary { epoch: 1, length: 1 << 40, digest: 0 }, ..Heads::default() };
     let mut pull = Pull::new(Now::default(), &request, &theirs, Duration::from_secs(20));
@@ -171,8 +182,13 @@ const LENGTH: usize = 10_000;
 impl Script {
     fn new(is_after_loss: bool, position: Option<usize>) -> Self {
         let cursor = position.map(|position| Cursor { epoch: 0, position });
-        let request =
-            Request { name: "leader".into(), is_replica: is_after_loss, is_after_loss, cursor };
+        let request = Request {
+            name: "leader".into(),
+            is_replica: is_after_loss,
+            is_after_loss,
+            cursor,
+            goal: None,
+        };
         let log = LogSummary { length: LENGTH, ..LogSummary::default() };
         let theirs = Heads { log, shares_rejected: is_after_loss, ..Heads::default() };
         Self(Pull::new(Now::default(), &request, &theirs, Duration::from_secs(20)), Now::default())
