@@ -311,6 +311,8 @@ the README's [known issues](../README.md#known-issues).
 - [A restored server did not get a closed room back from a server that had joined and left since the backup](bugs/a-restored-server-waits-for-one-that-came-and-went.md).
 - [A resident signed a restricted join for a user whose ban it held](bugs/a-restricted-join-was-signed-after-a-ban.md).
 - [A retried invite of a remote user was made twice](bugs/a-retried-invite-was-made-twice.md).
+- [A retry made a second event, if the first one's signing key had gone with the disk](bugs/a-retry-doubled-after-a-lost-signing-key.md).
+- [After the repair of a room's file, retries made second events](bugs/a-retry-doubled-after-a-repair.md).
 - [The late retry of a join let in a user who had left since](bugs/a-retry-of-a-join-undid-a-leave.md).
 - [After a lost disk, a retry sent a redacted message again](bugs/a-retry-sent-a-redacted-message-again.md).
 - [After a lost disk, the retry of a change that had been in force already undid a later one](bugs/a-retry-undid-a-later-change.md).

@@ -29,6 +29,7 @@ mod remains;
 mod repair;
 mod room_files;
 mod store;
+pub mod transactions;
 
 pub use checksum::is_damage;
 pub use database::Database;

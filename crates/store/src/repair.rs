@@ -10,7 +10,7 @@ use crate::commit_count::CommitCount;
 use crate::database::COUNTS_TABLE;
 use crate::files::{journal_of, remove_database, remove_if_there, sync_folder_of};
 use crate::journal::Journal;
-use crate::{Cause, Database, Folder, Remains, copied, event_ids};
+use crate::{Cause, Database, Folder, Remains, copied, event_ids, transactions};
 
 /// The extensions of a database's replacement while it is being written, and once it is complete.
 pub(crate) const REPLACEMENTS: [&str; 2] = ["rescued", "repaired"];
@@ -70,6 +70,7 @@ pub(crate) fn repair(
     let (mut rescued, remains) = (Database::open(&rescued_file)?, Remains::read(file)?);
     remains.each_row(|table, key, value| match table {
         COUNTS_TABLE | event_ids::TABLE => Ok(()),
+        transactions::TABLE if key == transactions::SEARCHED => Ok(()),
         _ => copied::salvage(&mut rescued, table, key, value),
     })?;
     complete(&remains, rescued)?;

@@ -8,12 +8,15 @@ use std::time::Duration;
 use axum::Router;
 use axum::extract::Request;
 use axum::middleware::{Next, from_fn};
-use roomstate_lab::loopback::{Embedded, Network};
+use roomstate_event::EventId;
+use roomstate_lab::loopback::{Embedded, Network, copy_folder};
+use roomstate_store::Database;
 use serde_json::{Value, json};
 
 use crate::harness::{Node, Reply, eventually, room_path};
 use crate::members::event_id;
 use crate::redacting::{SECRET, disk_has_secret, has_secret};
+use crate::scene::Scene;
 use crate::sending::patiently;
 use crate::settling::not_now;
 
@@ -287,4 +290,67 @@ fn requests_at_once_make_one_invite_of_a_remote_user() {
         requests.map(|thread| thread.join().unwrap())
     });
     assert!(ids.iter().all(|it| *it == ids[0]), "{ids:?}");
+}
+
+#[test]
+fn a_transaction_id_holds_although_a_repair_has_lost_its_row() {
+    let [mut node, _replica] = Node::replicas();
+    let room_id = node.create_room(json!({"creator": node.user("alice")}));
+    let send = |node: &Node, txn_id| id_in(&say(node, &room_id, txn_id, Some(txn_id)), "event_id");
+    let first = ["a", "b", "c"].map(|txn_id| send(&node, txn_id));
+    node.kill();
+    Database::open(&node.room_file()).unwrap().close().unwrap();
+    let row = first[0].parse::<EventId>().unwrap();
+    let mut bytes = fs::read(node.room_file()).unwrap();
+    // This damages the event's ID wherever it stands, and so in the row of its transaction too.
+    while let Some(at) = bytes.windows(32).position(|it| it == row.as_bytes()) {
+        bytes[at] ^= 1;
+    }
+    fs::write(node.room_file(), bytes).unwrap();
+    node.start();
+    node.wait_until_ready();
+    assert_eq!(["a", "b", "c"].map(|txn_id| send(&node, txn_id)), first);
+}
+
+fn send_once(scene: &Scene, txn_id: &str) -> String {
+    let node = &scene.residents[1];
+    let event = json!({"sender": scene.admin(1), "type": "m.room.message", "content": {}, "txn_id": txn_id});
+    id_in(&patiently(|| node.in_room(&scene.room_id, "send", event.clone())), "event_id")
+}
+
+/// Has the second resident lose its folder with its key, and join again.
+fn lose_the_key(scene: &mut Scene) {
+    scene.converge();
+    let mut node = scene.residents.pop().unwrap();
+    node.kill();
+    fs::remove_dir_all(node.path("data")).unwrap();
+    node.start();
+    scene.join_as_resident(node, 0);
+}
+
+#[test]
+fn a_transaction_id_holds_although_the_signing_key_has_gone_with_the_disk() {
+    let mut scene = Scene::new(2);
+    let first = send_once(&scene, "a");
+    lose_the_key(&mut scene);
+    assert_eq!(send_once(&scene, "a"), first);
+}
+
+/// A known issue: see journal/bugs/a-retry-doubled-after-a-lost-signing-key.md.
+#[test]
+#[should_panic = "the retry has made a second event"]
+fn a_transaction_id_holds_although_its_key_is_newer_than_the_folder() {
+    let mut scene = Scene::new(2);
+    let [data, old] = ["data", "old"].map(|name| scene.residents[1].path(name));
+    scene.residents[1].kill();
+    copy_folder(&data, &old).unwrap();
+    scene.residents[1].start();
+    lose_the_key(&mut scene);
+    let first = send_once(&scene, "a");
+    scene.converge();
+    scene.residents[1].kill();
+    fs::remove_dir_all(&data).and_then(|()| fs::rename(&old, &data)).unwrap();
+    scene.residents[1].start();
+    scene.converge();
+    assert_eq!(send_once(&scene, "a"), first, "the retry has made a second event");
 }

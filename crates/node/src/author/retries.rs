@@ -16,17 +16,15 @@ use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use parking_lot::Mutex;
 use roomstate_event::{EventError, EventId, Pdu, RoomId, server_of};
 use roomstate_federation::now;
+use roomstate_protocol::parents::Position;
 use roomstate_protocol::{Time, Timers};
+use roomstate_store::transactions::{SEARCHED, TABLE};
 use serde::Serialize;
 use sha2::{Digest as _, Sha256};
 use tokio::sync::OwnedMutexGuard;
 
 use crate::{Draft, JobError, LiveRoom};
 
-/// The ID of each transaction's event, by the transaction's hash.
-const TABLE: &str = "transactions";
-/// Under this key, that table also has the last event that has been searched for a transaction.
-const SEARCHED: &[u8] = b"searched";
 /// The member of a PDU's `hashes` that holds the hash. Other servers pass it on, and ignore it.
 /// Earlier versions wrote a top-level field of that name, which a redaction strips.
 const FIELD: &str = "roomstate_txn";
@@ -109,7 +107,8 @@ pub(super) fn event_of(
     }
     let event = listed_event(room, transaction)?.map(|id| room.event(&id)).transpose()?.flatten();
     // An earlier version listed forged events too.
-    Ok(event.filter(|event| is_signed_by_us(room, event)))
+    let Some(event) = event else { return Ok(None) };
+    Ok(is_ours(room, &event, &mut None)?.then_some(event))
 }
 
 fn listed_event(
@@ -122,7 +121,37 @@ fn listed_event(
 }
 
 /// An event can name one of our users without our signature, if it claims a third-party invite.
-/// Our earlier keys count, and those that only a room's notaries know do not.
+/// A key that only others know may be one that went with our disk, or a notary's forgery. So it
+/// counts only for the history that came before any event of the keys that we have.
+fn is_ours(
+    room: &mut LiveRoom,
+    event: &Pdu,
+    first_signed: &mut Option<Position>,
+) -> Result<bool, JobError> {
+    if is_signed_by_us(room, event) {
+        return Ok(true);
+    }
+    if Transaction::signed_in(event, &room.context.settings.name).is_none() {
+        return Ok(false);
+    }
+    if first_signed.is_none() {
+        *first_signed = Some(first_signed_by_us(room)?);
+    }
+    Ok(room.position(&event.id()).is_some_and(|position| Some(position) < *first_signed))
+}
+
+/// Where the first event under the keys that we have is, or will be.
+fn first_signed_by_us(room: &mut LiveRoom) -> Result<Position, JobError> {
+    let name = room.context.settings.name.clone();
+    for position in room.sent_by(&name) {
+        let event = room.event_at(position)?;
+        if is_signed_by_us(room, &event) {
+            return Ok(position);
+        }
+    }
+    Ok(room.end())
+}
+
 fn is_signed_by_us(room: &LiveRoom, event: &Pdu) -> bool {
     let name = room.context.settings.name.as_str();
     let own_keys = room.context.keys.keyring().keys().only_of([name]);
@@ -151,12 +180,13 @@ fn list_returned_events(room: &mut LiveRoom) -> Result<(), JobError> {
     if searched == Some(newest) {
         return Ok(());
     }
+    let mut first_signed = None;
     for position in searched.unwrap_or_default().until(room.end()) {
         if server_of(room.sender_at(position)) == Some(&room.context.settings.name) {
             let event = room.event_at(position)?;
             let transaction = Transaction::of(&event);
             let is_news = listed_event(room, transaction)? != Some(event.id());
-            if transaction.is_some() && is_news && is_signed_by_us(room, &event) {
+            if transaction.is_some() && is_news && is_ours(room, &event, &mut first_signed)? {
                 note(room, transaction, event.id())?;
             }
         }

@@ -415,6 +415,38 @@ fn our_note_covers_no_event_that_a_notary_has_forged_in_our_name() {
 }
 
 #[test]
+fn a_notary_cannot_use_up_a_transaction_id_of_ours() {
+    let (node, notary) = (Node::new().started(), Scripted::honest());
+    let forged = [SigningKey::from_seed(&node.name, KEY_ID, [9; 32])];
+    let own = std::fs::read_to_string(node.path("data/signing.key")).unwrap();
+    let own = SigningKey::from_file_text(&node.name, &own).unwrap();
+    let vouched = [&forged[0], &own].map(|it| document(it).countersigned(&notary.key(0)).unwrap());
+    notary.script.lock().unwrap().vouched = vouched.into();
+    let events = room_of_forgeries(&notary.key(0), RoomVersion::V12, &forged);
+    node.save(&events);
+    eventually(|| node.state_at(&events[3]).json["status"] == "accepted");
+    let (room_id, ada) = (events[3].room_id(), events[3].sender());
+    let send = |txn_id: Option<&str>| {
+        let event =
+            json!({"sender": ada, "type": "m.room.message", "content": {}, "txn_id": txn_id});
+        crate::sending::patiently(|| node.in_room(room_id, "send", event.clone())).json
+    };
+    let mut planted = send(None)["event"].take();
+    let scope = json!([[room_id, ada, "m.room.message"], "t1"]).to_string();
+    let hash = base64::Engine::encode(
+        &base64::prelude::BASE64_URL_SAFE_NO_PAD,
+        &<sha2::Sha256 as sha2::Digest>::digest(scope)[..16],
+    );
+    planted.as_object_mut().unwrap().retain(|key, _| key != "signatures" && key != "hashes");
+    let planted =
+        Pdu::from_unhashed_json(planted.to_string().as_bytes(), RoomVersion::V12).unwrap();
+    let planted = planted.with_extra_hash("roomstate_txn", &hash).unwrap().sign(&forged[0]);
+    node.save(std::slice::from_ref(&planted));
+    eventually(|| node.state_at(&planted).json["status"] == "accepted");
+    assert_ne!(send(Some("t1"))["event_id"], json!(planted.id()));
+}
+
+#[test]
 fn a_key_from_a_backup_counts_for_events_and_signs_no_request_once_it_has_expired() {
     let (mut nodes, server) = (nodes(1), Scripted::new());
     let (key, mut keys) = (server.key(0), Keys::default());
