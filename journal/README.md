@@ -199,6 +199,7 @@ the README's [known issues](../README.md#known-issues).
 - [A fraud proof from a private room was given to anybody in a public one](bugs/a-fraud-proof-left-its-room.md).
 - [`roomstate key` panicked if it could not write to its output](bugs/a-full-output-made-key-panic.md).
 - [One room with a gap stopped everything from that Synapse, in all rooms](bugs/a-gap-in-one-room-stopped-all-rooms.md).
+- [After a heal, a server's next event passed over its own acknowledged events, and undid them](bugs/a-heal-passed-over-own-events.md).
 - [A server showed a ban, and still let the banned server read and talk](bugs/a-held-ban-was-not-obeyed.md).
 - [A member split a room that hides its history, with a message that counts only as a whole copy](bugs/a-hidden-odd-message-split-a-room.md).
 - [A join claimed a copy that its record did not have yet](bugs/a-join-claimed-a-copy-that-its-record-lacked.md).

@@ -94,6 +94,13 @@ impl Comparison {
         this.count_groups(room, &mut walk, settled, reach);
         let descendants = |(index, &tip): (usize, _)| walk.tips_above(tip) | 1 << index;
         this.descendants = this.tips.iter().enumerate().map(descendants).collect();
+        // A tip that was left early has not reached the ancestors of those below it. Without them,
+        // `fill` would add and remove the same tip for ever.
+        for index in 0..this.tips.len() {
+            let above = this.descendants[index];
+            let below = this.descendants.iter_mut().filter(|it| **it & 1 << index != 0);
+            below.for_each(|it| *it |= above);
+        }
         this
     }
 
@@ -382,6 +389,18 @@ mod tests {
         assert!(
             [Branch::Near, Branch::Lagging, Branch::OtherSide].iter().all(|it| seen.contains(it))
         );
+    }
+
+    #[test]
+    fn a_tip_that_is_left_early_covers_the_ancestors_of_the_tips_that_it_covers() {
+        let mut room = Model::default();
+        let [ours, low] = [100, 1].map(|length| room.chain(&[Position::FIRST], length));
+        let middle = room.chain(&[low], 500);
+        let high = room.chain(&[middle], 2000);
+        let (tips, merged) = ([low, middle, high], ancestors(&room, &[ours]));
+        let near = Comparison::new(&room, &[ours], &tips, Position::FIRST, Reach::Near(&merged));
+        assert!(near.covers(near.set_of(&[high]), low));
+        assert_eq!(near.events(near.fill(near.parents, &tips, 4)), [ours, high]);
     }
 
     #[test]

@@ -8,6 +8,7 @@
 //!    that pass are the *restrictions*, and are in force although they are not merged.
 //! 3. Free slots go to restrictions, then to our own last event, then to origins in turn.
 //!
+//! A user's event also descends from our own earlier events, wherever the choice has left those.
 //! The parents of a new event, of a member's feed and of a join template are all made from that
 //! choice. `docs/protocol/present-state.md` has the reasons.
 
@@ -23,7 +24,7 @@ mod templates;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use roomstate_event::{MAX_PREV_EVENTS, server_of};
@@ -45,6 +46,8 @@ use crate::{Now, Random, Time, Timers};
 pub const MAX_CHOSEN: usize = 16;
 /// This many parents show that events are made faster than they spread.
 const BUSY: usize = 4;
+/// So many of our own events go before restrictions: a user's last, and a dummy event made beside it.
+const FIRST_OWN: usize = 2;
 /// A backlog that brings fewer events a second is not waited for. Overloaded machines have taken in 400.
 const HEALING_RATE: u128 = 256;
 
@@ -66,7 +69,8 @@ pub struct Parents {
     /// When each of those arrived, if that was in this run.
     restricting_since: BTreeMap<Position, Time>,
     last_restricting: Option<Position>,
-    last_own: Option<Position>,
+    /// Our own last events, newest first, without those that another of them cites.
+    own: VecDeque<Position>,
     /// Whether a merge of part of the present backlog could wait no longer.
     has_merged_amid_backlog: bool,
     /// When a backlog was last announced, by both clocks.
@@ -86,7 +90,9 @@ pub struct Parents {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Far {
     None,
-    /// Restrictions, our own last event, and the other side of a partition.
+    /// Our own events.
+    Own,
+    /// Those, restrictions, and the other side of a partition.
     Urgent,
     All,
 }
@@ -120,7 +126,8 @@ impl Parents {
         merged.add(&stored, |event| room.prev_events(event));
         let restricts = |&event: &Position| room.effect(event) == Effect::Restricts;
         let restricting = merged.others(room.end()).filter(restricts).collect();
-        let is_own = |&event: &Position| server_of(room.sender(event)) == Some(own_name);
+        let own = merged.others(room.end()).rev().filter(|&event| is_own(room, event, own_name));
+        let own = own.take(MAX_CHOSEN).collect();
         Self {
             timers,
             own_name: own_name.to_owned(),
@@ -132,7 +139,7 @@ impl Parents {
             restricting,
             restricting_since: BTreeMap::new(),
             last_restricting: None,
-            last_own: room.forward_extremities().into_iter().rfind(is_own),
+            own,
             has_merged_amid_backlog: false,
             backlog_announced: None,
             held_back: HeldBack::default(),
@@ -165,8 +172,10 @@ impl Parents {
                 self.last_restricting = Some(event);
                 self.templates.note_restriction();
             }
-            if effect != Effect::Rejected && server_of(room.sender(event)) == Some(&self.own_name) {
-                self.last_own = Some(event);
+            if is_own(room, event, &self.own_name) {
+                self.own.retain(|&it| room.prev_events(event).all(|parent| parent != it));
+                self.own.push_front(event);
+                self.own.truncate(MAX_CHOSEN);
             } else {
                 self.held_back.note(room, &self.merged, event);
             }
@@ -223,6 +232,11 @@ impl Parents {
     /// The last such event that has arrived in this run, merged or not.
     pub fn last_restricting(&self) -> Option<Position> {
         self.last_restricting
+    }
+
+    /// Our own last events that the last choice lacks, newest first.
+    pub fn unmerged_own(&self) -> impl Iterator<Item = Position> {
+        self.own.iter().copied().filter(|&event| !self.merged.contains(event))
     }
 
     /// How many state events other than joins have arrived in this run.
@@ -324,7 +338,7 @@ impl Parents {
         restrictions: Vec<Position>,
         others: &[Position],
     ) -> Vec<Position> {
-        let own = self.last_own.filter(|&it| self.could_merge(it));
+        let own = self.own.front().copied().filter(|&it| self.could_merge(it));
         [senders_in_turn(room, restrictions), Vec::from_iter(own), origins_in_turn(room, others)]
             .concat()
     }
@@ -416,6 +430,8 @@ impl Parents {
     /// The `prev_events` for a new event of one of our users. It merges far branches when that is
     /// due. The other side of a large room's partition takes a second to merge, so that is left to
     /// a dummy event, for which nobody waits, unless a restriction can wait no longer.
+    ///
+    /// Our own events never wait. One that was concurrent with an acknowledged one could undo it.
     pub fn for_event(&mut self, now: Time, room: &mut impl Graph) -> Vec<Position> {
         self.choose(now, room);
         if self.has_overdue_restriction(now, room) {
@@ -426,7 +442,10 @@ impl Parents {
             }
             self.wants_dummy_event = true;
         }
-        self.extend(room, MAX_PREV_EVENTS, Far::None)
+        let brings_much = self.unmerged_own().any(|event| self.deferred.is_large(event));
+        self.has_merged_amid_backlog |= brings_much && self.is_amid_backlog(now);
+        let far = if self.unmerged_own().next().is_some() { Far::Own } else { Far::None };
+        self.extend(room, MAX_PREV_EVENTS, far)
     }
 
     /// The `prev_events` for a new event that merges the far branches, whether or not that is due.
@@ -551,6 +570,13 @@ impl Parents {
         let until = now + self.timers.costly_deferral.max(at_least);
         unmerged.clone().for_each(|merge| self.held_back.insert(merge, until));
         self.held_back.retrace(room, &self.merged, unmerged.min().unwrap_or(room.end()));
+        // Our dummy event for an ancient branch is held back too. Its parents stand in for it.
+        let stand_ins = |&event: &Position| match room.effect(event) {
+            Effect::Message if self.held_back.is_merge(event) => room.prev_events(event).collect(),
+            _ => vec![event],
+        };
+        let own = self.own.iter().flat_map(stand_ins);
+        self.own = own.filter(|&it| is_own(room, it, &self.own_name)).take(MAX_CHOSEN).collect();
     }
 
     /// The merges that are [held back](Self::hold_back), which must be so after a restart too.
@@ -655,25 +681,12 @@ impl Parents {
         }
         let (restrictions, waiting) =
             (self.restrictions(room), self.waiting(&self.extremities(room)));
-        let mut far = Vec::new();
-        if merges {
-            let mut lagging: Vec<_> = self.deferred.mergeable().collect();
-            let own = self.last_own.filter(|&it| {
-                lagging.contains(&it) || it >= self.arrivals.settled && !self.held_back.contains(it)
-            });
-            lagging.retain(|_| taken == Far::All);
-            lagging = origins_in_turn(room, &lagging);
-            far = senders_in_turn(room, restrictions.clone());
-            far.extend(own.into_iter().chain(self.deferred.because(Reason::OtherSide).take(1)));
-            // Each further parent on our own branch would take the place of a far one.
-            far.extend(
-                lagging.into_iter().take(MAX_PREV_EVENTS).chain(self.chosen.iter().copied()),
-            );
-        }
+        let far = self.far_in_order(room, &restrictions, taken);
         let mut near = self.in_order(room, restrictions, &waiting);
-        let comparison = match merges {
-            true => self.compare(room, &[&far[..], &near].concat()),
-            false => self.compare_near(room, &self.chosen, &near),
+        let candidates = [&far[..], &near].concat();
+        let comparison = match taken {
+            Far::None | Far::Own => self.compare_near(room, &self.chosen, &candidates),
+            Far::Urgent | Far::All => self.compare(room, &candidates),
         };
         near.retain(|&event| comparison.is_near(event, comparison.parents));
         let kept = if merges { comparison.fewest_parents() } else { comparison.parents };
@@ -683,4 +696,34 @@ impl Parents {
         }
         parents
     }
+
+    /// The events that a merge takes in, however far they are.
+    fn far_in_order(
+        &self,
+        room: &impl Graph,
+        restrictions: &[Position],
+        taken: Far,
+    ) -> Vec<Position> {
+        if taken == Far::None {
+            return Vec::new();
+        }
+        let could_be_dropped = |&it: &_| it >= self.arrivals.settled || !self.merged.contains(it);
+        let mut far = Vec::from_iter(self.own.iter().copied().filter(could_be_dropped));
+        if taken != Far::Own {
+            let after_own = far.len().min(FIRST_OWN);
+            far.splice(after_own..after_own, senders_in_turn(room, restrictions.to_vec()));
+            far.extend(self.deferred.because(Reason::OtherSide).take(1));
+        }
+        if taken == Far::All {
+            let lagging = origins_in_turn(room, &Vec::from_iter(self.deferred.mergeable()));
+            far.extend(lagging.into_iter().take(MAX_PREV_EVENTS));
+        }
+        // Each further parent on our own branch would take the place of a far one.
+        far.extend(&self.chosen);
+        far
+    }
+}
+
+fn is_own(room: &impl Graph, event: Position, own_name: &str) -> bool {
+    room.effect(event) != Effect::Rejected && server_of(room.sender(event)) == Some(own_name)
 }

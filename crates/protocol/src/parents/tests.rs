@@ -695,6 +695,55 @@ fn our_own_last_event_finds_a_slot_among_more_origins_than_there_are_slots() {
 }
 
 #[test]
+fn a_user_s_event_descends_from_our_own_that_the_choice_has_dropped() {
+    for (has_dummy_events, restarts) in [(false, false), (true, false), (false, true)] {
+        let mut server = Server::new(1);
+        server.parents.use_dummy_events(has_dummy_events);
+        // Neither is the other's ancestor, and one is no forward extremity.
+        let own = [Effect::Joins, Effect::Message].map(|it| server.push(&[TIP], OWN, it));
+        server.room.chain(&own[..1], 1);
+        server.choose();
+        let heavier = server.room.chain(&[TIP], 2000);
+        assert_eq!(server.choose(), [heavier]);
+        if restarts {
+            server.restart();
+        }
+        let parents = server.for_event();
+        assert!(own.iter().all(|&it| server.ancestors(&parents).contains(it)), "{parents:?}");
+        assert_eq!(server.for_feed(), [heavier]);
+        let next = server.push(&parents, OWN, Effect::Message);
+        assert_eq!(server.for_event(), [next]);
+    }
+}
+
+#[test]
+fn whatever_arrives_a_user_s_event_descends_from_all_our_own() {
+    for seed in 0..40 {
+        let (mut server, mut random) = (Server::new(seed), Random::seed_from_u64(seed));
+        server.parents.use_dummy_events(seed % 2 == 0);
+        let mut own = Vec::new();
+        for _ in 0..60 {
+            let parent = Position::new(random.random_range(0..server.room.end().index()));
+            match random.random_range(0..7) {
+                0 => _ = server.room.chain(&[parent], 1500),
+                1 => _ = server.siblings(parent, 40),
+                2 => (0..25).for_each(|_| _ = server.push(&[parent], HONEST, Effect::Restricts)),
+                3 => server.parents.expect_backlog(server.now, &mut server.room),
+                4 => server.restart(),
+                _ => {
+                    let parents = server.for_event();
+                    let ancestors = server.ancestors(&parents);
+                    assert!(own.iter().all(|&it| ancestors.contains(it)), "seed {seed}");
+                    own.push(server.push(&parents, OWN, Effect::Joins));
+                }
+            }
+            server.choose();
+            server.wait(Duration::from_secs(random.random_range(0..4)));
+        }
+    }
+}
+
+#[test]
 fn a_busy_room_shares_one_choice_for_a_moment_unless_more_than_a_join_has_come() {
     for (effect, pause, is_shared) in [
         (Effect::Joins, Duration::ZERO, true),

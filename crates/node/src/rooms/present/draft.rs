@@ -74,7 +74,7 @@ impl Present<'_> {
     }
 
     /// The event on the usual parents and its sender's `entry`. If the slots are full, that takes the
-    /// place of a parent that is neither chosen nor a restriction.
+    /// place of a parent that is neither chosen, nor ours, nor a restriction.
     fn draft_on_entry(
         &mut self,
         mut parents: Vec<EventId>,
@@ -83,7 +83,8 @@ impl Present<'_> {
     ) -> Result<Pdu, JobError> {
         let (chosen, restrictions) = (self.parents()?, self.restrictions()?);
         parents.retain(|id| *id != entry);
-        parents.sort_by_key(|id| (!chosen.contains(id), !restrictions.contains(id)));
+        let own = self.ids(&Vec::from_iter(self.memory.parents.unmerged_own()));
+        parents.sort_by_key(|id| [&chosen, &own, &restrictions].map(|it| !it.contains(id)));
         parents.truncate(MAX_PREV_EVENTS - 1);
         parents.push(entry);
         if self.room.is_costly(&parents)? {
