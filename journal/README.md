@@ -170,6 +170,7 @@ the README's [known issues](../README.md#known-issues).
 - [A contact could leave a bad signature on a newcomer's create event](bugs/a-contact-left-a-bad-signature-on-a-create-event.md).
 - [A contact smuggled a redaction into a join that the module called verified](bugs/a-contact-smuggled-a-redaction-into-a-verified-join.md).
 - [An export that was continued after a lost disk silently lacked events](bugs/a-continued-export-lacked-events.md).
+- [A copy that a replica had parked from gossip first was never handed back](bugs/a-copy-parked-from-gossip-was-not-handed-back.md).
 - [A creator who had left a private room could read it whenever it liked](bugs/a-creator-who-had-left-read-the-room.md).
 - [A crowd of joins kept a member's moderator from kicking anybody](bugs/a-crowd-of-joins-kept-a-member-from-kicking.md).
 - [In a room where no resident's user may send messages, members never caught up with a burst of joins](bugs/a-crowded-room-in-which-nobody-may-speak-left-members-behind.md).
@@ -273,7 +274,11 @@ the README's [known issues](../README.md#known-issues).
 - [A caller over QUIC could have its requests counted against another's address](bugs/a-quic-caller-chose-its-address.md).
 - [In a quiet room with more than 19 forward extremities, members never caught up](bugs/a-quiet-crowded-room-left-members-behind.md).
 - [A redaction that was itself redacted no longer held on a refilled server](bugs/a-redacted-redaction-was-undone-by-a-refill.md).
+- [A refill deleted a room again whose deletion had been undone](bugs/a-refill-deleted-a-room-again.md).
+- [A wiped replica never became ready if it had held an imported room whose servers were gone](bugs/a-refill-lacked-imported-keys.md).
+- [A refill left a waiting event blank, although a replica had its content](bugs/a-refill-left-a-waiting-event-blank.md).
 - [A refilled server that could not hold every room was ready, and denied acknowledged events](bugs/a-refill-left-out-rooms.md).
+- [A refill passed over a replica's waiting events whose key it lacked](bugs/a-refill-passed-over-waiting-events-without-a-key.md).
 - [A retry after a lost disk makes a second event, if only another resident had the first](bugs/a-refused-event-comes-back-and-doubles-a-retry.md).
 - [A server that was shown as having left went on reading, because it had joined again on the same old fork](bugs/a-rejoin-on-an-old-fork-hid-a-leave.md).
 - [Nobody built on an honest relay's merge after it had passed on a stranger's](bugs/a-relay-answered-for-a-stranger-s-merges.md).
@@ -304,6 +309,7 @@ the README's [known issues](../README.md#known-issues).
 - [A member that restarted on the other side of a partition lost a ban that it had shown](bugs/a-restarted-member-lost-a-ban.md).
 - [A restarted replica stays unready while the others take events as fast as it fetches them](bugs/a-restarted-replica-chases-the-end-of-a-log.md).
 - [After a restore or an import, expired keys signed requests again](bugs/a-restore-revived-expired-keys.md).
+- [A restored backup's join overwrote the later one that a replica had](bugs/a-restored-join-overwrote-a-later-one.md).
 - [After a restore, a member sent a retried message twice](bugs/a-restored-member-sent-a-retry-again.md).
 - [A restored server never became ready if its only source had been let into a closed room since the backup](bugs/a-restored-server-never-asked-for-an-offer.md).
 - [A server that was catching up obeyed a banned moderator's redaction](bugs/a-restored-server-obeyed-a-banned-moderator.md).

@@ -162,11 +162,9 @@ impl replicas::Host for SyncHost {
     }
 
     fn acknowledged_parked(&self, after: &str) -> Result<replicas::copies::Page, JobError> {
-        let is_acknowledged =
-            |source: &Source| !matches!(source, Source::Gossiped(_) | Source::Fetched(_));
         let server = self.server()?;
         let parked = &server.intake().parked;
-        let names = parked.left_by(is_acknowledged, base64::decode_array(after), PARKED_PER_PAGE);
+        let names = parked.acknowledged(base64::decode_array(after), PARKED_PER_PAGE);
         let events = parked.read(&names)?;
         let events =
             events.iter().filter_map(|json| roomstate_event::json::from_slice(json).ok()).collect();
@@ -196,4 +194,55 @@ async fn restore_row(server: Arc<Server>, row: Row) -> Result<(), JobError> {
         _ => {}
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use roomstate_event::{RoomVersion, SigningKey, Template};
+
+    use super::*;
+    use crate::Settings;
+
+    #[tokio::test]
+    async fn a_parked_event_is_handed_back_whoever_else_delivers_it_before_or_after() {
+        let folder = tempfile::tempdir().unwrap();
+        let (name, replicas) = ("a.example".into(), vec!["replica.example".into()]);
+        let settings =
+            Settings { name, replicas, data: folder.path().into(), ..Settings::default() };
+        let host = Server::open(settings).unwrap();
+        let (replica, remote) = (|| "replica.example".into(), || "remote.example".into());
+        let acknowledged = [
+            (Source::Operator, Priority::Live),
+            (Source::Pushed(remote()), Priority::Live),
+            (Source::Pushed(replica()), Priority::Live),
+            (Source::Pushed(replica()), Priority::Bulk),
+        ];
+        let relayed = [Source::Gossiped, Source::Fetched]
+            .map(|source| [replica(), remote()].map(|it| (source(it), Priority::Live)));
+        let mut cases = vec![(vec![(Source::Gossiped(remote()), Priority::Live)], false)];
+        for one in acknowledged {
+            for other in relayed.concat() {
+                cases.push((vec![one.clone(), other.clone()], true));
+                cases.push((vec![other, one.clone()], true));
+            }
+        }
+        let key = SigningKey::from_seed("gone.example", "a", [1; 32]);
+        for (number, (deliveries, is_handed_back)) in cases.into_iter().enumerate() {
+            let template = Template {
+                room_id: format!("!{}", "A".repeat(43)),
+                sender: "@eve:gone.example".into(),
+                event_type: "m.room.message".into(),
+                content: format!(r#"{{"n":{number}}}"#),
+                ..Template::default()
+            };
+            let event = template.build(RoomVersion::V12).unwrap().sign(&key);
+            for (source, priority) in deliveries.clone() {
+                let outcomes = host.intake().submit(source, priority, vec![event.clone()]).await;
+                assert_eq!(outcomes.unwrap().remove(0).unwrap().inserted, None);
+            }
+            let page = replicas::Host::acknowledged_parked(&SyncHost(Arc::downgrade(&host)), "");
+            let is_listed = page.unwrap().events.iter().any(|it| it.get() == event.to_json());
+            assert_eq!(is_listed, is_handed_back, "{deliveries:?}");
+        }
+    }
 }

@@ -22,6 +22,7 @@ mod explaining;
 mod extremities;
 mod federating;
 mod feeding;
+mod handing_back;
 mod handing_over;
 mod harness;
 mod inviting;

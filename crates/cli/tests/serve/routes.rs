@@ -136,6 +136,7 @@ fn requests(subject: &Subject, key: &SigningKey) -> Vec<(String, Method, Audienc
         ("/_roomstate/v1", "note/{room_id}", get(""), Room),
         ("/_roomstate/v1", "records/rows", Post(json!({})), Others),
         ("/_roomstate/v1", "records/keys", Post(json!({})), Others),
+        ("/_roomstate/v1", "records/pinned", Post(json!(null)), Others),
         ("/_roomstate/v1", "records/changed", Post(json!({})), Others),
         ("/_roomstate/v1", "rooms", get(""), Others),
         ("/_roomstate/v1", "copies", get(""), Others),

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::ops::Bound;
 use std::sync::{Arc, OnceLock};
 
-use roomstate_event::ServerName;
+use roomstate_event::{Keys, ServerName};
 use roomstate_protocol::keys::MAX_PUBLISHED_BYTES;
 use roomstate_protocol::{Now, Time};
 
@@ -48,8 +48,8 @@ pub(super) enum Source {
     Notarised,
     /// Our witnesses gave it to us. We do not sign it as a notary.
     Borrowed,
-    /// A replica gave it to us, and it is one of our witnesses' or notaries'. It counts only for
-    /// events, or that replica could make up their word.
+    /// A replica gave it to us, and it counts only for events. Either that replica has only pinned it,
+    /// or it is one of our witnesses' or notaries', whose word the replica could otherwise make up.
     Lent,
 }
 
@@ -136,6 +136,29 @@ impl Keyring {
         if !is_held && document.server() != self.own_name() {
             (self.0.save)(&name, document.json());
             self.file(name, document, true);
+        }
+    }
+
+    /// The pinned keys of some other servers, or of all, for a replica to [adopt](Self::adopt_pinned).
+    pub fn pinned_of(&self, servers: Option<Vec<String>>) -> Keys {
+        let pinned = self.0.pinned.read();
+        let mut keys = servers.map_or_else(|| pinned.clone(), |it| pinned.only_of(it));
+        keys.forget(self.own_name());
+        keys
+    }
+
+    /// Takes the keys that a replica has pinned, unless we have pinned others under their IDs. They count
+    /// for events alone: they sign no request, and we do not sign them as a notary.
+    pub fn adopt_pinned(&self, keys: &Keys) {
+        for (server, key_id, key) in keys.iter() {
+            let is_known = self.event_keys().contains(server, key_id, key);
+            if !is_known
+                && self.0.exclusive.get(server, key_id).is_none()
+                && let Some(document) =
+                    KeyDocument::vouching(server, key_id, key, self.signing_key())
+            {
+                self.adopt(&Source::Lent.name_for(&document), document);
+            }
         }
     }
 

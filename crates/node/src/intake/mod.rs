@@ -207,9 +207,9 @@ impl Intake {
         let delivery = || Delivery::new(source.clone());
         let (mut outcomes, unverified) = insert(delivery, priority, screened).await?;
         let (mut indices, mut to_park, mut of_strangers) = (Vec::new(), Vec::new(), Vec::new());
-        // A replica pushes in bulk only what it hands back, which is too late to refuse.
+        // A replica delivers in bulk only what it hands back, which is too late to refuse.
         let is_handed_back = priority == Priority::Bulk
-            && matches!(&source, Source::Pushed(sender) if self.settings().is_replica(&sender.name));
+            && source.sender().is_some_and(|sender| self.settings().is_replica(&sender.name));
         for (index, it) in unverified {
             let checked = self.check_unverified(&source, priority, &it.event).await;
             let is_late_join = is_join(&it.event) && matches!(checked, Ok(Some(_)));

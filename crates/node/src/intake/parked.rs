@@ -178,7 +178,11 @@ impl Parked {
                 let held = index.entries.get(&name);
                 // A replica that hands it back does not, or the stranger would regain its allowance.
                 let outranks = stranger.is_none() && !matches!(claim, Entitlement::Saved);
-                if held.is_none_or(|held| held.stranger.is_some() && outranks) {
+                let replaces = |held: &Entry| match held.is_acknowledged() {
+                    true => held.stranger.is_some() && outranks,
+                    false => entry.is_acknowledged(),
+                };
+                if held.is_none_or(replaces) {
                     if !self.has_room_for_work(&index, &entry)
                         || !self.charge(&index, &entry, claim)
                     {
@@ -383,16 +387,11 @@ impl Parked {
         Some((source, names))
     }
 
-    /// The names of some sources' events that come after `after`.
-    pub fn left_by(
-        &self,
-        is_wanted: impl Fn(&Source) -> bool,
-        after: Option<Name>,
-        limit: usize,
-    ) -> Vec<Name> {
+    /// The names, after `after`, of the events that somebody may have been told are saved.
+    pub fn acknowledged(&self, after: Option<Name>, limit: usize) -> Vec<Name> {
         let index = self.index.lock();
         let left =
-            index.entries.iter().filter(|(name, it)| Some(**name) > after && is_wanted(&it.source));
+            index.entries.iter().filter(|(name, it)| Some(**name) > after && it.is_acknowledged());
         left.map(|(name, _)| *name).take(limit).collect()
     }
 
@@ -464,6 +463,11 @@ impl Parked {
 }
 
 impl Entry {
+    /// What a replica delivers in any way may have been acknowledged there.
+    fn is_acknowledged(&self) -> bool {
+        self.stranger.is_none() || matches!(self.source, Source::Pushed(_))
+    }
+
     fn retry_at(&self) -> Option<Time> {
         self.retry.as_ref().map(|(at, _)| *at)
     }

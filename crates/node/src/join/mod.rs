@@ -251,7 +251,7 @@ impl Joins {
     }
 
     /// Takes up a join, or the forgetting of one, that a replica has handed back and that is stored.
-    /// A join that is under way here goes on instead, and finds out by itself what has happened.
+    /// It is newer than the one that this disk had. Only a join that is in stage 1 here goes on instead.
     pub async fn restore(
         self: &Arc<Self>,
         plain: Arc<dyn PlainJoins>,
@@ -262,11 +262,29 @@ impl Joins {
             (Ok(_), _) if row.is_deleted => {
                 self.forget(&room_id).await.map_err(MatrixError::from)?
             }
-            (Ok(join), _) => join.save(|_| ()).await?,
+            (Ok(older), Ok(saved)) if older.saved().is_some() => {
+                self.end_older(&older, &saved).await?;
+                self.take_up(plain, saved);
+            }
             (Err(_), Ok(saved)) => self.take_up(plain, saved),
-            (Err(_), Err(_)) => {}
+            _ => {}
         }
         Ok(())
+    }
+
+    /// Ends a join, and drops what it has kept that the `newer` record has no use for.
+    async fn end_older(&self, older: &Join, newer: &SavedJoin) -> Result<(), JobError> {
+        older.ended.cancel();
+        let is_same = older.status().is_some_and(|it| it.event_id == newer.status.event_id);
+        older
+            .update(|it| it.status.error = Some("a replica has a later record of the join".into()));
+        if is_same && newer.status.stage < Stage::Resident {
+            return Ok(());
+        }
+        if !is_same || self.members.in_charge(&older.room_id).is_some() {
+            self.members.forget(&older.room_id).await?;
+        }
+        stages::remove_state_files(self, older).await
     }
 
     fn take_up(self: &Arc<Self>, plain: Arc<dyn PlainJoins>, saved: SavedJoin) {
@@ -274,7 +292,12 @@ impl Joins {
             Join::new(saved.status.room_id.clone(), &saved.status.user, self.parts.records.clone());
         join.conclude_stage_1(Ok(saved));
         self.by_room.lock().insert(join.room_id.clone(), join.clone());
-        self.parts.stop.spawn(stages::carry_on(self.clone(), plain, join));
+        let joins = self.clone();
+        self.parts.stop.spawn(async move {
+            // A replica may have a later record, which would lose against any that is stored now.
+            let waiting = join.put_off_saving(joins.residency.replicas.until_heard());
+            tokio::join!(waiting, stages::carry_on(joins.clone(), plain, join.clone()));
+        });
     }
 
     /// Keeps joins from beginning and from being saved, for as long as the result is held.

@@ -131,6 +131,12 @@ impl Join {
         self.store(saved).await.map(|()| self.update(change))
     }
 
+    /// Lets every [`save`](Self::save) wait until something has happened, or the join has ended.
+    pub(super) async fn put_off_saving(&self, until: impl Future<Output = ()>) {
+        let _turn = self.saving.lock().await;
+        self.ended.run_until_cancelled(until).await;
+    }
+
     pub(super) async fn store(&self, saved: SavedJoin) -> Result<(), JobError> {
         let ended = self.ended.clone();
         let store = move |records: &mut Database| match ended.is_cancelled() {

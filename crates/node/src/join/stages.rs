@@ -382,7 +382,7 @@ async fn keep_whole_state(
     }
 }
 
-async fn remove_state_files(joins: &Joins, join: &Join) -> Result<(), JobError> {
+pub(super) async fn remove_state_files(joins: &Joins, join: &Join) -> Result<(), JobError> {
     let folder = &joins.rooms.context().folder;
     let (path, copy) = (folder.state_file(&join.room_id), folder.current_state_file(&join.room_id));
     let remove = move || remove_if_there(&path).and_then(|()| remove_whole_state(&copy));

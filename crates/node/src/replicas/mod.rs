@@ -192,11 +192,15 @@ impl Replicas {
     }
 
     /// Refuses with a retry hint, unless the replicas are heard within the time that a copy may take.
-    pub(crate) async fn require_heard(&self) -> Result<(), JobError> {
-        let mut are_heard = self.0.are_heard.subscribe();
-        let heard = tokio::time::timeout(self.copy_timeout(), are_heard.wait_for(|it| *it)).await;
+    pub async fn require_heard(&self) -> Result<(), JobError> {
+        let heard = tokio::time::timeout(self.copy_timeout(), self.until_heard()).await;
         let refusal = |_| JobError::unavailable("this server has yet to hear all its replicas");
-        heard.map(drop).map_err(refusal)
+        heard.map_err(refusal)
+    }
+
+    /// Waits until each replica has handed back what it has, or is given up.
+    pub(crate) async fn until_heard(&self) {
+        drop(self.0.are_heard.subscribe().wait_for(|it| *it).await);
     }
 
     fn copy_timeout(&self) -> Duration {

@@ -10,7 +10,7 @@ use axum::extract::State;
 use axum::routing::post;
 use axum::{Json, Router};
 use bytes::Bytes;
-use roomstate_event::{EventId, Pdu, RoomId, ServerName, base64};
+use roomstate_event::{EventId, Keys, Pdu, RoomId, ServerName, base64};
 use roomstate_federation::{ClientError, KeyDocument, MatrixError, Signed};
 use roomstate_protocol::{Backoff, Timers};
 use roomstate_store::Database;
@@ -24,6 +24,7 @@ use crate::{JobError, Priority, errors};
 
 const ROWS_PATH: &str = "/_roomstate/v1/records/rows";
 const KEYS_PATH: &str = "/_roomstate/v1/records/keys";
+const PINNED_PATH: &str = "/_roomstate/v1/records/pinned";
 const CHANGED_PATH: &str = "/_roomstate/v1/records/changed";
 const PAGE_BYTES: usize = 1 << 20;
 /// A page ends with the row that fills it, which may be a large fraud proof.
@@ -34,6 +35,8 @@ pub(super) struct Taken {
     /// Tells the replicas that we have restarted, perhaps with another disk.
     run: u32,
     by_replica: HashMap<ServerName, Mutex<Option<Progress>>>,
+    /// Held from storing rows of our own until they have taken effect, so that the newest does so last.
+    restoring: Mutex<()>,
 }
 
 /// A replica's run, and the last version of its own rows.
@@ -81,7 +84,7 @@ struct Changed {
 impl Taken {
     pub fn new(replicas: &[ServerName]) -> Self {
         let by_replica = replicas.iter().map(|name| (name.clone(), Mutex::default())).collect();
-        Self { run: rand::random(), by_replica }
+        Self { run: rand::random(), by_replica, restoring: Mutex::default() }
     }
 }
 
@@ -148,7 +151,7 @@ pub(super) async fn take_all(replicas: &Replicas, replica: &ServerName) -> Resul
         while let Some(last) = take_keys(replicas, replica, &KeyQuery::After(after)).await? {
             after = last;
         }
-        Ok(())
+        borrow_pinned(replicas, replica, None).await
     };
     let taking = futures::future::try_join(keys, take_rows(replicas, replica, false));
     or_nothing_if_older(taking.await.map(drop))
@@ -182,9 +185,35 @@ pub(super) async fn take_missing_keys(
     let missing = replicas.0.context.keys.missing(None);
     let servers = Vec::from_iter(missing.into_iter().map(|(server, _)| server));
     if !servers.is_empty() {
-        take_keys(replicas, replica, &KeyQuery::Of(servers)).await?;
+        take_keys(replicas, replica, &KeyQuery::Of(servers.clone())).await?;
+        borrow_pinned(replicas, replica, Some(servers)).await?;
     }
     Ok(())
+}
+
+/// Takes the keys that a replica has pinned, of some `servers` or of all. Those that came with an import
+/// or a backup are in no document.
+async fn borrow_pinned(
+    replicas: &Replicas,
+    replica: &ServerName,
+    servers: Option<Vec<String>>,
+) -> Result<(), ClientError> {
+    let context = &replicas.0.context;
+    if !context.settings.federation.borrow_keys {
+        return Ok(());
+    }
+    let borrow = async {
+        let json: String = ask(replicas, replica, PINNED_PATH, &servers).await?;
+        let keyring = replicas.0.keyring.clone();
+        let adopt = move || {
+            let keys = Keys::from_json(json.as_bytes()).map_err(JobError::unavailable)?;
+            keyring.adopt_pinned(&keys);
+            Ok(())
+        };
+        errors::blocking_job(adopt).await?;
+        Ok(context.records.run(|_| Ok(())).await?)
+    };
+    or_nothing_if_older(borrow.await)
 }
 
 /// Returns the last server of a page that is full.
@@ -240,6 +269,10 @@ async fn take_rows(
 
 async fn merge(replicas: Replicas, from: ServerName, rows: Vec<Row>) -> Result<(), JobError> {
     let own_name = replicas.0.context.settings.name.clone();
+    let _alone = match rows.iter().any(|row| row.owner.as_deref() == Some(&*own_name)) {
+        true => Some(replicas.0.taken.restoring.lock().await),
+        false => None,
+    };
     let merge = move |records: &mut Database| {
         let (mut returned, mut has_replaced_words) = (Vec::new(), false);
         for row in rows {
@@ -278,6 +311,7 @@ pub(super) fn routes() -> Router<Replicas> {
     Router::new()
         .route(ROWS_PATH, post(serve_rows))
         .route(KEYS_PATH, post(serve_keys))
+        .route(PINNED_PATH, post(serve_pinned))
         .route(CHANGED_PATH, post(take_changes))
 }
 
@@ -311,6 +345,18 @@ async fn serve_keys(
             servers.iter().flat_map(|it| keyring.saved_documents_of(it)).collect()
         }
     }))
+}
+
+/// The answer is the text of a keys file.
+async fn serve_pinned(
+    State(replicas): State<Replicas>,
+    request: Signed,
+) -> Result<Json<String>, MatrixError> {
+    let mut servers: Option<Vec<String>> = request.json()?;
+    if !replicas.0.context.is_replica(&request.origin) {
+        servers = Some(Vec::new());
+    }
+    errors::blocking(move || Ok(Json(replicas.0.keyring.pinned_of(servers).to_json()))).await
 }
 
 /// Succeeds once all that the sender had changed before it asked is durable here.

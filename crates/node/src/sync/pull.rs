@@ -18,7 +18,7 @@ use tokio_util::task::AbortOnDropHandle;
 use super::client::{Remote, priority};
 use super::room::RoomSync;
 use super::sources::{Chunk, Sources};
-use super::{Syncing, TIMERS, log, missing, offer};
+use super::{Syncing, TIMERS, log, missing, offer, whole_copies};
 use crate::intake::SCREENING_TIME;
 use crate::keys::Verified;
 use crate::rooms::{
@@ -590,17 +590,19 @@ impl<'a> Driver<'a> {
         if !self.request.is_after_loss {
             return Ok(());
         }
-        let ids =
-            self.sync.room.run(Priority::Bulk, |room| Ok(Vec::from_iter(room.redacted()))).await?;
-        self.save(&ids).await
+        self.save(&whole_copies::all_redacted(&self.sync.room).await?).await
     }
 
+    /// Saves a replica's events. Those whose keys only the replica has are parked.
     async fn save(&self, ids: &[EventId]) -> Result<(), StepError> {
         for ids in ids.chunks(MAX_EVENTS) {
-            let events = self.sources.clone().fetch(0, ids.to_vec()).await?.events;
-            let events = events.into_iter().map(Verified::into_pdu).collect();
+            let Chunk { events, lacking } = self.sources.clone().fetch(0, ids.to_vec()).await?;
+            let mut events = Vec::from_iter(events.into_iter().map(Verified::into_pdu));
+            events.extend(self.sources.fetch_unchecked(&lacking).await?);
             let source = Source::Fetched(self.leader.name.into());
-            self.leader.syncing.host().submit(source, Priority::Bulk, events).await?;
+            let saved = self.leader.syncing.host().submit(source, Priority::Bulk, events).await?;
+            let mut refusals = saved.into_iter().filter_map(Result::err);
+            refusals.find(|it| it.retry_after().is_some()).map_or(Ok(()), Err)?;
         }
         Ok(())
     }

@@ -95,6 +95,11 @@ impl Sources {
         Ok(Chunk { events: ids.iter().filter_map(|id| copies.remove(id)).collect(), lacking })
     }
 
+    /// The leader's copies of a chunk's worth of events, whatever their signatures.
+    pub async fn fetch_unchecked(&self, ids: &[EventId]) -> Result<Vec<Pdu>, ClientError> {
+        self.receive(&self.leader, Instant::now() + TIMERS.leader_patience, ids).await
+    }
+
     async fn gather_from_helper(
         &self,
         helper: &str,

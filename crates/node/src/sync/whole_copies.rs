@@ -17,7 +17,7 @@ use super::missing::{ASKED, Holder, fetch, holders, some_of};
 use super::room::{MAX_HOLDERS, RoomSync};
 use super::{Syncing, TIMERS};
 use crate::rooms::{join_contacts, role_as_source};
-use crate::{JobError, LiveRoom, Priority};
+use crate::{JobError, LiveRoom, Priority, RoomHandle};
 
 /// For how many events one job finds out whether the history visibility hides them from us.
 const SORTED_AT_ONCE: usize = 256;
@@ -55,6 +55,25 @@ pub(super) async fn keep_fetching(syncing: Syncing, sync: Arc<RoomSync>) {
             backoff.reset();
         }
     }
+}
+
+/// The events of which a room has only redacted copies, with the acknowledged ones that wait.
+pub(super) async fn all_redacted(room: &RoomHandle) -> Result<Vec<EventId>, JobError> {
+    let list = |room: &mut LiveRoom| {
+        Ok((Vec::from_iter(room.redacted()), Vec::from_iter(room.acknowledged_waiting())))
+    };
+    let (mut redacted, waiting) = room.run(Priority::Bulk, list).await?;
+    for ids in waiting.chunks(SORTED_AT_ONCE).map(<[_]>::to_vec) {
+        let find = move |room: &mut LiveRoom| {
+            let mut found = Vec::new();
+            for id in ids {
+                found.extend(room.event(&id)?.filter(|it| !it.is_whole()).map(|_| id));
+            }
+            Ok(found)
+        };
+        redacted.extend(room.run(Priority::Bulk, find).await?);
+    }
+    Ok(redacted)
 }
 
 /// Goes on for as long as that is of use. Says whether there was anything new to ask for.

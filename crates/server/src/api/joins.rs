@@ -120,6 +120,8 @@ pub(super) async fn status(
     if server.joins.get(&room_id).is_err() {
         super::require_records(&server)?;
     }
+    // A replica may have a later record.
+    server.replicas().require_heard().await?;
     server
         .join_of(&room_id)?
         .status()
