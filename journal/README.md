@@ -397,6 +397,7 @@ the README's [known issues](../README.md#known-issues).
 - [A notary's retired key vouched for any server once an import had brought it](bugs/an-imported-key-of-a-notary-vouched.md).
 - [After an import, acknowledged events were sent to no Synapse](bugs/an-imported-room-sent-to-no-synapse.md).
 - [An acknowledged invite was gone after a restart if the room's name was deeply nested](bugs/an-invite-with-a-deep-preview-was-lost.md).
+- [An old deletion came back from a replica, and took a room that was in use again](bugs/an-old-deletion-beat-a-new-join.md).
 - [A folder that was put back still answered 404 for a later join, and for a later room once it had a replica](bugs/an-old-folder-denied-its-later-joins.md).
 - [A folder that was put back answered 404 for the rooms that had come since](bugs/an-old-folder-denied-its-later-rooms.md).
 - [A folder that was put back or emptied in secret answered at once, and lifted a ban](bugs/an-old-folder-lifted-a-ban.md).

@@ -127,11 +127,17 @@ impl RoomFiles {
         Ok(self.deleted.write().remove(room_id))
     }
 
-    /// Lists a room whose file the operator has brought. That also overrules an earlier deletion
-    /// which only the replicas remember.
+    /// Records that the operator wants a room. That ends its deletion, and outranks any earlier one
+    /// that this disk has lost and a replica may yet hand back.
+    pub fn overrule_deletions(&self, room_id: &RoomId) -> io::Result<()> {
+        self.records.transact(|it| copied::delete(it, DELETED_ROOMS, room_id.as_bytes()))?;
+        self.deleted.write().remove(room_id);
+        Ok(())
+    }
+
+    /// Lists a room whose file the operator has brought.
     fn add_brought(&self, create: &Pdu) -> io::Result<()> {
-        self.records
-            .transact(|it| copied::delete(it, DELETED_ROOMS, create.room_id().as_bytes()))?;
+        self.overrule_deletions(&create.room_id().into())?;
         self.add(create)
     }
 

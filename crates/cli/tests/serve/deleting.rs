@@ -7,8 +7,10 @@ use roomstate_event::RoomVersion;
 use roomstate_testkit::hostile;
 use serde_json::{Value, json};
 
+use crate::catching_up::{accept_loss, put_back, take_snapshot};
 use crate::damage::paths_in;
 use crate::harness::{BINARY, Node, Reply, eventually, room_path};
+use crate::replicating::{create, join, restart};
 
 const WORDS: &str = "words that were said in the deleted room";
 
@@ -116,4 +118,33 @@ fn a_deleted_room_s_events_are_refused_and_its_parked_events_and_losses_go_with_
     }
     assert_gone(&node, room.pdus[0].room_id(), &[]);
     assert_eq!(paths_in(&node.path("data/damaged")).len(), 0);
+}
+
+#[test]
+fn a_deletion_that_comes_back_late_spares_the_rooms_that_were_wanted_since() {
+    let (host, [mut node, mut replica]) = (Node::new().started(), Node::replicas());
+    let restored = create(&node, "public");
+    take_snapshot(&mut node);
+    let [posted, undone, gone] = [(); 3].map(|()| create(&node, "public"));
+    let (export, joined) = (node.get(&room_path(&posted, "export")).bytes, create(&host, "public"));
+    join(&node, &joined, &host);
+    for room_id in [&restored, &posted, &undone, &gone, &joined] {
+        eventually(|| delete_room(&node, &[room_id]) == Some(0));
+    }
+    replica.kill();
+    put_back(&mut node);
+    node.start();
+    accept_loss(&node);
+    node.wait_until_ready();
+    join(&node, &joined, &host);
+    // Neither gets its copy.
+    node.post("/_roomstate/v1/import", str::from_utf8(&export).unwrap());
+    node.post(&room_path(&undone, "undelete"), "");
+
+    replica.start();
+    restart(&mut node);
+    node.wait_until_ready();
+    let held = held_rooms(&node);
+    let rooms = [restored, posted, undone, joined, gone];
+    assert_eq!(rooms.map(|it| held.contains(&json!(it))), [true, true, true, true, false]);
 }

@@ -71,16 +71,19 @@ impl Intake {
                 {
                     // The room may be one that this server has lost.
                     let or_behind = |it| if (self.has_room_list)() { it } else { Standing::Behind };
-                    match source {
-                        Source::Operator => self.rooms.add(event, or_behind(Standing::Current))?,
-                        _ => self.rooms.add_for_replica(event, or_behind(Standing::Joining))?,
-                    };
+                    if *source == Source::Operator {
+                        let room = self.rooms.add(event, or_behind(Standing::Current))?;
+                        self.rooms.keep(room.room_id())?;
+                    } else {
+                        self.rooms.add_for_replica(event, or_behind(Standing::Joining))?;
+                    }
                     opened = true;
                 }
                 Screened::Ready(room, event)
                     if *source == Source::Operator && event.id() == room.create().id() =>
                 {
                     self.rooms.note_posted(room.room_id())?;
+                    self.rooms.keep(room.room_id())?;
                 }
                 _ => {}
             }

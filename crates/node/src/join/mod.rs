@@ -307,14 +307,13 @@ impl Joins {
 
     /// Ends the refusal of a deleted room, for a join that a contact has taken.
     pub async fn undelete(&self, room_id: &RoomId) -> Result<(), JobError> {
-        if self.rooms.require_not_deleted(room_id).is_ok() {
-            return Ok(());
+        let was_deleted = self.rooms.require_not_deleted(room_id).is_err();
+        let (rooms, room_id) = (self.rooms.clone(), room_id.clone());
+        errors::blocking_job(move || rooms.overrule_deletions(&room_id)).await?;
+        if was_deleted {
+            // A join goes ahead without copies. The replicas are told again until they have heard.
+            let _ = self.residency.replicas.save_records(None).await;
         }
-        let (files, room_id) = (self.rooms.context().room_files.clone(), room_id.clone());
-        errors::blocking_job(move || files.undelete(&room_id).map_err(JobError::unavailable))
-            .await?;
-        // A join goes ahead without copies. The replicas are told again until they have heard.
-        let _ = self.residency.replicas.save_records(None).await;
         Ok(())
     }
 

@@ -171,6 +171,20 @@ impl Rooms {
         Ok(())
     }
 
+    /// Ends a room's deletion, [also one that only a replica remembers](roomstate_store::RoomFiles::overrule_deletions).
+    /// It blocks.
+    pub fn overrule_deletions(&self, room_id: &RoomId) -> Result<(), JobError> {
+        let _adding = self.adding.lock();
+        self.context.room_files.overrule_deletions(room_id).map_err(|it| self.fail(room_id, &it))
+    }
+
+    /// Keeps a room that is held from a deletion that only a replica remembers. It blocks.
+    pub fn keep(&self, room_id: &RoomId) -> Result<(), JobError> {
+        let _adding = self.adding.lock();
+        let kept = self.get(room_id).map(|_| self.context.room_files.overrule_deletions(room_id));
+        kept.unwrap_or(Ok(())).map_err(|error| self.fail(room_id, &error))
+    }
+
     /// Refuses a room that the operator has deleted.
     pub fn require_not_deleted(&self, room_id: &RoomId) -> Result<(), JobError> {
         match self.context.room_files.is_deleted(room_id) {

@@ -66,6 +66,8 @@ pub(super) async fn undelete_room(
     Path(room_id): Path<RoomId>,
 ) -> Result<Json<Value>, MatrixError> {
     let was_deleted = server.undelete_room(&room_id).await?;
+    let rooms = server.rooms.clone();
+    errors::blocking(move || Ok(rooms.overrule_deletions(&room_id)?)).await?;
     // An earlier request may have been refused for want of a copy.
     super::copy_decision(&server, None).await?;
     match was_deleted {

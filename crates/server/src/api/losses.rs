@@ -68,6 +68,12 @@ pub(super) async fn accept_losses(
             room.mark_whole().await?;
         }
     }
+    if is_for_all && !server.replicas().awaited().is_empty() {
+        // These rooms are about to take events, and a replica that is given up may come back.
+        let rooms = server.rooms.clone();
+        let keep = move || rooms.all().iter().try_for_each(|room| rooms.keep(room.room_id()));
+        errors::blocking(move || Ok(keep()?)).await?;
+    }
     let accept = move || losses.accept(|loss: &Loss| is_for_all || loss.room_id == room_id);
     let accepted = errors::blocking(move || accept().map_err(errors::unavailable)).await?;
     let ends_the_wait = is_for_all
