@@ -372,6 +372,7 @@ the README's [known issues](../README.md#known-issues).
 - [A wide fork cut honest messages out of everybody's scrollback](bugs/a-wide-fork-cut-the-scrollback.md).
 - [A wiped server without replicas refused its list of rooms, so nobody joined them again](bugs/a-wiped-server-refused-its-list-of-rooms.md).
 - [Making a room world-readable published its whole private past](bugs/a-world-readable-room-published-its-past.md).
+- [Accepting one room's loss gave up the replicas for all rooms](bugs/accepting-one-room-gave-up-all-replicas.md).
 - [The few merges that may wait kept the state changing for minutes, and other merges could keep a ban waiting](bugs/acknowledged-merges-rested-for-minutes.md).
 - [After approving a key of a server called `server_keys`, the server never started again](bugs/an-approved-key-stopped-a-server.md).
 - [`audit` blamed a sound database for a merge that had dropped an invite and its join](bugs/an-audit-blamed-a-join-under-pruned-levels.md).

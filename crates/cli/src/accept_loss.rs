@@ -28,7 +28,7 @@ Examples:
 pub struct Args {
     #[command(flatten)]
     server: LocalApi,
-    /// Accept only the losses of this room's own file.
+    /// Accept only the losses of this room's own file, and give up no replica.
     #[arg(long, value_name = "ROOM_ID")]
     room: Option<RoomId>,
     /// Print one JSON object.

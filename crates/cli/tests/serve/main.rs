@@ -50,6 +50,7 @@ mod refusing;
 mod rejoining;
 mod relaying;
 mod replicating;
+mod restoring;
 mod retrying;
 mod rogue;
 mod routes;

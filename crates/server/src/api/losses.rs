@@ -20,7 +20,7 @@ use crate::Server;
 #[serde(deny_unknown_fields)]
 pub(super) struct Acceptance {
     /// Accepts only the losses of this room's own file. If the room has never been whole here, what
-    /// there is of it counts as whole from now on.
+    /// there is of it counts as whole from now on. No replica is given up, since it may have more of other rooms.
     #[schema(value_type = Option<String>)]
     room_id: Option<RoomId>,
 }
@@ -76,9 +76,7 @@ pub(super) async fn accept_losses(
     }
     let accept = move || losses.accept(|loss: &Loss| is_for_all || loss.room_id == room_id);
     let accepted = errors::blocking(move || accept().map_err(errors::unavailable)).await?;
-    let ends_the_wait = is_for_all
-        || accepted.iter().any(|it| !it.recovered) && server.losses().outstanding().is_empty();
-    let given_up = if ends_the_wait { server.replicas().give_up_awaited() } else { Vec::new() };
+    let given_up = if is_for_all { server.replicas().give_up_awaited() } else { Vec::new() };
     Ok(Json(AcceptedLosses {
         accepted: accepted.into_iter().map(KnownLoss::from).collect(),
         given_up,
