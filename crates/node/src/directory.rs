@@ -37,6 +37,9 @@ impl Directory {
             _ if self.members.get(room_id).is_some() => JobError::not_found(
                 "this server is a member of that room, and only a resident can do that",
             ),
+            _ if self.members.is_suspended(room_id) => JobError::unavailable(
+                "this server is a member of that room, and has no witnesses: name some, or join again to become a resident",
+            ),
             true => JobError::not_found("this server does not hold that room"),
             false => JobError::unavailable("this server is catching up with its replicas, or has a known loss: see `roomstate status`"),
         })

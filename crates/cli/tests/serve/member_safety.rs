@@ -446,3 +446,20 @@ fn a_member_s_damaged_database_goes_once_its_loss_is_accepted_and_a_redaction_is
         eventually(|| !disk_has_secret(&member));
     }
 }
+
+#[test]
+fn a_member_that_is_restarted_without_witnesses_denies_nothing_until_its_room_is_deleted() {
+    let harbor = Harbor::new(3, "12");
+    let mut member = harbor.member();
+    let said = room_path(&harbor.room, &format!("events/{}", harbor.say(&member, "new", SECRET)));
+    member.kill();
+    let mut member = member.without("--witness").without("--witness").started();
+    assert_eq!(member.get(&said).status, 503);
+    for arguments in [&[&*harbor.room][..], &[&harbor.room, "--undo"]] {
+        assert_eq!(crate::deleting::delete_room(&member, arguments), Some(0));
+    }
+    member.kill();
+    member.start();
+    assert_eq!(member.get(&said).status, 404);
+    eventually(|| !disk_has_secret(&member));
+}

@@ -78,6 +78,8 @@ const ENOUGH_RESIDENTS: usize = 3;
 pub struct Members {
     services: Arc<Services>,
     by_room: Arc<RwLock<BTreeMap<RoomId, Member>>>,
+    /// The stored memberships that cannot go on, because the settings name no witnesses.
+    suspended: Arc<Mutex<BTreeMap<RoomId, Tables>>>,
 }
 
 /// What a member needs from the rest of the server.
@@ -206,7 +208,7 @@ impl Members {
     ) -> anyhow::Result<Self> {
         let stored = context.records.transact(progress::load_all)?;
         let services = Arc::new(Services { context, client, witnesses, convictions });
-        let members = Self { services, by_room: Arc::default() };
+        let members = Self { services, by_room: Arc::default(), suspended: Arc::default() };
         let losses = members.services.context.losses.outstanding();
         for (create, mut progress, outbox) in stored {
             let Some(policy) = members.policy() else {
@@ -214,6 +216,7 @@ impl Members {
                     room = create.room_id(),
                     "this server was a member of the room, which needs witnesses: name some, or join again to become a resident"
                 );
+                members.suspended.lock().insert(create.room_id().into(), Tables::of(&create));
                 continue;
             };
             // A handover has given out positions beyond the timeline's end, and nothing follows it.
@@ -272,11 +275,20 @@ impl Members {
 
     /// Ends a membership, and erases all that was kept of it but the hashes of its transaction IDs.
     pub async fn forget(&self, room_id: &RoomId) -> Result<bool, MemberError> {
+        if let Some(tables) = { self.suspended.lock().remove(room_id) } {
+            self.services.context.records.run(move |it| tables.erase_suspended(it)).await?;
+            return Ok(true);
+        }
         let Some(member) = self.by_room.write().remove(room_id) else { return Ok(false) };
         let drop_left_over = |member: &Inner, database: &mut Database, _: &View| {
             member.tables.retain(database, progress::LEFT_OVER, |_| false)
         };
         member.erase(drop_left_over).await.map(|()| true)
+    }
+
+    /// Whether a membership of the room is stored, and waits for the settings to name witnesses.
+    pub fn is_suspended(&self, room_id: &RoomId) -> bool {
+        self.suspended.lock().contains_key(room_id)
     }
 
     /// The membership of a room, also one that has ended.

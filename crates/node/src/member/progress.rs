@@ -245,6 +245,14 @@ impl Tables {
         let tables = [ROOMS, PROGRESS, OUTBOX, POSITIONS, REDACTED, SCROLLBACKS];
         tables.into_iter().try_for_each(|table| self.retain(database, table, |_| false))
     }
+
+    /// Deletes all rows of a membership that is not running.
+    pub fn erase_suspended(self, database: &mut Database) -> io::Result<()> {
+        for table in [TIMELINE, ANCHORS, LEFT_OVER] {
+            self.retain(database, table, |_| false)?;
+        }
+        self.erase(database)
+    }
 }
 
 pub(super) fn ids_of(links: &[Link]) -> Vec<EventId> {
