@@ -63,6 +63,8 @@ pub struct Evidence<'a> {
     pub need: Need,
     /// The outcome with each of its replicas, since any of them last began a new run.
     pub replicas: &'a [Option<Outcome>],
+    /// Whether none of the replicas knows what the lost disk had, because each is new or has a loss too.
+    pub are_replicas_unaware: bool,
     /// The outcome with each remote server that may hold the room.
     pub remotes: &'a [Option<Outcome>],
     /// The outcomes with those of the `remotes` that are its witnesses, and their threshold.
@@ -79,19 +81,19 @@ const WHOLE: Option<Outcome> = Some(Outcome::UpToDate { is_whole: true });
 
 /// Whether the evidence shows that the server has caught up.
 pub fn is_caught_up(evidence: &Evidence, timers: &Timers) -> bool {
-    let Evidence { need, replicas, remotes, .. } = *evidence;
+    let Evidence { need, replicas, .. } = *evidence;
     match (need, replicas.is_empty()) {
         (Need::History, _) => evidence.has_whole_source(),
+        (Need::Loss, false) if evidence.are_replicas_unaware && !replicas.contains(&WHOLE) => {
+            evidence.has_heard_all_replicas() && evidence.has_recovered_from_remotes(timers)
+        }
         // Any one replica may have the only copy of an acknowledged event.
         (Need::Restart | Need::Loss, false) => evidence.has_heard_all_replicas(),
         (Need::AcceptedLoss, false) => {
             !replicas.iter().any(|it| matches!(it, None | Some(Outcome::Ahead)))
         }
         (Need::Restart | Need::AcceptedLoss, true) => evidence.has_consulted(timers),
-        (Need::Loss, true) => {
-            let has_all = remotes.contains(&WHOLE) || evidence.has_last_events;
-            evidence.has_consulted(timers) && has_all && evidence.has_witnesses()
-        }
+        (Need::Loss, true) => evidence.has_recovered_from_remotes(timers),
     }
 }
 
@@ -113,6 +115,11 @@ impl Evidence<'_> {
     /// Whether every replica has handed over.
     pub fn has_heard_all_replicas(&self) -> bool {
         self.replicas.iter().copied().all(has_handed_over)
+    }
+
+    fn has_recovered_from_remotes(&self, timers: &Timers) -> bool {
+        let has_all = self.remotes.contains(&WHOLE) || self.has_last_events;
+        self.has_consulted(timers) && has_all && self.has_witnesses()
     }
 
     /// The first answer is never enough, since it may come from the server that we have banned.
@@ -191,7 +198,7 @@ mod tests {
     /// One letter for each server: `C` is up to date with one that is whole, `u` with one that
     /// is not, `>` is ahead, `-` is absent, `x` refuses, `~` is undecided, `!` is unhelpful,
     /// `.` is unreachable, and `?` is yet to be asked. A `+` says that the room has more servers,
-    /// and a `=` that it has its last events again.
+    /// a `=` that it has its last events again, and a `0` that the replicas are unaware.
     fn outcomes(letters: &str) -> Vec<Option<Outcome>> {
         let outcome = |letter| match letter {
             'C' => Some(Outcome::UpToDate { is_whole: true }),
@@ -204,12 +211,13 @@ mod tests {
             '.' => Some(Outcome::Unreachable),
             _ => None,
         };
-        letters.chars().filter(|letter| !"+/=".contains(*letter)).map(outcome).collect()
+        letters.chars().filter(|letter| !"+/=0".contains(*letter)).map(outcome).collect()
     }
 
     /// The first second at which the server is caught up, if any in the first hour is.
     fn caught_up_after(need: Need, replicas: &str, remotes: &str) -> Option<u64> {
         let (has_more_remotes, has_last_events) = (remotes.contains('+'), remotes.contains('='));
+        let are_replicas_unaware = replicas.contains('0');
         // The remotes after a `/` are witnesses, of which two must agree.
         let witnesses = (&outcomes(remotes.split('/').nth(1).unwrap_or(""))[..], 2);
         let (replicas, remotes) = (&outcomes(replicas)[..], &outcomes(remotes)[..]);
@@ -218,6 +226,7 @@ mod tests {
             let evidence = Evidence {
                 need,
                 replicas,
+                are_replicas_unaware,
                 remotes,
                 witnesses,
                 has_more_remotes,
@@ -268,6 +277,15 @@ mod tests {
             (Loss, "", "=~", Some(10)),
             (Loss, "", "=/C..", NEVER),
             (Loss, "C.", "=", NEVER),
+            // Replicas that know no better than we do are heard too, but stand in for no resident.
+            (Loss, "0u-", "", NEVER),
+            (Loss, "0u", "u.", NEVER),
+            (Loss, "0u.", "C", NEVER),
+            (Loss, "0u", "C/C..", NEVER),
+            (Loss, "0u", "C", AT_ONCE),
+            (Loss, "0u", "C.", Some(10)),
+            (Loss, "0uC", ".", AT_ONCE),
+            (Restart, "0u", ".", AT_ONCE),
             // Once it is accepted, only a replica that is still handing over events is waited for.
             (AcceptedLoss, ".!", "", AT_ONCE),
             (AcceptedLoss, ".>", "", NEVER),

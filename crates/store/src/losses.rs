@@ -39,7 +39,7 @@ pub struct Loss {
     /// Whether it had no replica then that knew the lost disk. No other can know what rooms it had.
     #[serde(default)]
     pub recovered_alone: bool,
-    /// The replicas that did not know the lost disk, for example because they came after it.
+    /// The replicas that did not know the lost disk, because they came after it or had a loss too.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub unknown_to: BTreeSet<ServerName>,
 }
@@ -107,6 +107,13 @@ impl Losses {
             .filter(concerns)
             .cloned()
             .collect()
+    }
+
+    /// Whether a loss of the whole server is neither accepted nor made good by a replica.
+    pub fn may_lack_anything(&self) -> bool {
+        let is_open =
+            |it: &Loss| it.room_id.is_none() && (it.is_outstanding() || it.recovered_alone);
+        self.list.borrow().iter().any(is_open)
     }
 
     /// The loss of a room that cannot be read.

@@ -6,7 +6,7 @@ use serde_json::json;
 
 use crate::catching_up::{accept_loss, losses, present, throughout_the_wait};
 use crate::harness::{Node, eventually};
-use crate::replicating::create;
+use crate::replicating::{create, has, join, say};
 
 #[test]
 fn accepting_the_loss_of_one_room_gives_up_no_replica() {
@@ -24,4 +24,40 @@ fn accepting_the_loss_of_one_room_gives_up_no_replica() {
     throughout_the_wait(|| assert_eq!(present(&node, &other).status, 503));
     assert_eq!(accept_loss(&node)["given_up"], json!([replica.name]));
     node.wait_until_ready();
+}
+
+/// Restores each server from its backup, and starts them.
+fn restore(nodes: &mut [Node; 2], backups: &[Vec<u8>; 2]) {
+    nodes.iter_mut().for_each(Node::kill);
+    for (node, backup) in nodes.iter_mut().zip(backups) {
+        let key = fs::read(node.path("data/signing.key")).unwrap();
+        fs::remove_dir_all(node.path("data")).unwrap();
+        tar::Archive::new(&backup[..]).unpack(node.path("data")).unwrap();
+        fs::write(node.path("data/signing.key"), key).unwrap();
+        node.start();
+    }
+}
+
+#[test]
+fn replicas_that_are_all_restored_wait_for_another_resident_or_the_operator() {
+    let (mut pair, mut other) = (Node::replicas(), Node::new().started());
+    let [shared, private] = ["public", "invite"].map(|rule| create(&pair[0], rule));
+    join(&other, &shared, &pair[0]);
+    eventually(|| [&shared, &private].iter().all(|it| present(&pair[1], it).status == 200));
+    let backups = pair.each_ref().map(|node| node.get("/_roomstate/v1/backup?partial=true").bytes);
+    let (sent, later) = (say(&pair[0], &shared), create(&pair[0], "public"));
+    eventually(|| has(&other, &shared, &sent));
+    other.kill();
+    restore(&mut pair, &backups);
+    let statuses = |node: &Node| [&shared, &private, &later].map(|it| present(node, it).status);
+    throughout_the_wait(|| assert_eq!(pair.each_ref().map(statuses), [[503; 3]; 2]));
+
+    other.start();
+    for node in &pair {
+        eventually(|| statuses(node) == [200, 503, 503]);
+        assert!(has(node, &shared, &sent));
+    }
+    accept_loss(&pair[0]);
+    pair.iter().for_each(Node::wait_until_ready);
+    assert_eq!(pair.each_ref().map(statuses), [[200, 200, 404], [200, 200, 503]]);
 }

@@ -20,7 +20,7 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 
 use super::{Replicas, copies};
-use crate::{LiveRoom, Priority, RoomHandle, Standing, errors};
+use crate::{JobError, LiveRoom, Priority, RoomHandle, Standing, errors};
 
 const PATH: &str = "/_roomstate/v1/rooms";
 const ROOMS_PER_PAGE: usize = 64;
@@ -48,6 +48,9 @@ struct Page {
     version: u64,
     /// Whether the answering server's own list is known to be complete.
     is_complete: bool,
+    /// For a replica, whether the answering server has lost something that no replica has given back.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    has_lost: bool,
     /// The last generation that the asker left here.
     generation: Option<DiskGeneration>,
     /// For a replica, the answering server's run, and its replicas with itself among them.
@@ -329,9 +332,22 @@ async fn read_page(
         return Err(ClientError::BadResponse("another list of replicas".into()));
     }
     generations.examine(name, page.generation).await?;
+    if page.has_lost {
+        note_unaware(replicas, name).await?;
+    }
     replicas.0.syncing.runs.note(name, page.run);
     page.ticket.inspect(|ticket| replicas.0.fence.receive(name, *ticket));
     Ok(page)
+}
+
+/// A replica that has a loss of its own cannot vouch for what ours has taken.
+async fn note_unaware(replicas: &Replicas, name: &ServerName) -> Result<(), JobError> {
+    let (losses, name) = (replicas.0.context.losses.clone(), name.clone());
+    if losses.outstanding().iter().all(|loss| loss.unknown_to.contains(&name)) {
+        return Ok(());
+    }
+    errors::blocking_job(move || losses.mark_unknown_to(&[name]).map_err(JobError::unavailable))
+        .await
 }
 
 /// The error for a replica's room whose create event cannot be checked. Becoming ready without such
@@ -381,6 +397,7 @@ async fn serve_rooms(
             (replicas.0.syncing.runs.own, replicas.0.agreement.list.clone());
         (page.run, Vec::from_iter(rooms.iter().map(|it| it.room_id()))).hash(&mut hasher);
         page.version = hasher.finish();
+        page.has_lost = replicas.0.context.losses.may_lack_anything();
         let new = run.zip(tick).map(|(run, tick)| DiskGeneration { run, tick });
         page.generation = generations.swap(origin.clone(), new).await?;
     }

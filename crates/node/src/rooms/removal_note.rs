@@ -1,5 +1,5 @@
-//! What a server without replicas notes outside a room's file: the last events that have put some
-//! server out of the room, and who was left. If nobody was, it notes how far the room has got since.
+//! What a server notes outside a room's file: the last events that have put some server out of the
+//! room, and who was left. If nobody was, one without replicas notes how far the room has got since.
 //!
 //! After a loss, the banned server that hides its ban looks like an honest one whose neighbours have
 //! vanished. Only something that has outlasted the loss can tell them apart. Nor can a server

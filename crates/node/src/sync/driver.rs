@@ -10,6 +10,7 @@ use roomstate_federation::{HostPort, now, sleep_until};
 use roomstate_protocol::Time;
 use roomstate_protocol::readiness::{Need, Outcome, Situation};
 use roomstate_protocol::sync::{Action, Input, Report};
+use roomstate_store::{Cause, Loss};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
@@ -74,6 +75,7 @@ impl Driver {
             self.follow_standing(standing).await;
             sync.has_begun.store(true, Ordering::Release);
             self.follow_runs();
+            self.follow_unaware_replicas();
             self.follow_wholeness().await;
             self.follow_awaited_events().await;
             let (is_in_background, rooms_held) =
@@ -243,6 +245,27 @@ impl Driver {
         need.is_some()
     }
 
+    /// Says so if no replica knows what the room's lost disk had. Returns whether that is the case.
+    /// A room that has never been whole here waits for a whole one anyway.
+    fn follow_unaware_replicas(&self) -> bool {
+        let (context, room) = (self.syncing.context(), &self.sync.room);
+        if !matches!(self.need, Some((Need::Loss, _))) || !room.is_whole() {
+            return false;
+        }
+        let replicas = context.settings.replica_names();
+        // A damaged file that no replica gives back makes its room a partial one instead.
+        let is_unknown = |loss: &Loss| {
+            (loss.room_id.is_none() || loss.cause == Cause::OldDisk)
+                && replicas.iter().all(|name| loss.unknown_to.contains(name))
+        };
+        let are_unaware = !replicas.is_empty()
+            && context.losses.outstanding_in(room.room_id()).iter().any(is_unknown);
+        if are_unaware {
+            self.sync.machine.lock().handle(now(), Input::ReplicasAreUnaware);
+        }
+        are_unaware
+    }
+
     /// Records it durably once the room is whole. That need not wait for a silent replica.
     async fn follow_wholeness(&mut self) {
         let (syncing, room) = (self.syncing.clone(), self.sync.room.clone());
@@ -326,13 +349,19 @@ impl Driver {
         if !may_declare || self.follow_runs() {
             return;
         }
+        // What the replicas know is certain only now that they have been heard.
+        let are_unaware = self.follow_unaware_replicas();
+        if are_unaware && !self.sync.machine.lock().is_caught_up() {
+            return;
+        }
         let syncing = self.syncing.clone();
         let known = serial.max(self.sync.recovered.load(Ordering::Acquire));
         let (is_loss, is_alone) =
             (need == Need::Loss, syncing.context().settings.replica_names().is_empty());
         // Replicas that have only a part of the room cannot have given back what its file has lost.
         let lacks_source = is_loss && !is_alone && !self.sync.machine.lock().is_whole(false);
-        let needs_removals = is_loss && is_alone && !self.have_remaining_answered();
+        let needs_removals =
+            (is_loss && is_alone || are_unaware && lacks_source) && !self.have_remaining_answered();
         let residents = Vec::from_iter(self.known.0.answering.iter().cloned());
         // The first of them to answer may be hiding something, so the others get their time.
         let awaits_residents =

@@ -184,6 +184,7 @@ impl Inventory {
         let evidence = Evidence {
             need,
             replicas: &Vec::from_iter(self.replicas.values().map(|replica| replica.outcome)),
+            are_replicas_unaware: false,
             remotes: &[],
             witnesses: (&[], 0),
             has_more_remotes: false,

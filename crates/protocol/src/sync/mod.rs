@@ -65,6 +65,8 @@ pub enum Input {
     CatchUp(Need),
     /// The room has got back the last events that it had before its loss.
     HasLastEvents,
+    /// No replica knows what the room's lost disk had, so the room's other servers are needed too.
+    ReplicasAreUnaware,
     /// The room has caught up.
     CaughtUp,
     /// The server's load has changed.

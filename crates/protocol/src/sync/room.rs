@@ -43,6 +43,7 @@ pub struct RoomSync {
     guesses: Vec<ServerName>,
     has_more_servers: bool,
     has_last_events: bool,
+    are_replicas_unaware: bool,
     witness_threshold: usize,
     is_in_background: bool,
     rooms_held: usize,
@@ -74,6 +75,7 @@ impl RoomSync {
             guesses: Vec::new(),
             has_more_servers: true,
             has_last_events: false,
+            are_replicas_unaware: false,
             witness_threshold: 0,
             is_in_background: false,
             rooms_held: 1,
@@ -102,6 +104,7 @@ impl RoomSync {
             Input::Synced(report) => self.record(&report),
             Input::CatchUp(need) => self.start_over(need),
             Input::HasLastEvents => self.has_last_events = true,
+            Input::ReplicasAreUnaware => self.turn_to_remotes(),
             Input::CaughtUp => self.need = None,
             Input::Load { is_in_background, rooms_held } => {
                 (self.is_in_background, self.rooms_held) = (is_in_background, rooms_held);
@@ -181,6 +184,11 @@ impl RoomSync {
         })
     }
 
+    /// Whether the room is catching up, and has heard enough.
+    pub fn is_caught_up(&self) -> bool {
+        self.shows(|evidence| readiness::is_caught_up(evidence, &self.timers))
+    }
+
     fn awaits(&self, contact: &Contact) -> bool {
         self.need.is_some_and(|(need, _)| need.awaits_replicas())
             && contact.is_replica
@@ -204,7 +212,18 @@ impl RoomSync {
 
     /// Whether only the room's other servers can tell that it has caught up.
     fn depends_on_remotes(&self) -> bool {
-        self.need.is_some() && self.contacts.named(|it| it.is_replica).next().is_none()
+        let has_replicas = self.contacts.named(|it| it.is_replica).next().is_some();
+        self.need.is_some() && (!has_replicas || self.are_replicas_unaware)
+    }
+
+    /// The wait may have gone to the replicas so far, so the other servers get their time anew.
+    fn turn_to_remotes(&mut self) {
+        if let Some((Need::Loss, since)) = &mut self.need
+            && !self.are_replicas_unaware
+        {
+            (*since, self.are_replicas_unaware) = (self.now.time, true);
+            self.actions.push_back(Action::ListJoinedServers);
+        }
     }
 
     fn take_guesses(&mut self, sample: Vec<ServerName>, is_complete: bool) {
@@ -224,6 +243,7 @@ impl RoomSync {
         self.contacts.0.values_mut().for_each(Contact::start_over);
         (self.need, self.has_more_servers) = (Some((need, self.now.time)), true);
         (self.transfers, self.has_last_events) = (Transfers::default(), false);
+        self.are_replicas_unaware = false;
         self.actions.clear();
         if self.depends_on_remotes() {
             self.actions.push_back(Action::ListJoinedServers);
@@ -387,10 +407,6 @@ impl RoomSync {
             }
     }
 
-    fn is_caught_up(&self) -> bool {
-        self.shows(|evidence| readiness::is_caught_up(evidence, &self.timers))
-    }
-
     /// Asks a question of the evidence, if the room is catching up.
     fn shows(&self, question: impl FnOnce(&Evidence) -> bool) -> bool {
         let Some((need, since)) = self.need else { return false };
@@ -400,6 +416,7 @@ impl RoomSync {
         question(&Evidence {
             need,
             replicas: &outcomes(|it| it.is_replica),
+            are_replicas_unaware: self.are_replicas_unaware,
             remotes: &outcomes(|it| !it.is_replica),
             witnesses: (&outcomes(|it| it.is_witness), self.witness_threshold),
             has_more_remotes: self.has_more_servers,
