@@ -18,7 +18,7 @@ use roomstate_node::rooms::{Context, Rooms};
 use roomstate_node::write_batch::WriteBatches;
 use roomstate_node::{Draft, Records, RoomHandle, Settings, Standing, Stop};
 use roomstate_node::{errors, join, keys, proving, sync, witness};
-use roomstate_store::{Cause, Database, Folder, Losses};
+use roomstate_store::{Database, Folder, Losses};
 use tokio::sync::{Semaphore, SetOnce};
 
 use crate::assumed::AssumedGaps;
@@ -199,15 +199,9 @@ impl Server {
     }
 
     /// Whether a loss may have taken whole rooms. Without replicas nobody can give the list of them
-    /// back, so the server is ready all the same. A room of which we were a member is in `server.db`
-    /// alone, so damage can cost that too.
+    /// back, so the server is ready all the same.
     pub(crate) fn may_lack_rooms(&self) -> bool {
-        self.has_lost_alone(&[
-            Cause::OldDisk,
-            Cause::Restored,
-            Cause::Damaged,
-            Cause::CommitsMissing,
-        ])
+        self.context.loss_of_rooms().is_some()
     }
 
     fn unless_lost(&self, room_id: &RoomId, denial: MatrixError) -> MatrixError {
@@ -221,14 +215,6 @@ impl Server {
             ),
             false => denial,
         }
-    }
-
-    /// Whether a loss outside the rooms is yet to be accepted, and no replica can make it good.
-    pub(crate) fn has_lost_alone(&self, causes: &[Cause]) -> bool {
-        let is_alone = self.replicas.all().is_empty();
-        self.losses().all().iter().any(|it| {
-            (is_alone || it.recovered_alone) && it.room_id.is_none() && causes.contains(&it.cause)
-        })
     }
 
     /// Every room, in the order of their IDs.

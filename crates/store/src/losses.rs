@@ -173,6 +173,20 @@ impl Losses {
         })
     }
 
+    /// Records that a room which is about to be added may be one that an `earlier` loss has taken.
+    pub fn pass_on(&self, earlier: &Loss, room_id: &RoomId) -> io::Result<()> {
+        self.change(|records| {
+            let detail =
+                format!("the room was posted after a loss, and may be old: {}", earlier.detail);
+            record_in(records, Some(room_id), Cause::OldDisk, detail)?;
+            let mut list: Vec<Loss> = read(records, LIST)?;
+            list.last_mut()
+                .into_iter()
+                .for_each(|it| it.unknown_to.clone_from(&earlier.unknown_to));
+            write(records, LIST, &list)
+        })
+    }
+
     /// Notes in the outstanding losses that these replicas did not know the lost disk.
     pub fn mark_unknown_to(&self, replicas: &[ServerName]) -> io::Result<()> {
         self.edit(|list| {

@@ -22,12 +22,12 @@ pub fn network() -> Network {
 }
 
 /// A server whose signing key outlasts its data folder.
-fn with_key_outside(node: Node) -> Node {
+pub fn with_key_outside(node: Node) -> Node {
     let key = node.path("signing.key");
     node.with("--signing-key", key.to_str().unwrap())
 }
 
-fn wipe(node: &mut Node) {
+pub fn wipe(node: &mut Node) {
     node.kill();
     fs::remove_dir_all(node.path("data")).unwrap();
 }

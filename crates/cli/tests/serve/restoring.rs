@@ -4,8 +4,10 @@ use std::fs;
 
 use serde_json::json;
 
-use crate::catching_up::{accept_loss, losses, present, throughout_the_wait};
-use crate::harness::{Node, eventually};
+use crate::catching_up::{
+    accept_loss, losses, present, throughout_the_wait, wipe, with_key_outside,
+};
+use crate::harness::{Node, eventually, room_path};
 use crate::replicating::{create, has, join, say};
 
 #[test]
@@ -60,4 +62,30 @@ fn replicas_that_are_all_restored_wait_for_another_resident_or_the_operator() {
     accept_loss(&pair[0]);
     pair.iter().for_each(Node::wait_until_ready);
     assert_eq!(pair.each_ref().map(statuses), [[200, 200, 404], [200, 200, 503]]);
+}
+
+#[test]
+fn an_export_that_is_posted_after_a_loss_waits_for_another_resident_or_the_operator() {
+    let [mut node, mut other] = [(); 2].map(|()| with_key_outside(Node::new()).started());
+    let rooms = ["public", "invite"].map(|rule| create(&node, rule));
+    join(&other, &rooms[0], &node);
+    let exports = rooms.each_ref().map(|it| node.get(&room_path(it, "export")).bytes).concat();
+    let sent = say(&node, &rooms[0]);
+    eventually(|| has(&other, &rooms[0], &sent));
+    other.kill();
+    wipe(&mut node);
+    node.start();
+    node.wait_until_ready();
+    assert_eq!(node.post("/_roomstate/v1/import", str::from_utf8(&exports).unwrap()).status, 200);
+    let statuses = |node: &Node| rooms.each_ref().map(|it| present(node, it).status);
+    assert_eq!(statuses(&node), [503; 2]);
+    node.kill();
+    node.start();
+    throughout_the_wait(|| assert_eq!(statuses(&node), [503; 2]));
+
+    other.start();
+    eventually(|| statuses(&node) == [200, 503]);
+    assert!(has(&node, &rooms[0], &sent));
+    accept_loss(&node);
+    eventually(|| statuses(&node) == [200; 2]);
 }

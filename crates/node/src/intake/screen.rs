@@ -72,8 +72,7 @@ impl Intake {
                     // The room may be one that this server has lost.
                     let or_behind = |it| if (self.has_room_list)() { it } else { Standing::Behind };
                     if *source == Source::Operator {
-                        let room = self.rooms.add(event, or_behind(Standing::Current))?;
-                        self.rooms.keep(room.room_id())?;
+                        self.rooms.add_posted(event, or_behind(Standing::Current))?;
                     } else {
                         self.rooms.add_for_replica(event, or_behind(Standing::Joining))?;
                     }

@@ -10,7 +10,7 @@ use roomstate_protocol::Timers;
 use roomstate_protocol::admission::{Sender, Source};
 use roomstate_protocol::allowance::Allowance;
 use roomstate_protocol::budget::{Account, Budget, Cost};
-use roomstate_store::{Folder, Losses, PartialRooms, RoomFiles, Store};
+use roomstate_store::{Cause, Folder, Loss, Losses, PartialRooms, RoomFiles, Store};
 
 use super::Priority;
 use crate::keys::KeyStore;
@@ -201,6 +201,20 @@ impl Context {
     /// Whether the operator has listed a server as a replica, which is trusted with everything.
     pub fn is_replica(&self, server: &ServerName) -> bool {
         self.settings.is_replica(server)
+    }
+
+    /// A loss that may have taken whole rooms, is yet to be accepted, and that no replica can make
+    /// good. A room of which we were a member is in `server.db` alone, so damage can cost that too.
+    pub fn loss_of_rooms(&self) -> Option<Loss> {
+        self.lone_loss(&[Cause::OldDisk, Cause::Restored, Cause::Damaged, Cause::CommitsMissing])
+    }
+
+    /// A loss outside the rooms that is yet to be accepted, and that no replica can make good.
+    pub fn lone_loss(&self, causes: &[Cause]) -> Option<Loss> {
+        let is_alone = self.settings.replica_names().is_empty();
+        self.losses.all().into_iter().find(|it| {
+            (is_alone || it.recovered_alone) && it.room_id.is_none() && causes.contains(&it.cause)
+        })
     }
 }
 

@@ -34,6 +34,7 @@ pub use roomstate_protocol::admission::Source;
 pub(crate) use roomstate_protocol::allowance::Entitlement;
 pub use roomstate_protocol::queue::Priority;
 use roomstate_room::{Answer, MemoryLog, Room};
+use roomstate_store::Loss;
 use tokio::sync::mpsc;
 
 pub use self::commits::{Commit, Commits};
@@ -206,18 +207,22 @@ impl Rooms {
     /// The room with this create event's room ID, added durably if it is new. It is whole unless it
     /// is `Joining`. It blocks.
     pub fn add(&self, create: Pdu, standing: Standing) -> Result<RoomHandle, JobError> {
-        self.add_within(
-            self.context.settings.limits.rooms,
-            create,
-            standing,
-            standing != Standing::Joining,
-        )
+        let most_rooms = self.context.settings.limits.rooms;
+        self.add_within(most_rooms, create, standing, standing != Standing::Joining, None)
+    }
+
+    /// Like [`add`](Self::add), for a room whose create event the operator has posted. After a loss
+    /// that may be an old export, which has to catch up as a backup does.
+    pub fn add_posted(&self, create: Pdu, standing: Standing) -> Result<(), JobError> {
+        let (most_rooms, loss) = (self.context.settings.limits.rooms, self.context.loss_of_rooms());
+        let standing = if loss.is_some() { Standing::Behind } else { standing };
+        self.keep(self.add_within(most_rooms, create, standing, true, loss)?.room_id())
     }
 
     /// Like [`add`](Self::add), for a room that is to be fetched from a replica. No limit keeps it
     /// out, since it may have events that this server has acknowledged.
     pub fn add_for_replica(&self, create: Pdu, standing: Standing) -> Result<RoomHandle, JobError> {
-        self.add_within(usize::MAX, create, standing, false)
+        self.add_within(usize::MAX, create, standing, false, None)
     }
 
     /// Notes that the operator has posted or made a room's create event. If the room is whole
@@ -232,6 +237,7 @@ impl Rooms {
         create: Pdu,
         standing: Standing,
         is_whole: bool,
+        after_loss: Option<Loss>,
     ) -> Result<RoomHandle, JobError> {
         let _adding = self.adding.lock();
         if let Some(handle) = self.get(&create.room_id().into()) {
@@ -246,12 +252,13 @@ impl Rooms {
                 "this server holds as many rooms as it is allowed to",
             ));
         }
-        let (Context { room_files, partial_rooms, .. }, room_id) =
+        let (Context { room_files, partial_rooms, losses, .. }, room_id) =
             (&*self.context, &create.room_id().into());
         // The mark comes first, so that no crash leaves an empty room that passes for whole.
         let marked =
             if is_whole { partial_rooms.remove(room_id) } else { partial_rooms.add(room_id) };
         marked
+            .and_then(|()| after_loss.iter().try_for_each(|loss| losses.pass_on(loss, room_id)))
             .and_then(|()| room_files.add(&create))
             .map_err(|error| self.fail(room_id, &error))?;
         tracing::info!(room = create.room_id(), "holding a new room");

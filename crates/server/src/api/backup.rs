@@ -55,7 +55,7 @@ pub(super) async fn backup(
 ) -> Result<impl IntoResponse, MatrixError> {
     let losses = server.losses().all();
     // Without replicas nobody can give the list of rooms back, although the server is ready.
-    let may_lack_rooms = server.has_lost_alone(&[Cause::OldDisk]);
+    let may_lack_rooms = server.rooms.context().lone_loss(&[Cause::OldDisk]).is_some();
     partial.require(server.is_ready() && !may_lack_rooms)?;
     let turn = server.backups.clone().try_acquire_owned();
     let turn = turn.map_err(|_| errors::overloaded("another backup is under way"))?;
