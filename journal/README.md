@@ -282,6 +282,7 @@ the README's [known issues](../README.md#known-issues).
 - [A refilled server that could not hold every room was ready, and denied acknowledged events](bugs/a-refill-left-out-rooms.md).
 - [A refill passed over a replica's waiting events whose key it lacked](bugs/a-refill-passed-over-waiting-events-without-a-key.md).
 - [A retry after a lost disk makes a second event, if only another resident had the first](bugs/a-refused-event-comes-back-and-doubles-a-retry.md).
+- [A refused import deleted a running server's write-ahead log](bugs/a-refused-import-deleted-a-running-server-s-log.md).
 - [A server that was shown as having left went on reading, because it had joined again on the same old fork](bugs/a-rejoin-on-an-old-fork-hid-a-leave.md).
 - [Nobody built on an honest relay's merge after it had passed on a stranger's](bugs/a-relay-answered-for-a-stranger-s-merges.md).
 - [A relay could blank a message for good in a resident's timeline](bugs/a-relay-blanked-a-message-in-a-timeline.md).

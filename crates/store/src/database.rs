@@ -625,9 +625,7 @@ fn to_io(error: rusqlite::Error) -> io::Error {
         // The read itself has worked, and found the file's end inside a large row.
         _ if code == Some(rusqlite::ffi::SQLITE_IOERR_SHORT_READ) => damage(error),
         Some(ErrorCode::DiskFull) => io::Error::new(io::ErrorKind::StorageFull, error),
-        Some(ErrorCode::DatabaseBusy | ErrorCode::DatabaseLocked) => {
-            io::Error::new(io::ErrorKind::ResourceBusy, "another process is using this data")
-        }
+        Some(ErrorCode::DatabaseBusy | ErrorCode::DatabaseLocked) => crate::lock::in_use(),
         Some(
             ErrorCode::SystemIoFailure
             | ErrorCode::CannotOpen

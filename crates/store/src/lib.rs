@@ -20,6 +20,7 @@ mod format;
 mod frozen;
 pub mod import;
 mod journal;
+mod lock;
 mod losses;
 mod pages;
 mod partial_rooms;

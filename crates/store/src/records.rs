@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use crate::Database;
+use crate::lock::Lock;
 
 /// A table, a key and a value.
 type Row = (&'static str, Vec<u8>, Vec<u8>);
@@ -24,16 +25,19 @@ struct Shared {
     unsaved: AtomicUsize,
     rows_to_copy: watch::Sender<()>,
     on_failure: Box<dyn Fn(&io::Error) + Send + Sync>,
+    /// This comes after the database, so that it ends later.
+    _lock: Lock,
 }
 
 impl Records {
     pub(crate) fn new(
         database: Database,
+        lock: Lock,
         on_failure: impl Fn(&io::Error) + Send + Sync + 'static,
     ) -> Self {
         let (database, on_failure) = (Mutex::new(database), Box::new(on_failure));
         let (pending, unsaved, rows_to_copy) = Default::default();
-        Self(Arc::new(Shared { database, pending, unsaved, rows_to_copy, on_failure }))
+        Self(Arc::new(Shared { database, pending, unsaved, rows_to_copy, on_failure, _lock: lock }))
     }
 
     /// Reads and writes in one transaction, which is durable once this returns. It blocks.

@@ -9,6 +9,7 @@ use crate::commit_count::{self, CommitCount};
 use crate::copied::DELETED_ROOMS;
 use crate::files::{self, sync_folder_of};
 use crate::format::{self, Format};
+use crate::lock::Lock;
 use crate::losses::{has_lost_everywhere, record_in};
 use crate::repair::{cause_of, open_undamaged, repair};
 use crate::{Cause, Database, Folder, Losses, Records, RoomFiles, StoreError, is_damage};
@@ -48,6 +49,7 @@ impl Store {
         on_failure: impl Fn(&io::Error) + Send + Sync + 'static,
     ) -> Result<Self, StoreError> {
         let mut folder = Folder::create(path)?;
+        let lock = Lock::take(path)?;
         if let Some((place, name)) = age_notes.zip(server_name) {
             let _ = folder.note_age_in(place, name).inspect_err(commit_count::warn);
         }
@@ -83,7 +85,7 @@ impl Store {
             sync_folder_of(&folder.restored_marker())?;
         }
 
-        let records = Records::new(database, on_failure);
+        let records = Records::new(database, lock, on_failure);
         let losses = Losses::load(records.clone())?;
         let room_files = RoomFiles::open(folder.clone(), records.clone(), losses.clone())?;
         Ok(Self { folder, records, losses, room_files })
