@@ -15,6 +15,8 @@
 //! A folder that is put back whole brings its old counts along. So each count is also noted outside
 //! the folder, if there is a place for that. A note is synced like the count, or a power cut
 //! could leave it as old as a copy of the folder. One that is missing only fails to tell.
+//!
+//! A note never goes down, or the next copy would pass. An old database counts on from its note.
 
 use std::fs::File;
 use std::io::{self, Read};
@@ -64,7 +66,12 @@ impl CommitCount {
 
     /// Whether the note has seen a later database than one with this many commits.
     pub fn is_older_than_noted(&self, commits: u64) -> bool {
-        self.note.as_ref().is_some_and(|note| note.recorded > Some(commits))
+        self.noted() > commits
+    }
+
+    /// How many commits the note has seen.
+    pub fn noted(&self) -> u64 {
+        self.note.as_ref().and_then(|note| note.recorded).unwrap_or_default()
     }
 
     /// Starts the count of a database that had none.

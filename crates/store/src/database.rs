@@ -250,7 +250,14 @@ impl Database {
         Ok(())
     }
 
-    /// How many commits have changed something.
+    /// Commits, with a count above this one.
+    pub(crate) fn commit_after(&mut self, commits: u64) -> io::Result<()> {
+        self.begin()?;
+        self.counts.commits = self.counts.commits.max(commits);
+        self.commit()
+    }
+
+    /// How many commits have changed something, here or in a file that this one has replaced.
     pub(crate) fn commits(&self) -> u64 {
         self.counts.commits
     }
@@ -453,6 +460,11 @@ impl Database {
     }
 
     fn write(&mut self, sql: &str, params: impl Params) -> io::Result<usize> {
+        self.begin()?;
+        self.execute(sql, params)
+    }
+
+    fn begin(&mut self) -> io::Result<()> {
         if let Some(failure) = &self.failure {
             return Err(copy_of(failure));
         }
@@ -460,7 +472,7 @@ impl Database {
             self.execute("BEGIN", [])?;
             self.dirty = true;
         }
-        self.execute(sql, params)
+        Ok(())
     }
 
     fn execute(&mut self, sql: &str, params: impl Params) -> io::Result<usize> {

@@ -57,6 +57,13 @@ pub(crate) fn close_to_others(path: &Path) {
     }
 }
 
+/// Makes a symbolic link to a folder beside it, durably.
+pub(crate) fn link_to_sibling(link: &Path, sibling: &Path) -> io::Result<()> {
+    #[cfg(unix)]
+    std::os::unix::fs::symlink(sibling.file_name().unwrap_or_default(), link)?;
+    sync_folder_of(link)
+}
+
 /// SQLite's write-ahead log of a database.
 pub(crate) fn journal_of(database: &Path) -> PathBuf {
     let mut name = database.as_os_str().to_owned();

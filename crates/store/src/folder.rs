@@ -45,12 +45,24 @@ impl Folder {
 
     /// Has the folder's age noted somewhere below `place`. Servers behind a load balancer share a
     /// name and perhaps that place, so the notes are named after the folder's path too.
+    ///
+    /// That path may be a link, which leads to a new disk one day. So the notes have two names, after
+    /// the path as it is given and after its target, and either finds them.
     pub(crate) fn note_age_in(&mut self, place: &Path, server_name: &str) -> io::Result<()> {
-        let owner = format!("{server_name} {}", fs::canonicalize(&self.path)?.display());
-        let notes = place.join(format!("roomstate-age-{}", short_hash(&owner)));
+        let given = PathBuf::from_iter(std::path::absolute(&self.path)?.components());
+        let [given, target] = [given, fs::canonicalize(&self.path)?].map(|path| {
+            let owner = format!("{server_name} {}", path.display());
+            place.join(format!("roomstate-age-{}", short_hash(&owner)))
+        });
+        // Such a name is a link to notes that are lost.
+        [&given, &target]
+            .iter()
+            .filter(|it| !it.exists())
+            .try_for_each(|it| remove_if_there(it))?;
+        let (notes, other) = if given.exists() { (given, target) } else { (target, given) };
         files::create_private_folder(&notes)?;
-        self.age_notes = Some(notes);
-        Ok(())
+        let notes = self.age_notes.insert(fs::canonicalize(notes)?);
+        if other.exists() { Ok(()) } else { files::link_to_sibling(&other, notes) }
     }
 
     /// The note that goes with one of the databases.

@@ -19,6 +19,7 @@ const UNCOUNTED_FORMAT: u8 = 1;
 const TABLE: &str = "format";
 const STAMP: &[u8] = b"";
 const SERVER_NAME: &[u8] = b"server name";
+const AGE_BEFORE_IMPORTS: &[u8] = b"age before imports";
 
 /// What `server.db` says of its format.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -54,6 +55,22 @@ pub(crate) fn check(records: &mut Database, name: Option<&str>) -> Result<Format
 /// Whether a server has run on the folder.
 pub(crate) fn names_a_server(records: &mut Database) -> io::Result<bool> {
     Ok(records.get(TABLE, SERVER_NAME)?.is_some())
+}
+
+/// Keeps the folder's age as its server has left it. An import knows no note of that age, and its
+/// commits would otherwise make an old folder look current.
+pub(crate) fn keep_age(records: &mut Database) -> io::Result<()> {
+    if names_a_server(records)? && records.get(TABLE, AGE_BEFORE_IMPORTS)?.is_none() {
+        records.put(TABLE, AGE_BEFORE_IMPORTS, &records.commits().to_le_bytes())?;
+    }
+    Ok(())
+}
+
+/// How many commits the folder had when its server last ran. The caller commits.
+pub(crate) fn take_age(records: &mut Database) -> io::Result<u64> {
+    let kept = records.get(TABLE, AGE_BEFORE_IMPORTS)?.and_then(|it| it.try_into().ok());
+    records.delete(TABLE, AGE_BEFORE_IMPORTS)?;
+    Ok(kept.map_or(records.commits(), u64::from_le_bytes))
 }
 
 /// Writes this program's stamp and the server's name, unless they are there.

@@ -267,7 +267,8 @@ impl RoomFiles {
             let detail = format!("{} {shortfall}", self.folder.within(&file).display());
             self.losses.record(Some(&create.room_id().into()), Cause::CommitsMissing, detail)?;
         }
-        if count.is_older_than_noted(database.commits()) {
+        let is_old = count.is_older_than_noted(database.commits());
+        if is_old {
             self.note_old_file(&create.room_id().into(), &file)?;
         }
         // Store format 1 counted no commits, and left deleted content in the file's free space.
@@ -275,6 +276,9 @@ impl RoomFiles {
             database.rewrite()?;
             // A write makes the commit count, so that this is done only once.
             store_create(&mut database, create)?;
+        }
+        if is_old {
+            database.commit_after(count.noted())?;
         }
         database.count_commits_in(count)?;
         if database.get(CREATE_TABLE, create.room_id().as_bytes())?.is_none() {

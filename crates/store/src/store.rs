@@ -73,7 +73,10 @@ impl Store {
                 format!("server.db {shortfall}"),
             )?;
         }
-        check_age(&folder, &mut database, &count)?;
+        match server_name {
+            Some(_) => check_age(&folder, &mut database, &count)?,
+            None => format::keep_age(&mut database)?,
+        }
         format::stamp(&mut database, server_name)?;
         crate::copied::reconcile(&mut database)?;
         database.count_commits_in(count)?;
@@ -93,16 +96,16 @@ impl Store {
 }
 
 /// Records a loss if the folder is older than its note, unless that is known already. Rooms in a
-/// folder on which no server has run were put there on purpose, and begin a new note.
+/// folder on which no server has run were put there on purpose, and are no loss.
 fn check_age(folder: &Folder, database: &mut Database, count: &CommitCount) -> io::Result<()> {
     let is_imported = !format::names_a_server(database)? && !folder.room_files("db")?.is_empty();
-    let is_old = count.is_older_than_noted(database.commits());
+    let is_old = count.is_older_than_noted(format::take_age(database)?);
     if is_old && !is_imported && !has_lost_everywhere(database)? {
         let detail = "the data folder is empty or old: the note of its age has seen a later one";
         record_in(database, None, Cause::OldDisk, detail.into())?;
     }
     if is_old || is_imported {
-        database.commit()?;
+        database.commit_after(count.noted())?;
         let _ = folder.remove_age_notes_of_rooms().inspect_err(commit_count::warn);
     }
     Ok(())

@@ -1,9 +1,10 @@
 //! What opening a data folder finds out: that it is in use, or that it is old.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::{fs, io};
 
-use roomstate_store::{Database, Store, StoreError};
+use roomstate_event::{Pdu, RoomVersion, SigningKey, Template};
+use roomstate_store::{Cause, Database, Store, StoreError};
 
 const NAME: &str = "example.org";
 
@@ -34,4 +35,146 @@ fn a_folder_that_is_in_use_is_refused_before_its_log_is_judged() {
     assert!(is_in_use(data.path()));
     drop(part);
     assert!(!is_in_use(data.path()));
+}
+
+/// A machine with a data folder, and a place for the notes of its age.
+struct Machine(tempfile::TempDir);
+
+impl Machine {
+    /// Its server has run twice, and the folder `copy` is from between those runs.
+    fn with_a_copy(data: &str) -> Self {
+        let machine = Self(tempfile::tempdir().unwrap());
+        commit(&machine.start(data), 5);
+        machine.copy(data, "copy");
+        commit(&machine.start(data), 2);
+        machine
+    }
+
+    fn path(&self, name: &str) -> PathBuf {
+        self.0.path().join(name)
+    }
+
+    fn start(&self, data: &str) -> Store {
+        let notes = self.path("notes");
+        Store::open_noting_age(&self.path(data), Some(NAME), Some(&notes), |_| ()).unwrap()
+    }
+
+    fn is_old(&self, data: &str) -> bool {
+        self.start(data).losses.outstanding().iter().any(|it| it.cause == Cause::OldDisk)
+    }
+
+    fn empty(&self, folder: &str) {
+        let _ = fs::remove_dir_all(self.path(folder));
+        fs::create_dir(self.path(folder)).unwrap();
+    }
+
+    fn copy(&self, from: &str, to: &str) {
+        self.empty(to);
+        for name in ["server.db", "server.count"] {
+            fs::copy(self.path(from).join(name), self.path(to).join(name)).unwrap();
+        }
+    }
+
+    fn link(&self, name: &str, target: &str) {
+        let _ = fs::remove_file(self.path(name));
+        std::os::unix::fs::symlink(target, self.path(name)).unwrap();
+    }
+}
+
+#[test]
+fn a_start_on_an_empty_folder_does_not_make_a_copy_current() {
+    for is_accepted in [false, true] {
+        let machine = Machine::with_a_copy("data");
+        machine.empty("data");
+        machine.start("data").losses.accept(|_| is_accepted).unwrap();
+        assert_eq!(machine.is_old("data"), !is_accepted);
+        machine.copy("copy", "data");
+        assert!(machine.is_old("data"));
+    }
+}
+
+#[test]
+fn an_older_file_of_a_room_does_not_make_a_copy_current() {
+    let (machine, create) = (Machine::with_a_copy("data"), create_event());
+    let store = machine.start("data");
+    store.room_files.add(&create).unwrap();
+    let file = store.folder.room_file(&create.room_id().into());
+    let files = [file.with_extension("count"), file];
+    let [first, second, _] = [(); 3].map(|()| {
+        let mut room = store.room_files.load(&create).unwrap();
+        for _ in 0..5 {
+            room.log_mut().put("table", b"", b"").and_then(|()| room.log_mut().commit()).unwrap();
+        }
+        drop(room);
+        files.each_ref().map(|it| fs::read(it).unwrap())
+    });
+    for copy in [first, second] {
+        files.iter().zip(copy).for_each(|(file, bytes)| fs::write(file, bytes).unwrap());
+        for expected in [1, 0] {
+            store.room_files.load(&create).unwrap();
+            assert_eq!(store.losses.accept(|_| true).unwrap().len(), expected);
+        }
+    }
+}
+
+fn create_event() -> Pdu {
+    let template = Template {
+        room_id: format!("!room:{NAME}"),
+        sender: format!("@alice:{NAME}"),
+        event_type: "m.room.create".into(),
+        state_key: Some(String::new()),
+        content: r#"{"room_version":"11"}"#.into(),
+        prev_events: Vec::new(),
+        auth_events: Vec::new(),
+        depth: 1,
+        origin_server_ts: 1,
+    };
+    template.build(RoomVersion::V11).unwrap().sign(&SigningKey::from_seed(NAME, "a", [1; 32]))
+}
+
+#[test]
+fn imports_do_not_make_a_copy_current() {
+    for is_put_back in [false, true] {
+        let machine = Machine::with_a_copy("data");
+        if is_put_back {
+            machine.copy("copy", "data");
+        }
+        (0..2).for_each(|_| commit(&Store::open(&machine.path("data"), None, |_| ()).unwrap(), 20));
+        assert_eq!([(); 2].map(|()| machine.is_old("data")), [is_put_back; 2]);
+    }
+}
+
+#[test]
+fn a_link_that_leads_to_another_disk_keeps_its_notes() {
+    // An earlier version knew the notes only by the link's target.
+    let machine = Machine::with_a_copy("disk");
+    machine.link("data", "disk");
+    assert!(!machine.is_old("data"));
+    machine.empty("empty");
+    machine.link("data", "empty");
+    assert!(machine.is_old("data"));
+    machine.link("data", "copy");
+    assert!(machine.is_old("data"));
+
+    // The target's own name leads to them too, and another folder has others.
+    machine.empty("copy");
+    assert!(machine.is_old("copy") && !machine.is_old("other"));
+}
+
+#[test]
+fn the_notes_of_a_link_s_target_count_and_begin_anew_once_they_are_lost() {
+    let machine = Machine::with_a_copy("disk");
+    machine.link("data", "disk");
+    machine.copy("copy", "disk");
+    assert!(machine.is_old("data"));
+    for entry in fs::read_dir(machine.path("notes")).unwrap().map(Result::unwrap) {
+        if entry.file_type().unwrap().is_dir() {
+            fs::remove_dir_all(entry.path()).unwrap();
+        }
+    }
+    for expected in [false, true] {
+        machine.empty("disk");
+        let store = machine.start("data");
+        assert_eq!(!store.losses.all().is_empty(), expected);
+    }
 }
