@@ -147,6 +147,8 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 the README's [known issues](../README.md#known-issues).
 
 - [`audit` reported no reset when a banned user undid the ban by a backdated join](bugs/a-backdated-join-hid-an-undone-ban.md).
+- [A backup lacked rooms, failed for an unreadable one, or brought back a deleted one](bugs/a-backup-had-the-wrong-rooms.md).
+- [A backup of a damaged file got 200](bugs/a-backup-of-a-damaged-file-got-200.md).
 - [One user's request stopped all of a member's sends in a room for good](bugs/a-bad-event-blocked-a-members-outbox.md).
 - [A server showed a ban and did not obey it, because the ban failed in the replay of unmerged events](bugs/a-ban-failed-only-in-the-replay.md).
 - [A member without power could make the admin's next ban get 200 and never exist](bugs/a-ban-got-200-and-was-never-made.md).

@@ -112,16 +112,23 @@ impl Database {
 
     /// Whether the file alone is undamaged and has more commits than these. Nothing is written.
     pub(crate) fn is_whole_and_newer(path: &Path, commits: u64) -> bool {
+        Self::check_alone(path, |counts| counts.commits > commits).is_ok()
+    }
+
+    /// Checks all of a file, past any other connection's cache, and without its write-ahead log.
+    fn check_alone(path: &Path, is_expected: impl FnOnce(RecordCounts) -> bool) -> io::Result<()> {
         // SQLite ignores the write-ahead log of an immutable file.
         let bytes = path.as_os_str().as_encoded_bytes().iter();
         let escaped = String::from_iter(bytes.map(|byte| format!("%{byte:02x}")));
         let flags = OpenFlags::SQLITE_OPEN_READ_ONLY | OpenFlags::SQLITE_OPEN_URI;
         let opened = Connection::open_with_flags(format!("file:{escaped}?immutable=1"), flags);
-        let Ok(mut alone) = opened.map(|it| Self::over(it, path)) else { return false };
-        alone.counts = alone.stored_counts().unwrap_or_default();
-        alone.counts.commits > commits
-            && alone.check_rows_and_structure().is_ok()
-            && alone.scan(&mut |_, _| Ok(())).is_ok()
+        let mut alone = Self::over(opened.map_err(to_io)?, path);
+        alone.counts = alone.stored_counts()?;
+        if !is_expected(alone.counts) {
+            return Err(damage("the file lacks commits"));
+        }
+        alone.check_rows_and_structure()?;
+        alone.scan(&mut |_, _| Ok(()))
     }
 
     fn connect(path: &Path) -> io::Result<Self> {
@@ -320,7 +327,7 @@ impl Database {
             return Ok(frozen);
         }
         self.connection.execute_batch(CHECKPOINT).map_err(|error| self.fail(to_io(error)))?;
-        self.freezer.freeze()
+        self.freezer.freeze(self.counts)
     }
 
     /// Some bytes of a frozen file. `None` if it has been opened anew since.
@@ -330,6 +337,19 @@ impl Database {
         bytes: Range<u64>,
     ) -> io::Result<Option<Vec<u8>>> {
         self.freezer.read(frozen, bytes)
+    }
+
+    /// The work of checking all of a frozen file as it is on the disk, for any thread. That work
+    /// does not keep the file frozen, and its result counts only if something else has.
+    pub fn check_of(frozen: &Frozen) -> impl FnOnce() -> io::Result<()> + use<> {
+        let (path, counts) = (frozen.path.clone(), frozen.counts);
+        move || Self::check_alone(&path, |found| found == counts)
+    }
+
+    /// Fails with the damage that a [check](Self::check_of) has found, as if a read had met it,
+    /// unless the file has been opened anew since.
+    pub fn note_damage(&mut self, frozen: &Frozen, damage: io::Error) -> io::Result<()> {
+        if self.freezer.is_current(frozen) { Err(self.fail(damage)) } else { Ok(()) }
     }
 
     /// Notes that content has been erased. Its old pages stay in the file and in the write-ahead

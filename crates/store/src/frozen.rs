@@ -6,10 +6,15 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 
+use crate::record_counts::RecordCounts;
+
 /// While this exists, a [`Database`](crate::Database) leaves its file as it is.
 #[derive(Debug)]
 pub struct Frozen {
     length: u64,
+    pub(crate) path: PathBuf,
+    /// What the file should hold.
+    pub(crate) counts: RecordCounts,
 }
 
 #[derive(Debug)]
@@ -37,14 +42,19 @@ impl Freezer {
         self.frozen.upgrade()
     }
 
-    pub fn freeze(&mut self) -> io::Result<Arc<Frozen>> {
-        let frozen = Arc::new(Frozen { length: self.file()?.metadata()?.len() });
+    pub fn freeze(&mut self, counts: RecordCounts) -> io::Result<Arc<Frozen>> {
+        let length = self.file()?.metadata()?.len();
+        let frozen = Arc::new(Frozen { length, path: self.path.clone(), counts });
         self.frozen = Arc::downgrade(&frozen);
         Ok(frozen)
     }
 
+    pub fn is_current(&self, frozen: &Frozen) -> bool {
+        self.current().is_some_and(|ours| std::ptr::eq(&*ours, frozen))
+    }
+
     pub fn read(&mut self, frozen: &Frozen, bytes: Range<u64>) -> io::Result<Option<Vec<u8>>> {
-        if !self.current().is_some_and(|ours| std::ptr::eq(&*ours, frozen)) {
+        if !self.is_current(frozen) {
             return Ok(None);
         }
         let (mut file, mut read) = (self.file()?, vec![0; (bytes.end - bytes.start) as usize]);

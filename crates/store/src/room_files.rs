@@ -86,6 +86,14 @@ impl RoomFiles {
         Ok(creates)
     }
 
+    /// The IDs of the rooms that the server's records list.
+    pub fn listed_in(records: &mut Database) -> io::Result<Vec<RoomId>> {
+        let mut rooms = Vec::new();
+        records
+            .each(CREATE_TABLE, |id, _| rooms.push(RoomId::from(&*String::from_utf8_lossy(id))))?;
+        Ok(rooms)
+    }
+
     /// Lists a room durably. Its database is made when it is first [loaded](Self::load).
     pub fn add(&self, create: &Pdu) -> io::Result<()> {
         // The count comes first, so that a listed room without one has lost it.

@@ -1,12 +1,15 @@
 //! The procedures of `docs/operators/operating.md`: a new key, a backup, an upgrade.
 
 use std::fs;
+use std::io::Read;
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
 use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
 use roomstate_event::RoomVersion;
-use roomstate_store::Database;
+use roomstate_store::{Database, Store};
 use roomstate_testkit::hostile;
 use serde_json::json;
 
@@ -123,4 +126,108 @@ fn a_folder_of_another_version_is_left_alone_and_its_exports_move_over() {
     node.start();
     assert_eq!(node.get(&at).json["state_hash"], before);
     set_topic(&node, &room_id, "new");
+}
+
+const BACKUP: &str = "/_roomstate/v1/backup";
+
+/// The last event of a new room, which is long enough to have pages of its own.
+fn long_event(node: &Node) -> (String, String) {
+    let room_id = node.create_room(json!({"creator": node.user("alice")}));
+    set_topic(node, &room_id, "x".repeat(30_000));
+    let export = String::from_utf8(node.get(&room_path(&room_id, "export")).bytes).unwrap();
+    (room_id, export.lines().last().unwrap().into())
+}
+
+fn files_in(archive: &[u8]) -> Vec<(PathBuf, Vec<u8>)> {
+    let mut archive = tar::Archive::new(archive);
+    let files = archive.entries().unwrap().map(Result::unwrap).map(|mut entry| {
+        let mut bytes = Vec::new();
+        entry.read_to_end(&mut bytes).unwrap();
+        (entry.path().unwrap().into(), bytes)
+    });
+    files.collect()
+}
+
+#[test]
+fn a_backup_of_a_file_that_was_damaged_under_a_running_server_fails() {
+    for is_in_room in [true, false] {
+        let mut node = Node::new().started();
+        long_event(&node);
+        node.post("/_roomstate/v1/events", &long_event(&Node::new().started()).1);
+        // This also moves everything from the write-ahead logs to the files.
+        assert_eq!(node.get(BACKUP).status, 200);
+        let file = if is_in_room { node.room_file() } else { node.path("data/server.db") };
+        let bytes = fs::read(&file).unwrap();
+        let page = bytes.chunks(8192).position(|it| it[4..] == [b'x'; 8188]).unwrap() as u64;
+        let file = fs::File::options().write(true).open(file).unwrap();
+        file.write_all_at(b"y", page * 8192 + 100).unwrap();
+
+        assert_eq!(node.get(&format!("{BACKUP}?partial=true")).status, 200);
+        assert!(node.try_request("GET", BACKUP, &[], "").is_none(), "it was not cut off");
+        if !is_in_room {
+            node.kill();
+            node.start();
+        }
+        eventually(|| node.get("/_roomstate/v1/status").json["losses"][0]["cause"] == "damaged");
+        assert_eq!(node.get(BACKUP).status, 503);
+    }
+}
+
+#[test]
+fn a_backup_has_the_file_of_an_unreadable_room_as_it_is() {
+    let mut node = Node::new().started();
+    let rooms = [(); 3].map(|()| long_event(&node).0);
+    node.kill();
+    let store = Store::open(&node.path("data"), None, |_| ()).unwrap();
+    let files = rooms.each_ref().map(|it| store.folder.room_file(&it.as_str().into()));
+    store.records.transact(|it| it.put("create", rooms[2].as_bytes(), b"{}")).unwrap();
+    drop(store);
+    for extension in ["db", "db-wal", "count"] {
+        fs::copy(files[0].with_extension(extension), files[1].with_extension(extension)).unwrap();
+    }
+    node.start();
+    node.wait_until_ready();
+    let archived = files_in(&node.get(BACKUP).bytes);
+    for file in [&files[1], &files[2], &files[2].with_extension("db-wal")] {
+        let found = archived.iter().find(|(name, _)| file.ends_with(name));
+        assert!(found.is_some_and(|(_, bytes)| *bytes == fs::read(file).unwrap()), "{file:?}");
+    }
+}
+
+#[test]
+fn a_backup_has_no_room_that_its_records_do_not_list() {
+    let mut node = Node::new().started();
+    node.kill();
+    // This is more than the buffers between the server and its client hold.
+    let mut records = Database::open(&node.path("data/server.db")).unwrap();
+    (0..64).for_each(|key| records.put("filler", &[key], &vec![7; 1 << 20]).unwrap());
+    records.close().unwrap();
+    node.start();
+    node.wait_until_ready();
+    long_event(&node);
+    let agent = ureq::Agent::config_builder().proxy(None).build().new_agent();
+    let response = agent.get(format!("http://{}{BACKUP}", node.api)).call().unwrap();
+    let (mut body, mut archive) = (response.into_body().into_reader(), vec![0; 512]);
+    body.read_exact(&mut archive).unwrap();
+    long_event(&node);
+    body.read_to_end(&mut archive).unwrap();
+    assert_eq!(files_in(&archive).iter().filter(|(name, _)| name.starts_with("rooms")).count(), 1);
+}
+
+#[test]
+fn a_server_that_may_lack_rooms_gives_no_backup_until_its_loss_is_accepted() {
+    let [mut node, other] = [(); 2].map(|()| Node::new().started());
+    let room_id = long_event(&node).0;
+    // Another resident ends the wait after the loss.
+    other.in_room(&room_id, "join", json!({"via": [node.name]}));
+    node.kill();
+    for name in ["data/server.db", "data/server.db-wal"] {
+        fs::remove_file(node.path(name)).unwrap();
+    }
+    node.start();
+    node.wait_until_ready();
+    assert_eq!(node.get("/_roomstate/v1/rooms").json["may_lack_rooms"], true);
+    assert_eq!(node.get(BACKUP).status, 503);
+    node.post("/_roomstate/v1/losses/accept", "");
+    assert_eq!(node.get(BACKUP).status, 200);
 }

@@ -3,8 +3,11 @@
 //! Each file is [frozen](Database::freeze) in its turn and read in slices, while the server goes on.
 //! So the files are from different moments, and their order matters. Parked events only ever move
 //! from `server.db` into rooms, so that comes first. The keys that were learnt meanwhile come last.
+//! The rooms are those that this `server.db` lists: any other file would pass for the operator's.
 
-use std::io;
+use std::fs::File;
+use std::io::{self, Read};
+use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::SystemTime;
@@ -15,9 +18,10 @@ use axum::http::header;
 use axum::response::IntoResponse;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
+use roomstate_event::RoomId;
 use roomstate_federation::MatrixError;
 use roomstate_node::{Priority, RoomHandle, errors};
-use roomstate_store::{Cause, Database};
+use roomstate_store::{Database, Frozen, RoomFiles, is_damage};
 
 use super::partial::Partial;
 use crate::Server;
@@ -54,20 +58,10 @@ pub(super) async fn backup(
     Query(partial): Query<Partial>,
 ) -> Result<impl IntoResponse, MatrixError> {
     let losses = server.losses().all();
-    // Without replicas nobody can give the list of rooms back, although the server is ready.
-    let may_lack_rooms = server.rooms.context().lone_loss(&[Cause::OldDisk]).is_some();
-    partial.require(server.is_ready() && !may_lack_rooms)?;
+    partial.require(server.is_ready() && !server.may_lack_rooms())?;
     let turn = server.backups.clone().try_acquire_owned();
     let turn = turn.map_err(|_| errors::overloaded("another backup is under way"))?;
-    let records = Owner::Server(server.clone()).copy(&server, &server.folder().server_file());
-    let later = server.clone();
-    let rooms = stream::once(async move {
-        let copy = |room: RoomHandle| {
-            let file = later.folder().room_file(room.room_id());
-            Owner::Room(room).copy(&later, &file)
-        };
-        stream::iter(Vec::from_iter(later.rooms().into_iter().map(copy))).flatten()
-    });
+    let databases = stream::once(copy_databases(server.clone(), partial)).try_flatten();
     let keys = stream::once(async move {
         drop(turn);
         // Damage that has come to light meanwhile may have emptied a file before it was copied.
@@ -88,30 +82,92 @@ pub(super) async fn backup(
         rest.extend([0; 2 * BLOCK_BYTES as usize]);
         Ok(rest)
     });
-    let archive = records.chain(rooms.flatten()).chain(keys);
+    let archive = databases.chain(keys);
     Ok(([(header::CONTENT_TYPE, "application/x-tar")], Body::from_stream(archive)))
 }
 
+async fn copy_databases(server: Arc<Server>, partial: Partial) -> Result<Pieces, MatrixError> {
+    let owner = Owner::Server(server.clone());
+    let (frozen, rooms) = owner.run(|it| Ok((it.freeze()?, RoomFiles::listed_in(it)?))).await?;
+    let records =
+        owner.copy(frozen, server.folder().within(&server.folder().server_file()), partial);
+    let rooms = stream::iter(rooms).then(move |it| copy_room(server.clone(), it, partial));
+    Ok(records.chain(rooms.try_flatten()).boxed())
+}
+
+async fn copy_room(
+    server: Arc<Server>,
+    room_id: RoomId,
+    partial: Partial,
+) -> Result<Pieces, MatrixError> {
+    let (folder, file) = (server.folder(), server.folder().room_file(&room_id));
+    match server.rooms.get(&room_id) {
+        Some(room) if !room.is_removed() => {
+            let owner = Owner::Room(room);
+            let frozen = owner.run(Database::freeze).await?;
+            Ok(owner.copy(frozen, folder.within(&file), partial))
+        }
+        // It has been deleted, or is only being added.
+        None if server.losses().unreadable(&room_id).is_none() => Ok(stream::empty().boxed()),
+        _ => {
+            let log = file.with_extension("db-wal");
+            let copies = [file, log].map(|it| copy_as_it_is(&it, folder.within(&it)));
+            Ok(stream::iter(copies).try_flatten().boxed())
+        }
+    }
+}
+
+/// A file of a room that this release cannot read, if it is there. Nothing writes to it.
+fn copy_as_it_is(file: &Path, name: &Path) -> Result<Pieces, MatrixError> {
+    let file = match File::open(file) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(stream::empty().boxed()),
+        opened => Arc::new(opened.map_err(errors::unavailable)?),
+    };
+    let length = file.metadata().map_err(errors::unavailable)?.len();
+    Ok(member(name, length, move |range| {
+        let (file, mut slice) = (file.clone(), vec![0; (range.end - range.start) as usize]);
+        errors::blocking(move || {
+            (&*file).read_exact(&mut slice).map(|()| slice).map_err(errors::unavailable)
+        })
+    }))
+}
+
+/// One member of the archive, whose slices are read in order.
+fn member<F>(name: &Path, length: u64, read: impl Fn(Range<u64>) -> F + Send + 'static) -> Pieces
+where
+    F: Future<Output = Result<Vec<u8>, MatrixError>> + Send + 'static,
+{
+    let offsets = stream::iter((0..length).step_by(SLICE_BYTES as usize));
+    let slices = offsets.then(move |offset| read(offset..length.min(offset + SLICE_BYTES)));
+    let (head, padding) = (head(name, length), Ok(padding(length)));
+    stream::iter([head]).chain(slices).chain(stream::iter([padding])).boxed()
+}
+
 impl Owner {
-    /// One member of the archive. The file is frozen only once this is polled.
-    fn copy(self, server: &Server, file: &Path) -> Pieces {
-        let name = server.folder().within(file).to_owned();
-        let pieces = async move {
-            let frozen = self.run(Database::freeze).await?;
-            let length = frozen.length();
-            let read = move |offset: u64| {
-                let (owner, frozen) = (self.clone(), frozen.clone());
-                let range = offset..length.min(offset + SLICE_BYTES);
-                async move {
-                    let slice = owner.run(move |it| it.read_frozen(&frozen, range)).await?;
-                    slice.ok_or_else(|| errors::unavailable("the room was repaired meanwhile"))
-                }
-            };
-            let slices = stream::iter((0..length).step_by(SLICE_BYTES as usize)).then(read);
-            let (head, padding) = (head(&name, length), Ok(padding(length)));
-            Ok::<_, MatrixError>(stream::iter([head]).chain(slices).chain(stream::iter([padding])))
-        };
-        stream::once(pieces).try_flatten().boxed()
+    /// The file is checked once it has been read, so that no damage can come in between.
+    fn copy(self, frozen: Arc<Frozen>, name: &Path, partial: Partial) -> Pieces {
+        let check = (!partial.is_asked()).then(|| self.clone().check(frozen.clone()));
+        let pieces = member(name, frozen.length(), move |range| {
+            let (owner, frozen) = (self.clone(), frozen.clone());
+            async move {
+                let slice = owner.run(move |it| it.read_frozen(&frozen, range)).await?;
+                slice.ok_or_else(|| errors::unavailable("the room was repaired meanwhile"))
+            }
+        });
+        pieces
+            .chain(stream::iter(check).then(std::convert::identity).map_ok(|()| Vec::new()))
+            .boxed()
+    }
+
+    /// A running server may never read its old pages again. Damage is repaired like any other.
+    async fn check(self, frozen: Arc<Frozen>) -> Result<(), MatrixError> {
+        let check = Database::check_of(&frozen);
+        let Err(error) = errors::blocking(move || Ok(check())).await? else { return Ok(()) };
+        let refusal = errors::unavailable(error.to_string());
+        if is_damage(&error) {
+            self.run(move |it| it.note_damage(&frozen, error)).await?;
+        }
+        Err(refusal)
     }
 
     async fn run<T: Send + 'static>(

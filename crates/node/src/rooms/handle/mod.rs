@@ -219,7 +219,7 @@ impl RoomHandle {
     }
 
     /// Whether it was deleted, or cannot be read. The server's stopping does not count.
-    pub(crate) fn is_removed(&self) -> bool {
+    pub fn is_removed(&self) -> bool {
         self.0.is_removed.load(Ordering::Acquire)
     }
 
