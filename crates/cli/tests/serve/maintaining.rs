@@ -231,3 +231,29 @@ fn a_server_that_may_lack_rooms_gives_no_backup_until_its_loss_is_accepted() {
     node.post("/_roomstate/v1/losses/accept", "");
     assert_eq!(node.get(BACKUP).status, 200);
 }
+
+#[test]
+fn the_guide_s_export_fails_while_an_event_waits_for_its_create_event() {
+    if ["curl", "jq"].iter().any(|it| Command::new(it).arg("--version").output().is_err()) {
+        return eprintln!("this test needs curl and jq");
+    }
+    let guide = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/operators/operating.md");
+    let guide = fs::read_to_string(guide).unwrap();
+    let script = guide.split("\n\n").find(|it| it.contains("> rooms.json")).unwrap();
+    let node = Node::new().started();
+    long_event(&node);
+    let passes = || {
+        let mut shell = Command::new("sh");
+        shell.args(["-c", script]).env("API", format!("http://{}/_roomstate/v1", node.api));
+        shell
+            .env("no_proxy", "*")
+            .current_dir(node.folder.path())
+            .output()
+            .unwrap()
+            .status
+            .success()
+    };
+    assert!(passes());
+    node.post("/_roomstate/v1/events", &long_event(&Node::new().started()).1);
+    assert!(!passes());
+}
