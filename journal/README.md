@@ -155,6 +155,7 @@ the README's [known issues](../README.md#known-issues).
 - [A member's ban of a moderator undid that moderator's bans in a crowd that nobody could merge](bugs/a-ban-of-a-moderator-in-a-crowd-undoes-its-bans.md).
 - [`audit` passed a room whose ban had vanished with a branch that was older than a gap](bugs/a-ban-vanished-behind-a-gap.md).
 - [`audit` passed a room whose ban had vanished with a forward extremity, and called the ban wrong while it was still there](bugs/a-ban-vanished-with-its-forward-extremity.md).
+- [A banned member of a world-readable room never said that it was out](bugs/a-banned-member-of-a-readable-room-did-not-say-so.md).
 - [The banned server itself ended the wait of a restored server, and read on](bugs/a-banned-server-ended-the-wait.md).
 - [A banned server got a user back into a closed room through a resident that was fetching the history](bugs/a-banned-server-got-in-through-a-newcomer.md).
 - [A banned server had a second in which to deliver a backdated join](bugs/a-banned-server-had-a-second-to-get-back-in.md).
@@ -181,6 +182,7 @@ the README's [known issues](../README.md#known-issues).
 - [A redaction left its words in `damaged/`](bugs/a-damaged-file-kept-redacted-words.md).
 - [A damaged write-ahead log was neither salvaged nor kept if its count was lost too](bugs/a-damaged-log-without-its-count-was-dropped.md).
 - [A room that all replicas had lost waited for ever, although another resident had it whole](bugs/a-damaged-room-asked-none-of-its-residents.md).
+- [An acknowledged decline stayed on a server that had left the room](bugs/a-decline-stayed-on-a-server-that-had-left.md).
 - [One deeply nested key document made `keys fetch` lose everybody's keys](bugs/a-deep-key-document-spoilt-all-keys.md).
 - [A deeply nested JSON5 file aborted the offline commands](bugs/a-deep-scenario-overflowed-the-stack.md).
 - [A name that was delegated to an honest server spent that server's shares](bugs/a-delegated-name-spent-another-server-s-shares.md).
@@ -201,6 +203,7 @@ the README's [known issues](../README.md#known-issues).
 - [Any member could keep the creator's server from sending dummy events](bugs/a-forged-first-join-stopped-a-creators-dummy-events.md).
 - [A fraud proof from a private room was given to anybody in a public one](bugs/a-fraud-proof-left-its-room.md).
 - [`roomstate key` panicked if it could not write to its output](bugs/a-full-output-made-key-panic.md).
+- [A further user's join was judged by the copy of a room that its server had left](bugs/a-further-user-joined-a-room-that-was-left.md).
 - [One room with a gap stopped everything from that Synapse, in all rooms](bugs/a-gap-in-one-room-stopped-all-rooms.md).
 - [After a heal, a server's next event passed over its own acknowledged events, and undid them](bugs/a-heal-passed-over-own-events.md).
 - [A server showed a ban, and still let the banned server read and talk](bugs/a-held-ban-was-not-obeyed.md).
@@ -339,6 +342,7 @@ the README's [known issues](../README.md#known-issues).
 - [Anybody could pad the key document that a server staples to all its requests](bugs/a-server-stapled-a-padded-document.md).
 - [A server that had asked to be a member acknowledged an event on its own disk alone, and lost it](bugs/a-server-that-asked-to-be-a-member-lost-an-event.md).
 - [A server that was catching up refused its clients so fast that a fault test failed](bugs/a-server-that-caught-up-refused-clients-in-a-tight-loop.md).
+- [A server that had left a room took joins that never reached it](bugs/a-server-that-had-left-took-joins.md).
 - [A server that was shown as having left a private room went on reading it](bugs/a-server-that-had-left-went-on-reading.md).
 - [A server that hid its leave ended a restored server's wait, and read on](bugs/a-server-that-hid-its-leave-ended-a-wait.md).
 - [A replica that serves takes in a large backlog too slowly to converge](bugs/a-serving-replica-fell-far-behind.md).
@@ -402,6 +406,7 @@ the README's [known issues](../README.md#known-issues).
 - [An import beside a leftover write-ahead log succeeded, and was then thrown away](bugs/an-import-was-undone-by-an-old-log.md).
 - [A notary's retired key vouched for any server once an import had brought it](bugs/an-imported-key-of-a-notary-vouched.md).
 - [After an import, acknowledged events were sent to no Synapse](bugs/an-imported-room-sent-to-no-synapse.md).
+- [An invite after a leave turned the join into one that had been resolved away](bugs/an-invite-after-a-leave-made-a-lost-join.md).
 - [An acknowledged invite was gone after a restart if the room's name was deeply nested](bugs/an-invite-with-a-deep-preview-was-lost.md).
 - [An old deletion came back from a replica, and took a room that was in use again](bugs/an-old-deletion-beat-a-new-join.md).
 - [A folder that was put back still answered 404 for a later join, and for a later room once it had a replica](bugs/an-old-folder-denied-its-later-joins.md).
@@ -451,6 +456,8 @@ the README's [known issues](../README.md#known-issues).
 - [A kicked server read later messages after it had knocked a few hundred times](bugs/knocks-let-a-kicked-server-read-on.md).
 - [A replica that lost a file called half a room the current state](bugs/losing-the-list-made-half-a-room-whole.md).
 - [A member's made-up ancestors kept a server from asking for real ones](bugs/made-up-ancestors-hide-real-ones.md).
+- [Two servers whose joins had lost together vouched for each other](bugs/lost-joins-vouched-for-each-other.md).
+- [A member's made-up ancestors keep a server from asking for real ones](bugs/made-up-ancestors-hide-real-ones.md).
 - [`audit` found no reset among more than 256 forward extremities](bugs/many-heads-hid-a-reset.md).
 - [Merges that came before their far parent, or before their key, got around the limit on waiting work](bugs/merges-before-their-far-parent-escaped-the-limit.md).
 - [Merging every backlog at its deadline made a very slow heal collapse](bugs/merging-at-the-deadline-made-a-slow-heal-collapse.md).

@@ -17,10 +17,11 @@ pub(super) fn referred(error: &ClientError) -> Vec<ServerName> {
     residents.take(MAX_REFERRALS).collect()
 }
 
-/// The first refusal that any of the servers gave, or else 502, with what became of each.
+/// The first refusal that any of the servers gave, or else 502, with what became of each. A 404
+/// says nothing about the user, so it comes last.
 pub(crate) fn all_failed(what: &str, failures: &[(impl Display, ClientError)]) -> MatrixError {
     let each: Vec<_> = failures.iter().map(|(name, error)| format!("{name}: {error}")).collect();
-    let refusal = failures.iter().find_map(|(_, error)| match error {
+    let refusals = failures.iter().filter_map(|(_, error)| match error {
         _ if !referred(error).is_empty() => None,
         // 401 would tell our own client that its token is wrong.
         ClientError::Refused(error) if matches!(error.status.as_u16(), 400 | 403 | 404) => {
@@ -28,6 +29,7 @@ pub(crate) fn all_failed(what: &str, failures: &[(impl Display, ClientError)]) -
         }
         _ => None,
     });
+    let refusal = refusals.min_by_key(|it| it.status == 404);
     let mut error = refusal.unwrap_or(MatrixError::new(StatusCode::BAD_GATEWAY, "M_UNKNOWN", ""));
     error.message = format!("no server took {what} ({})", each.join("; "));
     error

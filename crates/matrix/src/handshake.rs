@@ -7,7 +7,8 @@ use roomstate_event::{EventId, Pdu, RoomId, ServerName};
 use roomstate_federation::{ClientError, MatrixError, escape, now_ms};
 use roomstate_node::author::{Elsewhere, Planner, Taker};
 use roomstate_node::join::client::ask_for_template;
-use roomstate_node::{JobError, Priority, RoomHandle, Source};
+use roomstate_node::rooms::{membership_in, remaining_without_us};
+use roomstate_node::{Draft, JobError, LiveRoom, Priority, RoomHandle, Source};
 use roomstate_protocol::Timers;
 use roomstate_protocol::join::TemplateQuery;
 use serde::Deserialize;
@@ -67,6 +68,14 @@ pub async fn change_through(
     if change == Change::Join && !is_held && matrix.members.taking_part(room_id).is_none() {
         return Err(MatrixError::not_found("this server does not hold that room: use `join`"));
     }
+    if let ([only], Change::Join, Some(room)) = (residents, change, matrix.rooms.get(room_id))
+        && only == matrix.name()
+    {
+        let draft = Draft { content: content.into(), ..change.draft(user) };
+        let event = matrix.author.save_in_own_copy(&room, draft).await?;
+        super::invites::close_invites(matrix, room_id, user).await?;
+        return Ok((event, Vec::new()));
+    }
     let (mut untried, mut failures) = (VecDeque::from(residents.to_vec()), Vec::new());
     while let Some(resident) = untried.pop_front().filter(|_| failures.len() < MAX_RESIDENTS) {
         let handshake = Handshake { matrix, resident: &resident, room_id, user, change };
@@ -105,8 +114,36 @@ pub async fn change_through(
     Err(error)
 }
 
+/// The servers through which a user declines an invite or takes back a knock, unless this one can make
+/// that leave itself.
+pub async fn takers_of_leave(
+    matrix: &Matrix,
+    room_id: &RoomId,
+    user: &str,
+) -> Result<Vec<ServerName>, MatrixError> {
+    let mut takers = matrix.inviters(room_id, user);
+    // Anybody can claim to invite. A member's leave must not be theirs to drop.
+    if !takers.is_empty() && is_in(matrix, room_id).await? {
+        return Ok(Vec::new());
+    }
+    let room = matrix.rooms.get(room_id).filter(|_| matrix.members.taking_part(room_id).is_none());
+    let (Some(room), user) = (room, user.to_owned()) else { return Ok(takers) };
+    let look = move |room: &mut LiveRoom| {
+        let remaining = remaining_without_us(room)?;
+        if remaining.is_empty() {
+            return Ok(remaining);
+        }
+        let state = room.present().state()?;
+        let membership = membership_in(room, state, &user)?;
+        let is_pending = matches!(membership.as_deref(), Some("invite" | "knock"));
+        Ok(if is_pending { remaining } else { Vec::new() })
+    };
+    takers.extend(room.run(Priority::Join, look).await?);
+    Ok(takers)
+}
+
 /// Whether one of our users is joined to the room, which we hold or are a member of.
-pub async fn is_in(matrix: &Matrix, room_id: &RoomId) -> Result<bool, MatrixError> {
+async fn is_in(matrix: &Matrix, room_id: &RoomId) -> Result<bool, MatrixError> {
     if matrix.members.taking_part(room_id).is_some() {
         return Ok(true);
     }

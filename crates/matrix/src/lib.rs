@@ -51,7 +51,7 @@ use serde_json::{Value, json};
 pub use self::backfill::mend_from_state;
 pub use self::followers::compare_followers;
 pub use self::gaps::{fetch_missing, fetch_with_ancestors};
-pub use self::handshake::{change_through, is_in};
+pub use self::handshake::{change_through, takers_of_leave};
 pub use self::invites::{Invite, Stripped};
 pub use self::members::change_as_member;
 pub use self::remote_history::RemoteHistory;

@@ -9,6 +9,7 @@ use roomstate_event::json::Raw;
 use roomstate_event::{EventId, Pdu, RoomId, RoomVersion, ServerName};
 use roomstate_federation::{MatrixError, Signed};
 use roomstate_node::join::resident::{require_user_of, take_membership, unhashed};
+use roomstate_node::rooms::require_not_left_behind;
 use roomstate_node::{Draft, JobError, LiveRoom, Priority, RoomHandle};
 use roomstate_room::StateId;
 use ruma::RoomVersionId;
@@ -120,6 +121,7 @@ pub(super) fn read_event(json: &[u8], room: &RoomHandle, id: &str) -> Result<Pdu
 /// The unsigned event of one of `origin`'s users, or Matrix's error if it would not be taken.
 fn template(room: &mut LiveRoom, origin: &ServerName, draft: Draft) -> Result<Pdu, JobError> {
     require_user_of(origin, &draft.sender)?;
+    require_not_left_behind(room)?;
     room.present().check_acl(origin)?;
     room.present().draft(draft)
 }

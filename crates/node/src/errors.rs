@@ -21,6 +21,8 @@ pub(crate) const MISSING: &str = "missing";
 pub(crate) const UP_TO: &str = "up_to";
 /// The field of a refusal that tells a mirror the events on which the refusing server builds.
 pub(crate) const BUILDING_ON: &str = "building_on";
+/// The field that marks the 404 of a server which holds a room, and is no longer in it.
+pub(crate) const HAS_LEFT: &str = "has_left";
 const RETRY_AFTER: Duration = Timers::DEFAULT.retry_hint;
 
 /// Why a job on a room failed, or was never run. A handler turns it into a response with `?`.
@@ -57,6 +59,9 @@ pub enum JobError {
         /// The events that it may still read, with their ancestors.
         up_to: Vec<EventId>,
     },
+    /// The room goes on without this server. It becomes a 404, after which a Matrix server asks another.
+    #[error("this server is no longer in that room")]
+    HasLeft,
     /// A restricted join needs an authoriser, and we have none. Another resident may.
     #[error("no user of this server may invite")]
     NoAuthoriser,
@@ -134,7 +139,8 @@ impl JobError {
             Self::Removed { refusal, .. } => refusal.retry_after(),
             Self::Refused(refusal) => refusal.is_temporary().then_some(RETRY_AFTER),
             Self::Response(response) => response.retry_after(),
-            Self::NoAuthoriser
+            Self::HasLeft
+            | Self::NoAuthoriser
             | Self::UnknownAllowedRooms
             | Self::NotFound(_)
             | Self::Forbidden(_)
@@ -157,6 +163,7 @@ impl From<JobError> for MatrixError {
             JobError::Removed { refusal, up_to } => {
                 Self::from(*refusal).with(UP_TO, serde_json::json!(up_to))
             }
+            JobError::HasLeft => Self::not_found(error).with(HAS_LEFT, true),
             JobError::NoAuthoriser => {
                 Self::new(StatusCode::BAD_REQUEST, "M_UNABLE_TO_GRANT_JOIN", error)
             }

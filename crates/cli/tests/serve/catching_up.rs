@@ -795,7 +795,8 @@ fn a_ban_is_waited_for_although_its_user_had_left() {
     // It joins again on top of its leave, as one would that hides the ban.
     leaver.start();
     leaver.wait_until_ready();
-    set_membership(&leaver, &room_id, &user, "join");
+    let on_its_copy = json!({"user_id": user, "membership": "join", "via": [leaver.name]});
+    assert_eq!(leaver.in_room(&room_id, "membership", on_its_copy).status, 200);
     leaver.kill();
     other.start();
     assert_waits_for(&mut other, [&mut node, &mut leaver], &room_id, &ban);

@@ -89,6 +89,39 @@ fn a_join_whose_parents_only_a_vanished_contact_had_is_withdrawn() {
     joins_through_a_banned_contact(|contact, room_id| _ = say(contact, room_id), Node::kill);
 }
 
+/// Two servers join through a third while the room is closed behind it, and name each other too.
+fn two_lose_together(nodes: Vec<Node>) {
+    let network = network();
+    let [home, mut contact] = [(); 2].map(|()| through(&network, Node::new()).started());
+    let nodes = start(nodes.into_iter().map(|node| through(&network, node)));
+    let notaries = [&home.name, &contact.name];
+    let room_id = home.create_room(json!({"creator": home.user("ada"), "notaries": notaries}));
+    join(&contact, &room_id, &home);
+    network.split([home.name.as_str()]);
+    set_join_rule(&home, &room_id, "invite");
+    let first = json!({"user": nodes[0].user("ada"), "via": [contact.name, nodes[1].name]});
+    crate::joining::last_status(&nodes[0].in_room(&room_id, "join", first));
+    // A replica has the room already, and its user needs no contact.
+    let second = json!({"user": nodes[1].user("ada"), "via": [contact.name, nodes[0].name]});
+    nodes[1].in_room(&room_id, "join", second);
+    let sent = say(&nodes[0], &room_id);
+    eventually(|| has(&nodes[1], &room_id, &sent));
+    contact.kill();
+    network.split([]);
+    eventually(|| withdrawn(&nodes[0], &room_id) == "resolved_away");
+    eventually(|| nodes.iter().all(|node| !is_caught_up(node, &room_id)));
+}
+
+#[test]
+fn contacts_that_have_lost_together_do_not_vouch_for_each_other() {
+    two_lose_together(vec![Node::new(), Node::new()]);
+}
+
+#[test]
+fn replicas_that_have_lost_together_do_not_vouch_for_each_other() {
+    two_lose_together(federation(2, &Default::default(), |_, _| true));
+}
+
 /// The last of three residents is out, and joins again through the second while the first shuts it out.
 fn second_join_loses(before: fn(&Scene), meanwhile: fn(&Scene), then: fn(&mut Node)) {
     let mut scene = Scene::new(3);

@@ -28,6 +28,7 @@ mod harness;
 mod inviting;
 mod joining;
 mod keeping;
+mod leaving;
 mod lost_joins;
 mod maintaining;
 mod matrix_servers;

@@ -184,8 +184,10 @@ fn a_reader_of_a_world_readable_room_cannot_have_a_third_party_questioned() {
     let counted = questions.clone();
     let count = async move || counted.fetch_add(1, Ordering::Relaxed).to_string();
     let routes = Router::new().route("/_roomstate/v1/rooms/{room}/statement", post(count));
-    let (bystander, reader) = (Stranger::serving(routes), Stranger::serving(Router::new()));
-    let feed = request(&scene, &reader, "feed", &subscription(open, &[&bystander.name]));
+    let (bystander, onlooker) = (Stranger::serving(routes), Stranger::serving(Router::new()));
+    let (reader, naming) = (scene.add_player().server, subscription(open, &[&bystander.name]));
+    assert!(!onlooker.is_answered(request(&scene, &onlooker, "feed", &naming)));
+    let feed = request(&scene, &reader, "feed", &naming);
     let _open = reader.runtime.block_on(feed.send()).unwrap();
     // Each of these takes a round, in which the witnesses of all members are asked.
     let (other, honest) = (scene.add_player(), subscription(open, &[&scene.residents[1].name]));

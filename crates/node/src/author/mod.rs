@@ -20,7 +20,7 @@ pub use self::retries::Transaction;
 use self::retries::{Refusals, Turns};
 use crate::keys::Verified;
 use crate::replicas::Replicas;
-use crate::rooms::Rooms;
+use crate::rooms::{Rooms, remaining_without_us};
 use crate::{Delivery, Draft, JobError, LiveRoom, Priority, RoomHandle, Source};
 
 /// Makes, signs and saves the events of this server's users. Cheap to clone.
@@ -184,6 +184,18 @@ impl Author {
         }
     }
 
+    /// Saves a membership in our copy of a room, even if this server has left it. Only our operator can
+    /// know that no other resident has stayed. The replicas do not have the event yet.
+    pub async fn save_in_own_copy(&self, room: &RoomHandle, draft: Draft) -> Result<Pdu, JobError> {
+        room.keys().certify_own_key().await.map_err(uncertified)?;
+        let key = self.key.clone();
+        let save = move |room: &mut LiveRoom| {
+            let unsigned = room.present().draft(draft)?;
+            sign_and_admit(room, unsigned, &key)
+        };
+        room.run(Priority::Join, save).await
+    }
+
     /// Refuses a user of another server.
     pub fn require_own_user(&self, user: &str) -> Result<(), JobError> {
         let name = self.key.server();
@@ -287,12 +299,28 @@ fn save_once(
     let event = match already_sent(room, &draft, transaction)? {
         Some(event) => event,
         None => {
-            let unsigned = room.present().draft(draft)?;
+            let unsigned = unsigned_event(room, draft)?;
             let unsigned = transaction.map_or(Ok(unsigned.clone()), |it| it.mark(&unsigned))?;
             sign_and_admit(room, unsigned, key)?
         }
     };
     retries::note(room, transaction, event.id()).map(|()| event)
+}
+
+/// The event for a draft. The rules let a user who is not joined join, knock or decline an invite, also in
+/// a copy of the room that nobody reads any more.
+fn unsigned_event(room: &mut LiveRoom, draft: Draft) -> Result<Pdu, JobError> {
+    let event = room.present().draft(draft)?;
+    if event.event_type() == "m.room.member"
+        && !remaining_without_us(room)?.is_empty()
+        && !room.present().is_joined(event.sender())?
+    {
+        return Err(JobError::forbidden(
+            "this server is no longer in that room: post the membership with `via`, \
+             which names this server alone if no other resident has stayed",
+        ));
+    }
+    Ok(event)
 }
 
 /// Signs an event that must need no other server's signature.

@@ -269,7 +269,7 @@ impl Planner {
                 false => Ok((event, false)),
             };
         }
-        let unsigned = self.transaction.mark(&room.present().draft(draft)?)?;
+        let unsigned = self.transaction.mark(&super::unsigned_event(room, draft)?)?;
         Ok((unsigned.try_sign(&self.author.key)?, true))
     }
 

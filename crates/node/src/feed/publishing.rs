@@ -371,7 +371,7 @@ fn pack_for_each(
 ) -> Result<Vec<Packed>, JobError> {
     let mut all = Vec::new();
     for reader in readers {
-        if let Err(error) = room.present().require_full_access(&reader.name) {
+        if let Err(error) = room.present().require_gossip_access(&reader.name) {
             all.push(if error.retry_after().is_some() { Packed::Nothing } else { Packed::Refused });
         } else {
             all.push(Packed::Body(pack(room, &reader.name)?));

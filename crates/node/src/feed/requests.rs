@@ -64,7 +64,7 @@ pub(super) async fn feed(
     let named = witnesses.len();
     let reader = sender.name.clone();
     let those_in_room = move |room: &mut LiveRoom| {
-        room.present().require_full_access(&reader)?;
+        room.present().require_gossip_access(&reader)?;
         room.require_serving()?;
         witnesses.retain(|name| {
             room.context.is_replica(name)
@@ -197,13 +197,15 @@ pub(super) async fn place(
     let sender = request.sender();
     let job = move |room: &mut LiveRoom| {
         room.require_may_witness()?;
-        room.present().access(&sender.name)
+        Ok(match room.present().access(&sender.name)? {
+            Access::Whole => None,
+            Access::WorldReadable => Some(room.present().removal_of(&sender.name)?),
+            Access::UpTo(last) => Some(last),
+            Access::None => Some(Vec::new()),
+        })
     };
-    Ok(Json(match room.run(Priority::Live, job).await? {
-        Access::Whole | Access::WorldReadable => Place::Residents(feeds.referrals(&room)),
-        Access::UpTo(last) => Place::Removed(last),
-        Access::None => Place::Removed(Vec::new()),
-    }))
+    let removal = room.run(Priority::Live, job).await?;
+    Ok(Json(removal.map_or_else(|| Place::Residents(feeds.referrals(&room)), Place::Removed)))
 }
 
 /// Tells a member whether the user of its join is in the room.

@@ -12,7 +12,7 @@ use roomstate_protocol::join::{
     TemplateResponse, Welcome,
 };
 
-use crate::errors::MISSING;
+use crate::errors::{HAS_LEFT, MISSING};
 use crate::keys::{RoomKeys, Unverified};
 use crate::room_path;
 
@@ -103,6 +103,7 @@ fn refusal(error: MatrixError) -> Failure {
     match (error.retry_after(), error.fields::<Referral>()) {
         (Some(_), _) if error.has(MISSING) => Failure::LacksParents(error.to_string()),
         (Some(hint), _) => Failure::Busy(error.to_string(), hint),
+        (None, _) if error.has(HAS_LEFT) => Failure::HasLeft,
         (None, Some(referral)) => Failure::Referred(referral),
         // A server that has failed may have done so after saving the join.
         (None, None) if error.status.is_server_error() => {

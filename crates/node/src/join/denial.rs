@@ -167,11 +167,11 @@ impl Inquiry<'_> {
         false
     }
 
-    /// The servers whose word counts: those that have refused us for a while, and some others.
+    /// The servers whose word counts: those that have refused us for a while, and some others that may vouch.
     ///
     /// They must be in the room, and have been there before the join or be named by our operator.
-    /// Anybody can join later and refuse us, and servers that have lost together would vouch for
-    /// each other.
+    /// Anybody can join later and refuse us. Servers that have lost together would vouch for each other,
+    /// so even a named one does not if it has come in beside or after us, or has the room as our replica.
     async fn servers_to_ask(&self) -> Result<(Vec<ServerName>, Vec<ServerName>), JobError> {
         let saved = self.join.saved().ok_or_else(|| JobError::internal("the join is not saved"))?;
         let SavedJoin { contacts, status, .. } = saved;
@@ -185,7 +185,9 @@ impl Inquiry<'_> {
             for name in refusing.iter().chain(&sharing).chain(&named).chain(&earlier) {
                 if !chosen.contains(name)
                     && *name != room.context.settings.name
-                    && (named.contains(name) || room.has_joined_member(before, name))
+                    && (room.has_joined_member(before, name)
+                        || named.contains(name)
+                            && (refusing.contains(name) || is_mirror(room, name)))
                     && is_in_room(room, name)?
                 {
                     chosen.push(name.clone());
@@ -218,6 +220,11 @@ impl Inquiry<'_> {
         };
         self.room.run(Priority::Backlog, choose).await
     }
+}
+
+/// Whether a server that holds the room does so neither by a join nor as our replica.
+fn is_mirror(room: &mut LiveRoom, server: &ServerName) -> bool {
+    !room.context.is_replica(server) && !room.present().has_had_user(server)
 }
 
 /// Whether a joined user of `server` has the power to ban `target`.

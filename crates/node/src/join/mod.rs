@@ -57,8 +57,8 @@ pub use self::status::{JoinRequest, JoinStatus, Stage, Withdrawal};
 pub(crate) use self::upkeep::loss_of_membership;
 pub use self::verified::{SealedJoin, VerifiedJoin};
 use crate::member::{Member, Members};
-use crate::rooms::{Rooms, has_lost_its_place};
-use crate::{JobError, LiveRoom, Priority, Standing, errors};
+use crate::rooms::{Rooms, has_lost_its_place, remaining_without_us};
+use crate::{JobError, LiveRoom, Priority, RoomHandle, Standing, errors};
 
 const MAX_CONTACTS: usize = 16;
 /// How many joins may be in stage 1 at once.
@@ -157,6 +157,9 @@ impl Joins {
             self.require_caught_up(room_id, &via).await?;
         }
         if saved.status.user != user {
+            if self.left_room(room_id).await?.is_some() {
+                return Err(JobError::unavailable("this server is returning to the room").into());
+            }
             return Err(JoinError::OtherUser { first: saved.status.user, further: user });
         }
         Self::take_further(join, saved, wish).await
@@ -188,8 +191,17 @@ impl Joins {
         Ok(join.statuses(saved.status, until))
     }
 
-    /// The user's stored join of a room, if that user is no longer in the room. The join's status
-    /// says so only later, and on a member only when the whole server is out.
+    /// The room, if it goes on without this server as far as our copy knows, and no member answers for it.
+    async fn left_room(&self, room_id: &RoomId) -> Result<Option<RoomHandle>, JobError> {
+        let room = self.rooms.get(room_id).filter(|it| it.summary().standing.is_serving());
+        let room = room.filter(|_| self.members.in_charge(room_id).is_none());
+        let Some(room) = room else { return Ok(None) };
+        let remaining = room.run(Priority::Join, remaining_without_us).await?;
+        Ok((!remaining.is_empty()).then_some(room))
+    }
+
+    /// The stored join of a room, if this server is no longer in the room, or if it is the user's and that
+    /// user is not. The join's status says so only later, and on a member only when the whole server is out.
     async fn lapsed_join(
         &self,
         room_id: &RoomId,
@@ -197,9 +209,14 @@ impl Joins {
         via: &[ServerName],
     ) -> Result<Option<Arc<Join>>, JobError> {
         let Ok(join) = self.get(room_id) else { return Ok(None) };
-        let saved =
-            join.saved().filter(|it| it.status.user == user && it.status.withdrawn.is_none());
+        let saved = join.saved().filter(|it| it.status.withdrawn.is_none());
         let Some(saved) = saved else { return Ok(None) };
+        if saved.status.user != user {
+            let Some(room) = self.left_room(room_id).await? else { return Ok(None) };
+            // Until our copy has the join, it is the copy that is out of date.
+            let has_join = move |room: &mut LiveRoom| Ok(room.position(&saved.status.event_id));
+            return Ok(room.run(Priority::Join, has_join).await?.map(|_| join));
+        }
         let is_in = match (self.members.in_charge(room_id), self.rooms.get(room_id)) {
             (Some(member), _) => member.is_joined(user).await?,
             (None, Some(room)) if saved.status.stage == Stage::Resident => {

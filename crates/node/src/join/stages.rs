@@ -239,6 +239,7 @@ pub(super) async fn carry_on(joins: Arc<Joins>, plain: Arc<dyn PlainJoins>, join
                 () = membership::look_after(&member, &join, &joins.rooms) => {}
                 () = reside_if_never_fed(&member, &join) => {}
             }
+            watch_after_early_handover(&joins, &join, &member).await;
         }
     };
     let erase = erasure::follow_room(&join, &joins.rooms);
@@ -255,6 +256,19 @@ async fn watch_as_resident(joins: &Joins, join: &Join, event: &Pdu) {
         () = room.closed() => {}
         () = inquiry.watch() => {}
         () = upkeep::watch_membership(&room, join, event) => {}
+    }
+}
+
+/// A room that was held before the join takes over from the member, even if stage 3 never comes.
+async fn watch_after_early_handover(joins: &Joins, join: &Join, member: &Member) {
+    let Some(Ok((event, _))) = join.saved().map(|it| it.events()) else { return };
+    let is_over = |SavedJoin { status, .. }: &SavedJoin| {
+        status.stage == Stage::Resident || status.withdrawn == Some(Withdrawal::Refuted)
+    };
+    tokio::select! {
+        biased;
+        () = join.until(is_over) => {}
+        () = watch_as_resident(joins, join, &event), if !member.is_in_charge() => {}
     }
 }
 

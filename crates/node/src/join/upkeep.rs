@@ -152,6 +152,9 @@ pub(crate) fn loss_of_membership(
             is_on_its_way => return is_on_its_way.map(|()| None),
         }
     }
+    // An invite, a ban or an unban may have followed.
+    let end = entry.as_ref().map(|it| room.present().end_of_join(join, &it.id())).transpose()?;
+    let entry = end.flatten().map(|id| room.held(&id)).transpose()?.or(entry);
     let cited = entry.iter().flat_map(|entry| entry.auth_events());
     let follows_a_join = cited.filter_map(|id| room.held(id).ok()).any(|event| is_join(&event));
     Ok(Some(match entry {

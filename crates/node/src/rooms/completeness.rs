@@ -3,12 +3,16 @@
 use std::collections::HashSet;
 
 use roomstate_event::{Pdu, ServerName};
+use roomstate_federation::HostPort;
 use roomstate_room::{Position, SERVER_ACL};
 
 use super::live::door::{is_in_room, join_contacts};
 use super::live::doubts::Finding;
 use super::{Levels, LiveRoom, Present};
 use crate::JobError;
+
+/// How many of a room's other servers are named.
+pub(super) const MAX_SERVERS: usize = 32;
 
 /// What a server must admit about a room's present.
 #[derive(Clone, Copy, Debug)]
@@ -200,4 +204,37 @@ pub(crate) fn has_lost_its_place(room: &mut LiveRoom) -> Result<bool, JobError> 
     Ok(names().any(|name| room.has_heard_of(name))
         && !names().any(|name| is_in(&mut room.present(), name))
         && has_had_user(room))
+}
+
+/// Some of the servers with which the room has gone on, if this one has lost its place. What is added
+/// to our copy then reaches nobody, and that copy lacks later bans. If nobody has stayed, it is the room.
+pub fn remaining_without_us(room: &mut LiveRoom) -> Result<Vec<ServerName>, JobError> {
+    match room.require_serving().is_ok() && has_lost_its_place(room)? {
+        true => other_servers(room),
+        false => Ok(Vec::new()),
+    }
+}
+
+/// Refuses to place another server's join, knock or leave in a room that goes on without us.
+pub fn require_not_left_behind(room: &mut LiveRoom) -> Result<(), JobError> {
+    match room.require_serving().is_ok() && is_cut_off(room)? && !other_servers(room)?.is_empty() {
+        true => Err(JobError::HasLeft),
+        false => Ok(()),
+    }
+}
+
+/// Some of the other servers that are in the room.
+pub(super) fn other_servers(room: &mut LiveRoom) -> Result<Vec<ServerName>, JobError> {
+    let (state, mut names) = (room.present().state()?, Vec::new());
+    for name in room.joined_servers(state) {
+        if names.len() < MAX_SERVERS
+            && name != room.context.settings.name
+            && HostPort::parse(&name).is_some()
+            && room.present().check_acl(&name).is_ok()
+            && room.present().is_in_room(&name)?
+        {
+            names.push(name);
+        }
+    }
+    Ok(names)
 }

@@ -38,7 +38,7 @@ use roomstate_store::Loss;
 use tokio::sync::mpsc;
 
 pub use self::commits::{Commit, Commits};
-pub use self::completeness::Completeness;
+pub use self::completeness::{Completeness, remaining_without_us, require_not_left_behind};
 pub(crate) use self::completeness::{
     excuse_refusals, has_finding, has_lost_its_place, has_other_resident, is_cut_off, is_denial,
     is_followed_through, note_denial, note_finding,

@@ -8,17 +8,16 @@
 use std::collections::HashSet;
 
 use roomstate_event::{EventId, RoomId, ServerName, server_of};
-use roomstate_federation::HostPort;
 use roomstate_protocol::sync::wire::MAX_HEADS;
 use roomstate_room::{Effect, Membership, Position, SERVER_ACL};
 use serde::{Deserialize, Serialize};
 
+use super::completeness::{MAX_SERVERS, other_servers};
 use super::{Context, LiveRoom};
 use crate::JobError;
 
 /// The newest removals nearly always descend from the others.
 const MAX_REMOVALS: usize = 16;
-const MAX_SERVERS: usize = 32;
 const MAX_SEARCHED: usize = 1024;
 
 /// A room's note.
@@ -207,19 +206,4 @@ fn removes_a_server(room: &mut LiveRoom, event: Position) -> Result<bool, JobErr
         Some(server) => Ok(!room.present().is_in_room(&server)?),
         None => Ok(event_type == SERVER_ACL),
     }
-}
-
-fn other_servers(room: &mut LiveRoom) -> Result<Vec<ServerName>, JobError> {
-    let (state, mut names) = (room.present().state()?, Vec::new());
-    for name in room.joined_servers(state) {
-        if names.len() < MAX_SERVERS
-            && name != room.context.settings.name
-            && HostPort::parse(&name).is_some()
-            && room.present().check_acl(&name).is_ok()
-            && room.present().is_in_room(&name)?
-        {
-            names.push(name);
-        }
-    }
-    Ok(names)
 }

@@ -24,6 +24,9 @@ pub enum Failure {
     /// The server is only a member of the room.
     #[error("it is no resident of the room, and names others")]
     Referred(Referral),
+    /// The room goes on without the server, which therefore has no say about the join.
+    #[error("it is no longer in the room")]
+    HasLeft,
     /// The server has said no.
     #[error(transparent)]
     Refused(Refusal),
@@ -93,7 +96,7 @@ impl Failure {
 
     /// Whether a server that was sent a join says that it has not taken it.
     pub fn turns_down(&self) -> bool {
-        matches!(self, Self::LacksParents(_) | Self::Referred(_) | Self::Refused(_))
+        matches!(self, Self::LacksParents(_) | Self::Referred(_) | Self::HasLeft | Self::Refused(_))
     }
 }
 

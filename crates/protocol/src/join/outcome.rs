@@ -92,10 +92,14 @@ impl Newcomer {
     }
 
     /// Whether these servers are most of the named contacts. A resident stands for the member that
-    /// has referred us to it.
+    /// has referred us to it, and one that has left the room does not count.
     fn are_most<'a>(&self, servers: impl Iterator<Item = &'a ServerName>) -> bool {
         let named = servers.filter_map(|name| self.servers[name].contact_of.as_ref());
-        2 * BTreeSet::from_iter(named).len() > BTreeSet::from_iter(&self.config.contacts).len()
+        let has_say = |name: &&ServerName| {
+            self.servers.get(*name).is_none_or(|it| it.request.failure != Some(Failure::HasLeft))
+        };
+        let all = BTreeSet::from_iter(self.config.contacts.iter().filter(has_say));
+        2 * BTreeSet::from_iter(named).len() > all.len()
     }
 
     /// Whether a contact has refused every join, and none on its own template can follow.
@@ -116,7 +120,7 @@ impl Newcomer {
     fn is_refused_by_most(&mut self) -> bool {
         let has_refused = |name: &&ServerName| {
             let failure = self.servers.get(*name).and_then(|it| it.request.failure.as_ref());
-            matches!(failure, Some(Failure::Refused(_) | Failure::OnlyMatrix))
+            matches!(failure, Some(Failure::Refused(_) | Failure::OnlyMatrix | Failure::HasLeft))
         };
         let refusals = self.config.contacts.iter().filter(has_refused).count();
         let has_hope = self.contacts().any(|(_, remote)| remote.template.is_some())

@@ -365,6 +365,8 @@ fn only_a_refusal_that_most_contacts_agree_on_is_passed_on() {
     assert_eq!(passed_on(&[refusal(403), refusal(403), Failure::TimedOut]), Some(403));
     assert_eq!(passed_on(&[refusal(404), Failure::TimedOut]), None);
     assert_eq!(passed_on(&[refusal(403), refusal(404)]), None);
+    assert_eq!(passed_on(&[refusal(403), Failure::HasLeft]), Some(403));
+    assert_eq!(passed_on(&[refusal(403), Failure::HasLeft, Failure::TimedOut]), None);
     assert_eq!(passed_on(&[refusal(418)]), None);
 }
 

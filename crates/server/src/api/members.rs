@@ -76,11 +76,7 @@ pub(super) async fn change(
         fields.into_iter().filter_map(|(name, it)| Some((name.into(), it?.into()))).collect();
     let content = Value::Object(content).to_string();
     if via.is_empty() && own_change == Some(Change::Leave) {
-        via = server.matrix.inviters(&room_id, &user_id);
-        // Anybody can claim to invite. A member's leave must not be theirs to drop.
-        if !via.is_empty() && roomstate_matrix::is_in(&server.matrix, &room_id).await? {
-            via.clear();
-        }
+        via = roomstate_matrix::takers_of_leave(&server.matrix, &room_id, &user_id).await?;
     }
     if via.is_empty() {
         let draft = Draft { sender, event_type: MEMBER.into(), state_key: Some(user_id), content };

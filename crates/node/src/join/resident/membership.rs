@@ -6,7 +6,7 @@ use roomstate_event::{EventId, Pdu, ServerName, is_user_of};
 use roomstate_protocol::admission::Sender;
 use roomstate_room::Inserted;
 
-use crate::rooms::membership_of;
+use crate::rooms::{membership_of, require_not_left_behind};
 use crate::{Delivery, Draft, JobError, LiveRoom, Priority, RoomHandle};
 
 /// The memberships that a server can ask another to make for its own users.
@@ -108,6 +108,10 @@ pub async fn take_membership<T: Send + 'static>(
 /// Refuses an event that would wait, or whose user has been banned since the template was made.
 fn check_now(room: &mut LiveRoom, event: &Pdu) -> Result<(), JobError> {
     room.require_serving()?;
+    // The sender of an event that is here already may only have missed the answer.
+    if room.position(&event.id()).is_none() {
+        require_not_left_behind(room)?;
+    }
     room.present().check_acl(event.origin())?;
     let mut cited = event.prev_events().iter().chain(event.auth_events());
     if let Some(unknown) = cited.find(|id| room.position(id).is_none()) {

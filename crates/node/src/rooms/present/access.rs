@@ -320,7 +320,7 @@ impl Present<'_> {
         }
     }
 
-    /// Refuses a server unless it may have a gossip link, which shows every event whole. One that
+    /// Refuses a server unless it may have a gossip link, which shows every event whole, or a feed. One that
     /// only looks on at a world-readable room may not.
     pub fn require_gossip_access(&mut self, server: &str) -> Result<(), JobError> {
         match self.access(server)? {

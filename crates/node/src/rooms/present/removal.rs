@@ -88,7 +88,11 @@ impl Present<'_> {
 
     /// The events by which this server has lost its place in the room, if it has.
     pub fn own_removal(&mut self) -> Result<Vec<EventId>, JobError> {
-        let name = &self.context.settings.name;
+        self.removal_of(&self.context.settings.name)
+    }
+
+    /// The same of any server.
+    pub fn removal_of(&mut self, name: &str) -> Result<Vec<EventId>, JobError> {
         let denying_acl = self.denying_acl(name)?;
         if denying_acl.is_none() && self.is_in_room(name)? {
             return Ok(Vec::new());
@@ -97,6 +101,19 @@ impl Present<'_> {
             Access::UpTo(events) => events,
             Access::Whole | Access::WorldReadable | Access::None => Vec::new(),
         })
+    }
+
+    /// The event that has ended a `join` or a later one of its user, if `entry` has come of that.
+    pub fn end_of_join(
+        &mut self,
+        join: &Pdu,
+        entry: &EventId,
+    ) -> Result<Option<EventId>, JobError> {
+        let last =
+            self.room.position(entry).and_then(|it| last_join(self.room, it, self.room.end()));
+        let Some((last, Some(end))) = last else { return Ok(None) };
+        let last = self.room.event_at(last)?;
+        Ok((last.id() == join.id() || last.depth() > join.depth()).then(|| self.room.id_at(end)))
     }
 
     /// Whether one of these events is accepted and denies this server, or they kick or ban a user of
