@@ -89,7 +89,12 @@ impl<'a> Backfill<'a> {
     /// visibility hides, power levels and all, but never a state or its auth chain.
     pub async fn take_from_state(&mut self, at: EventId) -> Result<bool, ClientError> {
         let events = self.history.state(at).await?;
-        self.absorb(&self.missing().await?, events).await
+        let mut ids = Vec::from_iter(events.iter().map(Pdu::id));
+        let keep_missing = move |room: &mut LiveRoom| {
+            ids.retain(|id| room.is_awaited(id) && !room.holds(id));
+            Ok(ids)
+        };
+        self.absorb(&self.history.room.run(Priority::Bulk, keep_missing).await?, events).await
     }
 
     async fn next_page(&mut self) -> Result<bool, ClientError> {
@@ -123,11 +128,6 @@ impl<'a> Backfill<'a> {
     async fn missing_to_ask(&self) -> Result<Vec<EventId>, ClientError> {
         let holder = self.history.holder.clone();
         let list = move |room: &mut LiveRoom| Ok(missing_to_ask(room, &holder));
-        Ok(self.history.room.run(Priority::Bulk, list).await?)
-    }
-
-    async fn missing(&self) -> Result<Vec<EventId>, ClientError> {
-        let list = |room: &mut LiveRoom| Ok(room.missing(usize::MAX));
         Ok(self.history.room.run(Priority::Bulk, list).await?)
     }
 

@@ -1,12 +1,15 @@
 //! Fetching missing events from a server that speaks only Matrix.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use roomstate_event::{EventId, Pdu, ServerName};
 use roomstate_node::rooms::role_as_source;
+use roomstate_node::sync::waiter_known_to;
 use roomstate_node::{LiveRoom, Outcomes, Priority, RoomHandle, Source};
 use roomstate_protocol::Timers;
 use roomstate_protocol::admission::Role;
+use tokio::time::Instant;
 
 use super::Matrix;
 use super::RemoteHistory;
@@ -15,6 +18,10 @@ use super::backfill::{Backfill, ancestry};
 /// Held while a room's long gap is being filled.
 #[derive(Default)]
 struct GapLock(Arc<tokio::sync::Mutex<()>>);
+
+/// When each server's state was last read in vain. A state is large, so the next try waits.
+#[derive(Default)]
+struct VainReads(BTreeMap<ServerName, Instant>);
 
 /// The first few of these events with some of their ancestors, unchecked and oldest first.
 pub async fn fetch_with_ancestors(
@@ -35,13 +42,48 @@ pub async fn fetch_missing(
     ids: Vec<EventId>,
 ) -> Outcomes {
     let events = fetch_with_ancestors(&matrix, &room, &holder, &ids).await;
+    let redacted = Vec::from_iter(events.iter().filter(|it| it.is_too_redacted()).map(Pdu::id));
     let source = Source::Fetched(holder.as_str().into());
     let outcomes = matrix.intake.submit(source, Priority::Live, events).await.unwrap_or_default();
+    if !redacted.is_empty() {
+        fetch_whole(&matrix, &room, &holder, redacted).await;
+    }
     let is_full = outcomes.iter().any(|it| it.as_ref().is_err_and(|it| it.retry_after().is_some()));
     if is_full && (matrix.is_follower(&room, &holder) || took_our_join(&room, &holder).await) {
         room.spawn(bridge(matrix, room.clone(), holder));
     }
     outcomes
+}
+
+/// Takes missing events that came `redacted`, and count only whole, from the state before a child.
+async fn fetch_whole(
+    matrix: &Matrix,
+    room: &RoomHandle,
+    holder: &ServerName,
+    redacted: Vec<EventId>,
+) {
+    let name = holder.clone();
+    let choose = move |room: &mut LiveRoom| {
+        let VainReads(vain) = room.slot().0;
+        vain.retain(|_, at| at.elapsed() < *Timers::DEFAULT.whole_copies.start());
+        Ok((!vain.contains_key(&name)).then(|| waiter_known_to(room, &name, &redacted)).flatten())
+    };
+    let Ok(Some(child)) = room.run(Priority::Live, choose).await else { return };
+    match Backfill::new(matrix, room, holder).take_from_state(child).await {
+        Ok(true) => {
+            let sync = matrix.sync.room(room);
+            sync.tell_partners();
+            sync.ask_for_ancestors(holder);
+        }
+        outcome => {
+            tracing::info!(room = room.room_id().as_str(), %holder, ?outcome, "cannot fetch a redacted ancestor whole");
+            let name = holder.clone();
+            let note = move |room: &mut LiveRoom| {
+                Ok(room.slot::<VainReads>().0.0.insert(name, Instant::now()))
+            };
+            let _ = room.run(Priority::Live, note).await;
+        }
+    }
 }
 
 async fn took_our_join(room: &RoomHandle, server: &ServerName) -> bool {

@@ -154,7 +154,11 @@ async fn is_in(matrix: &Matrix, room_id: &RoomId) -> Result<bool, MatrixError> {
 
 /// Fetches what has happened in a room while we were not in it.
 async fn come_back(matrix: Matrix, room: RoomHandle, resident: ServerName, join: EventId) {
-    let _ = Backfill::new(&matrix, &room, &resident).run(|| ()).await;
+    let mut backfill = Backfill::new(&matrix, &room, &resident);
+    let _ = backfill.run(|| ()).await;
+    if backfill.was_given_redacted && matches!(backfill.take_from_state(join).await, Ok(true)) {
+        let _ = backfill.run(|| ()).await;
+    }
     let _ = super::backfill::mend_state_before(&matrix, &room, &resident, join).await;
     matrix.sync.room(&room).ask_for_ancestors(&resident);
     let _ = super::followers::become_gateway(&matrix, &room, &resident, join).await;

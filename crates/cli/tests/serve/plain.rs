@@ -90,9 +90,16 @@ async fn backfill(State(line): State<Shared>, query: Query<Vec<(String, String)>
     Json(json!({"pdus": Vec::from_iter(page.map(copy))}))
 }
 
-async fn state(State(line): State<Shared>) -> Result<Json<Value>, MatrixError> {
+async fn state(
+    State(line): State<Shared>,
+    query: Query<Vec<(String, String)>>,
+) -> Result<Json<Value>, MatrixError> {
     let line = line.lock().unwrap();
-    let answer = json!({"pdus": Vec::from_iter(line.events.iter().map(value)), "auth_chain": []});
+    // At the newest event it gives all, so that a test need not add a child.
+    let newest = line.events.last().map(Pdu::id);
+    let is_cut = |it: &Pdu| query[0].1 == it.id().to_string() && newest != Some(it.id());
+    let before = line.events.iter().take_while(|it| !is_cut(it));
+    let answer = json!({"pdus": Vec::from_iter(before.map(value)), "auth_chain": []});
     if line.refuses_states { Err(MatrixError::unrecognized()) } else { Ok(Json(answer)) }
 }
 
@@ -359,4 +366,42 @@ fn a_room_that_has_blank_state_from_an_earlier_run_gets_its_content() {
     node.kill();
     node.start();
     eventually(|| name_of(&node, &home) == json!({"name": "Lounge"}));
+}
+
+/// Invites that count only whole, and that the homeserver gives so only in a state.
+fn add_hidden_invites(home: &Homeserver) {
+    for guest in ["gil", "hal", "ida"] {
+        let (guest, mut line) =
+            (format!("@{guest}:{}", home.stranger.name), home.line.lock().unwrap());
+        let content = json!({"membership": "invite", "reason": "Come"});
+        let template = line.template(&home.creator(), "m.room.member", Some(&guest), content);
+        let template = Template { auth_events: vec![line.events[1].id()], ..template };
+        let invite = template.build(RoomVersion::V12).unwrap().sign(home.key());
+        line.hidden.insert(invite.id());
+        line.events.push(invite);
+    }
+}
+
+#[test]
+fn an_invite_that_a_backfill_redacts_does_not_stop_a_resident() {
+    let (home, node) = (Homeserver::new("public"), Node::new().started());
+    last_status(&home.join(&node, "resident"));
+    add_hidden_invites(&home);
+    let newest = home.add_topics(2, 1).pop().unwrap();
+    let transaction = home.stranger.client.put(&node.name, "/_matrix/federation/v1/send/1");
+    home.stranger.ask(transaction.json(&json!({"pdus": [value(&newest)]}))).unwrap();
+    eventually(|| node.state_at(&newest).status == 200);
+}
+
+#[test]
+fn an_invite_that_a_backfill_redacts_does_not_stop_a_return() {
+    let (home, node) = (Homeserver::new("public"), Node::new().started());
+    let user = last_status(&home.join(&node, "resident"))["user"].take();
+    let leave = json!({"user_id": user, "membership": "leave"});
+    assert_eq!(node.in_room(&home.room_id, "membership", leave).status, 200);
+    add_hidden_invites(&home);
+    let before = home.events().len();
+    let join = json!({"user_id": user, "membership": "join", "via": [home.stranger.name]});
+    assert_eq!(node.in_room(&home.room_id, "membership", join).status, 200);
+    eventually(|| node.state_at(&home.events()[before]).status == 200);
 }

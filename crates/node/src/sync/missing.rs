@@ -137,6 +137,15 @@ fn in_turn(mut lists: Vec<Vec<EventId>>) -> Vec<EventId> {
     ids
 }
 
+/// A random event that waits for one of the `missing`. The holder's own come first, since any member
+/// can leave events waiting that the holder has never seen.
+pub fn waiter_known_to(room: &LiveRoom, holder: &str, missing: &[EventId]) -> Option<EventId> {
+    let missing = missing.iter().filter(|id| !room.holds(id));
+    let waiters = Vec::from_iter(missing.flat_map(|id| room.direct_waiters(id)));
+    let theirs = waiters.iter().filter(|id| room.is_waiting_from(id, holder));
+    theirs.choose(&mut rand::rng()).or(waiters.iter().choose(&mut rand::rng())).copied()
+}
+
 /// As many of the IDs as are asked for at once, chosen and ordered at random.
 pub(super) fn some_of(ids: impl Iterator<Item = EventId>) -> Vec<EventId> {
     let mut ids = ids.choose_multiple(&mut rand::rng(), ASKED);

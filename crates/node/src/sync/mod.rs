@@ -38,7 +38,7 @@ pub use self::agreement::{Agreement, ServerAgreement};
 
 pub use self::gossip::read_message;
 pub use self::gossip::resolved;
-pub use self::missing::missing_to_ask;
+pub use self::missing::{missing_to_ask, waiter_known_to};
 pub use self::room::RoomSync;
 use self::runs::Runs;
 use crate::rooms::{Context, Rooms};

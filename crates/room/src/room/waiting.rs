@@ -263,6 +263,14 @@ impl<L: Log> Room<L> {
         waiting.absent.iter().map(|&it| (waiting.slots[it as usize].id, waiting.waiters_of(it)))
     }
 
+    /// The waiting events that hang on this one now. Others may cite it too.
+    pub fn direct_waiters(&self, id: &EventId) -> impl Iterator<Item = EventId> {
+        let waiting = &self.dag.waiting;
+        let at = |slot: u32| waiting.slots.get(slot as usize);
+        let first = waiting.find(id).and_then(at).and_then(|slot| at(slot.first_waiter));
+        std::iter::successors(first, move |slot| at(slot.next_waiter)).map(|slot| slot.id)
+    }
+
     /// Forgets a waiting event, unless another cites it. Returns whether it did.
     pub fn discard(&mut self, id: &EventId) -> Result<bool, RoomError> {
         let place = self.dag.waiting.place(id).filter(|_| !self.is_awaited(id));

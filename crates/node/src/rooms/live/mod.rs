@@ -95,6 +95,11 @@ impl LiveRoom {
         result
     }
 
+    /// Whether a server has delivered or signed a waiting event.
+    pub(crate) fn is_waiting_from(&self, id: &EventId, server: &str) -> bool {
+        self.door.deliverer_and_origin(id).into_iter().flatten().any(|it| *it == *server)
+    }
+
     /// The missing events, by the deliverer and the origin of the events that they hold up. Those
     /// are `None` for events that no remote server answers for, like the operator's.
     pub(crate) fn missing_by_source(&self) -> BTreeMap<Option<[&ServerName; 2]>, Vec<EventId>> {
