@@ -193,15 +193,15 @@ impl Handshake<'_> {
         Proposal { event, by_roomstate }: Proposal,
         is_new: bool,
     ) -> Result<Pdu, MatrixError> {
-        let Self { matrix, resident, room_id, user, change } = *self;
+        let Self { matrix, resident, change, .. } = *self;
         let taker = Taker { name: resident.clone(), runs_roomstate: by_roomstate };
         planner.save_for(Elsewhere::Resident(taker), &event, is_new).await?;
-        let failure = match self.send(event).await {
+        let failure = match self.send(event.clone()).await {
             Ok((event, _)) => return self.conclude(&event, by_roomstate).await.map(|()| event),
             Err(failure) => failure,
         };
         if change == Change::Leave {
-            super::invites::close_invites(matrix, room_id, user).await?;
+            super::invites::close_answered(matrix, &event).await?;
         }
         let mut error = all_failed(&format!("the {}", change.as_str()), &[(resident, failure)]);
         error.message += ". That server may have the event, so only a new txn_id tries another";
@@ -210,8 +210,8 @@ impl Handshake<'_> {
 
     /// Brings our own view of the room up to a change that the resident has taken.
     async fn conclude(&self, event: &Pdu, by_roomstate: bool) -> Result<(), MatrixError> {
-        let Self { matrix, resident, room_id, user, change } = *self;
-        super::invites::close_invites(matrix, room_id, user).await?;
+        let Self { matrix, resident, room_id, change, .. } = *self;
+        super::invites::close_answered(matrix, event).await?;
         match (matrix.members.taking_part(room_id), matrix.rooms.get(room_id)) {
             (Some(member), _) if change == Change::Join => member.until_in_force(event).await?,
             // The resident passes the event on to every server but ours.

@@ -1,12 +1,13 @@
 //! Invites between servers. The invited user's server signs the event too, and keeps a note of it,
 //! since it may know nothing else of the room.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 
 use axum::Json;
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
+use futures::future::join_all;
 use parking_lot::Mutex;
 use roomstate_event::json::Raw;
 use roomstate_event::{EventId, Pdu, RoomId, RoomVersion, ServerName, is_user_of, json, server_of};
@@ -18,7 +19,9 @@ use roomstate_node::{
     Draft, JobError, LiveRoom, Memberships, Priority, RoomHandle, Source, errors,
 };
 use roomstate_protocol::Timers;
+use roomstate_room::Membership;
 use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
 use utoipa::ToSchema;
 
 use super::Matrix;
@@ -137,13 +140,23 @@ impl Invites {
         Ok(())
     }
 
+    /// The open invites of a user to a room.
+    fn of(&self, room_id: &RoomId, user: &str) -> Vec<Invite> {
+        let (invites, first) = (self.0.lock(), [room_id, user, ""].map(String::from));
+        let invites = invites.range(first..).map(|(_, invite)| invite);
+        invites.take_while(|it| it.room_id == *room_id && it.user_id == user).cloned().collect()
+    }
+
+    /// Removes an invite, unless a newer one has taken its place. Returns whether it did.
+    fn remove(&self, invite: &Invite) -> bool {
+        let (mut invites, key) = (self.0.lock(), invite.key());
+        invites.get(&key).is_some_and(|it| it.event_id == invite.event_id)
+            && invites.remove(&key).is_some()
+    }
+
     /// The servers that have invited a user to a room.
     pub fn inviters(&self, room_id: &RoomId, user: &str) -> Vec<ServerName> {
-        let (invites, first) = (self.0.lock(), [room_id, user, ""].map(String::from));
-        let keys = invites.range(first..).map(|(key, _)| key);
-        keys.take_while(|key| key[0] == room_id.as_str() && key[1] == user)
-            .map(|it| it[2].as_str().into())
-            .collect()
+        self.of(room_id, user).iter().map(|it| it.key()[2].as_str().into()).collect()
     }
 }
 
@@ -220,8 +233,52 @@ pub(crate) async fn close_invites(
     room_id: &RoomId,
     user: &str,
 ) -> Result<(), MatrixError> {
-    let inviters = matrix.invites.inviters(room_id, user).into_iter();
-    forget(matrix, inviters.map(|name| [room_id.into(), user.into(), name.into()]).collect()).await
+    forget(matrix, matrix.invites.of(room_id, user)).await
+}
+
+/// Forgets the invites that a user's own membership answers. A retry brings an old event, which
+/// answers none that has come since. Both times are from our own clock.
+pub(crate) async fn close_answered(matrix: &Matrix, answer: &Pdu) -> Result<(), MatrixError> {
+    let mut invites = matrix.invites.of(&answer.room_id().into(), answer.sender());
+    invites.retain(|it| {
+        it.received_ts <= answer.origin_server_ts() || answer.auth_events().contains(&it.event_id)
+    });
+    forget(matrix, invites).await
+}
+
+/// Forgets the invites that have ended in rooms that we follow, whichever server has ended them.
+/// Those of a room that cannot say so now stay.
+pub(super) async fn close_ended(matrix: &Matrix) -> Result<(), MatrixError> {
+    let invites = matrix.invites.all();
+    let by_room = invites.chunk_by(|a, b| a.room_id == b.room_id);
+    let checks =
+        by_room.map(|it| timeout(Timers::DEFAULT.invite_check, ended(matrix, it.to_vec())));
+    forget(matrix, join_all(checks).await.into_iter().flatten().flatten().flatten().collect()).await
+}
+
+/// Those of one room's invites that a membership in its present state has taken the place of.
+async fn ended(matrix: &Matrix, mut invites: Vec<Invite>) -> Option<Vec<Invite>> {
+    let room_id = invites.first()?.room_id.clone();
+    if let Some(member) = matrix.members.taking_part(&room_id) {
+        let users = BTreeSet::from_iter(invites.iter().map(|it| (MEMBER, it.user_id.as_str())));
+        let entries = member.entries(&Vec::from_iter(users)).await.ok()?;
+        invites.retain(|invite| {
+            let mut own = entries.iter().filter(|it| it.state_key() == Some(&invite.user_id));
+            own.any(|it| is_removal(it) && it.auth_events().contains(&invite.event_id))
+        });
+        return Some(invites);
+    }
+    let keep_replaced = move |room: &mut LiveRoom| {
+        let state = room.present().state()?;
+        invites.retain(|Invite { user_id, event_id, .. }| {
+            let entry = room.get(state, MEMBER, user_id).and_then(|id| room.position(&id));
+            let entry = entry.filter(|&it| room.membership_at(it) != Some(Membership::Invite));
+            let mut line = std::iter::successors(entry, |&it| room.replaced_at(it));
+            room.position(event_id).is_some_and(|at| line.find(|&it| it <= at) == Some(at))
+        });
+        Ok(invites)
+    };
+    matrix.room(&room_id).ok()?.run(Priority::Live, keep_replaced).await.ok()
 }
 
 /// Forgets the invites from `origin` that the events of its transaction take back.
@@ -237,9 +294,9 @@ pub(super) async fn note_withdrawals(
         let key =
             [text(&event, "room_id")?.into(), text(&event, "state_key")?.into(), origin.into()];
         // An old leave, which comes late, does not cite the invite.
-        let invite = matrix.invites.0.lock().get(&key)?.event_id.to_string();
-        let cites = json::get(&event, "auth_events")?.contains(&invite);
-        (cites && matches!(&*membership, "leave" | "ban")).then_some(key)
+        let invite = matrix.invites.0.lock().get(&key)?.clone();
+        let cites = json::get(&event, "auth_events")?.contains(&invite.event_id.to_string());
+        (cites && matches!(&*membership, "leave" | "ban")).then_some(invite)
     });
     if matrix.invites.0.lock().is_empty() {
         return Ok(());
@@ -247,12 +304,11 @@ pub(super) async fn note_withdrawals(
     forget(matrix, withdrawn.collect()).await
 }
 
-async fn forget(matrix: &Matrix, keys: Vec<Key>) -> Result<(), MatrixError> {
-    if keys.is_empty() {
+async fn forget(matrix: &Matrix, invites: Vec<Invite>) -> Result<(), MatrixError> {
+    if invites.is_empty() {
         return Ok(());
     }
-    for key in keys {
-        matrix.invites.0.lock().remove(&key);
+    for key in invites.iter().filter(|it| matrix.invites.remove(it)).map(Invite::key) {
         matrix
             .rooms
             .context()
@@ -389,7 +445,7 @@ impl Memberships for Matrix {
     async fn settle_invites(&self, room: &RoomHandle, event: &Pdu) -> Result<(), JobError> {
         tell_of_withdrawal(self, room, event);
         if event.event_type() == MEMBER && event.state_key() == Some(event.sender()) {
-            close_invites(self, room.room_id(), event.sender()).await?;
+            close_answered(self, event).await?;
         }
         Ok(())
     }

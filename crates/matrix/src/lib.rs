@@ -149,8 +149,9 @@ impl Matrix {
     }
 
     /// The open invites of this server's users.
-    pub fn invites(&self) -> Vec<Invite> {
-        self.invites.all()
+    pub async fn invites(&self) -> Result<Vec<Invite>, MatrixError> {
+        invites::close_ended(self).await?;
+        Ok(self.invites.all())
     }
 
     /// Takes up an invite, or the end of one, that a replica has handed back.

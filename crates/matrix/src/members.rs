@@ -8,7 +8,7 @@ use roomstate_node::member::{Member, MemberError};
 use roomstate_node::rooms::membership_of;
 
 use super::handshake::{Handshake, Proposal};
-use super::invites::{close_invites, deliver, invited_server, is_removal, tell_of_removal};
+use super::invites::{close_answered, deliver, invited_server, is_removal, tell_of_removal};
 use super::membership::PREVIEW;
 use super::{Change, MEMBER, Matrix, change_through};
 
@@ -91,7 +91,7 @@ async fn change_own(
         }
         _ => {
             let event = sent?;
-            close_invites(matrix, room_id, user).await.map(|()| event)
+            close_answered(matrix, &event).await.map(|()| event)
         }
     }
 }

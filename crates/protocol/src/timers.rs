@@ -475,6 +475,8 @@ timers! {
     matrix_send_join: Duration = secs(120),
     /// Our user waits this long for the invited server to sign an invite.
     matrix_invite: Duration = secs(30),
+    /// How long the list of invites waits for a room to say which of them have ended.
+    invite_check: Duration = secs(2),
     /// A task that sends transactions is woken for this server's own events. After other events it
     /// looks at the room within this time, which is how it finds that its destination has left.
     outbox_idle: Duration = secs(30),

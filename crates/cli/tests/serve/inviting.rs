@@ -6,7 +6,9 @@ use serde_json::{Value, json};
 
 use crate::harness::{Node, Reply, eventually, room_path};
 use crate::joining::last_status;
+use crate::scene::Scene;
 use crate::strangers::Stranger;
+use crate::unmerged::join_as_member;
 
 const AUTHORISER: &str = "join_authorised_via_users_server";
 
@@ -123,4 +125,48 @@ fn a_join_is_countersigned_only_if_the_condition_holds_then_and_never_for_our_ow
     restrict(&host, room, "!elsewhere");
     let unable = Err("400 M_UNABLE_TO_AUTHORISE_JOIN".into());
     assert_eq!(stranger.make_join(&host, room, &user).map(drop), unable);
+}
+
+fn invited_users(node: &Node) -> Vec<Value> {
+    let invites = node.get("/_roomstate/v1/invites").json["invites"].take();
+    invites.as_array().unwrap().iter().map(|it| it["user_id"].clone()).collect()
+}
+
+#[test]
+fn a_retried_decline_leaves_a_later_invite_open() {
+    let scene = Scene::new(2);
+    let member = join_as_member(&scene);
+    let (host, room) = (&scene.residents[0], &scene.room_id);
+    for node in [&scene.residents[1], &member] {
+        let user = node.user("guest");
+        let invite = || {
+            scene.set_membership(0, &user, "invite");
+            eventually(|| membership(node, room, &user)["membership"] == "invite");
+        };
+        let decline = json!({"user_id": user, "membership": "leave", "txn_id": "1"});
+        invite();
+        let first = node.in_room(room, "membership", decline.clone()).json["event_id"].take();
+        assert!(first.is_string() && invited_users(node).is_empty());
+        eventually(|| membership(host, room, &user)["membership"] == "leave");
+        invite();
+        assert_eq!(node.in_room(room, "membership", decline).json["event_id"], first);
+        assert_eq!(invited_users(node), [json!(user)]);
+    }
+}
+
+#[test]
+fn a_ban_from_another_server_than_the_inviter_s_ends_an_invite() {
+    let scene = Scene::new(3);
+    let (member, room) = (join_as_member(&scene), &scene.room_id);
+    scene.converge();
+    for node in [&scene.residents[2], &member] {
+        let [banned, kept] = ["banned", "kept"].map(|name| node.user(name));
+        for user in [&banned, &kept] {
+            scene.set_membership(1, user, "invite");
+        }
+        eventually(|| membership(&scene.residents[0], room, &banned)["membership"] == "invite");
+        assert_eq!(invited_users(node).len(), 2);
+        scene.set_membership(0, &banned, "ban");
+        eventually(|| invited_users(node) == [json!(kept)]);
+    }
 }

@@ -115,5 +115,5 @@ pub(super) async fn invites(
     State(server): State<Arc<Server>>,
 ) -> Result<Json<InviteList>, MatrixError> {
     super::require_records(&server)?;
-    Ok(Json(InviteList { invites: server.matrix.invites() }))
+    Ok(Json(InviteList { invites: server.matrix.invites().await? }))
 }
