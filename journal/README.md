@@ -207,6 +207,7 @@ the README's [known issues](../README.md#known-issues).
 - [One room with a gap stopped everything from that Synapse, in all rooms](bugs/a-gap-in-one-room-stopped-all-rooms.md).
 - [After a heal, a server's next event passed over its own acknowledged events, and undid them](bugs/a-heal-passed-over-own-events.md).
 - [A server showed a ban, and still let the banned server read and talk](bugs/a-held-ban-was-not-obeyed.md).
+- [An invite that Synapse gave redacted stopped a room for good](bugs/a-hidden-invite-stopped-a-synapse-room.md).
 - [A member split a room that hides its history, with a message that counts only as a whole copy](bugs/a-hidden-odd-message-split-a-room.md).
 - [A join claimed a copy that its record did not have yet](bugs/a-join-claimed-a-copy-that-its-record-lacked.md).
 - [A join that a contact leaves waiting while we fetch the history outlasts its server's ban](bugs/a-join-from-a-contact-outlasts-a-ban.md).
@@ -325,6 +326,7 @@ the README's [known issues](../README.md#known-issues).
 - [A restored server shut out the resident that had what it lost, for good](bugs/a-restored-server-shut-out-what-it-lost.md).
 - [A restored server did not get a closed room back from a server that had joined and left since the backup](bugs/a-restored-server-waits-for-one-that-came-and-went.md).
 - [A resident signed a restricted join for a user whose ban it held](bugs/a-restricted-join-was-signed-after-a-ban.md).
+- [A retried decline closed a later invite](bugs/a-retried-decline-closed-a-later-invite.md).
 - [A retried invite of a remote user was made twice](bugs/a-retried-invite-was-made-twice.md).
 - [A retry made a second event, if the first one's signing key had gone with the disk](bugs/a-retry-doubled-after-a-lost-signing-key.md).
 - [After the repair of a room's file, retries made second events](bugs/a-retry-doubled-after-a-repair.md).
@@ -332,6 +334,7 @@ the README's [known issues](../README.md#known-issues).
 - [After a lost disk, a retry sent a redacted message again](bugs/a-retry-sent-a-redacted-message-again.md).
 - [After a lost disk, the retry of a change that had been in force already undid a later one](bugs/a-retry-undid-a-later-change.md).
 - [A member told a retry to wait for ever, if the parent of its planned event was lost](bugs/a-retry-whose-parent-was-lost-waited-for-ever.md).
+- [A returning resident missed a redaction](bugs/a-returning-resident-missed-a-redaction.md).
 - [A server that joined a room again pulled a backdated join from a banned server](bugs/a-returning-server-pulled-from-a-banned-one.md).
 - [One member could leave minutes of work waiting, with merges of history that had yet to come](bugs/a-room-grew-while-its-merges-waited.md).
 - [A room that an earlier version had imported still sent to no Synapse](bugs/a-room-imported-earlier-sent-to-no-synapse.md).
@@ -365,6 +368,7 @@ the README's [known issues](../README.md#known-issues).
 - [The test of 16,400 siblings now and then made one event twice, and never ended](bugs/a-test-made-one-event-twice.md).
 - [A test of a lost join failed now and then on a busy machine](bugs/a-test-read-before-its-join-was-resolved.md).
 - [The test's flood over QUIC reached the limit of its address only by accident](bugs/a-test-s-flood-over-quic-was-too-small.md).
+- [A ban from a third server left an invite listed](bugs/a-third-server-s-ban-left-an-invite-listed.md).
 - [Around a removal a member's timeline silently lacked events, and redacted content stayed](bugs/a-timeline-lacked-events-around-a-removal.md).
 - [A timeline token that outlived a loss got a message a second time](bugs/a-timeline-repeated-a-message-after-a-loss.md).
 - [A contact kept a newcomer out for as long as it liked, by handing out the history slowly](bugs/a-trickle-of-history-kept-a-newcomer-out.md).
@@ -446,6 +450,7 @@ the README's [known issues](../README.md#known-issues).
 - [Heavy key documents kept every later newcomer from becoming a resident](bugs/heavy-key-documents-stopped-newcomers.md).
 - [After a burst of merges with ancient parents, a restarted replica stayed unready for minutes](bugs/hostile-merges-kept-a-replica-unready.md).
 - [A history of invented third-party invites cost its verifier a thousand signature checks for each](bugs/invented-invites-kept-a-verifier-busy.md).
+- [The history visibility `invited` was taken for `joined`](bugs/invited-visibility-was-taken-for-joined.md).
 - [Seventeen third-party invites made a lie impossible to convict](bugs/invites-kept-a-liar-from-being-convicted.md).
 - [A kicked server read later messages after an accomplice had invited it a few hundred times](bugs/invites-let-a-kicked-server-read-on.md).
 - [Junk in gossip was relayed to every resident, and charged to nobody](bugs/junk-gossip-was-relayed-and-charged-to-nobody.md).
@@ -455,9 +460,8 @@ the README's [known issues](../README.md#known-issues).
 - [A member obeyed a backdated redaction that residents ignored, after its sender had knocked many times](bugs/knocks-hid-a-kick-from-a-member.md).
 - [A kicked server read later messages after it had knocked a few hundred times](bugs/knocks-let-a-kicked-server-read-on.md).
 - [A replica that lost a file called half a room the current state](bugs/losing-the-list-made-half-a-room-whole.md).
-- [A member's made-up ancestors kept a server from asking for real ones](bugs/made-up-ancestors-hide-real-ones.md).
 - [Two servers whose joins had lost together vouched for each other](bugs/lost-joins-vouched-for-each-other.md).
-- [A member's made-up ancestors keep a server from asking for real ones](bugs/made-up-ancestors-hide-real-ones.md).
+- [A member's made-up ancestors kept a server from asking for real ones](bugs/made-up-ancestors-hide-real-ones.md).
 - [`audit` found no reset among more than 256 forward extremities](bugs/many-heads-hid-a-reset.md).
 - [Merges that came before their far parent, or before their key, got around the limit on waiting work](bugs/merges-before-their-far-parent-escaped-the-limit.md).
 - [Merging every backlog at its deadline made a very slow heal collapse](bugs/merging-at-the-deadline-made-a-slow-heal-collapse.md).

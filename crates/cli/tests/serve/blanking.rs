@@ -171,3 +171,51 @@ fn a_member_gives_a_message_again_whose_content_the_residents_have_got_only_late
     reader.until(&member, &id.to_string());
     assert_eq!(reader.bodies(), ["Hi"]);
 }
+
+#[test]
+fn a_server_gets_the_messages_since_its_invite_only_under_invited_visibility() {
+    let mut scene = Scene::new(1);
+    let show = |it: &str| {
+        scene.send(0, "m.room.history_visibility", Some(""), json!({"history_visibility": it}))
+    };
+    let node = scene.new_server();
+    show("invited");
+    let mut expected = vec![(scene.say(0), false)];
+    scene.set_membership(0, &node.user("admin"), "invite");
+    expected.push((scene.say(0), true));
+    show("joined");
+    expected.push((scene.say(0), false));
+    show("invited");
+    scene.set_membership(0, &node.user("admin"), "leave");
+    expected.push((scene.say(0), false));
+    scene.join_as_resident(node, 0);
+    scene.converge();
+    for (id, is_visible) in expected {
+        assert_eq!(is_whole(&scene.residents[1], &scene, id), is_visible);
+    }
+}
+
+#[test]
+fn a_returning_resident_obeys_a_redaction_that_the_history_visibility_would_hide() {
+    let host = Node::new().started();
+    let room_id = host.create_room(json!({"creator": host.user("admin"), "room_version": "10"}));
+    let mut scene = Scene::around(host, &room_id);
+    scene.send(0, "m.room.history_visibility", Some(""), json!({"history_visibility": "joined"}));
+    scene.join_as_resident(Node::new().started(), 0);
+    let seen = scene.say(0);
+    scene.converge();
+    let user = scene.admin(1);
+    scene.set_membership(1, &user, "leave");
+    eventually(|| {
+        scene.residents[0].get(&scene.path("export")).bytes.windows(7).any(|it| it == b"\"leave\"")
+    });
+    let unseen = scene.send(0, "m.room.message", None, json!({"body": "unseen"}));
+    scene.send(0, "m.room.redaction", None, json!({"redacts": seen}));
+    scene.send(0, "m.room.redaction", None, json!({"redacts": unseen, "reason": "unseen"}));
+    let node = scene.residents.remove(1);
+    scene.join_as_resident(node, 0);
+    scene.converge();
+    let export = || String::from_utf8(scene.residents[1].get(&scene.path("export")).bytes).unwrap();
+    eventually(|| !export().contains("secret"));
+    assert!(!export().contains("unseen"));
+}

@@ -16,6 +16,7 @@ use crate::{JobError, Standing};
 
 pub(super) const MEMBER: &str = "m.room.member";
 const VISIBILITY: &str = "m.room.history_visibility";
+const INVITED: &str = "invited";
 const WORLD_READABLE: &str = "world_readable";
 /// How many unmerged memberships one event may rest on.
 const MAX_UNMERGED_ENTRIES: usize = 64;
@@ -360,7 +361,8 @@ impl Present<'_> {
             return Ok(None);
         }
         let Some(event) = self.room.event(id)? else { return Ok(None) };
-        if event.state_key().is_some() || event.needs_whole() || self.sees_all_messages(server)? {
+        let is_needed = event.state_key().is_some() || event.needs_whole();
+        if is_needed || names_only_its_target(&event) || self.sees_all_messages(server)? {
             return Ok(Some(event));
         }
         // Who may see a waiting message is not known yet, and a redacted copy would be kept.
@@ -368,6 +370,7 @@ impl Present<'_> {
         let is_visible = self.room.has_joined_member(state, server)
             || match visibility(self.room, state)?.as_str() {
                 WORLD_READABLE => true,
+                INVITED => has_invited_member(self.room, state, server),
                 other => !hides(other) && self.access(server)? != Access::WorldReadable,
             };
         Ok(Some(if is_visible { event } else { event.redacted() }))
@@ -379,8 +382,12 @@ impl Present<'_> {
             return Ok(false);
         }
         let state = self.room.state_before(&self.room.id_at(event))?;
-        Ok(!self.room.has_joined_member(state, &self.context.settings.name)
-            && hides(&visibility(self.room, state)?))
+        let own_name = &self.context.settings.name;
+        Ok(!self.room.has_joined_member(state, own_name)
+            && match visibility(self.room, state)?.as_str() {
+                INVITED => !has_invited_member(self.room, state, own_name),
+                other => hides(other),
+            })
     }
 
     /// Whether a server gets every message whole that it may read at all.
@@ -467,6 +474,18 @@ impl EntrySearch<'_> {
     }
 }
 
+fn has_invited_member(room: &mut Room<Database>, state: StateId, server: &str) -> bool {
+    let memberships = room.memberships_of(state, server);
+    memberships.into_iter().any(|it| room.membership_at(it) == Some(Membership::Invite))
+}
+
+/// Whether this is a redaction with no content to hide, such as a reason. Before room version 11 its
+/// redacted copy names no target, so a server that got that copy could not obey it.
+fn names_only_its_target(event: &Pdu) -> bool {
+    let target = event.redacts().filter(|_| !event.version().updated_redaction());
+    target.is_some_and(|it| ["{}", &format!(r#"{{"redacts":"{it}"}}"#)].contains(&event.content()))
+}
+
 fn visibility(room: &mut Room<Database>, state: StateId) -> Result<String, JobError> {
     let event = room.get(state, VISIBILITY, "").map(|id| held(room, &id)).transpose()?;
     Ok(visibility_in(event))
@@ -478,5 +497,5 @@ fn visibility_in(event: Option<Pdu>) -> String {
 }
 
 fn hides(visibility: &str) -> bool {
-    matches!(visibility, "invited" | "joined")
+    matches!(visibility, INVITED | "joined")
 }
