@@ -489,6 +489,7 @@ the README's [known issues](../README.md#known-issues).
 - [A long chain of rejected ancestors split a room for ten minutes and more](bugs/rejected-ancestors-split-a-room.md).
 - [Gossip that was costly to read used up the budget for all of a neighbour's events](bugs/relayed-gossip-used-up-an-honest-relay-s-budget.md).
 - [Replicas of one operator disagreed for good about an acknowledged redaction](bugs/replicas-disagreed-about-a-redaction.md).
+- [Whether a replica knew a lost disk was misjudged, both ways](bugs/replicas-were-misjudged-after-a-loss.md).
 - [Two restored replicas vouched for each other](bugs/restored-replicas-vouched-for-each-other.md).
 - [Waiting events that were scattered over several residents resolved at about 55 a second](bugs/scattered-events-resolved-slowly.md).
 - [Two servers whose own ACLs denied each other kept different states, and both said that they had caught up](bugs/servers-that-deny-each-other-differ.md).

@@ -129,7 +129,34 @@ def one_refusal_does_not_put_a_mirror_in_doubt():
     throughout(45, lambda: require(mirror.ok("the state", in_room(files.id, "state?inline=false")).json["caught_up"], "it says caught_up: false"))
 
 
-run([removed_server_gets_back_into_a_closed_room,
+def replica_that_comes_back_with_a_loss_hides_no_room():
+    """A server drops its replica and makes a room. Its folder and the note of its age are both lost, and its next start names that
+    replica again. It must not answer 404 for the room before the loss is accepted. In the control the note is kept."""
+    server, replica = Server("S"), Server("R")
+    server.flags.append(f"--set=age_notes={FOLDER / 'notes'}")
+    replica.name_as("replica", [server])
+    alone = list(server.flags)
+    server.name_as("replica", [replica])
+    start_all([server, replica])
+    server.create()
+    for it in server, replica:
+        it.kill()
+    paired, server.flags = server.flags, alone
+    room = server.start().create()
+    server.wipe()
+    if not CONTROL:
+        shutil.rmtree(FOLDER / "notes")
+    server.flags = paired
+    start_all([server, replica])
+
+    def check():
+        reply = server.state(room)
+        require(reply.status == 503, f"the room is {reply}, with the losses {server.ok('the status', f'{API}/status').json.get('losses')}")
+    throughout(10, check)
+
+
+run([replica_that_comes_back_with_a_loss_hides_no_room,
+     removed_server_gets_back_into_a_closed_room,
      backup_on_a_new_machine_keeps_a_ban,
      machine_that_is_put_back_keeps_a_ban,
      one_refusal_does_not_put_a_mirror_in_doubt], seconds=120)

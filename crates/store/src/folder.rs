@@ -19,7 +19,7 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
-use roomstate_event::RoomId;
+use roomstate_event::{RoomId, ServerName};
 use sha2::{Digest, Sha256};
 
 use crate::checksum;
@@ -70,25 +70,33 @@ impl Folder {
         Some(self.age_notes.as_ref()?.join(database.file_name()?).with_extension("count"))
     }
 
-    /// Whether the note of the folder's age says that no replica has seen its latest runs.
-    pub fn has_run_alone(&self) -> bool {
-        self.alone_note().is_some_and(|it| it.exists())
+    /// The replicas that can list all rooms of this folder, if that is noted beside its age.
+    pub fn noted_replicas(&self) -> Option<Vec<ServerName>> {
+        let note = fs::read(self.replicas_note()?).ok()?;
+        Some(String::from_utf8_lossy(&note).lines().map(ServerName::from).collect())
     }
 
-    /// Changes what [`has_run_alone`](Self::has_run_alone) says. A failure is only logged, as for any note.
-    pub fn note_running_alone(&self, is_alone: bool) {
-        let Some(note) = self.alone_note().filter(|it| it.exists() != is_alone) else { return };
-        let changed = match is_alone {
-            true => files::private_file().write(true).create(true).open(&note).map(drop),
-            false => remove_if_there(&note),
+    /// Changes the [noted replicas](Self::noted_replicas). A failure is only logged, as for any note.
+    /// A write that is cut off leaves fewer of them, which is safe.
+    pub fn note_replicas(&self, replicas: &[ServerName]) {
+        let is_news = self.noted_replicas().as_deref() != Some(replicas);
+        let Some(note) = self.replicas_note().filter(|_| is_news) else { return };
+        let write = || {
+            let mut file =
+                files::private_file().write(true).create(true).truncate(true).open(&note)?;
+            io::Write::write_all(
+                &mut file,
+                String::from_iter(replicas.iter().map(|it| format!("{it}\n"))).as_bytes(),
+            )?;
+            file.sync_all().and_then(|()| files::sync_folder_of(&note))
         };
-        if let Err(error) = changed.and_then(|()| files::sync_folder_of(&note)) {
-            tracing::warn!(%error, "cannot note in `age_notes` whether the server runs alone");
+        if let Err(error) = write() {
+            tracing::warn!(%error, "cannot note the replicas in `age_notes`");
         }
     }
 
-    fn alone_note(&self) -> Option<PathBuf> {
-        Some(self.age_notes.as_ref()?.join("alone"))
+    fn replicas_note(&self) -> Option<PathBuf> {
+        Some(self.age_notes.as_ref()?.join("replicas"))
     }
 
     /// What was last [noted](Self::set_removal_note) about a room, unless that is lost or damaged.

@@ -664,12 +664,12 @@ fn a_new_replica_does_not_make_a_server_deny_a_room_that_it_lost_alone() {
 }
 
 /// Two servers that list each other as replicas.
-fn paired(node: Node, replica: Node) -> [Node; 2] {
+pub fn paired(node: Node, replica: Node) -> [Node; 2] {
     let replica = replica.with("--replica", &node.name);
     [node.with("--replica", &replica.name), replica]
 }
 
-fn assert_denies_nothing_until_accepted(node: &mut Node, room_id: &str) {
+pub fn assert_denies_nothing_until_accepted(node: &mut Node, room_id: &str) {
     for _ in 0..2 {
         node.kill();
         node.start();
@@ -694,7 +694,7 @@ fn a_replica_that_comes_with_a_loss_does_not_make_a_server_deny_a_room() {
         if !has_note {
             // As after a restore on a new machine, only the replica can tell that it is new.
             let mut folders = fs::read_dir(&notes).unwrap();
-            fs::remove_file(folders.next().unwrap().unwrap().path().join("alone")).unwrap();
+            fs::remove_file(folders.next().unwrap().unwrap().path().join("replicas")).unwrap();
         }
         let [mut node, mut replica] = paired(node, Node::new());
         replica.start();

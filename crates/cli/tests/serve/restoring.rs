@@ -5,7 +5,8 @@ use std::fs;
 use serde_json::json;
 
 use crate::catching_up::{
-    accept_loss, losses, present, throughout_the_wait, wipe, with_key_outside,
+    accept_loss, assert_denies_nothing_until_accepted, losses, paired, present,
+    throughout_the_wait, wipe, with_key_outside,
 };
 use crate::harness::{Node, eventually, room_path};
 use crate::replicating::{create, has, join, say};
@@ -88,4 +89,51 @@ fn an_export_that_is_posted_after_a_loss_waits_for_another_resident_or_the_opera
     assert!(has(&node, &rooms[0], &sent));
     accept_loss(&node);
     eventually(|| statuses(&node) == [200; 2]);
+}
+
+fn start_until_ready(mut nodes: [Node; 2]) -> [Node; 2] {
+    nodes.iter_mut().for_each(Node::start);
+    nodes.iter().for_each(Node::wait_until_ready);
+    nodes
+}
+
+#[test]
+fn replicas_whose_disks_are_replaced_in_turn_need_no_operator() {
+    let [node, replica] = [(); 2].map(|()| with_key_outside(Node::new()));
+    let [mut node, mut replica] = start_until_ready(paired(node, replica));
+    let room_id = create(&node, "public");
+    // An idle server asks its replica only now and then.
+    throughout_the_wait(|| ());
+    for it in [&mut replica, &mut node] {
+        wipe(it);
+        it.start();
+        it.wait_until_ready();
+    }
+    assert_eq!([&room_id, "!other:x.invalid"].map(|it| present(&node, it).status), [200, 404]);
+}
+
+#[test]
+fn a_former_replica_does_not_make_a_server_deny_a_room() {
+    let [mut node, mut former] =
+        start_until_ready(paired(with_key_outside(Node::new()), Node::new()));
+    create(&node, "public");
+    node.kill();
+    former.kill();
+    let [mut node, _later] = start_until_ready(paired(node.without("--replica"), Node::new()));
+    let room_id = create(&node, "public");
+    wipe(&mut node);
+    former.start();
+    let mut node = node.without("--replica").with("--replica", &former.name);
+    assert_denies_nothing_until_accepted(&mut node, &room_id);
+}
+
+#[test]
+fn a_second_loss_does_not_accept_the_first() {
+    let mut node = with_key_outside(Node::new()).started();
+    let room_id = create(&node, "public");
+    wipe(&mut node);
+    let [mut node, _replica] = start_until_ready(paired(node, Node::new()));
+    create(&node, "public");
+    wipe(&mut node);
+    assert_denies_nothing_until_accepted(&mut node, &room_id);
 }

@@ -59,10 +59,6 @@ impl Agreement {
             };
             let _ = self.context.records.run(store).await;
         }
-        if self.list.len() > 1 {
-            let folder = self.context.folder.clone();
-            let _ = crate::blocking::spawn(move || folder.note_running_alone(false)).await;
-        }
         self.waive();
     }
 

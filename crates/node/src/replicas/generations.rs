@@ -98,14 +98,33 @@ impl Generations {
         }
         let (context, name) = (self.context.clone(), name.clone());
         errors::blocking_job(move || {
-            let replicas = match (context.folder.has_run_alone(), held) {
-                (true, _) => context.settings.replica_names(),
-                (false, None) => vec![name],
-                (false, Some(_)) => return Ok(()),
-            };
+            let (mut replicas, noted) =
+                (context.settings.replica_names(), context.folder.noted_replicas());
+            let is_noted =
+                |replica: &ServerName| noted.as_ref().is_none_or(|it| it.contains(replica));
+            replicas.retain(|it| !is_noted(it) || *it == name && held.is_none());
+            if replicas.is_empty() {
+                return Ok(());
+            }
             context.losses.mark_unknown_to(&replicas).map_err(JobError::unavailable)
         })
         .await
+    }
+
+    /// Keeps the generation of a replica whose rooms we have just taken, unless it has left one here.
+    /// Otherwise we would be ready, and yet pass for a replica that has never known its disk.
+    pub async fn keep_first(
+        &self,
+        name: ServerName,
+        first: DiskGeneration,
+    ) -> Result<(), JobError> {
+        let keep = self.context.records.run(move |records| {
+            match records.get(REPLICAS_TABLE, name.as_bytes())? {
+                Some(_) => Ok(()),
+                None => records.put(REPLICAS_TABLE, name.as_bytes(), &serde_json::to_vec(&first)?),
+            }
+        });
+        keep.await
     }
 
     /// Keeps a replica's new generation, if it gives one, and returns the one before.

@@ -53,6 +53,9 @@ struct Page {
     has_lost: bool,
     /// The last generation that the asker left here.
     generation: Option<DiskGeneration>,
+    /// For a replica that reads the whole list, the answering server's own generation.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    own_generation: Option<DiskGeneration>,
     /// For a replica, the answering server's run, and its replicas with itself among them.
     #[serde(default)]
     run: u32,
@@ -73,6 +76,10 @@ pub(super) struct Driver {
     loss: Option<u64>,
     /// Whether the operator has given up the replicas that are silent.
     has_given_up: bool,
+    /// Whether every replica has shown our list in this run.
+    has_agreed: bool,
+    /// Whether the note outside the folder names all replicas or none, if this run has decided that.
+    are_noted: Option<bool>,
     new_runs: watch::Receiver<()>,
     /// The number of the server's memberships, once a feed has confirmed each since the start.
     memberships: Option<usize>,
@@ -82,6 +89,8 @@ impl Driver {
     pub fn new(replicas: Replicas) -> Self {
         Self {
             has_given_up: false,
+            has_agreed: false,
+            are_noted: None,
             new_runs: replicas.0.syncing.runs.watch(),
             replicas,
             requests: JoinSet::new(),
@@ -105,6 +114,7 @@ impl Driver {
                 self.act(action);
             }
             self.end_losses().await;
+            self.note_replicas().await;
             let timeout = replicas.0.inventory.lock().poll_timeout();
             tokio::select! {
                 Some(Ok((name, result))) = self.requests.join_next() => {
@@ -137,10 +147,24 @@ impl Driver {
         starts_over
     }
 
-    async fn agree(&self) {
-        match self.has_given_up {
-            true => self.replicas.0.agreement.waive(),
-            false => self.replicas.0.agreement.reach().await,
+    async fn agree(&mut self) {
+        if self.has_given_up {
+            return self.replicas.0.agreement.waive();
+        }
+        self.has_agreed = true;
+        self.note_replicas().await;
+        self.replicas.0.agreement.reach().await;
+    }
+
+    /// Notes outside the folder whether the replicas can list all its rooms. They cannot until a loss
+    /// that none of them knew is accepted, and a second loss must not hide that.
+    async fn note_replicas(&mut self) {
+        let context = self.replicas.0.context.clone();
+        let know_all = context.loss_of_rooms().is_none();
+        let is_open = know_all && (!self.has_agreed || context.losses.may_lack_anything());
+        if !is_open && self.are_noted.replace(know_all) != Some(know_all) {
+            let names = if know_all { context.settings.replica_names() } else { Vec::new() };
+            let _ = crate::blocking::spawn(move || context.folder.note_replicas(&names)).await;
         }
     }
 
@@ -289,6 +313,9 @@ async fn hold_rooms_of(
         if page.version != seen && seen != UNSEEN {
             copies::reclaim(replicas, replica).await?;
         }
+        if let Some(generation) = page.own_generation {
+            replicas.0.generations.keep_first(replica.clone(), generation).await?;
+        }
         // A key that is lacking may turn up, so the list is then to be read again.
         return Ok(Page { version: if is_whole { page.version } else { UNSEEN }, ..page });
     }
@@ -400,6 +427,9 @@ async fn serve_rooms(
         page.has_lost = replicas.0.context.losses.may_lack_anything();
         let new = run.zip(tick).map(|(run, tick)| DiskGeneration { run, tick });
         page.generation = generations.swap(origin.clone(), new).await?;
+        if seen == UNSEEN {
+            page.own_generation = generations.for_replica(&origin).await?;
+        }
     }
     rooms.retain(|room| {
         room.room_id().as_str() > after.as_str() && (seen == UNSEEN || seen != page.version)

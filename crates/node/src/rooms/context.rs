@@ -76,9 +76,10 @@ impl Context {
             age_notes.as_deref(),
             on_failure,
         )?;
-        if settings.replica_names().is_empty() {
-            folder.note_running_alone(true);
-        }
+        // A replica that is off the list misses this run. One that is new has yet to hear of the others.
+        let (mut replicas, noted) = (settings.replica_names(), folder.noted_replicas());
+        replicas.retain(|name| noted.as_ref().is_none_or(|it| it.contains(name)));
+        folder.note_replicas(&replicas);
         let partial_rooms = PartialRooms::load(records.clone())?;
         let records = Records(records);
         let limits = &settings.limits;
