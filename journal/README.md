@@ -276,6 +276,7 @@ the README's [known issues](../README.md#known-issues).
 - [A demotion that had waited as a plan undid a ban that was acknowledged meanwhile](bugs/a-planned-demotion-undid-a-ban.md).
 - [A create event that Synapse accepts was rejected](bugs/a-port-in-other-digits-was-rejected.md).
 - [After a lost disk, a posted export passed for the present](bugs/a-posted-export-passed-for-the-present.md).
+- [A member that became a resident served words that it had erased](bugs/a-promotion-brought-back-redacted-words.md).
 - [A member's copy of the state could outlast its promotion, and nothing erased from it](bugs/a-promotion-left-a-copy-of-the-state.md).
 - [`audit` says that a sound database lacks a forward extremity, after a purge has deleted an event that lied about its depth](bugs/a-purged-child-looks-like-a-lost-row.md).
 - [A question about the current state stopped a room that had many or old forward extremities](bugs/a-question-about-many-heads-froze-the-room.md).

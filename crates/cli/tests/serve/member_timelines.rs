@@ -204,6 +204,27 @@ fn a_member_obeys_a_moderator_who_has_lost_that_rank_since() {
 }
 
 #[test]
+fn a_member_that_becomes_a_resident_still_obeys_a_redaction_that_crossed_its_sender_s_leave() {
+    let Redacting { scene, member, player, message } = &Redacting::by_player_with(50);
+    let (mut sketch, content) = (scene.sketch(0), json!({"redacts": message}));
+    let whole = sketch.room.event(message).unwrap().unwrap();
+    let redaction = sketch.write(player, &[*message], ("m.room.redaction", None), content);
+    scene.deliver(0, &mut sketch);
+    Reader::new(&scene.room_id).until(member, &redaction.to_string());
+    sketch.set_membership(player, *message, &player.user, "leave");
+    scene.deliver(0, &mut sketch);
+    scene.converge();
+
+    let via = [&scene.residents[0].name];
+    let join = json!({"user": member.user("new"), "via": via, "until": "resident"});
+    assert_eq!(last_status(&member.in_room(&scene.room_id, "join", join))["stage"], "resident");
+    member.save(&[whole]);
+    let reply = member.get(&scene.path(&format!("events/{message}")));
+    assert!(reply.status == 200 && !has_secret(&reply.bytes), "{}", reply.json);
+    eventually(|| !disk_has_secret(member));
+}
+
+#[test]
 fn a_member_ignores_the_redaction_of_a_user_who_has_been_promoted_since() {
     let mut it = Redacting::by_player_with(0);
     it.member.kill();

@@ -9,9 +9,10 @@ use roomstate_event::{EventId, Pdu};
 use roomstate_room::{Reach, is_kept_whole};
 use roomstate_store::Database;
 
-use super::entries::{Entry, entry_of, store};
+use super::entries::{Entry, entry_at, entry_of, store};
 use super::progress::REDACTED;
-use super::{Cursor, Inner, Member, MemberError};
+use super::{Cursor, Inner, Member, MemberError, View};
+use crate::{JobError, LiveRoom};
 
 /// Stands for the target's server in the key of a moderator's redaction, which holds for any.
 const ANY_ORIGIN: &str = "";
@@ -120,6 +121,46 @@ pub(super) fn obey(
     // A target that has left the timeline may still be on the disk.
     member.erased.notify_one();
     Ok(true)
+}
+
+/// A redaction in the timeline that the member has obeyed.
+pub(super) struct Obeyed {
+    redaction: EventId,
+    target: EventId,
+    /// The server that the target must be from, or [`ANY_ORIGIN`].
+    origin: String,
+}
+
+impl Obeyed {
+    pub fn all(member: &Inner, database: &mut Database, _: &View) -> io::Result<Vec<Self>> {
+        let (tag, mut rows) = (member.tables.key([]), Vec::new());
+        database.each(REDACTED, |key, position| {
+            if let Some((target, origin)) =
+                key.strip_prefix(&tag[..]).and_then(<[u8]>::split_first_chunk)
+                && let Ok(position) = position.try_into().map(u64::from_be_bytes)
+            {
+                let origin = String::from_utf8_lossy(origin).into_owned();
+                rows.push((position, EventId::from_bytes(*target), origin));
+            }
+        })?;
+        let mut all = Vec::new();
+        for (position, target, origin) in rows {
+            let redaction = entry_at(member, database, position)?.map(|it| it.event.pdu.id());
+            all.extend(redaction.map(|redaction| Self { redaction, target, origin }));
+        }
+        Ok(all)
+    }
+
+    /// Has the room obey it too. That has got its events in another order, and may have ignored it.
+    pub fn hand_to(&self, room: &mut LiveRoom) -> Result<(), JobError> {
+        if let Some(position) = room.position(&self.redaction)
+            && !room.is_within_reach(&self.target, &self.origin)
+        {
+            let reach = if self.origin == ANY_ORIGIN { Reach::Anybody } else { Reach::OwnServer };
+            room.judge_naming(position, self.target, reach)?;
+        }
+        Ok(())
+    }
 }
 
 /// Drops an event's content if a redaction in the timeline covers it, and says whether one does.

@@ -13,7 +13,7 @@ use super::ending::{Ending, Handover};
 use super::entries::{Entry, Row, blank_at, entry_at, position_of, store};
 use super::extent::{Cursor, Extent, LARGEST_GAP};
 use super::progress::{ANCHORS, POSITIONS, Progress, TIMELINE, ids_of};
-use super::redactions::Reaches;
+use super::redactions::{Obeyed, Reaches};
 use super::{Inner, Member, MemberError, View, outgoing, redactions, transactions};
 use crate::keys::Verified;
 use crate::{Delivery, JobError, LiveRoom, Priority, RoomHandle, Source};
@@ -89,8 +89,10 @@ impl Member {
         let Ok((view, unmerged)) = self.read(with_unmerged).await else { return };
         let Ok(blanks) = self.read(all_blanks).await else { return };
         let Ok(mut linked) = self.read(super::links::in_timeline).await else { return };
+        let Ok(obeyed) = self.read(Obeyed::all).await else { return };
         let seen = (view.progress.head_ids(), view.progress.timeline);
         let job = move |room: &mut LiveRoom| {
+            obeyed.iter().try_for_each(|it| it.hand_to(room))?;
             let is_whole = |id: &EventId| {
                 room.position(id)
                     .is_some_and(|it| !room.lacks_content_at(it) && !room.is_redacted_at(it))
