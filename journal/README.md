@@ -408,6 +408,7 @@ the README's [known issues](../README.md#known-issues).
 - [The explanation of the current state left out a ban that the state showed](bugs/an-explanation-lacked-a-ban.md).
 - [Any member of a room of version 6 to 10 could make its export useless](bugs/an-export-could-not-be-imported.md).
 - [With the module, an honest join of a busy room stayed partial for ever](bugs/an-honest-join-stayed-partial.md).
+- [After an export and an import, redacted words came back](bugs/an-import-brought-back-redacted-words.md).
 - [An import beside a leftover write-ahead log succeeded, and was then thrown away](bugs/an-import-was-undone-by-an-old-log.md).
 - [A notary's retired key vouched for any server once an import had brought it](bugs/an-imported-key-of-a-notary-vouched.md).
 - [After an import, acknowledged events were sent to no Synapse](bugs/an-imported-room-sent-to-no-synapse.md).

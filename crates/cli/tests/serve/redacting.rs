@@ -110,6 +110,16 @@ fn node() -> Node {
     Node::new().with_keys(&keys).started()
 }
 
+fn stopped_after_importing(events: &[u8]) -> Node {
+    let mut node = node();
+    node.kill();
+    fs::write(node.path("events"), events).unwrap();
+    let mut import = std::process::Command::new(crate::harness::BINARY);
+    import.args(["import", "events", "--keys", "keys.json", "--data", "data"]);
+    assert!(import.current_dir(node.folder.path()).output().unwrap().status.success());
+    node
+}
+
 pub fn has_secret(bytes: &[u8]) -> bool {
     bytes.windows(SECRET.len()).any(|it| it == SECRET.as_bytes())
 }
@@ -287,18 +297,37 @@ fn events_that_must_stay_whole_do_and_an_imported_room_is_erased_when_it_loads()
     for event in kept.iter().chain([&target]) {
         scene.redact_after(&scene.events[scene.events.len() - 1].clone(), ALICE, event);
     }
-    let mut node = node();
-    node.kill();
-    fs::write(node.path("events"), lines(&scene.events)).unwrap();
-    let mut import = std::process::Command::new(crate::harness::BINARY);
-    import.args(["import", "events", "--keys", "keys.json", "--data", "data"]);
-    assert!(import.current_dir(node.folder.path()).output().unwrap().status.success());
+    let mut node = stopped_after_importing(lines(&scene.events).as_bytes());
     assert!(disk_has_secret(&node));
 
     node.start();
     assert_erased(&node, target.room_id(), target.id());
     assert!(kept.iter().all(|event| serves_whole(&node, event)));
     node.assert_resolves(&scene.events);
+}
+
+#[test]
+fn an_export_and_an_import_keep_what_was_erased_and_what_was_not() {
+    let mut scene = Scene::new(RoomVersion::V12);
+    let [spam, evidence, stripped] = [SECRET, "evidence", "lost"].map(|it| scene.say(CAROL, it));
+    scene.redact_after(&stripped, BOB, &spam);
+    scene.add_after(stripped.id(), ALICE, "m.room.member", Some(BOB), json!({"membership": "ban"}));
+    scene.redact_after(&stripped, BOB, &evidence);
+    // A relay has stripped this one, and its redaction comes from a user who never had the right.
+    let join = json!({"membership": "join"});
+    let join =
+        scene.add_after(stripped.id(), "@d:b.example", "m.room.member", Some("@d:b.example"), join);
+    scene.redact_after(&join, "@d:b.example", &stripped);
+    *scene.events.iter_mut().find(|it| it.id() == stripped.id()).unwrap() = stripped.redacted();
+    let old = node();
+    scene.events.chunks(1).for_each(|events| old.save(events));
+
+    let new = stopped_after_importing(&old.get(&room_path(spam.room_id(), "export")).bytes);
+    let targets = [spam, evidence, stripped];
+    for node in [old, new.started()] {
+        node.save(&targets);
+        assert_eq!(targets.each_ref().map(|it| serves_whole(&node, it)), [false, true, true]);
+    }
 }
 
 #[test]

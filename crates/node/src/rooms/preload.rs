@@ -26,6 +26,7 @@ pub fn preload(
         let create = room.event_at(Position::FIRST)?;
         ensure!(can_start_room(&create), "the rules reject the room's create event");
         store.records.transact(|records| keys::pin(records, keys))?;
+        super::redactions::keep_imported_erasures(&mut room)?;
         super::live::door::note_unmet_servers_in(room.log_mut())?;
         Ok((create, room.into_log()))
     })

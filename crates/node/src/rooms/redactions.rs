@@ -100,6 +100,20 @@ pub(super) fn judge_new(room: &mut LiveRoom) -> Result<(), JobError> {
     Ok(())
 }
 
+/// Obeys the redactions whose targets the operator's file has only redacted, as far as their own
+/// `auth_events` allow. That is all that an export tells of how its server had judged them.
+pub(super) fn keep_imported_erasures(room: &mut Room<Database>) -> Result<(), JobError> {
+    for position in Vec::from_iter(room.unjudged_redactions()) {
+        let redaction = room.event_at(position)?;
+        let target = redaction.redacts().and_then(|target| room.position(&target));
+        if target.is_some_and(|target| room.lacks_content_at(target)) {
+            let reach = reach_of(room, &redaction, position, &[], &Order::Arrival)?;
+            room.judge(position, reach)?;
+        }
+    }
+    Ok(())
+}
+
 /// A redaction reaches as far as its own `auth_events` allow, unless it soft-fails: its sender had
 /// left, been banned or been demoted when it arrived, on a branch that it does not build on.
 ///
