@@ -311,6 +311,7 @@ the README's [known issues](../README.md#known-issues).
 - [A resident's ban or demotion of a moderator undid that moderator's bans in a crowd](bugs/a-resident-s-ban-in-a-crowd-undid-bans.md).
 - [A resident was asked only for events that it lacked too, so scattered events resolved at three a second](bugs/a-resident-was-asked-only-for-what-it-lacked.md).
 - [A resident that does not hold a ban yet takes the banned server's backdated join, and passes it on](bugs/a-resident-without-the-ban-lets-a-server-back-in.md).
+- [A resident's damaged `server.db` kept redacted words](bugs/a-residents-damaged-records-kept-redacted-words.md).
 - [A join whose history had been late stayed withdrawn for good after a restart](bugs/a-restart-ended-a-late-fetch-for-good.md).
 - [After a restart, a server's events lacked a ban that it had held for more than 30 seconds](bugs/a-restart-gave-a-far-ban-more-time.md).
 - [A restart could shuffle a member's outbox, and it never sent again](bugs/a-restart-shuffled-the-outbox.md).

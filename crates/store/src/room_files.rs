@@ -155,9 +155,7 @@ impl RoomFiles {
         if self.losses.all().iter().any(|loss| loss.room_id.as_ref() == room_id) {
             return Ok(());
         }
-        let file =
-            room_id.map_or_else(|| self.folder.server_file(), |it| self.folder.room_file(it));
-        for copy in self.folder.damaged_copies_of(&file) {
+        for copy in self.damaged_copies(room_id) {
             tracing::info!(file = %copy.display(), "removing a damaged file that may have redacted content");
             remove_if_there(&copy)?;
             sync_folder_of(&copy)?;
@@ -165,9 +163,15 @@ impl RoomFiles {
         Ok(())
     }
 
-    /// Whether a damaged copy of a room's file is kept.
-    pub fn has_damaged_copy(&self, room_id: &RoomId) -> bool {
-        !self.folder.damaged_copies_of(&self.folder.room_file(room_id)).is_empty()
+    /// Whether a damaged copy of a room's file is kept, or without a room one of `server.db`.
+    pub fn has_damaged_copy(&self, room_id: Option<&RoomId>) -> bool {
+        !self.damaged_copies(room_id).is_empty()
+    }
+
+    fn damaged_copies(&self, room_id: Option<&RoomId>) -> Vec<std::path::PathBuf> {
+        let file =
+            room_id.map_or_else(|| self.folder.server_file(), |it| self.folder.room_file(it));
+        self.folder.damaged_copies_of(&file)
     }
 
     fn remove_files(&self, room_id: &RoomId) -> io::Result<()> {

@@ -406,3 +406,35 @@ fn a_timeline_says_so_if_its_log_was_refilled_in_another_order() {
     room.pdus[..skipped + 2].chunks(1).for_each(|event| node.save(event));
     assert!(is_limited(&node, &token));
 }
+
+#[test]
+fn a_resident_s_damaged_records_go_once_their_loss_is_accepted_and_a_redaction_is_obeyed() {
+    use crate::redacting::{SECRET, disk_has_secret};
+
+    for accepts_first in [true, false] {
+        let [mut node, _replica] = Node::replicas();
+        let alice = node.user("alice");
+        let room_id = node.create_room(json!({"creator": alice}));
+        let send = |node: &Node, kind: &str, content| {
+            let event = json!({"sender": alice, "type": kind, "content": content, "txn_id": "t"});
+            let send = || node.in_room(&room_id, "send", event.clone());
+            crate::members::event_id(&crate::sending::patiently(send))
+        };
+        // Its plan passes through the server's records.
+        let target = send(&node, "m.room.message", json!({"body": SECRET}));
+        node.kill();
+        let mut log = fs::read(node.path("data/server.db-wal")).unwrap();
+        let place = log.windows(SECRET.len()).position(|it| it == SECRET.as_bytes()).unwrap();
+        log[place - 1] ^= 1;
+        fs::write(node.path("data/server.db-wal"), log).unwrap();
+        node.start();
+        node.wait_until_ready();
+        let accept = || node.post("/_roomstate/v1/losses/accept", "");
+        accepts_first.then(accept);
+        assert!(!paths_in(&node.path("data/damaged")).is_empty());
+
+        send(&node, "m.room.redaction", json!({"redacts": target}));
+        (!accepts_first).then(accept);
+        eventually(|| !disk_has_secret(&node));
+    }
+}

@@ -21,17 +21,17 @@ pub async fn keep_scrubbing(room: RoomHandle, records: Records) {
     }
 }
 
-/// Removes the damaged copies of a room's file, once their loss is accepted and the room has obeyed a
-/// redaction. Until then they may hold the only copy of an event.
+/// Removes the damaged copies of a room's file and of `server.db`, once their loss is accepted and the
+/// room has obeyed a redaction. Until then they may hold the only copy of an event.
 pub async fn keep_removing_damaged_copies(room: RoomHandle, context: Arc<Context>) {
     let (mut summary, mut losses) = (room.watch(), context.losses.watch());
     // A repair keeps the copy before it names the loss, so this must be a job of the room.
     let remove = |room: &mut LiveRoom| {
-        let files = &room.context.room_files;
+        let (files, owners) = (&room.context.room_files, [Some(room.room_id()), None]);
         if room.has_obeyed_redaction() {
-            files.remove_accepted_copies(Some(room.room_id()))?;
+            owners.into_iter().try_for_each(|it| files.remove_accepted_copies(it))?;
         }
-        Ok(files.has_damaged_copy(room.room_id()))
+        Ok(owners.into_iter().any(|it| files.has_damaged_copy(it)))
     };
     while summary.wait_for(|summary| summary.loaded).await.is_ok() {
         losses.mark_unchanged();
