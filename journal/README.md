@@ -251,6 +251,7 @@ the README's [known issues](../README.md#known-issues).
 - [A member obeyed other redactions than the residents](bugs/a-member-obeyed-other-redactions-than-residents.md).
 - [A member stayed removed after the resolution had brought its user back](bugs/a-member-stayed-removed-after-a-merge-undid-that.md).
 - [A member that had lost its disk made a second event for a retry](bugs/a-member-that-joined-again-sent-a-retry-again.md).
+- [A member that had lost its row of progress stayed unready, and kept redacted words](bugs/a-member-without-its-progress-stayed-unready.md).
 - [A member that was restarted without witnesses denied its own events](bugs/a-member-without-witnesses-denied-its-events.md).
 - [After damage to a member's database, a redaction left its words on the disk](bugs/a-members-damaged-file-kept-redacted-words.md).
 - [A member's event never reached a Synapse that its resident had not heard of yet](bugs/a-members-event-missed-a-new-synapse.md).

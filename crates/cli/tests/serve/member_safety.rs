@@ -463,3 +463,47 @@ fn a_member_that_is_restarted_without_witnesses_denies_nothing_until_its_room_is
     assert_eq!(member.get(&said).status, 404);
     eventually(|| !disk_has_secret(&member));
 }
+
+/// A member that has got a message with the secret, and is restarted after a bit has flipped in its
+/// row of progress and one in that message's position.
+fn member_without_progress() -> (Harbor, Node, String) {
+    let harbor = Harbor::new(4, "12");
+    let mut member = harbor.member();
+    // A timeline that begins again does not soon get as far as the message's row.
+    for _ in 0..20 {
+        harbor.alice_says("earlier");
+    }
+    harbor.until_all_agree(&[&member]);
+    let target = harbor.alice_says(SECRET);
+    harbor.reader().until(&member, &target);
+    member.signal("TERM");
+    member.exit_status();
+    let mut bytes = fs::read(member.path("data/server.db")).unwrap();
+    let [create, id] = [&harbor.room.replace('!', "$"), &target].map(|it| it.parse::<EventId>());
+    let (create, id) = (create.unwrap(), id.unwrap());
+    let position = [b"member positions", &create.as_bytes()[..16], id.as_bytes()].concat();
+    for row in [&b"earlier_epochs"[..], &position] {
+        let places = Vec::from_iter((0..bytes.len()).filter(|&it| bytes[it..].starts_with(row)));
+        assert!(!places.is_empty());
+        places.into_iter().for_each(|place| bytes[place + row.len()] ^= 1);
+    }
+    fs::write(member.path("data/server.db"), bytes).unwrap();
+    member.start();
+    (harbor, member, target)
+}
+
+#[test]
+fn a_member_that_has_lost_its_progress_gets_ready_without_its_operator() {
+    let (_harbor, member, _) = member_without_progress();
+    member.wait_until_ready();
+}
+
+#[test]
+fn a_member_that_has_lost_its_progress_keeps_no_words_where_no_redaction_finds_them() {
+    let (harbor, member, target) = member_without_progress();
+    member.post("/_roomstate/v1/losses/accept", "");
+    let host = &harbor.residents[0];
+    let redaction = json!({"sender": host.user("alice"), "type": "m.room.redaction", "content": {"redacts": target}});
+    event_id(&host.in_room(&harbor.room, "send", redaction));
+    eventually(|| !disk_has_secret(&member));
+}

@@ -5,7 +5,7 @@ use roomstate_event::server_of;
 use roomstate_federation::now;
 use roomstate_protocol::witness::Clocks;
 
-use super::{Join, VerifiedJoin, Withdrawal};
+use super::{Join, SavedJoin, Stage, VerifiedJoin, Withdrawal};
 use crate::member::{Beginning, Ending, Member};
 use crate::rooms::Rooms;
 
@@ -33,6 +33,11 @@ pub(super) fn beginning(verified: &VerifiedJoin, clocks: Option<Clocks>) -> Opti
         sender: verified.sender.clone(),
         residents: verified.residents.clone(),
     })
+}
+
+/// The same for a saved join, unless the room has taken over.
+pub(super) fn saved_beginning(saved: &SavedJoin) -> Option<Beginning> {
+    beginning(&saved.verified_join().ok()?, None).filter(|_| saved.status.stage < Stage::Resident)
 }
 
 /// Keeps a join and its member in step, until the room has taken over from the member.

@@ -259,6 +259,10 @@ impl Joins {
                 let copy = self.rooms.context().folder.current_state_file(&saved.status.room_id);
                 crate::member::remove_whole_state(&copy).map_err(JobError::unavailable)?;
             }
+            // A known loss ends once the memberships that are there from the start are confirmed.
+            if let Some(beginning) = membership::saved_beginning(&saved) {
+                self.members.begin_if_lost(beginning);
+            }
             self.take_up(plain.clone(), saved);
         }
         for entry in &self.rooms.context().settings.auto_join {

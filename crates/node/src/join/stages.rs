@@ -226,8 +226,7 @@ pub(super) async fn carry_on(joins: Arc<Joins>, plain: Arc<dyn PlainJoins>, join
     };
     let membership = async {
         let members = &joins.members;
-        let beginning = saved.verified_join().ok().and_then(|it| membership::beginning(&it, None));
-        if let Some(beginning) = beginning.filter(|_| saved.status.stage < Stage::Resident)
+        if let Some(beginning) = membership::saved_beginning(&saved)
             && let Ok(Some(member)) = members.begin(beginning).await
         {
             let erase = async {

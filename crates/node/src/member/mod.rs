@@ -206,10 +206,13 @@ impl Members {
         witnesses: WitnessClient,
         convictions: Convictions,
     ) -> anyhow::Result<Self> {
+        let losses = context.losses.outstanding();
+        if losses.iter().any(|loss| loss.room_id.is_none() && loss.cause == Cause::Damaged) {
+            context.records.transact(progress::recover_from_damage)?;
+        }
         let stored = context.records.transact(progress::load_all)?;
         let services = Arc::new(Services { context, client, witnesses, convictions });
         let members = Self { services, by_room: Arc::default(), suspended: Arc::default() };
-        let losses = members.services.context.losses.outstanding();
         for (create, mut progress, outbox) in stored {
             let Some(policy) = members.policy() else {
                 tracing::warn!(
@@ -228,10 +231,6 @@ impl Members {
                 (progress.timeline.epoch, progress.earlier_epochs) = (rand::random(), Vec::new());
             }
             let (records, tables) = (&members.services.context.records, Tables::of(&create));
-            if losses.iter().any(|loss| loss.room_id.is_none() && loss.cause == Cause::Damaged) {
-                records.transact(|database| tables.discard_timeline(database, &mut progress))?;
-                records.transact(|database| transactions::doubt_all(tables, database))?;
-            }
             records.transact(|database| tables.store_progress(database, &progress))?;
             let view = members.restored_view(progress, outbox, &policy);
             members.insert(Member::new(members.services.clone(), policy, create, view));
@@ -251,11 +250,23 @@ impl Members {
             return Ok(Some(member));
         }
         let Some(policy) = self.policy() else { return Ok(None) };
-        // The timeline begins anew, so a client is told that it has missed what has passed meanwhile.
-        let progress = Progress::new(&beginning);
         if let Some(earlier) = earlier {
             earlier.erase(delivery::leave_over).await?;
         }
+        Ok(Some(self.begin_under(policy, beginning)))
+    }
+
+    /// Begins a membership again if its rows are lost, and its join is not.
+    pub fn begin_if_lost(&self, beginning: Beginning) {
+        if let (None, Some(policy)) = (self.get(&beginning.create.room_id().into()), self.policy())
+        {
+            self.begin_under(policy, beginning);
+        }
+    }
+
+    fn begin_under(&self, policy: Policy, beginning: Beginning) -> Member {
+        // The timeline begins anew, so a client is told that it has missed what has passed meanwhile.
+        let progress = Progress::new(&beginning);
         let Beginning { create, join, age, power_levels, sender, .. } = beginning;
         let recency = age.map(|age| Recency::proven(now().time, age)).unwrap_or_default();
         let outbox = vec![Outgoing::saved(join.clone(), sender.clone())];
@@ -270,7 +281,7 @@ impl Members {
         member.store_beginning();
         self.insert(member.clone());
         member.start();
-        Ok(Some(member))
+        member
     }
 
     /// Ends a membership, and erases all that was kept of it but the hashes of its transaction IDs.

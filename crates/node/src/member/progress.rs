@@ -219,25 +219,7 @@ impl Tables {
         table: &str,
         mut keep: impl FnMut(&[u8]) -> bool,
     ) -> io::Result<()> {
-        let mut unwanted = Vec::new();
-        database.each(table, |key, value| {
-            unwanted.extend((key.starts_with(&self.0) && !keep(value)).then(|| key.to_vec()));
-        })?;
-        unwanted.iter().try_for_each(|key| database.delete(table, key))
-    }
-
-    /// Empties a timeline of which any rows may be lost. A redaction could not find an event whose
-    /// position is gone, and would leave its content there.
-    pub fn discard_timeline(
-        self,
-        database: &mut Database,
-        progress: &mut Progress,
-    ) -> io::Result<()> {
-        for table in [TIMELINE, POSITIONS, REDACTED, ANCHORS] {
-            self.retain(database, table, |_| false)?;
-        }
-        progress.timeline.first = progress.timeline.next;
-        self.store_progress(database, progress)
+        delete_where(database, table, |key, value| key.starts_with(&self.0) && !keep(value))
     }
 
     /// Deletes the rows of one membership, but for its timeline's.
@@ -257,6 +239,42 @@ impl Tables {
 
 pub(super) fn ids_of(links: &[Link]) -> Vec<EventId> {
     links.iter().map(|link| link.id).collect()
+}
+
+/// Makes the tables safe after any of their rows may have been lost, also those of a membership that
+/// will begin again from its join.
+pub(super) fn recover_from_damage(database: &mut Database) -> io::Result<()> {
+    let mut whole = Vec::new();
+    for (create, mut progress, _) in load_all(database)? {
+        progress.timeline.first = progress.timeline.next;
+        Tables::of(&create).store_progress(database, &progress)?;
+        whole.push(Tables::of(&create).0);
+    }
+    // A redaction could not find an event whose position is gone, and would leave its content there.
+    for table in [TIMELINE, POSITIONS, REDACTED, ANCHORS] {
+        delete_where(database, table, |_, _| true)?;
+    }
+    // The witnesses are to list all transactions again.
+    delete_where(database, TRANSACTIONS, |key, _| key.len() == TAG_BYTES)?;
+    let mut left_over = Vec::new();
+    delete_where(database, OUTBOX, |key, json| {
+        let is_left_over = !whole.iter().any(|tag| key.starts_with(tag));
+        left_over.extend(is_left_over.then(|| (key.to_vec(), json.to_vec())));
+        is_left_over
+    })?;
+    left_over.iter().try_for_each(|(key, json)| database.put(LEFT_OVER, key, json))
+}
+
+fn delete_where(
+    database: &mut Database,
+    table: &str,
+    mut is_unwanted: impl FnMut(&[u8], &[u8]) -> bool,
+) -> io::Result<()> {
+    let mut unwanted = Vec::new();
+    database.each(table, |key, value| {
+        unwanted.extend(is_unwanted(key, value).then(|| key.to_vec()));
+    })?;
+    unwanted.iter().try_for_each(|key| database.delete(table, key))
 }
 
 /// Every membership whose rows are whole. One that has lost some begins again from its join.
@@ -280,4 +298,21 @@ pub(super) fn load_all(database: &mut Database) -> io::Result<Vec<(Pdu, Progress
         }
     })?;
     Ok(all)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_membership_that_damage_has_taken_leaves_its_unconfirmed_events_over() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut database = Database::open(&folder.path().join("server.db")).unwrap();
+        let (tag, key) = (Tables([1; TAG_BYTES]).key([]), Tables([1; TAG_BYTES]).key([2]));
+        let rows = [(OUTBOX, &key), (TRANSACTIONS, &tag), (TRANSACTIONS, &key), (LEFT_OVER, &key)];
+        rows[..3].iter().for_each(|(table, key)| database.put(table, key, b"row").unwrap());
+        recover_from_damage(&mut database).unwrap();
+        let is_there = rows.map(|(table, key)| database.get(table, key).unwrap().is_some());
+        assert_eq!(is_there, [false, false, true, true]);
+    }
 }

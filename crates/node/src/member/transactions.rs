@@ -14,7 +14,7 @@ use roomstate_protocol::feed::wire::{Sent, SentPlace};
 use roomstate_store::Database;
 use tokio::time::{sleep, timeout};
 
-use super::progress::{TRANSACTIONS, Tables};
+use super::progress::TRANSACTIONS;
 use super::{Inner, Member, MemberError, TIMERS, View};
 use crate::author::Plan;
 use crate::author::retries::Transaction;
@@ -103,11 +103,6 @@ impl Member {
         self.knows_transactions.store(!has_more, Ordering::Relaxed);
         Ok(())
     }
-}
-
-/// Has the witnesses list all transactions again, since any row may be lost.
-pub(super) fn doubt_all(tables: Tables, database: &mut Database) -> io::Result<()> {
-    database.delete(TRANSACTIONS, &tables.key([]))
 }
 
 /// Lists a transaction's event.
