@@ -243,6 +243,7 @@ the README's [known issues](../README.md#known-issues).
 - [A resident without replicas never refilled a lost room if its neighbours restarted](bugs/a-lost-room-knew-nobody-to-ask.md).
 - [A lying witness and one that lacks a ban moved a member off that ban](bugs/a-lying-witness-moves-a-member-off-a-ban.md).
 - [A member threw an acknowledged message away because another user's event was refused](bugs/a-member-dropped-an-acknowledged-event.md).
+- [After a lost disk, a member forgot the transaction IDs that it had used under an earlier version](bugs/a-member-forgot-the-transaction-ids-of-an-earlier-version.md).
 - [One transaction ID made two events on a member that had kept its disk](bugs/a-member-freed-a-used-transaction-id.md).
 - [A member lacked a ban and said `stale: false`](bugs/a-member-lacked-a-ban-and-was-not-stale.md).
 - [After a heal a member moved to heads that lacked a ban which it had shown](bugs/a-member-moved-to-heads-without-a-ban-it-had-shown.md).

@@ -4,7 +4,7 @@ use std::fs;
 
 use axum::Json;
 use axum::response::IntoResponse;
-use roomstate_event::{Pdu, Template};
+use roomstate_event::{Pdu, SigningKey, Template};
 use roomstate_lab::loopback::copy_folder;
 use roomstate_protocol::feed::wire::MAX_SENT;
 use serde_json::{Value, json};
@@ -60,6 +60,10 @@ fn send(cast: &Cast, member: &Node, user: &str, body: &str) -> Reply {
 /// Kicks a user, and waits until every witness has that.
 fn kick(cast: &Cast, user: &str) {
     cast.set_entry("m.room.member", user, json!({"membership": "leave"}));
+    until_witnesses_have_all(cast);
+}
+
+fn until_witnesses_have_all(cast: &Cast) {
     let export = cast.honest[0].get(&cast.path("export")).bytes;
     let events = export.iter().filter(|byte| **byte == b'\n').count();
     eventually(|| cast.rogues.iter().all(|it| it.server().rooms()[0].summary().resolved >= events));
@@ -285,6 +289,50 @@ fn one_witness_cannot_give_a_transaction_id_another_event() {
     member.start();
     cast.join(&member, &[&cast.honest[0].name], "verified");
     assert_eq!(event_id(&patiently(|| send(&cast, &member, "new", "once"))), first);
+}
+
+#[test]
+fn transaction_ids_of_an_earlier_version_outlast_a_lost_disk_as_far_as_enough_witnesses_list_them()
+{
+    use base64::Engine;
+    use sha2::Digest;
+
+    let cast = Cast::new(room_of(20), 1, &[None; 2]);
+    let mut member = cast.newcomer(&Vec::from_iter(cast.rogues.iter().map(|it| &it.name)), 2);
+    cast.join(&member, &[&cast.honest[0].name], "verified");
+    let mut old = patiently(|| send(&cast, &member, "new", "pattern")).json["event"].take();
+    let hash = |txn_id: &str| {
+        let scope = json!([[old["room_id"], old["sender"], old["type"]], txn_id]).to_string();
+        base64::prelude::BASE64_URL_SAFE_NO_PAD.encode(&sha2::Sha256::digest(scope)[..16])
+    };
+    let (used, unused) = (hash("used"), hash("unused"));
+    old.as_object_mut().unwrap().retain(|key, _| !["hashes", "signatures"].contains(&&**key));
+    old["roomstate_txn"] = used.into();
+    let key = fs::read_to_string(member.path("data/signing.key")).unwrap();
+    let key = SigningKey::from_file_text(&member.name, &key).unwrap();
+    let version = cast.room.events[0].version();
+    let old = Pdu::from_unhashed_json(old.to_string().as_bytes(), version).unwrap().sign(&key);
+    member.kill();
+    cast.honest[0].save(std::slice::from_ref(&old));
+    until_witnesses_have_all(&cast);
+    let id = old.id().to_string();
+    let lie = json!([unused, id]);
+    cast.rogues[0].on("sent", move |exchange| {
+        let lie = lie.clone();
+        exchange.changed(async move |bytes| {
+            let mut sent: Value = serde_json::from_slice(bytes).unwrap();
+            if let Some(listed) = sent["old_transactions"].as_array_mut() {
+                listed.push(lie.clone());
+            }
+            *bytes = sent.to_string().into();
+        })
+    });
+
+    fs::remove_dir_all(member.path("data")).unwrap();
+    member.start();
+    cast.join(&member, &[&cast.honest[0].name], "verified");
+    assert_eq!(event_id(&patiently(|| send(&cast, &member, "new", "used"))), id);
+    assert_ne!(event_id(&patiently(|| send(&cast, &member, "new", "unused"))), id);
 }
 
 #[test]

@@ -305,14 +305,19 @@ fn list_sent(room: &mut LiveRoom, server: &str, from: SentPlace) -> Result<Sent,
     };
     let is_in_step = from.count <= all.len() && place(room, from.count) == from;
     let start = if is_in_step { from.count } else { 0 };
-    let (end, mut transactions) = (all.len().min(start + MAX_SENT), Vec::new());
+    let end = all.len().min(start + MAX_SENT);
+    let (mut transactions, mut old_transactions) = (Vec::new(), Vec::new());
     for &position in &all[start..end] {
-        // Witnesses must list alike, also if only some of them have the whole copy.
-        let event = room.event_at(position)?.redacted();
-        let transaction = Transaction::signed_in(&event, server);
-        transactions.extend(transaction.map(|it| (it.text(), event.id())));
+        let event = room.event_at(position)?;
+        let listed =
+            |copy: &Pdu| Transaction::signed_in(copy, server).map(|it| (it.text(), event.id()));
+        // Witnesses must list these alike, also if only some of them have the whole copy.
+        match listed(&event.redacted()) {
+            Some(transaction) => transactions.push(transaction),
+            None => old_transactions.extend(listed(&event)),
+        }
     }
-    Ok(Sent { transactions, next: place(room, end), has_more: end < all.len() })
+    Ok(Sent { transactions, old_transactions, next: place(room, end), has_more: end < all.len() })
 }
 
 /// Saves a member's own events, as far as the rules allow them now, and passes them on to the

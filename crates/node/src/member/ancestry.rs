@@ -78,6 +78,17 @@ impl Inner {
         body: &impl Serialize,
         read: impl Fn(Response) -> T,
     ) -> Result<T, MemberError> {
+        Ok(self.agreeing_answers(endpoint, body, read, T::eq).await?.0)
+    }
+
+    /// The same with the other answers that are like it.
+    pub(super) async fn agreeing_answers<Response: DeserializeOwned, T>(
+        &self,
+        endpoint: &str,
+        body: &impl Serialize,
+        read: impl Fn(Response) -> T,
+        are_alike: impl Fn(&T, &T) -> bool,
+    ) -> Result<(T, Vec<T>), MemberError> {
         let trusted = self.witnesses().filter(|it| !self.services.convictions.is_convicted(it));
         let mut asking = FuturesUnordered::from_iter(trusted.map(|witness| {
             let request = self.post(&witness, endpoint, body).timeout(TIMERS.member_stale);
@@ -88,8 +99,10 @@ impl Inner {
         let mut answers = Vec::new();
         while let Some(answer) = asking.next().await {
             let Ok(answer) = answer.map(&read) else { continue };
-            if answers.iter().filter(|it| **it == answer).count() + 1 >= self.policy.threshold() {
-                return Ok(answer);
+            let is_alike = |other: &T| are_alike(other, &answer);
+            if answers.iter().filter(|it| is_alike(it)).count() + 1 >= self.policy.threshold() {
+                answers.retain(is_alike);
+                return Ok((answer, answers));
             }
             answers.push(answer);
         }

@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering;
 use roomstate_certificate::frame::SealedEvent;
 use roomstate_event::{EventId, Pdu};
 use roomstate_federation::now_ms;
-use roomstate_protocol::feed::wire::{Sent, SentPlace};
+use roomstate_protocol::feed::wire::{MAX_SENT, Sent, SentPlace};
 use roomstate_store::Database;
 use tokio::time::{sleep, timeout};
 
@@ -91,8 +91,15 @@ impl Member {
             self.read(|member, database, _| database.get(TRANSACTIONS, &member.tables.key([])));
         let from = row.await?.and_then(|row| serde_json::from_slice(&row).ok());
         let from: SentPlace = from.unwrap_or_default();
-        let Sent { transactions, next, has_more } =
-            self.agreed_answer("sent", &from, identity).await?;
+        let are_alike = |one: &Sent, other: &Sent| {
+            (&one.transactions, one.next, one.has_more)
+                == (&other.transactions, other.next, other.has_more)
+        };
+        let (Sent { mut transactions, mut old_transactions, next, has_more }, others) =
+            self.agreeing_answers("sent", &from, identity, are_alike).await?;
+        old_transactions.truncate(MAX_SENT);
+        old_transactions.retain(|old| others.iter().all(|it| it.old_transactions.contains(old)));
+        transactions.append(&mut old_transactions);
         let list = move |member: &Inner, database: &mut Database, _: &mut View| {
             for (text, event) in transactions {
                 note_accepted(member, database, Transaction::from_text(&text), event)?;
