@@ -232,6 +232,7 @@ the README's [known issues](../README.md#known-issues).
 - [A large file's wrong pointer was found only after the start, and a wrong free list never](bugs/a-large-file-s-structure-was-checked-late.md).
 - [The last draft of a planned demotion undid another server's bans that this server had already shown](bugs/a-last-draft-undoes-bans-that-were-shown.md).
 - [A retry made a second event, because the first one's copy arrived after the refill](bugs/a-late-copy-doubled-a-retry.md).
+- [A resident's late retry lifted a later ban, and so did a slow invite and a crowd that overtook a plan](bugs/a-late-retry-lifted-a-ban.md).
 - [A leave that another server had spoilt was acknowledged, and never counted](bugs/a-leave-of-another-version-was-acknowledged.md).
 - [A server that had left a room called its old state complete](bugs/a-left-room-was-called-current.md).
 - [While a room was loading, the server named too few of the replicas that it was waiting for](bugs/a-loading-room-awaited-no-replica.md).
@@ -262,6 +263,7 @@ the README's [known issues](../README.md#known-issues).
 - [After one join of a room that declared an unsupported version, the server never started again](bugs/a-mislabelled-room-stopped-a-server.md).
 - [A resident that lacked one key stopped for good, and called its old state complete](bugs/a-missing-key-hid-a-gap.md).
 - [A hostile moderator could have the residents of a large room refuse messages and joins](bugs/a-moderator-s-backlog-stops-messages.md).
+- [A ban of a moderator still undoes that moderator's bans beside a very large crowd or a far branch](bugs/a-moderator-s-ban-still-undoes-its-bans-on-some-forks.md).
 - [A new key and an older backup shut a notary out of its own room](bugs/a-new-key-shut-a-notary-out.md).
 - [A new resident's `explain` called an event unknown whose state it was giving](bugs/a-new-resident-called-an-answered-event-unknown-in-explain.md).
 - [A new resident denied an event whose state it had given as a member](bugs/a-new-resident-denies-what-it-had-resolved.md).
@@ -296,6 +298,7 @@ the README's [known issues](../README.md#known-issues).
 - [Nobody built on an honest relay's merge after it had passed on a stranger's](bugs/a-relay-answered-for-a-stranger-s-merges.md).
 - [A relay could blank a message for good in a resident's timeline](bugs/a-relay-blanked-a-message-in-a-timeline.md).
 - [An acknowledged, rejected event was dropped although it was cited, because a stranger had relayed it](bugs/a-relayed-event-was-dropped-although-cited.md).
+- [A member's overtaken kick was made anew as an unban, and overtaken power levels undid a demotion](bugs/a-remade-kick-lifted-a-ban.md).
 - [A server stayed shut out although its own events had undone its removal](bugs/a-removal-that-own-events-undid-stayed.md).
 - [Two honest residents differed for good once one took the other for removed](bugs/a-removal-was-undone-on-one-side-only.md).
 - [A removed member's last pages showed a kicked user's message, and obeyed a demoted moderator](bugs/a-removed-member-obeys-a-demoted-moderator.md).

@@ -7,7 +7,7 @@ Nothing was lost, and the wait ended by itself.
 **Cause.** [An overtaken plan had the room's turn for our own state events](a-busy-moderator-lost-acknowledged-bans.md) during its round trips to the replicas. Plans took that turn one after the other,
 and each waited for its own timeout. A ban queued behind all that came before it, even if none of them would undo it. A member kept the turn at its outbox while it saved any plan.
 
-**Fix.** The room's turn is gone, since [an overtaken plan is made void](a-last-draft-undoes-bans-that-were-shown.md) instead. A member lets a restriction without a `txn_id` pass the events that wait for their plans.
+**Fix.** The room's turn is gone, since [an overtaken plan is made void](a-last-draft-undoes-bans-that-were-shown.md) instead. A member lets a restriction without a `txn_id` pass the events that wait for their plans, [except restrictions of the same entry](a-remade-kick-lifted-a-ban.md).
 
 **Test.** In `planning`: `no_plan_holds_back_a_ban` and `no_plan_holds_back_a_member_s_ban_and_the_message_comes_after_it`.
 

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use roomstate_event::json::Raw;
 use roomstate_event::{EventId, Pdu, RoomId, RoomVersion, ServerName, is_user_of, json, server_of};
 use roomstate_federation::{ClientError, MatrixError, Signed, escape, now_ms};
-use roomstate_node::author::Planner;
+use roomstate_node::author::{Planner, would_undo};
 use roomstate_node::copied::{self, INVITES};
 use roomstate_node::rooms::Context;
 use roomstate_node::{
@@ -350,6 +350,18 @@ pub(crate) async fn invite(
     let (event, preview) = room.run(Priority::Live, make).await?;
     let Some(preview) = preview else { return Ok(event) };
     let event = deliver(matrix, invited, &event, &preview).await?;
+    // The invited server has taken as long as it liked.
+    let signed = event.clone();
+    let is_overtaken = move |room: &mut LiveRoom| {
+        Ok(room.position(&signed.id()).is_none() && would_undo(room, &signed)?)
+    };
+    if room.run(Priority::Live, is_overtaken).await? {
+        let reason = "the invite would undo changes that came while it was being signed";
+        return Err(MatrixError::from(match planner {
+            Some(_) => JobError::forbidden(format!("{reason}. A new txn_id makes another")),
+            None => JobError::unavailable(reason),
+        }));
+    }
     let outcomes =
         matrix.intake.submit(Source::Operator, Priority::Live, vec![event.clone()]).await?;
     Ok(outcomes.into_iter().try_for_each(|outcome| outcome.map(drop)).map(|()| event)?)

@@ -218,6 +218,23 @@ fn a_resident_s_user_who_takes_a_moderator_s_power_in_a_crowd_undoes_no_ban() {
 }
 
 #[test]
+fn a_crowd_that_is_too_large_to_merge_first_holds_back_no_ban() {
+    let scene = Scene::new(1);
+    let (player, resident) = (scene.add_player(), &scene.residents[0]);
+    scene.set_power(0, json!({&player.user: 50}));
+    let mut sketch = scene.sketch(0);
+    let fork = sketch.head();
+    let first = sketch.set_membership(&player, fork, "@banned:x.invalid", "ban");
+    sketch.siblings(&player, fork, 1500);
+    scene.deliver(0, &mut sketch);
+
+    let ban = json!({"sender": scene.admin(0), "user_id": player.user, "membership": "ban"});
+    let ban = patiently(|| resident.in_room(&scene.room_id, "membership", ban.clone()));
+    let parents = ban.json["event"]["prev_events"].as_array().unwrap();
+    assert!(parents.contains(&json!(first)), "a dummy event has gone before the ban");
+}
+
+#[test]
 fn a_demotion_by_a_member_with_more_heads_than_it_can_cite_undoes_no_ban() {
     let mut room = Muted::with_member_at(100);
     let banned = room.crowd(MAX_HEADS, "ban");

@@ -19,13 +19,14 @@ use crate::harness::{Node, Reply, eventually, room_path};
 use crate::members::event_id;
 use crate::redacting::{SECRET, disk_has_secret};
 use crate::rogue::{Cast, room_of};
+use crate::scene::Scene;
 use crate::sending::patiently;
 use crate::settling::not_now;
 
 #[derive(Clone, PartialEq)]
 enum Gate {
     Open,
-    /// The next plan is saved, and its answer is held back.
+    /// The next plan is saved, or the next invite signed, and its answer is held back.
     Armed,
     Holding(Bytes),
     /// It saves plans, and hears of no other change to a row.
@@ -101,12 +102,13 @@ async fn pass(gate: Arc<watch::Sender<Gate>>, request: Request, next: Next) -> R
     let (head, body) = request.into_parts();
     let body = to_bytes(body, usize::MAX).await.unwrap_or_default();
     let is_plan = String::from_utf8_lossy(&body).contains(r#""row":"#);
+    let is_held = is_plan || head.uri.path().contains("/invite/");
     if *gate.borrow() == Gate::Deaf && head.uri.path().ends_with("/changed") && !is_plan {
         return not_now();
     }
     let response = next.run(Request::from_parts(head, body.clone().into())).await;
     let holding = Gate::Holding(body);
-    if is_plan && response.status().is_success() && *gate.borrow() == Gate::Armed {
+    if is_held && response.status().is_success() && *gate.borrow() == Gate::Armed {
         gate.send_replace(holding.clone());
     }
     drop(gate.subscribe().wait_for(|it| *it != holding).await);
@@ -282,9 +284,8 @@ fn the_retry_of_a_void_plan_makes_no_event_although_it_would_undo_nothing_by_the
 
 /// Has `mod` ban `bob`, and then be demoted without a plan. Returns the ban.
 fn ban_and_demote(node: &Node, room_id: &str, demotion: &Value) -> String {
-    let (ban, mut demotion) = (change(node, room_id, ["mod", "bob", "ban"]), demotion.clone());
-    demotion["txn_id"].take();
-    event_id(&send(node, room_id, &demotion));
+    let ban = change(node, room_id, ["mod", "bob", "ban"]);
+    event_id(&send(node, room_id, &without_plan(demotion)));
     ban
 }
 
@@ -318,6 +319,92 @@ fn a_late_retry_of_a_message_undoes_no_ban() {
     let ban = ban_and_demote(&node, &room_id, &demotion);
     send(&node, &room_id, &late).assert_error(403, "M_FORBIDDEN");
     assert_eq!(entry_of_bob(&node, &room_id), ban);
+}
+
+fn membership(sender: &str, user: &str, membership: &str) -> Value {
+    json!({"sender": sender, "type": "m.room.member", "state_key": user, "content": {"membership": membership}, "txn_id": membership})
+}
+
+fn without_plan(event: &Value) -> Value {
+    let mut event = event.clone();
+    event["txn_id"].take();
+    event
+}
+
+#[test]
+fn a_kick_lifts_no_ban_that_has_overtaken_its_plan() {
+    for is_retry in [true, false] {
+        let (replica, mut node) = SlowReplica::of(Node::new());
+        let (room_id, _) = moderated_room(&node);
+        change(&node, &room_id, ["bob", "bob", "join"]);
+        let kick = membership(&node.user("mod"), &node.user("bob"), "leave");
+        if is_retry {
+            replica.interrupt(&mut node, &room_id, &kick);
+        }
+        let ban = || drop(change(&node, &room_id, ["alice", "bob", "ban"]));
+        replica.overtake(|| send(&node, &room_id, &kick), ban).assert_error(403, "M_FORBIDDEN");
+    }
+}
+
+#[test]
+fn a_moderator_s_late_power_levels_undo_no_demotion_and_cannot_stop_one() {
+    let (replica, mut node) = SlowReplica::of(Node::new());
+    let ((room_id, demotion), alice) = (moderated_room(&node), node.user("alice"));
+    let (moderator, bob) = (node.user("mod"), node.user("bob"));
+    let with_bob =
+        |sender, level, txn_id| levels(sender, json!({&moderator: 50, &bob: level}), txn_id);
+    event_id(&send(&node, &room_id, &with_bob(&alice, 10, "first")));
+    let late = with_bob(&moderator, 20, "late");
+    replica.interrupt(&mut node, &room_id, &late);
+    event_id(&send(&node, &room_id, &with_bob(&alice, 0, "second")));
+    send(&node, &room_id, &late).assert_error(403, "M_FORBIDDEN");
+
+    let mut level = 0;
+    let change_levels = || {
+        level += 1;
+        event_id(&send(&node, &room_id, &without_plan(&with_bob(&moderator, level, ""))));
+    };
+    event_id(&replica.keep_overtaking(|| send(&node, &room_id, &demotion), change_levels));
+}
+
+#[test]
+fn an_invite_that_is_signed_late_undoes_no_ban() {
+    let (replica, node) = SlowReplica::of(Node::new());
+    let ((room_id, demotion), mut ban) = (moderated_room(&node), String::new());
+    let invite =
+        without_plan(&membership(&node.user("alice"), &replica.home.user("eve"), "invite"));
+    let overtake = || ban = ban_and_demote(&node, &room_id, &demotion);
+    event_id(&replica.overtake(|| send(&node, &room_id, &invite), overtake));
+    assert_eq!(entry_of_bob(&node, &room_id), ban);
+}
+
+#[test]
+fn a_crowd_that_overtakes_the_plan_of_a_moderator_s_ban_is_merged_first() {
+    let (replica, node) = SlowReplica::of(Node::new());
+    let (room_id, _) = moderated_room(&node);
+    let scene = Scene::around(node, &room_id);
+    let (mut player, node) = (scene.add_player(), &scene.residents[0]);
+    event_id(&send(
+        node,
+        &room_id,
+        &levels(&node.user("alice"), json!({&player.user: 50}), "more"),
+    ));
+    let (mut sketch, banned) = (scene.sketch(0), "@banned:x.invalid");
+    let fork = sketch.head();
+    let first = sketch.set_membership(&player, fork, banned, "ban");
+    scene.deliver(0, &mut sketch);
+    eventually(|| scene.membership(0, banned) == json!(first));
+
+    let ban = membership(&node.user("alice"), &player.user, "ban");
+    let crowd = || {
+        for number in 0..100 {
+            player.user = format!("@{number}:{}", player.server.name);
+            sketch.set_membership(&player, fork, &player.user, "join");
+        }
+        scene.deliver(0, &mut sketch);
+    };
+    event_id(&replica.overtake(|| send(node, &room_id, &ban), crowd));
+    assert_eq!(scene.membership(0, banned), json!(first));
 }
 
 /// A member with a replica, and a room in which its user `new` has spoken.
@@ -393,6 +480,60 @@ fn no_plan_holds_back_a_member_s_ban_and_the_message_comes_after_it() {
         let said = replica.overtake(say, || ban = change(&member, &room_id, ["mod", &name, "ban"]));
         said.json["event"]["prev_events"].as_array().is_some_and(|it| it.contains(&json!(ban)))
     });
+}
+
+#[test]
+fn a_member_s_kick_and_its_later_ban_of_that_user_keep_their_order() {
+    let (_cast, replica, member, room_id, _) = moderating_member();
+    change(&member, &room_id, ["bob", "bob", "join"]);
+    let kick = membership(&member.user("mod"), &member.user("bob"), "leave");
+    std::thread::scope(|scope| {
+        let mut banning = None;
+        let ban = || {
+            banning = Some(scope.spawn(|| change(&member, &room_id, ["mod", "bob", "ban"])));
+            // The ban should wait for its turn, so this is only its chance to overtake.
+            std::thread::sleep(Duration::from_secs(1));
+        };
+        let kicked = replica.overtake(|| member.in_room(&room_id, "send", kick), ban);
+        let ban = banning.unwrap().join().unwrap();
+        assert_ne!(kicked.status, 403);
+        eventually(|| member.get(&room_path(&room_id, "state")).json["member"]["unconfirmed"] == 0);
+        assert_eq!(entry_of_bob(&member, &room_id), ban);
+    });
+}
+
+#[test]
+fn a_member_s_kick_lifts_no_ban_that_it_has_shown_meanwhile() {
+    let (cast, replica, member, room_id, _) = moderating_member();
+    let mut tries = 0;
+    // The ban must be shown before the plan has timed out.
+    eventually(|| {
+        tries += 1;
+        let (name, sender) = (format!("bob{tries}"), member.user("new"));
+        let (user, join) = (member.user(&name), change(&member, &room_id, [&name, &name, "join"]));
+        eventually(|| entry_of(&cast.honest[0], &room_id, &user) == join);
+        let mut kick = membership(&sender, &user, "leave");
+        kick["txn_id"] = json!(name);
+        let ban = || {
+            let ban = cast.set_entry("m.room.member", &user, json!({"membership": "ban"}));
+            eventually(|| entry_of(&member, &room_id, &user) == json!(ban));
+        };
+        let kicked = replica.overtake(|| member.in_room(&room_id, "send", kick), ban);
+        assert_ne!(kicked.status, 200);
+        kicked.status == 403
+    });
+}
+
+#[test]
+fn a_member_s_invite_that_is_signed_late_undoes_no_ban() {
+    let (cast, replica, member, room_id, demotion) = moderating_member();
+    let invite =
+        without_plan(&membership(&member.user("new"), &replica.home.user("eve"), "invite"));
+    let mut ban = String::new();
+    let overtake = || ban = ban_and_demote(&member, &room_id, &demotion);
+    event_id(&replica.overtake(|| send(&member, &room_id, &invite), overtake));
+    eventually(|| !entry_of(&cast.honest[0], &room_id, &replica.home.user("eve")).is_null());
+    assert_eq!(entry_of(&cast.honest[0], &room_id, &member.user("bob")), ban);
 }
 
 #[test]

@@ -120,12 +120,13 @@ impl Author {
         if !draft.restricts() {
             return;
         }
-        for _ in 0..MAX_BEFORE_RESTRICTION {
+        let mut allowed = MAX_BEFORE_RESTRICTION;
+        while allowed > 0 {
             let (draft, key) = (draft.clone(), self.key.clone());
-            let merge = move |room: &mut LiveRoom| merge_once_before(room, draft, &key);
-            if !matches!(room.run(Priority::Live, merge).await, Ok(true)) {
-                return;
-            }
+            let merge = move |room: &mut LiveRoom| merge_once_before(room, draft, allowed, &key);
+            let Ok(needed) = room.run(Priority::Live, merge).await else { return };
+            // A flood can at most triple the wait.
+            allowed = (allowed - 1).min(2 * needed);
         }
     }
 
@@ -175,20 +176,24 @@ impl Author {
     }
 }
 
-/// Returns whether a dummy event was needed.
+/// Sends the first of the dummy events that are needed, and returns their number. If more are needed
+/// than `allowed`, they would gain nothing, and it returns 0.
 fn merge_once_before(
     room: &mut LiveRoom,
     draft: Draft,
+    allowed: usize,
     key: &SigningKey,
-) -> Result<bool, JobError> {
+) -> Result<usize, JobError> {
     if room.head_positions().nth(MAX_PREV_EVENTS).is_none() {
-        return Ok(false);
+        return Ok(0);
     }
     let parents = room.present().parents_for_event()?;
-    let Some(&oldest) = room.present().crowded_out(&parents).first() else { return Ok(false) };
+    let crowd = room.present().crowded_out(&parents);
+    let needed = crowd.len().div_ceil(MAX_PREV_EVENTS - 1);
+    let Some(&oldest) = crowd.first().filter(|_| needed <= allowed) else { return Ok(0) };
     let restriction = room.present().draft_on(parents.clone(), draft)?;
     if !would_undo_restriction(room, &restriction, oldest)? {
-        return Ok(false);
+        return Ok(0);
     }
     let senders = [vec![restriction.sender().into()], room.present().dummy_senders()?].concat();
     let unsigned = match room.present().draft_dummy(senders, parents.clone()) {
@@ -197,7 +202,7 @@ fn merge_once_before(
         }
         outcome => outcome?,
     };
-    sign_and_admit(room, unsigned, key).map(|_| true)
+    sign_and_admit(room, unsigned, key).map(|_| needed)
 }
 
 async fn until_quiet(room: &RoomHandle) {

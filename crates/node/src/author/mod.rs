@@ -14,7 +14,8 @@ use roomstate_federation::{MatrixError, now};
 use roomstate_protocol::Timers;
 
 pub use self::create::NewRoom;
-pub(crate) use self::plans::draft_of;
+pub(crate) use self::overtaken::supersedes;
+pub use self::overtaken::would_undo;
 pub use self::plans::{Elsewhere, Plan, Planner, Taker};
 pub use self::retries::Transaction;
 use self::retries::{Refusals, Turns};
@@ -277,6 +278,15 @@ impl Author {
             let discard = async move { drop(author.planner(transaction).await.discard().await) };
             self.rooms.context().stop.spawn(discard);
         }
+    }
+}
+
+pub(crate) fn draft_of(event: &Pdu) -> Draft {
+    Draft {
+        sender: event.sender().into(),
+        event_type: event.event_type().into(),
+        state_key: event.state_key().map(Into::into),
+        content: event.content().into(),
     }
 }
 

@@ -4,12 +4,15 @@
 //! then drops what the user has done meanwhile, such as banning somebody else. Even a message does
 //! that, if both the ban and the demotion have overtaken it: its fork puts them in conflict.
 //! So does a forward extremity for which an event has no slot.
+//!
+//! The event can also replace a later restriction under its own key, on whichever parents it is made.
 
 use roomstate_event::Pdu;
 use roomstate_protocol::parents::{Effect, NEAR};
 use roomstate_room::{Position, check_with};
 
-use crate::rooms::membership_of;
+use super::draft_of;
+use crate::rooms::{Levels, membership_of};
 use crate::{JobError, LiveRoom};
 
 const MEMBER: &str = "m.room.member";
@@ -17,10 +20,43 @@ const MEMBER: &str = "m.room.member";
 const MAX_CHECKED: usize = 1024;
 
 /// Whether a state event that `planned` could have descended from would be lost.
-pub(super) fn would_undo(room: &mut LiveRoom, planned: &Pdu) -> Result<bool, JobError> {
-    let last_parent = planned.prev_events().iter().filter_map(|id| room.position(id)).max();
-    let last_parent = last_parent.unwrap_or_default();
-    Ok(forbids_later(room, planned, last_parent)? || fork_resets(room, planned, last_parent)?)
+pub fn would_undo(room: &mut LiveRoom, planned: &Pdu) -> Result<bool, JobError> {
+    let last_parent = last_parent_of(room, planned);
+    Ok(is_superseded(room, planned)?
+        || forbids_later(room, planned, last_parent)?
+        || fork_resets(room, planned, last_parent)?)
+}
+
+/// Whether the present entry under the key of `planned` has come since, and [supersedes] it.
+pub(super) fn is_superseded(room: &mut LiveRoom, planned: &Pdu) -> Result<bool, JobError> {
+    let Some(state_key) = planned.state_key().filter(|_| draft_of(planned).restricts()) else {
+        return Ok(false);
+    };
+    let (present, last_parent) = (room.present().state()?, last_parent_of(room, planned));
+    let entry = room.get(present, planned.event_type(), state_key);
+    let Some(later) = entry.filter(|id| room.position(id) > Some(last_parent)) else {
+        return Ok(false);
+    };
+    let levels = room.get(present, "m.room.power_levels", "");
+    let (levels, create_id) = (levels.map(|id| room.held(&id)).transpose()?, room.create_id());
+    let levels = Levels { levels: levels.as_ref(), create: &room.held(&create_id)? };
+    Ok(supersedes(&room.held(&later)?, planned, &levels))
+}
+
+/// Whether a `planned` restriction must give way to the `later` entry under its key. Nobody may stop
+/// its own removal or demotion in this way, so a user with less power can do it only with a ban.
+pub(crate) fn supersedes(later: &Pdu, planned: &Pdu, levels: &Levels) -> bool {
+    let is_ban = |event| membership_of(event).as_deref() == Some("ban");
+    if planned.event_type() == MEMBER {
+        return is_ban(later) && !is_ban(planned);
+    }
+    let is_newer = later.origin_server_ts() >= planned.origin_server_ts();
+    levels.outranks(later.sender(), planned.sender())
+        || is_newer && !levels.outranks(planned.sender(), later.sender())
+}
+
+fn last_parent_of(room: &LiveRoom, event: &Pdu) -> Position {
+    event.prev_events().iter().filter_map(|id| room.position(id)).max().unwrap_or_default()
 }
 
 /// Whether a later entry is lost at the merge of the present with the parents of `planned`.

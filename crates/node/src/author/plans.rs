@@ -16,9 +16,9 @@ use roomstate_store::copied::{self, PLANS};
 use serde::{Deserialize, Serialize};
 use tokio::sync::OwnedMutexGuard;
 
-use super::overtaken::would_undo;
+use super::overtaken::{is_superseded, would_undo};
 use super::retries::{self, Transaction};
-use super::{Author, admit, save_once, sign_alone};
+use super::{Author, admit, draft_of, save_once, sign_alone};
 use crate::{Draft, JobError, LiveRoom, Priority, RoomHandle};
 
 /// One request's turn at its transaction. Cheap to clone.
@@ -83,7 +83,7 @@ impl Author {
     }
 
     pub(super) async fn planner(&self, transaction: Transaction) -> Planner {
-        let _turn = Arc::new(self.turns.take(transaction).await);
+        let _turn = Arc::new(self.turns.take(transaction.digest()).await);
         Planner { author: self.clone(), transaction, _turn }
     }
 }
@@ -198,15 +198,24 @@ impl Planner {
             Err(error) => return Err(error),
         }
         let (unsent, planner) = (self.void(&event, None).await?, self.clone());
+        self.author.merge_before(room, &draft).await;
         // One job chooses the parents and admits the event, so nothing can overtake it again.
         let save = move |room: &mut LiveRoom| {
             unsent.keep();
-            Ok(save_once(room, draft, Some(planner.transaction), &planner.author.key))
+            Ok(planner.replace(room, &event, draft))
         };
         match room.run_admitted(priority, save).await? {
             Err(error) => self.discard().await.and(Err(error)),
             saved => saved,
         }
+    }
+
+    /// Saves another event in place of one whose plan is void.
+    fn replace(&self, room: &mut LiveRoom, void: &Pdu, draft: Draft) -> Result<Pdu, JobError> {
+        if is_superseded(room, void)? {
+            return Err(JobError::forbidden(Plan::SUPERSEDED));
+        }
+        save_once(room, draft, Some(self.transaction), &self.author.key)
     }
 
     /// Gives nothing if the event would undo those that have overtaken it.
@@ -321,6 +330,10 @@ impl Drop for Unsent {
 }
 
 impl Plan {
+    /// What a request is told whose entry somebody else has been quicker to change.
+    pub(crate) const SUPERSEDED: &str =
+        "that entry has changed while the request was on its way, and it would undo that change";
+
     /// What a retry is told whose plan cannot be followed. A second event could double the first.
     pub(crate) fn dead_end(reason: &str) -> String {
         format!(
@@ -360,15 +373,6 @@ impl Plan {
         let (version, event) = (self.event.version(), self.event.to_json());
         let (elsewhere, is_void) = (self.elsewhere.clone(), self.is_void);
         serde_json::to_vec(&StoredPlan { version, event, elsewhere, is_void })
-    }
-}
-
-pub(crate) fn draft_of(event: &Pdu) -> Draft {
-    Draft {
-        sender: event.sender().into(),
-        event_type: event.event_type().into(),
-        state_key: event.state_key().map(Into::into),
-        content: event.content().into(),
     }
 }
 

@@ -195,16 +195,16 @@ fn list_returned_events(room: &mut LiveRoom) -> Result<(), JobError> {
     Ok(room.log_mut().put(TABLE, SEARCHED, newest.as_bytes())?)
 }
 
-/// Lets the requests of one transaction take turns, where making its event takes several jobs.
+/// Lets the requests for one transaction or one entry take turns, where making an event takes several jobs.
 #[derive(Default)]
-pub(super) struct Turns(Mutex<HashMap<Digest, Weak<tokio::sync::Mutex<()>>>>);
+pub(crate) struct Turns(Mutex<HashMap<Digest, Weak<tokio::sync::Mutex<()>>>>);
 
 impl Turns {
-    pub async fn take(&self, transaction: Transaction) -> OwnedMutexGuard<()> {
+    pub async fn take(&self, subject: Digest) -> OwnedMutexGuard<()> {
         let lock = {
             let mut locks = self.0.lock();
             locks.retain(|_, lock| lock.strong_count() > 0);
-            let shared = locks.entry(transaction.0).or_default();
+            let shared = locks.entry(subject).or_default();
             let lock = shared.upgrade().unwrap_or_default();
             *shared = Arc::downgrade(&lock);
             lock

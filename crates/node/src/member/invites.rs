@@ -25,13 +25,18 @@ impl Member {
     ) -> Result<Pdu, E> {
         let transaction = planner.map(Planner::transaction);
         self.until_sure_of(transaction).await?;
+        let before = self.view.borrow().clone();
         let made = match self.event_of(transaction).await? {
             Some(earlier) => Made::InForce(earlier),
             None => self.plan_on_heads(draft, planner).await?,
         };
         let event = match made {
             Made::InForce(event) => event,
-            Made::New(event) => self.enqueue_alone(countersign(event).await?, transaction).await?,
+            Made::New(event) => {
+                let event = countersign(event).await?;
+                self.require_no_reset_since(&before, &event, planner).await?;
+                self.enqueue_alone(event, transaction).await?
+            }
         };
         self.deliver(&event.id()).await?;
         planner.inspect(|it| it.discard_soon());

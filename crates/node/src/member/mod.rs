@@ -64,7 +64,7 @@ use self::progress::{Part, Progress, Tables};
 pub use self::residents::Chunk;
 use self::whole_state::WholeState;
 pub(crate) use self::whole_state::{Seed, remove_whole_state, seed_while_there};
-use crate::author::retries::Refusals;
+use crate::author::retries::{Refusals, Turns};
 use crate::keys::RoomKeys;
 use crate::rooms::Context;
 use crate::witness::{Convictions, WitnessClient};
@@ -133,6 +133,8 @@ pub struct Inner {
     authoring: tokio::sync::Mutex<()>,
     /// Taken before that, and held while the event's plan is saved too. A restriction without a plan goes first.
     planning: tokio::sync::Mutex<()>,
+    /// Taken before both, so that the restrictions of one entry keep their order.
+    restricting: Turns,
     /// The last events that were dropped from the outbox unsaved, and why.
     given_up: Mutex<VecDeque<(EventId, MemberError)>>,
     /// Whether the witnesses have listed in this run all transaction IDs that have been used.
@@ -369,6 +371,7 @@ impl Member {
             writing: Mutex::default(),
             authoring: tokio::sync::Mutex::default(),
             planning: tokio::sync::Mutex::default(),
+            restricting: Turns::default(),
             given_up: Mutex::default(),
             knows_transactions: AtomicBool::new(false),
             known_entries: Mutex::default(),

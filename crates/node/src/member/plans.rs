@@ -13,8 +13,8 @@ use super::bans::restricts;
 use super::sending::Made;
 use super::{Member, MemberError, Proven, View};
 use crate::JobError;
-use crate::author::{Elsewhere, Plan, Planner, draft_of};
-use crate::rooms::membership_of;
+use crate::author::{Elsewhere, Plan, Planner, draft_of, supersedes};
+use crate::rooms::{Levels, membership_of};
 
 impl Member {
     /// Saves the plan of a new event that was made on the view `before`. Returns the event to enqueue,
@@ -33,13 +33,41 @@ impl Member {
         drop(turn);
         let unsent = planner.void(&event, Some(Elsewhere::Witnesses)).await.map_err(refusal)?;
         let turn = self.authoring.lock().await;
-        let (draft, mark) = (draft_of(&event), Some(planner.transaction()));
-        let made = self.make_after_merging(&draft, mark, true).await;
+        let made = self.replace(planner, &event, before).await;
         unsent.keep();
-        match made.and_then(|made| self.require_room_in_outbox().map(|()| made)) {
+        match made {
             Ok(Made::New(event) | Made::InForce(event)) => Ok((event, turn)),
             Err(error) => planner.discard().await.map_err(refusal).and(Err(error)),
         }
+    }
+
+    /// Makes another event in place of one that was made on the view `before`, and whose plan is void.
+    async fn replace(
+        &self,
+        planner: &Planner,
+        void: &Pdu,
+        before: &View,
+    ) -> Result<Made, MemberError> {
+        let mark = Some(planner.transaction());
+        let made = self.make_after_merging(&draft_of(void), mark, true).await?;
+        // Only now does the view have all that the new event descends from.
+        if restricts(void) && self.is_superseded(void, before).await? {
+            return Err(MemberError::Forbidden(Plan::SUPERSEDED.into()));
+        }
+        self.require_room_in_outbox().map(|()| made)
+    }
+
+    /// Whether the entry under an event's key has come since the view `before`, and [supersedes] it.
+    async fn is_superseded(&self, event: &Pdu, before: &View) -> Result<bool, MemberError> {
+        let view = self.view.borrow().clone();
+        let entries = self.entries_for(event, &view).await?;
+        let find = |key| entries.iter().find(|it| (it.event_type(), it.state_key()) == key);
+        let levels =
+            Levels { levels: find(("m.room.power_levels", Some(""))), create: &self.create };
+        let later = find((event.event_type(), event.state_key()))
+            .filter(|it| !event.auth_events().contains(&it.id()) && supersedes(it, event, &levels));
+        let Some(later) = later else { return Ok(false) };
+        Ok(self.entries_for(event, before).await?.iter().all(|it| it.id() != later.id()))
     }
 
     /// Whether an event no longer fits the end of the outbox, or could undo what has come since the view `before`.
@@ -96,6 +124,28 @@ impl Member {
         }
         let before = self.state_at(&At::heads(event.prev_events().iter().copied())).await?;
         require_alike(&before, &self.current().await?)
+    }
+
+    /// Refuses an invite whose fork would undo a restriction that has come since the view `before`.
+    pub(super) async fn require_no_reset_since(
+        &self,
+        before: &View,
+        invite: &Pdu,
+        planner: Option<&Planner>,
+    ) -> Result<(), MemberError> {
+        let view = self.view.borrow().clone();
+        if view.progress.ban_heads == before.progress.ban_heads
+            && !view.beyond_heads().any(restricts)
+        {
+            return Ok(());
+        }
+        match self.require_no_reset(invite).await {
+            // Without a plan, a retry makes another.
+            Err(MemberError::Forbidden(_)) if planner.is_none() => {
+                Err(MemberError::unanswered("the invite would undo later changes"))
+            }
+            outcome => outcome,
+        }
     }
 
     /// The fork of any other event undoes a ban, if its moderator has been demoted since.

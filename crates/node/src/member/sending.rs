@@ -83,6 +83,9 @@ impl Member {
     ) -> Result<Pdu, MemberError> {
         let asked_at = now().time;
         let attempt = async |is_sure| {
+            let entry = retries::digest(&(&draft.event_type, &draft.state_key));
+            let _entry =
+                if draft.restricts() { Some(self.restricting.take(entry).await) } else { None };
             let goes_first = planner.is_none() && draft.restricts();
             let _place = if goes_first { None } else { Some(self.planning.lock().await) };
             let turn = self.authoring.lock().await;

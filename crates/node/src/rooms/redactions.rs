@@ -229,8 +229,13 @@ impl Levels<'_> {
     /// Whether a joined user may ban `target`.
     pub fn lets_ban(&self, user: &str, target: &str) -> bool {
         self.has(user, self.named("ban").unwrap_or(DEFAULT_BAN_LEVEL.into()))
-            && !self.outranks_levels(target)
-            && (self.outranks_levels(user) || !self.has(target, self.level_of(user)))
+            && self.outranks(user, target)
+    }
+
+    /// Whether a user has more power than `other`.
+    pub fn outranks(&self, user: &str, other: &str) -> bool {
+        !self.outranks_levels(other)
+            && (self.outranks_levels(user) || !self.has(other, self.level_of(user)))
     }
 
     /// Whether a joined user may send a state event of this type.
