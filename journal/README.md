@@ -163,6 +163,7 @@ the README's [known issues](../README.md#known-issues).
 - [A message that came blank came blank a second time](bugs/a-blank-message-came-blank-again.md).
 - [`audit` passes a database that has dropped a branch older than a gap, whose state should have won against a concurrent change](bugs/a-branch-behind-a-gap-is-not-missed.md).
 - [A planned demotion still undid the server's own acknowledged bans, if they kept coming or overtook a retry](bugs/a-busy-moderator-lost-acknowledged-bans.md).
+- [After a heal, a request that changed state back got 200 and made no event](bugs/a-change-back-was-taken-for-a-retry.md).
 - [Checking a `checkpoint` certificate could cost more than resolving the whole room](bugs/a-checkpoint-cost-more-than-resolving.md).
 - [An acknowledged event was dropped as rejected, although an acknowledged child waited for it](bugs/a-cited-event-was-dropped.md).
 - [A moderator and members that claimed a backlog kept a ban out of new events for two minutes](bugs/a-claimed-backlog-keeps-bans-unmerged.md).
@@ -186,6 +187,7 @@ the README's [known issues](../README.md#known-issues).
 - [One deeply nested key document made `keys fetch` lose everybody's keys](bugs/a-deep-key-document-spoilt-all-keys.md).
 - [A deeply nested JSON5 file aborted the offline commands](bugs/a-deep-scenario-overflowed-the-stack.md).
 - [A name that was delegated to an honest server spent that server's shares](bugs/a-delegated-name-spent-another-server-s-shares.md).
+- [During a slow heal, a demotion lifted bans that the server had shown for over 30 seconds](bugs/a-demotion-in-a-slow-heal-lifted-bans.md).
 - [A denied moderator could put a server in doubt by banning a user that does not exist](bugs/a-denied-moderator-put-a-server-in-doubt.md).
 - [A ban that had failed was not obeyed when a later event made the resolution uphold it](bugs/a-failed-ban-was-not-looked-at-again.md).
 - [A failed join passed on any one contact's error](bugs/a-failed-join-passed-on-any-contacts-error.md).
@@ -261,6 +263,7 @@ the README's [known issues](../README.md#known-issues).
 - [A resident that all its contacts refused called its state the present](bugs/a-mirror-s-refusal-raised-no-doubt.md).
 - [A mirror stopped for good at the first event that it might not read](bugs/a-mirror-stopped-and-did-not-say-so.md).
 - [After one join of a room that declared an unsupported version, the server never started again](bugs/a-mislabelled-room-stopped-a-server.md).
+- [A real missing ancestor was now and then left out of a request](bugs/a-missing-ancestor-fell-between-two-lists.md).
 - [A resident that lacked one key stopped for good, and called its old state complete](bugs/a-missing-key-hid-a-gap.md).
 - [A hostile moderator could have the residents of a large room refuse messages and joins](bugs/a-moderator-s-backlog-stops-messages.md).
 - [A ban of a moderator still undoes that moderator's bans beside a very large crowd or a far branch](bugs/a-moderator-s-ban-still-undoes-its-bans-on-some-forks.md).

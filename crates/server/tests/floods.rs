@@ -123,7 +123,8 @@ async fn made_up_ancestors_keep_no_real_one_out_of_a_request() {
         resident.leave_waiting(fetched(RELAY), HONEST, &real[2..3]).await;
         // To wait for a real one too does not hide it among the others.
         resident.leave_waiting(fetched(deliverer), HOSTILE, &real).await;
-        for holder in ["third.example", HONEST, RELAY] {
+        // Each request is drawn anew.
+        for holder in ["third.example", HONEST, RELAY].repeat(200) {
             let ask = move |room: &mut LiveRoom| Ok(missing_to_ask(room, holder));
             let asked = resident.room.run(Priority::Live, ask).await.unwrap();
             assert_eq!(real.map(|id| asked.contains(&id)), [true; 4], "{deliverer}, {holder}");

@@ -354,3 +354,17 @@ fn a_transaction_id_holds_although_its_key_is_newer_than_the_folder() {
     scene.converge();
     assert_eq!(send_once(&scene, "a"), first, "the retry has made a second event");
 }
+
+#[test]
+fn a_change_back_is_no_retry_although_a_heal_has_left_the_change_unmerged() {
+    let scene = Scene::new(1);
+    let player = scene.add_player();
+    let set_topic = |text| scene.send(0, "m.room.topic", Some(""), json!({"topic": text}));
+    let first = set_topic("x");
+    let mut sketch = scene.sketch(0);
+    sketch.messages(&player, first, 1100);
+    let change = set_topic("y");
+    scene.deliver(0, &mut sketch);
+    assert_eq!(set_topic("y"), change);
+    assert_ne!(set_topic("x"), first);
+}

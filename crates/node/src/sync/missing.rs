@@ -117,19 +117,16 @@ pub fn missing_to_ask(room: &LiveRoom, holder: &str) -> Vec<EventId> {
     let delivered = in_turn(delivered.into_values().map(in_turn).collect());
     // An event waits for one ancestor at a time, and may lack others.
     let any = some_of(room.missing(usize::MAX).into_iter());
-    let (mut ids, mut others) = (in_turn(own), in_turn(vec![in_turn(posted), delivered, any]));
-    others.retain(|id| !ids.contains(id));
-    ids.truncate(ASKED - others.len().min(ASKED / 2));
-    ids.extend(others);
-    ids.truncate(ASKED);
-    ids
+    let (own, others) = (in_turn(own), in_turn(vec![in_turn(posted), delivered, any]));
+    let (first, rest) = own.split_at(own.len().min(ASKED / 2));
+    in_turn(vec![[first, &others, rest].concat()])
 }
 
 /// Each list's first ID, then each one's second, and so on, until a request is full.
 fn in_turn(mut lists: Vec<Vec<EventId>>) -> Vec<EventId> {
     lists.shuffle(&mut rand::rng());
-    let mut ids = Vec::new();
-    for id in (0..ASKED).flat_map(|turn| lists.iter().filter_map(move |list| list.get(turn))) {
+    let (mut ids, turns) = (Vec::new(), lists.iter().map(Vec::len).max().unwrap_or(0));
+    for id in (0..turns).flat_map(|turn| lists.iter().filter_map(move |list| list.get(turn))) {
         if ids.len() < ASKED && !ids.contains(id) {
             ids.push(*id);
         }

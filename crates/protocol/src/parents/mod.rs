@@ -448,6 +448,16 @@ impl Parents {
         self.extend(room, MAX_PREV_EVENTS, far)
     }
 
+    /// The `prev_events` for a user's restriction. It merges overdue ones even amid a heal, since it
+    /// could undo them by taking their sender's power.
+    pub fn for_restriction(&mut self, now: Time, room: &mut impl Graph) -> Vec<Position> {
+        self.choose(now, room);
+        match self.is_overdue(now, &self.restrictions(room)) {
+            true => self.for_due_merge(now, room),
+            false => self.for_event(now, room),
+        }
+    }
+
     /// The `prev_events` for a new event that merges the far branches, whether or not that is due.
     pub fn for_merge(&mut self, now: Time, room: &mut impl Graph) -> Vec<Position> {
         self.merge(now, room, Far::All)
@@ -657,10 +667,14 @@ impl Parents {
 
     fn has_overdue_restriction(&self, now: Time, room: &mut impl Graph) -> bool {
         let restrictions = self.restrictions(room);
+        self.is_overdue(now, &restrictions) && !self.is_healing(now, room, &restrictions)
+    }
+
+    fn is_overdue(&self, now: Time, restrictions: &[Position]) -> bool {
         let longest = self.timers.longest_unmerged_restriction;
         restrictions.iter().min().is_some_and(|&oldest| {
             self.is_from_earlier_run(oldest) || now.since(self.arrivals.of(oldest)) >= longest
-        }) && !self.is_healing(now, room, &restrictions)
+        })
     }
 
     /// Whether an unmerged restriction was here at the start, and so may have waited for any time.

@@ -403,6 +403,23 @@ fn a_large_room_does_not_merge_half_of_a_slow_backlog_with_bans() {
 
 #[test]
 fn all_parents_stay_on_our_side_amid_a_slow_backlog_and_have_its_bans_once_it_ends() {
+    let (mut server, ours, tip) = amid_a_slow_backlog();
+    assert_eq!(server.all_parents(), [[ours]; 4]);
+    server.parents.note_backlog(server.now.time, false);
+    for parents in &server.all_parents()[1..] {
+        assert!(server.ancestors(parents).contains(tip), "{parents:?}");
+    }
+}
+
+#[test]
+fn a_restriction_descends_from_the_bans_of_a_slow_backlog_all_the_same() {
+    let (mut server, _, tip) = amid_a_slow_backlog();
+    let parents = server.parents.for_restriction(server.now.time, &mut server.room);
+    assert!(server.ancestors(&parents).contains(tip), "{parents:?}");
+}
+
+/// A server that has held the first bans of a backlog for as long as promised, its own tip, and the backlog's.
+fn amid_a_slow_backlog() -> (Server, Position, Position) {
     let mut server = Server::new(1);
     server.parents.use_dummy_events(true);
     let ours = server.room.chain(&[TIP], 5000);
@@ -417,11 +434,7 @@ fn all_parents_stay_on_our_side_amid_a_slow_backlog_and_have_its_bans_once_it_en
         assert!(!server.parents.wants_dummy_event());
         server.wait(Duration::from_secs(1));
     }
-    assert_eq!(server.all_parents(), [[ours]; 4]);
-    server.parents.note_backlog(server.now.time, false);
-    for parents in &server.all_parents()[1..] {
-        assert!(server.ancestors(parents).contains(tip), "{parents:?}");
-    }
+    (server, ours, tip)
 }
 
 #[test]

@@ -44,7 +44,10 @@ impl Draft {
 impl Present<'_> {
     /// The unsigned event for a draft, or 403 if it is not allowed.
     pub fn draft(&mut self, draft: Draft) -> Result<Pdu, JobError> {
-        let parents = self.parents_for_event()?;
+        let parents = match draft.restricts() {
+            true => self.derive(|parents, graph| parents.for_restriction(now().time, graph))?,
+            false => self.parents_for_event()?,
+        };
         let is_ours = server_of(&draft.sender) == Some(&self.context.settings.name);
         let lacks_something =
             self.has_deferred() || parents.len() > self.memory.parents.chosen().len();
