@@ -3,6 +3,8 @@
 **How it showed.** A moderator banned a user and was later demoted. The user sent a join on a parent from before the ban.
 The merge refused the ban and kept that join. `audit` and `explain` named no reset, and `audit` exited with 0.
 
+**Found by.** Somebody who made or tested the fixes after `9ed6d44`. Who it was is not recorded.
+
 **Cause.** The ban and the join were two concurrent changes of one entry, of which one has to lose, and that was never
 counted. But the target of a ban needs no power to write such a change, so it could choose to hide any undone ban.
 

@@ -3,6 +3,8 @@
 **How it showed.** A user changed a display name and left `join_authorised_via_users_server` in the content. From then on every send got 503, also after a
 restart.
 
+**Found by.** The outside checks of `9ed6d44`.
+
 **Cause.** The member did not check which signatures its event needs. A resident failed the whole delivery for the missing one, and the member counted only
 receipts as refusals.
 

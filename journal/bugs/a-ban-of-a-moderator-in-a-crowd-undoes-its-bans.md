@@ -3,6 +3,8 @@
 **How it showed.** As [with a kick](a-kick-in-a-crowd-undid-a-ban.md), but the member's user banned the moderator. The moderator's earlier ban of somebody else, which only one of 40 heads had, was then gone.
 That is the right result of state resolution. But a member whose user may speak merges first, and keeps that ban.
 
+**Found by.** Somebody who made or tested the fixes after `9ed6d44`. Who it was is not recorded.
+
 **Cause.** One event cannot cite all the heads, and this user may send no dummy events. A ban went out all the same.
 
 **Fix.** The user merges with the one kind of event that it is sure to have the power for: it bans `@nobody:roomstate.invalid`, who cannot exist. That happens only before a ban of somebody who may restrict others.

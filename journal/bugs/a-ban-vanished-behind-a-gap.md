@@ -3,6 +3,8 @@
 **How it showed.** On a real Synapse a ban was on a side branch. Then came a gap, whose state had the banned user's join, and the admin API dropped the ban's forward
 extremity. At the next fork the ban left the current state, and `audit` exited with 0.
 
+**Found by.** Somebody who made or tested the fixes after `9ed6d44`. Who it was is not recorded.
+
 **Cause.** A branch that is less deep than a gap [was taken for its ancestor](a-ban-vanished-with-its-forward-extremity.md), since the rows are the same either way.
 But here that does not matter: either the branch was dropped, or the gap hides a reset.
 

@@ -4,6 +4,8 @@
 `audit` reported a wrong current state, which "should have" the banned user's join. Once Synapse had resolved its current state again, the ban was gone, and
 `audit` exited with 0.
 
+**Found by.** Somebody who made or tested the fixes after `9ed6d44`. Who it was is not recorded.
+
 **Cause.** [The rules for forward extremities](an-audit-misjudges-some-databases.md) asked only whether Synapse could have dropped one. The present was the
 resolution of those that were left, so the dropped branch was never held against the current state.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** A server without replicas was restored from a backup that predated a ban. The banned server said that there was nothing new, and within 0.1 s was shown new messages.
 
+**Found by.** The outside checks of `9ed6d44`.
+
 **Cause.** The first resident to answer was enough, and the old state said who was a resident.
 
 **Fix.** The room waits for all the servers that it asks, for 10 seconds at most. After a loss it also needs `threshold` of those of its witnesses that hold the room, however long that takes, and [the bans that it has noted](a-banned-server-outwaited-the-honest-ones.md).

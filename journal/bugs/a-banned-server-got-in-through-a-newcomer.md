@@ -3,6 +3,8 @@
 **How it showed.** It sent a backdated invite and join to a newcomer. They resolved there once the history had come, spread to the other residents, and the
 banned server read new messages.
 
+**Found by.** Somebody who made or tested the fixes after `9ed6d44`. Who it was is not recorded.
+
 **Cause.** A room with part of its history took pushed events from anybody, and dropped them later only if their server had never had a user. While that part
 ended before the ban, the server even counted as being in the room.
 

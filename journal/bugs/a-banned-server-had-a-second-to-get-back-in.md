@@ -3,6 +3,8 @@
 **How it showed.** The scenario `removed-server-gets-back-into-a-closed-room`, which is expected to fail, held in about one run of seven. In the five such runs that were timed,
 the server that had banned the other took its join within half a second of the ban.
 
+**Found by.** Somebody who made or tested the fixes after `9ed6d44`. Who it was is not recorded.
+
 **Cause.** A server that was found to be in the room could deliver for a second without another look. It can read its ban at once, so a hostile one could use that second
 to get a further user into a closed room.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** A server without replicas or witnesses was restored from a backup that lacked a ban, while the only other resident was paused. The banned server said that there was nothing new. After 10 seconds the room served, and showed it new messages.
 
+**Found by.** Somebody who made or tested the fixes after `9ed6d44`. Who it was is not recorded.
+
 **Cause.** The restored folder cannot tell this from a room in which that server is honest and the silent one has vanished. [No rule about whom to wait for can](../catching-up.md#after-a-known-loss), so it needs something that has outlasted the loss.
 
 **Fix.** A server without replicas notes each room's last 16 removals of servers, with up to 32 servers that remained, before it acknowledges them. The note lies beside the note of the folder's age, or else beside the room's file. After a loss, a room that lacks a noted removal waits until that comes back. If all the remaining servers have answered without it, one of them as a whole resident, it is gone, and the wait ends. The removed server has no say, and nobody can prolong a wait unless a moderator's removal is missing.

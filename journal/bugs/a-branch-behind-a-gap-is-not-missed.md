@@ -2,6 +2,8 @@
 
 **How it showed.** Two branches set the topic. The one that wins loses its forward extremity, and the other lies between missing events. `audit` exits with 0.
 
+**Found by.** Somebody who made or tested the fixes after `9ed6d44`. Who it was is not recorded.
+
 **Cause.** The branch is less deep than the gap, so it may be an ancestor of the missing events.
 
 **Fix.** None is possible. In another run the missing events build on that branch, and the topic that the present has was set after them, with a slow clock. Then the topic was

@@ -3,6 +3,8 @@
 **How it showed.** A moderator banned users from eight clients, and was demoted under a `txn_id` on the same server. In four such rounds, 25 bans that had got 200 were undone.
 One ban was enough if it came while the retry of a demotion was saving its plan again, on a resident and on a member.
 
+**Found by.** Somebody who made or tested the fixes after `9ed6d44`. Who it was is not recorded.
+
 **Cause.** [An overtaken plan](a-planned-demotion-undid-a-ban.md) was drafted again three times, and then went ahead. A retry was checked before its round trip to the replicas, and not after.
 A member compared states while its own acknowledged events could still be in the outbox, and did not check a user's own leave.
 

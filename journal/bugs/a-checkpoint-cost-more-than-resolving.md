@@ -3,6 +3,8 @@
 **How it showed.** In a room of 22,206 events, `roomstate prove` made a certificate from 20,000 events back. Checking it took 2.4 s, and
 resolving the room 1.6 s.
 
+**Found by.** The outside checks of `9ed6d44`.
+
 **Cause.** A step is checked with hashing, and costs about twice what it costs to resolve. `prove` had no budget, and a server's took no
 account of the room's size.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** A rejected event and its accepted child both waited. Once their other parents had come, the first gave 404 and the child 409 for good.
 
+**Found by.** The outside checks of `9ed6d44`.
+
 **Cause.** A waiting event hangs on one ancestor at a time, and only that one counted as cited.
 
 **Fix.** The room counts the citations of every unresolved ancestor of every waiting event. The door, expiry and the list of missing events all go by that count. A rejected parked event also stays parked while another parked one cites it.

@@ -3,6 +3,8 @@
 **How it showed.** In a large room a moderator banned 21 users a second on a far branch, while three members listed events that do not exist and answered slowly.
 The server's own events lacked the first ban for 120 seconds, where 30 are promised. Without those members it took one second. The bans were obeyed meanwhile.
 
+**Found by.** Somebody who made or tested the fixes after `9ed6d44`. Who it was is not recorded.
+
 **Cause.** A backlog with more than 20 restrictions outranked every deadline, so that slow residents would not [each merge their own half of it](../heal-in-slices.md).
 A claimed backlog looks like one that is arriving slowly, and a true one broke the promise just the same.
 

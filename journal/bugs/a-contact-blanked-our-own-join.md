@@ -3,6 +3,8 @@
 **How it showed.** The contact stripped the content of the join that it gives back in its answer to `send_join`. Synapse
 stored that copy, without the user's name and avatar, and the log said that the join was verified.
 
+**Found by.** Somebody who made or tested the fixes after `9ed6d44`. Who it was is not recorded.
+
 **Cause.** Synapse takes the contact's copy of the join, for the sake of a restricted room's second signature, and compares
 only its ID. The module checked the state's events, and not the join.
 

@@ -3,6 +3,8 @@
 **How it showed.** A contact that speaks only Matrix offered an honest room of version 10 as version 6. The newcomer judged it by the wrong
 rules, missed a ban, and reported `recomputed`.
 
+**Found by.** The outside checks of `9ed6d44`.
+
 **Cause.** A create event has the same ID and signatures in versions 6 to 10. Nothing compared the offered version with
 `content.room_version`.
 

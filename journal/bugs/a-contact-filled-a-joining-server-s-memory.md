@@ -3,6 +3,8 @@
 **How it showed.** 99 MiB of an invented history took a newcomer from 41 MiB to 4 GiB, and it would have read ten times as much. A fraud
 proof of 49 MiB without a signature took 2.7 GiB.
 
+**Found by.** The outside checks of `9ed6d44`.
+
 **Cause.** Both were limited in bytes on the wire, but ten bytes can stand for an event and three for a trie node. No signature helps: a
 liar can invent a whole room, or accuse its own other name.
 

@@ -3,6 +3,8 @@
 **How it showed.** Its server sent a new join whose only parent was the create event. In a room of over 1,024 events that join
 stayed unmerged for some seconds, in which the server could read everything.
 
+**Found by.** The outside checks of `9ed6d44`.
+
 **Cause.** Rule 5.3.1 passes such a join in any state, so it counted as an unmerged join that passes against the present.
 
 **Fix.** Checks against the present apply that rule only while the creator has no membership. Verdicts are as they were.

@@ -2,6 +2,8 @@
 
 **How it showed.** 60 users joined on one parent in a room where nobody might send messages, not even the member's user, who might kick. Each of its kicks got 503, for as long as the room stayed quiet.
 
+**Found by.** Somebody who made or tested the fixes after `9ed6d44`. Who it was is not recorded.
+
 **Cause.** With [more heads than an event can cite](a-crowded-room-in-which-nobody-may-speak-left-members-behind.md), a restriction had to follow dummy events that merge them all, lest it undo a ban on one. It had to even if none had a ban.
 By reading, those dummy events also got past the limit of the outbox, and witnesses refuse a longer delivery.
 

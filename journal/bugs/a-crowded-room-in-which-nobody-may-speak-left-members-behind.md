@@ -3,6 +3,8 @@
 **How it showed.** 40 users joined on one parent in a room with `events_default: 50`, and it fell quiet. The member kept another state than the
 residents, and said `unmerged`.
 
+**Found by.** Somebody who made or tested the fixes after `9ed6d44`. Who it was is not recorded.
+
 **Cause.** A feed has 19 heads, and only a dummy event merged the rest. That needs the power to send messages.
 
 **Fix.** A feeder that cannot merge adds the other forward extremities to its heads after 30 seconds, and no event is needed. The member's own events then cite only some of its heads.

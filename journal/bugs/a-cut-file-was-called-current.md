@@ -3,6 +3,8 @@
 **How it showed.** The last line of an export, a ban, was cut. `resolve` said `current` with nothing waiting, and all
 commands exited with 0.
 
+**Found by.** The outside checks of `9ed6d44`.
+
 **Cause.** Only lines with an event ID were counted as left out.
 
 **Fix.** A line that begins with `{` or with zeros and is no JSON counts as one unreadable event, which is among those that

@@ -3,6 +3,8 @@
 **How it showed.** A room's file was set aside, and the loss was accepted. A message from before was then redacted, and its words
 stayed in the damaged file.
 
+**Found by.** The outside checks of `9ed6d44`.
+
 **Cause.** Nothing removed that file but the deletion of its room.
 
 **Fix.** The file is removed once its loss is accepted and its room has obeyed a redaction. Until both hold it stays, since it may

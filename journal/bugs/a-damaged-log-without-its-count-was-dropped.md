@@ -2,6 +2,8 @@
 
 **How it showed.** With one bit flipped in each log and the `.count` files gone, 1 of 40 events came back. The loss was named.
 
+**Found by.** Somebody who made or tested the fixes after `9ed6d44`. Who it was is not recorded.
+
 **Cause.** Only the count told that SQLite would drop commits, and a file that the operator has brought has none either.
 
 **Fix.** A log also counts as damaged if one of its frames has a later commit than SQLite finds.

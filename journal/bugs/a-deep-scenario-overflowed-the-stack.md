@@ -2,6 +2,8 @@
 
 **How it showed.** `resolve` ended with a stack overflow on a file of 400 KB.
 
+**Found by.** The outside checks of `9ed6d44`.
+
 **Cause.** The JSON5 parser recurses for each level, without a limit.
 
 **Fix.** A first pass with the same parser refuses more than 300 levels.

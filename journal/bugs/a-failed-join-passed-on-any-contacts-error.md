@@ -3,6 +3,8 @@
 **How it showed.** With one contact down and one that did not hold the room, the join ended with a final 404. A liar could choose 403, 418
 or 302.
 
+**Found by.** The outside checks of `9ed6d44`.
+
 **Cause.** Any refusal below 500 was copied into the answer.
 
 **Fix.** A refusal is passed on only if it is 400, 403 or 404, most named contacts gave it, and no other offered a join. Otherwise the

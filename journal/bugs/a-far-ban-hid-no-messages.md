@@ -3,6 +3,8 @@
 **How it showed.** A moderator who was cut off banned a user, who sent 1,100 messages meanwhile. After the heal the current state
 had the ban, and `timeline` and `messages` showed those messages.
 
+**Found by.** The outside checks of `9ed6d44`.
+
 **Cause.** Events were judged against the state of the chosen parents. The restrictions counted only for new messages that were
 unmerged themselves.
 

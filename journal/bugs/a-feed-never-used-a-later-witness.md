@@ -2,6 +2,8 @@
 
 **How it showed.** Two of three witnesses were up, and the member stayed read-only.
 
+**Found by.** The outside checks of `9ed6d44`.
+
 **Cause.** A feeder filters the witnesses once, and a member keeps an audible feed for ever.
 
 **Fix.** A member that has been stale for 10 seconds asks for the feed anew.

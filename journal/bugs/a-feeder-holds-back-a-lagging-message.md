@@ -3,6 +3,8 @@
 **How it showed.** A message lagged 1,100 events behind, and the room fell quiet. The feeder did not take it, and went on asking the witnesses.
 Two minutes after all witnesses had it, the member lacked it and said `stale: false`. SECURITY.md had said that such a message comes within seconds.
 
+**Found by.** Somebody who made or tested the fixes after `9ed6d44`. Who it was is not recorded.
+
 **Cause.** A witness's `complete_until` counts only what its own parents lead to. A far branch enters those with the next event, and a small room sent none just to merge.
 
 **Fix.** A resident that feeds a member or signs for a feed sends a dummy event once such a merge has been due for 30 seconds, as it does when a feed has too many heads.

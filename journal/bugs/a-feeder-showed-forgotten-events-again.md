@@ -3,6 +3,8 @@
 **How it showed.** A feeder kept a frame of unmerged events, and sent it again once those had left the member's timeline. They came as new. With an honest feeder too, an event that had been shown unmerged
 came again if it left the timeline before it was merged.
 
+**Found by.** Somebody who made or tested the fixes after `9ed6d44`. Who it was is not recorded.
+
 **Cause.** Witnesses sign the seal of any event, however old. The member refused only those from before its join, and those that its timeline still had.
 
 **Fix.** The ID of an event is kept if it leaves before it is merged, or soon after. The member also notes the newest timestamp among the events that leave its timeline. An event that is no newer is not shown unmerged. In an update it is left to a gap, where the

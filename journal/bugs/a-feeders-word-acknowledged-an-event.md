@@ -3,6 +3,8 @@
 **How it showed.** A hostile feeder said that it had saved a message, and dropped it. The member answered 200 and lost its disk two seconds later. Nobody had
 the event.
 
+**Found by.** The outside checks of `9ed6d44`.
+
 **Cause.** One receipt from any resident was enough, and the feeder was asked first.
 
 **Fix.** A member gives its events to its witnesses alone. That also removed the guesswork about whether a feeder may have been banned. Copies on a member's

@@ -5,6 +5,8 @@ From 29 seconds after the first ban had resolved, the resident answered every me
 So did a flood to the resident itself, with a moderator whose clock was a minute behind. Five seconds behind did not.
 That broke the times of [promises 1 and 2](../../SECURITY.md#what-one-hostile-server-cannot-do). Nothing was lost and no answer was wrong.
 
+**Found by.** Somebody who made or tested the fixes after `9ed6d44`. Who it was is not recorded.
+
 **Cause.** [Only bans count that are stamped no later than the first one's arrival](a-flood-made-a-heal-of-honest-bans.md). But a ban arrives only when its ancestors have, so a flood below it delays that,
 and the bans made meanwhile are a true backlog. A slow clock stamps new bans as if they were.
 

@@ -3,6 +3,8 @@
 **How it showed.** In a large room, three members claimed to resident A that they had a backlog, and a fourth sent a fork of 14,000 messages. Resident B merged that fork, and its honest moderator banned 25 spammers
 and then one a second. From the 29th second on, A answered every message with 429. Whoever supplies the spammers can repeat that at will.
 
+**Found by.** Somebody who made or tested the fixes after `9ed6d44`. Who it was is not recorded.
+
 **Cause.** The [wait for a slow heal](merging-at-the-deadline-made-a-slow-heal-collapse.md) asked for restrictions in force, because only moderators can make those. But it took any that were unmerged,
 and a claimed backlog keeps a resident off the branch on which they are being made.
 

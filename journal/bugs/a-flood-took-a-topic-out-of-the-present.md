@@ -2,6 +2,8 @@
 
 **How it showed.** A topic lay on a lagging branch, and the current state showed it. After a member had made 16,000 forward extremities, `entry` gave 200 without it.
 
+**Found by.** Somebody who made or tested the fixes after `9ed6d44`. Who it was is not recorded.
+
 **Cause.** The stand-in for a slow current state kept [the restrictions](a-flood-took-a-ban-out-of-the-present.md), and nothing else that earlier answers had shown.
 
 **Fix.** A room remembers the heads of its last answers, and the stand-in has those that the chosen parents lack. After a start, all forward extremities count as shown.

@@ -2,6 +2,8 @@
 
 **How it showed.** A Matrix server joined through A. Its join reached B, but A's list of followers did not, and A went down. B sent it nothing, until A was back or the server sent an event.
 
+**Found by.** Somebody who made or tested the fixes after `9ed6d44`. Who it was is not recorded.
+
 **Cause.** Nothing in a join says what its server runs, so that travels apart from the join. A resident that had heard nothing took the server for one that runs roomstate.
 
 **Fix.** Having heard nothing now means not knowing. A resident notes each server whose join another has brought, and asks that other what it runs. The answer is `unsure` until that one

@@ -2,6 +2,8 @@
 
 **How it showed.** With its output on a full disk, it ended with a panic and the exit code 101.
 
+**Found by.** Somebody who made or tested the fixes after `9ed6d44`. Who it was is not recorded.
+
 **Cause.** It used `println!`, and so did `roomstate keys`.
 
 **Fix.** Both report the error.

@@ -3,6 +3,8 @@
 **How it showed.** Synapse had purged messages that we missed. Once 4 MiB waited behind that gap, every transaction got
 429, and nothing arrived in healthy rooms either.
 
+**Found by.** The outside checks of `9ed6d44`.
+
 **Cause.** One event's retry hint failed the whole transaction. Synapse has one queue for all rooms and repeats that
 transaction, and the space for waiting never came back.
 

@@ -3,6 +3,8 @@
 **How it showed.** One admin changed a power level while cut off. Another made a moderator, who was cut off in turn and banned a
 user. A server that got both branches late had the ban in its current state, and did not obey it.
 
+**Found by.** The outside checks of `9ed6d44`.
+
 **Cause.** The replay of unmerged events put the older, unmerged power levels over the newer, merged ones. The moderator then had
 no power. The real merge orders those two by their senders and their times.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** A join answered with `copies: 1`, and the server lost its disk at once. It then gave 404 for that join. The closing of an invite had the same race, if its room had gone so that there was no leave to copy.
 
+**Found by.** Somebody who made or tested the fixes after `9ed6d44`. Who it was is not recorded.
+
 **Cause.** The join event was copied before the answer, but the record of the join and the closing of an invite only in the background.
 
 **Fix.** Both answers wait for the replicas. A join whose record cannot be placed says `copies: 0`. The answer to an invite cannot be taken back, so it goes ahead if they are out of reach.

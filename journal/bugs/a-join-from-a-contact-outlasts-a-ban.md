@@ -3,6 +3,8 @@
 **How it showed.** B joined through a hostile Matrix server, which held back one parent of B's join. Meanwhile it pushed a message that cited a second user's join, and handed that join out without an ancestor.
 Then it let B finish. It was banned and the room was closed. When the ancestor came, the join resolved, and the server read new messages on B.
 
+**Found by.** Somebody who made or tested the fixes after `9ed6d44`. Who it was is not recorded.
+
 **Cause.** [A waiting join is judged again](a-waiting-join-outlasts-a-ban.md) only if the ledger says who has brought it. A room that is not whole took its history from its contacts without such entries,
 and what still waited when it became whole counted as the operator's.
 

@@ -3,6 +3,8 @@
 **How it showed.** The contact was too busy to send the history, and banned the newcomer's user. Asking to join again gave 200 and
 `verified`. A request that waited for `resident` ended with no word of the ban either.
 
+**Found by.** Somebody who made or tested the fixes after `9ed6d44`. Who it was is not recorded.
+
 **Cause.** Such a server is neither a member nor a resident, had nowhere to look the membership up, and took the user to be in. The room
 was first asked after the last stage had been reported.
 

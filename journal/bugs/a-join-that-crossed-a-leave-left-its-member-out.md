@@ -3,6 +3,8 @@
 **How it showed.** A further user's join reached the room just after the witnesses had called the server out, for its last user's leave. The
 user was joined, and the member answered 403 for good.
 
+**Found by.** Somebody who made or tested the fixes after `9ed6d44`. Who it was is not recorded.
+
 **Cause.** Only a member that others had removed asked its witnesses again.
 
 **Fix.** After a leave it asks too, for two minutes.

@@ -3,6 +3,8 @@
 **How it showed.** In seed 52101049 of the simulation at `47c25d7`, a newcomer's join was taken by one resident, which the resolution then removed. The room had closed,
 so the others refused the join. The newcomer became a resident, and its join was never withdrawn.
 
+**Found by.** The simulation.
+
 **Cause.** A resident judged its join by its own state alone. The others give nothing to a server whose join they lack, so that state never changed. A member
 went by its witnesses' refusals, but stopped offering the join once any two servers had it. A server that was still fetching the room did not count a refusal at all.
 

@@ -3,6 +3,8 @@
 **How it showed.** In a partition, a moderator kicked B's user from a public room in which that user could not send messages. Another member sent B 40
 sibling events, and asked it to witness a feed. After the heal the user was in the room again.
 
+**Found by.** Somebody who made or tested the fixes after `9ed6d44`. Who it was is not recorded.
+
 **Cause.** [To merge a crowd of forward extremities](a-crowded-room-in-which-nobody-may-speak-left-members-behind.md), B had repeated that user's join. State resolution
 applies a kick first, and then lets any concurrent join pass in a public room, whatever its time. A later join wins over the user's own leave too.
 

@@ -3,6 +3,8 @@
 **How it showed.** One resident built on a join under that document, and no other could ever check it. The stranger had also replaced the
 notary's copy by one that was too large once signed, so approving the key did not help.
 
+**Found by.** The outside checks of `9ed6d44`.
+
 **Cause.** The document was parsed through `serde_json::Value`, and kept in canonical form, in which [a reserved
 key](one-json-key-stopped-timelines.md) came first. A notary handed out documents that its signature had taken over the limit.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** A room had 60 heads that nobody could merge, and a moderator banned a user on one of them. A member's user, who might kick but not speak, then kicked that moderator. The ban was gone on every server.
 
+**Found by.** Somebody who made or tested the fixes after `9ed6d44`. Who it was is not recorded.
+
 **Cause.** [An earlier fix](a-crowd-of-joins-kept-a-member-from-kicking.md) let a restriction go out unmerged if it descended from every ban. But the heads that it left out still lacked the ban.
 So resolution judged the ban again, and after the kick, whose sender had more power.
 

@@ -3,6 +3,8 @@
 **How it showed.** A user left on a parent that was 1,100 events old. Its server pushed a knock and its withdrawal in one transaction. Every retry for 130 seconds
 got 503, also after a restart. In a run in which a local user spoke and the server was restarted, a later retry succeeded. Nothing is acknowledged, so nothing is lost.
 
+**Found by.** Somebody who made or tested the fixes after `9ed6d44`. Who it was is not recorded.
+
 **Cause.** The leave made its server a stranger at once, but the stranger's memberships were checked against the chosen parents, which still had the user as joined. So the knock was refused.
 The withdrawal passed, but lacked its parent, and [a stranger's leave brings no ancestors](a-knock-brought-a-backdated-join.md). A join passed too, as a change of profile.
 

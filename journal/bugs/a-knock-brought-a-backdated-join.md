@@ -4,6 +4,8 @@
 stored in three ways, and then read everything: in the auth chain of a third user's withdrawn knock; as the parents of a knock, for which a trial fetched them;
 and by sending again a message that had waited for them since before the ban.
 
+**Found by.** Somebody who made or tested the fixes after `9ed6d44`. Who it was is not recorded.
+
 **Cause.** Whatever the door admitted from a stranger brought the memberships in its auth chain, and any waiting membership that passed counted as a way in. But
 a knock, a leave and an event that is known already give their server no right to be in the room.
 

@@ -3,6 +3,8 @@
 **How it showed.** A member turned to a resident that heard no new events. Its state went from 11 entries to 10, and 20 old messages came as
 new.
 
+**Found by.** The outside checks of `9ed6d44`.
+
 **Cause.** A move to another branch compared only the age of restrictions. And a feeder that lacks the member's heads packs old history,
 which a frame proves as well as news.
 

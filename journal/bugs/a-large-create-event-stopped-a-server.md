@@ -2,6 +2,8 @@
 
 **How it showed.** Every start ended with `the event takes 65544 bytes with its signatures`.
 
+**Found by.** The outside checks of `9ed6d44`.
+
 **Cause.** The event was measured with the shortest possible signature, and signed with a longer key ID. Some places parsed what they had
 signed, and this one did not.
 

@@ -4,6 +4,8 @@
 In each of six rounds, four to six bans that A had shown in its present state were gone. Without a `txn_id` none was, nor before there were plans.
 The state at each event is still the one that Matrix's resolution gives.
 
+**Found by.** Somebody who made or tested the fixes after `9ed6d44`. Who it was is not recorded.
+
 **Cause.** A plan's parents are chosen before its round trip to the replicas. [After three new drafts it went ahead](a-busy-moderator-lost-acknowledged-bans.md) of other servers' events, which the room had taken and shown meanwhile.
 The demotion does not descend from those bans, so the resolution drops them. Had they come one round trip later, they would be lost as well, but A would never have shown them.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** In 2 of about 2,100 seeds of the simulation, a server with replicas refused a send for want of a copy, and lost its disk. It refilled from all its replicas, and the client's retry made a new event. Then the first event's copy, still on its way, reached a replica.
 
+**Found by.** The simulation.
+
 **Cause.** Hearing every replica shows what they have, and not what is on its way to them from our own earlier start.
 
 **Fix.** Each copy carries a *ticket* from its receiver. That changes when the receiver starts, and when the sender asks for the list of rooms in another run, which waits for the copies that are being saved. An old ticket is refused with the new one, so a running sender tries again at once, and one that has stopped cannot. At first the sender named its own term, but a receiver that had restarted too took a dead run's term for a new one.

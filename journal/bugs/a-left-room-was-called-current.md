@@ -2,6 +2,8 @@
 
 **How it showed.** A server's only user left, and somebody was banned later. The server went on showing that user as joined, with `caught_up: true`.
 
+**Found by.** The outside checks of `9ed6d44`.
+
 **Cause.** `caught_up` was only the room's standing.
 
 **Fix.** Answers and the witness now ask the same question, in `node/src/rooms/completeness.rs`.

@@ -3,6 +3,8 @@
 **How it showed.** The topic was redacted while the member was down, and 41,000 messages followed. Afterwards the member was up to date, and gave the topic's
 words from its copy of the state. They also stayed on its disk.
 
+**Found by.** Somebody who made or tested the fixes after `9ed6d44`. Who it was is not recorded.
+
 **Cause.** Such a gap empties the timeline, since it may hold redactions. The two files of the whole state were kept, and their hash is the same with or without
 the content.
 

@@ -3,6 +3,8 @@
 **How it showed.** Without witnesses, a join was `verified` on parents that only one contact had, or that no resident takes. Stage 3 waited
 for ever, and asking again returned the same join.
 
+**Found by.** The outside checks of `9ed6d44`.
+
 **Cause.** A verified join gave way only when it was withdrawn, and nothing withdrew this one.
 
 **Fix.** It is withdrawn as `lost` when twice in a row, for 20 seconds, nothing usable has come and other residents lack its parents. The

@@ -3,6 +3,8 @@
 **How it showed.** A member trusted two of three witnesses, and showed a ban that two had signed for. It was then cut off with the third, which had never had the ban, and with one
 of the two, which had been put back to before it. It moved to their heads and said `stale: false`. Its state was right for those heads.
 
+**Found by.** Somebody who made or tested the fixes after `9ed6d44`. Who it was is not recorded.
+
 **Cause.** A move to another branch needed [one signer that had held the member's heads](a-restarted-member-lost-a-ban.md), and that one could be the liar.
 By reading, a hostile feeder could also have kept such signatures until the third had the ban.
 

@@ -3,6 +3,8 @@
 **How it showed.** Ann and Bob of one member were both told 200. The feeder that had saved their messages was lost, and Ann had been kicked meanwhile. Bob's
 message never reached the room, although the member's disk lasted.
 
+**Found by.** The outside checks of `9ed6d44`.
+
 **Cause.** Witnesses refused Ann's message, since it would soft-fail. The member then deleted it with all later events, acknowledged or not. A new join deleted
 the outbox too.
 

@@ -3,6 +3,8 @@
 **How it showed.** A request was repeated after a kick and a new join, and was sent again. So was one whose event had been saved with its answer lost, behind
 another user's refused event.
 
+**Found by.** The outside checks of `9ed6d44`.
+
 **Cause.** A new join erased the transaction IDs. Giving an event up freed its ID unless a receipt had come in this run.
 
 **Fix.** IDs outlast a membership, and no longer expire. An event behind a soft-failing one is delivered and not given up. The ID of a refused event stays used,

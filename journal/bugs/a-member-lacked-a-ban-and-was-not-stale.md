@@ -3,6 +3,8 @@
 **How it showed.** Nine seconds after all witnesses showed a ban from a far branch, a member gave the user as joined, and called itself up
 to date. So did a member with a slow clock just after a restart.
 
+**Found by.** The outside checks of `9ed6d44`.
+
 **Cause.** Staleness read only the time until which the heads had the witnesses' chosen parents. An unmerged ban shows in the other signed
 time. After a restart the stored times were read without the witnesses' clocks.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** With a threshold of 2 among 4 witnesses, a member lost three bans for under a second, and was not stale.
 
+**Found by.** The outside checks of `9ed6d44`.
+
 **Cause.** The rule for a move to another branch assumed that its signers had held the bans before the member got them. That holds only if
 any two sets of signers overlap.
 

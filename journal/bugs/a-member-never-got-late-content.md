@@ -3,6 +3,8 @@
 **How it showed.** A redacted copy of a message reached the residents before the whole one. A minute after all of them had it
 whole, the member's timeline had given it only as `{}`.
 
+**Found by.** The outside checks of `9ed6d44`.
+
 **Cause.** The member asked one more resident, once, and believed a blank page.
 
 **Fix.** `member/blanks.rs` asks the witnesses for each event that lacks its content, every 15 to 60 seconds, for as long as it is

@@ -3,6 +3,8 @@
 **How it showed.** A kicked moderator erased messages on members with a backdated redaction that had a state key. A member that had been
 down kept what a since demoted moderator had redacted, and erased what a since promoted user had no right to.
 
+**Found by.** The outside checks of `9ed6d44`.
+
 **Cause.** The member judged by the current power levels, and not by those that the redaction cites. A frame showed a state event unless its
 sender was banned, and a redaction erases with or without a state key.
 

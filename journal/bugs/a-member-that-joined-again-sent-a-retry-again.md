@@ -2,6 +2,8 @@
 
 **How it showed.** A member sent a message under a transaction ID, which was then redacted. It lost its disk and joined again, and the retry put the words back into the room.
 
+**Found by.** Somebody who made or tested the fixes after `9ed6d44`. Who it was is not recorded.
+
 **Cause.** It learnt lost transaction IDs from its feed alone. No feed brings the events from before a join, or those in a gap that is too large to fill.
 
 **Fix.** It no longer waits for the feed. Before the first unknown ID of a run, it has its witnesses list the IDs in its own events, and believes `threshold` that list alike.

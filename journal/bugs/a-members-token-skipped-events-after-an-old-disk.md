@@ -2,6 +2,8 @@
 
 **How it showed.** A member's folder was put back. Its client missed 50 new messages and got 51 old ones again, without `limited`.
 
+**Found by.** The outside checks of `9ed6d44`.
+
 **Cause.** A token is an epoch and a position. The epoch came back with the disk, and the positions were filled again in another order.
 
 **Fix.** Each start begins a new epoch, and stores where the last one ended. A token of a run that the disk does not know, or beyond that

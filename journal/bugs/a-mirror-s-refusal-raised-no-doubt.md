@@ -2,6 +2,8 @@
 
 **How it showed.** In one of 1,500 seeds of the simulation, a merge undid a resident's join on all the other servers. They refused it for two minutes, and it went on giving other heads with `caught_up: true`.
 
+**Found by.** The simulation.
+
 **Cause.** The refusal of a witness or of a chosen contact counted only if that server had a user in the room, and these were mirrors.
 
 **Fix.** It also counts if that server has never had one.

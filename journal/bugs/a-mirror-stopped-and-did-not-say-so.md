@@ -2,6 +2,8 @@
 
 **How it showed.** A server joined through a mirror, and a Matrix server joined through that one. All later events stayed unresolved on the mirror, which said `caught_up: true`.
 
+**Found by.** The outside checks of `9ed6d44`.
+
 **Cause.** A server offered a mirror only its own users' events, and refused it their ancestors.
 
 **Fix.** A contact that the operator chose may read a public room that has never hidden its history, as anybody may who joins. Otherwise a mirror that a server of the room refuses says `caught_up: false`, and signs no fresh time.

@@ -3,6 +3,8 @@
 **How it showed.** A hostile room said version 5 in its create event, and 6 in `make_join`. The next start ended with `room version "5" is
 not supported`.
 
+**Found by.** The outside checks of `9ed6d44`.
+
 **Cause.** The start read each create event again under its declared version, and one failure ended it.
 
 **Fix.** Such a room is [no longer joined](a-contact-chose-the-room-version.md). A create event that cannot be read costs only its room, as

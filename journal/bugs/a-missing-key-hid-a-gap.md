@@ -2,6 +2,8 @@
 
 **How it showed.** While a resident was down, a server joined a room without notaries and vanished, and a user was banned. The resident then showed the user as joined, with `waiting: 0` and `caught_up: true`. That happened even if its replicas had the key. A wiped server never became ready while a witness with an event in the room was down.
 
+**Found by.** The outside checks of `9ed6d44`.
+
 **Cause.** A pull dropped the events that it could not check, and recorded nothing. A replica was not believed about a known server, a witness or a notary.
 
 **Fix.** A room stores which events it could not take from whom, and counts them in `waiting`. If that server is one that the operator has named, the room says `caught_up: false` and signs no fresh time. A start takes all of each replica's key documents, and a running server asks its replicas for those that it misses. If nobody trusted has the key, [nothing can be done](../catching-up.md) but to say so.

@@ -3,6 +3,8 @@
 **How it showed.** A moderator sent 14,000 messages on a far branch, with 21 backdated bans and then one a second, while members claimed a backlog. From the 29th second on, the admin's messages and all templates got 429.
 That broke the 10 seconds of [promise 1 and the 3 seconds of promise 2](../../SECURITY.md#what-one-hostile-server-cannot-do). Nothing was lost and no answer was wrong.
 
+**Found by.** Somebody who made or tested the fixes after `9ed6d44`. Who it was is not recorded.
+
 **Cause.** That is just what a slow heal looks like, and [a resident waited for the end of one](merging-at-the-deadline-made-a-slow-heal-collapse.md), until its first ban had been here for two minutes.
 The moderator could then begin again. [So could a member without power](a-flood-delays-honest-bans-into-a-heal.md).
 

@@ -2,6 +2,8 @@
 
 **How it showed.** The key's folder could not be written, and the key was replaced without `--replacing`. After the restore of an earlier backup, the room's only notary could send nothing.
 
+**Found by.** The outside checks of `9ed6d44`.
+
 **Cause.** The new key's appointment then went only into the data folder.
 
 **Fix.** The server does not start on such a key, and prints the command that makes one which carries its appointment. That command takes the succession key, so it works without the old signing key.

@@ -3,6 +3,8 @@
 **How it showed.** In seed 107 of the simulation, a newcomer was asked for the state at an event that it lacked. As a member, it asked its witnesses. It became
 a resident before they had answered, gave their answer, and denied the event when the link was followed.
 
+**Found by.** The simulation.
+
 **Cause.** Who answers for a room was decided only when a request began.
 
 **Fix.** It is decided again when a member has its answer. If the server is a resident by then, it answers as one.

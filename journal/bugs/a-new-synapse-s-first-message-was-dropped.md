@@ -3,6 +3,8 @@
 **How it showed.** A Synapse had joined while we were down, and its history took over three seconds to fetch. Its
 transaction got 503 once. The retry got 200 with `your server is not in this room`, and the message never came again.
 
+**Found by.** The outside checks of `9ed6d44`.
+
 **Cause.** A join that was held but still waited counted as known, and the refusal of a stranger is final.
 
 **Fix.** If a stranger's events cite auth events that have not resolved here, their IDs are [saved and fetched

@@ -2,6 +2,8 @@
 
 **How it showed.** A keyring had a notary's old key from an import, and the notary published another under that ID. A document signed with the old one was believed.
 
+**Found by.** Somebody who made or tested the fixes after `9ed6d44`. Who it was is not recorded.
+
 **Cause.** We asked whether a document lists the key's ID, and not whether it lists the key.
 
 **Fix.** The key itself is compared.

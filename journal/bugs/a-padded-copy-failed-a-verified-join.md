@@ -3,6 +3,8 @@
 **How it showed.** The contact added a junk signature of 70 KB to one event of the state. The user got 413, and no other
 server was tried.
 
+**Found by.** Somebody who made or tested the fixes after `9ed6d44`. Who it was is not recorded.
+
 **Cause.** No hash covers signatures, so that copy counted as whole. Synapse measures events only when it stores them, and
 then gives up the whole join.
 

@@ -3,6 +3,8 @@
 **How it showed.** A server padded `join_authorised_via_users_server` in its template until the signed event had 65,544 bytes. The resident
 built on it, and every other server stayed at 409.
 
+**Found by.** The outside checks of `9ed6d44`.
+
 **Cause.** The authoriser was copied for any membership, version and length, and the event was [measured before it was
 signed](a-large-create-event-stopped-a-server.md).
 

@@ -2,6 +2,8 @@
 
 **How it showed.** A fraction of a second after a ban, a member's timeline showed messages that evade it.
 
+**Found by.** The outside checks of `9ed6d44`.
+
 **Cause.** The page was judged under the heads at the time of its request, and stored after they had moved.
 
 **Fix.** A page is asked for again if one of its senders has been removed meanwhile. Other moves do not count, or a busy room would starve

@@ -2,6 +2,8 @@
 
 **How it showed.** An event was acknowledged before its room's create event or its key had come. `state/{event}` gave 409, but `state?at=`, `entry`, `entries`, `history`, `state_ids` and `events/{event}` gave 404.
 
+**Found by.** The outside checks of `9ed6d44`.
+
 **Cause.** Only `state/{event}` looked among the parked events. The others asked the room alone, and could also name a parked ancestor as missing.
 
 **Fix.** The look-up is now shared, in `server/src/api/unresolvable.rs`. Whenever a room lacks an event that a request names, the parked events are consulted before the answer is given.

@@ -3,6 +3,8 @@
 **How it showed.** Under `joined` or `invited` history visibility, Synapse's `backfill` redacts state events. The server became a
 resident with empty contents for them, let a denied server join, and gave the blanks to other servers.
 
+**Found by.** The outside checks of `9ed6d44`.
+
 **Cause.** `/state`, which Synapse does not redact, was read only for events that the rules need whole, and only missing events
 were taken from it.
 

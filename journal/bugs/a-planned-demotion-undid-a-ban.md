@@ -4,6 +4,8 @@
 Both requests got 200, and the user was in the room again. It also happened if the server crashed after saving the plan, and the demotion was retried any time later, on a resident and on a member.
 A member also gave 200 for the planned message of a user who had been banned since, if another user was talking.
 
+**Found by.** Somebody who made or tested the fixes after `9ed6d44`. Who it was is not recorded.
+
 **Cause.** A planned event keeps its parents, so it forks from all that comes before it enters the room. The resolution applies the demotion first, and then drops the ban.
 A member left the check of a retry to its witnesses, and they take any event that a later one in the outbox cites.
 

@@ -3,6 +3,8 @@
 **How it showed.** On a real Synapse a message was less deep than its parent. A purge, which goes by depth, deleted it and kept the parent. `audit` exited with 3, and
 named `event_forward_extremities`.
 
+**Found by.** Somebody who made or tested the fixes after `9ed6d44`. Who it was is not recorded.
+
 **Cause.** Nothing that is left builds on the parent, and it is no forward extremity.
 
 **Fix.** None is possible. In another run the deleted message builds on something else, the parent is a forward extremity, and damage takes that row. Only the

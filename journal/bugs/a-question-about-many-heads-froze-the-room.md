@@ -3,6 +3,8 @@
 **How it showed.** A member without power left thousands of forward extremities, on old parents or along two long branches. When a client
 then asked for the current state, the room's next message took half a minute, and in the full room 400 seconds after a restart.
 
+**Found by.** The outside checks of `9ed6d44`.
+
 **Cause.** To decide whether a merge belongs on another thread, the room made every parent's state ready to read, on its own thread, at up
 to 60 ms each. Handing the merge over then walked up to 4,096 states for each parent.
 

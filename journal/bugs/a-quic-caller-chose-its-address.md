@@ -3,6 +3,8 @@
 **How it showed.** A connection whose packets came from a second address was served under that address at once. A forged source would thus use up an honest
 server's budget and places.
 
+**Found by.** Somebody who made or tested the fixes after `9ed6d44`. Who it was is not recorded.
+
 **Cause.** Each request took the connection's present address. QUIC follows a move before the new address has answered.
 
 **Fix.** Requests count against the address that the handshake has proven.

@@ -3,6 +3,8 @@
 **How it showed.** After a burst of concurrent joins or messages, members had no state or another one than the residents, with `unmerged:
 0`, until somebody spoke.
 
+**Found by.** The outside checks of `9ed6d44`.
+
 **Cause.** A feed has 19 heads. Only new events merge the rest, and dummy events were sent only for far branches of large rooms.
 
 **Fix.** A resident that feeds or witnesses a feed sends dummy events while the room is that crowded. It waits for a random time first, and

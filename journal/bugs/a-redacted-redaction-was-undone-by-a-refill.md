@@ -2,6 +2,8 @@
 
 **How it showed.** In a room of version 10, a message was redacted, and then that redaction. The server lost its disk, was refilled, and took the whole message again.
 
+**Found by.** Somebody who made or tested the fixes after `9ed6d44`. Who it was is not recorded.
+
 **Cause.** Before version 11 the redacted copy of a redaction names no target. The server that had obeyed it knew the target from its own log alone.
 
 **Fix.** A server asks its replicas about such a redaction, as it does about one that it ignores, and the answer names the target. A server that first gets the room afterwards cannot know it, since no event says so.

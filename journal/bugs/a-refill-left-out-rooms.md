@@ -2,6 +2,8 @@
 
 **How it showed.** A server came back with an empty disk and a `limits.rooms` below its replica's number of rooms. `/ready` gave 200, and an acknowledged event 404.
 
+**Found by.** The outside checks of `9ed6d44`.
+
 **Cause.** A room that could not be added was only logged, and the replica's list still counted as taken.
 
 **Fix.** No limit keeps out a replica's rooms, and a failure to add one leaves its list untaken.

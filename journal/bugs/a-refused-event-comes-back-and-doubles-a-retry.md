@@ -2,6 +2,8 @@
 
 **How it showed.** A server that was cut off from its replica refused a message for want of a copy, but had passed it on to another resident. It lost its disk, and refilled while that resident was paused. The client's retry made a second event, and then the first came back.
 
+**Found by.** Somebody who made or tested the fixes after `9ed6d44`. Who it was is not recorded.
+
 **Cause.** An event is stored and shared first, and copied second. After the refill the server and its replica have the same bytes as if the first try had never arrived. Gossip that is still on its way to a replica has the same effect, since [only copies carry a ticket](a-late-copy-doubled-a-retry.md).
 
 **Fix.** The retry makes the same event. Before an event with a transaction ID enters its room, `copies` replicas save it as a *plan*, in a row that they pass on

@@ -3,6 +3,8 @@
 **How it showed.** A member of the room handed a resident an honest message without its content. The timeline gave it as redacted,
 and never again, although the resident soon had it whole.
 
+**Found by.** The outside checks of `9ed6d44`.
+
 **Cause.** A resident's timeline is its log by position, and a better copy gets no new position.
 
 **Fix.** The room lists the events whose content came late, in the order of its log. A token says how far its client is in that

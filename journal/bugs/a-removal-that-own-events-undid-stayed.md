@@ -3,6 +3,8 @@
 **How it showed.** In a partition, A's moderator banned B's only user. On B an administrator joined, demoted that moderator, which defeats the ban, and left.
 After the heal the states differed for good.
 
+**Found by.** Somebody who made or tested the fixes after `9ed6d44`. Who it was is not recorded.
+
 **Cause.** B offered only its oldest join in force, which A had already and knew to be banned. The administrator's join would have passed on A, but B never
 offered it, since that user had left.
 

@@ -3,6 +3,8 @@
 **How it showed.** A member was banned on a branch that lacked a kick and a demotion. It showed a message there by the kicked user, who had since knocked, and
 erased a message for the demoted moderator. A resident did neither. A ban that had left the member's timeline hid nothing, and one that the resolution had undone still hid messages.
 
+**Found by.** Somebody who made or tested the fixes after `9ed6d44`. Who it was is not recorded.
+
 **Cause.** [Its last pages](a-removed-member-showed-a-banned-users-messages.md) went by the state at the removal, and by a list of restrictions that it pieced together from its
 timeline. That list was a guess at a state, and three patches had each left a case out.
 

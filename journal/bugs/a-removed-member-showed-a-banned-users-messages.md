@@ -3,6 +3,8 @@
 **How it showed.** In a partition a member showed a user's ban. On the other side that user went on talking, and then the member was banned there. After the heal its last page
 had twelve of those messages, none of them hidden.
 
+**Found by.** [The promise check](../../docs/results/fixes.md#the-promise-check).
+
 **Cause.** A removed member's pages are judged in the state at its removal, which lacked the first ban. It may not read a state that has both.
 
 **Fix.** The member looks in its timeline for the power levels at its own heads, and for the bans and leaves that no later membership has replaced. Those that the removal

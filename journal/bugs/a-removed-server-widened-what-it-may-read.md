@@ -4,6 +4,8 @@
 whose `auth_events` cited the knock. `/event` and `/backfill` then gave it everything up to the knock. After a ban it did the same
 with a second user, whose invite and join were backdated. So could a server that had never been in a room which once was public.
 
+**Found by.** The outside checks of `9ed6d44`.
+
 **Cause.** A removed server may read the event that replaced its last join, with all its ancestors. The server could write that
 event itself, and choose its ancestors.
 

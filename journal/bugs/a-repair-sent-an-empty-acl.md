@@ -2,6 +2,8 @@
 
 **How it showed.** The source had only a redacted copy of the ACL that was undone, and the advice was to send `{}`.
 
+**Found by.** The outside checks of `9ed6d44`.
+
 **Cause.** The repair took the lost event's content without asking whether the copy was whole.
 
 **Fix.** A redacted copy gives no repair, and the audit and the inspector say that its content is unknown. Memberships

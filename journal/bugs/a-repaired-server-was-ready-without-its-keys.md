@@ -2,6 +2,8 @@
 
 **How it showed.** A bit flipped in one server's copy of a vanished server's key. It repaired the file and was ready. When its replica lost its disk later, nobody had the key, and the replica could never refill.
 
+**Found by.** The outside checks of `9ed6d44`.
+
 **Cause.** Keys were sought only to check a new event, and catching up compared events alone.
 
 **Fix.** At every start a server takes all key documents from each replica before it reads the list of rooms. A room that is catching up takes the replica's appointments and documents before its events. A replica that has to park a copy takes the sender's documents for it before it answers.

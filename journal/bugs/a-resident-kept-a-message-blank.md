@@ -3,6 +3,8 @@
 **How it showed.** A resident pulled a message just after a redaction that was then lost, or got a relay's redacted copy first.
 Two minutes later it still gave the message without content.
 
+**Found by.** The outside checks of `9ed6d44`.
+
 **Cause.** It asked one random resident for 128 random redacted copies, after pauses that grew to ten minutes. A resident that had
 the same blank wasted the turn, and messages that the history visibility hides stayed among the candidates for ever.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** C was down while A banned B and closed the room. C came back, heard from B first, and took a second user's join. A took that from C, and B read on.
 
+**Found by.** Somebody who made or tested the fixes after `9ed6d44`. Who it was is not recorded.
+
 **Cause.** To C, B was in the room. It is the same for a server that has lost the ban with its disk.
 
 **Fix.** None. While A is silent, C sees the same whether B was banned or not. If it was not, C must take B's events and build on them within some time, or one

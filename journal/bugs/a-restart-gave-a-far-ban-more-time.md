@@ -2,6 +2,8 @@
 
 **How it showed.** A resident had held a ban on a far branch for 39 seconds, and was restarted. Its next five messages did not descend from the ban, which it obeyed all the same.
 
+**Found by.** Somebody who made or tested the fixes after `9ed6d44`. Who it was is not recorded.
+
 **Cause.** Times of arrival are not stored, so everything counted as having arrived at the start, and every deadline began anew.
 
 **Fix.** A restriction that is unmerged at the start counts as overdue. The first event or template merges it.

@@ -2,6 +2,8 @@
 
 **How it showed.** A client paged back into a fork of 500 branches, and the member restarted. The client's token no longer worked.
 
+**Found by.** Somebody who made or tested the fixes after `9ed6d44`. Who it was is not recorded.
+
 **Cause.** A place with over 400 branches does not fit into a token, which only names it. The member kept those places in memory.
 
 **Fix.** It keeps them in its database.

@@ -3,6 +3,8 @@
 **How it showed.** A member trusted two of four witnesses, and showed a ban that only two had. It restarted within reach of the other two, moved to their heads, and said
 `stale: false`.
 
+**Found by.** Somebody who made or tested the fixes after `9ed6d44`. Who it was is not recorded.
+
 **Cause.** It kept in memory alone which witnesses hold its bans. It also took any signers once it had not been fed for 30 seconds, and knew no holders until a ban had
 come after its join.
 

@@ -3,6 +3,8 @@
 **How it showed.** In `roomstate-lab faults` on the full room, on an overloaded machine, a resident that had been restarted pulled for 17 minutes and was never
 ready. After about three it had all that its replicas had held at its start. Nothing was lost or wrong.
 
+**Found by.** `roomstate-lab faults`.
+
 **Cause.** A pull ends after a turn of 20 seconds, and the next one aimed at the length that the replica's log had by then. And a replica that had handed
 over kept the room's one large transfer from the others for minutes, if it was ahead again and had been the fastest.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** A key that got 401 before a backup was restored got 200 afterwards, and read the room.
 
+**Found by.** The outside checks of `9ed6d44`.
+
 **Cause.** A backup holds all learnt keys as a bare keys file. The next start pinned those, and a pinned key never expired.
 `import --keys` did the same.
 

@@ -3,6 +3,8 @@
 **How it showed.** A member's folder was put back, and its own later message came back through the feed. A retry under that message's `txn_id` made a second
 event.
 
+**Found by.** The outside checks of `9ed6d44`.
+
 **Cause.** Only residents read the hash of the ID from events that come back.
 
 **Fix.** A member lists each of its own events that enters its timeline. It cannot know whether its folder is old. So after any start it takes an unknown ID for

@@ -3,6 +3,8 @@
 **How it showed.** A's backup had the kick of B's only user, who had since been invited and had joined. Restored, A waited for good, though B had every event.
 The same happened in a closed, world-readable room that B had joined since.
 
+**Found by.** Somebody who made or tested the fixes after `9ed6d44`. Who it was is not recorded.
+
 **Cause.** [After a loss, a closed room pulls from no stranger](a-restored-server-pulled-from-a-banned-one.md), and asks for an offer of its join in the
 refusal. A server that had once been removed got another kind of refusal, and one that may look on got none.
 

@@ -3,6 +3,8 @@
 **How it showed.** A server was restored from a backup that had a ban and a closed room. The banned server asked it for its forward extremities, was pulled
 from, and so got a second user in. It then read everything.
 
+**Found by.** Somebody who made or tested the fixes after `9ed6d44`. Who it was is not recorded.
+
 **Cause.** After a loss any server was a source, since its join may be among what was lost. Leaving out the banned name would not do, for any other name can
 relay the same events.
 

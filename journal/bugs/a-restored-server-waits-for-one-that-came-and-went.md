@@ -2,6 +2,8 @@
 
 **How it showed.** After a minute it still answered 503 and pointed to `accept-loss`, though the other server was up and had every event.
 
+**Found by.** Somebody who made or tested the fixes after `9ed6d44`. Who it was is not recorded.
+
 **Cause.** A server that was out of the room offered neither its joins nor what the other had lost. In a world-readable room this was new, since [a closed room
 no longer pulls from strangers](a-restored-server-pulled-from-a-banned-one.md) after a loss. And only the word of a resident ended the wait.
 

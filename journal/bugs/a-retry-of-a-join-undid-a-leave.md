@@ -3,6 +3,8 @@
 **How it showed.** A member's user who was in the room joined once more under a transaction ID, and left. The member lost its disk, and a retry of that request let the user in again.
 In a restricted room no disk had to be lost.
 
+**Found by.** Somebody who made or tested the fixes after `9ed6d44`. Who it was is not recorded.
+
 **Cause.** A member's join that its own state forbids goes through a resident, and that path ignored the ID. So that its retry made no second event, any request for a user's own
 membership [was answered with an equal event in force](a-retry-undid-a-later-change.md), which did not carry the ID either.
 

@@ -3,6 +3,8 @@
 **How it showed.** A message was sent under a `txn_id` and redacted. Its server was wiped and refilled from its replica, and the client repeated its request.
 The redacted words were back in the room.
 
+**Found by.** The outside checks of `9ed6d44`.
+
 **Cause.** A refilled server learns its transactions from a hash in each event. That was a top-level field, which a redaction strips. Invites of remote users
 had none, and only the last day's events were searched.
 

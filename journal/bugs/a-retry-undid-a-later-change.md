@@ -3,6 +3,8 @@
 **How it showed.** A user was banned, and banned again under another transaction ID, which was answered with the first event. The ban was lifted, and the server lost its disk.
 A retry of the second request banned the user anew. A member that became a resident in between did the same without any loss.
 
+**Found by.** Somebody who made or tested the fixes after `9ed6d44`. Who it was is not recorded.
+
 **Cause.** Transaction IDs come back in the events that carry them, and no event carried the second.
 
 **Fix.** A request with a new transaction ID makes an event of its own, even if an equal one is in force. At first a user's own membership

@@ -3,6 +3,8 @@
 **How it showed.** C had been a member and had left. A banned B and closed the room. C joined again, and its history stalled before the ban. It pulled a
 second user's join from B and passed it on, and B read new messages.
 
+**Found by.** Somebody who made or tested the fixes after `9ed6d44`. Who it was is not recorded.
+
 **Cause.** A room with part of its history trusted the servers in that part once its own join was there. That was its earlier join.
 
 **Fix.** If the operator has chosen a contact, such a room pulls only from its join contacts and its replicas until it is whole.

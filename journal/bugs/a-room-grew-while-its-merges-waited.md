@@ -2,6 +2,8 @@
 
 **How it showed.** In a room of a few events a member had 512 merges acknowledged, each of 20 joins that the server did not have yet. A minute after those 100,000 joins had come, 434 merges were still waiting.
 
+**Found by.** Somebody who made or tested the fixes after `9ed6d44`. Who it was is not recorded.
+
 **Cause.** A merge that could not be measured counted as the whole room, as that was when the merge arrived. But an unknown parent can stand on any amount of history.
 
 **Fix.** Such a merge counts as at least half of an address's limit, in a room of any size. Further ones wait without an acknowledgement, and are measured when their parents have come.

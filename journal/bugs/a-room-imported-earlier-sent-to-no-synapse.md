@@ -2,6 +2,8 @@
 
 **How it showed.** After an upgrade in place, our user's acknowledged message in such a room never reached Synapse.
 
+**Found by.** Somebody who made or tested the fixes after `9ed6d44`. Who it was is not recorded.
+
 **Cause.** Only a room with a note [looks for its Matrix servers](an-imported-room-sent-to-no-synapse.md), and earlier
 versions made none. Nothing in their files says how a room's events had come.
 

@@ -3,6 +3,8 @@
 **How it showed.** A member sent 1,000 merges with ancient parents, each with a plain child, in 0.9 s. Two minutes later 1,734 of those
 events were still waiting, and the residents' current states differed.
 
+**Found by.** The outside checks of `9ed6d44`.
+
 **Cause.** Waiting events were limited in bytes and not in work.
 
 **Fix.** A waiting merge counts as many entries as its farthest parent is from the present. An address may leave 524,288 of those in a room,

@@ -2,6 +2,8 @@
 
 **How it showed.** By reading. A name of thousands of bytes passed for valid, and lists of names are bounded by their number.
 
+**Found by.** Somebody who made or tested the fixes after `9ed6d44`. Who it was is not recorded.
+
 **Cause.** The port was only parsed as a number.
 
 **Fix.** It has at most five digits, as Matrix's grammar says.

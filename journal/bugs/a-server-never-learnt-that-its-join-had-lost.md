@@ -3,6 +3,8 @@
 **How it showed.** By reading, and then in a run. B joined on one side of a partition, while the other side made the room invite-only and sent 1,300 messages. After
 the heal the other servers did not have B's user in the room. B still did, and its join was not withdrawn.
 
+**Found by.** Somebody who made or tested the fixes after `9ed6d44`. Who it was is not recorded.
+
 **Cause.** A server that is out may read up to what removed it. That was found from its entry in the present state, or noted when a merge took the entry
 away. This join was on a branch that the others left or never chose, so there was neither, and B was given nothing.
 

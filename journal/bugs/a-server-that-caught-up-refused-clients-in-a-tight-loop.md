@@ -3,6 +3,8 @@
 **How it showed.** One run of `roomstate-lab faults --seed 1 --seconds 20` gave 194 of 2,045 current states, where a tenth is required. Nothing was lost or
 wrong.
 
+**Found by.** `roomstate-lab faults`.
+
 **Cause.** A restarted replica waits for all the others. After a blackout, overlapping faults kept one out of reach for six seconds. Each request for the
 present got its 503 at once, and its client asked again, hundreds of times a second. A request that came a moment before the room had caught up was refused too.
 

@@ -3,6 +3,8 @@
 **How it showed.** A member made a fork of 33,000 invites, and left on that fork. The current state showed the leave, and the
 server read new messages 40 seconds later.
 
+**Found by.** The outside checks of `9ed6d44`.
+
 **Cause.** Who may read was decided by the chosen parents and the restrictions. A user's own leave is no restriction, and an
 ancient branch is merged only after up to an hour.
 

@@ -3,6 +3,8 @@
 **How it showed.** B left a closed room after A's backup, and was then banned. A was restored while the third resident was silent. B said that there was nothing new, so A had its
 user as joined, and showed it new messages. It worked without the ban too.
 
+**Found by.** Somebody who made or tested the fixes after `9ed6d44`. Who it was is not recorded.
+
 **Cause.** The note outside the folder had a leave only if no other server remained, and a ban only if it ended a join.
 
 **Fix.** The note has the leaves of the last 32 servers that have gone. A server is not believed while the room lacks its leave. That list is apart from the bans, so that

@@ -4,6 +4,8 @@
 million events were posted. It pulled 400 to 1,600 events a second, on a machine with cores to spare, and still lacked about half a million when the run ended.
 A replica that was not serving pulled about 3,000 a second. Nothing was lost or wrong.
 
+**Found by.** `roomstate-lab faults`.
+
 **Cause.** Since `45c1585`, a serving room asks after each commit whether its leaves and bans have put a server out, for the note that a server without replicas keeps.
 Servers with replicas asked too, and dropped the answer. Each of up to 16 questions searched all unmerged events for that server's joins, and the first also replayed all unmerged restrictions.
 

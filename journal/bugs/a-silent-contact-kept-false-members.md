@@ -3,6 +3,8 @@
 **How it showed.** The contact showed a banned user as joined, named itself as the room's only server, and answered 403.
 Synapse gave up, and no witness was asked.
 
+**Found by.** The outside checks of `9ed6d44`.
+
 **Cause.** The contact's error escaped before the witnesses' turn, and Synapse goes through its servers only once.
 
 **Fix.** Any failure of the contact, or 30 seconds without an answer, leads to the witnesses. They are sent the join if

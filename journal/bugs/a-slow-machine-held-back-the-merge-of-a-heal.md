@@ -3,6 +3,8 @@
 **How it showed.** In the code that decides, one merge that took more than three seconds was left out of new events for ten minutes, with all that followed it. On an overloaded machine the merge of
 a heal takes that long, and each such resident would then have made its own.
 
+**Found by.** Somebody who made or tested the fixes after `9ed6d44`. Who it was is not recorded.
+
 **Cause.** A merge counted against its maker with all the time that it had taken here, before it was stored.
 
 **Fix.** One merge counts for half a second at most.

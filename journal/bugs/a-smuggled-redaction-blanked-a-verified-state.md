@@ -5,6 +5,8 @@ reached Synapse during a join. The encryption then read `{}`, and the state was 
 auth events of `state_ids` were left out, three ways remained. With a state key, the redaction could be an auth event of a
 false member in the answer to `send_join`, or of the join's template. And it could be the join's parent.
 
+**Found by.** Somebody who made or tested the fixes after `9ed6d44`. Who it was is not recorded.
+
 **Cause.** Synapse obeys any stored redaction that passes the rules against its own auth events. It applies it when the
 target is read, and the module looked only at the target's row, which stays whole for a week.
 

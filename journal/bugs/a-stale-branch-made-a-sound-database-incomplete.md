@@ -3,6 +3,8 @@
 **How it showed.** On a real Synapse the admin API dropped a stale forward extremity, and `audit` passed. Later a moderator set the topic and was demoted, with no
 fork at all. From then on `audit` exited with 3, and named `event_forward_extremities`.
 
+**Found by.** Somebody who made or tested the fixes after `9ed6d44`. Who it was is not recorded.
+
 **Cause.** [A dropped branch](a-ban-vanished-with-its-forward-extremity.md) counted if a merge with it changed anything. But a merge with any old state can undo
 newer entries, which is why that API exists.
 

@@ -3,6 +3,8 @@
 **How it showed.** A moderator had banned a user, who was let back in while the member got no feed. The same ban again was answered with the old event, and the
 user stayed joined. A further user who had been kicked was told that it had joined, in the same way.
 
+**Found by.** The outside checks of `9ed6d44`.
+
 **Cause.** The member took a request for a repeat if its own view had the same content, however old that view was.
 
 **Fix.** The view answers only if the event has not left the server yet, or once the witnesses have confirmed the heads at a time after the request came.

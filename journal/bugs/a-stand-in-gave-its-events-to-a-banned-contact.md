@@ -3,6 +3,8 @@
 **How it showed.** A server had fetched the history because its witness did not hold the room. Its contact's only user was then banned, and the contact was
 still sent each message whole.
 
+**Found by.** Somebody who made or tested the fixes after `9ed6d44`. Who it was is not recorded.
+
 **Cause.** [Such a server has another one save each event](a-server-that-asked-to-be-a-member-lost-an-event.md). That fix asked the contacts of the join, and
 never whether they are still in the room.
 

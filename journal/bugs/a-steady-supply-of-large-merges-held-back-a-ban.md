@@ -4,6 +4,8 @@
 giving each of two residents merges with parents 20,000 to 30,000 entries back. A ban that one resident made after 45 s took 70 s to reach
 the other.
 
+**Found by.** Somebody who made or tested the fixes after `9ed6d44`. Who it was is not recorded.
+
 **Cause.** Such merges look like those of a heal, so honest servers build on them. Each address had as good a place in line as the other
 resident. So each resident took in four new merges for every one that it caught up with.
 

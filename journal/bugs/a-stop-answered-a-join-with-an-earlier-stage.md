@@ -2,6 +2,8 @@
 
 **How it showed.** `POST …/join?stream=false` for the stage `resident` got 200 with `whole_state` and no `error`, when the server got SIGTERM meanwhile.
 
+**Found by.** Somebody who made or tested the fixes after `9ed6d44`. Who it was is not recorded.
+
 **Cause.** The stop ended the list of statuses, and the last one so far was taken for the answer.
 
 **Fix.** That request gets 503. The join goes on after the restart, as before.

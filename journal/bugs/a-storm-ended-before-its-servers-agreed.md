@@ -2,6 +2,8 @@
 
 **How it showed.** Storms of about 100 servers ended with up to 44 of them disagreeing with the offline resolution, in most runs.
 
+**Found by.** Somebody who made or tested the fixes after `9ed6d44`. Who it was is not recorded.
+
 **Cause.** The storm's, and not the servers'. It ended once the residents had equally many events for a second. A burst of joins leaves more forward extremities than a feed has
 heads, and residents merge those after 3 to 9 quiet seconds. In a run whose records were kept, the states were read just as the first dummy event was sent, and the events were collected after it.
 

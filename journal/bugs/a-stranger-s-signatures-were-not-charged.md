@@ -3,6 +3,8 @@
 **How it showed.** A stranger to a private room had 32 keys under each of 130 IDs, and sent events with 130 valid signatures. That cost 145
 seconds of processor time in 45, and the operator's `POST /events` took 13 s.
 
+**Found by.** The outside checks of `9ed6d44`.
+
 **Cause.** An event was charged by its length alone. Every signature was then tried under every key of its ID, twice.
 
 **Fix.** Before any check, the deliverer is charged for every signature under every key that may have made it, and is refused once its

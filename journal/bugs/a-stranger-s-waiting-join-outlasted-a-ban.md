@@ -3,6 +3,8 @@
 **How it showed.** A server pushed a second user's join before it was in the room itself. Then it joined, and delivered that join's parent under a key that it had not published. It was banned and the room was closed.
 It published the key, and read new messages. In a room with an assumption, a member could do the same with any missing parent.
 
+**Found by.** Somebody who made or tested the fixes after `9ed6d44`. Who it was is not recorded.
+
 **Cause.** [A waiting join was judged again](a-waiting-join-outlasts-a-ban.md) only if its deliverer had been in the room, and only without assumptions.
 
 **Fix.** It is judged again whichever remote server has delivered it, and in any room. Beyond a bridged gap a join may wait for good, so it is acknowledged once it has an assumed answer. Its user then shows in the assumed state, and can be banned.

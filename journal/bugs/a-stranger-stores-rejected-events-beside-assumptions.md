@@ -2,6 +2,8 @@
 
 **How it showed.** A room had an assumption. A server without a user sent a chain of 50 messages that began in the gap. When the gap closed, 49 were stored as rejected, and were in the export. A banned server could do the same. No state changed.
 
+**Found by.** Somebody who made or tested the fixes after `9ed6d44`. Who it was is not recorded.
+
 **Cause.** Such a room acknowledged anybody's waiting events, since the sender might have joined in the gap. An acknowledged event [is kept while another cites it](a-relayed-event-was-dropped-although-cited.md), and the stranger cited its own.
 
 **Fix.** An assumption does say who has joined in the gap. So only a server with a joined user in the assumed current state gets that benefit, and any other is a stranger. A room that is being joined refuses

@@ -2,6 +2,8 @@
 
 **How it showed.** Witnesses said `waiting: 1` themselves, while their member showed a banned user as joined and was not stale. A banned user's join was verified although contact and witness had both saved the ban, which lacked a parent.
 
+**Found by.** The outside checks of `9ed6d44`.
+
 **Cause.** Freshness looked only at resolved events.
 
 **Fix.** A witness signs no time while its present is in doubt: see `node/src/rooms/completeness.rs`. An event that the operator has posted raises a doubt after waiting 5 seconds, and replicas tell each other of those. One that a member has pushed never does.

@@ -3,6 +3,8 @@
 **How it showed.** On a busy machine `floods_from_one_address_over_tcp_and_quic_keep_no_newcomer_from_its_witnesses` failed with "it never happened", while it waited
 for the flood to get a further 429.
 
+**Found by.** The outside checks of `9ed6d44`.
+
 **Cause.** A QUIC connection carries 32 requests at once. So of the 400 requests on four connections the server saw 128, and an address may have 256. The others waited
 in the clients. A tally of the answers showed a steady 1,100 refusals a second over TCP. Over QUIC there were none for the first 13 seconds, and then only bursts, after requests had timed out and
 their clients had dialled again beside the old connections.

@@ -4,6 +4,8 @@
 redacted one. After a new join, an old token skipped what had passed meanwhile, a client could get a message twice, and the copy of the
 state served a redacted topic.
 
+**Found by.** The outside checks of `9ed6d44`.
+
 **Cause.** At a removal the member fetched one page and cleared its gaps. A new join went on with the old positions and the old copy.
 
 **Fix.** What lies before the removal is a gap like any other, and is filled afterwards. What cannot be read any more leaves an empty

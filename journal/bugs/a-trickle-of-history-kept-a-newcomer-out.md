@@ -3,6 +3,8 @@
 **How it showed.** A hostile contact served a join on messages that only it had, and then admitted to one more event in each round. The
 newcomer had no witnesses. Asking again, also through an honest contact, returned the same join.
 
+**Found by.** Somebody who made or tested the fixes after `9ed6d44`. Who it was is not recorded.
+
 **Cause.** A join was withdrawn as `lost` only if nothing at all came for 40 seconds. And any other resident that took the join prevented
 that, even one that the hostile contact had named.
 

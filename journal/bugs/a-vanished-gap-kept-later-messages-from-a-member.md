@@ -3,6 +3,8 @@
 **How it showed.** A member moved to heads that only its feeder and one witness had, and both were shut down before it had filled the gap below them. Its operator [no longer named](a-vanished-witness-pins-a-restarted-member.md)
 that witness, and it followed the others. It never showed the messages that came in its next gap.
 
+**Found by.** Somebody who made or tested the fixes after `9ed6d44`. Who it was is not recorded.
+
 **Cause.** All links of a gap are asked for together, and a resident that lacks one answers for none.
 
 **Fix.** Once a page has failed, the member first asks for the links that its present heads lead to, as its witnesses say.

@@ -3,6 +3,8 @@
 **How it showed.** A member trusted one of three witnesses. Cut off with one of them and its feeder, it moved to a join that only those two had, and both were shut down. Nobody had been banned.
 It restarted, and 100 seconds later still lacked a new message of the other two witnesses. Without the restart it followed them within seconds.
 
+**Found by.** Somebody who made or tested the fixes after `9ed6d44`. Who it was is not recorded.
+
 **Cause.** A further witness became a holder of the member's bans only by holding its newest heads, even if no ban had come with those. After a restart [only their signers counted](a-restarted-member-lost-a-ban.md).
 
 **Fix.** The member stores the last heads that may have brought a ban, and asks witnesses about those. An invite no longer counts as a ban, and nor does a move to another branch all of whose new events are known.

@@ -3,6 +3,8 @@
 **How it showed.** The contact stripped the content of the encryption, the ACL and the power levels in its answer to
 `send_join`. Synapse stored them redacted for good, and the log said that the join was verified.
 
+**Found by.** The outside checks of `9ed6d44`.
+
 **Cause.** The proof covers event IDs, and a redacted copy has the ID of the whole one. The module compared only IDs.
 
 **Fix.** The module checks the content hash of each event of the state and its auth chain before Synapse stores it. For

@@ -4,6 +4,8 @@
 a second stayed. A join whose contact was lost stayed `verified` for good while every witness refused it, after a concurrent ban and in
 every restricted room.
 
+**Found by.** The outside checks of `9ed6d44`.
+
 **Cause.** The stored join was returned unless it was withdrawn, which happens late, and on a member only when the whole server is out.
 Refusals were only listed. The newcomer kept its own copy of a restricted join, without the authoriser's signature.
 

@@ -3,6 +3,8 @@
 **How it showed.** The contact gave all members with `send_join`, and left the banned user's join out of the auth chain.
 Synapse stored no ban, while its state named that ID.
 
+**Found by.** The outside checks of `9ed6d44`.
+
 **Cause.** The module checked what had survived the check of signatures. Synapse later drops every event whose auth
 chain is incomplete, without an error.
 

@@ -3,6 +3,8 @@
 **How it showed.** Its witnesses held an imported room and had no user in it. Every send got 503 "until a resident and its witnesses are in
 reach", although all were.
 
+**Found by.** The outside checks of `9ed6d44`.
+
 **Cause.** A feeder asks only witnesses that are in the room, and said nothing when too few were left.
 
 **Fix.** The feed says so. The member warns of it, and if its join named no `until` it becomes a resident once it is read-only.

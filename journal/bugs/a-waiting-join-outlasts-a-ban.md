@@ -3,6 +3,8 @@
 **How it showed.** A member of a closed room delivered an invite and a join of a second user, under a key that it had not published. After its ban it published
 the key, the join resolved, and it read new messages. It worked as well with a missing parent.
 
+**Found by.** Somebody who made or tested the fixes after `9ed6d44`. Who it was is not recorded.
+
 **Cause.** An acknowledged event is kept, and Matrix's resolution upholds that join. The moderator could not see it when banning.
 
 **Fix.** This was first thought impossible, because an honest server whose key is out of reach looks the same. But nothing forces us to acknowledge that server's join: a retry hint is no worse for it than a slow network.

@@ -3,6 +3,8 @@
 **How it showed.** A server's second user had joined a room while that was public. After it was closed, that user changed its join, citing the old rule, and left with an early timestamp. The first user sent a merge of that
 leave with a withheld message from before it, which was acknowledged. The moderator saw one joined user, and banned it. When the withheld message came, the resolution put the leave before the join, and the server read new messages.
 
+**Found by.** Somebody who made or tested the fixes after `9ed6d44`. Who it was is not recorded.
+
 **Cause.** This is a state reset that Matrix's resolution prescribes. An acknowledged event is kept, so a server can choose when it happens. [Only joins are judged again](a-waiting-join-outlasts-a-ban.md) when they wake.
 
 **Fix.** The state stays as the resolution has it, and the join gives no rights. `present/revived_joins.rs` finds [such a join](../../docs/protocol/present-state.md#joins-that-a-reset-brings-back) from the log alone: a kick or ban of its server descends from it,

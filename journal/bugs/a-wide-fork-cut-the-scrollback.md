@@ -3,6 +3,8 @@
 **How it showed.** A user without power forked 500 messages and merged them. Paging back to the end then left out all that others had said
 before.
 
+**Found by.** The outside checks of `9ed6d44`.
+
 **Cause.** A token named the open branches, and was cut to the 400 least IDs, which the attacker chooses.
 
 **Fix.** A resident pages through its log, and its token is a position with a fingerprint. So `messages` also has the branches that nobody

@@ -3,6 +3,8 @@
 **How it showed.** An invite-only room with `shared` history became `world_readable`. A server that had never been in it got the
 earlier messages whole.
 
+**Found by.** The outside checks of `9ed6d44`.
+
 **Cause.** The present visibility gave such a server the same access as a member, and only `invited` and `joined` hid a message.
 
 **Fix.** Such a server has an access of its own, `Access::WorldReadable`, under which a message is whole only if the room was

@@ -3,6 +3,8 @@
 **How it showed.** After an attack within the limit on waiting work, a resident worked out one merge every seven seconds, and was not done 70 seconds later.
 While three members sent ancient merges, a ban that a Matrix server had pushed on an ancient parent was not obeyed for 50 seconds.
 
+**Found by.** Somebody who made or tested the fixes after `9ed6d44`. Who it was is not recorded.
+
 **Cause.** A waiting merge that its own origin had delivered, and that nothing cited, rested 39 times as long as the last had taken. Any attacker could avoid
 that rest with a child. Those merges still renewed the rest of all origins, and went first, so the last event of an honest Matrix server had no turn while they
 kept coming.

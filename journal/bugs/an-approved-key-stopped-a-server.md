@@ -2,6 +2,8 @@
 
 **How it showed.** `roomstate status` suggested the command. Every later start ended with `the entry of ed25519:a is no object of key IDs`.
 
+**Found by.** The outside checks of `9ed6d44`.
+
 **Cause.** The reader of keys files took any object with a field `server_keys` for a notary's answer, so it could not read what the writer
 wrote. One bad stored entry ended the start.
 

@@ -3,6 +3,8 @@
 **How it showed.** A guest was invited and joined, while another branch raised the level for invites. The merge dropped both. Once those levels were redacted
 and pruned, `audit` reported a wrong stored state.
 
+**Found by.** Somebody who made or tested the fixes after `9ed6d44`. Who it was is not recorded.
+
 **Cause.** A merge was [in doubt](an-audit-blamed-a-verdict-under-pruned-levels.md) only if a differing entry itself read pruned content. Here the entry was the
 join.
 

@@ -3,6 +3,8 @@
 **How it showed.** A former member was invited and declined, or joined and left, while another branch raised the level for invites. The merge dropped all of that.
 Once those levels were redacted and pruned, `audit` reported a wrong stored state.
 
+**Found by.** Somebody who made or tested the fixes after `9ed6d44`. Who it was is not recorded.
+
 **Cause.** Only [a join](an-audit-blamed-a-join-under-pruned-levels.md) was followed back to the invite. A user's own leave depends on the earlier membership too.
 
 **Fix.** Every membership that its own user has sent is followed back.

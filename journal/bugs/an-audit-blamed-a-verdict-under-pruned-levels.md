@@ -3,6 +3,8 @@
 **How it showed.** In room version 10, Synapse took an invite that its power levels allowed. Those were later redacted and
 pruned. `audit` reported a wrong verdict and wrong stored states, and exited with 1.
 
+**Found by.** Somebody who made or tested the fixes after `9ed6d44`. Who it was is not recorded.
+
 **Cause.** It judged the invite by the redacted copy, which lacks the level for invites. The same goes for an invite that
 Synapse had rejected, for the next change of the levels, and for an invite by a third party whose keys are pruned.
 

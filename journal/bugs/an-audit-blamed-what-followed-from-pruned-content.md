@@ -4,6 +4,8 @@
 guest had set, and missing rows if the guest was the server's last user. So it did for a pruned join of a restricted room in version 8, and for a state after a gap
 that had an invite under pruned levels.
 
+**Found by.** Somebody who made or tested the fixes after `9ed6d44`. Who it was is not recorded.
+
 **Cause.** It guessed which entries could rest on pruned content, by following [a user's own memberships](an-audit-blamed-a-leave-under-pruned-levels.md) back to
 an invite. Anything else can rest on them too. The test for a room that was left ignored pruning.
 

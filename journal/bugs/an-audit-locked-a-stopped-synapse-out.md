@@ -4,6 +4,8 @@
 it, the file's owner then got `attempt to write a readonly database`. A user who could not write to the folder could not
 read the database at all.
 
+**Found by.** Somebody who made or tested the fixes after `9ed6d44`. Who it was is not recorded.
+
 **Cause.** SQLite makes both files even for a connection that only reads, and such a connection cannot remove them.
 
 **Fix.** A file that uses a write-ahead log and has none is opened as immutable. Before each room it is opened again if

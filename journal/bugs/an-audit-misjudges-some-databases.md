@@ -3,6 +3,8 @@
 **How it showed.** On real Synapse databases both exited with 0 if a forward extremity was moved back by one message. So they did if the current state and the
 local members were lost, and the extremity was moved to the create event, or all events were marked as outliers, or the names in `users` were changed.
 
+**Found by.** Somebody who made or tested the fixes after `9ed6d44`. Who it was is not recorded.
+
 **Cause.** Three earlier fixes each looked for one kind of lost row. They believed the stored extremities, the column `outlier` and the server's name, which
 decide what is compared at all.
 

@@ -3,6 +3,8 @@
 **How it showed.** With rows of `event_to_state_groups` deleted, or with `current_state_events` or
 `event_forward_extremities` emptied, both commands exited with 0. A room without its row in `rooms` was not audited at all.
 
+**Found by.** Somebody who made or tested the fixes after `9ed6d44`. Who it was is not recorded.
+
 **Cause.** They compared what was stored. Where nothing was, there was no difference. A sound Synapse has no such rows for
 outliers and for rooms that it has left, and nothing told those cases from damage.
 

@@ -3,6 +3,8 @@
 **How it showed.** With one damaged row of `event_json` it looked at 2 of 35 events, and exited with 0. When a remote
 server showed a new key under its old ID, it called a valid ban a wrong stored state.
 
+**Found by.** The outside checks of `9ed6d44`.
+
 **Cause.** All events without a state were taken for outliers. An entry whose event could not be judged was compared
 like any other.
 

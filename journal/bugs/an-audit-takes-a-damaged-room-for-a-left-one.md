@@ -2,6 +2,8 @@
 
 **How it showed.** A joined room's rows were deleted from `current_state_events` and from `local_current_membership`. `audit` and `diff` exited with 0.
 
+**Found by.** Somebody who made or tested the fixes after `9ed6d44`. Who it was is not recorded.
+
 **Cause.** Synapse itself empties the current state of a room that it has left, and only the second table [told the two
 apart](an-audit-passed-a-database-that-lacked-rows.md). The absence of its rows is no proof of damage, since a merge can remove a room's last local membership.
 

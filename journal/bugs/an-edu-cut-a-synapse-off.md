@@ -3,6 +3,8 @@
 **How it showed.** A user who shared no room sent one to-device message nested 300 deep, or 90 of 50 KB. Synapse put
 them into every transaction, we answered 400 or 413, and none of its events arrived.
 
+**Found by.** The outside checks of `9ed6d44`.
+
 **Cause.** A request's signature was checked on its canonical form, which has a limit on nesting. Bodies ended at 4 MiB.
 
 **Fix.** `send` takes 12.5 MiB, as Synapse does. A body that is too deep to be made canonical is checked as it stands,

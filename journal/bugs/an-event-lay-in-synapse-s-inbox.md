@@ -2,6 +2,8 @@
 
 **How it showed.** Twice in `roomstate-lab module --only speed`, and both times in the Synapse with the module. The harness was changed to wait for the inbox's lock, and the cause was left open.
 
+**Found by.** Somebody who made or tested the fixes after `9ed6d44`. Who it was is not recorded.
+
 **Cause.** It is a race in Synapse 1.167 itself. A process lets only one task at a time ask for a room's inbox lock, and turns any other away. The handler of a new event can be that one,
 and be waiting for the database to say that the lock is still held. If the task that holds it ends its event just then, finds the new one and asks for the lock again, it is turned away.
 Each leaves the event to the other, until the sweep that runs once a minute.

@@ -3,6 +3,8 @@
 **How it showed.** It sent an event whose content hash left out its `origin`. Importing the export reported a wrong signature, and nothing
 after that event resolved.
 
+**Found by.** The outside checks of `9ed6d44`.
+
 **Cause.** The import dropped fields until the hash matched. `origin` survives redaction, so that made another event.
 
 **Fix.** A line that is a usable copy as it stands is taken so. The shortened reading is taken if it has the same ID, if the line's

@@ -3,6 +3,8 @@
 **How it showed.** One member's server had vanished, and Synapse pulled the join's parent while it fetched the members.
 The module called every server a liar, and Synapse gave up.
 
+**Found by.** The outside checks of `9ed6d44`.
+
 **Cause.** The witnesses were asked through Synapse's own code, which asks nobody about a parent in its timeline. So the
 module gave up in that case. A lost key made the state fail the hash.
 

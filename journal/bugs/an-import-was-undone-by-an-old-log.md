@@ -2,6 +2,8 @@
 
 **How it showed.** A killed server's room had lost its `.db` and kept its `-wal`. `import` said that 36 events were resolved, and the server then held one.
 
+**Found by.** The outside checks of `9ed6d44`.
+
 **Cause.** The new file was renamed into place, and SQLite applied the old log to it.
 
 **Fix.** The old log is moved to `damaged/` before the rename.

@@ -3,6 +3,8 @@
 **How it showed.** A room was moved by export and import, or a Synapse's join came by `POST /events`. Our user's next
 message was acknowledged, and that Synapse never got it.
 
+**Found by.** The outside checks of `9ed6d44`.
+
 **Cause.** The list of followers is not in an export, and only events that came over Matrix's API added to it.
 
 **Fix.** An import, and an operator's event of another server, leave a note in the room's file. While it is there, each

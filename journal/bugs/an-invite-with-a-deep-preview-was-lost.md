@@ -2,6 +2,8 @@
 
 **How it showed.** `GET /invites` was empty after the restart, and nothing named a loss.
 
+**Found by.** The outside checks of `9ed6d44`.
+
 **Cause.** The stored row wrapped the preview in more levels than `serde_json` reads, and a row that could not be read was dropped in
 silence. Saved joins were read in the same way.
 

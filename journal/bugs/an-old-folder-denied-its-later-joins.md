@@ -3,6 +3,8 @@
 **How it showed.** `GET /rooms/{room}/join` and `join/state` gave 404 for a join that the folder had lost. And a server that was given a new replica before its loss was accepted
 gave 404 for the room as well.
 
+**Found by.** Somebody who made or tested the fixes after `9ed6d44`. Who it was is not recorded.
+
 **Cause.** Joins were looked up past the check for lost rooms. That check asked whether the server has replicas now, though a new one cannot know what it had.
 
 **Fix.** Joins go through the same check. A loss records whether the server was alone when it counted as recovered.

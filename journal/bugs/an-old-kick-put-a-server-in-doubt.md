@@ -3,6 +3,8 @@
 **How it showed.** A server had once kicked a guest of its own. The only other resident, which had no power, refused it and gave that kick as its removal. The
 server said `caught_up: false` from then on.
 
+**Found by.** Somebody who made or tested the fixes after `9ed6d44`. Who it was is not recorded.
+
 **Cause.** A refusal counted as backed by any kick or ban of any user of ours.
 
 **Fix.** We must have no joined user left after the last of the named kicks, bans and leaves.

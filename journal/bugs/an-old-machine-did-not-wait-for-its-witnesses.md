@@ -2,6 +2,8 @@
 
 **How it showed.** A whole machine without replicas was put back while its room's other servers were silent. After 10 seconds it said `caught_up: true`, even if it had witnesses that held the room.
 
+**Found by.** Somebody who made or tested the fixes after `9ed6d44`. Who it was is not recorded.
+
 **Cause.** The wait is bounded because a stranger must not stop a start. That reason does not hold for witnesses, which the operator has chosen.
 
 **Fix.** After a start without replicas, the present is in doubt until `threshold` of the witnesses that held the room have answered. The server is ready meanwhile, and writes.

@@ -3,6 +3,8 @@
 **How it showed.** B's only user was kicked and joined again. Later the only other resident, C, which had no power, refused B and named that kick. B had every
 event, and said `caught_up: false`. A refusal that named nothing raised no doubt.
 
+**Found by.** Somebody who made or tested the fixes after `9ed6d44`. Who it was is not recorded.
+
 **Cause.** A refusal counts as backed by a kick that once left us without a user, [whether or not it is in force](an-old-kick-put-a-server-in-doubt.md).
 
 **Fix.** None is possible. Take a second run, in which C is honest. It was cut off when B's user came back, or has lost that with its disk, and a moderator has given it

@@ -2,6 +2,8 @@
 
 **How it showed.** By reading, in a search for the limit that a claimed backlog keeps a member stale for 25 seconds, which had no test.
 
+**Found by.** Somebody who made or tested the fixes after `9ed6d44`. Who it was is not recorded.
+
 **Cause.** An answer read the state first, and the member's status after it. An update could come in between.
 
 **Fix.** The state and its age come from one view, and an answer is stale if that age is.

@@ -3,6 +3,8 @@
 **How it showed.** A room's file was replaced by a copy from just before a redaction, and kept its `-wal`. The server was ready,
 named no loss, and served the redacted message whole.
 
+**Found by.** The outside checks of `9ed6d44`.
+
 **Cause.** The judgement and the counts came from the newer log, and the target's record from the older file. Replacing a record
 changes no count.
 

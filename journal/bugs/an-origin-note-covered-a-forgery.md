@@ -3,6 +3,8 @@
 **How it showed.** A room's notary forged power levels from an honest server's user, under a false key. That server listed them in
 its note, and `roomstate verify` accepted them with true keys alone.
 
+**Found by.** The outside checks of `9ed6d44`.
+
 **Cause.** The note covered every event whose sender is on this server.
 
 **Fix.** It covers only events whose signature holds under the key that signs the note. Retired keys do not count, since they may

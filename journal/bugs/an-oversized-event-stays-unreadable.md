@@ -2,6 +2,8 @@
 
 **How it showed.** Earlier versions [measured an event before signing it](a-large-create-event-stopped-a-server.md), with an empty key ID. Such an event can have a few bytes over 65,536. Its folder opens, and its redacted copy is handed out if that fits. If redaction does not shorten it, no other server takes it, or what follows it.
 
+**Found by.** Somebody who made or tested the fixes after `9ed6d44`. Who it was is not recorded.
+
 **Cause.** The limit covers the signature, and the event's ID covers all the rest.
 
 **Fix.** None is possible. A copy can differ only in its signatures, and there are three ways out:

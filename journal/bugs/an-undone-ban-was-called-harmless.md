@@ -3,6 +3,8 @@
 **How it showed.** A reset undid a ban, and that user sent another join. The reset was no longer in effect, and had no
 repair.
 
+**Found by.** The outside checks of `9ed6d44`.
+
 **Cause.** Any change of the entry counted as the end of a reset.
 
 **Fix.** An undone ban stays in effect until the entry has been a ban again, and an undone kick until it has been a ban

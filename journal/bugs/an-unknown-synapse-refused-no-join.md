@@ -3,6 +3,8 @@
 **How it showed.** With another release's number, the module logged an error and installed nothing. Synapse started, and
 nothing checked its joins.
 
+**Found by.** The outside checks of `9ed6d44`.
+
 **Cause.** Standing aside is right for the resolver, and was done for the joins too.
 
 **Fix.** With `mode: on` and `unverifiable: refuse`, the module raises a configuration error, so that Synapse does not

@@ -3,6 +3,8 @@
 **How it showed.** An earlier version had imported the room, and it could not be read at the first start of this one. Once it could, our user's acknowledged
 message did not reach Synapse.
 
+**Found by.** Somebody who made or tested the fixes after `9ed6d44`. Who it was is not recorded.
+
 **Cause.** That start [noted the older rooms](a-room-imported-earlier-sent-to-no-synapse.md) that it had opened, and recorded that all were done.
 
 **Fix.** That is recorded only at a start at which no room is listed as unreadable.

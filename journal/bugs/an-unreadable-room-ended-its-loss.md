@@ -2,6 +2,8 @@
 
 **How it showed.** A read failed just after a room's repair, so the room stayed closed. Its loss was marked as recovered at once, and the next start served the room as if it had caught up.
 
+**Found by.** Somebody who made or tested the fixes after `9ed6d44`. Who it was is not recorded.
+
 **Cause.** No loss waits for a closed room, so that it holds up no other. Nothing made up for that once the room could be read.
 
 **Fix.** When such a room is read again, each listed loss that concerns it and has ended is recorded anew, for that room.

@@ -3,6 +3,8 @@
 **How it showed.** A room could not be read, as after a return to an older release. Synapse's transactions were answered,
 so that its other rooms went on. Once the room was readable again, those events were missing until a later one cited them.
 
+**Found by.** Somebody who made or tested the fixes after `9ed6d44`. Who it was is not recorded.
+
 **Cause.** Events that are put off are noted in their room's file, and this room had none that could be written.
 
 **Fix.** They are noted in `server.db` before the answer: for each sender, the IDs of the newest 256 that no later one

@@ -4,6 +4,8 @@
 resident made 40 s later was not in force on the other 90 s after that, and the queue would have lasted over an hour. While such an attack
 went on, every verified join was late, by up to 27 s.
 
+**Found by.** The outside checks of `9ed6d44`.
+
 **Cause.** Only the merge itself was held back. Honest servers built on its plain child, so each one's events waited on the others for all
 the merges that it had been sent. Among a server's merges the newest went first, which starved the ancestors of the ban.
 

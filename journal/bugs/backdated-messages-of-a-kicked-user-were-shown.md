@@ -4,6 +4,8 @@
 ones. After a first fix, a member that had been down still showed one, and obeyed such a redaction, if a later ban or later power
 levels descended from it.
 
+**Found by.** The outside checks of `9ed6d44`.
+
 **Cause.** Events that are not new were hidden only if their sender was banned. That was so for every client more than 512 events
 behind, and for every gap of a member, and the sender controls both.
 

@@ -3,6 +3,8 @@
 **How it showed.** A feeder answered a member's request for `m.room.encryption` with the redacted copy, and the member gave
 `"content": {}` without a mark. `roomstate verify` said the same of a page with a blank ACL as of the true page.
 
+**Found by.** The outside checks of `9ed6d44`.
+
 **Cause.** The state hash fixes an event's ID, which a redacted copy shares. The member took the first chunk that fitted the hash,
 and no answer had a field to say that content was missing.
 

@@ -3,6 +3,8 @@
 **How it showed.** With content that was nested 126 deep, `verify` said `the answer is not a JSON object`, and `follow` asked again for
 ever.
 
+**Found by.** The outside checks of `9ed6d44`.
+
 **Cause.** Both read answers into `serde_json::Value`, whose 128 levels include the answer around the event.
 
 **Fix.** Both keep events [as text](one-json-key-stopped-timelines.md), and `verify` compares canonical JSON.

@@ -3,6 +3,8 @@
 **How it showed.** An export lacked Synapse's newest events in a room that needs an invite. And of two databases, one
 had lost a ban from its stored states. Both pairs were called the same.
 
+**Found by.** The outside checks of `9ed6d44`.
+
 **Cause.** A refused `make_join` was taken for no forward extremities. Databases were compared by our own resolution of
 their events, and never by what they had stored.
 

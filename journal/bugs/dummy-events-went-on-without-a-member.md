@@ -3,6 +3,8 @@
 **How it showed.** `the_current_state_outlasts_16400_soft_failed_siblings` failed now and then on a busy machine, since the residents' forward
 extremities never stood still for long enough to be compared. A newcomer had been a member for a few seconds on its way to being a resident.
 
+**Found by.** Somebody who made or tested the fixes after `9ed6d44`. Who it was is not recorded.
+
 **Cause.** [A crowded feed starts dummy events](a-quiet-crowded-room-left-members-behind.md), and each of those marked the feed as crowded again.
 So a single round of a feed made the residents merge all 16,400 siblings, with over 800 events.
 

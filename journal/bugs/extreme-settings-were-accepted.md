@@ -3,6 +3,8 @@
 **How it showed.** With `limits.connections=0` it never answered, with `limits.room_queue=0` a new room got 429, and with 2^63 - 1 threads
 it panicked.
 
+**Found by.** The outside checks of `9ed6d44`.
+
 **Cause.** Only one number had a range.
 
 **Fix.** Numbers have ranges, and one outside its range is refused at the start.

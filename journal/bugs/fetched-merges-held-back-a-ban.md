@@ -3,6 +3,8 @@
 **How it showed.** Twelve names at one address had each of two residents fetch other merges, with parents 10,000 to 32,000 entries back. A ban that one resident
 made after a minute had not reached the other 80 s later.
 
+**Found by.** Somebody who made or tested the fixes after `9ed6d44`. Who it was is not recorded.
+
 **Cause.** A server that we fetch from had a place in line for each name. Such merges are not ancient, so each resident built on them faster than the other
 could follow.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** A stranger offered a join, and its ancestors took a hundred signature checks each. Its budget was hardly touched.
 
+**Found by.** Somebody who made or tested the fixes after `9ed6d44`. Who it was is not recorded.
+
 **Cause.** [Pushed events are charged before their checks](a-stranger-s-signatures-were-not-charged.md). A pull charged only its leader, and only afterwards. A
 stranger's ancestors, a helper's copies and a backfill were charged by their length or not at all.
 

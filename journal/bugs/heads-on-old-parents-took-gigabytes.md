@@ -3,6 +3,8 @@
 **How it showed.** Four members left joins on many different old parents. A server with a room of 660,000 events grew by 281 MiB in a
 minute. In the full room it went from 511 MiB to 2 GiB, and to 4 GiB when a client asked for the current state.
 
+**Found by.** The outside checks of `9ed6d44`.
+
 **Cause.** The states of the newest 8,192 forward extremities stayed in memory however little they shared. The merge of all extremities then
 copied those, and held all the others at once as well.
 

@@ -3,6 +3,8 @@
 **How it showed.** 310 events each needed a document of 230 keys. A newcomer stayed at `whole_state`, and named keys as missing that its
 contact had.
 
+**Found by.** The outside checks of `9ed6d44`.
+
 **Cause.** All documents for a chunk went into the room's 32 MiB of spare ones before any event was checked, so the first were dropped
 before they were used, at every try.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** A replica that had been down for 70 s was not ready 110 s after its start.
 
+**Found by.** The outside checks of `9ed6d44`.
+
 **Cause.** It had to work out all the merges that the other replica had resolved meanwhile, and between those it gave each hostile address
 its turn, for events that it did not need.
 

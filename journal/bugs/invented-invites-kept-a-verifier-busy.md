@@ -3,6 +3,8 @@
 **How it showed.** 280 KB that nobody had signed cost `roomstate verify` 41 seconds. Two such contacts kept a server with two cores from
 joining through an honest third.
 
+**Found by.** The outside checks of `9ed6d44`.
+
 **Cause.** Each event was judged by its `auth_events` as it came, before its author was known, and in the thread pool that all checks share.
 Nothing stopped that when the join had ended.
 

@@ -3,6 +3,8 @@
 **How it showed.** A member without power offered 1,030 keys, redeemed the offer 17 times on a fork, and signed a false state for the merge
 of that fork. The dispute ended with `the event is too far from the anchors`.
 
+**Found by.** The outside checks of `9ed6d44`.
+
 **Cause.** A verifier counted all of an offer's keys whenever it read the offer, against a limit of 16,384, since it might have to try each.
 Residents have no such limit.
 

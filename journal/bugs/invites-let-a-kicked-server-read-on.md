@@ -3,6 +3,8 @@
 **How it showed.** A server's user was kicked from a public room. An accomplice invited that user 260 times and was banned, and the room was closed. The kicked server
 was given the messages up to the closing rule.
 
+**Found by.** Somebody who made or tested the fixes after `9ed6d44`. Who it was is not recorded.
+
 **Cause.** As [with knocks](knocks-let-a-kicked-server-read-on.md), the kick lay beyond the 256 memberships that are looked through. That fix went only by the server's own events.
 
 **Fix.** A server does not pass for one whose join has lost if any of its users' memberships go further back than that.

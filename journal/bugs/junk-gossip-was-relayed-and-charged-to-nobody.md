@@ -3,6 +3,8 @@
 **How it showed.** A member gossiped one old event again and again, each time with unsigned key documents. In 40 s that cost each of three
 residents over 60 seconds of processor time.
 
+**Found by.** The outside checks of `9ed6d44`.
+
 **Cause.** The documents were parsed before any budget was asked. A message was relayed as it came if its events were accepted, even when
 none was new.
 

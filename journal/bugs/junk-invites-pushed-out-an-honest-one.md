@@ -2,6 +2,8 @@
 
 **How it showed.** Seventeen names on one address invited made-up users to made-up rooms. An invite that we had signed was then gone from `GET /invites`.
 
+**Found by.** The outside checks of `9ed6d44`.
+
 **Cause.** A full table forgot its oldest entry, and shares went by server name alone.
 
 **Fix.** No invite is forgotten. An address has a share too, the shares shrink as the table fills, and whoever is past theirs gets 429.

@@ -3,6 +3,8 @@
 **How it showed.** A stranger joined with hundreds of junk signatures under one long server name. The join was acknowledged. Later sends got
 503, and every start ended with `the data ends too early`, in all rooms.
 
+**Found by.** The outside checks of `9ed6d44`.
+
 **Cause.** The packed form repeats the name for each signature, and so outgrew the 128 KiB through which it was read. A record with a good
 checksum survives a repair, and a second failure stopped the server.
 

@@ -3,6 +3,8 @@
 **How it showed.** A kicked moderator backdated a redaction, and knocked and withdrew 20 times while a member was down. The member erased the message, and every
 resident kept it.
 
+**Found by.** Somebody who made or tested the fixes after `9ed6d44`. Who it was is not recorded.
+
 **Cause.** Witnesses looked through 32 memberships for the first that had taken the right. All of those descended from the redaction, and the kick lay beyond
 them.
 

@@ -3,6 +3,8 @@
 **How it showed.** A server's user was kicked from a public room, which later became a knock room. After 260 knocks, the server was given the messages
 between the kick and that change.
 
+**Found by.** Somebody who made or tested the fixes after `9ed6d44`. Who it was is not recorded.
+
 **Cause.** Only 256 memberships of a user are looked through for the last join. With none found, the server passed for
 [one whose join had lost on another branch](a-server-never-learnt-that-its-join-had-lost.md), which may read up to the rule that closed the room.
 

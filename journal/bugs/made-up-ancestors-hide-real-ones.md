@@ -4,6 +4,8 @@
 With 5,000 on each of three residents, a chain of 4,500 joins that was scattered over them was far from resolved after 90 seconds, where it takes 12.
 That broke [promise 1](../../SECURITY.md#what-one-hostile-server-cannot-do). Nothing was lost and no answer was wrong.
 
+**Found by.** Somebody who made or tested the fixes after `9ed6d44`. Who it was is not recorded.
+
 **Cause.** A request by ID names a random few of the missing events, so that those which nobody has cannot starve the rest. But `missing_to_ask` drew them from the first 4,096 alone, in an order that the earliest keep, also after a restart.
 A member's allowance holds more than that. This hit the ancestors of events that a client had posted or a third server had delivered.
 With that mended, it still took 38 to 75 seconds. One task asked all servers, and a Matrix server whose event had begun to wait was asked next, in place of a random one. So the member got nearly every turn.

@@ -3,6 +3,8 @@
 **How it showed.** Ten backdated messages of a banned user gave a finding. With 300, the audit found nothing and exited
 with 0.
 
+**Found by.** The outside checks of `9ed6d44`.
+
 **Cause.** A merge of more than 256 heads cannot be traced, and the search then returned nothing.
 
 **Fix.** Of heads with the same state, only one is traced. Past 256 different states, the losses are listed without a

@@ -3,6 +3,8 @@
 **How it showed.** In a room of 220,000 events a member sent 1,000 merges, and only then the event on an ancient parent that they all cite. A minute later most
 were still waiting. Chains that were parked for a key, or fetched newest first, did the same.
 
+**Found by.** Somebody who made or tested the fixes after `9ed6d44`. Who it was is not recorded.
+
 **Cause.** A merge was measured by its resolved parents, so one whose far parent had not come counted as nothing. Parked events were never refused for their
 work, and fetched ones counted only while they lacked no ancestor.
 

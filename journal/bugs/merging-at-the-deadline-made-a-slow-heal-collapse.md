@@ -3,6 +3,8 @@
 **How it showed.** After [the fix for claimed backlogs](a-claimed-backlog-keeps-bans-unmerged.md), `roomstate-lab scale --residents 100 --newcomers 300 --duration 400 --conflicts 250000` made 252 large merges where it had made 27.
 Joins failed, and the run ended before every resident had every event.
 
+**Found by.** Somebody who made or tested the fixes after `9ed6d44`. Who it was is not recorded.
+
 **Cause.** That backlog takes 45 seconds. Gossip is unreliable meanwhile, so some thirty residents each merged a part of their own at the deadline. Working those out kept the backlog from ending before the next deadline, and so on.
 
 **Fix.** A resident amid such a backlog can merge a part, make events that lack an overdue ban, or make none. No merge is due while a backlog brings more than 20 restrictions and 256 events a second. A claim alone does not count.

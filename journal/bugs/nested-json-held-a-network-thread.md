@@ -2,6 +2,8 @@
 
 **How it showed.** 4 MB cost 2.1 s, and four such requests at once held `/ready` for 3.2 s.
 
+**Found by.** Somebody who made or tested the fixes after `9ed6d44`. Who it was is not recorded.
+
 **Cause.** Each object whose keys were out of order was read again when it closed, with all that it holds, so up to 254 times.
 
 **Fix.** The order of each such object is noted as it closes, and one more pass writes them all.

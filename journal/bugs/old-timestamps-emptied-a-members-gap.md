@@ -2,6 +2,8 @@
 
 **How it showed.** A member that had been down lacked 20 of 20 honest messages, without `limited`. All residents were honest.
 
+**Found by.** The outside checks of `9ed6d44`.
+
 **Cause.** Links that only old events cite move to a second, slower gap. A late backdated event had opened that one with newer heads, which
 led to those links already, so an honest page was empty.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** On a server without replicas a bit flipped in an early message. With that one event posted again, none of the 300 later ones was there. A second damage overwrote the file that still had them. After a bit in a write-ahead log, the later commits were nowhere in the folder.
 
+**Found by.** The outside checks of `9ed6d44`.
+
 **Cause.** The salvage stopped at the first bad record, since later ones name their parents by position. Only one damaged file was kept, and SQLite truncates a damaged log when it opens the database.
 
 **Fix.** The salvage reads around what is damaged. It works out which event each position meant, and checks each guess against the event's ID. The later events are inserted anew, and wait if they descend from a lost one. Up to four versions of a file are kept in `damaged/`, and so is a write-ahead log that has lost commits. Two later fixes completed this, for [write-ahead logs and lost pages](damage-cost-the-rows-behind-it.md) and for [the event after a lost page](a-lost-page-cost-the-next-event.md).

@@ -3,6 +3,8 @@
 **How it showed.** A newcomer without witnesses had three honest contacts that were cut off from each other. Two saved a join each and could
 not answer, and after 15 seconds it signed a third.
 
+**Found by.** The outside checks of `9ed6d44`.
+
 **Cause.** Getting in past any number of liars had been put before the limit of two events. Both cannot be had.
 
 **Fix.** One request signs two at most, and then fails with 502 and `maybe_saved`.

@@ -4,6 +4,8 @@
 `null`, and `send` refuse a whole transaction. In a create event it kept the room off the list for replicas. `verify` accepted fields that
 were wrapped in it.
 
+**Found by.** The outside checks of `9ed6d44`.
+
 **Cause.** Events travelled in `serde_json`'s `RawValue`, which refuses that key, and `Value`, which unwraps it. So did ruma's requests and
 responses.
 

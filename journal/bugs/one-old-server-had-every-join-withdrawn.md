@@ -3,6 +3,8 @@
 **How it showed.** The second server of a room refused the three that came after it, once the room's maker had left or was down. All three withdrew their joins and said
 `caught_up: false`, although they shared every event with each other. Banning the liar changed nothing.
 
+**Found by.** Somebody who made or tested the fixes after `9ed6d44`. Who it was is not recorded.
+
 **Cause.** [Any older server could deny a join](a-join-that-no-server-of-the-room-took-stood.md), and only older ones could vouch for it. A denied server vouches for nobody, so the denial
 passed from each server to the next. Nothing but a yes ended it, and nobody was left to give one.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** A mirror of a public room said `caught_up: false`, and signed no fresh time, as soon as any server of the room refused it. That needs no attacker, since every server refuses a mirror that it has not joined through. The same befell a replica without a user once it had asked its witness after a loss.
 
+**Found by.** Somebody who made or tested the fixes after `9ed6d44`. Who it was is not recorded.
+
 **Cause.** Every refusal counted, whether or not the room came by another way.
 
 **Fix.** In a public room that has never hidden its history, refusals do not count while a server of the room shares with the mirror or with one of its replicas. A server that is in the room only through its replica expects to be refused.

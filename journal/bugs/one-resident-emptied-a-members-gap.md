@@ -3,6 +3,8 @@
 **How it showed.** With an honest feeder, a member lacked 44 of 60 messages without `limited`, because another resident answered with empty
 pages. With pages that went too far, messages from before the join came as new.
 
+**Found by.** The outside checks of `9ed6d44`.
+
 **Cause.** A page proves its events, but not that they are the ones between two sets of heads. The member believed one resident about that.
 
 **Fix.** For an empty page the member asks its witnesses whether the wanted events are ancestors of its earlier heads, and for any other

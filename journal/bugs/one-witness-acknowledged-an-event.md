@@ -3,6 +3,8 @@
 **How it showed.** One witness said that it had saved a message and dropped it, and the member lost its disk two seconds after its 200. Or the only witness that had the
 message lost its disk while the member was kicked, and no other would take it from a server that was out of the room.
 
+**Found by.** Somebody who made or tested the fixes after `9ed6d44`. Who it was is not recorded.
+
 **Cause.** One receipt was enough. A member trusts only that fewer than `threshold` of its witnesses lie, so one receipt shows nothing.
 
 **Fix.** An acknowledgement needs receipts from `threshold` witnesses, which are asked at once. One of them is honest and in the room, so the event no longer depends on

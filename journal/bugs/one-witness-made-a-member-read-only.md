@@ -3,6 +3,8 @@
 **How it showed.** A witness published the other witnesses' public keys under its own key ID, or showed the member another key than the
 feeder. The member got no more events, and joins fell back to the whole history.
 
+**Found by.** The outside checks of `9ed6d44`.
+
 **Cause.** So that two names on one key count once, every key under a signature's ID was marked as used, and not only the one that verified
 it. And the feeder never learnt that the member could not use a signature.
 

@@ -3,6 +3,8 @@
 **How it showed.** A member's second user joined a restricted room. The request came three times at once under one transaction ID. The room got three joins.
 Two requests were answered with different events, and the third with 503, since its event had been replaced before the feed brought it.
 
+**Found by.** Somebody who made or tested the fixes after `9ed6d44`. Who it was is not recorded.
+
 **Cause.** Such a join [carries its ID](a-retry-of-a-join-undid-a-leave.md), but by reading, the member learns of that only from its feed. Until then each request starts a handshake of its own.
 
 **Fix.** Requests under one ID take turns. The event's [plan](a-refused-event-comes-back-and-doubles-a-retry.md) is saved before a resident gets it, and a retry hands the same event to the

@@ -4,6 +4,8 @@
 Before there were plans, it was in force at once, and got the 429 after 5. With 24 plans and a replica half a second away, it took 10 seconds to get 200, and a message half a second.
 Nothing was lost, and the wait ended by itself.
 
+**Found by.** Somebody who made or tested the fixes after `9ed6d44`. Who it was is not recorded.
+
 **Cause.** [An overtaken plan had the room's turn for our own state events](a-busy-moderator-lost-acknowledged-bans.md) during its round trips to the replicas. Plans took that turn one after the other,
 and each waited for its own timeout. A ban queued behind all that came before it, even if none of them would undo it. A member kept the turn at its outbox while it saved any plan.
 

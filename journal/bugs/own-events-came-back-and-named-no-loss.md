@@ -2,6 +2,8 @@
 
 **How it showed.** A whole machine without replicas was put back to before one of its messages. It pulled that message from another resident, and its status named no loss, although whatever nobody else had was gone.
 
+**Found by.** Somebody who made or tested the fixes after `9ed6d44`. Who it was is not recorded.
+
 **Cause.** Only the endpoint `overlooked` looked for our own events, and it is used only by a server that we refuse.
 
 **Fix.** The door does it, for every way in. An event that a whole room lacks, and that we made under our present key, is a loss. It must be dated after the room was first held here, after our last event as a member, and after the last named loss, so that nobody can replay one.

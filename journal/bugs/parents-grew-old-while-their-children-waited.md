@@ -2,6 +2,8 @@
 
 **How it showed.** A member's 6,000 messages with one parent each waited for an auth event while the room grew by 100,000 entries, and the server restarted. A minute after that event, 1,935 were still waiting.
 
+**Found by.** Somebody who made or tested the fixes after `9ed6d44`. Who it was is not recorded.
+
 **Cause.** An event with one parent was estimated only when it arrived, and counted as nothing unless that parent was old already. By its turn each needed another old state.
 
 **Fix.** Every event that lacks an ancestor or a key counts as at least one old state, in a room of any size. So an address has 512 of them acknowledged at most, and about 60 in the largest room.

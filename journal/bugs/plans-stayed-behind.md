@@ -3,6 +3,8 @@
 **How it showed.** Clients hung up while a replica was paused, and each left a [plan](a-refused-event-comes-back-and-doubles-a-retry.md) on both servers, with words that were never sent and so could not be redacted.
 A replica that was cut off during 560 sends kept the plan that it had held, also after its event was redacted.
 
+**Found by.** Somebody who made or tested the fixes after `9ed6d44`. Who it was is not recorded.
+
 **Cause.** Only a request that ran to its end deleted a plan. And a server remembers only its last 256 deletions of plans, so the replica never heard of that one.
 
 **Fix.** A new plan is deleted if its client hangs up while it is being saved. If a plan's event is in its room, the server has it copied and deletes the plan, without waiting for a retry.

@@ -3,6 +3,8 @@
 **How it showed.** On a real Synapse a merge checked an invite again, under power levels that were pruned later. The merge was itself an invite for the same user.
 Depending on the levels, pruning turned exit code 0 into a `state_reset`, or a true `state_reset` into exit code 0.
 
+**Found by.** Somebody who made or tested the fixes after `9ed6d44`. Who it was is not recorded.
+
 **Cause.** A merge was [in doubt](an-audit-blamed-what-followed-from-pruned-content.md) only if it differed from the stored state. Synapse stores the state after an
 event, which says nothing about what that event has replaced.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** A resident built on a message that had 20 MB of rejected ancestors. The others answered 409 for all that followed.
 
+**Found by.** The outside checks of `9ed6d44`.
+
 **Cause.** A pull set rejected events aside until something cited them, and forgot them after 8 MiB. The rest had to wait, newest first,
 within the honest leader's allowance.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** After a neighbour had gossiped messages with many key documents, its next transaction got 429. Pulls from it stop in the same way.
 
+**Found by.** Somebody who made or tested the fixes after `9ed6d44`. Who it was is not recorded.
+
 **Cause.** Reading gossip was charged in full to the neighbour's one budget, and by name alone. A message is relayed as it came, with old events and small
 documents, so a few hostile names could put an honest relay into debt at all its neighbours, and its bans would wait.
 

@@ -3,6 +3,8 @@
 **How it showed.** A user redacted a message at one replica, while another that was cut off kicked that user. After the heal two
 of four replicas still exported the message.
 
+**Found by.** The outside checks of `9ed6d44`.
+
 **Cause.** Each server judged a redaction once, by the order in which it had got the events.
 
 **Fix.** A redaction from this server or a replica is judged by the power levels that it cites alone. For any other that a server

@@ -2,6 +2,8 @@
 
 **How it showed.** In a room of two servers, each set an ACL that denied the other while that was down. A minute after both were back, nothing had changed.
 
+**Found by.** Somebody who made or tested the fixes after `9ed6d44`. Who it was is not recorded.
+
 **Cause.** Neither asks a server that it denies for anything, or takes anything from it. So neither knew of the other's ACL.
 
 **Fix.** Both now say `caught_up: false`. A server offers a removed contact the ban or ACL of its own that did it. One that denies the sender does not take that event, but

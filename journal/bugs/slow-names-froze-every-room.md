@@ -3,6 +3,8 @@
 **How it showed.** 214 KiB of unsigned key queries named 10,000 hosts whose lookups took three seconds. A message in a private room then got
 no answer in a minute, while `/ready` said 200.
 
+**Found by.** The outside checks of `9ed6d44`.
+
 **Cause.** The system's `getaddrinfo` ran on the runtime's 256 blocking threads, on which the rooms work too. A key fetch that gave way to a
 newer one left its attempt to connect behind, so the limit on fetches bounded nothing.
 

@@ -3,6 +3,8 @@
 **How it showed.** In the code that decides, eight names at one address took all 16 streams of the largest room, and nobody else got one while they kept
 reading. At a witness in demand, an honest reader that had waited its minute lost the place to the next hostile name at once.
 
+**Found by.** Somebody who made or tested the fixes after `9ed6d44`. Who it was is not recorded.
+
 **Cause.** Streams were limited for each name, and gave way only when they stalled. A reader's place had no least stay, and every name that had waited could
 take it.
 

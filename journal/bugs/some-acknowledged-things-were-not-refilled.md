@@ -2,6 +2,8 @@
 
 **How it showed.** After one disk was replaced and then the other, a remote server's waiting event and a notary's appointment were gone. A signed invite, a conviction, an assumption, a member's join and the deletion of a room went with the first disk, and the deleted room came back.
 
+**Found by.** The outside checks of `9ed6d44`.
+
 **Cause.** Replicas listed only the waiting and parked events that nobody was charged for. The other things were only in their own server's `server.db`.
 
 **Fix.** Replicas list every acknowledged waiting or parked event, and take them back whatever `parked_mib` says. The rows that cannot be had again have versions, and every replica keeps every other's. The latest version wins, so an undone deletion or an answered invite stays so. An invite, an approval, an appointment, an assumption or a deletion is acknowledged once `copies` replicas have it. Convictions and our own public keys are passed on in the background, and so were joins [at first](a-join-claimed-a-copy-that-its-record-lacked.md). A conviction is not checked again when it comes back, since a replica is trusted with everything.

@@ -2,6 +2,8 @@
 
 **How it showed.** In a room in which 40,000 users had each joined four times, a member sent merges of 19 old states until it was refused. A minute later 25 were still waiting.
 
+**Found by.** Somebody who made or tested the fixes after `9ed6d44`. Who it was is not recorded.
+
 **Cause.** A merge's work was estimated from the sizes of its parents' states, so states of one size counted as the least. One that lacked an ancestor counted as the largest state,
 although a state of five entries can have any number of events in its auth chain.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** 96 notarised documents, stapled to unsigned requests for each of 30 private rooms, held 351 MiB for good.
 
+**Found by.** The outside checks of `9ed6d44`.
+
 **Cause.** Each room had its own limit on the documents that no stored event needs, and the same documents served for every room with that
 notary.
 

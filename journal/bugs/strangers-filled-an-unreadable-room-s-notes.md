@@ -3,6 +3,8 @@
 **How it showed.** One host sent an event for that room under each of 4,096 names, which took 100 seconds. A Synapse then got 429 for its next event there, and
 repeated that transaction in place of those of its healthy room.
 
+**Found by.** Somebody who made or tested the fixes after `9ed6d44`. Who it was is not recorded.
+
 **Cause.** The [notes for such a room](an-unreadable-room-lost-what-was-pushed.md) had places for 4,096 senders, and anybody could take one. They could also
 grow to some 400 MB, all of which was read for each new sender.
 

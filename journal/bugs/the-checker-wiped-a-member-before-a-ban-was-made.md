@@ -3,6 +3,8 @@
 **How it showed.** Seed 53020081 with `--members` reported that a member never showed a ban and a redaction. Both had been asked of a paused resident. That resident went on, and
 made them, only once the member's disk had been wiped.
 
+**Found by.** The simulation.
+
 **Cause.** The checker's. A member must show every acknowledged event that was asked for before its disk is lost. So the wipe waits for the requests that are under way, but it knew only of
 those that send messages.
 

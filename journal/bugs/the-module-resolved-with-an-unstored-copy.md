@@ -3,6 +3,8 @@
 **How it showed.** Two Synapses got the same events in the same order, and only one kept an invite. Power levels had
 come twice, whole and blank, or after their own redaction.
 
+**Found by.** The outside checks of `9ed6d44`.
+
 **Cause.** A mirror kept for good the copy that Synapse was about to store. But Synapse keeps its earlier copy, or
 redacts the new one, and neither evicted the room.
 

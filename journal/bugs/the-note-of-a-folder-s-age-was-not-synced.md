@@ -2,6 +2,8 @@
 
 **How it showed.** It was found by reading. After a power cut, the note of a folder's age could be some seconds old. A copy of the folder from those seconds could then be put back unnoticed, on a server without replicas.
 
+**Found by.** Somebody who made or tested the fixes after `9ed6d44`. Who it was is not recorded.
+
 **Cause.** The note was written before the acknowledgement, but not synced.
 
 **Fix.** It is written like the count inside the folder, and synced with it.

@@ -2,6 +2,8 @@
 
 **How it showed.** A message that was parked for want of a key was redacted, and its words stayed in `server.db`. So did a further field of redacted join rules at a server that had joined under them, and that join's status still gave it.
 
+**Found by.** Somebody who made or tested the fixes after `9ed6d44`. Who it was is not recorded.
+
 **Cause.** A redaction is obeyed in the room's file, and these copies lie outside it. A join quotes the join rules and its user's own membership, besides events that are never stripped.
 
 **Fix.** A redaction's reach depends only on its target's ID and server, which a parked event shows without its key. So each parked event that an obeyed redaction reaches is replaced by its redacted

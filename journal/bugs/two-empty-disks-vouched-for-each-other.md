@@ -2,6 +2,8 @@
 
 **How it showed.** Of three replicas with `copies = 2`, two lost their disks while the third was out of reach. After 10 seconds both were ready, and gave 404 for an acknowledged event.
 
+**Found by.** The outside checks of `9ed6d44`.
+
 **Cause.** A start needed only a majority of the replicas, and one that had forgotten everything counted towards it.
 
 **Fix.** Every start hears every replica, under runs that do not change meanwhile, and all must have the same list. No timer excuses one. [The rule](../catching-up.md) says why nothing less will do.

@@ -3,6 +3,8 @@
 **How it showed.** Two of three witnesses were names of one operator, with one key file. With the third away, the member answered about an old event, and
 `roomstate verify` refused the certificate.
 
+**Found by.** Somebody who made or tested the fixes after `9ed6d44`. Who it was is not recorded.
+
 **Cause.** A verifier counts names that share a key as one witness. The server counted names, when it asked witnesses and when it took the seals of unmerged
 events.
 

@@ -3,6 +3,8 @@
 **How it showed.** Two members at two addresses each read a public room's `/state` twice, at 80 KB a second. For as long as they went on,
 `/state_ids` of another room got 429.
 
+**Found by.** The outside checks of `9ed6d44`.
+
 **Cause.** There were four places for the whole server, whatever a room's size, and a reader kept its place for as long as it liked.
 
 **Fix.** Rooms of fewer than 100,000 events have 64 places of their own. When the places are taken, a reader that has none takes one from a

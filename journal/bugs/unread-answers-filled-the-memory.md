@@ -2,6 +2,8 @@
 
 **How it showed.** 118 KiB of unsigned key queries over HTTP/2, on nine connections that read nothing, held a gigabyte.
 
+**Found by.** The outside checks of `9ed6d44`.
+
 **Cause.** The listener counted request bodies and running handlers. A finished answer waited in the connection's buffers, and counted for
 nobody.
 

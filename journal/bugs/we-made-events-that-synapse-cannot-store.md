@@ -3,6 +3,8 @@
 **How it showed.** A message of 65,531 bytes was acknowledged. Synapse answered 200, failed on it, and lost the events
 after it too. A redaction whose `redacts` was a list did the same.
 
+**Found by.** The outside checks of `9ed6d44`.
+
 **Cause.** Synapse counts its own `unsigned` towards an event's size, and writes `redacts` into a column of text.
 
 **Fix.** Residents, members and newcomers build their own events by one function that refuses both, with 1 KiB to spare. It
