@@ -235,6 +235,7 @@ the README's [known issues](../README.md#known-issues).
 - [The last draft of a planned demotion undid another server's bans that this server had already shown](bugs/a-last-draft-undoes-bans-that-were-shown.md).
 - [A retry made a second event, because the first one's copy arrived after the refill](bugs/a-late-copy-doubled-a-retry.md).
 - [A resident's late retry lifted a later ban, and so did a slow invite and a crowd that overtook a plan](bugs/a-late-retry-lifted-a-ban.md).
+- [A late leave hid a kick, so that the kicked server read on](bugs/a-late-leave-hid-a-kick.md).
 - [A leave that another server had spoilt was acknowledged, and never counted](bugs/a-leave-of-another-version-was-acknowledged.md).
 - [A server that had left a room called its old state complete](bugs/a-left-room-was-called-current.md).
 - [While a room was loading, the server named too few of the replicas that it was waiting for](bugs/a-loading-room-awaited-no-replica.md).
@@ -360,6 +361,7 @@ the README's [known issues](../README.md#known-issues).
 - [A server that hid its leave ended a restored server's wait, and read on](bugs/a-server-that-hid-its-leave-ended-a-wait.md).
 - [A replica that serves takes in a large backlog too slowly to converge](bugs/a-serving-replica-fell-far-behind.md).
 - [A contact that refused `/state_ids` kept its false members for ever](bugs/a-silent-contact-kept-false-members.md).
+- [A member that does not answer holds up an honest Matrix server's gap](bugs/a-silent-member-holds-up-other-gaps.md).
 - [A flood with many bans keeps those out of a large room's new events for two minutes](bugs/a-slow-backlog-keeps-bans-unmerged.md).
 - [A slow machine did not build on the one merge of an honest heal](bugs/a-slow-machine-held-back-the-merge-of-a-heal.md).
 - [With the module, a contact could smuggle in a redaction that blanked a verified state](bugs/a-smuggled-redaction-blanked-a-verified-state.md).
@@ -411,6 +413,7 @@ the README's [known issues](../README.md#known-issues).
 - [A test of bad contacts failed now and then, because an earlier newcomer sent the join's state](bugs/an-earlier-newcomer-raced-a-test-s-good-contact.md).
 - [Any user of a Synapse could cut that whole Synapse off](bugs/an-edu-cut-a-synapse-off.md).
 - [A server that had lost a room gave an empty export and an empty backup, with 200](bugs/an-empty-backup-got-200.md).
+- [A member that served an endless line kept real ancestors from being asked for](bugs/an-endless-line-hid-real-ancestors.md).
 - [An event lay for 33 seconds in the inbox of a Synapse with the module](bugs/an-event-lay-in-synapse-s-inbox.md).
 - [An acknowledged event was dropped as rejected, although a parked event cited it](bugs/an-event-that-a-parked-one-cited-was-dropped.md).
 - [An event that was acknowledged while a room could not tell who is in it was dropped later](bugs/an-event-was-judged-again-by-its-deliverer.md).
@@ -447,6 +450,7 @@ the README's [known issues](../README.md#known-issues).
 - [Merges with ancient parents cut honest residents off from each other, so that bans and joins did not arrive](bugs/ancient-merges-held-back-bans-and-joins.md).
 - [A kicked user's backdated messages were shown, if there were enough of them](bugs/backdated-messages-of-a-kicked-user-were-shown.md).
 - [Blanked state events passed as the room's state, without a word](bugs/blanked-entries-passed-as-the-state.md).
+- [Closing a room shut out an honest server whose user was joined and talking](bugs/closing-a-room-shut-out-an-honest-server.md).
 - [Damage to `server.db-wal`, or a lost page, cost the intact rows and events behind it](bugs/damage-cost-the-rows-behind-it.md).
 - [One deeply nested event made `verify` refuse honest answers, and stopped `follow`](bugs/deep-content-stopped-verify-and-follow.md).
 - [`diff` exited with 0 where the sides differed](bugs/diff-called-different-sides-the-same.md).
@@ -470,6 +474,7 @@ the README's [known issues](../README.md#known-issues).
 - [One join with junk signatures stopped a server and its replicas from ever starting again](bugs/junk-signatures-stopped-a-server.md).
 - [A member obeyed a backdated redaction that residents ignored, after its sender had knocked many times](bugs/knocks-hid-a-kick-from-a-member.md).
 - [A kicked server read later messages after it had knocked a few hundred times](bugs/knocks-let-a-kicked-server-read-on.md).
+- [Three kinds of late event let a banned server read on](bugs/late-events-let-a-banned-server-read-on.md).
 - [A replica that lost a file called half a room the current state](bugs/losing-the-list-made-half-a-room-whole.md).
 - [Two servers whose joins had lost together vouched for each other](bugs/lost-joins-vouched-for-each-other.md).
 - [A member's made-up ancestors kept a server from asking for real ones](bugs/made-up-ancestors-hide-real-ones.md).

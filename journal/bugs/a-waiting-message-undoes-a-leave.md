@@ -19,9 +19,10 @@ These were weighed and dropped:
 
 **What stays.** A kick or ban that fails in the resolution counts for nothing, also if a reset makes it fail because its moderator has been demoted since. A join that the ban does not descend from
 [cannot be told from an honest one](a-resident-without-the-ban-lets-a-server-back-in.md). An invite that the second user wrote while it was joined outlasts the ban, like any of that server's.
+Those are [open bugs](late-events-let-a-banned-server-read-on.md). The fix also [shut out an honest server](closing-a-room-shut-out-an-honest-server.md) and [missed some kicks](a-late-leave-hid-a-kick.md), which have been mended.
 
 **Test.** `reading::a_user_whom_a_late_message_brings_back_after_a_ban_opens_nothing` and `a_join_that_had_lost_and_then_wins_over_its_server_s_only_kick_opens_nothing`.
 `a_user_whose_removal_a_demotion_defeats_reads_on_although_another_was_banned_since` guards the other side.
 
-**Cost.** An honest server stays out of a closed room if one of its users was kicked or banned, and its only joined user had left or lost its join by then, and has been put back by a merge. It then takes itself for removed too, by the same rule, and needs an invite for another
+**Cost.** An honest server stays out of a closed room if one of its users was kicked or banned, and its only joined user had left or lost its join by then, and has been put back by a merge since the room was last public. It then takes itself for removed too, by the same rule, and needs an invite for another
 user, or a kick and an invite for that one. In a room that is not public, asking whether a server is in it looks at all that server's users, and recalls up to 32 old states once. The first such question after a load passes through the log for kicks.

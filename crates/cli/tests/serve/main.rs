@@ -16,6 +16,7 @@ mod crowds;
 mod damage;
 mod deceiving;
 mod deleting;
+mod endless_lines;
 mod evading;
 mod exhausting;
 mod explaining;

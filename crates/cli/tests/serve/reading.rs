@@ -304,6 +304,47 @@ fn a_join_that_had_lost_and_then_wins_over_its_server_s_only_kick_opens_nothing(
 }
 
 #[test]
+fn a_revived_user_stays_if_it_was_joined_when_the_room_was_closed_again() {
+    let mut scene = Scene::new(1);
+    let first = scene.add_player();
+    let (user, join) = hide_second_user(&scene, &first, false);
+    let mut sketch = scene.sketch(0);
+    sketch.messages(&first, join, 1);
+    scene.set_membership(0, &first.user, "ban");
+    scene.set_join_rule("public");
+    scene.deliver(0, &mut sketch);
+    scene.set_join_rule("invite");
+    scene.set_join_rule("knock");
+    let message = scene.say(0);
+    assert_eq!(scene.membership(0, &user), json!(join));
+    assert!(scene.shows(0, &first, message));
+    scene.restart_all();
+    assert!(scene.shows(0, &first, message));
+}
+
+#[test]
+fn a_kick_counts_although_a_late_leave_has_taken_its_place() {
+    let mut scene = Scene::new(1);
+    let first = scene.add_player();
+    let cited = [POWER_LEVELS, "m.room.join_rules"].map(|it| entry(&scene, it, ""));
+    let (own, head) = ((&first, first.user.as_str()), scene.say(0));
+    let older = forge_at(&scene, own, "join", [&[head], &cited], now_ms());
+    let newer = forge_at(&scene, own, "join", [&[older.id()], &cited], now_ms());
+    import(&scene.residents[0], &[older.clone(), newer]);
+    let (user, join) = hide_second_user(&scene, &first, false);
+    let leave = forge(&scene, own, "leave", [&[join], &[cited[0], older.id()]]);
+    scene.set_membership(0, &first.user, "leave");
+    let secret = scene.say(0);
+    import(&scene.residents[0], std::slice::from_ref(&leave));
+    scene.say(0);
+    assert_eq!(scene.membership(0, &first.user), json!(leave.id()));
+    assert_eq!(scene.membership(0, &user), json!(join));
+    assert!(!scene.shows(0, &first, secret));
+    scene.restart_all();
+    assert!(!scene.shows(0, &first, secret));
+}
+
+#[test]
 fn a_user_whose_removal_a_demotion_defeats_reads_on_although_another_was_banned_since() {
     for membership in ["leave", "ban"] {
         let scene = Scene::new(1);

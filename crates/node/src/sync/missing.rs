@@ -3,7 +3,7 @@
 //! Pulling brings all that a roomstate server has accepted. This is for the rest: ancestors that
 //! only a Matrix server has, that are themselves waiting elsewhere, or that we once dropped.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -27,7 +27,7 @@ use crate::{LiveRoom, Outcomes, Priority, Source};
 /// starve the rest.
 pub(super) const ASKED: usize = 128;
 
-#[derive(Clone)]
+#[derive(Clone, PartialEq)]
 pub(super) enum Holder {
     Roomstate(ServerName),
     Matrix(ServerName),
@@ -53,33 +53,46 @@ pub(super) async fn keep_fetching_ancestors(syncing: Syncing, sync: Arc<RoomSync
     join(keep_asking(&syncing, &sync, resident), keep_asking(&syncing, &sync, matrix_server)).await;
 }
 
-/// `next` gives the server to ask, after this pause at most.
+/// `next` gives the server to ask, after this pause at most. One that brings something new is asked on
+/// by a task of its own, since a member can have ever more to bring.
 async fn keep_asking<F: Future<Output = Option<Holder>>>(
     syncing: &Syncing,
-    sync: &RoomSync,
+    sync: &Arc<RoomSync>,
     next: impl Fn(Duration) -> F,
 ) {
-    let (holders, mut summary) = (&sync.matrix_holders, sync.room.watch());
+    let mut summary = sync.room.watch();
+    // Each task holds a clone, and ends when it holds the last. The newest is first.
+    let mut tasks = VecDeque::<(Holder, Arc<()>)>::new();
     let mut backoff = Backoff::new(&TIMERS.missing_ancestors);
     while summary.wait_for(|it| it.waiting > 0).await.is_ok() {
         let pause = backoff.fail(&mut rand::rng());
-        let holder = next(pause).await;
-        let is_free = || !sync.is_transferring() && Arc::strong_count(&holders.backfills) == 1;
-        while let Some(holder) = holder.as_ref().filter(|_| is_free())
-            && fetch_ancestors(syncing, sync, holder).await
+        if let Some(holder) = next(pause).await
+            && fetch_ancestors(syncing, sync, &holder).await
         {
+            let wanted = Arc::new(());
+            tasks.retain(|(other, _)| *other != holder);
+            tasks.push_front((holder.clone(), wanted.clone()));
+            tasks.truncate(MAX_HOLDERS);
+            sync.room.spawn(ask_on(syncing.clone(), sync.clone(), holder, wanted));
+        }
+        if !tasks.is_empty() || sync.room.summary().waiting == 0 {
             backoff.reset();
         }
-        if sync.room.summary().waiting == 0 {
-            backoff.reset();
-        }
+        tasks.retain(|(_, wanted)| Arc::strong_count(wanted) > 1);
         // A server that keeps sending such events does not get to set our pace.
         sleep(*TIMERS.missing_ancestors.start() / 5).await;
     }
 }
 
-/// Returns whether anything new came.
+async fn ask_on(syncing: Syncing, sync: Arc<RoomSync>, holder: Holder, wanted: Arc<()>) {
+    while Arc::strong_count(&wanted) > 1 && fetch_ancestors(&syncing, &sync, &holder).await {}
+}
+
+/// Returns whether anything new came. Nobody is asked during a transfer or a backfill.
 async fn fetch_ancestors(syncing: &Syncing, sync: &RoomSync, holder: &Holder) -> bool {
+    if sync.is_transferring() || Arc::strong_count(&sync.matrix_holders.backfills) > 1 {
+        return false;
+    }
     let (Holder::Matrix(name) | Holder::Roomstate(name)) = holder.clone();
     let choose = move |room: &mut LiveRoom| Ok(missing_to_ask(room, &name));
     let ids = sync.room.run(Priority::Live, choose).await.unwrap_or_default();

@@ -189,7 +189,6 @@ impl Present<'_> {
     /// Whether anyone may join.
     pub fn is_public(&mut self) -> Result<bool, JobError> {
         let rules = self.settings("m.room.join_rules")?;
-        let is_public = |it: &Pdu| json::get(it.content(), "join_rule") == Some(r#""public""#);
         Ok(!rules.is_empty() && rules.iter().all(is_public))
     }
 
@@ -498,4 +497,8 @@ fn visibility_in(event: Option<Pdu>) -> String {
 
 fn hides(visibility: &str) -> bool {
     matches!(visibility, INVITED | "joined")
+}
+
+pub(super) fn is_public(join_rules: &Pdu) -> bool {
+    json::get(join_rules.content(), "join_rule") == Some(r#""public""#)
 }

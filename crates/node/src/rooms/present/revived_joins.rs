@@ -3,6 +3,7 @@
 //! One event on an old parent can undo a leave, and a server can have that event resolve after its ban.
 //! The moderator saw no such user. So in a room that is not public, a join is *revived* if a kick or ban of
 //! its server descends from it, and its user was not joined then. A revived join gives no rights.
+//! If the room has been public since, and the user was joined when it was closed, a moderator has seen it.
 //!
 //! This needs only the log, so it holds after a restart and on a server that comes later.
 
@@ -14,6 +15,7 @@ use roomstate_protocol::parents::{Effect, Position};
 use roomstate_room::{Membership, Room};
 use roomstate_store::Database;
 
+use super::access::is_public;
 use super::late_removals::ancestors_from;
 use super::{Present, PresentMemory, View, catching_up};
 use crate::JobError;
@@ -30,6 +32,10 @@ pub(super) struct RevivedJoins {
     /// By user, the kicks by other servers, as far as the log has been `searched`.
     kicks: HashMap<String, Vec<Position>>,
     searched: Position,
+    /// The join rule of the view whose removals were last asked for.
+    rule: Option<Position>,
+    /// The newest rule in that one's line that has replaced a public one. `known` depends on it.
+    closing: Option<Position>,
 }
 
 #[derive(Clone, Copy)]
@@ -48,6 +54,7 @@ impl RevivedJoins {
         server: &str,
     ) -> Result<Vec<Position>, JobError> {
         self.note_kicks(room);
+        self.note_closing(room, view)?;
         let mut removals = Vec::new();
         for entry in room.memberships_of(view.state, server) {
             let newest = room.restricted_by(&view.restrictions, entry).into_iter().chain([entry]);
@@ -56,9 +63,13 @@ impl RevivedJoins {
             removals.extend(since_join.filter(|&it| is_forced(room, it)));
             let Some(join) = line(room, entry).find(|&it| is_join(room, it)) else { continue };
             let kicks = self.kicks.get(room.sender_at(join)).into_iter().flatten();
-            let passed_over = kicks.filter(|&&it| it > join && room.replaced_at(it) != Some(join));
-            for kick in Vec::from_iter(passed_over.copied().take(MAX_REMOVALS)) {
+            let (of_join, of_others): (Vec<Position>, Vec<_>) =
+                kicks.filter(|&&it| it > join).partition(|&&it| room.replaced_at(it) == Some(join));
+            for kick in of_others.into_iter().take(MAX_REMOVALS) {
                 removals.extend(self.find(room, join, &[kick])?.map(|_| kick));
+            }
+            for kick in of_join.into_iter().take(MAX_REMOVALS) {
+                removals.extend(is_hidden(room, view, kick, entry)?.then_some(kick));
             }
         }
         removals.sort_unstable();
@@ -79,7 +90,7 @@ impl RevivedJoins {
         for &removal in removals {
             let found = match self.known.get(&(join, removal)) {
                 Some(&found) => found,
-                None => revived_after(room, join, removal)?,
+                None => revived_after(room, join, removal, self.closing)?,
             };
             self.known.insert((join, removal), found);
             if found.is_some() {
@@ -87,6 +98,28 @@ impl RevivedJoins {
             }
         }
         Ok(None)
+    }
+
+    fn note_closing(&mut self, room: &mut Room<Database>, view: &View) -> Result<(), JobError> {
+        let merged =
+            room.get(view.state, "m.room.join_rules", "").and_then(|it| room.position(&it));
+        let newest = merged.map(|it| room.restricted_by(&view.restrictions, it).unwrap_or(it));
+        let mut rule = newest;
+        while rule != self.rule
+            && let Some(later) = rule
+        {
+            let earlier = room.replaced_at(later);
+            if earlier.map(|it| room.event_at(it)).transpose()?.is_some_and(|it| is_public(&it)) {
+                break;
+            }
+            rule = earlier;
+        }
+        let closing = if rule == self.rule { self.closing } else { rule };
+        if closing != self.closing {
+            self.known.clear();
+        }
+        (self.rule, self.closing) = (newest, closing);
+        Ok(())
     }
 
     fn note_kicks(&mut self, room: &Room<Database>) {
@@ -142,17 +175,45 @@ fn revived_after(
     room: &mut Room<Database>,
     join: Position,
     removal: Position,
+    closing: Option<Position>,
 ) -> Result<Option<Revived>, JobError> {
     // A change of profile is no better than the join that it builds on.
     let first = line(room, join).take_while(|&it| is_join(room, it)).last().unwrap_or(join);
     if first > removal {
         return Ok(None);
     }
-    let (user, state) =
-        (room.sender_at(join).to_owned(), room.state_after(&[room.id_at(removal)])?);
-    let entry_then = room.get(state, "m.room.member", &user).and_then(|it| room.position(&it));
+    let entry_then = entry_after(room, removal, join)?;
     let holds = entry_then.is_some_and(|it| is_join(room, it) || had_to_fail(room, it, join));
-    Ok((!holds && descends(room, removal, first)).then_some(Revived { entry_then }))
+    if holds || !descends(room, removal, first) {
+        return Ok(None);
+    }
+    let closing = closing.filter(|&it| descends(room, it, removal));
+    let at_closing = closing.map(|it| entry_after(room, it, join)).transpose()?.flatten();
+    Ok((!at_closing.is_some_and(|it| is_join(room, it))).then_some(Revived { entry_then }))
+}
+
+/// The membership of a join's user in the state after an event.
+fn entry_after(
+    room: &mut Room<Database>,
+    event: Position,
+    join: Position,
+) -> Result<Option<Position>, JobError> {
+    let (user, state) = (room.sender_at(join).to_owned(), room.state_after(&[room.id_at(event)])?);
+    Ok(room.get(state, "m.room.member", &user).and_then(|it| room.position(&it)))
+}
+
+/// Whether a concurrent event that is no join has taken the place of a kick that would still pass.
+fn is_hidden(
+    room: &mut Room<Database>,
+    view: &View,
+    kick: Position,
+    entry: Position,
+) -> Result<bool, JobError> {
+    if is_join(room, entry) || line(room, entry).find(|&it| it <= kick) == Some(kick) {
+        return Ok(false);
+    }
+    let kick = room.event_at(kick)?;
+    Ok(room.check_against(view.state, &kick).is_ok())
 }
 
 /// Whether another server's ban or kick, which is `entry` or came just before it, must have failed for

@@ -1,0 +1,52 @@
+//! A member that always has one more ancestor to give.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::extract::OriginalUri;
+use axum::routing::get;
+use axum::{Json, Router};
+use parking_lot::Mutex;
+use roomstate_event::Pdu;
+use serde_json::{Value, json};
+
+use crate::abusing::send;
+use crate::harness::eventually;
+use crate::scene::{Player, Scene};
+
+/// The events that a server has yet to hand out, the newest last.
+type Line = Arc<Mutex<Vec<Pdu>>>;
+
+/// Adds a member that pushes the last of a line of messages, and answers each request for the next
+/// one slowly, with that one alone.
+fn push_end_of_line(scene: &Scene, length: usize) -> (Player, Pdu, Line) {
+    let line = Line::default();
+    let left = line.clone();
+    let next = async move |OriginalUri(uri): OriginalUri| {
+        tokio::time::sleep(Duration::from_millis(200)).await;
+        let is_asked = |event: &mut Pdu| uri.to_string().contains(&event.id().to_string()[1..]);
+        let event = left.lock().pop_if(is_asked);
+        let event = event.map(|it| serde_json::from_str::<Value>(&it.to_json()).unwrap());
+        Json(json!({"pdus": Vec::from_iter(event)}))
+    };
+    let routes = Router::new()
+        .route("/_matrix/federation/v1/backfill/{room}", get(next.clone()))
+        .route("/_matrix/federation/v1/event/{id}", get(next));
+    let (player, mut sketch) = (scene.add_synapse(routes), scene.sketch(0));
+    sketch.messages(&player, sketch.head(), length);
+    let mut events = sketch.take_unsent();
+    let end = events.pop().unwrap();
+    *line.lock() = events;
+    _ = send(&player.server, &scene.residents[0], std::slice::from_ref(&end));
+    (player, end, line)
+}
+
+#[test]
+fn a_member_with_an_endless_line_keeps_no_other_from_being_asked() {
+    let scene = Scene::new(1);
+    let (_hostile, _, endless) = push_end_of_line(&scene, 1000);
+    eventually(|| endless.lock().len() < 997);
+    let (_honest, message, _) = push_end_of_line(&scene, 4);
+    eventually(|| scene.residents[0].state_at(&message).status == 200);
+    assert!(!endless.lock().is_empty());
+}
