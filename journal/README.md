@@ -534,3 +534,4 @@ the README's [known issues](../README.md#known-issues).
 - [Two slow readers kept every Matrix server from reading the state of any room](bugs/two-slow-readers-took-the-state-from-all.md).
 - [Answers that a stranger did not read took memory without a bound](bugs/unread-answers-filled-the-memory.md).
 - [We acknowledged our own user's event that no Synapse can store, and the next ones went with it](bugs/we-made-events-that-synapse-cannot-store.md).
+- [After many knocks, witnesses disagreed about a kicked user's messages, and a member's gap stayed open](bugs/witnesses-disagreed-about-a-long-line-of-knocks.md).

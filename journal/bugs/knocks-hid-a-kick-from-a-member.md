@@ -8,8 +8,8 @@ resident kept it.
 **Cause.** Witnesses looked through 32 memberships for the first that had taken the right. All of those descended from the redaction, and the kick lay beyond
 them.
 
-**Fix.** Past those 32, the entry that had arrived last before the message is looked at too. The same holds for power levels.
+**Fix.** Past those 32, the entry that had arrived last before the message was looked at too. That [made witnesses disagree](witnesses-disagreed-about-a-long-line-of-knocks.md), and has been replaced.
 
 **Test.** `evading::many_later_memberships_do_not_make_a_member_obey_a_backdated_redaction`.
 
-**Cost.** A witness lists all earlier entries of that key for each question, and reads one more event for each message.
+**Cost.** See the fix that replaced it.

@@ -25,6 +25,7 @@ pub use error::RoomError;
 pub use log::{Log, MemoryLog, Visit};
 pub use position::Position;
 pub use room::copying::PackedEvent;
+pub use room::evasion::MAX_EARLIER_LEVELS;
 pub use room::proving::{
     BegunChunk, Budget, ChunkDraft, Dispute, HistoryProver, Move, PackedChunk,
 };

@@ -34,6 +34,13 @@ fn shown(scene: &Scene, node: &Node, player: &Player, (endpoint, from): (&str, &
     }
 }
 
+fn await_whole_history(scene: &Scene, member: &Node, last: EventId) {
+    eventually(|| {
+        let state = member.get(&scene.path("state?inline=false")).json;
+        state["heads"] == json!([last]) && state["member"]["has_gap"] == false
+    });
+}
+
 /// Takes a player's right to talk away in one of two ways.
 fn silence(scene: &Scene, player: &Player, kicks: bool) -> EventId {
     match kicks {
@@ -130,10 +137,7 @@ fn a_member_hides_backdated_messages_in_a_gap_and_shows_what_was_said_before() {
         let last = scene.say(0);
         scene.converge();
         member.start();
-        eventually(|| {
-            let state = member.get(&scene.path("state?inline=false")).json;
-            state["heads"] == json!([last]) && state["member"]["has_gap"] == false
-        });
+        await_whole_history(&scene, &member, last);
         for pages in [("timeline", token.as_str()), ("messages", "")] {
             assert_eq!(shown(&scene, &member, &player, pages), 12, "{pages:?} {kicks}");
         }
@@ -163,10 +167,7 @@ fn a_later_ban_or_later_power_levels_do_not_make_a_member_obey_a_backdated_redac
         };
         scene.converge();
         member.start();
-        eventually(|| {
-            let state = member.get(&scene.path("state?inline=false")).json;
-            state["heads"] == json!([last]) && state["member"]["has_gap"] == false
-        });
+        await_whole_history(&scene, &member, last);
         assert_eq!(
             member.get(&scene.path(&format!("events/{said}"))).json["content"]["body"],
             "secret"
@@ -263,14 +264,66 @@ fn a_member_shows_and_obeys_what_a_user_has_sent_in_a_gap_before_its_ban() {
     let last = scene.say(0);
     scene.converge();
     member.start();
-    eventually(|| {
-        let state = member.get(&scene.path("state?inline=false")).json;
-        state["heads"] == json!([last]) && state["member"]["has_gap"] == false
-    });
+    await_whole_history(&scene, &member, last);
     for pages in [("timeline", token.as_str()), ("messages", "")] {
         assert_eq!(shown(&scene, &member, &player, pages), 12, "{pages:?}");
     }
     let body =
         |id| member.get(&scene.path(&format!("events/{id}"))).json["content"]["body"].clone();
     assert_eq!([body(erased), body(kept)], [Value::Null, json!("secret")]);
+}
+
+#[test]
+fn no_number_of_later_memberships_shows_a_backdated_message() {
+    check_long_line(true);
+}
+
+#[test]
+fn no_number_of_later_power_levels_shows_a_backdated_message() {
+    check_long_line(false);
+}
+
+/// A player says three things before it is silenced and two beside that. 79 more such entries follow.
+fn check_long_line(kicks: bool) {
+    let scene = Scene::new(3);
+    let mut member = join_as_member(&scene);
+    let [moderator, player] = [(); 2].map(|()| scene.add_player());
+    scene.set_power(0, json!({&moderator.user: 100}));
+    scene.set_join_rule("knock");
+    scene.converge();
+    let tokens = [&scene.residents[0], &member].map(|it| newest_token(&scene, it));
+    member.kill();
+    let mut sketch = scene.sketch(0);
+    let said = sketch.messages(&player, sketch.head(), 3);
+    // The backdated messages come first, so that their arrival does not give them away.
+    let backdated = sketch.messages(&player, said, 2);
+    let mut take_right = |parents: &[EventId], count: usize| {
+        let (sender, key, content) = if kicks {
+            let membership = ["leave", "knock"][count % 2];
+            let sender = if count == 0 { &moderator } else { &player };
+            (sender, (MEMBER, Some(player.user.as_str())), json!({"membership": membership}))
+        } else {
+            let users = json!({&moderator.user: 100, &player.user: -1 - count as i64});
+            (&moderator, (POWER_LEVELS, Some("")), json!({"users": users}))
+        };
+        sketch.write(sender, parents, key, content)
+    };
+    let loss = take_right(&[said], 0);
+    let merge = take_right(&[loss, backdated], 1);
+    let last = (2..80).fold(merge, |last, count| take_right(&[last], count));
+    // These make a gap of what came before.
+    (0..24).fold(last, |last, _| {
+        let content = json!({"body": "x".repeat(50_000)});
+        sketch.write(&moderator, &[last], ("m.room.message", None), content)
+    });
+    scene.deliver(0, &mut sketch);
+    let last = scene.say(0);
+    scene.converge();
+    member.start();
+    await_whole_history(&scene, &member, last);
+    let count = |node, token: &str| {
+        [("timeline", token), ("messages", "")].map(|it| shown(&scene, node, &player, it))
+    };
+    let counts = [count(&scene.residents[0], &tokens[0]), count(&member, &tokens[1])];
+    assert_eq!(counts, [[3; 2]; 2]);
 }

@@ -7,7 +7,7 @@
 //! does the order in which it got its events mean anything, for any server can influence that.
 
 use roomstate_event::{EventId, Pdu, json};
-use roomstate_room::{Position, Power, Reach, Room};
+use roomstate_room::{MAX_EARLIER_LEVELS, Membership, Position, Power, Reach, Room};
 use roomstate_store::Database;
 
 use super::LiveRoom;
@@ -18,8 +18,6 @@ const POWER_LEVELS: &str = "m.room.power_levels";
 const DEFAULT_REDACT_LEVEL: i64 = 50;
 const DEFAULT_BAN_LEVEL: i64 = 50;
 const DEFAULT_STATE_LEVEL: i64 = 50;
-/// How many replaced entries are looked through for the first that has taken a right.
-const MAX_EARLIER_ENTRIES: usize = 32;
 
 /// How many of the room's erasures a scrub has been requested for.
 #[derive(Default)]
@@ -155,45 +153,57 @@ fn reach_of(
 /// For each of some messages, whether it precedes the loss of the right that `entry` takes from it.
 /// That is the first of the memberships or power levels up to `entry` that all take it. A later one
 /// descends from whatever was merged meanwhile, backdated or not.
+///
+/// A member needs equal answers from its witnesses, so the order of arrival must not count.
 pub(crate) fn precede_first_loss(
     room: &mut LiveRoom,
     messages: &[EventId],
     entry: EventId,
 ) -> Result<Vec<bool>, JobError> {
     let entry = room.position(&entry).ok_or_else(|| room.unknown_event())?;
-    let line = std::iter::successors(Some(entry), |&it| room.replaced_at(it));
-    let (line, mut earlier) = (Vec::from_iter(line.skip(1)), Vec::new());
-    for &position in line.iter().take(MAX_EARLIER_ENTRIES) {
-        earlier.push((position, room.event_at(position)?));
-    }
-    let (create, mut pairs) = (room.event_at(Position::FIRST)?, Vec::new());
-    for id in messages {
-        let Some(position) = room.position(id) else {
-            pairs.push([entry, entry]);
-            continue;
-        };
+    // What is not here precedes nothing, just as the entry precedes none of its own line.
+    let messages = Vec::from_iter(messages.iter().map(|id| room.position(id).unwrap_or(entry)));
+    let losses = if room.key_at(entry) == Some((POWER_LEVELS, "")) {
+        first_demotions(room, &messages, entry)?
+    } else {
+        let earlier = room.replaced_at(entry);
+        let removal = earlier.and_then(|it| room.first_membership(it, |it| it != Membership::Join));
+        vec![removal; messages.len()]
+    };
+    let pairs = messages.into_iter().zip(losses).map(|(it, loss)| [it, loss.unwrap_or(entry)]);
+    Ok(room.precede(&Vec::from_iter(pairs)))
+}
+
+/// For each message, the first of the power levels before `entry` that all forbid it or lessen its reach.
+fn first_demotions(
+    room: &mut LiveRoom,
+    messages: &[Position],
+    entry: Position,
+) -> Result<Vec<Option<Position>>, JobError> {
+    let (recent, older) = {
+        let mut line = room.line(entry).skip(1);
+        (Vec::from_iter(line.by_ref().take(MAX_EARLIER_LEVELS)), line.next())
+    };
+    let beyond = older.map(|it| room.last_unaware(it, messages)).unwrap_or_default();
+    let read = |room: &mut LiveRoom, it| room.event_at(it).map(|event| (it, event));
+    let recent = recent.into_iter().map(|it| read(room, it)).collect::<Result<Vec<_>, _>>()?;
+    let (create, mut losses) = (room.event_at(Position::FIRST)?, Vec::new());
+    for (index, &position) in messages.iter().enumerate() {
         let (message, cited) =
             (room.event_at(position)?, cited(room, position, (POWER_LEVELS, "")));
-        let cited = cited.filter(|_| message.redacts().is_some());
-        let reach = |levels: Option<&Pdu>| reach_under(levels, &create, message.sender());
-        let had = cited.map(|it| room.event_at(it)).transpose()?.map(|it| reach(Some(&it)));
-        let takes_right = |(_, entry): &&(Position, Pdu)| match entry.event_type() {
-            POWER_LEVELS => {
-                !Levels { levels: Some(entry), create: &create }
-                    .lets_send(message.sender(), message.event_type())
-                    || had.is_some_and(|had| reach(Some(entry)) < had)
-            }
-            _ => json::get(entry.content(), "membership") != Some(r#""join""#),
+        // It goes by the type, since only some witnesses may have the whole copy.
+        let cited = cited.filter(|_| message.event_type() == "m.room.redaction");
+        let reach = |levels: &Pdu| reach_under(Some(levels), &create, message.sender());
+        let had = cited.map(|it| room.event_at(it)).transpose()?.map(|it| reach(&it));
+        let takes_right = |(_, levels): &&(Position, Pdu)| {
+            !Levels { levels: Some(levels), create: &create }
+                .lets_send(message.sender(), message.event_type())
+                || had.is_some_and(|had| reach(levels) < had)
         };
-        // A kicked user can lengthen the line at will, by knocking. Past what has been read of it, the
-        // entry that had arrived last before the message stands for the rest.
-        let on_arrival = line.partition_point(|&it| it > position);
-        let beyond = line.get(on_arrival).filter(|_| on_arrival >= earlier.len());
-        let beyond = beyond.map(|&it| room.event_at(it).map(|event| (it, event))).transpose()?;
-        let first_loss = earlier.iter().chain(&beyond).take_while(takes_right).last();
-        pairs.push([position, first_loss.map_or(entry, |it| it.0)]);
+        let beyond = beyond.get(index).copied().flatten().map(|it| read(room, it)).transpose()?;
+        losses.push(recent.iter().chain(&beyond).take_while(takes_right).last().map(|it| it.0));
     }
-    Ok(room.precede(&pairs))
+    Ok(losses)
 }
 
 /// The position of the auth event with this type and state key that an event cites.

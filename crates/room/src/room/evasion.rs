@@ -1,6 +1,9 @@
 //! Events that evade a ban, a kick or a mute by not building on it.
+//!
+//! An entry's *line* is that entry, the one that it replaced, and so on. Each descends from the next.
+//! Others can make a line as long as they like, so no answer here may cost its length for each event.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use roomstate_resolve::{Event, History, StateId, World};
 use roomstate_rules::{Key, Membership, check};
@@ -8,31 +11,92 @@ use roomstate_rules::{Key, Membership, check};
 use super::restrictions::cited;
 use crate::{Log, Position, Restrictions, Room};
 
-/// How many entries under one key are looked through for the first that forbids an event.
-const MAX_ENTRIES: usize = 64;
+/// How many replaced power levels are tried one by one. [`Room::last_unaware`] stands for the rest.
+pub const MAX_EARLIER_LEVELS: usize = 32;
 
 impl<L: Log> Room<L> {
-    /// The events since which the sender of an accepted event may no longer send it, in `state` or
-    /// under the restrictions. Only a ban counts against a state event that is no redaction, since
-    /// the resolution may have kept that event.
+    /// For each of some accepted events, those since which its sender may no longer send it, in
+    /// `state` or under the restrictions. Only a ban counts against a state event that is no
+    /// redaction, since the resolution may have kept that event.
     pub fn forbidding(
         &mut self,
         state: StateId,
         restrictions: &Restrictions,
-        position: Position,
-    ) -> Vec<Position> {
-        let (state, history, event) = (self.snapshot(state), &self.dag.history, position.event());
-        let mut found = Vec::new();
-        for key in [history.sender_at(event), Key::POWER_LEVELS] {
-            for newest in [history.get(state, key), restrictions.entry(history, state, key)] {
-                let line = std::iter::successors(newest, |&it| history.replaced_by(it));
-                let line =
-                    line.take(MAX_ENTRIES).take_while(|&it| forbids(history, (key, it), event));
-                found.extend(line.last().map(Position::of));
+        events: &[Position],
+    ) -> Vec<Vec<Position>> {
+        let (state, history) = (self.snapshot(state), &self.dag.history);
+        let in_force = |key| {
+            let entries = [history.get(state, key), restrictions.entry(history, state, key)];
+            BTreeSet::from_iter(entries.into_iter().flatten().map(Position::of))
+        };
+        let (mut found, mut removals) = (vec![Vec::new(); events.len()], BTreeMap::new());
+        for (found, event) in found.iter_mut().zip(events.iter().map(|it| it.event())) {
+            let needs_ban = yields_only_to_ban(history, event);
+            let forbids =
+                |it| if needs_ban { it == Membership::Ban } else { it != Membership::Join };
+            for entry in in_force(history.sender_at(event)) {
+                let first = removals.entry((entry, needs_ban));
+                found.extend(*first.or_insert_with(|| self.first_membership(entry, forbids)));
             }
         }
-        found.dedup();
+        for levels in in_force(Key::POWER_LEVELS) {
+            for (found, mute) in found.iter_mut().zip(self.first_mutes(levels, events)) {
+                found.extend(mute);
+            }
+        }
         found
+    }
+
+    /// The line of an entry, the newest first.
+    pub fn line(&self, entry: Position) -> impl Iterator<Item = Position> {
+        std::iter::successors(Some(entry), |&it| self.replaced_at(it))
+    }
+
+    /// The first of the memberships up to `entry` that are all of some kind. It reads no event.
+    pub fn first_membership(
+        &self,
+        entry: Position,
+        is_of_kind: impl Fn(Membership) -> bool,
+    ) -> Option<Position> {
+        self.line(entry).take_while(|&it| self.membership_at(it).is_some_and(&is_of_kind)).last()
+    }
+
+    /// For each event, the newest of the line of `entry` that does not descend from it. One pass
+    /// through the events between them serves all.
+    pub fn last_unaware(&self, entry: Position, events: &[Position]) -> Vec<Option<Position>> {
+        let first = events.iter().fold(entry, |first, &it| first.min(it));
+        // For each event from the first on, the oldest of the line that it leads to.
+        let mut leads_to = vec![None; entry + 1 - first];
+        for own in self.line(entry).take_while(|&it| it >= first) {
+            leads_to[own - first] = Some(own);
+        }
+        for event in first.until(entry + 1).rev() {
+            let Some(own) = leads_to[event - first] else { continue };
+            for parent in self.prev_events_at(event).filter(|&it| it >= first) {
+                let oldest = &mut leads_to[parent - first];
+                *oldest = Some(oldest.map_or(own, |it| it.min(own)));
+            }
+        }
+        let unaware = |&event: &Position| match leads_to.get(event - first) {
+            Some(&Some(aware)) => self.replaced_at(aware),
+            _ => Some(entry),
+        };
+        events.iter().map(unaware).collect()
+    }
+
+    /// For each event, the first of the power levels up to `levels` that all forbid it.
+    fn first_mutes(&self, levels: Position, events: &[Position]) -> Vec<Option<Position>> {
+        let mut line = self.line(levels);
+        let recent = Vec::from_iter(line.by_ref().take(1 + MAX_EARLIER_LEVELS));
+        let (older, mut beyond) = (line.next(), None);
+        let first_mute = |(index, &event): (usize, &Position)| {
+            let forbids = |it: &Position| mutes(&self.dag.history, it.event(), event.event());
+            let rest = older.into_iter().filter_map(|older| {
+                beyond.get_or_insert_with(|| self.last_unaware(older, events))[index]
+            });
+            recent.iter().copied().chain(rest).take_while(forbids).last()
+        };
+        events.iter().enumerate().map(first_mute).collect()
     }
 
     /// For each pair, whether its first event is an ancestor of its second by `prev_events`. One pass
@@ -63,17 +127,18 @@ impl<L: Log> Room<L> {
     }
 }
 
-/// Whether an accepted event would fail, if it cited `entry` under `key`.
-fn forbids(history: &History, (key, entry): (Key, Event), event: Event) -> bool {
-    let is_redaction =
-        history.key_at(event).is_some_and(|it| history.names().name(it).0 == "m.room.redaction");
-    if history.key_at(event).is_some() && !is_redaction {
-        return history.auth_fields_at(entry).membership() == Some(Membership::Ban);
-    }
-    let mut lookup = |wanted| {
-        let found = if wanted == key { Some(entry) } else { cited(history, event, wanted) };
-        let create = (wanted == Key::CREATE).then_some(Position::FIRST.event());
+fn yields_only_to_ban(history: &History, event: Event) -> bool {
+    history.key_at(event).is_some_and(|it| history.names().name(it).0 != "m.room.redaction")
+}
+
+/// Whether an accepted event would fail, if it cited these power levels.
+fn mutes(history: &History, levels: Event, event: Event) -> bool {
+    let mut lookup = |key| {
+        let found =
+            if key == Key::POWER_LEVELS { Some(levels) } else { cited(history, event, key) };
+        let create = (key == Key::CREATE).then_some(Position::FIRST.event());
         found.or(create).map(|it| history.auth_fields_at(it))
     };
-    check(history.version(), &history.auth_fields_at(event), &mut lookup).is_err()
+    !yields_only_to_ban(history, event)
+        && check(history.version(), &history.auth_fields_at(event), &mut lookup).is_err()
 }

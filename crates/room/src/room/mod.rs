@@ -3,7 +3,7 @@
 mod ancient;
 mod checkpoints;
 pub(crate) mod copying;
-mod evasion;
+pub(crate) mod evasion;
 pub(crate) mod proving;
 pub(crate) mod queries;
 mod recent;

@@ -15,11 +15,12 @@ impl Present<'_> {
         &mut self,
         events: impl Iterator<Item = &'e Pdu>,
     ) -> Result<HashMap<EventId, bool>, JobError> {
+        let (view, room) = self.view()?;
+        let (events, positions): (Vec<_>, Vec<_>) =
+            events.filter_map(|it| Some((it, room.position(&it.id())?))).unzip();
+        let forbidding = room.forbidding(view.state, &view.restrictions, &positions);
         let mut pairs = Vec::new();
-        for event in events {
-            let (view, room) = self.view()?;
-            let Some(position) = room.position(&event.id()) else { continue };
-            let forbidding = room.forbidding(view.state, &view.restrictions, position);
+        for ((event, position), forbidding) in events.into_iter().zip(positions).zip(forbidding) {
             // A message may rest on a join that is not merged yet.
             if forbidding.is_empty() || event.state_key().is_none() && self.check(event).is_ok() {
                 continue;
