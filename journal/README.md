@@ -424,6 +424,7 @@ the README's [known issues](../README.md#known-issues).
 - [An import beside a leftover write-ahead log succeeded, and was then thrown away](bugs/an-import-was-undone-by-an-old-log.md).
 - [A notary's retired key vouched for any server once an import had brought it](bugs/an-imported-key-of-a-notary-vouched.md).
 - [After an import, acknowledged events were sent to no Synapse](bugs/an-imported-room-sent-to-no-synapse.md).
+- [A replica whose refill was interrupted says `caught_up: true` without an acknowledged ban](bugs/an-interrupted-refill-called-an-old-state-complete.md).
 - [An invite after a leave turned the join into one that had been resolved away](bugs/an-invite-after-a-leave-made-a-lost-join.md).
 - [An acknowledged invite was gone after a restart if the room's name was deeply nested](bugs/an-invite-with-a-deep-preview-was-lost.md).
 - [An old deletion came back from a replica, and took a room that was in use again](bugs/an-old-deletion-beat-a-new-join.md).

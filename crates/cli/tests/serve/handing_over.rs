@@ -62,6 +62,38 @@ fn a_restarted_server_does_not_wait_for_what_its_replica_has_got_since_it_asked(
 }
 
 #[test]
+fn it_does_not_call_its_present_complete_without_what_its_replica_has_named_since() {
+    let (mut cast, room, [earlier, later]) = before_a_restart();
+    Runtime::new().unwrap().block_on(insert(room.clone(), earlier));
+    let (script, grows) = (cast.rogues[0].script.clone(), later.clone());
+    let (give, is_given) = tokio::sync::watch::channel(false);
+    cast.rogues[0].on("packed", move |exchange| {
+        let (room, later, pulls) = (room.clone(), grows.clone(), script.asked("packed").len());
+        let mut is_given = is_given.clone();
+        async move {
+            if pulls == 3 {
+                insert(room, later.clone()).await;
+            }
+            if pulls <= 3 {
+                return failure();
+            }
+            // A failure would be a cause for doubt by itself.
+            if wants(&exchange.asked, &later) {
+                let _ = is_given.wait_for(|it| *it).await;
+            }
+            exchange.answer().await
+        }
+    });
+    cast.honest[0].start();
+    cast.honest[0].wait_until_ready();
+    let present = || cast.honest[0].get(&cast.path("state")).json;
+    assert_eq!(present()["caught_up"], false);
+    give.send_replace(true);
+    eventually(|| present()["caught_up"] == true);
+    assert_eq!(cast.honest[0].state_at(&later).status, 200);
+}
+
+#[test]
 fn it_does_wait_for_an_event_that_has_resolved_there_since() {
     let (mut cast, room, [parent, waiting]) = before_a_restart();
     Runtime::new().unwrap().block_on(insert(room.clone(), waiting.clone()));

@@ -49,7 +49,7 @@ pub(super) async fn sync_with(syncing: &Syncing, sync: &RoomSync, request: &Requ
     let _place = places.acquire().await;
     let mut clues = Clues::default();
     let report = compare_and_pull(syncing, sync, request, &mut clues).await;
-    let Clues { had_finding, named, building_on } = clues;
+    let Clues { had_finding, named, building_on, beyond_goal } = clues;
     let is_alone = || {
         sync.residents(syncing.context().settings.replicas.len() + 1)
             .iter()
@@ -57,6 +57,7 @@ pub(super) async fn sync_with(syncing: &Syncing, sync: &RoomSync, request: &Requ
     };
     let finding = match report.outcome {
         Outcome::Unhelpful if !named.is_empty() => Finding::Gap(named),
+        Outcome::UpToDate { .. } if !beyond_goal.is_empty() => Finding::Gap(beyond_goal),
         Outcome::Refused if building_on.is_empty() && is_alone() => Finding::Removal(named),
         Outcome::Refused => Finding::Refusal(building_on),
         _ if !had_finding => return report,
@@ -83,6 +84,8 @@ struct Clues {
     named: Vec<EventId>,
     /// The events on which a server that refuses us builds.
     building_on: Vec<EventId>,
+    /// A replica's newest forward extremities, if the pull aims at an earlier end of its log.
+    beyond_goal: Vec<EventId>,
 }
 
 async fn compare_and_pull(
@@ -141,6 +144,9 @@ async fn compare_and_pull(
     // An ACL must be in force before the events that follow it are here to be read.
     if !blank_acls.is_empty() {
         missing::fetch_by_id(leader, &missing::some_of(blank_acls.into_iter())).await;
+    }
+    if request.standing_goal(&theirs).is_some_and(|goal| goal.log != theirs.log) {
+        clues.beyond_goal.extend(theirs.heads.iter().take(MAX_NAMED));
     }
 
     let mut driver = Driver::new(leader, sync, request, theirs);

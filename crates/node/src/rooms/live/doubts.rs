@@ -70,7 +70,8 @@ impl Refusal {
 
 /// How a sync with another server has ended, as far as that bears on doubts.
 pub(crate) enum Finding {
-    /// It has built on these events, of which nobody gave a copy that could be checked.
+    /// It has built on these events, of which nobody gave a copy that could be checked. Or it is
+    /// a replica that has got them while it was handing over.
     Gap(Vec<EventId>),
     /// It says that we may not read the room. To a mirror, it may name the events on which it builds.
     Refusal(Vec<EventId>),
