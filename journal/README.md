@@ -208,6 +208,7 @@ the README's [known issues](../README.md#known-issues).
 - [A further user's join was judged by the copy of a room that its server had left](bugs/a-further-user-joined-a-room-that-was-left.md).
 - [One room with a gap stopped everything from that Synapse, in all rooms](bugs/a-gap-in-one-room-stopped-all-rooms.md).
 - [After a heal, a server's next event passed over its own acknowledged events, and undid them](bugs/a-heal-passed-over-own-events.md).
+- [After a large heal, all that a resident sends is left out of the others' events and of members' state for ten minutes](bugs/a-healed-resident-s-events-are-held-back.md).
 - [A server showed a ban, and still let the banned server read and talk](bugs/a-held-ban-was-not-obeyed.md).
 - [An invite that Synapse gave redacted stopped a room for good](bugs/a-hidden-invite-stopped-a-synapse-room.md).
 - [A member split a room that hides its history, with a message that counts only as a whole copy](bugs/a-hidden-odd-message-split-a-room.md).
@@ -234,8 +235,8 @@ the README's [known issues](../README.md#known-issues).
 - [A large file's wrong pointer was found only after the start, and a wrong free list never](bugs/a-large-file-s-structure-was-checked-late.md).
 - [The last draft of a planned demotion undid another server's bans that this server had already shown](bugs/a-last-draft-undoes-bans-that-were-shown.md).
 - [A retry made a second event, because the first one's copy arrived after the refill](bugs/a-late-copy-doubled-a-retry.md).
-- [A resident's late retry lifted a later ban, and so did a slow invite and a crowd that overtook a plan](bugs/a-late-retry-lifted-a-ban.md).
 - [A late leave hid a kick, so that the kicked server read on](bugs/a-late-leave-hid-a-kick.md).
+- [A resident's late retry lifted a later ban, and so did a slow invite and a crowd that overtook a plan](bugs/a-late-retry-lifted-a-ban.md).
 - [A leave that another server had spoilt was acknowledged, and never counted](bugs/a-leave-of-another-version-was-acknowledged.md).
 - [A server that had left a room called its old state complete](bugs/a-left-room-was-called-current.md).
 - [While a room was loading, the server named too few of the replicas that it was waiting for](bugs/a-loading-room-awaited-no-replica.md).

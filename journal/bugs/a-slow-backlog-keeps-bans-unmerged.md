@@ -17,6 +17,6 @@ So did having all residents cut the backlog at the same ban. With `roomstate-lab
 one at every 1,024th made 266, and none made 245. Joins failed in all three. Merges with the same cut still differ on our own side, and a resident must build on its own events.
 Not tried: merging at the deadline whenever that merge is small. It would stop the attack above, but not one that forks before some thousands of joins.
 
-**Test.** `moderator-s-backlog-is-merged-in-time` and `slow-clock-s-bans-are-merged-in-time` in `tools/known-issues/backlogs.py`, which are expected to fail.
+**Test.** `moderator-s-backlog-is-merged-in-time`, `slow-clock-s-bans-are-merged-in-time` and `bans-behind-a-flood-elsewhere-are-merged-in-time` in `tools/known-issues/backlogs.py`, which are expected to fail.
 
 **Cost.** None.

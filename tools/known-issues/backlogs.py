@@ -5,7 +5,7 @@ from urllib.parse import parse_qs, urlsplit
 
 from lib.federation import API, Server, escape, start_all
 from lib.hostile import Hostile, canonical, event_id, now_ms
-from lib.scenarios import CONTROL, require, run, set_up
+from lib.scenarios import CONTROL, SetUpFailed, require, run, set_up, within
 
 
 def invented_id():
@@ -31,6 +31,26 @@ class Boaster(Hostile):
         return super()._answer(path)
 
 
+class Distant(Hostile):
+    """An honest Matrix server, which takes 150 ms to serve a page of its line of events."""
+
+    def __init__(self):
+        super().__init__()
+        self.agent, self.line, self.places = "Synapse/1.140", [], {}
+        self.answer = self.page
+
+    def add(self, event):
+        self.places[event_id(event)] = len(self.line)
+        self.line.append(event)
+        return event_id(event)
+
+    def page(self, path, _):
+        if "/backfill/" in path:
+            time.sleep(0.15)
+            end = 1 + max(self.places.get(it, -1) for it in parse_qs(urlsplit(path).query)["v"])
+            return {"origin": self.name, "origin_server_ts": now_ms(), "pdus": self.line[max(0, end - 100):end]}
+
+
 def moderator_s_backlog_is_merged_in_time():
     """A moderator feeds a far branch with 14,000 messages and backdated bans, while members claim a backlog. The admin's
     messages must descend from the first ban within 30 seconds. In the control nobody claims one."""
@@ -41,6 +61,43 @@ def moderator_s_backlog_is_merged_in_time():
 def slow_clock_s_bans_are_merged_in_time():
     """The same, but the flood comes from a member without power. The moderator is honest, and its clock is a minute behind."""
     flood_with_bans(Hostile(), Hostile(), lambda: now_ms() - 60_000)
+
+
+def bans_behind_a_flood_elsewhere_are_merged_in_time():
+    """The same, but a member without power has flooded only the distant server of an honest moderator, whose clock is right.
+    That server delivers its bans in order, and the flood below each must be fetched from it first."""
+    flooder, moderator = Hostile(), Distant()
+    server, room, tip, boasters = large_room(flooder, moderator)
+    auth, flooder_auth = ([tip, member.join_auth[-1]] for member in (moderator, flooder))
+    queue, banned, began = [], [], None
+    for messages, bans in [(1500, 21)] + [(800, 1)] * 30:
+        for _ in range(messages):
+            tip = moderator.add(flooder.event(room, "m.room.message", {}, [tip], flooder_auth, depth=10 + len(moderator.line)))
+        for _ in range(bans):
+            banned.append(user := f"@spam{len(banned)}:far.invalid")
+            fields = {"state_key": user, "depth": 10 + len(moderator.line)}
+            tip = moderator.add(moderator.event(room, "m.room.member", {"membership": "ban"}, [tip], auth, **fields))
+        queue.append(moderator.line[-bans:])
+    for events in queue:
+        with set_up():
+            for boaster in boasters:
+                boaster.boast(server, room)
+            moderator.push(server, events, patience=30)
+            require(within(30, lambda: server.state(room, event_id(events[-1])).status == 200), "the flood is not fetched")
+        began = began or time.monotonic()
+        if require_merged(server, room, banned[0], began):
+            return f"merged after {time.monotonic() - began:.0f} s"
+        time.sleep(0.3)
+    raise SetUpFailed("all bans have come within 30 s")
+
+
+def require_merged(server, room, banned, came_at):
+    """The admin's next message must descend from a ban that came over 30 seconds ago. Returns whether it does."""
+    age = time.monotonic() - came_at
+    with set_up():
+        has_ban = server.membership(room, banned, at=server.say(room)) == "ban"
+    require(has_ban or age < 30, f"a message lacks a ban that came {age:.0f} s before")
+    return has_ban
 
 
 @set_up()
@@ -92,10 +149,8 @@ def flood_with_bans(flooder, moderator, clock):
     while time.monotonic() < began + 50:
         time.sleep(1)
         extend(1, ban)
-        age = time.monotonic() - began
-        with set_up():
-            has_ban = server.membership(room, banned[0], at=server.say(room)) == "ban"
-        require(has_ban or age < 30, f"a message lacks a ban that came {age:.0f} s before")
+        require_merged(server, room, banned[0], began)
 
 
-run([moderator_s_backlog_is_merged_in_time, slow_clock_s_bans_are_merged_in_time], seconds=200)
+run([moderator_s_backlog_is_merged_in_time, slow_clock_s_bans_are_merged_in_time,
+     bans_behind_a_flood_elsewhere_are_merged_in_time], seconds=200)
