@@ -150,6 +150,7 @@ the README's [known issues](../README.md#known-issues).
 - [A backup lacked rooms, failed for an unreadable one, or brought back a deleted one](bugs/a-backup-had-the-wrong-rooms.md).
 - [A backup of a damaged file got 200](bugs/a-backup-of-a-damaged-file-got-200.md).
 - [One user's request stopped all of a member's sends in a room for good](bugs/a-bad-event-blocked-a-members-outbox.md).
+- [On a member, a ban ended only the last of two invites](bugs/a-ban-ended-one-of-two-invites-on-a-member.md).
 - [A server showed a ban and did not obey it, because the ban failed in the replay of unmerged events](bugs/a-ban-failed-only-in-the-replay.md).
 - [A member without power could make the admin's next ban get 200 and never exist](bugs/a-ban-got-200-and-was-never-made.md).
 - [A member's ban of a moderator undid that moderator's bans in a crowd that nobody could merge](bugs/a-ban-of-a-moderator-in-a-crowd-undoes-its-bans.md).
@@ -222,6 +223,7 @@ the README's [known issues](../README.md#known-issues).
 - [A verified join stood although only a removed resident had taken it](bugs/a-join-that-no-server-of-the-room-took-stood.md).
 - [A resident undid its user's kick with a join that nobody had asked for](bugs/a-join-that-nobody-asked-for-undid-a-kick.md).
 - [A refused join brought a deleted room back, and a join beside a deletion was stuck](bugs/a-join-undid-a-deletion-too-early.md).
+- [A join through this server alone was refused in a restricted room](bugs/a-join-via-oneself-had-no-authoriser.md).
 - [A join was acknowledged before its key was on the disk](bugs/a-join-was-acknowledged-before-its-key-was-saved.md).
 - [A join was withdrawn for a second, although nothing had undone it](bugs/a-join-was-withdrawn-as-it-was-merged.md).
 - [Any server's key document could plant keys for other servers in a keys file](bugs/a-key-document-planted-keys-for-others.md).
@@ -340,6 +342,7 @@ the README's [known issues](../README.md#known-issues).
 - [A resident signed a restricted join for a user whose ban it held](bugs/a-restricted-join-was-signed-after-a-ban.md).
 - [A retried decline closed a later invite](bugs/a-retried-decline-closed-a-later-invite.md).
 - [A retried invite of a remote user was made twice](bugs/a-retried-invite-was-made-twice.md).
+- [A retried leave declined a later invite](bugs/a-retried-leave-declined-a-later-invite.md).
 - [A retry made a second event, if the first one's signing key had gone with the disk](bugs/a-retry-doubled-after-a-lost-signing-key.md).
 - [After the repair of a room's file, retries made second events](bugs/a-retry-doubled-after-a-repair.md).
 - [The late retry of a join let in a user who had left since](bugs/a-retry-of-a-join-undid-a-leave.md).
@@ -397,6 +400,7 @@ the README's [known issues](../README.md#known-issues).
 - [A waiting message resolves after its server's ban, and undoes the leave of another of its users](bugs/a-waiting-message-undoes-a-leave.md).
 - [A wide fork cut honest messages out of everybody's scrollback](bugs/a-wide-fork-cut-the-scrollback.md).
 - [A wiped server without replicas refused its list of rooms, so nobody joined them again](bugs/a-wiped-server-refused-its-list-of-rooms.md).
+- [A server that had left acknowledged a knock that had been taken back](bugs/a-withdrawn-knock-was-acknowledged-again.md).
 - [Making a room world-readable published its whole private past](bugs/a-world-readable-room-published-its-past.md).
 - [Accepting one room's loss gave up the replicas for all rooms](bugs/accepting-one-room-gave-up-all-replicas.md).
 - [The few merges that may wait kept the state changing for minutes, and other merges could keep a ban waiting](bugs/acknowledged-merges-rested-for-minutes.md).
@@ -442,6 +446,7 @@ the README's [known issues](../README.md#known-issues).
 - [An honest server's origin note made a notary's forgery verify under the true keys](bugs/an-origin-note-covered-a-forgery.md).
 - [An event that an earlier version signed a few bytes too large cannot reach other servers](bugs/an-oversized-event-stays-unreadable.md).
 - [`audit` had nothing to put back while the banned user was in the room](bugs/an-undone-ban-was-called-harmless.md).
+- [A kick that was undone lost an invite for good](bugs/an-undone-kick-lost-an-invite.md).
 - [An unfinished repair left a copy of a database, which no redaction reached](bugs/an-unfinished-repair-left-its-copy.md).
 - [On an unknown Synapse, `unverifiable: refuse` let every join in](bugs/an-unknown-synapse-refused-no-join.md).
 - [A signing key on a volume that was not mounted was replaced without a word](bugs/an-unmounted-key-was-replaced.md).
@@ -453,6 +458,7 @@ the README's [known issues](../README.md#known-issues).
 - [A kicked user's backdated messages were shown, if there were enough of them](bugs/backdated-messages-of-a-kicked-user-were-shown.md).
 - [Blanked state events passed as the room's state, without a word](bugs/blanked-entries-passed-as-the-state.md).
 - [Closing a room shut out an honest server whose user was joined and talking](bugs/closing-a-room-shut-out-an-honest-server.md).
+- [Contacts that had left ended a join while the live one was slow](bugs/contacts-that-had-left-cut-a-join-short.md).
 - [Damage to `server.db-wal`, or a lost page, cost the intact rows and events behind it](bugs/damage-cost-the-rows-behind-it.md).
 - [One deeply nested event made `verify` refuse honest answers, and stopped `follow`](bugs/deep-content-stopped-verify-and-follow.md).
 - [`diff` exited with 0 where the sides differed](bugs/diff-called-different-sides-the-same.md).

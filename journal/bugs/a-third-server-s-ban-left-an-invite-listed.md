@@ -6,11 +6,11 @@
 
 **Cause.** Only a transaction from the inviting server took an invite back.
 
-**Fix.** Before it lists them, a server looks its invites up in the present state of the rooms that it follows, and forgets those that have been replaced. That covers every way by which a ban can come, and a restart.
+**Fix.** Before it lists them, a server looks its invites up in the present state of the rooms that it follows, and [leaves out](an-undone-kick-lost-an-invite.md) those that have been replaced. That covers every way by which a ban can come, and a restart.
 
 **Test.** `inviting::a_ban_from_another_server_than_the_inviter_s_ends_an_invite`, for a resident and a member.
 
-**Cost.** The list waits up to 2 seconds for those rooms, and a member asks a resident for the entries. If that takes longer, the invites stay for now. A member sees only the kick or ban that cites the invite, so it misses one that was lifted before the next list.
+**Cost.** The list waits up to 2 seconds for those rooms, and a member asks a resident for the entries. If that takes longer, the invites stay for now. A member sees only a kick or a ban that cites the invite, or is dated after it.
 
 **Still open.** A server that is not in the room cannot check a third server's power, and believing it would let anybody who has seen an invite delete it. The invite stays listed until the user declines it.
 The scenario is `ban-ends-the-invite-of-a-server-outside`. It has not been tried to have the inviting server pass the ban on, which Synapse would not do.

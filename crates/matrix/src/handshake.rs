@@ -8,7 +8,7 @@ use roomstate_federation::{ClientError, MatrixError, escape, now_ms};
 use roomstate_node::author::{Elsewhere, Planner, Taker};
 use roomstate_node::join::client::ask_for_template;
 use roomstate_node::rooms::{membership_in, remaining_without_us};
-use roomstate_node::{Draft, JobError, LiveRoom, Priority, RoomHandle, Source};
+use roomstate_node::{Draft, JobError, LiveRoom, Memberships, Priority, RoomHandle, Source};
 use roomstate_protocol::Timers;
 use roomstate_protocol::join::TemplateQuery;
 use serde::Deserialize;
@@ -72,7 +72,13 @@ pub async fn change_through(
         && only == matrix.name()
     {
         let draft = Draft { content: content.into(), ..change.draft(user) };
-        let event = matrix.author.save_in_own_copy(&room, draft).await?;
+        let event = match matrix.author.save_in_own_copy(&room, draft.clone()).await {
+            Ok(event) => event,
+            Err(refused) => {
+                let draft = matrix.authorised_join(&room, draft, refused).await?;
+                matrix.author.save_in_own_copy(&room, draft).await?
+            }
+        };
         super::invites::close_invites(matrix, room_id, user).await?;
         return Ok((event, Vec::new()));
     }

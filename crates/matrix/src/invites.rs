@@ -98,6 +98,11 @@ impl Invite {
         [self.room_id.as_str(), &self.user_id, server_of(&self.sender).unwrap_or_default()]
             .map(Into::into)
     }
+
+    /// Whether a membership cites this invite, or says that it was made after this had come.
+    fn is_before(&self, event: &Pdu) -> bool {
+        self.received_ts <= event.origin_server_ts() || event.auth_events().contains(&self.event_id)
+    }
 }
 
 impl Invites {
@@ -221,7 +226,16 @@ pub(crate) fn stripped(events: &[Raw]) -> Vec<Stripped> {
 async fn keep_invite(matrix: &Matrix, invite: Invite) -> Result<(), MatrixError> {
     let key = invite.key().join("\n");
     let json = serde_json::to_vec(&invite).map_err(MatrixError::internal)?;
-    matrix.invites.add(invite)?;
+    if matrix.invites.add(invite.clone()).is_err() {
+        // Invites that have ended must not use up a share for good.
+        let mut share = matrix.invites.all();
+        share.retain(|it| {
+            server_of(&it.sender) == server_of(&invite.sender)
+                || (it.address.is_some() && it.address == invite.address)
+        });
+        forget(matrix, ended(matrix, &share).await).await?;
+        matrix.invites.add(invite)?;
+    }
     let records = &matrix.rooms.context().records;
     records.run(move |it| copied::put(it, INVITES, key.as_bytes(), &json)).await?;
     Ok(matrix.replicas.save_records(None).await.map(drop)?)
@@ -240,31 +254,37 @@ pub(crate) async fn close_invites(
 /// answers none that has come since. Both times are from our own clock.
 pub(crate) async fn close_answered(matrix: &Matrix, answer: &Pdu) -> Result<(), MatrixError> {
     let mut invites = matrix.invites.of(&answer.room_id().into(), answer.sender());
-    invites.retain(|it| {
-        it.received_ts <= answer.origin_server_ts() || answer.auth_events().contains(&it.event_id)
-    });
+    invites.retain(|it| it.is_before(answer));
     forget(matrix, invites).await
 }
 
-/// Forgets the invites that have ended in rooms that we follow, whichever server has ended them.
-/// Those of a room that cannot say so now stay.
-pub(super) async fn close_ended(matrix: &Matrix) -> Result<(), MatrixError> {
-    let invites = matrix.invites.all();
+/// The invites that have not ended. The others are kept, since a resolution may undo a kick or a ban.
+pub(super) async fn still_open(matrix: &Matrix) -> Vec<Invite> {
+    let mut invites = matrix.invites.all();
+    let ended = BTreeSet::from_iter(ended(matrix, &invites).await.iter().map(Invite::key));
+    invites.retain(|it| !ended.contains(&it.key()));
+    invites
+}
+
+/// Those of the invites that have ended in rooms that we follow, whichever server has ended them.
+/// Those of a room that cannot say so now are not among them.
+async fn ended(matrix: &Matrix, invites: &[Invite]) -> Vec<Invite> {
     let by_room = invites.chunk_by(|a, b| a.room_id == b.room_id);
     let checks =
-        by_room.map(|it| timeout(Timers::DEFAULT.invite_check, ended(matrix, it.to_vec())));
-    forget(matrix, join_all(checks).await.into_iter().flatten().flatten().flatten().collect()).await
+        by_room.map(|it| timeout(Timers::DEFAULT.invite_check, ended_in_room(matrix, it.to_vec())));
+    join_all(checks).await.into_iter().flatten().flatten().flatten().collect()
 }
 
 /// Those of one room's invites that a membership in its present state has taken the place of.
-async fn ended(matrix: &Matrix, mut invites: Vec<Invite>) -> Option<Vec<Invite>> {
+async fn ended_in_room(matrix: &Matrix, mut invites: Vec<Invite>) -> Option<Vec<Invite>> {
     let room_id = invites.first()?.room_id.clone();
     if let Some(member) = matrix.members.taking_part(&room_id) {
         let users = BTreeSet::from_iter(invites.iter().map(|it| (MEMBER, it.user_id.as_str())));
         let entries = member.entries(&Vec::from_iter(users)).await.ok()?;
         invites.retain(|invite| {
             let mut own = entries.iter().filter(|it| it.state_key() == Some(&invite.user_id));
-            own.any(|it| is_removal(it) && it.auth_events().contains(&invite.event_id))
+            // A wrong clock hides a new invite only until the room has it.
+            own.any(|it| is_removal(it) && invite.is_before(it))
         });
         return Some(invites);
     }

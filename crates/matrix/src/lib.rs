@@ -149,9 +149,8 @@ impl Matrix {
     }
 
     /// The open invites of this server's users.
-    pub async fn invites(&self) -> Result<Vec<Invite>, MatrixError> {
-        invites::close_ended(self).await?;
-        Ok(self.invites.all())
+    pub async fn invites(&self) -> Vec<Invite> {
+        invites::still_open(self).await
     }
 
     /// Takes up an invite, or the end of one, that a replica has handed back.

@@ -170,3 +170,62 @@ fn a_ban_from_another_server_than_the_inviter_s_ends_an_invite() {
         eventually(|| invited_users(node) == [json!(kept)]);
     }
 }
+
+#[test]
+fn an_invite_is_listed_again_once_its_kick_is_undone() {
+    let scene = Scene::new(3);
+    let node = &scene.residents[1];
+    let user = node.user("guest");
+    scene.set_power(0, json!({scene.admin(2): 50}));
+    scene.set_membership(0, &user, "invite");
+    scene.converge();
+    scene.split(&[0]);
+    scene.set_power(0, json!({}));
+    scene.set_membership(2, &user, "leave");
+    eventually(|| invited_users(node).is_empty());
+    scene.split(&[]);
+    eventually(|| membership(node, &scene.room_id, &user)["membership"] == "invite");
+    assert_eq!(invited_users(node), [json!(user)]);
+}
+
+#[test]
+fn a_ban_ends_the_invites_of_two_servers_on_a_member() {
+    let scene = Scene::new(3);
+    let member = join_as_member(&scene);
+    let user = member.user("guest");
+    for inviter in [1, 2] {
+        scene.converge();
+        scene.set_membership(inviter, &user, "invite");
+    }
+    scene.converge();
+    assert_eq!(invited_users(&member).len(), 2);
+    scene.set_membership(0, &user, "ban");
+    eventually(|| invited_users(&member).is_empty());
+}
+
+#[test]
+fn invites_that_have_ended_give_way_when_their_server_has_had_its_share() {
+    let scene = Scene::new(3);
+    let (inviter, node) = (scene.admin(1), &scene.residents[2]);
+    let invite = |number: usize| {
+        let user = node.user(&format!("guest{number}"));
+        change(&scene.residents[1], &scene.room_id, &inviter, &user, "invite").status
+    };
+    (0..256).for_each(|number| assert_eq!(invite(number), 200));
+    assert_ne!(invite(256), 200);
+    scene.converge();
+    scene.set_membership(0, &node.user("guest0"), "ban");
+    scene.converge();
+    eventually(|| invite(256) == 200);
+}
+
+#[test]
+fn a_join_via_this_server_alone_gets_an_authoriser() {
+    let host = Node::new().started();
+    let ((lobby, room), user) = (restricted_room(&host), host.user("bo"));
+    let join = json!({"user_id": user, "membership": "join", "via": [host.name]});
+    host.in_room(&room, "membership", join.clone()).assert_error(403, "M_FORBIDDEN");
+    assert_eq!(change(&host, &lobby, &user, &user, "join").status, 200);
+    assert_eq!(host.in_room(&room, "membership", join).status, 200);
+    assert_eq!(membership(&host, &room, &user)[AUTHORISER], host.user("ada"));
+}

@@ -154,3 +154,32 @@ fn an_invite_after_a_leave_does_not_make_the_join_a_lost_one() {
     crate::catching_up::throughout_the_wait(|| assert_eq!(withdrawn(&node, &room_id), "left"));
     assert_eq!(node.get(&room_path(&room_id, "state")).status, 200);
 }
+
+#[test]
+fn a_retried_leave_declines_no_later_invite_once_the_server_has_left() {
+    let (home, node, room_id) = two_residents();
+    let user = node.user("bo");
+    assert_eq!(change(&node, &room_id, "bo", &user, "join").status, 200);
+    let request = json!({"user_id": user, "membership": "leave", "txn_id": "1"});
+    let first = node.in_room(&room_id, "membership", request.clone()).json["event_id"].take();
+    assert_eq!(change(&node, &room_id, "ada", &user, "invite").status, 200);
+    leave(&node, &room_id, "ada", &home);
+    assert_eq!(node.in_room(&room_id, "membership", request).json["event_id"], first);
+    assert_eq!(membership(&home, &room_id, &user), "invite");
+}
+
+#[test]
+fn a_knock_that_was_taken_back_is_not_acknowledged_again_by_a_server_that_has_left() {
+    let (home, node, room_id) = two_residents();
+    let rule = json!({
+        "sender": home.user("ada"), "type": "m.room.join_rules", "state_key": "",
+        "content": {"join_rule": "knock"},
+    });
+    let rule = home.in_room(&room_id, "send", rule);
+    eventually(|| has(&node, &room_id, &rule));
+    let set = |membership| change(&node, &room_id, "bo", &node.user("bo"), membership);
+    assert_eq!(set("knock").status, 200);
+    leave(&node, &room_id, "ada", &home);
+    assert_eq!(set("leave").status, 200);
+    set("knock").assert_error(403, "M_FORBIDDEN");
+}

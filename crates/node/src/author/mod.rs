@@ -21,7 +21,7 @@ pub use self::retries::Transaction;
 use self::retries::{Refusals, Turns};
 use crate::keys::Verified;
 use crate::replicas::Replicas;
-use crate::rooms::{Rooms, remaining_without_us};
+use crate::rooms::{Rooms, membership_of, remaining_without_us};
 use crate::{Delivery, Draft, JobError, LiveRoom, Priority, RoomHandle, Source};
 
 /// Makes, signs and saves the events of this server's users. Cheap to clone.
@@ -185,6 +185,19 @@ impl Author {
         }
     }
 
+    /// Whether a request is a retry of one whose event is in our copy of the room.
+    pub async fn is_retry(
+        &self,
+        room_id: &RoomId,
+        draft: &Draft,
+        txn_id: Option<&str>,
+    ) -> Result<bool, JobError> {
+        let (Some(room), Some(_)) = (self.rooms.get(room_id), txn_id) else { return Ok(false) };
+        let (transaction, _) = retries::identify(room_id, draft, txn_id)?;
+        let find = move |room: &mut LiveRoom| retries::event_of(room, transaction);
+        Ok(room.run(priority_of(draft), find).await?.is_some())
+    }
+
     /// Saves a membership in our copy of a room, even if this server has left it. Only our operator can
     /// know that no other resident has stayed. The replicas do not have the event yet.
     pub async fn save_in_own_copy(&self, room: &RoomHandle, draft: Draft) -> Result<Pdu, JobError> {
@@ -306,9 +319,11 @@ fn save_once(
     if let Some(event) = retries::event_of(room, transaction)? {
         return Ok(event);
     }
+    let is_knock = |event: &Pdu| membership_of(event).as_deref() == Some("knock");
     let event = match already_sent(room, &draft, transaction)? {
-        Some(event) => event,
-        None => {
+        // The copy of a room that we have left does not show that a knock was taken back.
+        Some(event) if !is_knock(&event) || remaining_without_us(room)?.is_empty() => event,
+        _ => {
             let unsigned = unsigned_event(room, draft)?;
             let unsigned = transaction.map_or(Ok(unsigned.clone()), |it| it.mark(&unsigned))?;
             sign_and_admit(room, unsigned, key)?

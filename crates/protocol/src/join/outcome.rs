@@ -95,11 +95,14 @@ impl Newcomer {
     /// has referred us to it, and one that has left the room does not count.
     fn are_most<'a>(&self, servers: impl Iterator<Item = &'a ServerName>) -> bool {
         let named = servers.filter_map(|name| self.servers[name].contact_of.as_ref());
-        let has_say = |name: &&ServerName| {
+        2 * BTreeSet::from_iter(named).len() > BTreeSet::from_iter(self.contacts_with_say()).len()
+    }
+
+    /// The named contacts, but for those that have left the room.
+    fn contacts_with_say(&self) -> impl Iterator<Item = &ServerName> {
+        self.config.contacts.iter().filter(|name| {
             self.servers.get(*name).is_none_or(|it| it.request.failure != Some(Failure::HasLeft))
-        };
-        let all = BTreeSet::from_iter(self.config.contacts.iter().filter(has_say));
-        2 * BTreeSet::from_iter(named).len() > all.len()
+        })
     }
 
     /// Whether a contact has refused every join, and none on its own template can follow.
@@ -115,17 +118,18 @@ impl Newcomer {
             && (self.template_of(name).is_some_and(is_tried) || !self.may_sign_another())
     }
 
-    /// Whether most contacts have refused the user. A refusal comes faster than a template, so the
-    /// other contacts are given `wait_after_refusal` first.
+    /// Whether most contacts have refused the user, or all have left the room. A refusal comes faster
+    /// than a template, so the other contacts are given `wait_after_refusal` first.
     fn is_refused_by_most(&mut self) -> bool {
         let has_refused = |name: &&ServerName| {
             let failure = self.servers.get(*name).and_then(|it| it.request.failure.as_ref());
-            matches!(failure, Some(Failure::Refused(_) | Failure::OnlyMatrix | Failure::HasLeft))
+            matches!(failure, Some(Failure::Refused(_) | Failure::OnlyMatrix))
         };
         let refusals = self.config.contacts.iter().filter(has_refused).count();
+        let with_say = self.contacts_with_say().count();
         let has_hope = self.contacts().any(|(_, remote)| remote.template.is_some())
             || self.attempts.iter().any(Attempt::is_welcomed);
-        if 2 * refusals <= self.config.contacts.len() || has_hope {
+        if (with_say > 0 && 2 * refusals <= with_say) || has_hope {
             return false;
         }
         let since = *self.refused_since.get_or_insert(self.clock.now.time);

@@ -371,6 +371,15 @@ fn only_a_refusal_that_most_contacts_agree_on_is_passed_on() {
 }
 
 #[test]
+fn contacts_that_have_left_do_not_cut_the_wait_for_a_slow_one_short() {
+    let left = || failing(Failure::HasLeft, honest(50));
+    let world = World::default().contact("b", left()).contact("c", left());
+    let run = world.run();
+    assert!(run.outcome.is_err() && run.ms < 3000, "{}", run.ms);
+    assert_eq!(world.contact("slow", honest(3000)).run().sender(), "slow");
+}
+
+#[test]
 fn honest_contacts_cost_one_event_and_one_history() {
     let newer = offering(NEWER, AUTH, honest(60));
     let run = World::default().contact("a", honest(50)).contact("b", newer).run();

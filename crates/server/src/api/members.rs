@@ -75,11 +75,15 @@ pub(super) async fn change(
     let content: Map<_, _> =
         fields.into_iter().filter_map(|(name, it)| Some((name.into(), it?.into()))).collect();
     let content = Value::Object(content).to_string();
+    let draft =
+        Draft { sender, event_type: MEMBER.into(), state_key: Some(user_id.clone()), content };
     if via.is_empty() && own_change == Some(Change::Leave) {
         via = roomstate_matrix::takers_of_leave(&server.matrix, &room_id, &user_id).await?;
+        if !via.is_empty() && server.author().is_retry(&room_id, &draft, txn_id.as_deref()).await? {
+            via.clear();
+        }
     }
     if via.is_empty() {
-        let draft = Draft { sender, event_type: MEMBER.into(), state_key: Some(user_id), content };
         return send_draft(&server, &room_id, draft, txn_id.as_deref()).await;
     }
     let change = own_change.ok_or_else(|| {
@@ -93,7 +97,7 @@ pub(super) async fn change(
         &room_id,
         &user_id,
         change,
-        &content,
+        &draft.content,
         None,
     )
     .await?;
@@ -115,5 +119,5 @@ pub(super) async fn invites(
     State(server): State<Arc<Server>>,
 ) -> Result<Json<InviteList>, MatrixError> {
     super::require_records(&server)?;
-    Ok(Json(InviteList { invites: server.matrix.invites().await? }))
+    Ok(Json(InviteList { invites: server.matrix.invites().await }))
 }
