@@ -165,6 +165,7 @@ the README's [known issues](../README.md#known-issues).
 - [`audit` passes a database that has dropped a branch older than a gap, whose state should have won against a concurrent change](bugs/a-branch-behind-a-gap-is-not-missed.md).
 - [A planned demotion still undid the server's own acknowledged bans, if they kept coming or overtook a retry](bugs/a-busy-moderator-lost-acknowledged-bans.md).
 - [After a heal, a request that changed state back got 200 and made no event](bugs/a-change-back-was-taken-for-a-retry.md).
+- [A state event without a `txn_id` merged no lagging branch, so banning a moderator undid its ban](bugs/a-check-for-a-retry-used-up-a-due-merge.md).
 - [Checking a `checkpoint` certificate could cost more than resolving the whole room](bugs/a-checkpoint-cost-more-than-resolving.md).
 - [An acknowledged event was dropped as rejected, although an acknowledged child waited for it](bugs/a-cited-event-was-dropped.md).
 - [A moderator and members that claimed a backlog kept a ban out of new events for two minutes](bugs/a-claimed-backlog-keeps-bans-unmerged.md).

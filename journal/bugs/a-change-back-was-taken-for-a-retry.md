@@ -6,8 +6,8 @@
 
 **Cause.** A request without a `txn_id` is a retry if an equal event is in force. That was looked up after the chosen parents, which lacked Y.
 
-**Fix.** It is looked up in the state on which a new event would build.
+**Fix.** It is looked up after those parents and our own unmerged events. A first form of this fix [used up due merges](a-check-for-a-retry-used-up-a-due-merge.md).
 
 **Test.** `retrying::a_change_back_is_no_retry_although_a_heal_has_left_the_change_unmerged`.
 
-**Cost.** Such a retry works out the parents of a new event, as a first request does.
+**Cost.** While our own events are unmerged, such a request resolves one more merge.

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use roomstate_event::{EventId, Keys, Pdu, RoomVersion, SigningKey, Template};
+use roomstate_node::author::already_sent;
 use roomstate_node::rooms::{Draft, Joiner};
 use roomstate_node::sync::missing_to_ask;
 use roomstate_node::{LiveRoom, NewRoom, Priority, RoomHandle, Source};
@@ -172,4 +173,32 @@ async fn a_long_backlog_with_bans_stops_no_message_and_no_join() {
         tokio::time::advance(Duration::from_secs(3)).await;
         tokio::time::resume();
     }
+}
+
+#[tokio::test]
+async fn looking_for_an_earlier_try_does_not_use_up_a_merge_that_is_due() {
+    let resident = Resident::new().await;
+    let choose = |room: &mut LiveRoom| room.present().parents();
+    let fork = resident.room.run(Priority::Live, choose).await.unwrap()[0];
+    let mut tip = fork;
+    let line = Vec::from_iter((0..1200).map(|_| {
+        let event = resident.sign(&key(HONEST), message(HONEST), tip);
+        tip = event.id();
+        event
+    }));
+    let late = resident.sign(&key(HOSTILE), message(HOSTILE), fork);
+    for events in [line, vec![late.clone()]] {
+        resident.deliver(Source::Operator, events).await;
+        resident.room.run(Priority::Live, choose).await.unwrap();
+        tokio::time::pause();
+        tokio::time::advance(Duration::from_secs(35)).await;
+        tokio::time::resume();
+    }
+    let send = |room: &mut LiveRoom| {
+        let topic = draft(OWN, "m.room.topic", Some(String::new()), "{}");
+        assert!(already_sent(room, &topic, None)?.is_none());
+        room.present().draft(topic)
+    };
+    let event = resident.room.run(Priority::Live, send).await.unwrap();
+    assert!(event.prev_events().contains(&late.id()));
 }

@@ -375,9 +375,7 @@ pub fn already_sent(
 ) -> Result<Option<Pdu>, JobError> {
     let (Some(state_key), None) = (&draft.state_key, transaction) else { return Ok(None) };
     room.require_serving()?;
-    // The chosen parents may lack our own last change.
-    let parents = room.present().parents_for_event()?;
-    let state = room.state_after(&parents)?;
+    let state = room.present().state_with_own()?;
     let Some(id) = room.get(state, &draft.event_type, state_key) else { return Ok(None) };
     let content = json::canonical(draft.content.as_bytes());
     let event = room.held(&id)?;

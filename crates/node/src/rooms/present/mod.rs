@@ -183,6 +183,16 @@ impl Present<'_> {
         Ok(self.view()?.0.state)
     }
 
+    /// The state after the chosen parents and those of our own events that they lack.
+    pub(crate) fn state_with_own(&mut self) -> Result<StateId, JobError> {
+        let chosen = self.parents()?;
+        let own = self.ids(&Vec::from_iter(self.memory.parents.unmerged_own()));
+        if own.is_empty() {
+            return self.state();
+        }
+        Ok(self.room.state_after(&[chosen, own].concat())?)
+    }
+
     /// The `prev_events` for a new event of one of our users.
     pub fn parents_for_event(&mut self) -> Result<Vec<EventId>, JobError> {
         self.derive(|parents, graph| parents.for_event(now().time, graph))
