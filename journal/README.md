@@ -531,6 +531,7 @@ the README's [known issues](../README.md#known-issues).
 - [An old folder passed for current, although the note of its age was intact](bugs/the-note-of-a-folder-s-age-forgot.md).
 - [A power cut could hide that a folder had been put back](bugs/the-note-of-a-folder-s-age-was-not-synced.md).
 - [The promise check blamed a certificate that it verified without the room's create event](bugs/the-promise-check-names-no-create-event.md).
+- [The promise check blamed `messages` for the time that its own hashing took](bugs/the-promise-check-timed-its-own-hashing.md).
 - [The replica of a server whose join had lost said that it had caught up](bugs/the-replica-of-a-denied-server-was-caught-up.md).
 - [The guide's upgrade by export dropped events that waited for their create event](bugs/the-upgrade-by-export-dropped-parked-events.md).
 - [A second address had twins of held-back merges built on](bugs/twins-of-held-back-merges-were-built-on.md).
