@@ -440,6 +440,7 @@ the README's [known issues](../README.md#known-issues).
 - [Any member could make a server say `caught_up: false`, by naming the kick of one of its users](bugs/an-old-kick-put-a-server-in-doubt.md).
 - [A machine that was put back called its old state the present, without a word from its witnesses](bugs/an-old-machine-did-not-wait-for-its-witnesses.md).
 - [A member can make a server say `caught_up: false` by naming a removal that is long over](bugs/an-old-removal-puts-a-server-in-doubt.md).
+- [After four kinds of known loss, an old state still passes for the present](bugs/an-old-state-still-passes-after-some-losses.md).
 - [A member could give an outdated state with `stale: false`, if it caught up while it answered](bugs/an-old-state-went-out-with-a-fresh-status.md).
 - [An older database under a newer write-ahead log undid a redaction](bugs/an-older-file-undid-a-redaction.md).
 - [An older write-ahead log cost a newer, intact database its events](bugs/an-older-log-cost-a-newer-file-its-events.md).
