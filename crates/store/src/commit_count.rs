@@ -74,6 +74,11 @@ impl CommitCount {
         self.note.as_ref().and_then(|note| note.recorded).unwrap_or_default()
     }
 
+    /// The count that is recorded for a database, or zero.
+    pub fn recorded_of(database: &Path) -> io::Result<u64> {
+        Ok(Self::open(database)?.recorded.unwrap_or_default())
+    }
+
     /// Starts the count of a database that had none.
     pub fn begin(database: &Path) -> io::Result<()> {
         let mut count = Self::open(database)?;

@@ -48,7 +48,12 @@ impl Folder {
     ///
     /// That path may be a link, which leads to a new disk one day. So the notes have two names, after
     /// the path as it is given and after its target, and either finds them.
-    pub(crate) fn note_age_in(&mut self, place: &Path, server_name: &str) -> io::Result<()> {
+    pub(crate) fn note_age_in(
+        &mut self,
+        place: &Path,
+        server_name: &str,
+        count_of: fn(&Path) -> io::Result<u64>,
+    ) -> io::Result<()> {
         let given = PathBuf::from_iter(std::path::absolute(&self.path)?.components());
         let [given, target] = [given, fs::canonicalize(&self.path)?].map(|path| {
             let owner = format!("{server_name} {}", path.display());
@@ -59,10 +64,19 @@ impl Folder {
             .iter()
             .filter(|it| !it.exists())
             .try_for_each(|it| remove_if_there(it))?;
-        let (notes, other) = if given.exists() { (given, target) } else { (target, given) };
+        // A folder that has moved may have left notes under each name. The later ones count.
+        let age =
+            |notes: &Path| notes.exists().then(|| count_of(&notes.join("server.db"))).transpose();
+        let (notes, other) =
+            if age(&given)? > age(&target)? { (given, target) } else { (target, given) };
         files::create_private_folder(&notes)?;
         let notes = self.age_notes.insert(fs::canonicalize(notes)?);
-        if other.exists() { Ok(()) } else { files::link_to_sibling(&other, notes) }
+        match fs::canonicalize(&other) {
+            Ok(found) if found == *notes => return Ok(()),
+            Ok(_) => fs::remove_dir_all(&other)?,
+            Err(_) => (),
+        }
+        files::link_to_sibling(&other, notes)
     }
 
     /// The note that goes with one of the databases.

@@ -51,7 +51,9 @@ impl Store {
         let mut folder = Folder::create(path)?;
         let lock = Lock::take(path)?;
         if let Some((place, name)) = age_notes.zip(server_name) {
-            let _ = folder.note_age_in(place, name).inspect_err(commit_count::warn);
+            let _ = folder
+                .note_age_in(place, name, CommitCount::recorded_of)
+                .inspect_err(commit_count::warn);
         }
         let mut database = open_or_repair(&folder)?;
         let format = format::check(&mut database, server_name)?;

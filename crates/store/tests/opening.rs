@@ -178,3 +178,25 @@ fn the_notes_of_a_link_s_target_count_and_begin_anew_once_they_are_lost() {
         assert_eq!(!store.losses.all().is_empty(), expected);
     }
 }
+
+#[test]
+fn of_two_separate_notes_the_later_counts_under_both_names() {
+    for (earlier, later) in [("data", "disk"), ("disk", "data")] {
+        for name in ["data", "disk"] {
+            let machine = Machine::with_a_copy(earlier);
+            fs::rename(machine.path(earlier), machine.path(later)).unwrap();
+            commit(&machine.start(later), 2);
+            machine.copy(later, "copy");
+            commit(&machine.start(later), 20);
+            fs::rename(machine.path(later), machine.path("disk")).unwrap();
+            machine.link("data", "disk");
+            if name == "disk" {
+                assert!(!machine.is_old("data"));
+                machine.copy("disk", "copy");
+                commit(&machine.start("data"), 2);
+            }
+            machine.copy("copy", "disk");
+            assert!(machine.is_old(name), "moved to {later}, started as {name}");
+        }
+    }
+}
