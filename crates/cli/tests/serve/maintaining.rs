@@ -194,8 +194,8 @@ fn a_backup_has_the_file_of_an_unreadable_room_as_it_is() {
     }
 }
 
-#[test]
-fn a_backup_has_no_room_that_its_records_do_not_list() {
+/// A server with one room, a backup of which has begun and cannot have got beyond `server.db`.
+fn amid_a_backup() -> (Node, String, Vec<u8>, impl Read) {
     let mut node = Node::new().started();
     node.kill();
     // This is more than the buffers between the server and its client hold.
@@ -204,11 +204,25 @@ fn a_backup_has_no_room_that_its_records_do_not_list() {
     records.close().unwrap();
     node.start();
     node.wait_until_ready();
-    long_event(&node);
+    let room_id = long_event(&node).0;
     let agent = ureq::Agent::config_builder().proxy(None).build().new_agent();
     let response = agent.get(format!("http://{}{BACKUP}", node.api)).call().unwrap();
     let (mut body, mut archive) = (response.into_body().into_reader(), vec![0; 512]);
     body.read_exact(&mut archive).unwrap();
+    (node, room_id, archive, body)
+}
+
+#[test]
+fn a_backup_is_cut_off_if_a_room_that_it_lists_is_deleted() {
+    let (node, room_id, mut archive, mut body) = amid_a_backup();
+    let path = format!("/_roomstate/v1/rooms/{room_id}");
+    assert_eq!(node.try_request("DELETE", &path, &[], "").unwrap().status, 200);
+    assert!(body.read_to_end(&mut archive).is_err(), "it was not cut off");
+}
+
+#[test]
+fn a_backup_has_no_room_that_its_records_do_not_list() {
+    let (node, _, mut archive, mut body) = amid_a_backup();
     long_event(&node);
     body.read_to_end(&mut archive).unwrap();
     assert_eq!(files_in(&archive).iter().filter(|(name, _)| name.starts_with("rooms")).count(), 1);

@@ -172,6 +172,12 @@ impl Rooms {
         Ok(())
     }
 
+    /// Whether a room is deleted, once any deletion that is under way has ended. It blocks.
+    pub fn is_deleted(&self, room_id: &RoomId) -> bool {
+        let _adding = self.adding.lock();
+        self.context.room_files.is_deleted(room_id)
+    }
+
     /// Ends a room's deletion, [also one that only a replica remembers](roomstate_store::RoomFiles::overrule_deletions).
     /// It blocks.
     pub fn overrule_deletions(&self, room_id: &RoomId) -> Result<(), JobError> {

@@ -107,7 +107,10 @@ async fn copy_room(
             let frozen = owner.run(Database::freeze).await?;
             Ok(owner.copy(frozen, folder.within(&file), partial))
         }
-        // It has been deleted, or is only being added.
+        _ if is_deleted(server.clone(), room_id.clone()).await? => {
+            Err(errors::unavailable("a room was deleted meanwhile"))
+        }
+        // It is only being added.
         None if server.losses().unreadable(&room_id).is_none() => Ok(stream::empty().boxed()),
         _ => {
             let log = file.with_extension("db-wal");
@@ -115,6 +118,10 @@ async fn copy_room(
             Ok(stream::iter(copies).try_flatten().boxed())
         }
     }
+}
+
+async fn is_deleted(server: Arc<Server>, room_id: RoomId) -> Result<bool, MatrixError> {
+    errors::blocking(move || Ok(server.rooms.is_deleted(&room_id))).await
 }
 
 /// A file of a room that this release cannot read, if it is there. Nothing writes to it.
