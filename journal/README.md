@@ -148,6 +148,7 @@ the README's [known issues](../README.md#known-issues).
 
 - [`audit` reported no reset when a banned user undid the ban by a backdated join](bugs/a-backdated-join-hid-an-undone-ban.md).
 - [A backup lacked rooms, failed for an unreadable one, or brought back a deleted one](bugs/a-backup-had-the-wrong-rooms.md).
+- [A backup listed a room without its file or its deletion](bugs/a-backup-listed-a-room-without-its-file.md).
 - [A backup of a damaged file got 200](bugs/a-backup-of-a-damaged-file-got-200.md).
 - [One user's request stopped all of a member's sends in a room for good](bugs/a-bad-event-blocked-a-members-outbox.md).
 - [On a member, a ban ended only the last of two invites](bugs/a-ban-ended-one-of-two-invites-on-a-member.md).
@@ -364,6 +365,7 @@ the README's [known issues](../README.md#known-issues).
 - [A server that had left a room took joins that never reached it](bugs/a-server-that-had-left-took-joins.md).
 - [A server that was shown as having left a private room went on reading it](bugs/a-server-that-had-left-went-on-reading.md).
 - [A server that hid its leave ended a restored server's wait, and read on](bugs/a-server-that-hid-its-leave-ended-a-wait.md).
+- [A server with replicas noted no ban, so the banned server ended a restored pair's wait](bugs/a-server-with-replicas-noted-no-ban.md).
 - [A replica that serves takes in a large backlog too slowly to converge](bugs/a-serving-replica-fell-far-behind.md).
 - [A contact that refused `/state_ids` kept its false members for ever](bugs/a-silent-contact-kept-false-members.md).
 - [A member that does not answer holds up an honest Matrix server's gap](bugs/a-silent-member-holds-up-other-gaps.md).
@@ -372,6 +374,7 @@ the README's [known issues](../README.md#known-issues).
 - [With the module, a contact could smuggle in a redaction that blanked a verified state](bugs/a-smuggled-redaction-blanked-a-verified-state.md).
 - [`audit` said for ever that a sound database lacked rows, once the admin API had dropped a branch with nothing but a message](bugs/a-stale-branch-made-a-sound-database-incomplete.md).
 - [A stale member answered a ban with 200 and sent nothing](bugs/a-stale-member-answered-a-ban-with-an-old-event.md).
+- [A stale note of a folder's age hid the current one](bugs/a-stale-note-of-age-hid-the-current-one.md).
 - [A server that stood in for a member could never send again once its contact was gone](bugs/a-stand-in-could-not-send-without-its-contact.md).
 - [A server that stood in for a member gave every new event to its contact, also after that was banned](bugs/a-stand-in-gave-its-events-to-a-banned-contact.md).
 - [A steady supply of large merges that were not quite ancient held back a ban](bugs/a-steady-supply-of-large-merges-held-back-a-ban.md).

@@ -12,7 +12,7 @@ Servers with replicas asked too, and dropped the answer. Each of up to 16 questi
 Amid a backlog the chosen parents stay behind once one job has resolved over 1,024 events, as when a pull wakes copies that had been waiting. From then on the whole backlog is
 unmerged, so each commit took longer than the last. In a profile, 82% of the server's time went into such questions, and 8% into the pull.
 
-**Fix.** A server with replicas does not ask. And a server's unmerged joins are kept in a list, as its leaves were, so that no question searches the log.
+**Fix.** A server with replicas does not ask [amid a backlog](a-server-with-replicas-noted-no-ban.md). And a server's unmerged joins are kept in a list, as its leaves were, so that no question searches the log.
 
 A serving room still replays its unmerged restrictions about twice a second, which took a quarter of its time with a million events unmerged. Without replicas it does so after each commit that has a ban.
 

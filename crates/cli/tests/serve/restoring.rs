@@ -137,3 +137,31 @@ fn a_second_loss_does_not_accept_the_first() {
     wipe(&mut node);
     assert_denies_nothing_until_accepted(&mut node, &room_id);
 }
+
+#[test]
+fn a_banned_server_does_not_end_the_wait_of_replicas_that_have_all_lost_its_ban() {
+    let mut pair = paired(with_key_outside(Node::new()), with_key_outside(Node::new()));
+    pair.iter_mut().for_each(Node::start);
+    pair.iter().for_each(Node::wait_until_ready);
+    let (mut banned, room_id) = (Node::new().started(), create(&pair[0], "public"));
+    join(&banned, &room_id, &pair[0]);
+    let sent = say(&banned, &room_id);
+    eventually(|| pair.iter().all(|it| has(it, &room_id, &sent)));
+    let backups = pair.each_ref().map(|node| node.get("/_roomstate/v1/backup?partial=true").bytes);
+    banned.kill();
+    let (sender, user) = (pair[0].user("ada"), banned.user("ada"));
+    let ban = json!({"sender": sender, "user_id": user, "membership": "ban"});
+    let ban = pair[0].in_room(&room_id, "membership", ban);
+    eventually(|| has(&pair[1], &room_id, &ban));
+    pair.iter_mut().for_each(wipe);
+    banned.start();
+    banned.wait_until_ready();
+    for (node, backup) in pair.iter_mut().zip(backups) {
+        tar::Archive::new(&backup[..]).unpack(node.path("data")).unwrap();
+        node.start();
+    }
+    let statuses = || pair.each_ref().map(|it| present(it, &room_id).status);
+    throughout_the_wait(|| assert_eq!(statuses(), [503; 2]));
+    accept_loss(&pair[0]);
+    eventually(|| statuses() == [200; 2]);
+}

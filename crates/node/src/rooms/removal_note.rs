@@ -113,10 +113,6 @@ pub(super) fn note_removals(room: &mut LiveRoom) -> Result<(), JobError> {
     if start == end || !room.standing().is_caught_up() {
         return Ok(());
     }
-    // Replicas give a lost removal back, and finding one takes a new view of the present.
-    if !room.context.settings.replica_names().is_empty() {
-        return if room.slot::<IsDeserted>().0.0 { note_last_events(room) } else { Ok(()) };
-    }
     let restrictions = start.until(end).rev().filter(|&it| room.effect_at(it) == Effect::Restricts);
     let restrictions = Vec::from_iter(restrictions.take(MAX_SEARCHED));
     let departures = departures(room, start)?;
@@ -129,6 +125,13 @@ pub(super) fn note_removals(room: &mut LiveRoom) -> Result<(), JobError> {
     }
     *room.slot().0 = Searched(end);
     Ok(())
+}
+
+/// Whether to note without asking who is in the room. That takes a new view of the present, and a
+/// replica that made one at each commit of a backlog would fall behind the others. Each removal of a
+/// user then counts as its server's, and nobody as remaining, which can only prolong a wait.
+fn must_keep_up(room: &mut LiveRoom) -> bool {
+    !room.context.settings.replica_names().is_empty() && room.present().is_amid_backlog()
 }
 
 /// The last events from `start` on by which some server has gone from the room, the newest first.
@@ -189,7 +192,8 @@ fn note_among(room: &mut LiveRoom, restrictions: Vec<Position>) -> Result<(), Jo
         earlier.removals.retain(|id| !removals.contains(id));
         removals.append(&mut earlier.removals);
         removals.truncate(MAX_REMOVALS);
-        RemovalNote { removals, remaining: other_servers(room)?, ..earlier }.write(room);
+        let remaining = if must_keep_up(room) { Vec::new() } else { other_servers(room)? };
+        RemovalNote { removals, remaining, ..earlier }.write(room);
     }
     Ok(())
 }
@@ -203,7 +207,7 @@ fn removes_a_server(room: &mut LiveRoom, event: Position) -> Result<bool, JobErr
         room.replaced_at(event).is_some_and(|it| is_ban || room.effect_at(it) == Effect::Joins);
     match server_of(state_key).filter(|_| was_there).map(ServerName::from) {
         Some(server) if server == room.context.settings.name => Ok(false),
-        Some(server) => Ok(!room.present().is_in_room(&server)?),
+        Some(server) => Ok(must_keep_up(room) || !room.present().is_in_room(&server)?),
         None => Ok(event_type == SERVER_ACL),
     }
 }
