@@ -236,6 +236,7 @@ the README's [known issues](../README.md#known-issues).
 - [A banned server got a user back into a closed room, as an ancestor of a knock or of a waiting message](bugs/a-knock-brought-a-backdated-join.md).
 - [A feeder that lagged moved a member's state backwards](bugs/a-lagging-feeder-moved-a-member-back.md).
 - [After creating a room with a very large create event, the server never started again](bugs/a-large-create-event-stopped-a-server.md).
+- [A large or growing crowd was not merged before a moderator's ban, which then undid that moderator's bans](bugs/a-large-crowd-was-not-merged-at-all.md).
 - [A large file's wrong pointer was found only after the start, and a wrong free list never](bugs/a-large-file-s-structure-was-checked-late.md).
 - [The last draft of a planned demotion undid another server's bans that this server had already shown](bugs/a-last-draft-undoes-bans-that-were-shown.md).
 - [A retry made a second event, because the first one's copy arrived after the refill](bugs/a-late-copy-doubled-a-retry.md).
@@ -537,6 +538,7 @@ the README's [known issues](../README.md#known-issues).
 - [The promise check blamed a certificate that it verified without the room's create event](bugs/the-promise-check-names-no-create-event.md).
 - [The promise check blamed `messages` for the time that its own hashing took](bugs/the-promise-check-timed-its-own-hashing.md).
 - [The replica of a server whose join had lost said that it had caught up](bugs/the-replica-of-a-denied-server-was-caught-up.md).
+- [The retry of a superseded kick lifted the ban](bugs/the-retry-of-a-superseded-kick-lifted-the-ban.md).
 - [The guide's upgrade by export dropped events that waited for their create event](bugs/the-upgrade-by-export-dropped-parked-events.md).
 - [A second address had twins of held-back merges built on](bugs/twins-of-held-back-merges-were-built-on.md).
 - [A parked event, and the events that a join quotes, keep redacted words](bugs/two-copies-outside-the-room-keep-redacted-words.md).

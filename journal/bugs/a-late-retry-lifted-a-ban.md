@@ -18,3 +18,9 @@ And a crowd was [merged](a-resident-s-ban-in-a-crowd-undid-bans.md) only before 
 
 **Cost.** Such an invite gets a retry hint, or 403 if it has a plan. The invited server shows it all the same, and a hostile one can send it into the room, as it can any event on old parents.
 The check and the admission of an invite are two steps, so a ban and its moderator's demotion that both fall between them are missed.
+
+## Still open
+
+A tester of this fix has shown that the invited server goes on listing a refused invite, which the room lacks. Nobody tells it of the refusal. This fix has caused that, and stays, since a lost ban is worse. No further fix was tried.
+
+`refused-invite-is-not-listed` in `tools/known-issues/erasures.py` is expected to fail.

@@ -11,3 +11,9 @@
 **Test.** `sending::transaction_ids_of_an_earlier_version_outlast_a_lost_disk_as_far_as_enough_witnesses_list_them`.
 
 **Cost.** A new optional field in the answer to `sent`. An old ID is still forgotten if one of those witnesses leaves it out, as all must once its event is redacted.
+
+## Still open
+
+A tester of this fix has shown that the retry of such a redacted event makes a second one after a lost disk. No further fix was tried: the redaction removes the field with the hash.
+
+`old-transaction-id-outlasts-a-redaction-and-a-lost-disk` in `tools/known-issues/erasures.py` is expected to fail.

@@ -3,7 +3,7 @@
 **How it showed.** A moderator banned a user, and was then banned itself. The first ban was gone in three cases:
 
 1. A member had 40 heads, and its user might not speak and did not outrank `users_default`.
-2. A resident had 1,500 forward extremities that lacked the first ban.
+2. A resident had 1,500 forward extremities that lacked the first ban. 1,100 are enough, and 700 are not.
 3. A resident had a message whose parent was from before the first ban and 1,200 other messages.
 
 **Found by.** A tester of the fixes for [members](a-ban-of-a-moderator-in-a-crowd-undoes-its-bans.md) and [residents](a-resident-s-ban-in-a-crowd-undid-bans.md) in a crowd.

@@ -11,3 +11,10 @@
 **Test.** `member_timelines::a_member_that_becomes_a_resident_still_obeys_a_redaction_that_crossed_its_sender_s_leave`.
 
 **Cost.** The handover reads those redactions. Until then the room's file may hold the content, as it does of any target while it catches up. A redaction that has left the timeline is judged anew, since the member has forgotten it.
+
+## Still open
+
+A tester of this fix got the words back in two ways: the redaction had left the member's timeline, or the member was kicked and then joined anew as a resident.
+No fix was tried for either. The member would have to keep its judgements apart from its timeline, and hand them to any later copy of the room. Until then, have a present moderator redact the message again.
+
+`promotion-keeps-an-erasure-that-has-left-the-timeline` and `new-join-keeps-a-member-s-erasure` in `tools/known-issues/erasures.py` are expected to fail.

@@ -8,8 +8,8 @@
 
 **Fix.** If an event leaves a near extremity out, and a recent restriction would not be allowed after it, dummy events merge the crowd first. If no user of the server may speak, bans of `@nobody:roomstate.invalid` do.
 There are at most 64, and the event goes out whatever becomes of them, so that no moderator can hold up its own ban.
-They stop as soon as the rest could not merge the crowd, and a flood can at most triple their number. Before that rule, banning a moderator who was flooding took 1.3 to 2.3 seconds in place of 0.04, sent about 64 dummy events, and lost the earlier ban all the same.
+Stopping sooner [lost bans](a-large-crowd-was-not-merged-at-all.md).
 
-**Test.** `crowds::a_resident_s_user_who_takes_a_moderator_s_power_in_a_crowd_undoes_no_ban` and `a_crowd_that_is_too_large_to_merge_first_holds_back_no_ban`.
+**Test.** `crowds::a_resident_s_user_who_takes_a_moderator_s_power_in_a_crowd_undoes_no_ban`.
 
-**Cost.** Such an event waits for one merge for every 19 extremities, so a moderator can still make its ban wait for 64, or about two seconds. A far branch, a flood or a crowd of over 1,200 can [still lift those bans](a-moderator-s-ban-still-undoes-its-bans-on-some-forks.md), as any later event on an old parent can: that is [a state reset](../../docs/protocol/present-state.md#state-resets).
+**Cost.** Such an event waits for one merge for every 19 extremities, so a moderator can still make its ban wait for 64. Banning a moderator who is flooding takes 1.3 to 2.3 seconds in place of 0.04. A far branch, a flood or a crowd of about 1,000 can [still lift those bans](a-moderator-s-ban-still-undoes-its-bans-on-some-forks.md), as any later event on an old parent can: that is [a state reset](../../docs/protocol/present-state.md#state-resets).

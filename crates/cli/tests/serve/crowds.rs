@@ -218,20 +218,20 @@ fn a_resident_s_user_who_takes_a_moderator_s_power_in_a_crowd_undoes_no_ban() {
 }
 
 #[test]
-fn a_crowd_that_is_too_large_to_merge_first_holds_back_no_ban() {
+fn a_crowd_that_is_too_large_to_merge_whole_is_merged_in_part() {
     let scene = Scene::new(1);
     let (player, resident) = (scene.add_player(), &scene.residents[0]);
     scene.set_power(0, json!({&player.user: 50}));
     let mut sketch = scene.sketch(0);
     let fork = sketch.head();
     let first = sketch.set_membership(&player, fork, "@banned:x.invalid", "ban");
-    sketch.siblings(&player, fork, 1500);
+    sketch.siblings(&player, fork, 100);
+    sketch.siblings(&player, first, 1300);
     scene.deliver(0, &mut sketch);
 
     let ban = json!({"sender": scene.admin(0), "user_id": player.user, "membership": "ban"});
-    let ban = patiently(|| resident.in_room(&scene.room_id, "membership", ban.clone()));
-    let parents = ban.json["event"]["prev_events"].as_array().unwrap();
-    assert!(parents.contains(&json!(first)), "a dummy event has gone before the ban");
+    event_id(&patiently(|| resident.in_room(&scene.room_id, "membership", ban.clone())));
+    assert_eq!(scene.membership(0, "@banned:x.invalid"), json!(first));
 }
 
 #[test]

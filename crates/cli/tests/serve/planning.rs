@@ -343,6 +343,7 @@ fn a_kick_lifts_no_ban_that_has_overtaken_its_plan() {
         }
         let ban = || drop(change(&node, &room_id, ["alice", "bob", "ban"]));
         replica.overtake(|| send(&node, &room_id, &kick), ban).assert_error(403, "M_FORBIDDEN");
+        send(&node, &room_id, &kick).assert_error(403, "M_FORBIDDEN");
     }
 }
 
@@ -518,8 +519,11 @@ fn a_member_s_kick_lifts_no_ban_that_it_has_shown_meanwhile() {
             let ban = cast.set_entry("m.room.member", &user, json!({"membership": "ban"}));
             eventually(|| entry_of(&member, &room_id, &user) == json!(ban));
         };
-        let kicked = replica.overtake(|| member.in_room(&room_id, "send", kick), ban);
+        let kicked = replica.overtake(|| member.in_room(&room_id, "send", kick.clone()), ban);
         assert_ne!(kicked.status, 200);
+        if kicked.status == 403 {
+            send(&member, &room_id, &kick).assert_error(403, "M_FORBIDDEN");
+        }
         kicked.status == 403
     });
 }

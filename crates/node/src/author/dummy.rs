@@ -120,13 +120,12 @@ impl Author {
         if !draft.restricts() {
             return;
         }
-        let mut allowed = MAX_BEFORE_RESTRICTION;
-        while allowed > 0 {
+        for _ in 0..MAX_BEFORE_RESTRICTION {
             let (draft, key) = (draft.clone(), self.key.clone());
-            let merge = move |room: &mut LiveRoom| merge_once_before(room, draft, allowed, &key);
-            let Ok(needed) = room.run(Priority::Live, merge).await else { return };
-            // A flood can at most triple the wait.
-            allowed = (allowed - 1).min(2 * needed);
+            let merge = move |room: &mut LiveRoom| merge_once_before(room, draft, &key);
+            if !matches!(room.run(Priority::Live, merge).await, Ok(true)) {
+                return;
+            }
         }
     }
 
@@ -176,24 +175,20 @@ impl Author {
     }
 }
 
-/// Sends the first of the dummy events that are needed, and returns their number. If more are needed
-/// than `allowed`, they would gain nothing, and it returns 0.
+/// Returns whether a dummy event was needed.
 fn merge_once_before(
     room: &mut LiveRoom,
     draft: Draft,
-    allowed: usize,
     key: &SigningKey,
-) -> Result<usize, JobError> {
+) -> Result<bool, JobError> {
     if room.head_positions().nth(MAX_PREV_EVENTS).is_none() {
-        return Ok(0);
+        return Ok(false);
     }
     let parents = room.present().parents_for_event()?;
-    let crowd = room.present().crowded_out(&parents);
-    let needed = crowd.len().div_ceil(MAX_PREV_EVENTS - 1);
-    let Some(&oldest) = crowd.first().filter(|_| needed <= allowed) else { return Ok(0) };
+    let Some(&oldest) = room.present().crowded_out(&parents).first() else { return Ok(false) };
     let restriction = room.present().draft_on(parents.clone(), draft)?;
     if !would_undo_restriction(room, &restriction, oldest)? {
-        return Ok(0);
+        return Ok(false);
     }
     let senders = [vec![restriction.sender().into()], room.present().dummy_senders()?].concat();
     let unsigned = match room.present().draft_dummy(senders, parents.clone()) {
@@ -202,7 +197,7 @@ fn merge_once_before(
         }
         outcome => outcome?,
     };
-    sign_and_admit(room, unsigned, key).map(|_| needed)
+    sign_and_admit(room, unsigned, key).map(|_| true)
 }
 
 async fn until_quiet(room: &RoomHandle) {

@@ -206,16 +206,21 @@ impl Planner {
         };
         match room.run_admitted(priority, save).await? {
             Err(error) => self.discard().await.and(Err(error)),
-            saved => saved,
+            Ok(saved) => saved.ok_or_else(|| JobError::forbidden(Plan::SUPERSEDED)),
         }
     }
 
-    /// Saves another event in place of one whose plan is void.
-    fn replace(&self, room: &mut LiveRoom, void: &Pdu, draft: Draft) -> Result<Pdu, JobError> {
+    /// Saves another event in place of one whose plan is void, unless that is superseded.
+    fn replace(
+        &self,
+        room: &mut LiveRoom,
+        void: &Pdu,
+        draft: Draft,
+    ) -> Result<Option<Pdu>, JobError> {
         if is_superseded(room, void)? {
-            return Err(JobError::forbidden(Plan::SUPERSEDED));
+            return Ok(None);
         }
-        save_once(room, draft, Some(self.transaction), &self.author.key)
+        save_once(room, draft, Some(self.transaction), &self.author.key).map(Some)
     }
 
     /// Gives nothing if the event would undo those that have overtaken it.
@@ -330,7 +335,8 @@ impl Drop for Unsent {
 }
 
 impl Plan {
-    /// What a request is told whose entry somebody else has been quicker to change.
+    /// What a request is told whose entry somebody else has been quicker to change. Its void plan
+    /// stays, or a retry would undo that change.
     pub(crate) const SUPERSEDED: &str =
         "that entry has changed while the request was on its way, and it would undo that change";
 

@@ -36,25 +36,27 @@ impl Member {
         let made = self.replace(planner, &event, before).await;
         unsent.keep();
         match made {
-            Ok(Made::New(event) | Made::InForce(event)) => Ok((event, turn)),
+            Ok(Some(Made::New(event) | Made::InForce(event))) => Ok((event, turn)),
+            Ok(None) => Err(MemberError::Forbidden(Plan::SUPERSEDED.into())),
             Err(error) => planner.discard().await.map_err(refusal).and(Err(error)),
         }
     }
 
-    /// Makes another event in place of one that was made on the view `before`, and whose plan is void.
+    /// Makes another event in place of one that was made on the view `before`, and whose plan is void,
+    /// unless that is superseded.
     async fn replace(
         &self,
         planner: &Planner,
         void: &Pdu,
         before: &View,
-    ) -> Result<Made, MemberError> {
+    ) -> Result<Option<Made>, MemberError> {
         let mark = Some(planner.transaction());
         let made = self.make_after_merging(&draft_of(void), mark, true).await?;
         // Only now does the view have all that the new event descends from.
         if restricts(void) && self.is_superseded(void, before).await? {
-            return Err(MemberError::Forbidden(Plan::SUPERSEDED.into()));
+            return Ok(None);
         }
-        self.require_room_in_outbox().map(|()| made)
+        self.require_room_in_outbox().map(|()| Some(made))
     }
 
     /// Whether the entry under an event's key has come since the view `before`, and [supersedes] it.

@@ -1,0 +1,148 @@
+"""What remains after the fixes for redactions at a promotion and an import, for old transaction IDs, and for overtaken events."""
+import base64
+import hashlib
+import time
+
+from nacl.signing import SigningKey
+
+from lib.federation import API, Server, escape, in_room, start_all
+from lib.hostile import Hostile, canonical, digest, event_id, redacted, signature
+from lib.members import Front, Links, Room
+from lib.scenarios import CONTROL, FOLDER, eventually, execute, program, require, run, set_up, throughout
+
+VICTIM = "@victim:x.invalid"
+
+
+def has_words(server, room, event):
+    return b"SECRET" in server.call(in_room(room, f"events/{escape(event)}")).body
+
+
+def set_users(admin, room, users):
+    levels = admin.ok("an entry", in_room(room, "entry?type=m.room.power_levels&state_key=&inline=false")).json["event"]["content"]
+    return admin.send(room, "m.room.power_levels", levels | {"users": users}, state_key="")
+
+
+@set_up()
+def erased_by_a_member(flags=()):
+    """Returns a room, its member, and a message whose redaction that has obeyed. The admin has ignored it, since it crossed its sender's kick."""
+    room = Room()
+    member, moderator = room.let_in(room.newcomer(flags)), room.others[0]
+    room.set_levels(users={moderator.user: 50})
+    said = room.admin.say(room.id, "SECRET")
+    room.settle()
+    room.links.cut_off(room.admin)
+    room.await_shown(member, moderator.send(room.id, "m.room.redaction", {"redacts": said}))
+    room.admin.set_membership(room.id, moderator.user, "leave")
+    require(not has_words(member, room.id, said), "the member has not obeyed")
+    room.links.heal()
+    room.await_shown(member, room.admin.say(room.id), 60)
+    return room, member, said
+
+
+def require_erased_as_resident(room, member, said):
+    with set_up():
+        member.settle_in(room.id, [room.admin], 60)
+    throughout(30, lambda: require(not has_words(member, room.id, said), "the words that it had erased are back"))
+
+
+def promotion_keeps_an_erasure_that_has_left_the_timeline():
+    """A member obeys a redaction that crosses its sender's kick. 150 messages push that out of its timeline of 100, and it becomes
+    a resident. The words must stay erased. In the control there are 10 messages."""
+    room, member, said = erased_by_a_member(["--set=limits.timeline_events=100"])
+    with set_up():
+        room.await_shown(member, [room.admin.say(room.id) for _ in range(10 if CONTROL else 150)][-1], 90)
+    require_erased_as_resident(room, member, said)
+
+
+def new_join_keeps_a_member_s_erasure():
+    """The same member is kicked, and joins again as a resident. The words must stay erased. In the control it is not kicked."""
+    room, member, said = erased_by_a_member()
+    with set_up():
+        CONTROL or room.admin.set_membership(room.id, member.user, "leave")
+        time.sleep(10)
+    require_erased_as_resident(room, member, said)
+
+
+def import_obeys_no_redaction_that_was_ignored():
+    """A banned moderator redacts a message of which a relay has given only the redacted copy. The server ignores that, and is moved by
+    export and import. It must still take the whole copy. In the control it is only restarted."""
+    admin, moderator, author = Server("A").start(), Hostile(), Hostile("127.0.0.67")
+    with set_up():
+        set_users(admin, room := admin.create(), {moderator.user: 50})
+        _, its_auth = moderator.become_member(admin, room)
+        join, auth = author.become_member(admin, room)
+        said = author.message(room, [join], auth, "SECRET")
+        admin.set_membership(room, moderator.user, "ban")
+        redaction = moderator.event(room, "m.room.redaction", {"redacts": event_id(said)}, [event_id(said)], its_auth)
+        require(len(admin.post([canonical(said | {"content": {}}), canonical(redaction)])) == 2, "the events are not taken")
+        eventually(10, lambda: admin.state_hash(room, event_id(redaction)))
+        (FOLDER / "events").write_bytes(admin.export(room))
+        (FOLDER / "keys").write_bytes(admin.ok("the keys", f"{API}/keys?room_id={escape(room)}").body)
+        admin.kill()
+        if not CONTROL:
+            admin.flags[admin.flags.index("--data") + 1] = FOLDER / "new"
+            done = execute(program("roomstate"), "import", FOLDER / "events", "--keys", FOLDER / "keys", "--data", FOLDER / "new")
+            require(done.returncode == 0, f"import exits {done.returncode}: {done.stderr[-160:]}")
+        admin.start()
+        eventually(30, lambda: admin.say(room))
+        require(admin.post([canonical(said)]), "the whole copy is not acknowledged")
+    eventually(10, lambda: require(has_words(admin, room, event_id(said)), "the banned moderator's redaction is obeyed"))
+
+
+def sent_as_by_an_earlier_version(member, pattern, txn_id):
+    """An event like `pattern`, with the transaction's hash in a top-level field. Returns its ID too."""
+    _, key_id, seed = (FOLDER / f"{member.label}.key").read_text().split()[:3]
+    scope = canonical([[pattern["room_id"], pattern["sender"], pattern["type"]], txn_id])
+    mark = {"roomstate_txn": base64.urlsafe_b64encode(hashlib.sha256(scope).digest()[:16]).decode().rstrip("=")}
+    event = {name: value for name, value in pattern.items() if name not in ("hashes", "signatures", "unsigned")}
+    event["hashes"] = {"sha256": digest(canonical(event | mark))}
+    signatures = {member.name: {f"ed25519:{key_id}": signature(SigningKey(base64.b64decode(seed + "=")), redacted(event))}}
+    return event | mark | {"signatures": signatures}, event_id(event)
+
+
+def old_transaction_id_outlasts_a_redaction_and_a_lost_disk():
+    """A member has sent a message under an earlier version. That is redacted, and the member loses its disk and joins again. The retry
+    must make no second event. In the control nothing is redacted."""
+    room = Room()
+    member = room.let_in()
+    with set_up():
+        body = {"sender": member.user, "type": "m.room.message", "content": {"body": "SECRET"}}
+        old, first = sent_as_by_an_earlier_version(member, member.ok("a message", in_room(room.id, "send"), body).json["event"], "old")
+        member.wipe()
+        require(room.admin.post([canonical(old)]) == [first], "the old event is not taken")
+        CONTROL or room.admin.send(room.id, "m.room.redaction", {"redacts": first})
+        room.settle()
+        room.let_in(member.start())
+        retried = member.say(room.id, "SECRET", txn_id="old", patience=30)
+    require(retried == first, "the retry makes a second event")
+
+
+def refused_invite_is_not_listed():
+    """While B signs an invite of A's, a moderator on A bans a user and is demoted, so A refuses the invite. B must not go on listing
+    an invite that the room lacks. In the control the moderator keeps its power."""
+    admin, invited, links = Server("A"), Server("B"), Links()
+    links.attach(admin, invited)
+    front, moderator = Front(links, admin, invited), f"@moderator:{admin.name}"
+
+    def overtake(_endpoint, body, _forward):
+        if b'"invite"' in body:
+            front.meddle = lambda *_: None
+            admin.set_membership(room, VICTIM, "ban", sender=moderator)
+            CONTROL or set_users(admin, room, {})
+    with set_up():
+        start_all([admin, invited])
+        admin.set_membership(room := admin.create(), moderator, "join")
+        set_users(admin, room, {moderator: 50})
+        front.meddle = overtake
+        reply = admin.call(in_room(room, "membership"), {"sender": admin.user, "user_id": invited.user, "membership": "invite", "txn_id": "1"})
+        require(reply.status in (200, 403), f"the invite gets {reply}")
+
+    def check():
+        is_listed = bool(invited.ok("the invites", f"{API}/invites").json["invites"])
+        require(is_listed == (admin.membership(room, invited.user) == "invite"), f"the invite got {reply.status}, and B lists it")
+    eventually(20, check)
+
+
+run([promotion_keeps_an_erasure_that_has_left_the_timeline, import_obeys_no_redaction_that_was_ignored,
+     old_transaction_id_outlasts_a_redaction_and_a_lost_disk, refused_invite_is_not_listed,
+     new_join_keeps_a_member_s_erasure], seconds=220)
