@@ -7,7 +7,7 @@ was still not resolvable 70 seconds later. A member that spoke roomstate's API d
 
 **Cause.** `keep_asking` stayed with one server for as long as each answer had a new event.
 
-**Fix.** A server that has brought something new is asked on by a task of its own, and the loop goes on to others. The newest eight such tasks are kept for residents, and as many for Matrix servers.
+**Fix.** A server that has brought something new is asked on by a task of its own, and the loop goes on to others. At most eight such tasks run for residents, and as many for Matrix servers, [one for each server](stalled-ancestors-piled-up.md).
 To end a server's turn after some seconds would lose the one honest holder of a long gap among the many that lack it.
 
 **Test.** `endless_lines::a_member_with_an_endless_line_keeps_no_other_from_being_asked`.

@@ -1,6 +1,7 @@
 //! A member that always has one more ancestor to give.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use axum::extract::OriginalUri;
@@ -20,10 +21,18 @@ type Line = Arc<Mutex<Vec<Pdu>>>;
 /// Adds a member that pushes the last of a line of messages, and answers each request for the next
 /// one slowly, with that one alone.
 fn push_end_of_line(scene: &Scene, length: usize) -> (Player, Pdu, Line) {
+    push_and_answer_after(scene, length, || tokio::time::sleep(Duration::from_millis(200)))
+}
+
+fn push_and_answer_after<F: Future<Output = ()> + Send>(
+    scene: &Scene,
+    length: usize,
+    delay: impl Fn() -> F + Clone + Send + Sync + 'static,
+) -> (Player, Pdu, Line) {
     let line = Line::default();
     let left = line.clone();
     let next = async move |OriginalUri(uri): OriginalUri| {
-        tokio::time::sleep(Duration::from_millis(200)).await;
+        delay().await;
         let is_asked = |event: &mut Pdu| uri.to_string().contains(&event.id().to_string()[1..]);
         let event = left.lock().pop_if(is_asked);
         let event = event.map(|it| serde_json::from_str::<Value>(&it.to_json()).unwrap());
@@ -49,4 +58,24 @@ fn a_member_with_an_endless_line_keeps_no_other_from_being_asked() {
     let (_honest, message, _) = push_end_of_line(&scene, 4);
     eventually(|| scene.residents[0].state_at(&message).status == 200);
     assert!(!endless.lock().is_empty());
+}
+
+#[test]
+fn a_member_that_answers_every_other_request_has_few_waiting_for_it() {
+    let (scene, open, stalls) = (Scene::new(1), Arc::new(()), Arc::new(AtomicBool::new(false)));
+    let counted = Arc::downgrade(&open);
+    let stall_in_turn = move || {
+        let request = counted.upgrade().filter(|_| stalls.fetch_not(Ordering::Relaxed));
+        async move {
+            if let Some(_open) = request {
+                std::future::pending::<()>().await;
+            }
+        }
+    };
+    let _hostile = push_and_answer_after(&scene, 1000, stall_in_turn);
+    let stalled = || Arc::strong_count(&open) - 1;
+    eventually(|| stalled() >= 2);
+    std::thread::sleep(Duration::from_secs(5));
+    // One of the loop, one of the holder's task, and one that has just been given up.
+    assert!(stalled() <= 3, "{} requests are open", stalled());
 }

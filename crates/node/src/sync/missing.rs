@@ -3,7 +3,7 @@
 //! Pulling brings all that a roomstate server has accepted. This is for the rest: ancestors that
 //! only a Matrix server has, that are themselves waiting elsewhere, or that we once dropped.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -61,18 +61,18 @@ async fn keep_asking<F: Future<Output = Option<Holder>>>(
     next: impl Fn(Duration) -> F,
 ) {
     let mut summary = sync.room.watch();
-    // Each task holds a clone, and ends when it holds the last. The newest is first.
-    let mut tasks = VecDeque::<(Holder, Arc<()>)>::new();
+    // Each task holds a clone while it runs. None is replaced, since its answer would stay in memory.
+    let mut tasks = Vec::<(Holder, Arc<()>)>::new();
     let mut backoff = Backoff::new(&TIMERS.missing_ancestors);
     while summary.wait_for(|it| it.waiting > 0).await.is_ok() {
         let pause = backoff.fail(&mut rand::rng());
         if let Some(holder) = next(pause).await
             && fetch_ancestors(syncing, sync, &holder).await
+            && tasks.len() < MAX_HOLDERS
+            && !tasks.iter().any(|(other, it)| *other == holder && Arc::strong_count(it) > 1)
         {
             let wanted = Arc::new(());
-            tasks.retain(|(other, _)| *other != holder);
-            tasks.push_front((holder.clone(), wanted.clone()));
-            tasks.truncate(MAX_HOLDERS);
+            tasks.push((holder.clone(), wanted.clone()));
             sync.room.spawn(ask_on(syncing.clone(), sync.clone(), holder, wanted));
         }
         if !tasks.is_empty() || sync.room.summary().waiting == 0 {
