@@ -438,13 +438,14 @@ the README's [known issues](../README.md#known-issues).
 - [An invite after a leave turned the join into one that had been resolved away](bugs/an-invite-after-a-leave-made-a-lost-join.md).
 - [An acknowledged invite was gone after a restart if the room's name was deeply nested](bugs/an-invite-with-a-deep-preview-was-lost.md).
 - [An old deletion came back from a replica, and took a room that was in use again](bugs/an-old-deletion-beat-a-new-join.md).
+- [After a known loss, an old export passed for the present](bugs/an-old-export-passed-for-the-present.md).
 - [A folder that was put back still answered 404 for a later join, and for a later room once it had a replica](bugs/an-old-folder-denied-its-later-joins.md).
 - [A folder that was put back answered 404 for the rooms that had come since](bugs/an-old-folder-denied-its-later-rooms.md).
 - [A folder that was put back or emptied in secret answered at once, and lifted a ban](bugs/an-old-folder-lifted-a-ban.md).
 - [Any member could make a server say `caught_up: false`, by naming the kick of one of its users](bugs/an-old-kick-put-a-server-in-doubt.md).
 - [A machine that was put back called its old state the present, without a word from its witnesses](bugs/an-old-machine-did-not-wait-for-its-witnesses.md).
 - [A member can make a server say `caught_up: false` by naming a removal that is long over](bugs/an-old-removal-puts-a-server-in-doubt.md).
-- [After four kinds of known loss, an old state still passes for the present](bugs/an-old-state-still-passes-after-some-losses.md).
+- [After two kinds of known loss, an old state still passes for the present](bugs/an-old-state-still-passes-after-some-losses.md).
 - [A member could give an outdated state with `stale: false`, if it caught up while it answered](bugs/an-old-state-went-out-with-a-fresh-status.md).
 - [An older database under a newer write-ahead log undid a redaction](bugs/an-older-file-undid-a-redaction.md).
 - [An older write-ahead log cost a newer, intact database its events](bugs/an-older-log-cost-a-newer-file-its-events.md).

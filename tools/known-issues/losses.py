@@ -62,44 +62,6 @@ def room_of(group):
     return room, user, ban
 
 
-def export_posted_to_both_replicas_keeps_a_ban():
-    """Both of a pair are emptied, and each is posted an export that lacks a ban. The resident with the ban is paused,
-    and A must not show the user as joined. In the control it is posted to neither."""
-    with set_up():
-        room, user, ban = room_of(pair := group_of("A", "B"))
-        export = pair[0].export(room)
-        ban()
-        for server in pair:
-            server.wipe()
-        start_all(pair)
-        time.sleep(1)
-        for server in [] if CONTROL else pair:
-            server.call(f"{API}/import", export)
-            time.sleep(3)
-    never_joined(20, pair[0], room, user)
-
-
-def export_imported_offline_keeps_a_ban():
-    """A server without replicas is emptied, started and stopped, and `roomstate import` gives it an export that lacks a
-    ban. The resident with the ban is paused, and A must not show the user as joined. In the control the export is
-    posted."""
-    with set_up():
-        room, user, ban = room_of([server := Server("A")])
-        (FOLDER / "export").write_bytes(server.export(room))
-        ban()
-        server.wipe()
-        server.start()
-        time.sleep(1)
-        if CONTROL:
-            server.ok("the import", f"{API}/import", (FOLDER / "export").read_bytes())
-        else:
-            stop(server)
-            done = execute(program("roomstate"), "import", FOLDER / "export", "--keys", FOLDER / "keys.json", "--data", server.data)
-            require(done.returncode == 0, done.stderr)
-            launch(server)
-    never_joined(20, server, room, user)
-
-
 def replica_that_has_lost_a_room_s_file_keeps_a_ban():
     """A is restored from a backup that lacks a ban, and its replica B has lost that room's file. The resident with the
     ban is paused, and A must not show the user as joined. In the control B is restored too."""
@@ -137,7 +99,5 @@ def rooms_put_back_at_both_replicas_keep_a_ban():
     never_joined(20, group[0], room, user)
 
 
-run([export_posted_to_both_replicas_keeps_a_ban,
-     export_imported_offline_keeps_a_ban,
-     replica_that_has_lost_a_room_s_file_keeps_a_ban,
+run([replica_that_has_lost_a_room_s_file_keeps_a_ban,
      rooms_put_back_at_both_replicas_keep_a_ban])

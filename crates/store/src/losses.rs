@@ -177,7 +177,7 @@ impl Losses {
     pub fn pass_on(&self, earlier: &Loss, room_id: &RoomId) -> io::Result<()> {
         self.change(|records| {
             let detail =
-                format!("the room was posted after a loss, and may be old: {}", earlier.detail);
+                format!("the room was added after a loss, and may be old: {}", earlier.detail);
             record_in(records, Some(room_id), Cause::OldDisk, detail)?;
             let mut list: Vec<Loss> = read(records, LIST)?;
             list.last_mut()

@@ -143,9 +143,14 @@ impl RoomFiles {
         Ok(())
     }
 
-    /// Lists a room whose file the operator has brought.
+    /// Lists a room whose file the operator has brought. After a loss that may be an old copy. An
+    /// outstanding loss covers it anyway, and one that ended without a replica is passed on.
     fn add_brought(&self, create: &Pdu) -> io::Result<()> {
-        self.overrule_deletions(&create.room_id().into())?;
+        let room_id = create.room_id().into();
+        let loss =
+            self.losses.all().into_iter().find(|it| it.room_id.is_none() && it.recovered_alone);
+        loss.iter().try_for_each(|loss| self.losses.pass_on(loss, &room_id))?;
+        self.overrule_deletions(&room_id)?;
         self.add(create)
     }
 

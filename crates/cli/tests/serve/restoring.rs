@@ -1,14 +1,16 @@
 //! What an operator does after a loss ends no wait that it was not meant to end.
 
 use std::fs;
+use std::process::Command;
 
+use roomstate_store::{Cause, Store};
 use serde_json::json;
 
 use crate::catching_up::{
     accept_loss, assert_denies_nothing_until_accepted, losses, paired, present,
     throughout_the_wait, wipe, with_key_outside,
 };
-use crate::harness::{Node, eventually, room_path};
+use crate::harness::{BINARY, Node, Reply, eventually, room_path};
 use crate::replicating::{create, has, join, say};
 
 #[test]
@@ -89,6 +91,76 @@ fn an_export_that_is_posted_after_a_loss_waits_for_another_resident_or_the_opera
     assert!(has(&node, &rooms[0], &sent));
     accept_loss(&node);
     eventually(|| statuses(&node) == [200; 2]);
+}
+
+/// A room, its export, and a later event. `other` has that event, and is stopped.
+fn outdated_export(node: &Node, other: &mut Node) -> (String, String, Reply) {
+    let room_id = create(node, "public");
+    join(other, &room_id, node);
+    let export = String::from_utf8(node.get(&room_path(&room_id, "export")).bytes).unwrap();
+    let sent = say(node, &room_id);
+    eventually(|| has(other, &room_id, &sent));
+    other.kill();
+    (room_id, export, sent)
+}
+
+fn has_recovered(node: &Node) -> bool {
+    losses(node)[0]["recovered"] == true
+}
+
+#[test]
+fn an_export_that_is_imported_after_a_loss_waits_for_another_resident() {
+    let [mut node, mut other] = [(); 2].map(|()| with_key_outside(Node::new()).started());
+    let (room_id, export, sent) = outdated_export(&node, &mut other);
+    fs::write(node.path("events"), export).unwrap();
+    fs::write(node.path("keys"), node.get("/_roomstate/v1/keys").bytes).unwrap();
+    wipe(&mut node);
+    node.start();
+    eventually(|| has_recovered(&node));
+    node.kill();
+    let mut import = Command::new(BINARY);
+    import.args(["import", "events", "--keys", "keys", "--data", "data"]);
+    let output = import.current_dir(node.path("")).output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+    node.start();
+    throughout_the_wait(|| assert_eq!(present(&node, &room_id).status, 503));
+
+    other.start();
+    eventually(|| present(&node, &room_id).status == 200);
+    assert!(has(&node, &room_id, &sent));
+}
+
+#[test]
+fn an_export_that_is_posted_to_two_emptied_replicas_waits_for_another_resident() {
+    let [node, replica, other] = [(); 3].map(|()| with_key_outside(Node::new()));
+    let (mut pair, mut other) = (start_until_ready(paired(node, replica)), other.started());
+    let (room_id, export, sent) = outdated_export(&pair[0], &mut other);
+    pair.iter_mut().for_each(wipe);
+    let pair = start_until_ready(pair);
+    eventually(|| pair.iter().all(has_recovered));
+    let create = export.lines().next().unwrap();
+    pair[0].post("/_roomstate/v1/import", create);
+    eventually(|| pair[1].get(&room_path(&room_id, "export?partial=true")).status == 200);
+    pair.iter().for_each(|node| drop(node.post("/_roomstate/v1/import", &export)));
+    let statuses = || pair.each_ref().map(|node| present(node, &room_id).status);
+    throughout_the_wait(|| assert_eq!(statuses(), [503; 2]));
+
+    other.start();
+    eventually(|| statuses() == [200; 2]);
+    assert!(pair.iter().all(|node| has(node, &room_id, &sent)));
+}
+
+#[test]
+fn the_loss_of_a_room_does_not_end_before_the_room_is_added() {
+    let [mut node, _replica] = Node::replicas();
+    node.kill();
+    let store = Store::open(&node.path("data"), None, |_| ()).unwrap();
+    store.losses.record(Some(&"!posted:x.invalid".into()), Cause::OldDisk, "old".into()).unwrap();
+    drop(store);
+    node.start();
+    throughout_the_wait(|| assert_eq!(losses(&node)[0]["recovered"], false));
+    accept_loss(&node);
+    node.wait_until_ready();
 }
 
 fn start_until_ready(mut nodes: [Node; 2]) -> [Node; 2] {

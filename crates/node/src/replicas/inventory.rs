@@ -258,7 +258,9 @@ impl Driver {
         let mut rooms = self.replicas.0.rooms.all();
         rooms.retain(|room| loss.room_id.as_ref().is_none_or(|id| id == room.room_id()));
         let has_asked_everybody = match self.replicas.all().is_empty() {
-            true if loss.room_id.is_some() => !rooms.is_empty(),
+            // A loss is passed on to a room before that room is added.
+            _ if loss.room_id.is_some() && rooms.is_empty() => false,
+            true if loss.room_id.is_some() => true,
             // Residents have saved all that a member has acknowledged.
             true => self.memberships.is_some_and(|memberships| {
                 memberships + rooms.len() > 0

@@ -269,7 +269,9 @@ impl Driver {
     /// Records it durably once the room is whole. That need not wait for a silent replica.
     async fn follow_wholeness(&mut self) {
         let (syncing, room) = (self.syncing.clone(), self.sync.room.clone());
-        let is_posted = syncing.context().partial_rooms.is_posted(room.room_id());
+        // What is posted after a loss may be an old export.
+        let is_posted = syncing.context().partial_rooms.is_posted(room.room_id())
+            && !syncing.context().losses.may_lack_anything();
         if !room.is_whole() && self.sync.machine.lock().is_whole(is_posted) {
             let may_take_over = move |room: &mut LiveRoom| syncing.host().may_take_over(room);
             if matches!(room.run_admitted(Priority::Live, may_take_over).await, Ok(true)) {
