@@ -234,6 +234,7 @@ the README's [known issues](../README.md#known-issues).
 - [A member's kick of a moderator undid a ban that the member had shown](bugs/a-kick-in-a-crowd-undid-a-ban.md).
 - [A pushed knock and its withdrawal behind a far leave got 503 for as long as the room was quiet](bugs/a-knock-behind-a-far-leave-is-put-off.md).
 - [A banned server got a user back into a closed room, as an ancestor of a knock or of a waiting message](bugs/a-knock-brought-a-backdated-join.md).
+- [A kicked moderator's knock on a fork gets its backdated redaction obeyed](bugs/a-knock-on-a-fork-hides-a-kick.md).
 - [A feeder that lagged moved a member's state backwards](bugs/a-lagging-feeder-moved-a-member-back.md).
 - [After creating a room with a very large create event, the server never started again](bugs/a-large-create-event-stopped-a-server.md).
 - [A large or growing crowd was not merged before a moderator's ban, which then undid that moderator's bans](bugs/a-large-crowd-was-not-merged-at-all.md).
@@ -390,6 +391,7 @@ the README's [known issues](../README.md#known-issues).
 - [A test of a lost join failed now and then on a busy machine](bugs/a-test-read-before-its-join-was-resolved.md).
 - [The test's flood over QUIC reached the limit of its address only by accident](bugs/a-test-s-flood-over-quic-was-too-small.md).
 - [A ban from a third server left an invite listed](bugs/a-third-server-s-ban-left-an-invite-listed.md).
+- [Of two notes of a folder's age, a tie keeps the stale one](bugs/a-tie-keeps-the-stale-note-of-age.md).
 - [Around a removal a member's timeline silently lacked events, and redacted content stayed](bugs/a-timeline-lacked-events-around-a-removal.md).
 - [A timeline token that outlived a loss got a message a second time](bugs/a-timeline-repeated-a-message-after-a-loss.md).
 - [A contact kept a newcomer out for as long as it liked, by handing out the history slowly](bugs/a-trickle-of-history-kept-a-newcomer-out.md).
@@ -406,6 +408,7 @@ the README's [known issues](../README.md#known-issues).
 - [A wide fork cut honest messages out of everybody's scrollback](bugs/a-wide-fork-cut-the-scrollback.md).
 - [A wiped server without replicas refused its list of rooms, so nobody joined them again](bugs/a-wiped-server-refused-its-list-of-rooms.md).
 - [A server that had left acknowledged a knock that had been taken back](bugs/a-withdrawn-knock-was-acknowledged-again.md).
+- [A withheld change of profile undoes a kick, and the kicked server reads on](bugs/a-withheld-join-undoes-a-kick.md).
 - [Making a room world-readable published its whole private past](bugs/a-world-readable-room-published-its-past.md).
 - [Accepting one room's loss gave up the replicas for all rooms](bugs/accepting-one-room-gave-up-all-replicas.md).
 - [The few merges that may wait kept the state changing for minutes, and other merges could keep a ban waiting](bugs/acknowledged-merges-rested-for-minutes.md).
@@ -470,6 +473,7 @@ the README's [known issues](../README.md#known-issues).
 - [One deeply nested event made `verify` refuse honest answers, and stopped `follow`](bugs/deep-content-stopped-verify-and-follow.md).
 - [`diff` exited with 0 where the sides differed](bugs/diff-called-different-sides-the-same.md).
 - [Residents went on sending dummy events for minutes, although no member was left to need them](bugs/dummy-events-went-on-without-a-member.md).
+- [Ended invites are listed again, and a member's retried leave declines a later invite](bugs/ended-invites-come-back.md).
 - [Some settings were accepted, and then the server panicked or never worked](bugs/extreme-settings-were-accepted.md).
 - [A steady supply of large merges held back a ban if it was fetched and not pushed](bugs/fetched-merges-held-back-a-ban.md).
 - [Events with many signatures under many keys cost nothing if they were fetched](bugs/fetched-signatures-were-not-charged.md).
@@ -505,6 +509,7 @@ the README's [known issues](../README.md#known-issues).
 - [One member's merges had an honest server's events held back, if many of those had the same parents](bugs/one-merge-counted-for-each-event-on-it.md).
 - [One old server without power had the joins of all later servers withdrawn for good](bugs/one-old-server-had-every-join-withdrawn.md).
 - [One server's refusal put a mirror in doubt, though another gave it every event](bugs/one-refusal-put-a-mirror-in-doubt.md).
+- [A replica that does not wait for a lost ban ends the wait of the other](bugs/one-replica-ends-the-other-s-wait-for-a-ban.md).
 - [One hostile resident emptied a member's gap, or filled it with history](bugs/one-resident-emptied-a-members-gap.md).
 - [One stranger that tried many rooms could end the fetching of an honest far side](bugs/one-stranger-took-the-scratch-space-of-others.md).
 - [A member acknowledged an event on one witness's word, and the event never reached the room](bugs/one-witness-acknowledged-an-event.md).
@@ -528,6 +533,7 @@ the README's [known issues](../README.md#known-issues).
 - [Slow readers could keep all streams of histories, and names could keep a witness's one place for readers](bugs/slow-readers-took-all-history-streams.md).
 - [Waiting events, invites, appointments, fraud proofs and deletions did not outlast a disk](bugs/some-acknowledged-things-were-not-refilled.md).
 - [One member could leave minutes of work waiting, with merges of old states that are as large as the present one](bugs/some-waiting-work-is-not-counted.md).
+- [A member without power made a resident grow by 15 MB a second](bugs/stalled-ancestors-piled-up.md).
 - [A stranger could make a server keep 32 MiB of key documents for every room](bugs/stapled-key-documents-had-no-bound-over-all-rooms.md).
 - [Strangers that pushed for an unreadable room stopped all rooms of a Synapse](bugs/strangers-filled-an-unreadable-room-s-notes.md).
 - [The simulation's checker refused a good certificate](bugs/the-checker-refused-a-good-certificate.md).
@@ -550,5 +556,6 @@ the README's [known issues](../README.md#known-issues).
 - [`limits.history_check_mib` and `limits.stranger_history_mib` took 0 and values that overflow](bugs/two-settings-had-no-range.md).
 - [Two slow readers kept every Matrix server from reading the state of any room](bugs/two-slow-readers-took-the-state-from-all.md).
 - [Answers that a stranger did not read took memory without a bound](bugs/unread-answers-filled-the-memory.md).
+- [Parents that are never used put off a due merge, so banning a moderator undoes its ban](bugs/unused-parents-use-up-a-due-merge.md).
 - [We acknowledged our own user's event that no Synapse can store, and the next ones went with it](bugs/we-made-events-that-synapse-cannot-store.md).
 - [After many knocks, witnesses disagreed about a kicked user's messages, and a member's gap stayed open](bugs/witnesses-disagreed-about-a-long-line-of-knocks.md).

@@ -13,3 +13,5 @@ finds nothing lacking. The goal itself stays: dropping it after a failure or a p
 **Test.** `handing_over::it_does_not_call_its_present_complete_without_what_its_replica_has_named_since`.
 
 **Cost.** Until then the server signs no fresh time as a witness. It still gives the older state, with `caught_up: false`, and writes on it, as one that was cut off and never stopped does.
+
+**Still open.** Before there were goals, such a server gave no state until it had the ban. `tools/known-issues/refills.py` requires that, and is expected to fail.

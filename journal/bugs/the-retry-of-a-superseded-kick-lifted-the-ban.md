@@ -11,4 +11,4 @@
 **Test.** In `planning`: `a_kick_lifts_no_ban_that_has_overtaken_its_plan` and `a_member_s_kick_lifts_no_ban_that_it_has_shown_meanwhile` now retry.
 
 **Cost.** Each such refusal leaves a row without content in `plans`.
-A request that ends before its plan is saved, because its client hangs up or the replicas are silent, still leaves nothing. Its retry is a new request, and lifts a ban that came between the two. No fix was tried for that.
+A request that ends before its plan is saved, because its client hangs up or the replicas are silent, still leaves nothing. Its retry is a new request, and lifts a ban that came between the two. No fix was tried for that. `tools/known-issues/timeouts.py` shows it, and is expected to fail.

@@ -230,8 +230,14 @@ fn a_crowd_that_is_too_large_to_merge_whole_is_merged_in_part() {
     scene.deliver(0, &mut sketch);
 
     let ban = json!({"sender": scene.admin(0), "user_id": player.user, "membership": "ban"});
-    event_id(&patiently(|| resident.in_room(&scene.room_id, "membership", ban.clone())));
+    let (count, mut tries) = (|| crate::abusing::export(resident, &scene.room_id).len(), 0);
+    let before = count();
+    event_id(&patiently(|| {
+        tries += 1;
+        resident.in_room(&scene.room_id, "membership", ban.clone())
+    }));
     assert_eq!(scene.membership(0, "@banned:x.invalid"), json!(first));
+    assert!(count() - before <= 64 * tries + 1, "{} events for one ban", count() - before);
 }
 
 #[test]
