@@ -3,7 +3,7 @@ import time
 
 from lib.federation import Server, in_room, patiently, start_all
 from lib.members import Front, Links, Room
-from lib.scenarios import CONTROL, Background, require, run, set_up, within
+from lib.scenarios import CONTROL, require, run, set_up, within
 
 
 def at_first_plan(front, work):
@@ -14,61 +14,51 @@ def at_first_plan(front, work):
     front.meddle = meddle
 
 
-def kick_twice(server, admin, front, room, bob, how):
+def kick_twice(server, admin, front, room, bob):
     """Bob is banned while the plan of his kick is on its way. In the control the kick is not retried."""
     body, replies = {"sender": server.user, "user_id": bob, "membership": "leave", "txn_id": "kick"}, []
     kick = lambda timeout=20: replies.append(server.call(in_room(room, "membership"), body, timeout).status)
-    second = []
 
     def ban():
         admin.set_membership(room, bob, "ban")
         within(1, lambda: server.membership(room, bob) == "ban")
-        if how == "beside" and not CONTROL:
-            second.append(Background(kick))
         time.sleep(1.5)
     at_first_plan(front, ban)
-    kick(1 if how == "timeout" else 20)
+    kick(1)
     time.sleep(3)
-    if how != "beside" and not CONTROL:
+    if not CONTROL:
         kick()
-    [it.result() for it in second]
     time.sleep(2)
     require(admin.membership(room, bob) == "ban", f"one txn_id gets {replies}, and the ban is lifted")
     return str(replies)
 
 
-def on_resident(how):
-    def scenario():
-        with set_up():
-            admin, replica, links = Server("A"), Server("B"), Links()
-            admin.name_as("replica", [replica])
-            replica.name_as("replica", [admin])
-            links.attach(admin, replica)
-            front = Front(links, admin, replica)
-            start_all([admin, replica])
-            admin.set_membership(room := admin.create(), bob := f"@bob:{admin.name}", "join")
-        return kick_twice(admin, admin, front, room, bob, how)
-    scenario.__name__ = f"resident_{how}"
-    return scenario
+def resident_timeout():
+    with set_up():
+        admin, replica, links = Server("A"), Server("B"), Links()
+        admin.name_as("replica", [replica])
+        replica.name_as("replica", [admin])
+        links.attach(admin, replica)
+        front = Front(links, admin, replica)
+        start_all([admin, replica])
+        admin.set_membership(room := admin.create(), bob := f"@bob:{admin.name}", "join")
+    return kick_twice(admin, admin, front, room, bob)
 
 
-def on_member(how):
-    def scenario():
-        with set_up():
-            room = Room()
-            member, replica = room.newcomer(), Server("R", [room.admin], room.witnesses)
-            room.links.attach(replica)
-            member.name_as("replica", [replica])
-            replica.name_as("replica", [member])
-            front = Front(room.links, member, replica)
-            start_all([member, replica])
-            room.let_in(member)
-            room.admin.set_membership(room.id, bob := f"@bob:{room.admin.name}", "join")
-            room.await_shown(member, room.set_levels(users={member.user: 60}))
-            room.await_calm(member)
-        return kick_twice(member, room.admin, front, room.id, bob, how)
-    scenario.__name__ = f"member_{how}"
-    return scenario
+def member_timeout():
+    with set_up():
+        room = Room()
+        member, replica = room.newcomer(), Server("R", [room.admin], room.witnesses)
+        room.links.attach(replica)
+        member.name_as("replica", [replica])
+        replica.name_as("replica", [member])
+        front = Front(room.links, member, replica)
+        start_all([member, replica])
+        room.let_in(member)
+        room.admin.set_membership(room.id, bob := f"@bob:{room.admin.name}", "join")
+        room.await_shown(member, room.set_levels(users={member.user: 60}))
+        room.await_calm(member)
+    return kick_twice(member, room.admin, front, room.id, bob)
 
 
-run([where(how) for where in (on_resident, on_member) for how in ["timeout"]], seconds=110)
+run([resident_timeout, member_timeout], seconds=110)
