@@ -243,6 +243,7 @@ the README's [known issues](../README.md#known-issues).
 - [A retry made a second event, because the first one's copy arrived after the refill](bugs/a-late-copy-doubled-a-retry.md).
 - [A late leave hid a kick, so that the kicked server read on](bugs/a-late-leave-hid-a-kick.md).
 - [A resident's late retry lifted a later ban, and so did a slow invite and a crowd that overtook a plan](bugs/a-late-retry-lifted-a-ban.md).
+- [A replica that is added after a loss lets an old export pass for the present](bugs/a-later-replica-passes-an-old-export.md).
 - [A leave that another server had spoilt was acknowledged, and never counted](bugs/a-leave-of-another-version-was-acknowledged.md).
 - [A server that had left a room called its old state complete](bugs/a-left-room-was-called-current.md).
 - [While a room was loading, the server named too few of the replicas that it was waiting for](bugs/a-loading-room-awaited-no-replica.md).
