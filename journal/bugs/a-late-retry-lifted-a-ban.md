@@ -16,11 +16,11 @@ And a crowd was [merged](a-resident-s-ban-in-a-crowd-undid-bans.md) only before 
 **Test.** In `planning`: `a_kick_lifts_no_ban_that_has_overtaken_its_plan`, `a_moderator_s_late_power_levels_undo_no_demotion_and_cannot_stop_one`, `an_invite_that_is_signed_late_undoes_no_ban`,
 `a_member_s_invite_that_is_signed_late_undoes_no_ban` and `a_crowd_that_overtakes_the_plan_of_a_moderator_s_ban_is_merged_first`.
 
-**Cost.** Such an invite gets a retry hint, or 403 if it has a plan. The invited server shows it all the same, and a hostile one can send it into the room, as it can any event on old parents.
-The check and the admission of an invite are two steps, so a ban and its moderator's demotion that both fall between them are missed.
+**Cost.** Such an invite gets a retry hint, or 403 if it has a plan. A hostile invited server can send it into the room all the same, as it can any event on old parents.
 
-## Still open
+## What that fix left
 
-A tester of this fix has shown that the invited server goes on listing a refused invite, which the room lacks. Nobody tells it of the refusal. This fix has caused that, and stays, since a lost ban is worse. No further fix was tried.
+A tester has shown that the invited server went on listing a refused invite. It now [asks the inviter](ended-invites-come-back.md). The test is `planning::an_invite_that_its_own_server_has_refused_is_not_listed`.
 
-`refused-invite-is-not-listed` in `tools/known-issues/erasures.py` is expected to fail.
+The check and the admission of an invite were two steps, so a ban and its moderator's demotion could both fall between them. That was only read, and no test can hold a request there.
+A resident now does both in one job. A member does both in one turn with an empty outbox, also for a retried plan. Its other events wait while it asks its witnesses, which it does only if a restriction has come meanwhile.

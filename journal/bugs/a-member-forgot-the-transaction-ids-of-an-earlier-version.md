@@ -10,10 +10,16 @@
 
 **Test.** `sending::transaction_ids_of_an_earlier_version_outlast_a_lost_disk_as_far_as_enough_witnesses_list_them`.
 
-**Cost.** A new optional field in the answer to `sent`. An old ID is still forgotten if one of those witnesses leaves it out, as all must once its event is redacted.
+**Cost.** A new optional field in the answer to `sent`. An old ID is still forgotten if one of those witnesses leaves it out.
+
+## After a redaction
+
+A tester of this fix has shown that the retry of such an event made a second one if it had been redacted, since that removes the field with the hash. A resident now keeps the hash when it judges the redaction, and lists it as a witness.
+That takes a row of 54 bytes. The test is `sending::a_transaction_id_of_an_earlier_version_outlasts_a_redaction_and_a_lost_disk`.
 
 ## Still open
 
-A tester of this fix has shown that the retry of such a redacted event makes a second one after a lost disk. No further fix was tried: the redaction removes the field with the hash.
+That does not help if a witness has got the event only redacted, has judged the redaction before the event came, or has erased it under an earlier version. Nor does it help a resident that is refilled with the redacted copy.
+Often no server has the hash any more. An equal retry could still be matched against the event's content hash. That was not tried, since every send with a new ID would have to hash all of its user's redacted events.
 
 `old-transaction-id-outlasts-a-redaction-and-a-lost-disk` in `tools/known-issues/erasures.py` is expected to fail.

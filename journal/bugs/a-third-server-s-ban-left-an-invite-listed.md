@@ -12,5 +12,5 @@
 
 **Cost.** The list waits up to 2 seconds for those rooms, and a member asks a resident for the entries. If that takes longer, the invites stay for now. A member sees only a kick or a ban that cites the invite, or is dated after it.
 
-**Still open.** A server that is not in the room cannot check a third server's power, and believing it would let anybody who has seen an invite delete it. The invite stays listed until the user declines it.
-The scenario is `ban-ends-the-invite-of-a-server-outside`. It has not been tried to have the inviting server pass the ban on, which Synapse would not do.
+**A server that is not in the room** cannot check a third server's power, and believing it would let anybody who has seen an invite delete it. It [asks the inviting server](ended-invites-come-back.md).
+The test is `inviting::a_third_server_s_ban_ends_an_invite_of_a_server_that_is_not_in_the_room`.

@@ -1,14 +1,26 @@
-# Ended invites are listed again, and a member's retried leave declines a later invite
+# Ended invites were listed again, and a member's retried leave declined a later invite
 
 **How it showed.** An invite that a kick had ended was listed again once another server invited that user. So was a banned user's, once the member left the room. And a member's last user left under a `txn_id`,
 and was invited again: the retry made a second event, which declined that invite.
 
 **Found by.** A tester of the fixes for the list of invites.
 
-**Cause.** By reading, an ended invite keeps its record, and is hidden only while the room shows that it has ended. A retry of a leave is looked up only in rooms that the server holds.
+**Cause.** An ended invite keeps its record, and was hidden only while our own view of the room showed a removal as its user's present entry. A retry of a leave was looked up only in rooms that the server holds.
 
-**Fix.** None has been tried.
+**Fix.** A resident looks past later invites for the removal. About each invite that its own view shows neither as ended nor as in force, a server asks the inviting server, at the new endpoint `ended_invites`.
+That server could already take its invites back. This also covers [a server outside the room](a-third-server-s-ban-left-an-invite-listed.md) and [a refused invite](a-late-retry-lifted-a-ban.md). A leave is looked up among a former member's transactions too.
 
-**Test.** The scenarios of `tools/known-issues/invites.py`, which are expected to fail.
+Having the inviter push the news would need a queue that outlasts restarts, and would lose an invite [whose kick is undone](an-undone-kick-lost-an-invite.md). So the answer only hides an invite.
+It deletes one only if that is a minute old, and its server has had its share.
 
-**Cost.** None.
+**Test.** In `inviting`: `a_new_invite_does_not_bring_back_one_that_a_kick_has_ended` and `a_member_that_has_left_lists_no_ended_invite_and_its_retried_leave_declines_no_later_one`.
+
+**Cost.** `GET /invites` makes a request for each such room and server, 64 at a time, and waits up to 2 seconds more. Those servers learn when the list is read. An invite is not listed until its server has put it into the room.
+A member tells any server whether that server's own users are invited. With 4,096 invites or more nobody is asked, so that junk cannot hide.
+
+## Still open
+
+An ended invite is listed while its server does not answer, has left the room before the end, or does not run roomstate, unless our own view shows the end. A server outside the room has nobody else to believe: it cannot check a third server's power.
+A former member could search its timeline, and an answer could be remembered. Neither was tried. An inviter that is a member cannot tell of a kick that a later invite has replaced.
+
+`ban-ends-an-invite-whose-server-is-down` in `tools/known-issues/invites.py` is expected to fail.

@@ -11,4 +11,20 @@
 **Test.** In `planning`: `a_kick_lifts_no_ban_that_has_overtaken_its_plan` and `a_member_s_kick_lifts_no_ban_that_it_has_shown_meanwhile` now retry.
 
 **Cost.** Each such refusal leaves a row without content in `plans`.
-A request that ends before its plan is saved, because its client hangs up or the replicas are silent, still leaves nothing. Its retry is a new request, and lifts a ban that came between the two. No fix was tried for that. `tools/known-issues/timeouts.py` shows it, and is expected to fail.
+
+## A request that ended before its plan was saved
+
+**How it showed.** The client of a kick hung up, or the replicas were silent. Bob was then banned, and the retry unbanned him.
+
+**Found by.** A tester of the fix above.
+
+**Cause.** Such a plan was deleted, so that a retry would get the parents of its own time. Nothing was left to say when the kick had been asked for.
+
+**Fix.** The plan of a kick, an unban, power levels, join rules or an ACL stays, redacted and marked `is_unsent`. Its retry makes a new event, unless the first has been superseded. Then it gets 403, and so do all later ones.
+Keeping the plan to be followed would have been simpler, but a member refuses such a retry after any change of state.
+
+**Test.** In `planning`: `the_retry_of_a_kick_whose_client_has_hung_up_lifts_no_ban`, and the two after it for a member.
+
+**Cost.** A row in `plans` until a retry succeeds or the room is deleted. An earlier version takes it for a void plan.
+Join rules and ACLs do not cite those that they replace, so a member takes an entry for later if it is as deep or as new. A clock that was ahead can thus get such a retry refused.
+A request that ends before its event is drafted, or whose row is lost with the disk before a replica has it, leaves nothing, like one that never arrived.

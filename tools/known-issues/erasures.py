@@ -1,16 +1,14 @@
-"""What remains after the fixes for redactions at a promotion and an import, for old transaction IDs, and for overtaken events."""
+"""What remains after the fixes for redactions at a promotion and an import, and for old transaction IDs."""
 import base64
 import hashlib
 import time
 
 from nacl.signing import SigningKey
 
-from lib.federation import API, Server, escape, in_room, start_all
+from lib.federation import API, Server, escape, in_room
 from lib.hostile import Hostile, canonical, digest, event_id, redacted, signature
-from lib.members import Front, Links, Room
+from lib.members import Room
 from lib.scenarios import CONTROL, FOLDER, eventually, execute, program, require, run, set_up, throughout
-
-VICTIM = "@victim:x.invalid"
 
 
 def has_words(server, room, event):
@@ -101,48 +99,24 @@ def sent_as_by_an_earlier_version(member, pattern, txn_id):
 
 
 def old_transaction_id_outlasts_a_redaction_and_a_lost_disk():
-    """A member has sent a message under an earlier version. That is redacted, and the member loses its disk and joins again. The retry
-    must make no second event. In the control nothing is redacted."""
+    """The witnesses get only the redacted copy of a message that a member has sent under an earlier version. The member loses its disk and
+    joins again. The retry must make no second event. In the control they get it whole, and then its redaction."""
     room = Room()
     member = room.let_in()
     with set_up():
         body = {"sender": member.user, "type": "m.room.message", "content": {"body": "SECRET"}}
         old, first = sent_as_by_an_earlier_version(member, member.ok("a message", in_room(room.id, "send"), body).json["event"], "old")
         member.wipe()
-        require(room.admin.post([canonical(old)]) == [first], "the old event is not taken")
-        CONTROL or room.admin.send(room.id, "m.room.redaction", {"redacts": first})
+        copy = old if CONTROL else redacted(old) | {"signatures": old["signatures"]}
+        require(room.admin.post([canonical(copy)]) == [first], "the old event is not taken")
+        room.settle()
+        room.admin.send(room.id, "m.room.redaction", {"redacts": first})
         room.settle()
         room.let_in(member.start())
         retried = member.say(room.id, "SECRET", txn_id="old", patience=30)
     require(retried == first, "the retry makes a second event")
 
 
-def refused_invite_is_not_listed():
-    """While B signs an invite of A's, a moderator on A bans a user and is demoted, so A refuses the invite. B must not go on listing
-    an invite that the room lacks. In the control the moderator keeps its power."""
-    admin, invited, links = Server("A"), Server("B"), Links()
-    links.attach(admin, invited)
-    front, moderator = Front(links, admin, invited), f"@moderator:{admin.name}"
-
-    def overtake(_endpoint, body, _forward):
-        if b'"invite"' in body:
-            front.meddle = lambda *_: None
-            admin.set_membership(room, VICTIM, "ban", sender=moderator)
-            CONTROL or set_users(admin, room, {})
-    with set_up():
-        start_all([admin, invited])
-        admin.set_membership(room := admin.create(), moderator, "join")
-        set_users(admin, room, {moderator: 50})
-        front.meddle = overtake
-        reply = admin.call(in_room(room, "membership"), {"sender": admin.user, "user_id": invited.user, "membership": "invite", "txn_id": "1"})
-        require(reply.status in (200, 403), f"the invite gets {reply}")
-
-    def check():
-        is_listed = bool(invited.ok("the invites", f"{API}/invites").json["invites"])
-        require(is_listed == (admin.membership(room, invited.user) == "invite"), f"the invite got {reply.status}, and B lists it")
-    eventually(20, check)
-
-
 run([promotion_keeps_an_erasure_that_has_left_the_timeline, import_obeys_no_redaction_that_was_ignored,
-     old_transaction_id_outlasts_a_redaction_and_a_lost_disk, refused_invite_is_not_listed,
+     old_transaction_id_outlasts_a_redaction_and_a_lost_disk,
      new_join_keeps_a_member_s_erasure], seconds=220)

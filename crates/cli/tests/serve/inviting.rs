@@ -6,7 +6,9 @@ use serde_json::{Value, json};
 
 use crate::harness::{Node, Reply, eventually, room_path};
 use crate::joining::last_status;
+use crate::members::event_id;
 use crate::scene::Scene;
+use crate::sending::patiently;
 use crate::strangers::Stranger;
 use crate::unmerged::join_as_member;
 
@@ -201,6 +203,68 @@ fn a_ban_ends_the_invites_of_two_servers_on_a_member() {
     assert_eq!(invited_users(&member).len(), 2);
     scene.set_membership(0, &user, "ban");
     eventually(|| invited_users(&member).is_empty());
+}
+
+#[test]
+fn a_new_invite_does_not_bring_back_one_that_a_kick_has_ended() {
+    let scene = Scene::new(3);
+    let member = join_as_member(&scene);
+    for node in [&scene.residents[2], &member] {
+        for (sender, membership) in [(1, "invite"), (0, "leave"), (0, "invite")] {
+            scene.converge();
+            scene.set_membership(sender, &node.user("guest"), membership);
+        }
+        scene.converge();
+        let entry = room_path(
+            &scene.room_id,
+            &format!("entry?type=m.room.member&state_key={}", node.user("guest")),
+        );
+        eventually(|| node.get(&entry).json["event"]["sender"] == scene.admin(0));
+        eventually(|| {
+            membership(node, &scene.room_id, &node.user("guest"))["membership"] == "invite"
+        });
+        eventually(|| invited_users(node).len() == 1);
+        assert_eq!(node.get("/_roomstate/v1/invites").json["invites"][0]["sender"], scene.admin(0));
+    }
+}
+
+#[test]
+fn a_third_server_s_ban_ends_an_invite_of_a_server_that_is_not_in_the_room() {
+    let (scene, outsider) = (Scene::new(2), Node::new().started());
+    let (member, room) = (join_as_member(&scene), &scene.room_id);
+    let mut kept = Vec::new();
+    for (node, sender) in [(&scene.residents[1], scene.admin(1)), (&member, member.user("new"))] {
+        let [banned, other] =
+            ["banned", "kept"].map(|it| outsider.user(&format!("{it}{}", kept.len())));
+        for user in [&banned, &other] {
+            assert_eq!(patiently(|| change(node, room, &sender, user, "invite")).status, 200);
+            assert!(invited_users(&outsider).contains(&json!(user)));
+        }
+        kept.push(json!(other));
+        eventually(|| membership(&scene.residents[0], room, &banned)["membership"] == "invite");
+        scene.set_membership(0, &banned, "ban");
+        eventually(|| invited_users(&outsider) == kept);
+    }
+}
+
+#[test]
+fn a_member_that_has_left_lists_no_ended_invite_and_its_retried_leave_declines_no_later_one() {
+    let scene = Scene::new(2);
+    let (member, room, host) = (join_as_member(&scene), &scene.room_id, &scene.residents[0]);
+    let (user, guest) = (member.user("new"), member.user("guest"));
+    scene.converge();
+    scene.set_membership(1, &guest, "invite");
+    scene.converge();
+    scene.set_membership(0, &guest, "ban");
+    eventually(|| membership(&member, room, &guest)["membership"] == "ban");
+    let leave = json!({"user_id": user, "membership": "leave", "txn_id": "1"});
+    let leave = || event_id(&patiently(|| member.in_room(room, "membership", leave.clone())));
+    let first = leave();
+    eventually(|| member.get(&room_path(room, "join")).json["withdrawn"] == "left");
+    eventually(|| membership(host, room, &user)["membership"] == "leave");
+    scene.set_membership(0, &user, "invite");
+    assert_eq!(leave(), first);
+    eventually(|| invited_users(&member) == [json!(user)]);
 }
 
 #[test]

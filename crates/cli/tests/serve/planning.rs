@@ -87,6 +87,21 @@ impl SlowReplica {
         })
     }
 
+    /// Has a client hang up while its restriction's plan is being saved, and waits until that is given up.
+    fn hang_up(&self, node: &Node, room_id: &str, event: &Value) {
+        let mut event = event.clone();
+        event["content"]["reason"] = json!(SECRET);
+        let (address, path, body) = (&node.api, room_path(room_id, "send"), event.to_string());
+        let (mut client, length) = (TcpStream::connect(address).unwrap(), body.len());
+        self.gate.send_replace(Gate::Armed);
+        let head = format!("POST {path} HTTP/1.1\r\nHost: {address}\r\nContent-Length: {length}");
+        write!(client, "{head}\r\n\r\n{body}").unwrap();
+        eventually(|| *self.gate.borrow() != Gate::Armed);
+        drop(client);
+        eventually(|| !disk_has_secret(node));
+        self.gate.send_replace(Gate::Open);
+    }
+
     /// Has a server crash between a request's plan and its event.
     fn interrupt(&self, node: &mut Node, room_id: &str, event: &Value) {
         let (path, body) = (room_path(room_id, "send"), event.to_string());
@@ -616,6 +631,57 @@ fn a_client_that_hangs_up_leaves_no_plan_behind() {
     assert!(disk_has_secret(&replica.home));
     drop(client);
     eventually(|| !disk_has_secret(&node) && !disk_has_secret(&replica.home));
+}
+
+/// Has the clients of two kicks hang up. One of those users is then banned.
+fn assert_retried_kicks_give_way_only_to_a_ban(replica: &SlowReplica, node: &Node, room_id: &str) {
+    let [banned, kicked] = ["bob", "eve"].map(|name| {
+        let join = change(node, room_id, [name, name, "join"]);
+        eventually(|| entry_of(node, room_id, &node.user(name)) == join);
+        let mut kick = membership(&node.user("mod"), &node.user(name), "leave");
+        kick["txn_id"] = json!(name);
+        replica.hang_up(node, room_id, &kick);
+        kick
+    });
+    change(node, room_id, ["mod", "bob", "ban"]);
+    send(node, room_id, &banned).assert_error(403, "M_FORBIDDEN");
+    assert_eq!(event_id(&send(node, room_id, &kicked)), event_id(&send(node, room_id, &kicked)));
+    change(node, room_id, ["mod", "bob", "leave"]);
+    change(node, room_id, ["bob", "bob", "join"]);
+    send(node, room_id, &banned).assert_error(403, "M_FORBIDDEN");
+}
+
+#[test]
+fn the_retry_of_a_kick_whose_client_has_hung_up_lifts_no_ban() {
+    let (replica, node) = SlowReplica::of(Node::new());
+    assert_retried_kicks_give_way_only_to_a_ban(&replica, &node, &moderated_room(&node).0);
+}
+
+#[test]
+fn the_retry_of_a_member_s_kick_whose_client_has_hung_up_lifts_no_ban() {
+    let (_cast, replica, member, room_id, _) = moderating_member();
+    assert_retried_kicks_give_way_only_to_a_ban(&replica, &member, &room_id);
+}
+
+#[test]
+fn the_retry_of_a_member_s_join_rule_whose_client_has_hung_up_undoes_no_later_one() {
+    let (_cast, replica, member, room_id, _) = moderating_member();
+    let rule = |rule: &str| json!({"sender": member.user("new"), "type": "m.room.join_rules", "state_key": "", "content": {"join_rule": rule}, "txn_id": rule});
+    replica.hang_up(&member, &room_id, &rule("knock"));
+    replica.hang_up(&member, &room_id, &rule("invite"));
+    event_id(&send(&member, &room_id, &rule("invite")));
+    send(&member, &room_id, &rule("knock")).assert_error(403, "M_FORBIDDEN");
+}
+
+#[test]
+fn an_invite_that_its_own_server_has_refused_is_not_listed() {
+    let (replica, node) = SlowReplica::of(Node::new());
+    let (room_id, demotion) = moderated_room(&node);
+    let invited = Node::new().started();
+    let invite = membership(&node.user("alice"), &invited.user("eve"), "invite");
+    let overtake = || drop(ban_and_demote(&node, &room_id, &demotion));
+    replica.overtake(|| send(&node, &room_id, &invite), overtake).assert_error(403, "M_FORBIDDEN");
+    eventually(|| invited.get("/_roomstate/v1/invites").json["invites"] == json!([]));
 }
 
 #[test]

@@ -106,6 +106,7 @@ fn requests(subject: &Subject, key: &SigningKey) -> Vec<(String, Method, Audienc
         ("keys", Post(json!({})), Room),
         ("followers", Post(json!({"followers": []})), Room),
         ("newcomers", Post(json!([])), Room),
+        ("ended_invites", Post(json!([])), Others),
     ];
     let missing = json!({"earliest_events": [], "latest_events": [last], "limit": 9});
     let matrix = [

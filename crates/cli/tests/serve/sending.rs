@@ -294,6 +294,15 @@ fn one_witness_cannot_give_a_transaction_id_another_event() {
 #[test]
 fn transaction_ids_of_an_earlier_version_outlast_a_lost_disk_as_far_as_enough_witnesses_list_them()
 {
+    assert_old_transaction_id_outlasts_a_lost_disk(false);
+}
+
+#[test]
+fn a_transaction_id_of_an_earlier_version_outlasts_a_redaction_and_a_lost_disk() {
+    assert_old_transaction_id_outlasts_a_lost_disk(true);
+}
+
+fn assert_old_transaction_id_outlasts_a_lost_disk(is_redacted: bool) {
     use base64::Engine;
     use sha2::Digest;
 
@@ -315,6 +324,12 @@ fn transaction_ids_of_an_earlier_version_outlast_a_lost_disk_as_far_as_enough_wi
     member.kill();
     cast.honest[0].save(std::slice::from_ref(&old));
     until_witnesses_have_all(&cast);
+    if is_redacted {
+        member.start();
+        let redaction = json!({"sender": member.user("new"), "type": "m.room.redaction", "content": {"redacts": old.id()}});
+        event_id(&patiently(|| member.in_room(old.room_id(), "send", redaction.clone())));
+        member.kill();
+    }
     let id = old.id().to_string();
     let lie = json!([unused, id]);
     cast.rogues[0].on("sent", move |exchange| {

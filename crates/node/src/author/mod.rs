@@ -15,7 +15,7 @@ use roomstate_protocol::Timers;
 
 pub use self::create::NewRoom;
 pub(crate) use self::overtaken::supersedes;
-pub use self::overtaken::would_undo;
+use self::overtaken::would_undo;
 pub use self::plans::{Elsewhere, Plan, Planner, Taker};
 pub use self::retries::Transaction;
 use self::retries::{Refusals, Turns};
@@ -210,6 +210,23 @@ impl Author {
         room.run(Priority::Join, save).await
     }
 
+    /// Saves an event of ours that another server has signed too, unless it would undo what has come
+    /// meanwhile. One job does both, so nothing can come between.
+    pub async fn save_unless_overtaken(
+        &self,
+        room: &RoomHandle,
+        event: Pdu,
+    ) -> Result<Option<Pdu>, JobError> {
+        let key = self.key.clone();
+        let save = move |room: &mut LiveRoom| {
+            if room.position(&event.id()).is_none() && would_undo(room, &event)? {
+                return Ok(None);
+            }
+            sign_and_admit(room, event, &key).map(Some)
+        };
+        room.run(Priority::Live, save).await
+    }
+
     /// Refuses a user of another server.
     pub fn require_own_user(&self, user: &str) -> Result<(), JobError> {
         let name = self.key.server();
@@ -277,7 +294,7 @@ impl Author {
     ) -> Result<Pdu, JobError> {
         let (key, priority) = (self.key.clone(), priority_of(&draft));
         if let Some(planner) = planner
-            && (planner.has_copies() || planner.earlier().await?.is_some())
+            && (planner.has_copies() || planner.stored().await?.is_some())
         {
             return planner.save_in(room, priority, draft).await;
         }
@@ -319,6 +336,7 @@ fn save_once(
     if let Some(event) = retries::event_of(room, transaction)? {
         return Ok(event);
     }
+    retries::require_not_in_doubt(room, transaction, &draft)?;
     let is_knock = |event: &Pdu| membership_of(event).as_deref() == Some("knock");
     let event = match already_sent(room, &draft, transaction)? {
         // The copy of a room that we have left does not show that a knock was taken back.

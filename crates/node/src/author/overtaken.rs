@@ -20,7 +20,7 @@ const MEMBER: &str = "m.room.member";
 const MAX_CHECKED: usize = 1024;
 
 /// Whether a state event that `planned` could have descended from would be lost.
-pub fn would_undo(room: &mut LiveRoom, planned: &Pdu) -> Result<bool, JobError> {
+pub(super) fn would_undo(room: &mut LiveRoom, planned: &Pdu) -> Result<bool, JobError> {
     let last_parent = last_parent_of(room, planned);
     Ok(is_superseded(room, planned)?
         || forbids_later(room, planned, last_parent)?
@@ -41,6 +41,11 @@ pub(super) fn is_superseded(room: &mut LiveRoom, planned: &Pdu) -> Result<bool, 
     let (levels, create_id) = (levels.map(|id| room.held(&id)).transpose()?, room.create_id());
     let levels = Levels { levels: levels.as_ref(), create: &room.held(&create_id)? };
     Ok(supersedes(&room.held(&later)?, planned, &levels))
+}
+
+/// Whether any entry [supersedes] an event. None does a ban.
+pub(super) fn can_be_superseded(planned: &Pdu) -> bool {
+    draft_of(planned).restricts() && membership_of(planned).as_deref() != Some("ban")
 }
 
 /// Whether a `planned` restriction must give way to the `later` entry under its key. Nobody may stop

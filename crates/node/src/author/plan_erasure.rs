@@ -25,16 +25,18 @@ impl Author {
             if plans.is_empty() {
                 self.has_new_plan.notified().await;
             }
-            for (key, event) in plans.clone() {
+            for (key, Plan { event, .. }) in plans.clone() {
                 let _ = self.erase_plan(key, event, member_has_redacted.clone()).await;
             }
             // A request that is under way sees to its own plan.
-            for (_, event) in plans.iter().filter(|(_, event)| seen.contains(&event.id())) {
+            let events = plans.iter().filter(|(_, plan)| !plan.is_unsent).map(|it| &it.1.event);
+            let events = Vec::from_iter(events);
+            for event in events.iter().filter(|event| seen.contains(&event.id())) {
                 if self.replace_by_copies(event).await.is_err() {
                     break;
                 }
             }
-            seen = plans.iter().map(|(_, event)| event.id()).collect();
+            seen = events.iter().map(|event| event.id()).collect();
             tokio::time::sleep(Timers::DEFAULT.scrub_delay).await;
         }
     }
@@ -95,10 +97,10 @@ impl Author {
     }
 }
 
-fn all(records: &mut Database) -> io::Result<Vec<(Vec<u8>, Pdu)>> {
+fn all(records: &mut Database) -> io::Result<Vec<(Vec<u8>, Plan)>> {
     let mut plans = Vec::new();
     records.each(PLANS, |key, json| {
-        plans.extend(Plan::read(json).ok().map(|plan| (key.to_vec(), plan.event)));
+        plans.extend(Plan::read(json).ok().map(|plan| (key.to_vec(), plan)));
     })?;
     Ok(plans)
 }

@@ -6,6 +6,9 @@
 //!
 //! The room moves on meanwhile. If the event would [undo](super::overtaken) some of that, the replicas save that
 //! its plan is *void*. The event is then made like one without a plan, and a retry can only find it or be refused.
+//!
+//! If a request ends before its event can have left, its retry makes a new one. The plan of a restriction
+//! then stays as *unsent*, because that retry must still give way to what has superseded the first request.
 
 use std::io;
 use std::sync::Arc;
@@ -16,7 +19,7 @@ use roomstate_store::copied::{self, PLANS};
 use serde::{Deserialize, Serialize};
 use tokio::sync::OwnedMutexGuard;
 
-use super::overtaken::{is_superseded, would_undo};
+use super::overtaken::{can_be_superseded, is_superseded, would_undo};
 use super::retries::{self, Transaction};
 use super::{Author, admit, draft_of, save_once, sign_alone};
 use crate::{Draft, JobError, LiveRoom, Priority, RoomHandle};
@@ -38,6 +41,8 @@ pub struct Plan {
     pub elsewhere: Option<Elsewhere>,
     /// Whether another event may have been made in its place.
     pub(super) is_void: bool,
+    /// Whether none has been, and a retry may make one.
+    pub(super) is_unsent: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -47,6 +52,8 @@ struct StoredPlan {
     elsewhere: Option<Elsewhere>,
     #[serde(default)]
     is_void: bool,
+    #[serde(default)]
+    is_unsent: bool,
 }
 
 /// The servers to which a member hands an event.
@@ -101,6 +108,15 @@ impl Planner {
 
     /// The plan of an earlier request, whose event may exist.
     pub async fn earlier(&self) -> Result<Option<Plan>, JobError> {
+        Ok(self.stored().await?.filter(|plan| !plan.is_unsent))
+    }
+
+    /// The restriction of an earlier request, if that has never left.
+    pub(crate) async fn unsent(&self) -> Result<Option<Pdu>, JobError> {
+        Ok(self.stored().await?.filter(|plan| plan.is_unsent).map(|plan| plan.event))
+    }
+
+    pub(super) async fn stored(&self) -> Result<Option<Plan>, JobError> {
         self.author.replicas.require_heard().await?;
         let row = self.with_row(|records, key| records.get(PLANS, key)).await?;
         row.map(|it| Plan::read(&it)).transpose()
@@ -138,8 +154,7 @@ impl Planner {
         event: &Pdu,
         is_new: bool,
     ) -> Result<(), JobError> {
-        self.save(Plan { event: event.clone(), elsewhere: Some(takers), is_void: false }, is_new)
-            .await
+        self.save(Plan::of(event.clone(), Some(takers)), is_new).await
     }
 
     /// Makes the plan of an event that has never left void. Its words go, since a redaction would
@@ -149,7 +164,7 @@ impl Planner {
         event: &Pdu,
         elsewhere: Option<Elsewhere>,
     ) -> Result<Unsent, JobError> {
-        self.save(Plan { event: event.redacted(), elsewhere, is_void: true }, true).await?;
+        self.save(Plan { is_void: true, ..Plan::of(event.redacted(), elsewhere) }, true).await?;
         self.author.replicas.scrub_records_soon();
         Ok(Unsent(Some(self.clone())))
     }
@@ -164,7 +179,7 @@ impl Planner {
         Ok(self.plan_in(room, priority, draft).await?.0)
     }
 
-    /// Deletes the plan, because the transaction's event is safely listed or has never left.
+    /// Deletes the plan, because the transaction's event is safely listed.
     pub async fn discard(&self) -> Result<(), JobError> {
         if self.with_row(Plan::delete).await? {
             self.author.replicas.scrub_records_soon();
@@ -176,6 +191,32 @@ impl Planner {
     pub fn discard_soon(&self) {
         let planner = self.clone();
         self.author.rooms.context().stop.spawn(async move { drop(planner.discard().await) });
+    }
+
+    /// Gives up a plan whose event has never left, so that a retry makes another.
+    pub(crate) async fn abandon(&self) -> Result<(), JobError> {
+        self.retire(true).await
+    }
+
+    /// Has all retries of an unsent restriction refused, since it is superseded.
+    pub(crate) async fn refuse_for_good(&self) -> Result<(), JobError> {
+        self.retire(false).await
+    }
+
+    /// Deletes the plan, but for the redacted copy of an event that can be superseded.
+    async fn retire(&self, is_unsent: bool) -> Result<(), JobError> {
+        let retire = move |records: &mut Database, key: &[u8]| {
+            let plan = records.get(PLANS, key)?.and_then(|row| Plan::read(&row).ok());
+            let Some(plan) = plan.filter(|it| can_be_superseded(&it.event)) else {
+                return Plan::delete(records, key);
+            };
+            let plan = Plan { event: plan.event.redacted(), is_void: true, is_unsent, ..plan };
+            copied::put(records, PLANS, key, &plan.to_row()?).map(|()| true)
+        };
+        if self.with_row(retire).await? {
+            self.author.replicas.scrub_records_soon();
+        }
+        Ok(())
     }
 
     /// Plans the transaction's event, and then saves it in its room.
@@ -193,7 +234,7 @@ impl Planner {
             Ok(None) if is_new => {}
             Ok(None) => return Err(Plan::overtaken()),
             Err(error) if is_new && error.is_forbidden() => {
-                return self.discard().await.and(Err(error));
+                return self.abandon().await.and(Err(error));
             }
             Err(error) => return Err(error),
         }
@@ -205,7 +246,7 @@ impl Planner {
             Ok(planner.replace(room, &event, draft))
         };
         match room.run_admitted(priority, save).await? {
-            Err(error) => self.discard().await.and(Err(error)),
+            Err(error) => self.abandon().await.and(Err(error)),
             Ok(saved) => saved.ok_or_else(|| JobError::forbidden(Plan::SUPERSEDED)),
         }
     }
@@ -244,23 +285,31 @@ impl Planner {
         priority: Priority,
         draft: Draft,
     ) -> Result<(Pdu, bool), JobError> {
-        let (earlier, planner) = (self.earlier().await?, self.clone());
+        let (earlier, planner) = (self.stored().await?, self.clone());
         let choose = move |room: &mut LiveRoom| planner.choose(room, earlier, draft);
-        let (event, is_new) = room.run(priority, choose).await?;
-        let plan = Plan { event: event.clone(), elsewhere: None, is_void: false };
-        self.save(plan, is_new).await.map(|()| (event, is_new))
+        let Some((event, is_new)) = room.run(priority, choose).await? else {
+            return self.refuse_for_good().await.and(Err(JobError::forbidden(Plan::SUPERSEDED)));
+        };
+        self.save(Plan::of(event.clone(), None), is_new).await.map(|()| (event, is_new))
     }
 
+    /// Gives nothing if the `earlier` plan is unsent and superseded.
     fn choose(
         &self,
         room: &mut LiveRoom,
-        earlier: Option<Plan>,
+        mut earlier: Option<Plan>,
         draft: Draft,
-    ) -> Result<(Pdu, bool), JobError> {
+    ) -> Result<Option<(Pdu, bool)>, JobError> {
         if let Some(event) = retries::event_of(room, Some(self.transaction))? {
-            return Ok((event, false));
+            return Ok(Some((event, false)));
         }
         room.require_serving()?;
+        retries::require_not_in_doubt(room, Some(self.transaction), &draft)?;
+        if let Some(unsent) = earlier.take_if(|plan| plan.is_unsent)
+            && is_superseded(room, &unsent.event)?
+        {
+            return Ok(None);
+        }
         let has_past = |plan: &Plan| {
             plan.event
                 .prev_events()
@@ -280,11 +329,11 @@ impl Planner {
             require_still_allowed(room, &event)?;
             return match would_undo(room, &event)? {
                 true => Err(Plan::overtaken()),
-                false => Ok((event, false)),
+                false => Ok(Some((event, false))),
             };
         }
         let unsigned = self.transaction.mark(&super::unsigned_event(room, draft)?)?;
-        Ok((unsigned.try_sign(&self.author.key)?, true))
+        Ok(Some((unsigned.try_sign(&self.author.key)?, true)))
     }
 
     async fn save(&self, plan: Plan, is_new: bool) -> Result<(), JobError> {
@@ -299,7 +348,7 @@ impl Planner {
         self.author.note_plan();
         let placed = self.author.replicas.save_row(row, in_held_room).await;
         if unsent.0.take().is_some() && placed.is_err() {
-            self.discard().await?;
+            self.abandon().await?;
         }
         placed
     }
@@ -317,7 +366,7 @@ impl Planner {
     }
 }
 
-/// Discards a new plan if its client hangs up, as happens if it cannot be saved. A retry that comes
+/// Abandons a new plan if its client hangs up, as happens if it cannot be saved. A retry that comes
 /// much later should get the parents of its own time.
 pub(crate) struct Unsent(Option<Planner>);
 
@@ -330,7 +379,10 @@ impl Unsent {
 
 impl Drop for Unsent {
     fn drop(&mut self) {
-        self.0.as_ref().inspect(|planner| planner.discard_soon());
+        if let Some(planner) = self.0.take() {
+            let stop = planner.author.rooms.context().stop.clone();
+            stop.spawn(async move { drop(planner.abandon().await) });
+        }
     }
 }
 
@@ -346,6 +398,10 @@ impl Plan {
             "the event of that txn_id cannot be sent, since {reason}. \
              Another server may have it, so only a new txn_id makes another"
         )
+    }
+
+    fn of(event: Pdu, elsewhere: Option<Elsewhere>) -> Self {
+        Self { event, elsewhere, is_void: false, is_unsent: false }
     }
 
     fn overtaken() -> JobError {
@@ -369,16 +425,16 @@ impl Plan {
     }
 
     pub(super) fn read(row: &[u8]) -> Result<Self, JobError> {
-        let StoredPlan { version, event, elsewhere, is_void } =
+        let StoredPlan { version, event, elsewhere, is_void, is_unsent } =
             serde_json::from_slice(row).map_err(JobError::internal)?;
         let event = Pdu::parse_stored(event.as_bytes(), version).map_err(JobError::internal)?;
-        Ok(Self { event, elsewhere, is_void })
+        Ok(Self { event, elsewhere, is_void, is_unsent })
     }
 
     pub(super) fn to_row(&self) -> serde_json::Result<Vec<u8>> {
         let (version, event) = (self.event.version(), self.event.to_json());
-        let (elsewhere, is_void) = (self.elsewhere.clone(), self.is_void);
-        serde_json::to_vec(&StoredPlan { version, event, elsewhere, is_void })
+        let Self { elsewhere, is_void, is_unsent, .. } = self.clone();
+        serde_json::to_vec(&StoredPlan { version, event, elsewhere, is_void, is_unsent })
     }
 }
 

@@ -14,20 +14,17 @@ use std::sync::{Arc, Weak};
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use parking_lot::Mutex;
-use roomstate_event::{EventError, EventId, Pdu, RoomId, server_of};
+use roomstate_event::{EventError, EventId, Pdu, RoomId, json, server_of};
 use roomstate_federation::now;
 use roomstate_protocol::parents::Position;
 use roomstate_protocol::{Time, Timers};
-use roomstate_store::transactions::{SEARCHED, TABLE};
+use roomstate_store::transactions::{FIELD, SEARCHED, TABLE};
 use serde::Serialize;
 use sha2::{Digest as _, Sha256};
 use tokio::sync::OwnedMutexGuard;
 
 use crate::{Draft, JobError, LiveRoom};
 
-/// The member of a PDU's `hashes` that holds the hash. Other servers pass it on, and ignore it.
-/// Earlier versions wrote a top-level field of that name, which a redaction strips.
-const FIELD: &str = "roomstate_txn";
 const MAX_ID_BYTES: usize = 255;
 
 pub(crate) type Digest = [u8; 16];
@@ -64,7 +61,7 @@ impl Transaction {
 
     pub(crate) fn of(event: &Pdu) -> Option<Self> {
         let json = event.extra_hash(FIELD).or_else(|| event.extra_field(FIELD))?;
-        Self::from_text(&roomstate_event::json::string(json)?)
+        Self::from_text(&json::string(json)?)
     }
 
     /// The transaction of an admitted event, if `server` has made that. An event that claims a
@@ -72,6 +69,12 @@ impl Transaction {
     pub(crate) fn signed_in(event: &Pdu, server: &str) -> Option<Self> {
         let is_its = event.origin() == server && event.required_signers().any(|it| it == server);
         Self::of(event).filter(|_| is_its)
+    }
+
+    /// The transaction that an event of an earlier version had named, before it was redacted here.
+    pub(crate) fn erased_from(room: &mut LiveRoom, event: &Pdu) -> Result<Option<Self>, JobError> {
+        let kept = room.log_mut().get(TABLE, event.id().as_bytes())?;
+        Ok(kept.and_then(|text| Self::from_text(str::from_utf8(&text).ok()?)))
     }
 
     pub(crate) fn from_text(text: &str) -> Option<Self> {
@@ -109,6 +112,34 @@ pub(super) fn event_of(
     // An earlier version listed forged events too.
     let Some(event) = event else { return Ok(None) };
     Ok(is_ours(room, &event, &mut None)?.then_some(event))
+}
+
+/// Refuses a request whose very event is in the room under its transaction, but is not [ours](is_ours)
+/// for sure. To return that event could acknowledge a forgery, and to make another could double it.
+pub(super) fn require_not_in_doubt(
+    room: &mut LiveRoom,
+    transaction: Option<Transaction>,
+    draft: &Draft,
+) -> Result<(), JobError> {
+    let listed = listed_event(room, transaction)?.and_then(|id| room.position(&id));
+    let Some(position) = listed else { return Ok(()) };
+    let event = room.event_at(position)?;
+    let content = json::canonical(draft.content.as_bytes()).unwrap_or_default();
+    let is_same = event.state_key() == draft.state_key.as_deref()
+        && (event.content() == content || room.is_redacted_at(position));
+    if !is_same || !may_be_ours(room, position, &event) {
+        return Ok(());
+    }
+    Err(JobError::forbidden(format!(
+        "the room has this event under that txn_id, as {}, but signed with a key that this server \
+         does not have. Only a new txn_id makes another",
+        event.id()
+    )))
+}
+
+fn may_be_ours(room: &LiveRoom, position: Position, event: &Pdu) -> bool {
+    room.verdict_at(position).is_ok()
+        && Transaction::signed_in(event, &room.context.settings.name).is_some()
 }
 
 fn listed_event(
@@ -185,8 +216,11 @@ fn list_returned_events(room: &mut LiveRoom) -> Result<(), JobError> {
         if server_of(room.sender_at(position)) == Some(&room.context.settings.name) {
             let event = room.event_at(position)?;
             let transaction = Transaction::of(&event);
-            let is_news = listed_event(room, transaction)? != Some(event.id());
-            if transaction.is_some() && is_news && is_ours(room, &event, &mut first_signed)? {
+            let listed = listed_event(room, transaction)?;
+            let is_news = transaction.is_some() && listed != Some(event.id());
+            // One that is in doubt takes no other's place.
+            let is_first = listed.is_none() && may_be_ours(room, position, &event);
+            if is_news && (is_first || is_ours(room, &event, &mut first_signed)?) {
                 note(room, transaction, event.id())?;
             }
         }

@@ -314,7 +314,11 @@ fn list_sent(room: &mut LiveRoom, server: &str, from: SentPlace) -> Result<Sent,
         // Witnesses must list these alike, also if only some of them have the whole copy.
         match listed(&event.redacted()) {
             Some(transaction) => transactions.push(transaction),
-            None => old_transactions.extend(listed(&event)),
+            None if event.is_whole() => old_transactions.extend(listed(&event)),
+            None => {
+                let kept = Transaction::erased_from(room, &event)?;
+                old_transactions.extend(kept.map(|it| (it.text(), event.id())));
+            }
         }
     }
     Ok(Sent { transactions, old_transactions, next: place(room, end), has_more: end < all.len() })

@@ -103,6 +103,23 @@ impl Member {
         self.fetch_entries(&progress.at(), progress.parsed_state_hash()?, &keys).await
     }
 
+    /// The same, with the events of the outbox in place of those that they replace.
+    pub async fn entries_with_own(&self, keys: &[(&str, &str)]) -> Result<Vec<Pdu>, MemberError> {
+        let outbox = self.view.borrow().outbox.clone();
+        let (mut entries, mut others) = (Vec::new(), Vec::new());
+        for &(event_type, key) in keys {
+            let is_entry = |it: &&Pdu| it.event_type() == event_type && it.state_key() == Some(key);
+            match outbox.iter().map(|it| &it.pdu).rfind(is_entry) {
+                Some(own) => entries.push(own.clone()),
+                None => others.push((event_type, key)),
+            }
+        }
+        if !others.is_empty() {
+            entries.extend(self.entries(&others).await?);
+        }
+        Ok(entries)
+    }
+
     /// The event of one entry of the current state, for a decision that a stale view must not make.
     pub async fn fresh_entry(
         &self,
@@ -117,12 +134,7 @@ impl Member {
 
     /// The event of one entry, as this server's next event would find it.
     pub async fn entry(&self, event_type: &str, key: &str) -> Result<Option<Pdu>, MemberError> {
-        let is_entry = |it: &&Pdu| it.event_type() == event_type && it.state_key() == Some(key);
-        let own = self.view.borrow().beyond_heads().rfind(is_entry).cloned();
-        match own {
-            Some(event) => Ok(Some(event)),
-            None => Ok(self.entries(&[(event_type, key)]).await?.pop()),
-        }
+        Ok(self.entries_with_own(&[(event_type, key)]).await?.pop())
     }
 
     /// The view once the feed has brought the join, or an error if that takes too long.

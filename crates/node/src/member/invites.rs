@@ -10,7 +10,7 @@ use tokio::sync::MutexGuard;
 use tokio::time::timeout;
 
 use super::sending::Made;
-use super::{Member, MemberError, TIMERS, plans};
+use super::{Member, MemberError, TIMERS, View, plans};
 use crate::Draft;
 use crate::author::Planner;
 use crate::author::retries::Transaction;
@@ -34,8 +34,7 @@ impl Member {
             Made::InForce(event) => event,
             Made::New(event) => {
                 let event = countersign(event).await?;
-                self.require_no_reset_since(&before, &event, planner).await?;
-                self.enqueue_alone(event, transaction).await?
+                self.enqueue_alone(event, &before, planner).await?
             }
         };
         self.deliver(&event.id()).await?;
@@ -44,15 +43,19 @@ impl Member {
     }
 
     /// Enqueues an event that cites none of the outbox, unless its transaction has one by then.
+    /// It is checked against what has come since the view `before`, with no event of ours in between.
     pub(super) async fn enqueue_alone(
         &self,
         event: Pdu,
-        transaction: Option<Transaction>,
+        before: &View,
+        planner: Option<&Planner>,
     ) -> Result<Pdu, MemberError> {
+        let transaction = planner.map(Planner::transaction);
         let _turn = self.turn_with_empty_outbox().await?;
         match self.event_of(transaction).await? {
             Some(meanwhile) => Ok(meanwhile),
             None => {
+                self.require_no_reset_since(before, &event, planner).await?;
                 self.require_nothing_undone(&event).await?;
                 self.enqueue(event, transaction).await
             }

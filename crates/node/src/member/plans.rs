@@ -38,7 +38,7 @@ impl Member {
         match made {
             Ok(Some(Made::New(event) | Made::InForce(event))) => Ok((event, turn)),
             Ok(None) => Err(MemberError::Forbidden(Plan::SUPERSEDED.into())),
-            Err(error) => planner.discard().await.map_err(refusal).and(Err(error)),
+            Err(error) => planner.abandon().await.map_err(refusal).and(Err(error)),
         }
     }
 
@@ -61,6 +61,30 @@ impl Member {
 
     /// Whether the entry under an event's key has come since the view `before`, and [supersedes] it.
     async fn is_superseded(&self, event: &Pdu, before: &View) -> Result<bool, MemberError> {
+        let Some(later) = self.superseding_entry(event).await? else { return Ok(false) };
+        Ok(self.entries_for(event, before).await?.iter().all(|it| it.id() != later.id()))
+    }
+
+    /// Refuses the retry of a restriction that has never left, and has been superseded since.
+    pub(super) async fn require_not_superseded(
+        &self,
+        planner: &Planner,
+    ) -> Result<(), MemberError> {
+        let Some(unsent) = planner.unsent().await.map_err(refusal)? else { return Ok(()) };
+        let Some(later) = self.superseding_entry(&unsent).await? else { return Ok(()) };
+        // Only these cite the entry that they replace, and the view of that time is gone.
+        let has_come_since = matches!(unsent.event_type(), "m.room.member" | "m.room.power_levels")
+            || later.depth() >= unsent.depth()
+            || later.origin_server_ts() >= unsent.origin_server_ts();
+        if !has_come_since {
+            return Ok(());
+        }
+        planner.refuse_for_good().await.map_err(refusal)?;
+        Err(MemberError::Forbidden(Plan::SUPERSEDED.into()))
+    }
+
+    /// The entry under an event's key, if the event does not cite it and must give way to it.
+    async fn superseding_entry(&self, event: &Pdu) -> Result<Option<Pdu>, MemberError> {
         let view = self.view.borrow().clone();
         let entries = self.entries_for(event, &view).await?;
         let find = |key| entries.iter().find(|it| (it.event_type(), it.state_key()) == key);
@@ -68,8 +92,7 @@ impl Member {
             Levels { levels: find(("m.room.power_levels", Some(""))), create: &self.create };
         let later = find((event.event_type(), event.state_key()))
             .filter(|it| !event.auth_events().contains(&it.id()) && supersedes(it, event, &levels));
-        let Some(later) = later else { return Ok(false) };
-        Ok(self.entries_for(event, before).await?.iter().all(|it| it.id() != later.id()))
+        Ok(later.cloned())
     }
 
     /// Whether an event no longer fits the end of the outbox, or could undo what has come since the view `before`.
@@ -98,6 +121,7 @@ impl Member {
         self.make(draft_of(&event), None, true).await?;
         self.require_parents(&event).await?;
         save(Some(planner), &event, false).await?;
+        drop(self.turn_with_empty_outbox().await?);
         self.require_no_reset(&event).await.map(|()| Some(event))
     }
 
@@ -128,20 +152,18 @@ impl Member {
         require_alike(&before, &self.current().await?)
     }
 
-    /// Refuses an invite whose fork would undo a restriction that has come since the view `before`.
+    /// Refuses an event whose fork would undo a restriction that has come since the view `before`.
+    /// The outbox must be empty.
     pub(super) async fn require_no_reset_since(
         &self,
         before: &View,
-        invite: &Pdu,
+        event: &Pdu,
         planner: Option<&Planner>,
     ) -> Result<(), MemberError> {
-        let view = self.view.borrow().clone();
-        if view.progress.ban_heads == before.progress.ban_heads
-            && !view.beyond_heads().any(restricts)
-        {
+        if self.view.borrow().progress.ban_heads == before.progress.ban_heads {
             return Ok(());
         }
-        match self.require_no_reset(invite).await {
+        match self.require_no_reset(event).await {
             // Without a plan, a retry makes another.
             Err(MemberError::Forbidden(_)) if planner.is_none() => {
                 Err(MemberError::unanswered("the invite would undo later changes"))
@@ -152,7 +174,6 @@ impl Member {
 
     /// The fork of any other event undoes a ban, if its moderator has been demoted since.
     async fn require_no_reset(&self, event: &Pdu) -> Result<(), MemberError> {
-        drop(self.turn_with_empty_outbox().await?);
         let current = self.current().await?;
         let mut merged = BTreeSet::from_iter(event.prev_events().iter().copied());
         // Witnesses merge only so many. Otherwise the state must not have changed at all.

@@ -52,16 +52,16 @@ impl Member {
         }
         let request = planner.map_or_else(|| retries::request_of(self.room_id(), &draft), |_| None);
         self.until_sure_of(transaction).await?;
-        let planner = planner.filter(|it| it.has_copies());
-        if let Some(event) = self.planned_event(planner).await? {
-            self.enqueue_alone(event, transaction).await?;
+        let before = self.view.borrow().clone();
+        if let Some(event) = self.planned_event(planner.filter(|it| it.has_copies())).await? {
+            self.enqueue_alone(event, &before, planner).await?;
         }
         let left = request.and_then(|request| self.refusals.take(request));
         let event = match left.filter(|id| self.failure_of(id).is_none()) {
             Some(id) => {
                 self.own_event(id).await.inspect_err(|_| self.refusals.remember(request, id))?
             }
-            None => self.make_once(draft, transaction, planner).await?,
+            None => self.make_once(draft, planner).await?,
         };
         match self.deliver(&event.id()).await {
             Err(error @ MemberError::Undelivered(..)) => {
@@ -69,7 +69,9 @@ impl Member {
                 Err(error)
             }
             outcome => {
-                planner.filter(|_| outcome.is_ok()).inspect(|it| it.discard_soon());
+                planner
+                    .filter(|it| it.has_copies() && outcome.is_ok())
+                    .inspect(|it| it.discard_soon());
                 outcome.map(|()| event)
             }
         }
@@ -78,10 +80,10 @@ impl Member {
     async fn make_once(
         &self,
         draft: Draft,
-        transaction: Option<Transaction>,
-        planner: Option<&Planner>,
+        turn_at_transaction: Option<&Planner>,
     ) -> Result<Pdu, MemberError> {
-        let asked_at = now().time;
+        let (asked_at, transaction) = (now().time, turn_at_transaction.map(Planner::transaction));
+        let planner = turn_at_transaction.filter(|it| it.has_copies());
         let attempt = async |is_sure| {
             let entry = retries::digest(&(&draft.event_type, &draft.state_key));
             let _entry =
@@ -97,6 +99,9 @@ impl Member {
                 Made::New(event) => event,
                 in_force => return Ok(in_force),
             };
+            if let Some(planner) = turn_at_transaction.filter(|_| draft.restricts()) {
+                self.require_not_superseded(planner).await?;
+            }
             self.require_room_in_outbox()?;
             let (event, _turn) = match planner {
                 Some(planner) => {

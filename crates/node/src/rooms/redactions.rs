@@ -8,7 +8,7 @@
 
 use roomstate_event::{EventId, Pdu, json};
 use roomstate_room::{MAX_EARLIER_LEVELS, Membership, Position, Power, Reach, Room};
-use roomstate_store::Database;
+use roomstate_store::{Database, transactions};
 
 use super::LiveRoom;
 use crate::JobError;
@@ -87,6 +87,7 @@ pub(super) fn judge_new(room: &mut LiveRoom) -> Result<(), JobError> {
             let is_ours = settings.name == origin || settings.is_replica(origin);
             let in_force = if is_ours { &[][..] } else { &in_force };
             let reach = reach_of(room, &redaction, position, in_force, &order)?;
+            keep_old_transaction(room, &redaction)?;
             room.judge(position, reach)?;
         }
     }
@@ -94,6 +95,21 @@ pub(super) fn judge_new(room: &mut LiveRoom) -> Result<(), JobError> {
     let (Noted(noted), room) = room.slot();
     if std::mem::replace(noted, room.erasures()) != room.erasures() {
         room.log_mut().request_scrub();
+    }
+    Ok(())
+}
+
+/// Keeps the transaction's hash of a redaction's target, if an earlier version has put that where it
+/// will be erased. A member that has lost its disk asks its witnesses for it.
+fn keep_old_transaction(room: &mut LiveRoom, redaction: &Pdu) -> Result<(), JobError> {
+    const HASH_CHARACTERS: usize = 22;
+    let target = redaction.redacts().map(|id| room.event(&id)).transpose()?.flatten();
+    if let Some(target) = target
+        && let Some(hash) = target.extra_field(transactions::FIELD).and_then(json::string)
+        && hash.len() == HASH_CHARACTERS
+        && target.required_signers().any(|it| it == target.origin())
+    {
+        room.log_mut().put(transactions::TABLE, target.id().as_bytes(), hash.as_bytes())?;
     }
     Ok(())
 }

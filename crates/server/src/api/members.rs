@@ -79,7 +79,7 @@ pub(super) async fn change(
         Draft { sender, event_type: MEMBER.into(), state_key: Some(user_id.clone()), content };
     if via.is_empty() && own_change == Some(Change::Leave) {
         via = roomstate_matrix::takers_of_leave(&server.matrix, &room_id, &user_id).await?;
-        if !via.is_empty() && server.author().is_retry(&room_id, &draft, txn_id.as_deref()).await? {
+        if !via.is_empty() && is_retry(&server, &room_id, &draft, txn_id.as_deref()).await? {
             via.clear();
         }
     }
@@ -104,6 +104,22 @@ pub(super) async fn change(
     let copied = server.replicas().save_copies(&[event.to_json().into()]).await;
     let copies = copied.map_err(|cause| AuthorError::EventLeft { cause, event_id: event.id() })?;
     Sent::of(&event, copies, room_state)
+}
+
+/// Whether a request's transaction has made an event here, also in a membership that has ended.
+async fn is_retry(
+    server: &Server,
+    room_id: &RoomId,
+    draft: &Draft,
+    txn_id: Option<&str>,
+) -> Result<bool, MatrixError> {
+    if let Some(member) = server.members.get(room_id)
+        && let Some(planner) = server.author().planner_for(room_id, draft, txn_id).await?
+        && member.has_used(Some(planner.transaction())).await?
+    {
+        return Ok(true);
+    }
+    Ok(server.author().is_retry(room_id, draft, txn_id).await?)
 }
 
 /// The invites from other servers that this server's users have not answered

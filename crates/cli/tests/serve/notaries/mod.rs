@@ -444,6 +444,11 @@ fn a_notary_cannot_use_up_a_transaction_id_of_ours() {
     node.save(std::slice::from_ref(&planted));
     eventually(|| node.state_at(&planted).json["status"] == "accepted");
     assert_ne!(send(Some("t1"))["event_id"], json!(planted.id()));
+    // Only a request for the very event that was forged is refused.
+    let other =
+        json!({"sender": ada, "type": "m.room.message", "content": {"body": "hi"}, "txn_id": "t1"});
+    let sent = crate::sending::patiently(|| node.in_room(room_id, "send", other.clone()));
+    assert_eq!(sent.json["event"]["content"], other["content"]);
 }
 
 #[test]

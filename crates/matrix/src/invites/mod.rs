@@ -1,29 +1,27 @@
 //! Invites between servers. The invited user's server signs the event too, and keeps a note of it,
 //! since it may know nothing else of the room.
 
+pub(super) mod standing;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 
 use axum::Json;
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
-use futures::future::join_all;
 use parking_lot::Mutex;
 use roomstate_event::json::Raw;
 use roomstate_event::{EventId, Pdu, RoomId, RoomVersion, ServerName, is_user_of, json, server_of};
 use roomstate_federation::{ClientError, MatrixError, Signed, escape, now_ms};
-use roomstate_node::author::{Planner, would_undo};
+use roomstate_node::author::Planner;
 use roomstate_node::copied::{self, INVITES};
 use roomstate_node::rooms::Context;
-use roomstate_node::{
-    Draft, JobError, LiveRoom, Memberships, Priority, RoomHandle, Source, errors,
-};
+use roomstate_node::{Draft, JobError, LiveRoom, Memberships, Priority, RoomHandle, errors};
 use roomstate_protocol::Timers;
-use roomstate_room::Membership;
 use serde::{Deserialize, Serialize};
-use tokio::time::timeout;
 use utoipa::ToSchema;
 
+use self::standing::Standing;
 use super::Matrix;
 use super::answers::{all_failed, countersigned};
 use super::outbox::send_transaction;
@@ -227,13 +225,7 @@ async fn keep_invite(matrix: &Matrix, invite: Invite) -> Result<(), MatrixError>
     let key = invite.key().join("\n");
     let json = serde_json::to_vec(&invite).map_err(MatrixError::internal)?;
     if matrix.invites.add(invite.clone()).is_err() {
-        // Invites that have ended must not use up a share for good.
-        let mut share = matrix.invites.all();
-        share.retain(|it| {
-            server_of(&it.sender) == server_of(&invite.sender)
-                || (it.address.is_some() && it.address == invite.address)
-        });
-        forget(matrix, ended(matrix, &share).await).await?;
+        forget_ended(matrix, &invite).await?;
         matrix.invites.add(invite)?;
     }
     let records = &matrix.rooms.context().records;
@@ -260,45 +252,35 @@ pub(crate) async fn close_answered(matrix: &Matrix, answer: &Pdu) -> Result<(), 
 
 /// The invites that have not ended. The others are kept, since a resolution may undo a kick or a ban.
 pub(super) async fn still_open(matrix: &Matrix) -> Vec<Invite> {
-    let mut invites = matrix.invites.all();
-    let ended = BTreeSet::from_iter(ended(matrix, &invites).await.iter().map(Invite::key));
-    invites.retain(|it| !ended.contains(&it.key()));
-    invites
+    let mut invites = standing::of_each(matrix, matrix.invites.all()).await;
+    // Junk that its senders disown could otherwise fill the table unseen.
+    let may_ask = invites.len() < CROWDED;
+    invites.retain(|(_, standing)| *standing != Standing::Ended);
+    let unsure = invites.iter().filter(|(_, standing)| may_ask && *standing != Standing::InForce);
+    let unsure = unsure.map(|(invite, _)| invite.clone()).collect();
+    let ended = standing::disowned(matrix, unsure).await;
+    let ended = BTreeSet::from_iter(ended.iter().map(Invite::key));
+    invites.into_iter().map(|(invite, _)| invite).filter(|it| !ended.contains(&it.key())).collect()
 }
 
-/// Those of the invites that have ended in rooms that we follow, whichever server has ended them.
-/// Those of a room that cannot say so now are not among them.
-async fn ended(matrix: &Matrix, invites: &[Invite]) -> Vec<Invite> {
-    let by_room = invites.chunk_by(|a, b| a.room_id == b.room_id);
-    let checks =
-        by_room.map(|it| timeout(Timers::DEFAULT.invite_check, ended_in_room(matrix, it.to_vec())));
-    join_all(checks).await.into_iter().flatten().flatten().flatten().collect()
-}
-
-/// Those of one room's invites that a membership in its present state has taken the place of.
-async fn ended_in_room(matrix: &Matrix, mut invites: Vec<Invite>) -> Option<Vec<Invite>> {
-    let room_id = invites.first()?.room_id.clone();
-    if let Some(member) = matrix.members.taking_part(&room_id) {
-        let users = BTreeSet::from_iter(invites.iter().map(|it| (MEMBER, it.user_id.as_str())));
-        let entries = member.entries(&Vec::from_iter(users)).await.ok()?;
-        invites.retain(|invite| {
-            let mut own = entries.iter().filter(|it| it.state_key() == Some(&invite.user_id));
-            // A wrong clock hides a new invite only until the room has it.
-            own.any(|it| is_removal(it) && invite.is_before(it))
-        });
-        return Some(invites);
+/// Forgets the ended invites of the server and the address of a `new` one, which must not use up a share for good.
+async fn forget_ended(matrix: &Matrix, new: &Invite) -> Result<(), MatrixError> {
+    let is_of_server = |it: &Invite| server_of(&it.sender) == server_of(&new.sender);
+    let mut share = matrix.invites.all();
+    share.retain(|it| is_of_server(it) || (it.address.is_some() && it.address == new.address));
+    // A younger one may still be on its way into the room.
+    let settled_ts = now_ms() - 2 * Timers::DEFAULT.matrix_invite.as_millis() as i64;
+    let (mut ended, mut unsure) = (Vec::new(), Vec::new());
+    for (invite, standing) in standing::of_each(matrix, share).await {
+        match standing {
+            Standing::Ended => ended.push(invite),
+            Standing::InForce => {}
+            _ if is_of_server(&invite) && invite.received_ts < settled_ts => unsure.push(invite),
+            _ => {}
+        }
     }
-    let keep_replaced = move |room: &mut LiveRoom| {
-        let state = room.present().state()?;
-        invites.retain(|Invite { user_id, event_id, .. }| {
-            let entry = room.get(state, MEMBER, user_id).and_then(|id| room.position(&id));
-            let entry = entry.filter(|&it| room.membership_at(it) != Some(Membership::Invite));
-            let mut line = std::iter::successors(entry, |&it| room.replaced_at(it));
-            room.position(event_id).is_some_and(|at| line.find(|&it| it <= at) == Some(at))
-        });
-        Ok(invites)
-    };
-    matrix.room(&room_id).ok()?.run(Priority::Live, keep_replaced).await.ok()
+    ended.extend(standing::disowned(matrix, unsure).await);
+    forget(matrix, ended).await
 }
 
 /// Forgets the invites from `origin` that the events of its transaction take back.
@@ -371,20 +353,12 @@ pub(crate) async fn invite(
     let Some(preview) = preview else { return Ok(event) };
     let event = deliver(matrix, invited, &event, &preview).await?;
     // The invited server has taken as long as it liked.
-    let signed = event.clone();
-    let is_overtaken = move |room: &mut LiveRoom| {
-        Ok(room.position(&signed.id()).is_none() && would_undo(room, &signed)?)
-    };
-    if room.run(Priority::Live, is_overtaken).await? {
-        let reason = "the invite would undo changes that came while it was being signed";
-        return Err(MatrixError::from(match planner {
-            Some(_) => JobError::forbidden(format!("{reason}. A new txn_id makes another")),
-            None => JobError::unavailable(reason),
-        }));
-    }
-    let outcomes =
-        matrix.intake.submit(Source::Operator, Priority::Live, vec![event.clone()]).await?;
-    Ok(outcomes.into_iter().try_for_each(|outcome| outcome.map(drop)).map(|()| event)?)
+    let saved = matrix.author.save_unless_overtaken(room, event).await?;
+    let reason = "the invite would undo changes that came while it was being signed";
+    Ok(saved.ok_or_else(|| match planner {
+        Some(_) => JobError::forbidden(format!("{reason}. A new txn_id makes another")),
+        None => JobError::unavailable(reason),
+    })?)
 }
 
 /// Hands an invite to the invited server, and returns it with that server's signature.

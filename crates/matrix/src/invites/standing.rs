@@ -1,0 +1,168 @@
+//! Telling which invites have ended.
+//!
+//! Our own view of the room says so if it can. Otherwise the inviting server is asked. It may take its
+//! invites back anyway, so believing it gives nobody more power.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use axum::Json;
+use axum::extract::{Path, State};
+use futures::StreamExt;
+use futures::future::join_all;
+use roomstate_event::{EventId, RoomId, is_user_of};
+use roomstate_federation::{MatrixError, Signed};
+use roomstate_node::member::{Member, MemberError};
+use roomstate_node::{JobError, LiveRoom, Priority, room_path};
+use roomstate_protocol::Timers;
+use roomstate_room::Membership;
+use serde::{Deserialize, Serialize};
+use tokio::time::{sleep, timeout};
+
+use super::{Invite, MAX_FROM_ONE_SERVER, is_removal};
+use crate::{MEMBER, Matrix, membership_of};
+
+const ASKED_AT_ONCE: usize = 64;
+const MAX_ANSWER_BYTES: usize = 4 << 10;
+
+/// What our view of a room says about an invite.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Standing {
+    InForce,
+    /// A kick, a ban or its user's answer has come after it.
+    Ended,
+    /// The room lacks it. Unless we have sent it, it may be on its way.
+    Absent,
+    Unknown,
+}
+
+/// An invite, as its server is asked about it.
+#[derive(Serialize, Deserialize)]
+struct Question {
+    user_id: String,
+    event_id: EventId,
+    /// When it came, if it is one that we have received.
+    #[serde(skip)]
+    received_ts: Option<i64>,
+}
+
+/// The standing of each invite. It is unknown if its room cannot say so now.
+pub(super) async fn of_each(matrix: &Matrix, invites: Vec<Invite>) -> Vec<(Invite, Standing)> {
+    let checks = invites.chunk_by(|a, b| a.room_id == b.room_id).map(|invites| async move {
+        let (room_id, questions) = (&invites[0].room_id, invites.iter().map(question).collect());
+        let check = async {
+            if let Some(member) = matrix.members.taking_part(room_id) {
+                return on_member(&member, questions).await.ok();
+            }
+            let look = move |room: &mut LiveRoom| on_resident(room, questions);
+            matrix.room(room_id).ok()?.run(Priority::Live, look).await.ok()
+        };
+        let standings = timeout(Timers::DEFAULT.invite_check, check).await.ok().flatten();
+        standings.unwrap_or_else(|| vec![Standing::Unknown; invites.len()])
+    });
+    let standings = join_all(checks).await;
+    invites.into_iter().zip(standings.into_iter().flatten()).collect()
+}
+
+/// Those of the invites of which their own servers say in time that they have ended.
+pub(super) async fn disowned(matrix: &Matrix, invites: Vec<Invite>) -> Vec<Invite> {
+    let mut by_inviter = BTreeMap::<_, Vec<_>>::new();
+    for invite in invites {
+        let [room_id, _, inviter] = invite.key();
+        by_inviter.entry((room_id, inviter)).or_default().push(invite);
+    }
+    let asking = Vec::from_iter(by_inviter.into_values().map(|invites| ask(matrix, invites)));
+    let answers = futures::stream::iter(asking).buffer_unordered(ASKED_AT_ONCE);
+    answers.take_until(sleep(Timers::DEFAULT.invite_check)).concat().await
+}
+
+/// Asks about one server's invites to one room.
+async fn ask(matrix: &Matrix, invites: Vec<Invite>) -> Vec<Invite> {
+    let [_, _, inviter] = invites[0].key();
+    let request = matrix.client.post(&inviter, room_path(&invites[0].room_id, "ended_invites"));
+    let request = request.json(&Vec::from_iter(invites.iter().map(question)));
+    let Ok(response) = request.max_response_bytes(MAX_ANSWER_BYTES).send().await else {
+        return Vec::new();
+    };
+    let have_ended: Vec<bool> = response.json().await.unwrap_or_default();
+    invites.into_iter().zip(have_ended).filter(|it| it.1).map(|it| it.0).collect()
+}
+
+/// Tells a server for each of our invites of its users whether that has ended, or never got into the room.
+pub(crate) async fn answer(
+    State(matrix): State<Matrix>,
+    Path(room_id): Path<RoomId>,
+    request: Signed,
+) -> Result<Json<Vec<bool>>, MatrixError> {
+    let mut questions: Vec<Question> = request.json()?;
+    questions.truncate(MAX_FROM_ONE_SERVER);
+    if !questions.iter().all(|it| is_user_of(&request.origin, &it.user_id)) {
+        return Err(MatrixError::forbidden("that is not a user of your server"));
+    }
+    let standings = match matrix.members.taking_part(&room_id) {
+        Some(member) => on_member(&member, questions).await?,
+        None => {
+            let look = move |room: &mut LiveRoom| on_resident(room, questions);
+            matrix.room(&room_id)?.run_as(request.sender(), Priority::Live, look).await?
+        }
+    };
+    let has_ended = |standing| matches!(standing, Standing::Ended | Standing::Absent);
+    Ok(Json(standings.into_iter().map(has_ended).collect()))
+}
+
+fn question(invite: &Invite) -> Question {
+    let Invite { user_id, event_id, received_ts, .. } = invite;
+    Question { user_id: user_id.clone(), event_id: *event_id, received_ts: Some(*received_ts) }
+}
+
+/// A member has only each user's present entry.
+async fn on_member(
+    member: &Member,
+    questions: Vec<Question>,
+) -> Result<Vec<Standing>, MemberError> {
+    let users = BTreeSet::from_iter(questions.iter().map(|it| (MEMBER, it.user_id.as_str())));
+    let is_stale = member.status().stale;
+    let entries = member.entries_with_own(&Vec::from_iter(users)).await?;
+    let standing = |Question { user_id, event_id, received_ts }: &Question| {
+        match entries.iter().find(|it| it.state_key() == Some(user_id)) {
+            Some(entry) if entry.id() == *event_id => Standing::InForce,
+            Some(entry) if membership_of(entry).as_deref() == Some("invite") => Standing::Unknown,
+            // A wrong clock hides a new invite only until the room has it.
+            Some(entry)
+                if is_removal(entry)
+                    && (entry.auth_events().contains(event_id)
+                        || received_ts.is_some_and(|ts| ts <= entry.origin_server_ts())) =>
+            {
+                Standing::Ended
+            }
+            _ if is_stale => Standing::Unknown,
+            _ => Standing::Absent,
+        }
+    };
+    Ok(questions.iter().map(standing).collect())
+}
+
+fn on_resident(room: &mut LiveRoom, questions: Vec<Question>) -> Result<Vec<Standing>, JobError> {
+    let (state, own_name) = (room.present().state()?, room.context.settings.name.clone());
+    // The copy of a room that we have left shows only what had ended by then.
+    let is_current = room.require_serving().is_ok() && room.present().is_in_room(&own_name)?;
+    let standing = |Question { user_id, event_id, .. }: &Question| {
+        let invite = room.position(event_id).filter(|&it| {
+            room.key_at(it) == Some((MEMBER, user_id)) && room.verdict_at(it).is_ok()
+        });
+        let Some(invite) = invite else {
+            return if is_current { Standing::Absent } else { Standing::Unknown };
+        };
+        let entry = room.get(state, MEMBER, user_id).and_then(|id| room.position(&id));
+        let mut line = std::iter::successors(entry, |&it| room.replaced_at(it))
+            .take_while(|&it| it >= invite)
+            .skip_while(|&it| room.membership_at(it) == Some(Membership::Invite));
+        if line.any(|it| it == invite) {
+            Standing::Ended
+        } else if is_current && entry == Some(invite) {
+            Standing::InForce
+        } else {
+            Standing::Unknown
+        }
+    };
+    Ok(questions.iter().map(standing).collect())
+}
