@@ -208,6 +208,7 @@ the README's [known issues](../README.md#known-issues).
 - [Any member could keep the creator's server from sending dummy events](bugs/a-forged-first-join-stopped-a-creators-dummy-events.md).
 - [A fraud proof from a private room was given to anybody in a public one](bugs/a-fraud-proof-left-its-room.md).
 - [`roomstate key` panicked if it could not write to its output](bugs/a-full-output-made-key-panic.md).
+- [A further user's join ended with the first user's error](bugs/a-further-user-got-the-first-user-s-error.md).
 - [A further user's join was judged by the copy of a room that its server had left](bugs/a-further-user-joined-a-room-that-was-left.md).
 - [One room with a gap stopped everything from that Synapse, in all rooms](bugs/a-gap-in-one-room-stopped-all-rooms.md).
 - [After a heal, a server's next event passed over its own acknowledged events, and undid them](bugs/a-heal-passed-over-own-events.md).
@@ -269,6 +270,7 @@ the README's [known issues](../README.md#known-issues).
 - [After damage to a member's database, a redaction left its words on the disk](bugs/a-members-damaged-file-kept-redacted-words.md).
 - [A member's event never reached a Synapse that its resident had not heard of yet](bugs/a-members-event-missed-a-new-synapse.md).
 - [After an old disk, a member's token skipped and repeated events](bugs/a-members-token-skipped-events-after-an-old-disk.md).
+- [A message with a list in `content.redacts` cut every Synapse off from the room](bugs/a-message-with-redacts-cut-synapses-off.md).
 - [A resident that all its contacts refused called its state the present](bugs/a-mirror-s-refusal-raised-no-doubt.md).
 - [A mirror stopped for good at the first event that it might not read](bugs/a-mirror-stopped-and-did-not-say-so.md).
 - [After one join of a room that declared an unsupported version, the server never started again](bugs/a-mislabelled-room-stopped-a-server.md).
@@ -331,6 +333,7 @@ the README's [known issues](../README.md#known-issues).
 - [A resident's damaged `server.db` kept redacted words](bugs/a-residents-damaged-records-kept-redacted-words.md).
 - [A join whose history had been late stayed withdrawn for good after a restart](bugs/a-restart-ended-a-late-fetch-for-good.md).
 - [After a restart, a server's events lacked a ban that it had held for more than 30 seconds](bugs/a-restart-gave-a-far-ban-more-time.md).
+- [A restart in the middle of a change of key retired the new key](bugs/a-restart-retired-the-next-key.md).
 - [A restart could shuffle a member's outbox, and it never sent again](bugs/a-restart-shuffled-the-outbox.md).
 - [A member's scrollback token in a wide fork got 400 after a restart](bugs/a-restart-spoilt-a-token-in-a-wide-fork.md).
 - [A restart of the residents took a crowd's joins out of a member's state again](bugs/a-restart-took-a-crowd-out-of-a-member-s-state.md).
@@ -342,6 +345,7 @@ the README's [known issues](../README.md#known-issues).
 - [A restored server never became ready if its only source had been let into a closed room since the backup](bugs/a-restored-server-never-asked-for-an-offer.md).
 - [A server that was catching up obeyed a banned moderator's redaction](bugs/a-restored-server-obeyed-a-banned-moderator.md).
 - [A restored server pulled a backdated join from a server whose ban it held](bugs/a-restored-server-pulled-from-a-banned-one.md).
+- [A restored server served redacted words before it had caught up](bugs/a-restored-server-served-redacted-words.md).
 - [A restored server shut out the resident that had what it lost, for good](bugs/a-restored-server-shut-out-what-it-lost.md).
 - [A restored server did not get a closed room back from a server that had joined and left since the backup](bugs/a-restored-server-waits-for-one-that-came-and-went.md).
 - [A resident signed a restricted join for a user whose ban it held](bugs/a-restricted-join-was-signed-after-a-ban.md).
@@ -350,12 +354,14 @@ the README's [known issues](../README.md#known-issues).
 - [A retried leave declined a later invite](bugs/a-retried-leave-declined-a-later-invite.md).
 - [A retry made a second event, if the first one's signing key had gone with the disk](bugs/a-retry-doubled-after-a-lost-signing-key.md).
 - [After the repair of a room's file, retries made second events](bugs/a-retry-doubled-after-a-repair.md).
+- [A retry made a second room after a restore](bugs/a-retry-made-a-second-room-after-a-restore.md).
 - [The late retry of a join let in a user who had left since](bugs/a-retry-of-a-join-undid-a-leave.md).
 - [After a lost disk, a retry sent a redacted message again](bugs/a-retry-sent-a-redacted-message-again.md).
 - [After a lost disk, the retry of a change that had been in force already undid a later one](bugs/a-retry-undid-a-later-change.md).
 - [A member told a retry to wait for ever, if the parent of its planned event was lost](bugs/a-retry-whose-parent-was-lost-waited-for-ever.md).
 - [A returning resident missed a redaction](bugs/a-returning-resident-missed-a-redaction.md).
 - [A server that joined a room again pulled a backdated join from a banned server](bugs/a-returning-server-pulled-from-a-banned-one.md).
+- [After a rollback and a second upgrade, both replicas deleted a live room](bugs/a-rollback-deleted-a-live-room.md).
 - [One member could leave minutes of work waiting, with merges of history that had yet to come](bugs/a-room-grew-while-its-merges-waited.md).
 - [A room that an earlier version had imported still sent to no Synapse](bugs/a-room-imported-earlier-sent-to-no-synapse.md).
 - [A room that was read from disk again said that it had caught up, although its join was denied](bugs/a-room-that-was-read-again-forgot-its-doubts.md).
@@ -393,6 +399,7 @@ the README's [known issues](../README.md#known-issues).
 - [The test's flood over QUIC reached the limit of its address only by accident](bugs/a-test-s-flood-over-quic-was-too-small.md).
 - [A ban from a third server left an invite listed](bugs/a-third-server-s-ban-left-an-invite-listed.md).
 - [Of two notes of a folder's age, a tie keeps the stale one](bugs/a-tie-keeps-the-stale-note-of-age.md).
+- [A timeline dropped the messages that followed an unban on a far branch](bugs/a-timeline-dropped-messages-after-a-far-unban.md).
 - [Around a removal a member's timeline silently lacked events, and redacted content stayed](bugs/a-timeline-lacked-events-around-a-removal.md).
 - [A timeline token that outlived a loss got a message a second time](bugs/a-timeline-repeated-a-message-after-a-loss.md).
 - [A contact kept a newcomer out for as long as it liked, by handing out the history slowly](bugs/a-trickle-of-history-kept-a-newcomer-out.md).
@@ -442,6 +449,7 @@ the README's [known issues](../README.md#known-issues).
 - [An invite after a leave turned the join into one that had been resolved away](bugs/an-invite-after-a-leave-made-a-lost-join.md).
 - [An acknowledged invite was gone after a restart if the room's name was deeply nested](bugs/an-invite-with-a-deep-preview-was-lost.md).
 - [An old deletion came back from a replica, and took a room that was in use again](bugs/an-old-deletion-beat-a-new-join.md).
+- [A restored server denied a room that its backup lists as deleted](bugs/an-old-deletion-denied-a-room.md).
 - [After a known loss, an old export passed for the present](bugs/an-old-export-passed-for-the-present.md).
 - [A folder that was put back still answered 404 for a later join, and for a later room once it had a replica](bugs/an-old-folder-denied-its-later-joins.md).
 - [A folder that was put back answered 404 for the rooms that had come since](bugs/an-old-folder-denied-its-later-rooms.md).
@@ -465,6 +473,7 @@ the README's [known issues](../README.md#known-issues).
 - [A room that was unreadable for one run was taken to have recovered from its loss](bugs/an-unreadable-room-ended-its-loss.md).
 - [Events that Synapse pushed for an unreadable room got 200 and were dropped](bugs/an-unreadable-room-lost-what-was-pushed.md).
 - [The documented upgrade dropped the events of a server that had gone](bugs/an-upgrade-dropped-a-gone-servers-events.md).
+- [An assumption from before an upgrade never reached the replica](bugs/an-upgraded-assumption-never-reached-the-replica.md).
 - [Merges with ancient parents cut honest residents off from each other, so that bans and joins did not arrive](bugs/ancient-merges-held-back-bans-and-joins.md).
 - [A kicked user's backdated messages were shown, if there were enough of them](bugs/backdated-messages-of-a-kicked-user-were-shown.md).
 - [Blanked state events passed as the room's state, without a word](bugs/blanked-entries-passed-as-the-state.md).
@@ -537,6 +546,7 @@ the README's [known issues](../README.md#known-issues).
 - [A member without power made a resident grow by 15 MB a second](bugs/stalled-ancestors-piled-up.md).
 - [A stranger could make a server keep 32 MiB of key documents for every room](bugs/stapled-key-documents-had-no-bound-over-all-rooms.md).
 - [Strangers that pushed for an unreadable room stopped all rooms of a Synapse](bugs/strangers-filled-an-unreadable-room-s-notes.md).
+- [A server's 32nd change of key is refused by those that have seen the earlier ones](bugs/the-32nd-change-of-key-is-refused.md).
 - [The simulation's checker refused a good certificate](bugs/the-checker-refused-a-good-certificate.md).
 - [The simulation blamed a member for two events that were made after it had lost its disk](bugs/the-checker-wiped-a-member-before-a-ban-was-made.md).
 - [The inspector's graph and the assumptions denied a parked event](bugs/the-graph-denied-a-parked-event.md).
@@ -546,6 +556,7 @@ the README's [known issues](../README.md#known-issues).
 - [The promise check blamed a certificate that it verified without the room's create event](bugs/the-promise-check-names-no-create-event.md).
 - [The promise check blamed `messages` for the time that its own hashing took](bugs/the-promise-check-timed-its-own-hashing.md).
 - [The replica of a server whose join had lost said that it had caught up](bugs/the-replica-of-a-denied-server-was-caught-up.md).
+- [The retry of a room's creation gave it a name](bugs/the-retry-of-a-room-renamed-it.md).
 - [The retry of a superseded kick lifted the ban](bugs/the-retry-of-a-superseded-kick-lifted-the-ban.md).
 - [The guide's upgrade by export dropped events that waited for their create event](bugs/the-upgrade-by-export-dropped-parked-events.md).
 - [A second address had twins of held-back merges built on](bugs/twins-of-held-back-merges-were-built-on.md).

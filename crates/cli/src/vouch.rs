@@ -54,7 +54,8 @@ pub struct CheckpointArgs {
 
 const KEY_EXAMPLES: &str = "Examples:
   roomstate key signing.key --name example.org
-  roomstate key next.key --name example.org --add-to keys.json";
+  roomstate key signing.key --name example.org --add-to keys.json
+  roomstate key next.key --name example.org --replacing signing.key";
 
 #[derive(clap::Args)]
 #[command(after_help = KEY_EXAMPLES)]
@@ -64,7 +65,8 @@ pub struct KeyArgs {
     /// The server whose key it is.
     #[arg(long, value_name = "SERVER")]
     name: ServerName,
-    /// Add the public key to this KEYS file, instead of printing it.
+    /// Add the public key to this KEYS file, instead of printing it. With --replacing it adds the
+    /// replaced key, since a server that starts before the change would retire the new one.
     #[arg(long, value_name = "KEYS")]
     add_to: Option<PathBuf>,
     /// The signing key that the new one is to replace. The server then stays a notary of its rooms,
@@ -110,10 +112,11 @@ pub fn key(args: KeyArgs) -> Result<ExitCode> {
         Some(path) if path.exists() => read_keys(path)?,
         _ => Keys::default(),
     };
-    let key = match &args.replacing {
-        Some(old) => roomstate_node::keys::create_successor(&args.name, old, &args.file)?,
-        None => roomstate_node::load_or_create_key(&args.name, &args.file)?,
-    };
+    if let Some(old) = &args.replacing {
+        roomstate_node::keys::create_successor(&args.name, old, &args.file)?;
+    }
+    let file = args.replacing.as_ref().filter(|_| args.add_to.is_some()).unwrap_or(&args.file);
+    let key = roomstate_node::load_or_create_key(&args.name, file)?;
     keys.insert(key.server(), key.key_id(), key.verifying_key());
     let is_there = keys.with_id(key.server(), key.key_id()).len() == 1;
     ensure!(is_there, "{} already has another key called {}", key.server(), key.key_id());

@@ -31,7 +31,7 @@ impl Directory {
             return Err(JobError::unavailable(format!("a known loss: {}", loss.detail)));
         }
         self.rooms.get(room_id).ok_or_else(|| match self.replicas.has_room_list() {
-            _ if self.rooms.context().room_files.is_deleted(room_id) => {
+            true if self.rooms.context().room_files.is_deleted(room_id) => {
                 JobError::not_found("this server's operator has deleted that room")
             }
             _ if self.members.get(room_id).is_some() => JobError::not_found(

@@ -304,7 +304,25 @@ fn judge(
     for event in &mut events {
         event.is_shown = forbidden.get(&event.pdu.id()).copied().unwrap_or(event.is_shown);
     }
+    show_ahead_of_the_merge(room, &mut events)?;
     Ok(events)
+}
+
+/// A timeline passes each event once, so it cannot wait until an unban is merged.
+fn show_ahead_of_the_merge(
+    room: &mut LiveRoom,
+    events: &mut [SealedEvent],
+) -> Result<(), JobError> {
+    let (mut present, mut refused) = (room.present(), Vec::new());
+    for SealedEvent { pdu, .. } in events.iter().filter(|it| it.record.accepted && !it.is_shown) {
+        let is_message = pdu.state_key().is_none() && pdu.redacts().is_none();
+        if is_message && !present.has_merged(&pdu.id())? && present.check(pdu).is_err() {
+            refused.push(pdu);
+        }
+    }
+    let allowed = present.allowed_once_merged(refused.into_iter())?;
+    events.iter_mut().for_each(|event| event.is_shown |= allowed.contains(&event.pdu.id()));
+    Ok(())
 }
 
 fn expired() -> JobError {

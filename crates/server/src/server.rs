@@ -206,7 +206,6 @@ impl Server {
 
     fn unless_lost(&self, room_id: &RoomId, denial: MatrixError) -> MatrixError {
         let may_be_lost = self.may_lack_rooms()
-            && self.rooms.require_not_deleted(room_id).is_ok()
             && self.members.get(room_id).is_none()
             && self.losses().unreadable(room_id).is_none();
         match may_be_lost {

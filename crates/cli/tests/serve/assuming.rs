@@ -6,6 +6,8 @@ use std::process::Command;
 use axum::routing::get;
 use axum::{Json, Router};
 use roomstate_event::{Keys, Pdu, RoomVersion, SigningKey, Template};
+use roomstate_store::Database;
+use roomstate_store::copied::ASSUMPTIONS;
 use serde_json::{Value, json};
 
 use crate::abusing::{export, send};
@@ -239,6 +241,32 @@ fn an_assumption_lets_neither_a_stranger_nor_a_banned_server_store_anything() {
     eventually(|| holds(&node, &beyond_gap));
     let stored = export(&node, &room_id);
     assert_eq!(junk.iter().filter(|it| stored.contains(it)).count(), 0);
+}
+
+/// An earlier version kept assumptions in the room's file alone.
+#[test]
+fn an_assumption_that_only_the_room_s_file_has_is_copied_although_nobody_asks() {
+    let (story, mut node) = (Story::new(RoomVersion::V12, "", 0), node().started());
+    let events = story.events().map(Pdu::clone);
+    node.save(&Vec::from_iter(events.iter().filter(|&event| *event != story.topic).cloned()));
+    let mut whole = resolve(&events);
+    let state = whole.state_ids(whole.state_before(&story.ban.id()).unwrap());
+    fs::write(node.path("state"), json!(state).to_string()).unwrap();
+    let (room, at) = (story.merge.room_id(), story.merge.id().to_string());
+    assert_eq!(assume(&node, &["state", room, &at, "--file", "state"]).0, 0);
+    node.kill();
+    let (file, key) = (node.path("data/server.db"), format!("{room}\0state {at}"));
+    let mut records = Database::open(&file).unwrap();
+    assert!(records.get(ASSUMPTIONS, key.as_bytes()).unwrap().is_some());
+    records.delete(ASSUMPTIONS, key.as_bytes()).and_then(|()| records.close()).unwrap();
+
+    eventually(|| {
+        node.launch();
+        node.wait_until_ready();
+        node.signal("TERM");
+        node.exit_status();
+        Database::open(&file).unwrap().get(ASSUMPTIONS, key.as_bytes()).unwrap().is_some()
+    });
 }
 
 fn as_value(event: &Pdu) -> Value {

@@ -174,7 +174,24 @@ fn a_folder_of_store_format_2_is_upgraded_in_place_without_a_loss() {
         node.kill();
     }
     let mut records = Database::open(&node.path("data/server.db")).unwrap();
-    assert_eq!(records.get("format", b"").unwrap(), Some(stamp(3)));
+    assert_eq!(records.get("format", b"").unwrap(), Some(stamp(4)));
+}
+
+#[test]
+fn a_folder_of_store_format_3_is_kept_and_then_closed_to_the_program_that_wrote_it() {
+    let room = hostile::room(6, RoomVersion::V12);
+    let mut node = Node::new().with_keys(&room.keys).started();
+    node.save(&room.pdus);
+    node.kill();
+    let old = format!("store format 3 and rule set {RULE_SET}").into_bytes();
+    let mut records = Database::open(&node.path("data/server.db")).unwrap();
+    records.put("format", b"", &old).and_then(|()| records.close()).unwrap();
+    node.start();
+    node.wait_until_ready();
+    node.assert_resolves(&room.pdus);
+    node.kill();
+    let mut records = Database::open(&node.path("data/server.db")).unwrap();
+    assert_ne!(records.get("format", b"").unwrap(), Some(old));
 }
 
 #[test]

@@ -7,7 +7,10 @@ use roomstate_event::RoomVersion;
 use roomstate_testkit::hostile;
 use serde_json::{Value, json};
 
-use crate::catching_up::{accept_loss, put_back, take_snapshot};
+use crate::catching_up::{
+    accept_loss, assert_denies_nothing_until_accepted, present, put_back, take_snapshot,
+    with_key_outside,
+};
 use crate::damage::paths_in;
 use crate::harness::{BINARY, Node, Reply, eventually, room_path};
 use crate::replicating::{create, join, restart};
@@ -147,4 +150,28 @@ fn a_deletion_that_comes_back_late_spares_the_rooms_that_were_wanted_since() {
     let held = held_rooms(&node);
     let rooms = [restored, posted, undone, joined, gone];
     assert_eq!(rooms.map(|it| held.contains(&json!(it))), [true, true, true, true, false]);
+}
+
+#[test]
+fn the_deletion_in_an_old_folder_denies_no_room_until_the_loss_is_accepted() {
+    let (host, mut node) = (Node::new().started(), with_key_outside(Node::new()).started());
+    let room_id = create(&host, "public");
+    join(&node, &room_id, &host);
+    assert_eq!(delete_room(&node, &[&room_id]), Some(0));
+    take_snapshot(&mut node);
+    join(&node, &room_id, &host);
+    put_back(&mut node);
+    assert_denies_nothing_until_accepted(&mut node, &room_id);
+}
+
+#[test]
+fn a_deleted_room_is_not_denied_before_the_replicas_are_heard() {
+    let [mut node, mut replica] = Node::replicas();
+    let room_id = create(&node, "public");
+    assert_eq!(delete_room(&node, &[&room_id]), Some(0));
+    replica.kill();
+    restart(&mut node);
+    assert_eq!(present(&node, &room_id).status, 503);
+    replica.start();
+    assert_gone(&node, &room_id, &[]);
 }

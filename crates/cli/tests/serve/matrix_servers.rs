@@ -393,6 +393,8 @@ fn an_event_that_synapse_could_not_store_is_not_made() {
             ("m", json!({"body": "x".repeat(spare - 60)}), 400),
             ("m", json!({"body": "x".repeat(spare - 1024)}), 200),
             ("m.room.redaction", json!({"redacts": ["$a"]}), 400),
+            ("m", json!({"redacts": ["$a"]}), 400),
+            ("m", json!({"redacts": null}), 200),
             ("m\0", json!({}), 400),
             ("m", json!({"org.matrix.labels": ["a", "b"]}), 200),
             ("m", json!({"org.matrix.labels": ["a", "a"]}), 400),

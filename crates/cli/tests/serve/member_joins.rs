@@ -71,6 +71,26 @@ fn a_member_s_banned_first_user_is_refused_while_its_second_goes_on() {
 }
 
 #[test]
+fn a_further_user_gets_to_the_last_stage_although_the_first_was_kicked() {
+    let harbor = Harbor::new(4, "12");
+    let (member, contact) = (harbor.member(), &harbor.residents[0]);
+    let second = last_status(&ask_to_join(&harbor, &member, "ann"))["event_id"].take();
+    until_all_have(&harbor, &member.user("ann"), &second);
+    let kick = harbor.change(contact, "alice", &member.user("new"), "leave");
+    until_all_have(&harbor, &member.user("new"), &json!(kick));
+
+    let join = json!({"user": member.user("ann"), "via": [contact.name], "until": "resident"});
+    for _again in 0..2 {
+        let mut reply = None;
+        eventually(|| {
+            reply.insert(member.in_room(&harbor.room, "join", join.clone())).status != 503
+        });
+        let status = last_status(&reply.unwrap());
+        assert_eq!([&status["stage"], &status["error"]], [&json!("resident"), &Value::Null]);
+    }
+}
+
+#[test]
 fn a_join_that_only_its_contact_has_and_the_witnesses_refuse_is_withdrawn() {
     let cast = Cast::new(room_of(20), 0, &[None]);
     let (keeper, witness) = (cast.hermit(cast.room.events.len(), None), &cast.rogues[0]);

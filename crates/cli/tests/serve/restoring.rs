@@ -237,3 +237,40 @@ fn a_banned_server_does_not_end_the_wait_of_replicas_that_have_all_lost_its_ban(
     accept_loss(&pair[0]);
     eventually(|| statuses() == [200; 2]);
 }
+
+#[test]
+fn a_restored_server_gives_no_content_before_it_has_its_redactions_back() {
+    let [node, replica] = [(); 2].map(|()| with_key_outside(Node::new()));
+    let [mut node, mut replica] = start_until_ready(paired(node, replica));
+    let room_id = create(&node, "public");
+    let send = |node: &Node, mut event: serde_json::Value| {
+        event["sender"] = json!(node.user("ada"));
+        node.in_room(&room_id, "send", event).json["event_id"].as_str().unwrap().to_owned()
+    };
+    let topic = json!({"type": "m.room.topic", "state_key": "", "content": {"topic": "secret"}});
+    let topic = send(&node, topic);
+    let later = send(&node, json!({"type": "m.room.message", "content": {}}));
+    crate::catching_up::take_snapshot(&mut node);
+    send(&node, json!({"type": "m.room.redaction", "content": {"redacts": topic}}));
+    replica.kill();
+    crate::catching_up::put_back(&mut node);
+    node.start();
+
+    let get = |path: &String| node.get(&room_path(&room_id, path));
+    let with_content = [
+        format!("events/{topic}"),
+        format!("entry?type=m.room.topic&at={later}"),
+        format!("entries?events=true&at={later}"),
+    ];
+    assert_eq!(with_content.each_ref().map(|it| get(it).status), [503; 3]);
+    assert_eq!(get(&format!("entries?at={later}")).status, 200);
+    replica.start();
+    node.wait_until_ready();
+    for reply in with_content.iter().map(get) {
+        assert!(
+            reply.status == 200 && !reply.json.to_string().contains("secret"),
+            "{}",
+            reply.json
+        );
+    }
+}

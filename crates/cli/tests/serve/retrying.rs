@@ -370,3 +370,24 @@ fn a_change_back_is_no_retry_although_a_heal_has_left_the_change_unmerged() {
     assert_eq!(set_topic("y"), change);
     assert_ne!(set_topic("x"), first);
 }
+
+#[test]
+fn the_retry_of_a_room_adds_no_name_and_makes_no_second_room_after_a_loss() {
+    let mut node = crate::catching_up::with_key_outside(Node::new()).started();
+    let mut request = json!({"creator": node.user("alice"), "txn_id": "room"});
+    let room_id = node.create_room(request.clone());
+    let export = node.get(&room_path(&room_id, "export")).bytes;
+    request["name"] = json!("another room");
+    assert_eq!(node.create_room(request.clone()), room_id);
+    assert!(
+        node.get(&room_path(&room_id, "export")).bytes == export,
+        "the retry has made an event"
+    );
+
+    crate::catching_up::wipe(&mut node);
+    node.start();
+    node.wait_until_ready();
+    assert_eq!(node.post(ROOMS, &request.to_string()).status, 503);
+    crate::catching_up::accept_loss(&node);
+    node.create_room(request);
+}

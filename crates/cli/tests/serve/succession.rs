@@ -100,3 +100,16 @@ fn a_new_key_in_a_read_only_folder_is_refused_until_it_carries_its_appointment()
         assert!(!node.path("etc/signing.key.succession").exists());
     });
 }
+
+#[test]
+fn a_restart_before_the_new_key_is_in_place_does_not_retire_it() {
+    let mut node = Node::new().with_keys(&Default::default()).started();
+    let command = format!("key next.key --name {} --replacing data/signing.key", node.name);
+    run(&node, &Vec::from_iter(command.split(' ').chain(["--add-to", "keys.json"])));
+    node.kill();
+    node.start();
+    let next = fs::read_to_string(node.path("next.key")).unwrap();
+    let key_id = format!("ed25519:{}", next.split(' ').nth(1).unwrap());
+    let known = String::from_utf8(node.get("/_roomstate/v1/keys").bytes).unwrap();
+    assert!(known.contains("ed25519:") && !known.contains(&key_id), "{known}");
+}

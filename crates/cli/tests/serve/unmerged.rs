@@ -94,6 +94,33 @@ fn a_lagging_message_is_merged_in_a_quiet_room_so_that_no_feeder_can_leave_it_ou
 }
 
 #[test]
+fn a_resident_shows_a_message_after_an_unban_on_a_far_branch_unless_that_has_missed_a_ban() {
+    let scene = Scene::new(1);
+    let [moderator, guest, troll] = [(); 3].map(|()| scene.add_player());
+    scene.set_power(0, json!({&moderator.user: 50}));
+    scene.set_membership(0, &guest.user, "ban");
+    let fork = scene.set_membership(0, &troll.user, "ban");
+    let second_ban = json!({"membership": "ban", "reason": "for good"});
+    let head = scene.send(0, "m.room.member", Some(&troll.user), second_ban);
+    let (mut sketch, mut reader) = (scene.sketch(0), Reader::new(&scene.room_id));
+    let head = sketch.messages(&moderator, head, 2 * NEAR).to_string();
+    scene.deliver(0, &mut sketch);
+    reader.until(&scene.residents[0], &head);
+
+    let last = [(&guest, "guest"), (&troll, "troll")].into_iter().fold(fork, |last, (it, body)| {
+        let unban = sketch.set_membership(&moderator, last, &it.user, "leave");
+        let join = sketch.set_membership(it, unban, &it.user, "join");
+        sketch.write(it, &[join], ("m.room.message", None), json!({"body": body}))
+    });
+    let last = sketch.messages(&moderator, last, 1).to_string();
+    scene.deliver(0, &mut sketch);
+    reader.until(&scene.residents[0], &last);
+    assert!(reader.bodies().contains(&"guest"));
+    let is_merged = scene.membership(0, &troll.user) == "join";
+    assert!(is_merged || !reader.bodies().contains(&"troll"));
+}
+
+#[test]
 fn nobody_shows_an_unmerged_message_that_evades_a_ban_or_a_closed_door() {
     let scene = Scene::new(3);
     let member = join_as_member(&scene);

@@ -22,7 +22,11 @@ pub(super) fn check(event: &Pdu) -> Result<(), EventError> {
     for (field, text) in [("type", Some(event.event_type())), ("state_key", event.state_key())] {
         require(text.is_none_or(|it| !it.contains('\0')), field, "have no NUL character")?;
     }
-    let redacts = json::get(content, "redacts").filter(|_| event.event_type() == REDACTION);
+    // From room version 11 on, Synapse reads it in events of every type.
+    let is_read = |value: &&str| {
+        event.event_type() == REDACTION || event.version().updated_redaction() && *value != "null"
+    };
+    let redacts = json::get(content, "redacts").filter(is_read);
     require(redacts.is_none_or(is_indexable), "redacts", BE_INDEXABLE)?;
     for field in ["rel_type", "event_id", "key"] {
         let value = json::get(content, "m.relates_to").and_then(|it| json::get(it, field));

@@ -317,6 +317,21 @@ mod tests {
         );
     }
 
+    /// A known issue.
+    #[test]
+    #[should_panic = "a new key is refused"]
+    fn a_server_may_change_its_key_many_times() {
+        let (mut archive, mut retired) = (Archive::default(), Vec::new());
+        for number in 0..40 {
+            let own = SigningKey::from_seed("a.example", &format!("k{number}"), [number; 32]);
+            let document = KeyDocument::publishing(&own, &retired, 1).unwrap();
+            let put = archive.put(&Source::Direct.name_for(&document), &document, false);
+            assert!(matches!(put, Put::Stored), "a new key is refused");
+            let (id, key) = (own.key_id().into(), own.verifying_key());
+            retired.push(RetiredKey { id, key, expired_ms: 1 });
+        }
+    }
+
     #[tokio::test]
     async fn a_witness_s_key_from_a_replica_counts_only_for_events() {
         let [own, witness, other] =

@@ -95,9 +95,9 @@ impl Author {
                 crate::errors::blocking_job(move || rooms.note_posted(&room_id)).await?;
                 return Ok(room);
             }
-            if !self.replicas.has_room_list() {
+            if !self.replicas.has_room_list() || self.rooms.context().loss_of_rooms().is_some() {
                 return Err(JobError::unavailable(
-                    "this server may have lost that transaction's room",
+                    "this server may have lost that transaction's room: see `roomstate status`",
                 ));
             }
         }
@@ -139,28 +139,30 @@ impl Author {
 }
 
 /// The create event, and an event for each draft. Those that an earlier request made are kept, even
-/// if they have been replaced since.
+/// if they have been replaced since. If it made the last, a retry with other drafts adds nothing.
 fn first_events(
     room: &mut LiveRoom,
     drafts: Vec<Draft>,
     key: &SigningKey,
 ) -> Result<Vec<Pdu>, JobError> {
+    let made = |draft: &Draft| {
+        let state_key = draft.state_key.as_deref().unwrap_or("");
+        let all = room.positions_of(&draft.event_type, state_key, room.all_positions());
+        all.into_iter()
+            .find(|&at| room.sender_at(at) == draft.sender && room.verdict_at(at).is_ok())
+    };
+    let made = Vec::from_iter(drafts.iter().map(made));
+    let is_finished = made.last().is_some_and(Option::is_some);
     let mut events = vec![room.event_at(Position::FIRST)?];
-    for draft in drafts {
-        let made = room.positions_of(
-            &draft.event_type,
-            draft.state_key.as_deref().unwrap_or(""),
-            room.all_positions(),
-        );
-        let is_ours =
-            |&at: &Position| room.sender_at(at) == draft.sender && room.verdict_at(at).is_ok();
-        events.push(match made.into_iter().find(is_ours) {
-            Some(position) => room.event_at(position)?,
+    for (draft, made) in drafts.into_iter().zip(made) {
+        match made {
+            Some(position) => events.push(room.event_at(position)?),
+            None if is_finished => {}
             None => {
                 let unsigned = room.present().draft(draft)?;
-                sign_and_admit(room, unsigned, key)?
+                events.push(sign_and_admit(room, unsigned, key)?);
             }
-        });
+        }
     }
     Ok(events)
 }
@@ -171,9 +173,9 @@ fn first_drafts(NewRoom { creator, version, join_rule, name, .. }: &NewRoom) -> 
         ("m.room.member", creator.as_str(), json!({"membership": "join"})),
         ("m.room.power_levels", "", json!({"users": users})),
         ("m.room.join_rules", "", json!({"join_rule": join_rule})),
-        ("m.room.history_visibility", "", json!({"history_visibility": "shared"})),
     ];
     state.extend(name.iter().map(|name| ("m.room.name", "", json!({"name": name}))));
+    state.push(("m.room.history_visibility", "", json!({"history_visibility": "shared"})));
     let draft = |(event_type, state_key, content): (&str, &str, Value)| Draft {
         sender: creator.clone(),
         event_type: event_type.into(),

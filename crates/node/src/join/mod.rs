@@ -162,7 +162,8 @@ impl Joins {
             }
             return Err(JoinError::OtherUser { first: saved.status.user, further: user });
         }
-        Self::take_further(join, saved, wish).await
+        let until = Self::take_further(&join, &saved, wish).await?;
+        Ok(join.statuses(saved.status, until, std::convert::identity))
     }
 
     /// Takes a room's join further on behalf of another user, whatever has become of the first.
@@ -173,14 +174,27 @@ impl Joins {
     ) -> Result<impl Stream<Item = JoinStatus> + use<>, JoinError> {
         let join = self.get(room_id)?;
         let saved = join.stage_1().await?;
-        Self::take_further(join, saved, Some(until)).await
+        Self::take_further(&join, &saved, Some(until)).await?;
+        // A room that has been fetched reaches the last stage without its first user.
+        let (rooms, room_id) = (self.rooms.clone(), room_id.clone());
+        let overlook_removal = move |status: JoinStatus| {
+            let is_fetched =
+                rooms.get(&room_id).is_some_and(|it| it.summary().standing.is_serving());
+            let is_out = status.may_be_reinstated() || status.withdrawn == Some(Withdrawal::Left);
+            match is_fetched && is_out {
+                true => JoinStatus { withdrawn: None, error: None, ..status },
+                false => status,
+            }
+        };
+        Ok(join.statuses(saved.status, until, overlook_removal))
     }
 
+    /// Returns the stage that the request is to wait for.
     async fn take_further(
-        join: Arc<Join>,
-        saved: SavedJoin,
+        join: &Join,
+        saved: &SavedJoin,
         wish: Option<Stage>,
-    ) -> Result<impl Stream<Item = JoinStatus> + use<>, JoinError> {
+    ) -> Result<Stage, JoinError> {
         let until = wish.unwrap_or(stages::last_stage(&saved.status, None).max(saved.until));
         if saved.until < until {
             join.save(|saved| saved.until = until).await?;
@@ -188,7 +202,7 @@ impl Joins {
         if saved.stands_in_for_member && wish == Some(Stage::Resident) {
             join.save(|saved| saved.stands_in_for_member = false).await?;
         }
-        Ok(join.statuses(saved.status, until))
+        Ok(until)
     }
 
     /// The room, if it goes on without this server as far as our copy knows, and no member answers for it.

@@ -86,25 +86,31 @@ impl Join {
     }
 
     /// Yields `first`, and then each change without the evidence, until the stage `until`, an
-    /// error or a withdrawal.
+    /// error or a withdrawal. `adapt` comes first for each.
     pub(super) fn statuses(
         self: Arc<Self>,
         first: JoinStatus,
         until: Stage,
+        adapt: impl Fn(JoinStatus) -> JoinStatus + Clone,
     ) -> impl Stream<Item = JoinStatus> {
         let goes_on = move |status: &JoinStatus| {
             status.stage < until && status.error.is_none() && status.withdrawn.is_none()
         };
         let mut progress = self.progress.subscribe();
-        if self.status().is_some_and(|status| !goes_on(&status)) {
+        if self.status().is_some_and(|status| !goes_on(&adapt(status))) {
             progress.mark_changed();
         }
-        let later = stream::unfold(goes_on(&first).then_some(progress), move |it| async move {
-            let mut progress = it?;
-            progress.changed().await.ok()?;
-            let status = progress.borrow_and_update().clone()?.ok()?.status.without_evidence();
-            let progress = goes_on(&status).then_some(progress);
-            Some((status, progress))
+        let first = adapt(first);
+        let later = stream::unfold(goes_on(&first).then_some(progress), move |progress| {
+            let adapt = adapt.clone();
+            async move {
+                let mut progress = progress?;
+                progress.changed().await.ok()?;
+                let status = progress.borrow_and_update().clone()?.ok()?.status.without_evidence();
+                let status = adapt(status);
+                let progress = goes_on(&status).then_some(progress);
+                Some((status, progress))
+            }
         });
         stream::once(async { first }).chain(later)
     }

@@ -21,16 +21,12 @@ use crate::identity;
 pub(super) const SUCCESSION_KEY_ID: &str = "ed25519:succession";
 
 /// Makes a signing key that is a notary key wherever the one in `old_file` is.
-pub fn create_successor(
-    server: &ServerName,
-    old_file: &Path,
-    new_file: &Path,
-) -> Result<SigningKey> {
+pub fn create_successor(server: &ServerName, old_file: &Path, new_file: &Path) -> Result<()> {
     ensure!(!new_file.exists(), "{} is there already", new_file.display());
     let (old, new) = (identity::load_key(server, old_file)?, identity::new_key(server));
     let mut chain = appointments_in(old_file);
     chain.push(appoint(&new, &old));
-    write(new_file, &new, &chain).map(|()| new)
+    write(new_file, &new, &chain)
 }
 
 /// Provides for the next signing key, and returns the appointments that lead to the present one.

@@ -192,6 +192,33 @@ impl<L: Log> Room<L> {
             .any(|event| dag.history.auth_fields_at(event).membership() == Some(Membership::Join))
     }
 
+    /// The entries of `state` that the restrictions replace, of those that decide who may speak.
+    pub fn replaced_permissions(
+        &mut self,
+        state: StateId,
+        restrictions: &Restrictions,
+        message: Position,
+    ) -> Vec<Position> {
+        let (state, history) = (self.snapshot(state), &self.dag.history);
+        let keys = [history.sender_at(message.event()), Key::POWER_LEVELS, Key::JOIN_RULES];
+        let replaced = keys.into_iter().filter(|key| restrictions.entries.contains_key(key));
+        replaced.filter_map(|key| history.get(state, key)).map(Position::of).collect()
+    }
+
+    /// The second half of [`check_twice`](Self::check_twice).
+    pub fn check_replayed(
+        &mut self,
+        state: StateId,
+        restrictions: &Restrictions,
+        behind: &[Pdu],
+        pdu: &Pdu,
+    ) -> Verdict {
+        let (state, events) = (self.snapshot(state), Vec::from_iter(behind.iter().chain([pdu])));
+        self.dag.history.with_auth_fields_of_all(&events, |history, all_auth_fields| {
+            check_last(history, all_auth_fields, |key| restrictions.entry(history, state, key))
+        })
+    }
+
     /// Whether the rules allow `pdu` both in `state` and with the restrictions replayed over it.
     /// `behind` are memberships that it may rest on, ancestors first. Each counts where it
     /// passes itself.

@@ -117,6 +117,7 @@ pub(super) async fn one(
     let room = place.room.clone();
     let name = (r#type.clone(), state_key.clone());
     let job = move |room: &mut LiveRoom| {
+        room.require_redactions()?;
         let state = room.state_at(&place.at)?;
         let event = room.get(state, &r#type, &state_key).map(|id| room.held(&id)).transpose()?;
         Ok((Resolved::new(room, &place)?, event, room.prove_entry(state, &r#type, &state_key)?))
@@ -176,7 +177,11 @@ pub(super) async fn page(
     }
     let place = place.resolve(&server, &room_id).await?;
     let (room, same_state) = (place.room.clone(), place.link("entries"));
+    let has_content = [wishes.events, wishes.proof].contains(&Some(true));
     let job = move |room: &mut LiveRoom| {
+        if has_content {
+            room.require_redactions()?;
+        }
         let state = room.state_at(&place.at)?;
         let (range, chunk) = first_chunk(room, state, from)?;
         Ok((Resolved::new(room, &place)?, room.state_hash(state), range, chunk))

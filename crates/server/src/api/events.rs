@@ -251,7 +251,7 @@ pub(super) async fn one(
         return Ok((kind, super::member::event(&member, id).await?));
     }
     let job = move |room: &mut LiveRoom| match room.event(&id)? {
-        Some(event) => Ok(event),
+        Some(event) => room.require_redactions().map(|()| event),
         None => Err(room.unknown_event()),
     };
     let look_up = || async {

@@ -23,7 +23,7 @@ use self::fetch::Holder;
 /// In the room's file, beside its log. `server.db` has the same rows, for the replicas to copy.
 const TABLE: &str = "assumptions";
 
-/// A room's assumptions. They are read from its file when they are first needed.
+/// A room's assumptions. They are read from its file at the start, or when they are first needed.
 #[derive(Default)]
 pub(crate) struct Kept {
     assumptions: Assumptions,
@@ -190,6 +190,11 @@ fn kept(room: &mut LiveRoom) -> io::Result<(&mut Kept, &mut Room<Database>)> {
     };
     let (slot, room) = room.slot::<Option<Kept>>();
     Ok((slot.insert(kept), room))
+}
+
+/// Reads a room's assumptions, so that those which only its own file has are copied to the replicas.
+pub(crate) async fn load(room: RoomHandle) {
+    let _ = room.run_admitted(Priority::Bulk, |room| Ok(kept(room).map(drop)?)).await;
 }
 
 /// Takes up an assumption, or the withdrawal of one, that a replica has handed back. A room that is

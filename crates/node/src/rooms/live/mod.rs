@@ -188,6 +188,15 @@ impl LiveRoom {
         self.standing.is_serving().then_some(()).ok_or_else(present::catching_up)
     }
 
+    /// Refuses with a retry hint while a known loss may have taken redactions. It guards the content
+    /// of events, which does change.
+    pub fn require_redactions(&self) -> Result<(), JobError> {
+        match self.context.losses.outstanding_in(self.room_id()).is_empty() {
+            true => Ok(()),
+            false => self.require_serving(),
+        }
+    }
+
     /// The error for an unknown event: 404, or a retry hint if the event may be one that this
     /// server had and has yet to get back.
     pub fn unknown_event(&self) -> JobError {

@@ -76,6 +76,16 @@ impl Present<'_> {
         verdict.map(|()| found).map_err(JobError::forbidden)
     }
 
+    /// Whether the replayed state alone allows an event. It has the unbans that are not merged.
+    pub(super) fn passes_replayed(&mut self, event: &Pdu) -> Result<bool, JobError> {
+        let (view, room) = self.view()?;
+        let mut search =
+            EntrySearch { view, room, supplied: &[], seen: HashSet::new(), found: Vec::new() };
+        search.search(event)?;
+        let found = search.found;
+        Ok(room.check_replayed(view.state, &view.restrictions, &found, event).is_ok())
+    }
+
     /// Like [`check_given`](Self::check_given), for the own membership of a server that is not in
     /// the room. The rules alone would let a server that has been thrown out invite itself back under
     /// another name: they know no ACL, and do not ask whether a third-party invite's sender is joined.

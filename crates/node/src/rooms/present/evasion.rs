@@ -1,6 +1,6 @@
 //! Which accepted events a user is not shown, however long ago they came.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use roomstate_event::{EventId, Pdu, server_of};
 use roomstate_protocol::parents::Position;
@@ -34,6 +34,28 @@ impl Present<'_> {
             *is_shown.entry(self.room.id_at(*event)).or_insert(true) &= precedes;
         }
         Ok(is_shown)
+    }
+
+    /// Those of the soft-failed messages that only wait for the merge of an unban, a promotion or an
+    /// opening. Each descends from the entries which that replaces, so it evades none of them.
+    pub fn allowed_once_merged<'e>(
+        &mut self,
+        messages: impl Iterator<Item = &'e Pdu>,
+    ) -> Result<HashSet<EventId>, JobError> {
+        let mut pairs = Vec::new();
+        for message in messages {
+            let (view, room) = self.view()?;
+            let Some(position) = room.position(&message.id()) else { continue };
+            let replaced = room.replaced_permissions(view.state, &view.restrictions, position);
+            if !replaced.is_empty() && self.passes_replayed(message)? {
+                pairs.extend(replaced.into_iter().map(|entry| [entry, position]));
+            }
+        }
+        let mut follows_all = HashMap::new();
+        for ([_, message], precedes) in pairs.iter().zip(self.room.precede(&pairs)) {
+            *follows_all.entry(self.room.id_at(*message)).or_insert(true) &= precedes;
+        }
+        Ok(follows_all.into_iter().filter_map(|(id, follows)| follows.then_some(id)).collect())
     }
 
     /// The kick that a user's own leave has passed over, or else the event itself. A leave that cites
