@@ -14,4 +14,4 @@ Repeating the moderator's bans would put the user's name under them, and could u
 
 **Test.** `crowds::a_ban_of_a_moderator_by_a_member_s_user_who_may_not_speak_undoes_no_ban` and `a_ban_of_a_user_without_power_in_a_crowd_brings_no_other_event`.
 
-**Cost.** Up to three bans that nobody asked for, and one more entry in the room's state, which clients list among the banned. A user who does not outrank `users_default` cannot make them, so its ban goes out unmerged.
+**Cost.** Up to three bans that nobody asked for, and one more entry in the room's state, which clients list among the banned. A user who does not outrank `users_default` cannot make them, and [sets a state entry instead](a-moderator-s-ban-still-undoes-its-bans-on-some-forks.md).

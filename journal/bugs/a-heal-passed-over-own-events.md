@@ -15,4 +15,4 @@ This brought out a loop: a comparison that left a far tip early knew only some o
 
 **Cost.** A resident whose users speak both just before and just after it moves to another's merge makes a large merge of its own, inside the request. In `roomstate-lab scale`, large merges rose from 8 to 9 with
 `--residents 200 --newcomers 400 --duration 200`, and from 6 to 10 with `--residents 40 --newcomers 200 --duration 60`. With 250,000 conflicts they rose from 27 to 34, and a join's p99 from 7.6 to 10.5 s.
-If its own events are on an ancient branch, [the others hold that merge back](a-healed-resident-s-events-are-held-back.md), which is an open bug.
+If its own events are on an ancient branch, [the others hold that merge back](a-healed-resident-s-events-are-held-back.md) for a minute.

@@ -5,10 +5,11 @@ a stranger had asked for a template, or the room had got more than 20 forward ex
 
 **Found by.** A tester of [the fix for the check for a retry](a-check-for-a-retry-used-up-a-due-merge.md). [Merging a crowd first](a-resident-s-ban-in-a-crowd-undid-bans.md) has brought the last of the three cases.
 
-**Cause.** By reading, `Parents::merge` begins a new quiet period for parents that may be thrown away.
+**Cause.** `Parents::merge` begins a new quiet period for parents that may be thrown away, and the ban relied on a merge being due.
 
-**Fix.** None has been tried. A restriction could merge lagging branches whatever the quiet period.
+**Fix.** It no longer does: [what lacks the moderator's bans is merged first](a-moderator-s-ban-still-undoes-its-bans-on-some-forks.md), due or not. Looking for that puts no merge off.
+Unused parents still begin a quiet period, since otherwise all templates that are made together would merge the same branches. That delays only branches without a restriction, by two minutes at most.
 
-**Test.** The scenarios of `tools/known-issues/dues.py`, which are expected to fail.
+**Test.** `crowds::a_ban_of_a_moderator_undoes_no_ban_that_a_large_crowd_or_far_branches_lack`, in which a message is refused just before the ban.
 
-**Cost.** None.
+**Cost.** That of the other fix.

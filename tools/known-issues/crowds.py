@@ -13,13 +13,14 @@ def joins_on(other, room, parent, count):
             for user in users]
 
 
-def ban_by_a_user_at_the_default_level_undoes_no_ban():
-    """A moderator bans a user on one of 40 heads that nobody may merge. A member's user, who may not speak and does not outrank
-    `users_default`, bans that moderator. The first ban must stay. In the control that user outranks the default."""
+def ban_by_a_user_who_can_send_nothing_else_undoes_no_ban():
+    """A moderator bans a user on one of 40 heads that nobody may merge. A member's user, who may neither speak nor set state, and
+    does not outrank `users_default`, bans that moderator. The first ban must stay. In the control that user may set state."""
     room, other = Room(), Hostile()
     member = room.let_in()
     with set_up():
-        room.set_levels(events_default=100, users_default=0 if CONTROL else 70, users={member.user: 70, other.user: 60, VICTIM: 0})
+        room.set_levels(events_default=100, state_default=50 if CONTROL else 100, users_default=70,
+                        users={member.user: 70, other.user: 60, VICTIM: 0})
         room.admin.set_membership(room.id, f"@plain:{room.admin.name}", "join")
         room.admin.set_membership(room.id, room.admin.user, "leave")
         join, auth = other.become_member(room.admin, room.id)
@@ -57,21 +58,10 @@ def require_that_banning_undoes_nothing(admin, room, moderator, events):
 
 
 def ban_of_a_moderator_in_a_large_crowd_undoes_no_ban():
-    """A resident has 1,500 forward extremities that lack a moderator's ban. Its admin bans that moderator. The first ban
-    must stay. In the control there are 100."""
+    """A resident has 6,000 forward extremities that lack a moderator's ban. Its admin bans that moderator. The first ban
+    must stay. In the control there are 4,000."""
     admin, room, other, join, _ = moderated_room()
-    require_that_banning_undoes_nothing(admin, room, other, joins_on(other, room, join, 100 if CONTROL else 1500))
+    require_that_banning_undoes_nothing(admin, room, other, joins_on(other, room, join, 4000 if CONTROL else 6000))
 
 
-def ban_of_a_moderator_beside_a_far_branch_undoes_no_ban():
-    """A resident has a message whose parent is from before a moderator's ban and 1,200 messages. Its admin bans that moderator.
-    The first ban must stay. In the control there are 10 messages, so that the branch is near."""
-    admin, room, other, join, auth = moderated_room()
-    with set_up():
-        for _ in range(10 if CONTROL else 1200):
-            admin.say(room)
-    require_that_banning_undoes_nothing(admin, room, other, [other.message(room, [join], auth)])
-
-
-run([ban_by_a_user_at_the_default_level_undoes_no_ban, ban_of_a_moderator_in_a_large_crowd_undoes_no_ban,
-     ban_of_a_moderator_beside_a_far_branch_undoes_no_ban], seconds=200)
+run([ban_by_a_user_who_can_send_nothing_else_undoes_no_ban, ban_of_a_moderator_in_a_large_crowd_undoes_no_ban], seconds=200)

@@ -128,6 +128,8 @@ timers! {
     foreign_merge: Duration = secs(2),
     /// New events keep off a remote server's costly merge for this long.
     costly_deferral: Duration = secs(600),
+    /// That ends sooner, once none has come for this long for each that is held back.
+    turn_for_costly_merge: Duration = secs(60),
     /// A backlog of which nothing has come for this long has stalled, and is not waited for.
     backlog_silence: Duration = secs(6),
     /// Other residents may still be fetching their backlog for this long after we have ours.

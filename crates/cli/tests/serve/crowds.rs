@@ -26,11 +26,19 @@ impl Muted {
     }
 
     fn with_levels(level: u32, events_default: u32) -> Self {
+        Self::with_defaults(level, events_default, 0)
+    }
+
+    /// The first user of a crowd has no power, whatever the default.
+    fn with_defaults(level: u32, events_default: u32, users_default: u32) -> Self {
         let scene = Scene::new(4);
         let (member, moderator) = (join_as_member(&scene), scene.add_player());
         scene.converge();
-        let users = json!({&moderator.user: 50, member.user("new"): level});
-        let levels = json!({"users": users, "events_default": events_default});
+        let mut users = json!({&moderator.user: 50, member.user("new"): level});
+        if users_default > 0 {
+            users[format!("@0:{}", moderator.server.name)] = 0.into();
+        }
+        let levels = json!({"users": users, "events_default": events_default, "users_default": users_default});
         scene.send(0, "m.room.power_levels", Some(""), levels);
         scene.set_membership(0, &scene.admin(0), "leave");
         Self { scene, member, moderator }
@@ -175,6 +183,16 @@ fn a_ban_of_a_moderator_by_a_member_s_user_who_may_not_speak_undoes_no_ban() {
 }
 
 #[test]
+fn a_ban_of_a_moderator_by_a_member_s_user_at_the_default_level_undoes_no_ban() {
+    let mut room = Muted::with_defaults(70, 100, 70);
+    let (banned, ban) = crowd_with_a_ban(&mut room);
+    let user = room.moderator.user.clone();
+    let its_ban = room.member_sends("membership", json!({"user_id": user, "membership": "ban"}));
+    eventually(|| room.scene.membership(1, &user) == json!(its_ban));
+    assert_eq!(room.scene.membership(1, &banned), json!(ban));
+}
+
+#[test]
 fn a_ban_of_a_user_without_power_in_a_crowd_brings_no_other_event() {
     let mut room = Muted::with_levels(60, 100);
     let (banned, ban) = crowd_with_a_ban(&mut room);
@@ -238,6 +256,64 @@ fn a_crowd_that_is_too_large_to_merge_whole_is_merged_in_part() {
     }));
     assert_eq!(scene.membership(0, "@banned:x.invalid"), json!(first));
     assert!(count() - before <= 64 * tries + 1, "{} events for one ban", count() - before);
+}
+
+#[test]
+fn a_ban_of_a_moderator_undoes_no_ban_that_a_large_crowd_or_far_branches_lack() {
+    for (messages, branches) in [(0, 1500), (2 * NEAR, 1), (2 * NEAR, 70)] {
+        let scene = Scene::new(1);
+        let player = scene.add_player();
+        scene.set_power(0, json!({&player.user: 50}));
+        let mut sketch = scene.sketch(0);
+        let fork = sketch.head();
+        let first = sketch.set_membership(&player, fork, "@banned:x.invalid", "ban");
+        sketch.messages(&player, first, messages + 1);
+        scene.deliver(0, &mut sketch);
+        sketch.siblings(&player, fork, branches);
+        scene.deliver(0, &mut sketch);
+
+        // It uses up the merge, if that is due by now.
+        let resident = &scene.residents[0];
+        let refused =
+            json!({"sender": resident.user("stranger"), "type": "m.room.message", "content": {}});
+        assert_eq!(
+            patiently(|| resident.in_room(&scene.room_id, "send", refused.clone())).status,
+            403
+        );
+        let ban = json!({"sender": scene.admin(0), "user_id": player.user, "membership": "ban"});
+        event_id(&patiently(|| resident.in_room(&scene.room_id, "membership", ban.clone())));
+        assert_eq!(
+            scene.membership(0, "@banned:x.invalid"),
+            json!(first),
+            "{messages}, {branches}"
+        );
+    }
+}
+
+#[test]
+fn only_the_ban_of_a_moderator_whose_ban_an_ancient_branch_lacks_merges_that_branch() {
+    let resident = Node::new().with("--set", "limits.ancient_entries=20").started();
+    let room_id = resident.create_room(json!({"creator": resident.user("admin")}));
+    let scene = Scene::around(resident, &room_id);
+    let [mut player, idle] = [(); 2].map(|()| scene.add_player());
+    let (moderator, banned) = (player.user.clone(), "@banned:x.invalid");
+    scene.set_power(0, json!({&moderator: 50, &idle.user: 50}));
+    let mut sketch = scene.sketch(0);
+    let fork = sketch.head();
+    let first = sketch.set_membership(&player, fork, banned, "ban");
+    (0..NEAR + 100).fold(first, |last, number| {
+        player.user = format!("@{number}:{}", player.server.name);
+        sketch.set_membership(&player, last, &player.user, "join")
+    });
+    scene.deliver(0, &mut sketch);
+    sketch.messages(&idle, fork, 1);
+    scene.deliver(0, &mut sketch);
+
+    for (user, heads) in [("@plain:x.invalid", 2), (&idle.user, 2), (&moderator, 1)] {
+        scene.set_membership(0, user, "ban");
+        assert_eq!(scene.sketch(0).room.heads().len(), heads, "{user}");
+    }
+    assert_eq!(scene.membership(0, banned), json!(first));
 }
 
 #[test]

@@ -5,7 +5,7 @@
 //! does that. And in a large room, feeds and templates leave all far branches to events, and users'
 //! events leave the other side of a partition, so that it can be merged beside the room.
 //! Last, a feed has only so many heads, and its feeder may leave far branches out. In a quiet room
-//! nothing else would merge those. They also go before a restriction that has too few slots for a crowd.
+//! nothing else would merge those. They also go before a restriction that would undo others at a later merge.
 
 use std::time::Duration;
 
@@ -16,12 +16,14 @@ use roomstate_protocol::Timers;
 use roomstate_protocol::merges::ancient_merge_delay;
 use tokio::time::{sleep, timeout};
 
-use super::overtaken::would_undo_restriction;
+use super::overtaken::extremities_at_odds;
 use super::{Author, sign_and_admit, uncertified};
 use crate::{Draft, JobError, LiveRoom, Priority, RoomHandle};
 
-/// The most dummy events that go before one restriction. They merge about a thousand extremities.
-const MAX_BEFORE_RESTRICTION: usize = 64;
+/// The most dummy events that go before one restriction. They merge an extremity of each of 4,000 servers.
+const MAX_BEFORE_RESTRICTION: usize = 256;
+/// They also end once their merges have put so many events in conflict, which is some seconds of work.
+const MAX_CONFLICTS_BEFORE_RESTRICTION: u64 = 1 << 20;
 
 impl Author {
     /// Sends a dummy event whenever one is wanted. After a failure, events, feeds and templates
@@ -114,16 +116,23 @@ impl Author {
         }
     }
 
-    /// Merges a crowd before a `draft` that takes a moderator's power, since it would otherwise undo those
-    /// of its restrictions that an extremity lacks. Nobody may hold the draft up, so a failure is ignored.
+    /// Before a `draft` that takes a moderator's power, merges the extremities that lack one of its restrictions,
+    /// which would otherwise be undone. Nobody may hold the draft up, so a failure is ignored.
     pub(super) async fn merge_before(&self, room: &RoomHandle, draft: &Draft) {
         if !draft.restricts() {
             return;
         }
+        let mut conflicts = 0;
         for _ in 0..MAX_BEFORE_RESTRICTION {
             let (draft, key) = (draft.clone(), self.key.clone());
-            let merge = move |room: &mut LiveRoom| merge_once_before(room, draft, &key);
-            if !matches!(room.run(Priority::Live, merge).await, Ok(true)) {
+            let merge = move |room: &mut LiveRoom| {
+                let before = room.conflicts_met();
+                let has_merged = merge_once_before(room, draft, &key)?;
+                Ok(has_merged.then(|| room.conflicts_met().saturating_sub(before)))
+            };
+            let Ok(Some(met)) = room.run(Priority::Live, merge).await else { return };
+            conflicts += met;
+            if conflicts >= MAX_CONFLICTS_BEFORE_RESTRICTION {
                 return;
             }
         }
@@ -181,23 +190,24 @@ fn merge_once_before(
     draft: Draft,
     key: &SigningKey,
 ) -> Result<bool, JobError> {
-    if room.head_positions().nth(MAX_PREV_EVENTS).is_none() {
+    let (usual, mergeable) = room.present().parents_and_mergeable()?;
+    if mergeable.iter().all(|&tip| usual.contains(&room.id_at(tip))) {
         return Ok(false);
     }
-    let parents = room.present().parents_for_event()?;
-    let Some(&oldest) = room.present().crowded_out(&parents).first() else { return Ok(false) };
-    let restriction = room.present().draft_on(parents.clone(), draft)?;
-    if !would_undo_restriction(room, &restriction, oldest)? {
+    let restriction = room.present().draft_on(usual, draft)?;
+    let tips = extremities_at_odds(room, &restriction, mergeable)?;
+    if tips.is_empty() {
         return Ok(false);
     }
+    let parents = room.present().parents_for_merge_of(&tips)?;
     let senders = [vec![restriction.sender().into()], room.present().dummy_senders()?].concat();
-    let unsigned = match room.present().draft_dummy(senders, parents.clone()) {
-        Err(JobError::Forbidden(_)) => {
-            room.present().draft_on(parents, Draft::dummy_ban(&restriction))?
+    let mut unsigned = room.present().draft_dummy(senders, parents.clone());
+    for entry in Draft::dummy_entries(&restriction) {
+        if matches!(unsigned, Err(JobError::Forbidden(_))) {
+            unsigned = room.present().draft_on(parents.clone(), entry);
         }
-        outcome => outcome?,
-    };
-    sign_and_admit(room, unsigned, key).map(|_| true)
+    }
+    sign_and_admit(room, unsigned?, key).map(|_| true)
 }
 
 async fn until_quiet(room: &RoomHandle) {

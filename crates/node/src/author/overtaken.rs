@@ -3,12 +3,14 @@
 //! It does not descend from those events. So the resolution applies a demotion or a ban first, and
 //! then drops what the user has done meanwhile, such as banning somebody else. Even a message does
 //! that, if both the ban and the demotion have overtaken it: its fork puts them in conflict.
-//! So does a forward extremity for which an event has no slot.
+//! So does a forward extremity that an event leaves out.
 //!
 //! The event can also replace a later restriction under its own key, on whichever parents it is made.
 
+use std::collections::HashMap;
+
 use roomstate_event::Pdu;
-use roomstate_protocol::parents::{Effect, NEAR};
+use roomstate_protocol::parents::{Ancestors, Effect};
 use roomstate_room::{Position, check_with};
 
 use super::draft_of;
@@ -18,6 +20,8 @@ use crate::{JobError, LiveRoom};
 const MEMBER: &str = "m.room.member";
 /// With more events at stake, one of them is taken to be undone.
 const MAX_CHECKED: usize = 1024;
+/// So many of one sender's restrictions are looked at. They mostly descend from its earlier ones.
+const NEWEST_OF_SENDER: usize = 64;
 
 /// Whether a state event that `planned` could have descended from would be lost.
 pub(super) fn would_undo(room: &mut LiveRoom, planned: &Pdu) -> Result<bool, JobError> {
@@ -98,41 +102,88 @@ fn forbids_later(
     let forks = accepted_after(room, last_parent).filter_map(|it| room.prev_events_at(it).max());
     let fork = forks.fold(last_parent, Position::min);
     let at_stake = at_stake(room, planned, accepted_after(room, fork));
-    forbids_any(room, planned, at_stake)
-}
-
-/// Whether that holds for a restriction that the `oldest` near forward extremity, or a later one, may lack.
-pub(super) fn would_undo_restriction(
-    room: &mut LiveRoom,
-    planned: &Pdu,
-    oldest: Position,
-) -> Result<bool, JobError> {
-    let recent = room.all_positions().rev().take_while(|&event| event + NEAR >= oldest);
-    let restrictions = recent.filter(|&it| room.effect_at(it) == Effect::Restricts);
-    let at_stake = at_stake(room, planned, restrictions);
-    forbids_any(room, planned, at_stake)
-}
-
-fn forbids_any(
-    room: &mut LiveRoom,
-    planned: &Pdu,
-    at_stake: Vec<Position>,
-) -> Result<bool, JobError> {
     if at_stake.len() > MAX_CHECKED {
         return Ok(true);
     }
-    for position in at_stake {
-        let (later, create_id) = (room.event_at(position)?, room.create_id());
-        // Of two entries with one key, the first counts.
-        let mut entries = vec![planned.clone()];
-        for id in later.auth_events() {
-            entries.push(room.held(id)?);
-        }
-        if check_with(&later, &room.held(&create_id)?, &entries).is_err() {
+    for later in at_stake {
+        if forbids(room, planned, later)? {
             return Ok(true);
         }
     }
     Ok(false)
+}
+
+/// Those of the forward extremities `tips` whose merge with `planned` would undo a restriction, since
+/// only one of the two descends from it.
+pub(super) fn extremities_at_odds(
+    room: &mut LiveRoom,
+    planned: &Pdu,
+    mut tips: Vec<Position>,
+) -> Result<Vec<Position>, JobError> {
+    let endangered = endangered_by(room, planned)?;
+    let Some(&first) = endangered.last() else { return Ok(Vec::new()) };
+    if endangered.len() > u64::BITS as usize {
+        return Ok(tips);
+    }
+    // For each event from the first on, which of them it has, with one bit for each.
+    let mut sets = vec![0_u64; room.end() - first];
+    endangered.iter().enumerate().for_each(|(bit, &event)| sets[event - first] = 1 << bit);
+    let set_of = |sets: &[u64], event| if event < first { 0 } else { sets[event - first] };
+    for event in first.until(room.end()) {
+        for parent in room.prev_events_at(event) {
+            sets[event - first] |= set_of(&sets, parent);
+        }
+    }
+    let parents = planned.prev_events().iter().filter_map(|id| room.position(id));
+    let ours = parents.fold(0, |ours, parent| ours | set_of(&sets, parent));
+    tips.retain(|&tip| set_of(&sets, tip) != ours);
+    Ok(tips)
+}
+
+/// The restrictions that are not allowed once `planned` is in force, newest first, and without those
+/// that another of them descends from.
+fn endangered_by(room: &mut LiveRoom, planned: &Pdu) -> Result<Vec<Position>, JobError> {
+    if removes_plain_user(room, planned)? {
+        return Ok(Vec::new());
+    }
+    let mut counts = HashMap::<_, usize>::new();
+    let is_among_newest = |&event: &Position| {
+        *counts.entry(room.sender_at(event)).and_modify(|it| *it += 1).or_default()
+            < NEWEST_OF_SENDER
+    };
+    let restrictions =
+        room.all_positions().rev().filter(|&it| room.effect_at(it) == Effect::Restricts);
+    let at_stake = at_stake(room, planned, restrictions.filter(is_among_newest));
+    let oldest = at_stake.last().copied().unwrap_or_default();
+    let (mut endangered, mut covered) = (Vec::new(), Ancestors::default());
+    for (checked, event) in at_stake.into_iter().enumerate() {
+        if !covered.contains(event) && (checked == MAX_CHECKED || forbids(room, planned, event)?) {
+            covered.add(&[event], |it| room.prev_events_at(it).filter(|&parent| parent >= oldest));
+            endangered.push(event);
+        }
+    }
+    Ok(endangered)
+}
+
+/// Whether `planned` is about the membership of a user who has no power to restrict others.
+fn removes_plain_user(room: &mut LiveRoom, planned: &Pdu) -> Result<bool, JobError> {
+    let Some(user) = planned.state_key().filter(|_| planned.event_type() == MEMBER) else {
+        return Ok(false);
+    };
+    let (entries, create_id) = (auth_events_of(room, planned)?, room.create_id());
+    let levels = entries.iter().find(|it| it.event_type() == "m.room.power_levels");
+    Ok(!Levels { levels, create: &room.held(&create_id)? }.lets_restrict(user))
+}
+
+fn forbids(room: &mut LiveRoom, planned: &Pdu, later: Position) -> Result<bool, JobError> {
+    let (later, create_id) = (room.event_at(later)?, room.create_id());
+    // Of two entries with one key, the first counts.
+    let entries = [vec![planned.clone()], auth_events_of(room, &later)?].concat();
+    Ok(check_with(&later, &room.held(&create_id)?, &entries).is_err())
+}
+
+fn auth_events_of(room: &mut LiveRoom, event: &Pdu) -> Result<Vec<Pdu>, JobError> {
+    event.auth_events().iter().map(|id| room.held(id)).collect()
 }
 
 /// The state events among `events` that rest on the entry which `planned` replaces.

@@ -90,7 +90,11 @@ impl Member {
             let is_ban = membership_of(&event).as_deref() == Some("ban");
             let mut merge = self.make_if_allowed(Draft::dummy(draft.sender.clone())).await?;
             if merge.is_none() && is_ban && self.targets_a_moderator(&event).await? {
-                merge = self.make_if_allowed(Draft::dummy_ban(&event)).await?;
+                let [ban, entry] = Draft::dummy_entries(&event);
+                merge = match self.make_if_allowed(ban).await? {
+                    None => self.make_if_allowed(entry).await?,
+                    made => made,
+                };
             }
             match merge {
                 Some(merge) => {

@@ -23,7 +23,7 @@ pub(super) enum Reason {
     Lagging,
     /// Merging it would cost as much as the whole room. Anybody can make such a branch, and every
     /// server would merge it at the same time, each in a shape of its own. So no user's event does,
-    /// unless there is a restriction on it. One resident's dummy event does.
+    /// unless a restriction is at stake. One resident's dummy event does.
     Ancient,
 }
 

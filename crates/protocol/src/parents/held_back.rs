@@ -18,12 +18,19 @@ pub(super) struct HeldBack {
     /// The unmerged events with a child that is held back for longer, and whether each has been held
     /// back itself. Otherwise anybody could hide any event below a costly merge.
     covered: BTreeMap<Position, bool>,
+    /// When the other servers will have had time for all the merges, unless more come.
+    worked_out_at: Time,
 }
 
 impl HeldBack {
     /// Holds back a merge. That takes effect with the next [`retrace`](Self::retrace).
     pub fn insert(&mut self, merge: Position, until: Time) {
         self.merges.insert(merge, until);
+    }
+
+    /// Says that the other servers may need so long for the merges that are held back.
+    pub fn expect_work(&mut self, until: Time) {
+        self.worked_out_at = self.worked_out_at.max(until);
     }
 
     /// Looks at the events from `first` on again.
@@ -50,9 +57,10 @@ impl HeldBack {
 
     /// Lets go of the events whose time is over, and says whether there were any.
     pub fn release(&mut self, now: Time) -> bool {
-        let is_over = self.merges.extract_if(.., |_, until| *until <= now).count() > 0;
+        let has_ended = |until: Time| until.min(self.worked_out_at) <= now;
+        let is_over = self.merges.extract_if(.., |_, until| has_ended(*until)).count() > 0;
         if is_over {
-            self.events.retain(|_, until| *until > now);
+            self.events.retain(|_, until| !has_ended(*until));
         }
         if self.merges.is_empty() {
             self.covered.clear();
@@ -76,6 +84,10 @@ impl HeldBack {
 
     pub fn is_merge(&self, event: Position) -> bool {
         self.merges.contains_key(&event)
+    }
+
+    pub fn len(&self) -> usize {
+        self.merges.len()
     }
 
     pub fn is_empty(&self) -> bool {

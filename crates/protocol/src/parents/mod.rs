@@ -88,11 +88,11 @@ pub struct Parents {
 
 /// Which far branches new parents take in.
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Far {
+enum Far<'a> {
     None,
-    /// Our own events.
-    Own,
-    /// Those, restrictions, and the other side of a partition.
+    /// Our own events, and then these.
+    Own(&'a [Position]),
+    /// Our own events, restrictions, and the other side of a partition.
     Urgent,
     All,
 }
@@ -442,9 +442,15 @@ impl Parents {
             }
             self.wants_dummy_event = true;
         }
+        self.without_due_merge(now, room)
+    }
+
+    /// The same if no merge were due. Asking for these puts none off.
+    pub fn without_due_merge(&mut self, now: Time, room: &mut impl Graph) -> Vec<Position> {
+        self.choose(now, room);
         let brings_much = self.unmerged_own().any(|event| self.deferred.is_large(event));
         self.has_merged_amid_backlog |= brings_much && self.is_amid_backlog(now);
-        let far = if self.unmerged_own().next().is_some() { Far::Own } else { Far::None };
+        let far = if self.unmerged_own().next().is_some() { Far::Own(&[]) } else { Far::None };
         self.extend(room, MAX_PREV_EVENTS, far)
     }
 
@@ -461,6 +467,28 @@ impl Parents {
     /// The `prev_events` for a new event that merges the far branches, whether or not that is due.
     pub fn for_merge(&mut self, now: Time, room: &mut impl Graph) -> Vec<Position> {
         self.merge(now, room, Far::All)
+    }
+
+    /// The forward extremities that are worth merging out of turn, oldest first. Half a backlog is not,
+    /// since its rest would still lack all that is ours.
+    pub fn mergeable(&self, now: Time, room: &impl Graph) -> Vec<Position> {
+        let is_backlog = |tip| self.is_amid_backlog(now) && self.deferred.is_large(tip);
+        let mut tips = room.forward_extremities();
+        tips.retain(|&tip| !is_backlog(tip) && !self.held_back.contains(tip));
+        tips
+    }
+
+    /// The `prev_events` for an event that merges as many of those `tips` as fit, however far they are.
+    pub fn for_merge_of(
+        &mut self,
+        now: Time,
+        room: &mut impl Graph,
+        tips: &[Position],
+    ) -> Vec<Position> {
+        self.choose(now, room);
+        let mut tips = origins_in_turn(room, tips);
+        tips.truncate(MAX_PREV_EVENTS + MAX_CHOSEN);
+        self.extend(room, MAX_PREV_EVENTS, Far::Own(&tips))
     }
 
     /// While other servers' large merges are waiting to be worked out, ours leaves the lagging
@@ -553,20 +581,14 @@ impl Parents {
         tips
     }
 
-    /// The forward extremities that could be merged now, but have no slot among `cited`. Oldest first.
-    pub fn crowded_out(&self, room: &impl Graph, cited: &[Position]) -> Vec<Position> {
-        let mut tips = self.waiting(&room.forward_extremities());
-        tips.retain(|tip| !cited.contains(tip));
-        tips
-    }
-
     /// Keeps new events off costly merges, for which other servers may have had no turn yet, and off
     /// all that descends from them. It must be called before the next choice.
     pub fn hold_back(&mut self, now: Time, room: &impl Graph, merges: &[Position]) {
-        self.hold_back_for(now, room, merges, Duration::ZERO);
+        self.hold_back_for(now, room, merges, self.timers.costly_deferral);
     }
 
-    /// Does that for `at_least` so long, if that is longer than usual.
+    /// Does that for `at_least` so long, if that is longer than usual. With zero, it ends early if
+    /// costly merges are few and no more come, as after a heal: all have had time for those by then.
     pub fn hold_back_for(
         &mut self,
         now: Time,
@@ -578,7 +600,11 @@ impl Parents {
         self.costly_merges += merges.len() as u64;
         let unmerged = merges.iter().copied().filter(|&merge| !self.merged.contains(merge));
         let until = now + self.timers.costly_deferral.max(at_least);
-        unmerged.clone().for_each(|merge| self.held_back.insert(merge, until));
+        for merge in unmerged.clone() {
+            self.held_back.insert(merge, until);
+            let for_all = self.timers.turn_for_costly_merge * self.held_back.len() as u32;
+            self.held_back.expect_work(if at_least.is_zero() { now + for_all } else { until });
+        }
         self.held_back.retrace(room, &self.merged, unmerged.min().unwrap_or(room.end()));
         // Our dummy event for an ancient branch is held back too. Its parents stand in for it.
         let stand_ins = |&event: &Position| match room.effect(event) {
@@ -699,7 +725,7 @@ impl Parents {
         let mut near = self.in_order(room, restrictions, &waiting);
         let candidates = [&far[..], &near].concat();
         let comparison = match taken {
-            Far::None | Far::Own => self.compare_near(room, &self.chosen, &candidates),
+            Far::None | Far::Own(_) => self.compare_near(room, &self.chosen, &candidates),
             Far::Urgent | Far::All => self.compare(room, &candidates),
         };
         near.retain(|&event| comparison.is_near(event, comparison.parents));
@@ -723,7 +749,9 @@ impl Parents {
         }
         let could_be_dropped = |&it: &_| it >= self.arrivals.settled || !self.merged.contains(it);
         let mut far = Vec::from_iter(self.own.iter().copied().filter(could_be_dropped));
-        if taken != Far::Own {
+        if let Far::Own(further) = taken {
+            far.extend(further);
+        } else {
             let after_own = far.len().min(FIRST_OWN);
             far.splice(after_own..after_own, senders_in_turn(room, restrictions.to_vec()));
             far.extend(self.deferred.because(Reason::OtherSide).take(1));

@@ -847,6 +847,27 @@ fn a_descendant_is_merged_once_its_own_costly_ancestors_have_had_their_time() {
     server.assert_all_descend_from(last);
 }
 
+/// For how many seconds the first of some costly merges, which come half a minute apart, is held back.
+fn seconds_held_back(merges: u64, excess: Duration) -> Option<u64> {
+    let mut server = Server::new(1);
+    (0..3600).find(|second| {
+        if second % 30 == 0 && second / 30 < merges {
+            let merge = server.room.chain(&[TIP, Position::new(5)], 1);
+            server.parents.hold_back_for(server.now.time, &server.room, &[merge], excess);
+        }
+        let heads = server.for_feed();
+        server.wait(Duration::from_secs(1));
+        heads.contains(&(TIP + 1))
+    })
+}
+
+#[test]
+fn the_one_costly_merge_of_a_heal_is_built_on_after_a_minute_but_a_supply_is_not() {
+    let held = [1, 2, 100].map(|merges| seconds_held_back(merges, Duration::ZERO));
+    assert_eq!(held, [60, 150, 600].map(Some));
+    assert_eq!(seconds_held_back(1, Duration::from_secs(1)), Some(600));
+}
+
 #[test]
 fn a_ban_on_top_of_a_costly_merge_is_merged_in_time_and_frees_what_follows() {
     let mut server = Server::new(1);

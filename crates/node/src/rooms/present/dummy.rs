@@ -21,17 +21,20 @@ impl Draft {
         Self { sender, event_type, state_key: None, content: "{}".into() }
     }
 
-    /// The same before a `restriction` whose sender may send no messages. It bans a user who cannot
-    /// exist, and so takes nothing from anybody.
-    pub(crate) fn dummy_ban(restriction: &Pdu) -> Self {
+    /// What can take its place before a `restriction` whose sender may send no messages: a ban of a user
+    /// who cannot exist, or else an entry that means nothing. Neither takes anything from anybody.
+    pub(crate) fn dummy_entries(restriction: &Pdu) -> [Self; 2] {
         // An entry is not sent again with the same content.
         let (reason, nonce) = ("Merges forward extremities", restriction.id().to_string());
-        Self {
-            sender: restriction.sender().into(),
+        let dummy = Self::dummy(restriction.sender().into());
+        let ban = Self {
             event_type: "m.room.member".into(),
             state_key: Some("@nobody:roomstate.invalid".into()),
             content: json!({"membership": "ban", "reason": reason, "nonce": nonce}).to_string(),
-        }
+            ..dummy.clone()
+        };
+        let content = json!({"nonce": nonce}).to_string();
+        [ban, Self { state_key: Some(String::new()), content, ..dummy }]
     }
 }
 
@@ -69,11 +72,21 @@ impl Present<'_> {
         }
     }
 
-    /// The near forward extremities that an event on these `parents` would leave out, oldest first.
-    pub(crate) fn crowded_out(&mut self, parents: &[EventId]) -> Vec<Position> {
-        let cited = Vec::from_iter(parents.iter().filter_map(|id| self.room.position(id)));
+    /// The parents of a user's event if no merge were due, and all forward extremities that could be merged.
+    pub(crate) fn parents_and_mergeable(
+        &mut self,
+    ) -> Result<(Vec<EventId>, Vec<Position>), JobError> {
+        let usual = self.derive(|parents, graph| parents.without_due_merge(now().time, graph))?;
         let (parents, graph) = self.parts();
-        parents.crowded_out(&graph, &cited)
+        Ok((usual, parents.mergeable(now().time, &graph)))
+    }
+
+    /// The `prev_events` for a dummy event that merges some of these `tips`.
+    pub(crate) fn parents_for_merge_of(
+        &mut self,
+        tips: &[Position],
+    ) -> Result<Vec<EventId>, JobError> {
+        self.derive(|parents, graph| parents.for_merge_of(now().time, graph, tips))
     }
 
     /// The oldest forward extremity that `heads` leave out, if a feed should have had it by now.
