@@ -235,7 +235,7 @@ the README's [known issues](../README.md#known-issues).
 - [A member's kick of a moderator undid a ban that the member had shown](bugs/a-kick-in-a-crowd-undid-a-ban.md).
 - [A pushed knock and its withdrawal behind a far leave got 503 for as long as the room was quiet](bugs/a-knock-behind-a-far-leave-is-put-off.md).
 - [A banned server got a user back into a closed room, as an ancestor of a knock or of a waiting message](bugs/a-knock-brought-a-backdated-join.md).
-- [A kicked moderator's knock on a fork gets its backdated redaction obeyed](bugs/a-knock-on-a-fork-hides-a-kick.md).
+- [A kicked moderator's knock on a fork got its backdated redaction obeyed](bugs/a-knock-on-a-fork-hides-a-kick.md).
 - [A feeder that lagged moved a member's state backwards](bugs/a-lagging-feeder-moved-a-member-back.md).
 - [After creating a room with a very large create event, the server never started again](bugs/a-large-create-event-stopped-a-server.md).
 - [A large or growing crowd was not merged before a moderator's ban, which then undid that moderator's bans](bugs/a-large-crowd-was-not-merged-at-all.md).

@@ -9,13 +9,14 @@
 **Fix.** An export does show the outcome: the target is redacted. So an import obeys a redaction whose target the file has only redacted, as far as the redaction's own `auth_events` allow.
 That needs no new format, and so holds for the exports of earlier versions too.
 
-**Test.** `redacting::an_export_and_an_import_keep_what_was_erased_and_what_was_not`.
+That caused a bug, which a tester showed: a target is also redacted while its server is still seeking its content. A banned moderator's redaction of it was then obeyed after the import.
+So an export now marks a redaction that its server has ignored, if no whole copy of the target shows that, and the import ignores it too.
 
-**Cost.** If the exporting server had ignored a former moderator's redaction, and was also still seeking the content of that very target, the importing one obeys it.
+**Test.** In `redacting`: `an_export_and_an_import_keep_what_was_erased_and_what_was_not` and `an_import_obeys_no_redaction_that_was_ignored_while_its_target_lacked_its_content`.
 
-## Still open
+**Cost.** Such a line has `unsigned["org.roomstate.ignored"]`, which earlier versions pass over. An export with `after` does not repeat the line if a replica has had that redaction obeyed since.
 
-A tester of this fix has shown that cost: after an import, a banned moderator's redaction is obeyed, and the whole copy is not served when it comes. This fix has caused that, and stays, since it keeps erased words from coming back.
-No further fix was tried. An export would have to say which redactions were obeyed.
+## What remains
 
-`import-obeys-no-redaction-that-was-ignored` in `tools/known-issues/erasures.py` is expected to fail.
+An earlier version's export has no marks. Two of its servers, of which one has obeyed the redaction and the other has ignored it and lacks the content, export the same lines. So no import can be right for both, and ours keeps the words erased.
+Upgrade before you export. `import-of-an-old-export-obeys-no-ignored-redaction` in `tools/known-issues/erasures.py` is expected to fail.

@@ -1,14 +1,15 @@
-"""What remains after the fixes for redactions at a promotion and an import, and for old transaction IDs."""
+"""What remains after the fixes for redactions at an import and for old transaction IDs."""
 import base64
 import hashlib
-import time
 
 from nacl.signing import SigningKey
 
 from lib.federation import API, Server, escape, in_room
 from lib.hostile import Hostile, canonical, digest, event_id, redacted, signature
 from lib.members import Room
-from lib.scenarios import CONTROL, FOLDER, eventually, execute, program, require, run, set_up, throughout
+from lib.scenarios import CONTROL, FOLDER, eventually, execute, program, require, run, set_up
+
+IGNORED = b',"unsigned":{"org.roomstate.ignored":true}'
 
 
 def has_words(server, room, event):
@@ -20,50 +21,9 @@ def set_users(admin, room, users):
     return admin.send(room, "m.room.power_levels", levels | {"users": users}, state_key="")
 
 
-@set_up()
-def erased_by_a_member(flags=()):
-    """Returns a room, its member, and a message whose redaction that has obeyed. The admin has ignored it, since it crossed its sender's kick."""
-    room = Room()
-    member, moderator = room.let_in(room.newcomer(flags)), room.others[0]
-    room.set_levels(users={moderator.user: 50})
-    said = room.admin.say(room.id, "SECRET")
-    room.settle()
-    room.links.cut_off(room.admin)
-    room.await_shown(member, moderator.send(room.id, "m.room.redaction", {"redacts": said}))
-    room.admin.set_membership(room.id, moderator.user, "leave")
-    require(not has_words(member, room.id, said), "the member has not obeyed")
-    room.links.heal()
-    room.await_shown(member, room.admin.say(room.id), 60)
-    return room, member, said
-
-
-def require_erased_as_resident(room, member, said):
-    with set_up():
-        member.settle_in(room.id, [room.admin], 60)
-    throughout(30, lambda: require(not has_words(member, room.id, said), "the words that it had erased are back"))
-
-
-def promotion_keeps_an_erasure_that_has_left_the_timeline():
-    """A member obeys a redaction that crosses its sender's kick. 150 messages push that out of its timeline of 100, and it becomes
-    a resident. The words must stay erased. In the control there are 10 messages."""
-    room, member, said = erased_by_a_member(["--set=limits.timeline_events=100"])
-    with set_up():
-        room.await_shown(member, [room.admin.say(room.id) for _ in range(10 if CONTROL else 150)][-1], 90)
-    require_erased_as_resident(room, member, said)
-
-
-def new_join_keeps_a_member_s_erasure():
-    """The same member is kicked, and joins again as a resident. The words must stay erased. In the control it is not kicked."""
-    room, member, said = erased_by_a_member()
-    with set_up():
-        CONTROL or room.admin.set_membership(room.id, member.user, "leave")
-        time.sleep(10)
-    require_erased_as_resident(room, member, said)
-
-
-def import_obeys_no_redaction_that_was_ignored():
+def import_of_an_old_export_obeys_no_ignored_redaction():
     """A banned moderator redacts a message of which a relay has given only the redacted copy. The server ignores that, and is moved by
-    export and import. It must still take the whole copy. In the control it is only restarted."""
+    an export without marks, as earlier versions made. It must still take the whole copy. In the control the export keeps its marks."""
     admin, moderator, author = Server("A").start(), Hostile(), Hostile("127.0.0.67")
     with set_up():
         set_users(admin, room := admin.create(), {moderator.user: 50})
@@ -74,13 +34,12 @@ def import_obeys_no_redaction_that_was_ignored():
         redaction = moderator.event(room, "m.room.redaction", {"redacts": event_id(said)}, [event_id(said)], its_auth)
         require(len(admin.post([canonical(said | {"content": {}}), canonical(redaction)])) == 2, "the events are not taken")
         eventually(10, lambda: admin.state_hash(room, event_id(redaction)))
-        (FOLDER / "events").write_bytes(admin.export(room))
+        (FOLDER / "events").write_bytes(admin.export(room).replace(b"" if CONTROL else IGNORED, b""))
         (FOLDER / "keys").write_bytes(admin.ok("the keys", f"{API}/keys?room_id={escape(room)}").body)
         admin.kill()
-        if not CONTROL:
-            admin.flags[admin.flags.index("--data") + 1] = FOLDER / "new"
-            done = execute(program("roomstate"), "import", FOLDER / "events", "--keys", FOLDER / "keys", "--data", FOLDER / "new")
-            require(done.returncode == 0, f"import exits {done.returncode}: {done.stderr[-160:]}")
+        admin.flags[admin.flags.index("--data") + 1] = FOLDER / "new"
+        done = execute(program("roomstate"), "import", FOLDER / "events", "--keys", FOLDER / "keys", "--data", FOLDER / "new")
+        require(done.returncode == 0, f"import exits {done.returncode}: {done.stderr[-160:]}")
         admin.start()
         eventually(30, lambda: admin.say(room))
         require(admin.post([canonical(said)]), "the whole copy is not acknowledged")
@@ -117,6 +76,4 @@ def old_transaction_id_outlasts_a_redaction_and_a_lost_disk():
     require(retried == first, "the retry makes a second event")
 
 
-run([promotion_keeps_an_erasure_that_has_left_the_timeline, import_obeys_no_redaction_that_was_ignored,
-     old_transaction_id_outlasts_a_redaction_and_a_lost_disk,
-     new_join_keeps_a_member_s_erasure], seconds=220)
+run([import_of_an_old_export_obeys_no_ignored_redaction, old_transaction_id_outlasts_a_redaction_and_a_lost_disk], seconds=220)

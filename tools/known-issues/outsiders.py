@@ -3,9 +3,9 @@ from lib.federation import API, Server, require_alike, start_all
 from lib.scenarios import CONTROL, eventually, require, run, set_up
 
 
-def returning_resident_obeys_a_redaction_with_a_reason():
-    """In a room of version 10 under `joined` visibility, A redacts a message with a reason while B is out. B returns, and must erase the
-    message. In the control the redaction has no reason."""
+def returning_resident_obeys_a_former_moderator():
+    """In a room of version 10 under `joined` visibility, a moderator redacts a message with a reason and leaves, while B is out. B returns,
+    and must erase the message. In the control the moderator stays."""
     servers = admin, returning = [Server(label) for label in "AB"]
     with set_up():
         start_all(servers)
@@ -15,9 +15,11 @@ def returning_resident_obeys_a_redaction_with_a_reason():
         require_alike(servers, room, said := admin.say(room, "SECRET"))
         returning.set_membership(room, returning.user, "leave")
         eventually(10, lambda: require(admin.membership(room, returning.user) == "leave", "no leave"))
-        admin.send(room, "m.room.redaction", {"redacts": said} | ({} if CONTROL else {"reason": "spam"}))
+        admin.set_membership(room, moderator := f"@moderator:{admin.name}", "join")
+        admin.send(room, "m.room.redaction", {"redacts": said, "reason": "spam"}, sender=moderator)
+        CONTROL or admin.set_membership(room, moderator, "leave", sender=moderator)
         returning.settle_in(room, [admin])
     eventually(20, lambda: require(b"SECRET" not in returning.export(room), "the export has the redacted message"))
 
 
-run([returning_resident_obeys_a_redaction_with_a_reason], seconds=100)
+run([returning_resident_obeys_a_former_moderator], seconds=100)

@@ -239,10 +239,13 @@ impl<'a> CurrentState<'a> {
     }
 
     /// Notes a message of a former member, unless the frame shows that it precedes the removal. That an
-    /// entry descends from it is not enough, for a ban may follow a kick that it has evaded.
+    /// entry descends from it is not enough, for a ban may follow a kick that it has evaded, and the
+    /// sender's own leave may have won over one.
     fn note_former_member(&mut self, pdu: &Pdu, entry: Option<EventId>) {
-        let ends_cited_join =
-            |it: &&Pdu| pdu.auth_events().iter().all(|id| it.auth_events().contains(id));
+        let ends_cited_join = |it: &&Pdu| {
+            it.sender() != pdu.sender()
+                && pdu.auth_events().iter().all(|id| it.auth_events().contains(id))
+        };
         let precedes = entry.is_some_and(|entry| {
             self.in_frame.get(&entry).is_some_and(ends_cited_join)
                 && self.ancestors_of(entry).contains(&pdu.id())

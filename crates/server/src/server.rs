@@ -14,7 +14,7 @@ use roomstate_node::key_exchange::KeyExchange;
 use roomstate_node::member::Members;
 use roomstate_node::metrics::Metrics;
 use roomstate_node::replicas::Replicas;
-use roomstate_node::rooms::{Context, Rooms};
+use roomstate_node::rooms::{Context, Rooms, member_erasures};
 use roomstate_node::write_batch::WriteBatches;
 use roomstate_node::{Draft, Records, RoomHandle, Settings, Standing, Stop};
 use roomstate_node::{errors, join, keys, proving, sync, witness};
@@ -265,6 +265,7 @@ impl Server {
             server.matrix.forget(&room_id);
             server.intake.parked.remove(&server.intake.parked.of_room(&room_id))?;
             server.records().transact(|records| crate::assumed::forget(records, &room_id))?;
+            server.records().transact(|records| member_erasures::forget(records, &room_id))?;
             server.records().transact(Database::scrub)?;
             Ok(())
         })

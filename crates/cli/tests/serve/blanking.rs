@@ -195,8 +195,8 @@ fn a_server_gets_the_messages_since_its_invite_only_under_invited_visibility() {
     }
 }
 
-#[test]
-fn a_returning_resident_obeys_a_redaction_that_the_history_visibility_would_hide() {
+/// Two residents of a room of version 10, and a message that both have.
+fn with_hidden_history() -> (Scene, EventId) {
     let host = Node::new().started();
     let room_id = host.create_room(json!({"creator": host.user("admin"), "room_version": "10"}));
     let mut scene = Scene::around(host, &room_id);
@@ -204,6 +204,28 @@ fn a_returning_resident_obeys_a_redaction_that_the_history_visibility_would_hide
     scene.join_as_resident(Node::new().started(), 0);
     let seen = scene.say(0);
     scene.converge();
+    (scene, seen)
+}
+
+#[test]
+fn a_returning_resident_learns_a_hidden_redaction_s_target_from_its_sender_and_not_the_reason() {
+    let (mut scene, seen) = with_hidden_history();
+    let path = scene.path("export");
+    let export = |node: &Node| String::from_utf8(node.get(&path).bytes).unwrap();
+    scene.set_membership(1, &scene.admin(1), "leave");
+    eventually(|| export(&scene.residents[0]).contains("\"leave\""));
+    scene.send(0, "m.room.redaction", None, json!({"redacts": seen, "reason": "unseen"}));
+    let node = scene.residents.remove(1);
+    assert!(export(&node).contains("secret"));
+    scene.join_as_resident(node, 0);
+    scene.converge();
+    eventually(|| !export(&scene.residents[1]).contains("secret"));
+    assert!(!export(&scene.residents[1]).contains("unseen"));
+}
+
+#[test]
+fn a_returning_resident_obeys_a_redaction_that_the_history_visibility_would_hide() {
+    let (mut scene, seen) = with_hidden_history();
     let user = scene.admin(1);
     scene.set_membership(1, &user, "leave");
     eventually(|| {

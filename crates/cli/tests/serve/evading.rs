@@ -207,6 +207,96 @@ fn many_later_memberships_do_not_make_a_member_obey_a_backdated_redaction() {
 }
 
 #[test]
+fn a_knock_on_a_fork_gets_nothing_backdated_past_a_kick() {
+    // In the second case a leave that replaces the join itself wins, after the knock of a third branch.
+    for ends_with_leave in [false, true] {
+        let scene = Scene::new(3);
+        let (mut member, player) = (join_as_member(&scene), scene.add_player());
+        scene.converge();
+        scene.set_power(0, json!({&player.user: 50}));
+        scene.set_join_rule("knock");
+        let said = scene.say(0);
+        scene.converge();
+        Reader::new(&scene.room_id).until(&member, &said.to_string());
+        let tokens = [&scene.residents[0], &member].map(|it| newest_token(&scene, it));
+        member.kill();
+        let mut sketch = scene.sketch(0);
+        let honest = sketch.messages(&player, said, 1);
+        scene.deliver(0, &mut sketch);
+        silence(&scene, &player, true);
+        scene.converge();
+
+        let (backdated, kind) = (sketch.messages(&player, honest, 2), ("m.room.redaction", None));
+        let redaction = sketch.write(&player, &[backdated], kind, json!({"redacts": said}));
+        let mut set = |parent, to| {
+            // The resolution orders them by their times.
+            let earlier_ms = roomstate_federation::now_ms();
+            eventually(|| roomstate_federation::now_ms() > earlier_ms);
+            sketch.set_membership(&player, parent, &player.user, to)
+        };
+        let leave = set(if ends_with_leave { honest } else { redaction }, "leave");
+        let mut entry = set(leave, "knock");
+        if ends_with_leave {
+            entry = set(redaction, "leave");
+        }
+        scene.deliver(0, &mut sketch);
+        let last = scene.say(0);
+        scene.converge();
+        assert_eq!(scene.membership(0, &player.user), json!(entry));
+        member.start();
+        await_whole_history(&scene, &member, last);
+        let outcome = |node: &Node, token: &str| {
+            let mut event = node.get(&scene.path(&format!("events/{said}"))).json;
+            let pages = [("timeline", token), ("messages", "")];
+            (event["content"]["body"].take(), pages.map(|it| shown(&scene, node, &player, it)))
+        };
+        let outcomes = [outcome(&scene.residents[0], &tokens[0]), outcome(&member, &tokens[1])];
+        assert_eq!(outcomes, [(); 2].map(|()| (json!("secret"), [1, 1])), "{ends_with_leave}");
+    }
+}
+
+#[test]
+fn a_kick_behind_a_knock_still_counts_once_its_sender_has_lost_the_right() {
+    for kicks in [true, false] {
+        let scene = Scene::new(1);
+        let [moderator, player] = [(); 2].map(|()| scene.add_player());
+        scene.set_power(0, json!({&moderator.user: 100, &player.user: 50}));
+        scene.set_join_rule("knock");
+        let (said, mut sketch) = (scene.say(0), scene.sketch(0));
+        sketch.set_membership(&moderator, said, &player.user, "leave");
+        scene.deliver(0, &mut sketch);
+        match kicks {
+            true => silence(&scene, &moderator, true),
+            false => scene.set_power(0, json!({&player.user: 50})),
+        };
+        let kind = ("m.room.redaction", None);
+        let redaction = sketch.write(&player, &[said], kind, json!({"redacts": said}));
+        let leave = sketch.set_membership(&player, redaction, &player.user, "leave");
+        sketch.set_membership(&player, leave, &player.user, "knock");
+        scene.deliver(0, &mut sketch);
+        let event = scene.residents[0].get(&scene.path(&format!("events/{said}"))).json;
+        assert_eq!(event["content"]["body"], "secret", "{kicks}");
+    }
+}
+
+#[test]
+fn a_former_moderator_s_backdated_kick_hides_nothing_of_a_user_who_has_left() {
+    for kicks in [true, false] {
+        let scene = Scene::new(1);
+        let (node, [former, player]) = (&scene.residents[0], [(); 2].map(|()| scene.add_player()));
+        let fork = scene.set_power(0, json!({&former.user: 50}));
+        silence(&scene, &former, kicks);
+        let mut sketch = scene.sketch(0);
+        let said = sketch.messages(&player, sketch.head(), 3);
+        sketch.set_membership(&player, said, &player.user, "leave");
+        sketch.set_membership(&former, fork, &player.user, "leave");
+        scene.deliver(0, &mut sketch);
+        scene.say(0);
+        assert_eq!(shown(&scene, node, &player, ("messages", "")), 3, "{kicks}");
+    }
+}
+
+#[test]
 fn a_resident_shows_what_a_user_has_said_long_before_its_ban() {
     let scene = Scene::new(1);
     let (node, player) = (&scene.residents[0], scene.add_player());

@@ -225,6 +225,55 @@ fn a_member_that_becomes_a_resident_still_obeys_a_redaction_that_crossed_its_sen
 }
 
 #[test]
+fn an_erasure_outlasts_a_member_s_timeline() {
+    check_lasting_erasure(|scene, mut member| {
+        member.kill();
+        let member = member.with("--set", "limits.timeline_events=8").started();
+        (0..10).for_each(|_| drop(until_entry(scene, &member, scene.say(0))));
+        member
+    });
+}
+
+#[test]
+fn an_erasure_outlasts_a_membership() {
+    check_lasting_erasure(|scene, member| {
+        scene.set_membership(0, &member.user("new"), "leave");
+        scene.converge();
+        eventually(|| member.get(&scene.path("timeline")).json["member"]["removed"] == true);
+        member
+    });
+}
+
+#[test]
+fn an_erasure_reaches_a_room_that_no_member_hands_over_to() {
+    check_lasting_erasure(|scene, member| {
+        let join = scene.path("join");
+        assert_eq!(member.try_request("DELETE", &join, &[], "").unwrap().status, 200);
+        member
+    });
+}
+
+/// A member obeys a redaction that crosses its sender's leave. After `go_on` it becomes a resident.
+fn check_lasting_erasure(go_on: impl Fn(&Scene, Node) -> Node) {
+    let Redacting { scene, member, player, message } = Redacting::by_player_with(50);
+    let (mut sketch, content) = (scene.sketch(0), json!({"redacts": message}));
+    let whole = sketch.room.event(&message).unwrap().unwrap();
+    let redaction = sketch.write(&player, &[message], ("m.room.redaction", None), content);
+    scene.deliver(0, &mut sketch);
+    Reader::new(&scene.room_id).until(&member, &redaction.to_string());
+    sketch.set_membership(&player, message, &player.user, "leave");
+    scene.deliver(0, &mut sketch);
+    scene.converge();
+
+    let (member, via) = (go_on(&scene, member), [&scene.residents[0].name]);
+    let join = json!({"user": member.user("new"), "via": via, "until": "resident"});
+    assert_eq!(last_status(&member.in_room(&scene.room_id, "join", join))["stage"], "resident");
+    member.save(&[whole]);
+    let reply = member.get(&scene.path(&format!("events/{message}")));
+    assert!(reply.status == 200 && !has_secret(&reply.bytes), "{}", reply.json);
+}
+
+#[test]
 fn a_member_ignores_the_redaction_of_a_user_who_has_been_promoted_since() {
     let mut it = Redacting::by_player_with(0);
     it.member.kill();

@@ -331,6 +331,25 @@ fn an_export_and_an_import_keep_what_was_erased_and_what_was_not() {
 }
 
 #[test]
+fn an_import_obeys_no_redaction_that_was_ignored_while_its_target_lacked_its_content() {
+    let mut scene = Scene::new(RoomVersion::V12);
+    let evidence = scene.say(CAROL, "evidence");
+    *scene.events.last_mut().unwrap() = evidence.redacted();
+    scene.set_membership(ALICE, BOB, "ban");
+    scene.redact_after(&evidence, BOB, &evidence);
+    let old = node();
+    scene.events.chunks(1).for_each(|events| old.save(events));
+
+    let export = |node: &Node| node.get(&room_path(evidence.room_id(), "export")).bytes;
+    let second = stopped_after_importing(&export(&old)).started();
+    let third = stopped_after_importing(&export(&second)).started();
+    for node in [old, second, third] {
+        node.save(std::slice::from_ref(&evidence));
+        assert!(serves_whole(&node, &evidence));
+    }
+}
+
+#[test]
 fn an_older_file_under_a_newer_write_ahead_log_brings_no_content_back() {
     let (mut scene, mut node) = (Scene::new(RoomVersion::V12), node());
     let target = scene.say(CAROL, SECRET);

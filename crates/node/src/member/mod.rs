@@ -66,7 +66,7 @@ use self::whole_state::WholeState;
 pub(crate) use self::whole_state::{Seed, remove_whole_state, seed_while_there};
 use crate::author::retries::{Refusals, Turns};
 use crate::keys::RoomKeys;
-use crate::rooms::Context;
+use crate::rooms::{Context, member_erasures};
 use crate::witness::{Convictions, WitnessClient};
 
 const TIMERS: Timers = Timers::DEFAULT;
@@ -235,7 +235,9 @@ impl Members {
             let (records, tables) = (&members.services.context.records, Tables::of(&create));
             records.transact(|database| tables.store_progress(database, &progress))?;
             let view = members.restored_view(progress, outbox, &policy);
-            members.insert(Member::new(members.services.clone(), policy, create, view));
+            let member = Member::new(members.services.clone(), policy, create, view);
+            records.transact(|database| redactions::move_earlier_rows(&member, database))?;
+            members.insert(member);
         }
         Ok(members)
     }
@@ -286,7 +288,7 @@ impl Members {
         member
     }
 
-    /// Ends a membership, and erases all that was kept of it but the hashes of its transaction IDs.
+    /// Ends a membership, and erases all that was kept of it but its erasures and the hashes of its transaction IDs.
     pub async fn forget(&self, room_id: &RoomId) -> Result<bool, MemberError> {
         if let Some(tables) = { self.suspended.lock().remove(room_id) } {
             self.services.context.records.run(move |it| tables.erase_suspended(it)).await?;
@@ -453,11 +455,12 @@ impl Member {
             .await;
     }
 
-    /// Ends a membership whose join was wrong, and discards its timeline.
+    /// Ends a membership whose join was wrong, and discards its timeline and its erasures.
     pub async fn refute(&self) {
         let end = |member: &Inner, database: &mut Database, view: &mut View| {
             if !matches!(view.progress.ending, Some(Ending::Resident(_))) {
                 view.progress.ending = Some(Ending::Refuted);
+                member_erasures::forget(database, member.create.room_id())?;
             }
             timeline::prune(member, database, &mut view.progress.timeline, 0)
         };

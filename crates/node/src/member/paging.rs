@@ -94,9 +94,9 @@ impl Member {
     pub(super) async fn page(&self, wanted: Wanted<'_>) -> Result<Frame, MemberError> {
         let (_, (mut page, _)) = self.ask_residents(&[], |it| self.page_from(it, &wanted)).await?;
         // The resident may lack a redaction that we have, or ignore it.
-        self.read(move |member, database, _| {
+        self.read(move |_, database, _| {
             for event in &mut page.events {
-                super::redactions::erase_if_covered(member, database, event)?;
+                super::redactions::erase_if_covered(database, event)?;
             }
             Ok(page)
         })

@@ -9,7 +9,7 @@
 //! | `member transactions` | a hash of a transaction ID | when it was used, any refusal, and its event |
 //! | `member timeline` | a position | an event with its record |
 //! | `member positions` | an event ID | its position, which outlasts an event that is merged late |
-//! | `member redacted` | a target, and the server that it must be from | the position of its redaction |
+//! | `member redacted` | a target, and the server that it must be from | the position of its redaction. Only earlier versions wrote it |
 //! | `member anchors` | a position | the certificate of the frame that ended there |
 //! | `member scrollbacks` | the name in a token | when it was given, and the links below that place |
 

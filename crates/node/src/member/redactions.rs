@@ -1,4 +1,4 @@
-//! The redactions in a member's timeline. Each erases its target, whenever and from whomever that
+//! The redactions that a member obeys. Each erases its target, whenever and from whomever that
 //! comes.
 
 use std::collections::{HashMap, HashSet};
@@ -6,26 +6,26 @@ use std::io;
 
 use roomstate_certificate::frame::SealedEvent;
 use roomstate_event::{EventId, Pdu};
-use roomstate_room::{Reach, is_kept_whole};
+use roomstate_room::Reach;
 use roomstate_store::Database;
 
 use super::entries::{Entry, entry_at, entry_of, store};
 use super::progress::REDACTED;
-use super::{Cursor, Inner, Member, MemberError, View};
-use crate::{JobError, LiveRoom};
+use super::{Cursor, Inner, Member, MemberError};
+use crate::rooms::member_erasures::{self, ANY_ORIGIN};
 
-/// Stands for the target's server in the key of a moderator's redaction, which holds for any.
-const ANY_ORIGIN: &str = "";
 const TIMELINE_STEP: u64 = 1000;
 
 /// How far each redaction of a frame reaches. One that is not named reaches nobody.
 pub(super) type Reaches = HashMap<EventId, Reach>;
 
 impl Member {
-    /// Whether a redaction in the timeline covers an event. It blocks.
+    /// Whether a redaction that it has obeyed covers an event. It blocks.
     pub fn has_redacted(&self, event: &Pdu) -> io::Result<bool> {
         let records = &self.services.context.records;
-        records.transact(|database| covers(self, database, event)).map_err(io::Error::other)
+        records
+            .transact(|database| member_erasures::cover(database, event))
+            .map_err(io::Error::other)
     }
 
     /// Waits until the timeline has changed since this was called.
@@ -104,7 +104,6 @@ pub(super) fn obey(
     database: &mut Database,
     redaction: &Pdu,
     reach: Reach,
-    position: u64,
 ) -> io::Result<bool> {
     let Some(target) = redaction.redacts() else { return Ok(false) };
     let origin = match reach {
@@ -112,9 +111,9 @@ pub(super) fn obey(
         Reach::OwnServer => redaction.origin(),
         Reach::Anybody => ANY_ORIGIN,
     };
-    database.put(REDACTED, &redaction_key(member, &target, origin), &position.to_be_bytes())?;
+    member_erasures::note(database, redaction, &target, origin)?;
     if let Some((position, mut entry)) = entry_of(member, database, &target)?
-        && erase_if_covered(member, database, &mut entry.event)?
+        && erase_if_covered(database, &mut entry.event)?
     {
         store(member, database, position, &Entry { is_redacted: true, ..entry })?;
     }
@@ -123,84 +122,34 @@ pub(super) fn obey(
     Ok(true)
 }
 
-/// A redaction in the timeline that the member has obeyed.
-pub(super) struct Obeyed {
-    redaction: EventId,
-    target: EventId,
-    /// The server that the target must be from, or [`ANY_ORIGIN`].
-    origin: String,
-}
-
-impl Obeyed {
-    pub fn all(member: &Inner, database: &mut Database, _: &View) -> io::Result<Vec<Self>> {
-        let (tag, mut rows) = (member.tables.key([]), Vec::new());
-        database.each(REDACTED, |key, position| {
-            if let Some((target, origin)) =
-                key.strip_prefix(&tag[..]).and_then(<[u8]>::split_first_chunk)
-                && let Ok(position) = position.try_into().map(u64::from_be_bytes)
-            {
-                let origin = String::from_utf8_lossy(origin).into_owned();
-                rows.push((position, EventId::from_bytes(*target), origin));
-            }
-        })?;
-        let mut all = Vec::new();
-        for (position, target, origin) in rows {
-            let redaction = entry_at(member, database, position)?.map(|it| it.event.pdu.id());
-            all.extend(redaction.map(|redaction| Self { redaction, target, origin }));
-        }
-        Ok(all)
-    }
-
-    /// Has the room obey it too. That has got its events in another order, and may have ignored it.
-    pub fn hand_to(&self, room: &mut LiveRoom) -> Result<(), JobError> {
-        if let Some(position) = room.position(&self.redaction)
-            && !room.is_within_reach(&self.target, &self.origin)
+/// Moves the rows of an earlier version, which name a redaction by its position in the timeline.
+pub(super) fn move_earlier_rows(member: &Inner, database: &mut Database) -> io::Result<()> {
+    let (tag, mut rows) = (member.tables.key([]), Vec::new());
+    database.each(REDACTED, |key, position| {
+        if let Some((target, origin)) =
+            key.strip_prefix(&tag[..]).and_then(<[u8]>::split_first_chunk)
+            && let Ok(position) = position.try_into().map(u64::from_be_bytes)
         {
-            let reach = if self.origin == ANY_ORIGIN { Reach::Anybody } else { Reach::OwnServer };
-            room.judge_naming(position, self.target, reach)?;
+            let origin = String::from_utf8_lossy(origin).into_owned();
+            rows.push((position, EventId::from_bytes(*target), origin));
         }
-        Ok(())
+    })?;
+    for (position, target, origin) in rows {
+        if let Some(Entry { event, .. }) = entry_at(member, database, position)? {
+            member_erasures::note(database, &event.pdu, &target, &origin)?;
+        }
     }
+    member.tables.retain(database, REDACTED, |_| false)
 }
 
-/// Drops an event's content if a redaction in the timeline covers it, and says whether one does.
+/// Drops an event's content if an obeyed redaction covers it, and says whether one does.
 pub(super) fn erase_if_covered(
-    member: &Inner,
     database: &mut Database,
     SealedEvent { pdu, .. }: &mut SealedEvent,
 ) -> io::Result<bool> {
-    let is_covered = covers(member, database, pdu)?;
+    let is_covered = member_erasures::cover(database, pdu)?;
     if is_covered {
         *pdu = pdu.redacted();
     }
     Ok(is_covered)
-}
-
-/// Forgets the redaction that leaves the timeline from this position, unless a later one repeats it.
-pub(super) fn forget(
-    member: &Inner,
-    database: &mut Database,
-    redaction: &Pdu,
-    position: u64,
-) -> io::Result<()> {
-    let Some(target) = redaction.redacts() else { return Ok(()) };
-    for key in [ANY_ORIGIN, redaction.origin()].map(|it| redaction_key(member, &target, it)) {
-        if database.get(REDACTED, &key)?.is_some_and(|it| it == position.to_be_bytes()) {
-            database.delete(REDACTED, &key)?;
-        }
-    }
-    Ok(())
-}
-
-fn covers(member: &Inner, database: &mut Database, event: &Pdu) -> io::Result<bool> {
-    for key in [ANY_ORIGIN, event.origin()].map(|it| redaction_key(member, &event.id(), it)) {
-        if database.get(REDACTED, &key)?.is_some() {
-            return Ok(!is_kept_whole(event));
-        }
-    }
-    Ok(false)
-}
-
-fn redaction_key(member: &Inner, target: &EventId, origin: &str) -> Vec<u8> {
-    member.tables.key([target.as_bytes(), origin.as_bytes()].concat())
 }

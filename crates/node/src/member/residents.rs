@@ -259,7 +259,7 @@ impl Member {
         self.not_redacted(blanks).await
     }
 
-    /// Those of the events that no redaction in the timeline covers.
+    /// Those of the events that no obeyed redaction covers.
     pub(crate) async fn not_redacted(
         &self,
         blanks: Vec<Pdu>,

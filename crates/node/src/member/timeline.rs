@@ -13,9 +13,10 @@ use super::ending::{Ending, Handover};
 use super::entries::{Entry, Row, blank_at, entry_at, position_of, store};
 use super::extent::{Cursor, Extent, LARGEST_GAP};
 use super::progress::{ANCHORS, POSITIONS, Progress, TIMELINE, ids_of};
-use super::redactions::{Obeyed, Reaches};
+use super::redactions::Reaches;
 use super::{Inner, Member, MemberError, View, outgoing, redactions, transactions};
 use crate::keys::Verified;
+use crate::rooms::member_erasures;
 use crate::{Delivery, JobError, LiveRoom, Priority, RoomHandle, Source};
 
 /// How many of its last events a member hands over when it becomes a resident.
@@ -89,10 +90,9 @@ impl Member {
         let Ok((view, unmerged)) = self.read(with_unmerged).await else { return };
         let Ok(blanks) = self.read(all_blanks).await else { return };
         let Ok(mut linked) = self.read(super::links::in_timeline).await else { return };
-        let Ok(obeyed) = self.read(Obeyed::all).await else { return };
         let seen = (view.progress.head_ids(), view.progress.timeline);
         let job = move |room: &mut LiveRoom| {
-            obeyed.iter().try_for_each(|it| it.hand_to(room))?;
+            member_erasures::hand_to(room)?;
             let is_whole = |id: &EventId| {
                 room.position(id)
                     .is_some_and(|it| !room.lacks_content_at(it) && !room.is_redacted_at(it))
@@ -346,10 +346,9 @@ fn push(
         discretion.note(&entry.event);
         transactions::note_returned(member, database, &entry.event)?;
         if let Some(&reach) = reaches.get(&entry.event.pdu.id()).filter(|_| entry.event.is_shown) {
-            *has_erased |=
-                redactions::obey(member, database, &entry.event.pdu, reach, extent.next)?;
+            *has_erased |= redactions::obey(member, database, &entry.event.pdu, reach)?;
         }
-        entry.is_redacted = redactions::erase_if_covered(member, database, &mut entry.event)?;
+        entry.is_redacted = redactions::erase_if_covered(database, &mut entry.event)?;
         let key = member.tables.key(entry.event.pdu.id().as_bytes());
         database.put(POSITIONS, &key, &extent.next.to_be_bytes())?;
         store(member, database, extent.next, &entry)?;
@@ -392,7 +391,6 @@ pub(super) fn prune(
             // One event that is dated far ahead must not put all later ones in doubt.
             let sent_ms = event.pdu.origin_server_ts().min(now_ms());
             extent.forgotten_until_ms = extent.forgotten_until_ms.max(sent_ms);
-            redactions::forget(member, database, &event.pdu, extent.first)?;
             // The frame that merges it, or a gap that is open by then, brings it a second time.
             let may_return =
                 is_unmerged || keep > 0 && anchor.saturating_sub(extent.first) > keep / 2;

@@ -10,7 +10,9 @@ mod context;
 mod freshness;
 mod handle;
 mod known_residents;
+mod levels;
 mod live;
+pub mod member_erasures;
 mod membership;
 mod own_events;
 mod preload;
@@ -48,6 +50,7 @@ pub(crate) use self::context::ParkedEvents;
 pub(crate) use self::freshness::{freshness_of, freshness_of_feed};
 pub use self::handle::RoomHandle;
 pub(crate) use self::known_residents::KnownResidents;
+pub(crate) use self::levels::{Levels, creators};
 pub use self::live::LiveRoom;
 pub use self::live::door::{
     Delivery, Gaps, add_join_contact, has_unmet_servers, note_all_servers_met, note_unmet_servers,
@@ -63,7 +66,7 @@ pub(crate) use self::own_events::{excuse_own_events, was_stored_here};
 pub use self::preload::{preload, preload_residents};
 pub use self::present::{Access, Draft, Joiner, Present, StateReset, UndoneEntry};
 
-pub(crate) use self::redactions::{Levels, creators, precede_first_loss, reach_under};
+pub(crate) use self::redactions::{precede_first_loss, reach_now, reach_under};
 pub(crate) use self::removal_note::RemovalNote;
 pub use self::resuming::keep_resuming;
 pub use self::scrubbing::{keep_removing_damaged_copies, keep_scrubbing};

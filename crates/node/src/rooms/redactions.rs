@@ -7,17 +7,16 @@
 //! does the order in which it got its events mean anything, for any server can influence that.
 
 use roomstate_event::{EventId, Pdu, json};
-use roomstate_room::{MAX_EARLIER_LEVELS, Membership, Position, Power, Reach, Room};
+use roomstate_room::{MAX_EARLIER_LEVELS, Membership, Position, Reach, Room};
 use roomstate_store::{Database, transactions};
 
-use super::LiveRoom;
+use super::levels::Levels;
+use super::{LiveRoom, member_erasures};
 use crate::JobError;
 
 const MEMBER: &str = "m.room.member";
 const POWER_LEVELS: &str = "m.room.power_levels";
 const DEFAULT_REDACT_LEVEL: i64 = 50;
-const DEFAULT_BAN_LEVEL: i64 = 50;
-const DEFAULT_STATE_LEVEL: i64 = 50;
 
 /// How many of the room's erasures a scrub has been requested for.
 #[derive(Default)]
@@ -26,6 +25,10 @@ struct Noted(u64);
 /// Whether the room has been catching up since its redactions were last judged.
 #[derive(Default)]
 struct WasBehind(bool);
+
+/// Whether the room has been given a member's erasures since it was opened or has last caught up.
+#[derive(Default)]
+struct HasMemberErasures(bool);
 
 /// Tells which events came after the redactions that are being judged.
 enum Order {
@@ -81,7 +84,11 @@ pub(super) fn judge_new(room: &mut LiveRoom) -> Result<(), JobError> {
             let redaction = room.event_at(position)?;
             let keys = [(MEMBER, redaction.sender()), (POWER_LEVELS, "")];
             let entries = keys.map(|(kind, state_key)| room.get(state, kind, state_key));
-            let in_force = Vec::from_iter(entries.iter().flatten().chain(&restrictions).copied());
+            let in_force = entries.iter().flatten().chain(&restrictions);
+            let mut in_force = Vec::from_iter(in_force.filter_map(|id| room.position(id)));
+            if let Some(membership) = entries[0].and_then(|id| room.position(&id)) {
+                in_force.extend(room.present().kicks_passed_over(membership)?);
+            }
             // It passed where one of our operator's servers made it, and was acknowledged there.
             let (settings, origin) = (&room.context.settings, redaction.origin());
             let is_ours = settings.name == origin || settings.is_replica(origin);
@@ -92,6 +99,10 @@ pub(super) fn judge_new(room: &mut LiveRoom) -> Result<(), JobError> {
         }
     }
     room.slot::<WasBehind>().0.0 = is_behind;
+    if !is_behind && !room.slot::<HasMemberErasures>().0.0 {
+        member_erasures::hand_to(room)?;
+    }
+    room.slot::<HasMemberErasures>().0.0 = !is_behind;
     let (Noted(noted), room) = room.slot();
     if std::mem::replace(noted, room.erasures()) != room.erasures() {
         room.log_mut().request_scrub();
@@ -115,7 +126,7 @@ fn keep_old_transaction(room: &mut LiveRoom, redaction: &Pdu) -> Result<(), JobE
 }
 
 /// Obeys the redactions whose targets the operator's file has only redacted, as far as their own
-/// `auth_events` allow. That is all that an export tells of how its server had judged them.
+/// `auth_events` allow. Those that the file marks as ignored have been judged already.
 pub(super) fn keep_imported_erasures(room: &mut Room<Database>) -> Result<(), JobError> {
     for position in Vec::from_iter(room.unjudged_redactions()) {
         let redaction = room.event_at(position)?;
@@ -128,6 +139,18 @@ pub(super) fn keep_imported_erasures(room: &mut Room<Database>) -> Result<(), Jo
     Ok(())
 }
 
+/// How far a redaction would reach if its sender wrote it again now, but no further than it could then.
+pub(crate) fn reach_now(room: &mut LiveRoom, position: Position) -> Result<Reach, JobError> {
+    let (redaction, create) = (room.event_at(position)?, room.event_at(Position::FIRST)?);
+    let mut present = room.present();
+    if !present.is_joined(redaction.sender())? || present.check_acl(redaction.origin()).is_err() {
+        return Ok(Reach::Nobody);
+    }
+    let levels = present.settings(POWER_LEVELS)?;
+    let now = levels.iter().map(|it| reach_under(Some(it), &create, redaction.sender()));
+    Ok(now.fold(reach_of(room, &redaction, position, &[], &Order::Arrival)?, Reach::min))
+}
+
 /// A redaction reaches as far as its own `auth_events` allow, unless it soft-fails: its sender had
 /// left, been banned or been demoted when it arrived, on a branch that it does not build on.
 ///
@@ -137,7 +160,7 @@ fn reach_of(
     room: &mut Room<Database>,
     redaction: &Pdu,
     position: Position,
-    in_force: &[EventId],
+    in_force: &[Position],
     order: &Order,
 ) -> Result<Reach, JobError> {
     let (sender, create) = (redaction.sender(), room.event_at(Position::FIRST)?);
@@ -145,8 +168,7 @@ fn reach_of(
     let levels = cited_levels.map(|position| room.event_at(position)).transpose()?;
     let mut reach = reach_under(levels.as_ref(), &create, sender);
 
-    let in_force = Vec::from_iter(in_force.iter().filter_map(|id| room.position(id)));
-    for newest in in_force {
+    for &newest in in_force {
         let is_relevant = |key: &(&str, &str)| [(MEMBER, sender), (POWER_LEVELS, "")].contains(key);
         let Some(key) = room.key_at(newest).filter(is_relevant) else { continue };
         let replaced = |&event: &Position| cited(room, event, key);
@@ -168,7 +190,8 @@ fn reach_of(
 
 /// For each of some messages, whether it precedes the loss of the right that `entry` takes from it.
 /// That is the first of the memberships or power levels up to `entry` that all take it. A later one
-/// descends from whatever was merged meanwhile, backdated or not.
+/// descends from whatever was merged meanwhile, backdated or not. It must also precede each kick that
+/// those memberships have passed over.
 ///
 /// A member needs equal answers from its witnesses, so the order of arrival must not count.
 pub(crate) fn precede_first_loss(
@@ -186,8 +209,14 @@ pub(crate) fn precede_first_loss(
         let removal = earlier.and_then(|it| room.first_membership(it, |it| it != Membership::Join));
         vec![removal; messages.len()]
     };
-    let pairs = messages.into_iter().zip(losses).map(|(it, loss)| [it, loss.unwrap_or(entry)]);
-    Ok(room.precede(&Vec::from_iter(pairs)))
+    let pairs = messages.iter().zip(losses).map(|(&it, loss)| [it, loss.unwrap_or(entry)]);
+    let mut pairs = Vec::from_iter(pairs);
+    for kick in room.present().kicks_passed_over(entry)? {
+        pairs.extend(messages.iter().map(|&it| [it, kick]));
+    }
+    let answers = room.precede(&pairs);
+    let precedes_all = |index| answers.iter().skip(index).step_by(messages.len()).all(|&it| it);
+    Ok((0..messages.len()).map(precedes_all).collect())
 }
 
 /// For each message, the first of the power levels before `entry` that all forbid it or lessen its reach.
@@ -237,74 +266,4 @@ pub(crate) fn reach_under(levels: Option<&Pdu>, create: &Pdu, user: &str) -> Rea
     } else {
         Reach::Anybody
     }
-}
-
-/// A room's power levels, if it has any.
-pub(crate) struct Levels<'a> {
-    pub levels: Option<&'a Pdu>,
-    pub create: &'a Pdu,
-}
-
-impl Levels<'_> {
-    /// Whether a joined user may send a message of this type.
-    pub fn lets_send(&self, user: &str, event_type: &str) -> bool {
-        let needed = self.listed("events", event_type).or(self.named("events_default"));
-        self.has(user, needed.unwrap_or(0.into()))
-    }
-
-    /// Whether a joined user may ban `target`.
-    pub fn lets_ban(&self, user: &str, target: &str) -> bool {
-        self.has(user, self.named("ban").unwrap_or(DEFAULT_BAN_LEVEL.into()))
-            && self.outranks(user, target)
-    }
-
-    /// Whether a user has more power than `other`.
-    pub fn outranks(&self, user: &str, other: &str) -> bool {
-        !self.outranks_levels(other)
-            && (self.outranks_levels(user) || !self.has(other, self.level_of(user)))
-    }
-
-    /// Whether a joined user may send a state event of this type.
-    pub fn lets_set(&self, user: &str, event_type: &str) -> bool {
-        let needed = self.listed("events", event_type).or(self.named("state_default"));
-        self.levels.is_none() || self.has(user, needed.unwrap_or(DEFAULT_STATE_LEVEL.into()))
-    }
-
-    /// Whether a joined user may ban or kick, or set power levels, join rules or an ACL.
-    pub fn lets_restrict(&self, user: &str) -> bool {
-        let may_remove = |how| self.has(user, self.named(how).unwrap_or(DEFAULT_BAN_LEVEL.into()));
-        let settings = ["m.room.power_levels", "m.room.join_rules", "m.room.server_acl"];
-        ["ban", "kick"].into_iter().any(may_remove)
-            || settings.iter().any(|it| self.lets_set(user, it))
-    }
-
-    fn has(&self, user: &str, level: Power) -> bool {
-        self.level_of(user) >= level || self.outranks_levels(user)
-    }
-
-    fn level_of(&self, user: &str) -> Power {
-        self.listed("users", user).or(self.named("users_default")).unwrap_or(0.into())
-    }
-
-    fn outranks_levels(&self, user: &str) -> bool {
-        (self.levels.is_none() || self.create.version().privileged_creators())
-            && creators(self.create).iter().any(|creator| creator == user)
-    }
-
-    fn named(&self, name: &str) -> Option<Power> {
-        Power::read(json::get(self.levels?.content(), name)?, self.create.version())
-    }
-
-    fn listed(&self, list: &str, name: &str) -> Option<Power> {
-        let list = json::get(self.levels?.content(), list)?;
-        Power::read(json::get(list, name)?, self.create.version())
-    }
-}
-
-/// Who made the room, and in version 12 whoever shares that rank.
-pub(crate) fn creators(create: &Pdu) -> Vec<String> {
-    let more = json::get(create.content(), "additional_creators");
-    let more = more.filter(|_| create.version().privileged_creators());
-    let more = more.into_iter().flat_map(json::elements).filter_map(json::string);
-    [create.sender().into()].into_iter().chain(more.map(Into::into)).collect()
 }

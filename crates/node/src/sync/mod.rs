@@ -8,6 +8,7 @@ mod client;
 mod driver;
 mod entrants;
 mod gossip;
+mod hidden_redactions;
 mod log;
 mod missing;
 mod offer;
@@ -179,6 +180,7 @@ impl Syncing {
             room.spawn(gossip::keep_publishing(syncing.clone(), sync.clone()));
             room.spawn(missing::keep_fetching_ancestors(syncing.clone(), sync.clone()));
             room.spawn(whole_copies::keep_fetching(syncing.clone(), sync.clone()));
+            room.spawn(hidden_redactions::keep_asking(syncing.clone(), sync.clone()));
             room.spawn(redactions::keep_comparing(syncing.clone(), room.clone()));
             driver::Driver::new(syncing, sync).run()
         });

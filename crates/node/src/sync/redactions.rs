@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use axum::Json;
 use axum::extract::{Path, State};
-use roomstate_event::{EventId, RoomId, ServerName};
+use roomstate_event::{EventId, RoomId, ServerName, server_of};
 use roomstate_federation::{ClientError, MatrixError, Signed};
 use roomstate_protocol::Backoff;
 use roomstate_room::{Position, Reach};
@@ -22,7 +22,8 @@ use super::{Syncing, TIMERS};
 use crate::{JobError, LiveRoom, Priority, RoomHandle};
 
 /// The most redactions that one request names.
-const MAX_ASKED: usize = 256;
+pub(super) const MAX_ASKED: usize = 256;
+const MAX_ANSWER_BYTES: usize = 64 << 10;
 /// A reach is sent as its place in this list.
 const REACHES: [Reach; 3] = [Reach::Nobody, Reach::OwnServer, Reach::Anybody];
 
@@ -68,15 +69,27 @@ async fn compare(remote: Remote<'_>) -> Result<bool, ClientError> {
     let list =
         move |room: &mut LiveRoom| Ok(room.with_slot(|it, room| unconfirmed(it, room, &replica)));
     for ids in remote.room.run(Priority::Bulk, list).await?.chunks(MAX_ASKED) {
-        let request = remote.syncing.client.post(remote.name, remote.path("redactions"));
-        let theirs: Vec<Option<Judged>> =
-            request.json(&ids).timeout(TIMERS.sync_request).send().await?.json().await?;
+        let theirs = ask(remote, ids).await?;
         let judged = ids.iter().zip(theirs).filter_map(|(id, judged)| Some((*id, judged?)));
         let (judged, replica) = (Vec::from_iter(judged), name.clone());
         is_settled &= judged.len() == ids.len();
         remote.room.run(Priority::Bulk, move |room| adopt(room, &replica, judged)).await?;
     }
     Ok(is_settled)
+}
+
+pub(super) async fn ask(
+    remote: Remote<'_>,
+    ids: &[EventId],
+) -> Result<Vec<Option<Judged>>, ClientError> {
+    let request = remote.syncing.client.post(remote.name, remote.path("redactions")).json(&ids);
+    request
+        .timeout(TIMERS.sync_request)
+        .max_response_bytes(MAX_ANSWER_BYTES)
+        .send()
+        .await?
+        .json()
+        .await
 }
 
 fn unconfirmed(all: &mut Unconfirmed, room: &LiveRoom, replica: &ServerName) -> Vec<EventId> {
@@ -110,19 +123,35 @@ fn adopt(
 }
 
 /// Tells a replica how far each of some redactions reaches here, or null if it is not judged.
+/// Any other server that may read the room is told the targets of our own.
 pub(super) async fn serve(
     State(syncing): State<Syncing>,
     Path(room_id): Path<RoomId>,
     request: Signed,
 ) -> Result<Json<Vec<Option<Judged>>>, MatrixError> {
-    if !syncing.context().settings.is_replica(&request.origin) {
-        return Err(MatrixError::forbidden("only a replica may ask that"));
-    }
     let (ids, room): (Vec<EventId>, _) =
         (request.json()?, syncing.held(&room_id, &request.origin)?);
+    if !syncing.context().settings.is_replica(&request.origin) {
+        let asker = request.origin.clone();
+        let read = move |room: &mut LiveRoom| {
+            room.present().require_full_access(&asker)?;
+            room.require_serving()?;
+            ids.iter().take(MAX_ASKED).map(|id| own_target(room, id)).collect()
+        };
+        return Ok(Json(room.run_as(request.sender(), Priority::Bulk, read).await?));
+    }
     let read =
         move |room: &mut LiveRoom| ids.iter().take(MAX_ASKED).map(|id| judged(room, id)).collect();
     Ok(Json(room.run(Priority::Bulk, read).await?))
+}
+
+fn own_target(room: &mut LiveRoom, id: &EventId) -> Result<Option<Judged>, JobError> {
+    let is_own =
+        |it: &Position| server_of(room.sender_at(*it)) == Some(&room.context.settings.name);
+    let Some(position) = room.position(id).filter(is_own) else { return Ok(None) };
+    let reach = room.reach_at(position)?;
+    let reach = REACHES.iter().position(|it| Some(*it) == reach);
+    Ok(reach.zip(room.target_at(position)?).map(|(reach, it)| Judged::WithTarget(reach, it)))
 }
 
 fn judged(room: &mut LiveRoom, id: &EventId) -> Result<Option<Judged>, JobError> {

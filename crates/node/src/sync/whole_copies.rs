@@ -22,7 +22,7 @@ use crate::{JobError, LiveRoom, Priority, RoomHandle};
 /// For how many events one job finds out whether the history visibility hides them from us.
 const SORTED_AT_ONCE: usize = 256;
 /// How many residents are told apart from the Matrix servers in a room.
-const KNOWN_RESIDENTS: usize = 4096;
+pub(super) const KNOWN_RESIDENTS: usize = 4096;
 
 /// The redacted copies whose content other servers would give us.
 #[derive(Default)]

@@ -101,6 +101,28 @@ impl<L: Log> Room<L> {
             .collect()
     }
 
+    /// The redactions whose copies have come without a target, and that have none yet. `searched` is as above.
+    pub fn unnamed_redactions(&self, searched: &mut usize) -> Vec<Position> {
+        let Redactions { limited, targets, .. } = &self.dag.redactions;
+        let new = limited.iter().skip(std::mem::replace(searched, limited.len()));
+        new.filter(|(it, target)| target.is_none() && !targets.contains_key(it))
+            .map(|(it, _)| Position::of(*it))
+            .collect()
+    }
+
+    /// Whether an event is a redaction that was ignored, and no whole copy of its target shows that.
+    pub fn is_ignored_unseen(&mut self, event: &Pdu) -> Result<bool, RoomError> {
+        let (Some(target), Some(position)) = (event.redacts(), self.position(&event.id())) else {
+            return Ok(false);
+        };
+        Ok(match self.position(&target) {
+            _ if self.verdict_at(position).is_err() => false,
+            Some(it) if !self.lacks_content_at(it) || self.is_redacted_at(it) => false,
+            Some(_) => self.reach_at(position)?.is_some(),
+            None => self.reach_at(position)? == Some(Reach::Nobody),
+        })
+    }
+
     /// Erases whatever the stored judgements cover. An older file under a newer write-ahead log can
     /// have a judgement together with its target's content.
     pub(super) fn erase_again(&mut self) -> Result<(), RoomError> {

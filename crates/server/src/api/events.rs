@@ -7,10 +7,11 @@ use axum::body::Body;
 use axum::extract::{Path, Query, State};
 use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
-use roomstate_event::{EventId, RoomId};
+use roomstate_event::{EventId, Pdu, RoomId};
 use roomstate_federation::MatrixError;
 use roomstate_node::{JobError, LiveRoom, Priority, RoomHandle};
 use roomstate_room::{Hash, Position};
+use roomstate_store::import::mark_ignored;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -189,11 +190,17 @@ pub(super) async fn export(
             let job = room.run_admitted(Priority::Bulk, move |room| {
                 room.require_incarnation(incarnation)?;
                 let positions = (first..length.min(first + EXPORTED_PER_JOB)).map(Position::new);
-                Ok(positions.map(|at| room.event_at(at)).collect::<Result<Vec<_>, _>>()?)
+                let read = |at| {
+                    let event = room.event_at(at)?;
+                    Ok((room.is_ignored_unseen(&event)?, event))
+                };
+                positions.map(read).collect::<Result<Vec<_>, JobError>>()
             });
-            job.await.map(|events| {
-                events.iter().map(|it| room.keys().json_with_mark(it) + "\n").collect::<String>()
-            })
+            let line = |(is_ignored, event): &(bool, Pdu)| {
+                let json = room.keys().json_with_mark(event);
+                (if *is_ignored { mark_ignored(&json) } else { json }) + "\n"
+            };
+            job.await.map(|events| events.iter().map(line).collect::<String>())
         }
     });
     Ok((waiting, next, [(header::CONTENT_TYPE, "application/x-ndjson")], Body::from_stream(chunks)))

@@ -2,6 +2,9 @@
 
 use roomstate_event::{EventError, EventId, Pdu, RoomVersion, json};
 
+/// The key in `unsigned` of a redaction that the exporting server has ignored.
+const IGNORED: &str = "org.roomstate.ignored";
+
 /// The fields of every PDU, and those that [`Pdu::parse`] drops by itself.
 const USUAL: [&str; 13] = [
     "auth_events",
@@ -44,6 +47,19 @@ pub fn parse_exported(line: &[u8], version: RoomVersion) -> Result<Pdu, EventErr
     let named = json::get(&canonical, "event_id").and_then(json::string);
     let is_named = named.is_some_and(|id| id.parse().is_ok_and(|id: EventId| id == shortened.id()));
     Ok(if is_named { shortened } else { as_it_is })
+}
+
+/// Marks a redaction's canonical JSON as ignored. Without that, a target that lacks its content
+/// would pass for erased.
+pub fn mark_ignored(redaction: &str) -> String {
+    let unsigned = json::get(redaction, "unsigned").unwrap_or("{}");
+    json::with_member(redaction, "unsigned", &json::with_member(unsigned, IGNORED, "true"))
+}
+
+pub(super) fn is_marked_ignored(line: &[u8]) -> bool {
+    json::canonical_with_any_numbers(line).is_ok_and(|event| {
+        json::get(&event, "unsigned").and_then(|it| json::get(it, IGNORED)) == Some("true")
+    })
 }
 
 /// Reads an event without whichever fields keep its content hash from matching.

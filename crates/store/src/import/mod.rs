@@ -26,10 +26,10 @@ use std::sync::Arc;
 use roomstate_event::{
     EventError, EventId, Keys, MAX_INPUT_BYTES, Pdu, RoomVersion, SignatureError,
 };
-use roomstate_room::{Answer, HistoryError, Log, Room, RoomError, begins_room};
+use roomstate_room::{Answer, HistoryError, Log, Reach, Room, RoomError, begins_room};
 use serde::de::IgnoredAny;
 
-pub use exported::parse_exported;
+pub use exported::{mark_ignored, parse_exported};
 pub use lines::EventsFile;
 use survey::{Create, Subject, unsupported_version};
 
@@ -192,9 +192,13 @@ impl<'a> Import<'a> {
         let (mut unchecked, mut unreadable) = (BTreeMap::new(), 0);
         let check = |line: &[u8]| {
             let checked = subject.check_line(line, self);
-            (checked.is_err() && is_damaged(line), checked)
+            let redaction = checked.as_ref().ok().filter(|(it, _)| it.redacts().is_some());
+            let marked = redaction.filter(|_| exported::is_marked_ignored(line));
+            (checked.is_err() && is_damaged(line), marked.map(|(it, _)| it.id()), checked)
         };
-        file.for_each_line(self.threads, check, |place, (is_damaged, checked)| {
+        let mut ignored = HashSet::new();
+        file.for_each_line(self.threads, check, |place, (is_damaged, marked, checked)| {
+            ignored.extend(marked);
             unreadable += usize::from(is_damaged);
             observer.progress(Stage::Resolving, place.bytes_read);
             let checked = checked.map(|(pdu, flaw)| {
@@ -221,6 +225,10 @@ impl<'a> Import<'a> {
             Ok::<_, ImportError>(())
         })?;
 
+        if let Some(room) = &mut room {
+            let marked = room.unjudged_redactions().filter(|&it| ignored.contains(&room.id_at(it)));
+            Vec::from_iter(marked).into_iter().try_for_each(|it| room.judge(it, Reach::Nobody))?;
+        }
         let mut left_out = left_out.events;
         match &room {
             Some(room) => left_out.retain(|id, _| !room.holds(id)),

@@ -1,12 +1,18 @@
 //! Which accepted events a user is not shown, however long ago they came.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::hash_map::Entry;
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use roomstate_event::{EventId, Pdu, server_of};
 use roomstate_protocol::parents::Position;
+use roomstate_room::Membership;
 
 use super::Present;
 use crate::JobError;
+use crate::rooms::levels::Levels;
+
+/// How many kicks count that one removal has passed over. Each is compared with every message.
+const MAX_PASSED_OVER: usize = 8;
 
 impl Present<'_> {
     /// Those of the accepted events that an entry of the present forbids, each with whether it is
@@ -19,7 +25,7 @@ impl Present<'_> {
         let (events, positions): (Vec<_>, Vec<_>) =
             events.filter_map(|it| Some((it, room.position(&it.id())?))).unzip();
         let forbidding = room.forbidding(view.state, &view.restrictions, &positions);
-        let mut pairs = Vec::new();
+        let (mut pairs, mut kicks) = (Vec::new(), HashMap::new());
         for ((event, position), forbidding) in events.into_iter().zip(positions).zip(forbidding) {
             // A message may rest on a join that is not merged yet.
             if forbidding.is_empty() || event.state_key().is_none() && self.check(event).is_ok() {
@@ -27,6 +33,10 @@ impl Present<'_> {
             }
             for entry in forbidding {
                 pairs.push([position, self.true_removal(entry)?]);
+                if let Entry::Vacant(unknown) = kicks.entry(entry) {
+                    unknown.insert(self.kicks_passed_over(entry)?);
+                }
+                pairs.extend(kicks[&entry].iter().map(|&kick| [position, kick]));
             }
         }
         let mut is_shown = HashMap::new();
@@ -56,6 +66,76 @@ impl Present<'_> {
             *follows_all.entry(self.room.id_at(*message)).or_insert(true) &= precedes;
         }
         Ok(follows_all.into_iter().filter_map(|(id, follows)| follows.then_some(id)).collect())
+    }
+
+    /// If `entry` has a user out of the room, the kicks beside the event that has ended its join. A
+    /// kick gives way to a concurrent knock or invite, and is then in no entry's line.
+    ///
+    /// Witnesses must agree on them, so the order of arrival has no say.
+    pub(crate) fn kicks_passed_over(&mut self, entry: Position) -> Result<Vec<Position>, JobError> {
+        let is_out = |it| it != Membership::Join;
+        let Some(removal) = self.room.first_membership(entry, is_out) else {
+            return Ok(Vec::new());
+        };
+        let kicks = self.kicks_outside_line(entry);
+        let kicks = self.without_backdated(kicks)?;
+        // An unban stands for its ban.
+        let first = kicks.into_iter().filter_map(|it| self.room.first_membership(it, is_out));
+        let pairs = Vec::from_iter(BTreeSet::from_iter(first).into_iter().map(|it| [it, removal]));
+        let beside =
+            pairs.iter().zip(self.room.precede(&pairs)).filter(|(_, is_before)| !is_before);
+        let mut kicks = Vec::from_iter(beside.map(|([kick, _], _)| *kick));
+        kicks.sort_unstable_by_key(|&it| self.room.id_at(it));
+        kicks.truncate(MAX_PASSED_OVER);
+        Ok(kicks)
+    }
+
+    fn kicks_outside_line(&mut self, entry: Position) -> Vec<Position> {
+        let (room, user) = (&*self.room, self.room.key_at(entry).unwrap_or_default().1);
+        let kicks = self.memory.revived_joins.kicks_of(room, user);
+        let since_first = |it: &Position| kicks.first().is_some_and(|first| it >= first);
+        let line = BTreeSet::from_iter(room.line(entry).take_while(since_first));
+        kicks.iter().copied().filter(|it| !line.contains(it)).collect()
+    }
+
+    /// A former moderator can backdate a kick. So one counts only if the newest membership of its
+    /// sender and the newest power levels allow it, of those that do not descend from it.
+    fn without_backdated(&mut self, kicks: Vec<Position>) -> Result<Vec<Position>, JobError> {
+        let mut by_sender = BTreeMap::<String, Vec<_>>::new();
+        for kick in kicks {
+            by_sender.entry(self.room.sender_at(kick).into()).or_default().push(kick);
+        }
+        let mut counted = Vec::new();
+        for (sender, kicks) in by_sender {
+            let (view, room) = self.view()?;
+            let entries =
+                [("m.room.member", &*sender), ("m.room.power_levels", "")].map(|(kind, key)| {
+                    room.get(view.state, kind, key).and_then(|it| room.position(&it))
+                });
+            let [Some(membership), Some(levels)] = entries else { continue };
+            let is_joined = room.membership_at(membership) == Some(Membership::Join);
+            if !is_joined && !self.kicks_outside_line(membership).is_empty() {
+                continue;
+            }
+            let room = &mut *self.room;
+            let [memberships, levels] =
+                [membership, levels].map(|it| room.last_unaware(it, &kicks));
+            let mut by_levels = BTreeMap::<_, Vec<_>>::new();
+            for ((&kick, membership), levels) in kicks.iter().zip(memberships).zip(levels) {
+                if membership.and_then(|it| room.membership_at(it)) == Some(Membership::Join) {
+                    by_levels.entry(levels).or_default().push(kick);
+                }
+            }
+            for (levels, kicks) in by_levels {
+                let levels = levels.map(|it| room.event_at(it)).transpose()?;
+                let create = &room.event_at(Position::FIRST)?;
+                let user = room.key_at(kicks[0]).unwrap_or_default().1;
+                if (Levels { levels: levels.as_ref(), create }).lets_kick(&sender, user) {
+                    counted.extend(kicks);
+                }
+            }
+        }
+        Ok(counted)
     }
 
     /// The kick that a user's own leave has passed over, or else the event itself. A leave that cites

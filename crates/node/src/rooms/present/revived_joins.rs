@@ -100,6 +100,12 @@ impl RevivedJoins {
         Ok(None)
     }
 
+    /// All kicks and unbans of a user by other servers, the oldest first.
+    pub fn kicks_of(&mut self, room: &Room<Database>, user: &str) -> &[Position] {
+        self.note_kicks(room);
+        self.kicks.get(user).map_or(&[], Vec::as_slice)
+    }
+
     fn note_closing(&mut self, room: &mut Room<Database>, view: &View) -> Result<(), JobError> {
         let merged =
             room.get(view.state, "m.room.join_rules", "").and_then(|it| room.position(&it));

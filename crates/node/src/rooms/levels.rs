@@ -1,0 +1,83 @@
+//! What a room's power levels let a user do.
+
+use roomstate_event::{Pdu, json};
+use roomstate_room::Power;
+
+const DEFAULT_BAN_LEVEL: i64 = 50;
+const DEFAULT_STATE_LEVEL: i64 = 50;
+
+/// A room's power levels, if it has any.
+pub(crate) struct Levels<'a> {
+    pub levels: Option<&'a Pdu>,
+    pub create: &'a Pdu,
+}
+
+impl Levels<'_> {
+    /// Whether a joined user may send a message of this type.
+    pub fn lets_send(&self, user: &str, event_type: &str) -> bool {
+        let needed = self.listed("events", event_type).or(self.named("events_default"));
+        self.has(user, needed.unwrap_or(0.into()))
+    }
+
+    /// Whether a joined user may ban `target`.
+    pub fn lets_ban(&self, user: &str, target: &str) -> bool {
+        self.has(user, self.named("ban").unwrap_or(DEFAULT_BAN_LEVEL.into()))
+            && self.outranks(user, target)
+    }
+
+    /// Whether a joined user may kick `target`.
+    pub fn lets_kick(&self, user: &str, target: &str) -> bool {
+        self.has(user, self.named("kick").unwrap_or(DEFAULT_BAN_LEVEL.into()))
+            && self.outranks(user, target)
+    }
+
+    /// Whether a user has more power than `other`.
+    pub fn outranks(&self, user: &str, other: &str) -> bool {
+        !self.outranks_levels(other)
+            && (self.outranks_levels(user) || !self.has(other, self.level_of(user)))
+    }
+
+    /// Whether a joined user may send a state event of this type.
+    pub fn lets_set(&self, user: &str, event_type: &str) -> bool {
+        let needed = self.listed("events", event_type).or(self.named("state_default"));
+        self.levels.is_none() || self.has(user, needed.unwrap_or(DEFAULT_STATE_LEVEL.into()))
+    }
+
+    /// Whether a joined user may ban or kick, or set power levels, join rules or an ACL.
+    pub fn lets_restrict(&self, user: &str) -> bool {
+        let may_remove = |how| self.has(user, self.named(how).unwrap_or(DEFAULT_BAN_LEVEL.into()));
+        let settings = ["m.room.power_levels", "m.room.join_rules", "m.room.server_acl"];
+        ["ban", "kick"].into_iter().any(may_remove)
+            || settings.iter().any(|it| self.lets_set(user, it))
+    }
+
+    pub(super) fn has(&self, user: &str, level: Power) -> bool {
+        self.level_of(user) >= level || self.outranks_levels(user)
+    }
+
+    fn level_of(&self, user: &str) -> Power {
+        self.listed("users", user).or(self.named("users_default")).unwrap_or(0.into())
+    }
+
+    fn outranks_levels(&self, user: &str) -> bool {
+        (self.levels.is_none() || self.create.version().privileged_creators())
+            && creators(self.create).iter().any(|creator| creator == user)
+    }
+
+    pub(super) fn named(&self, name: &str) -> Option<Power> {
+        Power::read(json::get(self.levels?.content(), name)?, self.create.version())
+    }
+
+    fn listed(&self, list: &str, name: &str) -> Option<Power> {
+        let list = json::get(self.levels?.content(), list)?;
+        Power::read(json::get(list, name)?, self.create.version())
+    }
+}
+
+/// Who made the room, and in version 12 whoever shares that rank.
+pub(crate) fn creators(create: &Pdu) -> Vec<String> {
+    let more = json::get(create.content(), "additional_creators");
+    let more = more.filter(|_| create.version().privileged_creators());
+    let more = more.into_iter().flat_map(json::elements).filter_map(json::string);
+    [create.sender().into()].into_iter().chain(more.map(Into::into)).collect()
+}

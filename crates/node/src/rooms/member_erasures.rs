@@ -1,0 +1,81 @@
+//! The redactions that this server has obeyed as a member. They are kept in the server's own records
+//! until the room is deleted, since no later membership or copy of the room may undo an erasure.
+//!
+//! A row's key is a tag of the room's ID, the target, and the server that the target must be from.
+//! Its value is the redaction's ID.
+
+use std::io;
+
+use roomstate_event::{EventId, Pdu};
+use roomstate_room::{Hash, Reach, is_kept_whole};
+use roomstate_store::Database;
+
+use super::LiveRoom;
+use crate::JobError;
+
+const TABLE: &str = "member erasures";
+const TAG_BYTES: usize = 16;
+/// Stands for the target's server in a moderator's redaction, which holds for any.
+pub(crate) const ANY_ORIGIN: &str = "";
+
+/// Notes that a redaction erases `target`, if that is from the server `origin`.
+pub(crate) fn note(
+    records: &mut Database,
+    redaction: &Pdu,
+    target: &EventId,
+    origin: &str,
+) -> io::Result<()> {
+    records.put(TABLE, &key(redaction.room_id(), target, origin), redaction.id().as_bytes())
+}
+
+/// Whether one of them erases an event.
+pub(crate) fn cover(records: &mut Database, event: &Pdu) -> io::Result<bool> {
+    for origin in [ANY_ORIGIN, event.origin()] {
+        if records.get(TABLE, &key(event.room_id(), &event.id(), origin))?.is_some() {
+            return Ok(!is_kept_whole(event));
+        }
+    }
+    Ok(false)
+}
+
+/// Has the room obey them too. That has got its events in another order, and may have ignored some.
+pub(crate) fn hand_to(room: &mut LiveRoom) -> Result<(), JobError> {
+    if room.ignored_redactions(&mut 0).is_empty() {
+        return Ok(());
+    }
+    let rows = room.context.records.transact(|records| rows(records, room.room_id()));
+    for (key, redaction) in rows.map_err(JobError::unavailable)? {
+        let Some((target, origin)) = key[TAG_BYTES..].split_first_chunk() else { continue };
+        let (target, origin) = (EventId::from_bytes(*target), String::from_utf8_lossy(origin));
+        let redaction = redaction.try_into().ok().map(EventId::from_bytes);
+        if let Some(position) = redaction.and_then(|id| room.position(&id))
+            && !room.is_within_reach(&target, &origin)
+        {
+            let reach = if origin == ANY_ORIGIN { Reach::Anybody } else { Reach::OwnServer };
+            room.judge_naming(position, target, reach)?;
+        }
+    }
+    Ok(())
+}
+
+/// Deletes those of a room.
+pub fn forget(records: &mut Database, room_id: &str) -> io::Result<()> {
+    rows(records, room_id)?.iter().try_for_each(|(key, _)| records.delete(TABLE, key))
+}
+
+fn rows(records: &mut Database, room_id: &str) -> io::Result<Vec<(Vec<u8>, Vec<u8>)>> {
+    let (first, mut rows) = (tag(room_id), Vec::new());
+    // No server's name begins with such a byte.
+    let end = [&first[..], &[u8::MAX; size_of::<EventId>() + 1]].concat();
+    records
+        .each_in(TABLE, &first[..]..&end[..], |key, value| rows.push((key.into(), value.into())))?;
+    Ok(rows)
+}
+
+fn key(room_id: &str, target: &EventId, origin: &str) -> Vec<u8> {
+    [&tag(room_id)[..], target.as_bytes(), origin.as_bytes()].concat()
+}
+
+fn tag(room_id: &str) -> Vec<u8> {
+    Hash::of(&[room_id.as_bytes()]).0[..TAG_BYTES].into()
+}

@@ -1,0 +1,126 @@
+//! Redactions that the history visibility hides from us, before room version 11.
+//!
+//! Their redacted copies name no target, and one hash covers the target and the reason. So we ask
+//! the sender's server, and believe it only as far as that sender could redact now anyway.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use futures::{StreamExt, stream};
+use roomstate_event::{EventId, ServerName, server_of};
+use roomstate_federation::ClientError;
+use roomstate_protocol::Backoff;
+use roomstate_room::Reach;
+use tokio::time::sleep;
+
+use super::client::Remote;
+use super::redactions::{Judged, MAX_ASKED, ask};
+use super::room::RoomSync;
+use super::whole_copies::KNOWN_RESIDENTS;
+use super::{Syncing, TIMERS};
+use crate::rooms::reach_now;
+use crate::{JobError, LiveRoom, Priority};
+
+const ASKED_AT_ONCE: usize = 8;
+
+#[derive(Default)]
+struct Unnamed {
+    searched: usize,
+    /// Those of which it is not known yet whether they are hidden from us.
+    unsorted: VecDeque<EventId>,
+    by_origin: BTreeMap<ServerName, BTreeSet<EventId>>,
+}
+
+pub(super) async fn keep_asking(syncing: Syncing, sync: Arc<RoomSync>) {
+    if sync.room.create().version().updated_redaction() {
+        return;
+    }
+    let (mut summary, mut backoff) = (sync.room.watch(), Backoff::new(&TIMERS.replica_redactions));
+    let mut is_open = true;
+    while is_open || summary.changed().await.is_ok() {
+        let pause = backoff.fail(&mut rand::rng());
+        sleep(pause).await;
+        if !summary.borrow_and_update().standing.is_serving() {
+            is_open = false;
+        } else {
+            is_open = !matches!(ask_origins(&syncing, &sync).await, Ok(true));
+        }
+        if !is_open {
+            backoff.reset();
+        }
+    }
+}
+
+/// Says whether nothing is left to ask for.
+async fn ask_origins(syncing: &Syncing, sync: &RoomSync) -> Result<bool, JobError> {
+    let sort = |room: &mut LiveRoom| room.with_slot(Unnamed::sort);
+    let origins = loop {
+        if let Some(origins) = sync.room.run_admitted(Priority::Bulk, sort).await? {
+            break origins;
+        }
+    };
+    if origins.is_empty() {
+        return Ok(true);
+    }
+    let residents = sync.residents(KNOWN_RESIDENTS).into_iter().filter(|it| origins.contains(it));
+    let ask = |name: ServerName| async move {
+        let _ = ask_origin(Remote { syncing, room: &sync.room, name: &name }).await;
+    };
+    stream::iter(Vec::from_iter(residents)).for_each_concurrent(ASKED_AT_ONCE, ask).await;
+    Ok(false)
+}
+
+async fn ask_origin(remote: Remote<'_>) -> Result<(), ClientError> {
+    let name = ServerName::from(remote.name);
+    let origin = name.clone();
+    let list = move |room: &mut LiveRoom| {
+        let ids = room.slot::<Unnamed>().0.by_origin.get(&origin).into_iter().flatten();
+        Ok(Vec::from_iter(ids.copied()))
+    };
+    for ids in remote.room.run(Priority::Bulk, list).await?.chunks(MAX_ASKED) {
+        let answers = Vec::from_iter(ids.iter().copied().zip(ask(remote, ids).await?));
+        let origin = name.clone();
+        remote.room.run(Priority::Bulk, move |room| adopt(room, &origin, answers)).await?;
+    }
+    Ok(())
+}
+
+fn adopt(
+    room: &mut LiveRoom,
+    origin: &ServerName,
+    answers: Vec<(EventId, Option<Judged>)>,
+) -> Result<(), JobError> {
+    room.require_serving()?;
+    for (id, answer) in answers {
+        if let (Some(position), Some(Judged::WithTarget(_, target))) = (room.position(&id), answer)
+            && room.target_at(position)?.is_none()
+            && let reach @ (Reach::OwnServer | Reach::Anybody) = reach_now(room, position)?
+        {
+            room.judge_naming(position, target, reach)?;
+        }
+        room.slot::<Unnamed>().0.by_origin.get_mut(origin).map(|ids| ids.remove(&id));
+    }
+    Ok(())
+}
+
+impl Unnamed {
+    /// Sorts some more of them. Once that is all, it returns the servers that are to be asked.
+    fn sort(&mut self, room: &mut LiveRoom) -> Result<Option<BTreeSet<ServerName>>, JobError> {
+        let new = room.unnamed_redactions(&mut self.searched);
+        self.unsorted.extend(new.into_iter().map(|it| room.id_at(it)));
+        for _ in 0..MAX_ASKED {
+            let Some(&id) = self.unsorted.front() else {
+                self.by_origin.retain(|_, ids| !ids.is_empty());
+                return Ok(Some(self.by_origin.keys().cloned().collect()));
+            };
+            if let Some(position) = room.position(&id)
+                && room.present().is_hidden_from_us(position)?
+            {
+                let origin = server_of(room.sender_at(position)).unwrap_or_default();
+                self.by_origin.entry(origin.into()).or_default().insert(id);
+            }
+            self.unsorted.pop_front();
+        }
+        Ok(None)
+    }
+}
