@@ -204,6 +204,7 @@ the README's [known issues](../README.md#known-issues).
 - [Members without power could have a resident refuse all messages, by using an honest moderator's bans](bugs/a-flood-made-a-heal-of-honest-bans.md).
 - [A member without power took a ban out of the current state](bugs/a-flood-took-a-ban-out-of-the-present.md).
 - [A member without power took an entry out of the current state](bugs/a-flood-took-a-topic-out-of-the-present.md).
+- [An old folder under a new path passed for current](bugs/a-folder-under-a-new-path-found-no-notes.md).
 - [A Matrix server got no events while the one resident that knew of it was down](bugs/a-follower-is-known-to-one-resident-alone.md).
 - [Any member could keep the creator's server from sending dummy events](bugs/a-forged-first-join-stopped-a-creators-dummy-events.md).
 - [A fraud proof from a private room was given to anybody in a public one](bugs/a-fraud-proof-left-its-room.md).

@@ -5,10 +5,12 @@ The server at once gave the banned user as joined, with `caught_up: true`.
 
 **Found by.** A tester of [the fix for old exports](an-old-export-passed-for-the-present.md). The bug is older.
 
-**Cause.** By reading, `pass_on` gives the room's loss an empty `unknown_to` if the server has run alone, so the new replica ends it. And a room that comes from the replica gets no loss of its own.
+**Cause.** The posted room's loss copied the list of replicas that did not know the lost disk. That list is empty if the server has run alone, so the new replica ended the wait. And the new replica had no loss, so what was posted there was whole at once.
 
-**Fix.** None has been tried.
+**Fix.** The room's loss says that no replica can make it good, whichever there are. A server that meets a replica for the first time while that has an open loss takes the loss over. Each names its loss in its
+requests too, so the other has recorded it before it lists any room.
 
-**Test.** The scenarios of `tools/known-issues/additions.py`, which are expected to fail.
+**Test.** In `cli/tests/serve/vouching.rs`: `a_later_replica_does_not_vouch_for_an_old_export`, `a_later_replica_takes_no_old_export_for_the_present` and `nor_does_one_that_comes_with_the_first_start_after_the_loss`.
 
-**Cost.** None.
+**Cost.** The loss has to be accepted at both. Until then the new replica denies no room, an export that is posted to either is saved but not acknowledged, and rooms that the new replica had before wait for another resident.
+That is so even if a third replica could make the loss good. Accepting a loss before adding a replica avoids all that.

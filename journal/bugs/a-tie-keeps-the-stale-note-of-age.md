@@ -4,10 +4,10 @@
 
 **Found by.** A tester of the fix that chooses the later of two notes. That fix brought this case back.
 
-**Cause.** By reading, only the counts of `server.db` are compared, which a message does not raise. The tie goes to the link's target.
+**Cause.** Only the counts of `server.db` were compared, which a message does not raise. The tie went to the link's target, and the other notes were deleted.
 
-**Fix.** None has been tried. The higher count of each file could be kept.
+**Fix.** The notes that are kept take in the others: the higher count of each file, with that room's removals.
 
-**Test.** The scenarios of `tools/known-issues/ties.py`, which are expected to fail.
+**Test.** `of_two_separate_notes_the_higher_count_of_each_file_is_kept` in `crates/store/tests/opening.rs`.
 
-**Cost.** None.
+**Cost.** A room that was deleted and fetched again between two such moves may be taken for old, once.

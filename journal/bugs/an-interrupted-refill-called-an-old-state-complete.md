@@ -8,10 +8,11 @@ answered without the ban for half a second, with `caught_up: true` and `waiting:
 **Cause.** That fix keeps a replica's first answer as the goal of later turns, however old it gets. Each turn begins with a new answer, but what that showed beyond the goal was ignored.
 
 **Fix.** A pull that reaches an old goal notes the newest forward extremities of the latest answer as a gap. The room serves, but is in doubt until they have resolved, or a later sync
-finds nothing lacking. The goal itself stays: dropping it after a failure or a pause would let a slow link or a busy machine bring the chase back.
+finds nothing lacking.
 
-**Test.** `handing_over::it_does_not_call_its_present_complete_without_what_its_replica_has_named_since`.
+That still gave the older state for a moment, with `caught_up: false`. So a goal also ends when its replica does not answer at all, and the next answer sets a new one. It outlasts a pull that merely fails or is slow.
 
-**Cost.** Until then the server signs no fresh time as a witness. It still gives the older state, with `caught_up: false`, and writes on it, as one that was cut off and never stopped does.
+**Test.** `handing_over::it_does_not_call_its_present_complete_without_what_its_replica_has_named_since`, and in `protocol` `a_goal_stands_until_it_is_reached_or_either_side_starts_over`.
 
-**Still open.** Before there were goals, such a server gave no state until it had the ban. `tools/known-issues/refills.py` requires that, and is expected to fail.
+**Cost.** Each time that a replica gives no answer in 5 seconds, the refill has to take what that has got meanwhile too. A server whose own process was paused keeps its goal. It may give the older state, with `caught_up: false`, as one that
+was paused after its start does, and signs no fresh time as a witness until then.

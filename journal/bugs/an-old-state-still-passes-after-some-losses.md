@@ -7,10 +7,13 @@
 
 **Found by.** A tester of the fix for [replicas that vouched for each other](restored-replicas-vouched-for-each-other.md).
 
-**Cause.** From reading the code: a replica says `has_lost` only for losses that name no room, so it vouches for a room that it has lost itself.
+**Cause.** A replica said `has_lost` only with its list of rooms, and only for losses that name no room. So it counted as knowing the lost disk in a room that it had lost itself.
 
-**Fix.** None. **This is open, and no fix has been tried.** It needs `has_lost` for single rooms. The same symptom after [an old export](an-old-export-passed-for-the-present.md) is fixed.
+**Fix.** A replica says so with a room's forward extremities too, if the room is not whole there and a loss of it is neither accepted nor made good. That comes after the room has been read, which may be what
+shows the loss. Nor does a posted create event make such a room whole.
 
-**Test.** `replica-that-has-lost-a-room-s-file-keeps-a-ban` and `rooms-put-back-at-both-replicas-keep-a-ban` in `tools/known-issues/losses.py`, which are expected to fail.
+To wait whenever the room is whole at no replica would be simpler. But then a new room that is posted during an ordinary refill would wait for the operator.
 
-**Cost.** Such a server answers from its old state until a resident with the newer events is back.
+**Test.** In `cli/tests/serve/vouching.rs`: `a_replica_that_has_lost_a_room_s_file_does_not_vouch_for_an_old_folder` and `replicas_whose_rooms_were_put_back_do_not_vouch_for_each_other`.
+
+**Cost.** Such a room waits for another resident, or for `accept-loss`. A server whose whole folder was lost, while each replica had lost some room, denies no room until its loss is accepted.

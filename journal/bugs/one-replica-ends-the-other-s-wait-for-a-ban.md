@@ -5,10 +5,17 @@ Within 10 seconds A gave the banned user as joined, with `caught_up: true`, and 
 
 **Found by.** A tester of the fix that has replicas note removals. The bug is older.
 
-**Cause.** By reading `sync/driver.rs`, an emptied room ignores its own note. B catches up from the banned server, and A then takes B for a whole source.
+**Cause.** A believes a replica at which the room is whole, and B got there on less evidence than A needed. Either B had no note of the ban, or its room had never been whole in the new folder. Such a room
+forgot its note, and took the word of the first resident.
 
-**Fix.** None has been tried. A could keep waiting for its noted bans whatever B says.
+**Fix.** A replica tells the others that it `awaits_removal`. While any does, no other recovers on a resident's word. A server gives up its own lost removal first, or two would wait for each other.
+A room that has never been whole keeps its own note too. After a loss that no replica has made good, it also gives the residents their 10 seconds, and hears the witnesses, before a resident's word makes it whole.
 
-**Test.** The scenarios of `tools/known-issues/pairs.py`, which are expected to fail.
+It was tried to have such a room wait for any replica that is recovering. But that replica may have no user in the room, and then no resident shares with it.
+A could instead have waited for its noted bans whatever B says. But B would have served the old state, and a ban that was lost before its copy was made would stop A beside an intact replica.
 
-**Cost.** None.
+**Test.** In `cli/tests/serve/vouching.rs`: `an_emptied_replica_does_not_take_a_room_on_the_word_of_a_banned_server` and `a_replica_without_a_note_of_a_lost_ban_waits_with_the_one_that_has_it`.
+`replicas_give_up_together_a_ban_that_no_remaining_server_has` guards what already held.
+
+**Cost.** A replica that has only a part of the room, or with which no resident shares, does not give up a noted removal by itself. If that is lost everywhere, all wait for `accept-loss` there.
+While such a loss is listed, a server with replicas takes at least 10 seconds to become the resident of a room that it joins.

@@ -12,4 +12,4 @@ A room that is damaged everywhere becomes one that has never been whole. That wa
 
 **Test.** `replicas_that_are_all_restored_wait_for_another_resident_or_the_operator` in `cli/tests/serve/restoring.rs`, and the table in `protocol/src/readiness.rs`.
 
-**Cost.** After such a restore, a room that nobody else holds keeps the servers unready until the loss is accepted. A ban of a server costs a replica one more write. A replica that has lost only one room's file still counts as knowing the lost disk.
+**Cost.** After such a restore, a room that nobody else holds keeps the servers unready until the loss is accepted. A ban of a server costs a replica one more write. The loss of a single room [was a bug of its own](an-old-state-still-passes-after-some-losses.md).

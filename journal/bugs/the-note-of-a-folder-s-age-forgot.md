@@ -10,4 +10,4 @@
 
 **Test.** `a_start_on_an_empty_folder_does_not_make_a_copy_current`, `an_older_file_of_a_room_does_not_make_a_copy_current`, `imports_do_not_make_a_copy_current` and `a_link_that_leads_to_another_disk_keeps_its_notes` in `crates/store/tests/opening.rs`.
 
-**Cost.** If a server starts once without its disk mounted, the real folder is a known loss afterwards, because the empty one may have acknowledged something. A folder that is restored under a path that the server has never used still finds no notes: it cannot be told from another server's behind a load balancer.
+**Cost.** If a server starts once without its disk mounted, the real folder is a known loss afterwards, because the empty one may have acknowledged something. A folder that is restored under a new path [was a bug of its own](a-folder-under-a-new-path-found-no-notes.md).

@@ -117,6 +117,11 @@ impl Evidence<'_> {
         self.replicas.iter().copied().all(has_handed_over)
     }
 
+    /// Whether the first answer is no longer the only one that could have come.
+    pub fn has_given_remotes_time(&self, timers: &Timers) -> bool {
+        self.waited >= timers.consult_residents && self.has_witnesses()
+    }
+
     fn has_recovered_from_remotes(&self, timers: &Timers) -> bool {
         let has_all = self.remotes.contains(&WHOLE) || self.has_last_events;
         self.has_consulted(timers) && has_all && self.has_witnesses()

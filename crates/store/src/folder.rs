@@ -27,6 +27,9 @@ use crate::files::{self, remove_if_there};
 
 const REMOVAL_NOTE_SEED: u32 = u32::from_le_bytes(*b"rem1");
 
+/// Reads the count that is recorded for a database.
+type CountOf = fn(&Path) -> io::Result<u64>;
+
 /// The paths of a data folder.
 #[derive(Clone, Debug)]
 pub struct Folder {
@@ -52,7 +55,7 @@ impl Folder {
         &mut self,
         place: &Path,
         server_name: &str,
-        count_of: fn(&Path) -> io::Result<u64>,
+        count_of: CountOf,
     ) -> io::Result<()> {
         let given = PathBuf::from_iter(std::path::absolute(&self.path)?.components());
         let [given, target] = [given, fs::canonicalize(&self.path)?].map(|path| {
@@ -64,7 +67,7 @@ impl Folder {
             .iter()
             .filter(|it| !it.exists())
             .try_for_each(|it| remove_if_there(it))?;
-        // A folder that has moved may have left notes under each name. The later ones count.
+        // A folder that has moved may have left notes under each name. The later ones take in the others.
         let age =
             |notes: &Path| notes.exists().then(|| count_of(&notes.join("server.db"))).transpose();
         let (notes, other) =
@@ -73,10 +76,26 @@ impl Folder {
         let notes = self.age_notes.insert(fs::canonicalize(notes)?);
         match fs::canonicalize(&other) {
             Ok(found) if found == *notes => return Ok(()),
-            Ok(_) => fs::remove_dir_all(&other)?,
+            Ok(found) => {
+                take_in_notes(notes, &found, count_of).and_then(|()| fs::remove_dir_all(&other))?
+            }
             Err(_) => (),
         }
         files::link_to_sibling(&other, notes)
+    }
+
+    /// The name that this folder's notes have in their place.
+    pub(crate) fn name_of_notes(&self) -> Option<&str> {
+        self.age_notes.as_ref()?.file_name()?.to_str()
+    }
+
+    /// Takes in the notes that this folder had at another path. Those stay, since it may be a copy.
+    pub(crate) fn take_in_notes_named(&self, name: &str, count_of: CountOf) -> io::Result<()> {
+        let Some(notes) = &self.age_notes else { return Ok(()) };
+        match fs::canonicalize(notes.with_file_name(name)) {
+            Ok(earlier) if earlier != *notes => take_in_notes(notes, &earlier, count_of),
+            _ => Ok(()),
+        }
     }
 
     /// The note that goes with one of the databases.
@@ -121,13 +140,7 @@ impl Folder {
 
     /// Notes a room's last removals durably, where they outlast its file, and if possible the folder.
     pub fn set_removal_note(&self, room_id: &RoomId, note: &[u8]) -> io::Result<()> {
-        let path = self.removal_note_file(room_id);
-        let unfinished = path.with_extension("unfinished");
-        let mut file =
-            files::private_file().write(true).create(true).truncate(true).open(&unfinished)?;
-        file.write_all(&checksum::wrap(REMOVAL_NOTE_SEED, note)).and_then(|()| file.sync_all())?;
-        fs::rename(unfinished, &path)?;
-        files::sync_folder_of(&path)
+        replace(&self.removal_note_file(room_id), &checksum::wrap(REMOVAL_NOTE_SEED, note))
     }
 
     pub(crate) fn removal_note_file(&self, room_id: &RoomId) -> PathBuf {
@@ -247,6 +260,35 @@ impl Folder {
         let place = earlier.into_iter().find(|it| !it.exists()).unwrap_or(last);
         remove_if_there(&place).map(|()| place)
     }
+}
+
+/// Copies from `others` what `notes` lack, and all about each database that has a higher count there.
+fn take_in_notes(notes: &Path, others: &Path, count_of: CountOf) -> io::Result<()> {
+    let count = |note: &Path| match note.with_extension("count").exists() {
+        true => count_of(note),
+        false => Ok(0),
+    };
+    let mut files =
+        fs::read_dir(others)?.map(|it| Ok(it?.path())).collect::<io::Result<Vec<_>>>()?;
+    // The counts come last, since they decide about the rest, also after a crash.
+    files.sort_by_key(|it| it.extension().is_some_and(|it| it == "count"));
+    for other in files {
+        let note = notes.join(other.file_name().unwrap_or_default());
+        if !note.exists() || count(&other)? > count(&note)? {
+            replace(&note, &fs::read(other)?)?;
+        }
+    }
+    Ok(())
+}
+
+/// Writes a file durably: all of it, or nothing.
+fn replace(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    let unfinished = path.with_extension("unfinished");
+    let mut file =
+        files::private_file().write(true).create(true).truncate(true).open(&unfinished)?;
+    file.write_all(bytes).and_then(|()| file.sync_all())?;
+    fs::rename(unfinished, path)?;
+    files::sync_folder_of(path)
 }
 
 fn short_hash(text: &str) -> String {

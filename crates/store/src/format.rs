@@ -22,6 +22,7 @@ const TABLE: &str = "format";
 const STAMP: &[u8] = b"";
 const SERVER_NAME: &[u8] = b"server name";
 const AGE_BEFORE_IMPORTS: &[u8] = b"age before imports";
+const NAME_OF_NOTES: &[u8] = b"name of notes";
 
 /// What `server.db` says of its format.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -74,6 +75,17 @@ pub(crate) fn take_age(records: &mut Database) -> io::Result<u64> {
     let kept = records.get(TABLE, AGE_BEFORE_IMPORTS)?.and_then(|it| it.try_into().ok());
     records.delete(TABLE, AGE_BEFORE_IMPORTS)?;
     Ok(kept.map_or(records.commits(), u64::from_le_bytes))
+}
+
+/// Stores the name of the notes of the folder's age, and returns the last one if that was another.
+/// The caller commits.
+pub(crate) fn swap_name_of_notes(records: &mut Database, name: &str) -> io::Result<Option<String>> {
+    let last = records.get(TABLE, NAME_OF_NOTES)?;
+    if last.as_deref() == Some(name.as_bytes()) {
+        return Ok(None);
+    }
+    records.put(TABLE, NAME_OF_NOTES, name.as_bytes())?;
+    Ok(last.and_then(|it| String::from_utf8(it).ok()))
 }
 
 /// Writes this program's stamp and the server's name, unless they are there.

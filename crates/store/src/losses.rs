@@ -36,7 +36,8 @@ pub struct Loss {
     pub noticed_ms: u64,
     /// Whether the server has since caught up with those who may hold what was lost.
     pub recovered: bool,
-    /// Whether it had no replica then that knew the lost disk. No other can know what rooms it had.
+    /// Whether it, or a loss that it goes on from, ended without a replica that knew the lost disk.
+    /// No other can know what that had.
     #[serde(default)]
     pub recovered_alone: bool,
     /// The replicas that did not know the lost disk, because they came after it or had a loss too.
@@ -67,6 +68,11 @@ impl Loss {
     /// Whether the server has yet to catch up after it.
     fn is_outstanding(&self) -> bool {
         !self.recovered && self.cause != Cause::Unreadable
+    }
+
+    /// Whether no replica has made it good.
+    fn is_open(&self) -> bool {
+        self.is_outstanding() || self.recovered_alone
     }
 }
 
@@ -111,9 +117,13 @@ impl Losses {
 
     /// Whether a loss of the whole server is neither accepted nor made good by a replica.
     pub fn may_lack_anything(&self) -> bool {
-        let is_open =
-            |it: &Loss| it.room_id.is_none() && (it.is_outstanding() || it.recovered_alone);
-        self.list.borrow().iter().any(is_open)
+        self.list.borrow().iter().any(|it| it.room_id.is_none() && it.is_open())
+    }
+
+    /// Like [`may_lack_anything`](Self::may_lack_anything), with the losses of a room's own file.
+    pub fn may_lack_some_of(&self, room_id: &RoomId) -> bool {
+        let concerns = |loss: &Loss| loss.room_id.as_ref().is_none_or(|it| it == room_id);
+        self.list.borrow().iter().any(|it| concerns(it) && it.is_open())
     }
 
     /// The loss of a room that cannot be read.
@@ -173,16 +183,15 @@ impl Losses {
         })
     }
 
-    /// Records that a room which is about to be added may be one that an `earlier` loss has taken.
+    /// Records that a room which is about to be added may be one that an `earlier` loss has taken,
+    /// which no replica could make good.
     pub fn pass_on(&self, earlier: &Loss, room_id: &RoomId) -> io::Result<()> {
         self.change(|records| {
             let detail =
                 format!("the room was added after a loss, and may be old: {}", earlier.detail);
             record_in(records, Some(room_id), Cause::OldDisk, detail)?;
             let mut list: Vec<Loss> = read(records, LIST)?;
-            list.last_mut()
-                .into_iter()
-                .for_each(|it| it.unknown_to.clone_from(&earlier.unknown_to));
+            list.last_mut().into_iter().for_each(|it| it.recovered_alone = true);
             write(records, LIST, &list)
         })
     }

@@ -200,3 +200,43 @@ fn of_two_separate_notes_the_later_counts_under_both_names() {
         }
     }
 }
+
+/// Commits to a room's file alone, and returns the folder's store.
+fn commit_to_a_room(store: Store) -> Store {
+    let mut room = store.room_files.load(&create_event()).unwrap();
+    room.log_mut().put("table", b"", b"").and_then(|()| room.log_mut().commit()).unwrap();
+    store
+}
+
+#[test]
+fn of_two_separate_notes_the_higher_count_of_each_file_is_kept() {
+    let (machine, create) = (Machine::with_a_copy("disk"), create_event());
+    let room_id = create.room_id().into();
+    machine.start("disk").room_files.add(&create).unwrap();
+    let file = commit_to_a_room(machine.start("disk")).folder.room_file(&room_id);
+    let files = [file.with_extension("count"), file];
+    let copies = files.each_ref().map(|it| fs::read(it).unwrap());
+    fs::rename(machine.path("disk"), machine.path("data")).unwrap();
+    commit_to_a_room(machine.start("data")).folder.set_removal_note(&room_id, b"ban").unwrap();
+    fs::rename(machine.path("data"), machine.path("disk")).unwrap();
+    files.iter().zip(copies).for_each(|(file, bytes)| fs::write(file, bytes).unwrap());
+    machine.link("data", "disk");
+    let store = commit_to_a_room(machine.start("data"));
+    assert!(store.losses.all().iter().any(|it| it.room_id.as_ref() == Some(&room_id)));
+    assert_eq!(store.folder.removal_note(&room_id).unwrap(), b"ban");
+}
+
+#[test]
+fn a_folder_under_a_new_path_finds_the_notes_of_its_last_one() {
+    let (machine, room_id) = (Machine::with_a_copy("data"), create_event().room_id().into());
+    machine.start("data").folder.set_removal_note(&room_id, b"ban").unwrap();
+    assert!(machine.is_old("copy"));
+    assert_eq!(machine.start("copy").folder.removal_note(&room_id).unwrap(), b"ban");
+
+    // The two go their own ways from then on, and a move is no loss.
+    commit(&machine.start("copy"), 20);
+    for (from, to) in [("data", "moved"), ("moved", "data")] {
+        fs::rename(machine.path(from), machine.path(to)).unwrap();
+        assert!(!machine.is_old(to));
+    }
+}

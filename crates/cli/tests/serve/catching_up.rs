@@ -45,7 +45,7 @@ pub fn put_back(node: &mut Node) {
     copy_folder(&node.path("snapshot"), &node.path("data")).unwrap();
 }
 
-fn lose_the_room_s_file(node: &mut Node) {
+pub fn lose_the_room_s_file(node: &mut Node) {
     node.kill();
     let file = node.room_file();
     let _ = fs::remove_file(format!("{}-wal", file.display()));

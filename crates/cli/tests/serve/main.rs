@@ -70,4 +70,5 @@ mod support;
 mod syncing;
 mod unmerged;
 mod verifying;
+mod vouching;
 mod waiting;

@@ -94,7 +94,7 @@ fn an_export_that_is_posted_after_a_loss_waits_for_another_resident_or_the_opera
 }
 
 /// A room, its export, and a later event. `other` has that event, and is stopped.
-fn outdated_export(node: &Node, other: &mut Node) -> (String, String, Reply) {
+pub fn outdated_export(node: &Node, other: &mut Node) -> (String, String, Reply) {
     let room_id = create(node, "public");
     join(other, &room_id, node);
     let export = String::from_utf8(node.get(&room_path(&room_id, "export")).bytes).unwrap();
@@ -104,7 +104,7 @@ fn outdated_export(node: &Node, other: &mut Node) -> (String, String, Reply) {
     (room_id, export, sent)
 }
 
-fn has_recovered(node: &Node) -> bool {
+pub fn has_recovered(node: &Node) -> bool {
     losses(node)[0]["recovered"] == true
 }
 
@@ -163,7 +163,7 @@ fn the_loss_of_a_room_does_not_end_before_the_room_is_added() {
     node.wait_until_ready();
 }
 
-fn start_until_ready(mut nodes: [Node; 2]) -> [Node; 2] {
+pub fn start_until_ready(mut nodes: [Node; 2]) -> [Node; 2] {
     nodes.iter_mut().for_each(Node::start);
     nodes.iter().for_each(Node::wait_until_ready);
     nodes

@@ -111,6 +111,23 @@ impl Generations {
         .await
     }
 
+    /// Takes over the loss of a replica whose disk we have never known. Nothing here can make it good,
+    /// and a room that the operator brings here may be as old as one that is brought there.
+    pub async fn share_loss_of(&self, name: &ServerName) -> Result<(), JobError> {
+        let (context, name) = (self.context.clone(), name.clone());
+        errors::blocking_job(move || {
+            let held = context.records.transact(|it| it.get(REPLICAS_TABLE, name.as_bytes()));
+            if held.map_err(JobError::unavailable)?.is_some() || context.losses.may_lack_anything()
+            {
+                return Ok(());
+            }
+            let detail =
+                format!("{name} had a known loss before it became a replica of this folder");
+            context.losses.record(None, Cause::OldDisk, detail).map_err(JobError::unavailable)
+        })
+        .await
+    }
+
     /// Keeps the generation of a replica whose rooms we have just taken, unless it has left one here.
     /// Otherwise we would be ready, and yet pass for a replica that has never known its disk.
     pub async fn keep_first(

@@ -20,7 +20,7 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 
 use super::{Replicas, copies};
-use crate::{JobError, LiveRoom, Priority, RoomHandle, Standing, errors};
+use crate::{LiveRoom, Priority, RoomHandle, Standing, errors};
 
 const PATH: &str = "/_roomstate/v1/rooms";
 const ROOMS_PER_PAGE: usize = 64;
@@ -39,6 +39,9 @@ struct PageQuery {
     tick: Option<u64>,
     /// The asker's run, for which it wants a [ticket](super::fence).
     term: Option<u32>,
+    /// What the asker would say in its own [`Page`].
+    #[serde(default)]
+    has_lost: bool,
 }
 
 #[derive(Default, Deserialize, Serialize)]
@@ -347,8 +350,9 @@ async fn read_page(
     let generation =
         generation.map(|DiskGeneration { run, tick }| format!("&run={run}&tick={tick}"));
     let term = replicas.0.syncing.runs.own;
+    let loss = if replicas.0.context.losses.may_lack_anything() { "&has_lost=true" } else { "" };
     let path = format!(
-        "{PATH}?seen={seen}&term={term}&after={}{}",
+        "{PATH}?seen={seen}&term={term}&after={}{}{loss}",
         escape(after),
         generation.unwrap_or_default()
     );
@@ -362,21 +366,12 @@ async fn read_page(
     }
     generations.examine(name, page.generation).await?;
     if page.has_lost {
-        note_unaware(replicas, name).await?;
+        generations.share_loss_of(name).await?;
+        replicas.0.context.note_unaware(name).await?;
     }
     replicas.0.syncing.runs.note(name, page.run);
     page.ticket.inspect(|ticket| replicas.0.fence.receive(name, *ticket));
     Ok(page)
-}
-
-/// A replica that has a loss of its own cannot vouch for what ours has taken.
-async fn note_unaware(replicas: &Replicas, name: &ServerName) -> Result<(), JobError> {
-    let (losses, name) = (replicas.0.context.losses.clone(), name.clone());
-    if losses.outstanding().iter().all(|loss| loss.unknown_to.contains(&name)) {
-        return Ok(());
-    }
-    errors::blocking_job(move || losses.mark_unknown_to(&[name]).map_err(JobError::unavailable))
-        .await
 }
 
 /// The error for a replica's room whose create event cannot be checked. Becoming ready without such
@@ -406,7 +401,7 @@ pub(super) fn routes() -> Router<Replicas> {
 /// Lists the rooms that the asker may read: for a replica, all of them.
 async fn serve_rooms(
     State(replicas): State<Replicas>,
-    Query(PageQuery { after, seen, run, tick, term }): Query<PageQuery>,
+    Query(PageQuery { after, seen, run, tick, term, has_lost }): Query<PageQuery>,
     request: Signed,
 ) -> Result<Json<Page>, MatrixError> {
     let (sender, origin) = (request.sender(), request.origin);
@@ -416,9 +411,12 @@ async fn serve_rooms(
         None => None,
     };
     let (mut rooms, generations) = (replicas.0.rooms.all(), &replicas.0.generations);
+    let is_replica = replicas.0.context.settings.is_replica(&origin);
+    if is_replica && has_lost {
+        generations.share_loss_of(&origin).await?;
+    }
     let is_complete = replicas.has_room_list();
     let mut page = Page { version: UNSEEN, is_complete, ticket, ..Page::default() };
-    let is_replica = replicas.0.context.settings.is_replica(&origin);
     // For any other server the list also changes with memberships, so it has no version.
     if is_replica {
         let mut hasher = DefaultHasher::new();

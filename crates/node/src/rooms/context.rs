@@ -210,6 +210,16 @@ impl Context {
         self.lone_loss(&[Cause::OldDisk, Cause::Restored, Cause::Damaged, Cause::CommitsMissing])
     }
 
+    /// Notes that a replica has a loss of its own, and so cannot vouch for what ours have taken.
+    pub(crate) async fn note_unaware(&self, replica: &ServerName) -> Result<(), JobError> {
+        let (losses, name) = (self.losses.clone(), replica.clone());
+        if losses.outstanding().iter().all(|loss| loss.unknown_to.contains(&name)) {
+            return Ok(());
+        }
+        let mark = move || losses.mark_unknown_to(&[name]).map_err(JobError::unavailable);
+        crate::errors::blocking_job(mark).await
+    }
+
     /// A loss outside the rooms that is yet to be accepted, and that no replica can make good.
     pub fn lone_loss(&self, causes: &[Cause]) -> Option<Loss> {
         let is_alone = self.settings.replica_names().is_empty();

@@ -74,6 +74,14 @@ impl RemovalNote {
         self.removals.iter().any(|id| room.position(id).is_none())
     }
 
+    /// Whether a room that has yet to catch up lacks a noted removal, after a loss that is neither
+    /// accepted nor made good by a replica.
+    pub fn is_awaited_in(room: &LiveRoom) -> bool {
+        !room.standing().is_caught_up()
+            && room.context.losses.may_lack_some_of(room.room_id())
+            && Self::read(&room.context, room.room_id()).names_more_than(room)
+    }
+
     /// Whether a server has left by an event that the room has lost, and not got back.
     pub fn has_lost_leave_of(&self, room: &LiveRoom, server: &ServerName) -> bool {
         self.leaves.iter().any(|(name, id)| name == server && room.position(id).is_none())

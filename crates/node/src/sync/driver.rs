@@ -256,7 +256,8 @@ impl Driver {
         // A damaged file that no replica gives back makes its room a partial one instead.
         let is_unknown = |loss: &Loss| {
             (loss.room_id.is_none() || loss.cause == Cause::OldDisk)
-                && replicas.iter().all(|name| loss.unknown_to.contains(name))
+                && (loss.recovered_alone
+                    || replicas.iter().all(|name| loss.unknown_to.contains(name)))
         };
         let are_unaware = !replicas.is_empty()
             && context.losses.outstanding_in(room.room_id()).iter().any(is_unknown);
@@ -270,10 +271,18 @@ impl Driver {
     async fn follow_wholeness(&mut self) {
         let (syncing, room) = (self.syncing.clone(), self.sync.room.clone());
         // What is posted after a loss may be an old export.
-        let is_posted = syncing.context().partial_rooms.is_posted(room.room_id())
-            && !syncing.context().losses.may_lack_anything();
+        let has_lost = syncing.context().losses.may_lack_some_of(room.room_id());
+        let is_posted = syncing.context().partial_rooms.is_posted(room.room_id()) && !has_lost;
         if !room.is_whole() && self.sync.machine.lock().is_whole(is_posted) {
-            let may_take_over = move |room: &mut LiveRoom| syncing.host().may_take_over(room);
+            // The replicas will believe us, so we need as much evidence as they would after a loss.
+            let is_second_hand = !syncing.context().settings.replica_names().is_empty()
+                && !self.sync.machine.lock().has_whole_replica();
+            let is_early = !self.sync.replicas_awaiting_removal.lock().is_empty()
+                || has_lost && !self.sync.machine.lock().has_given_remotes_time();
+            let may_take_over = move |room: &mut LiveRoom| {
+                let must_wait = is_second_hand && (is_early || RemovalNote::is_awaited_in(room));
+                Ok(!must_wait && syncing.host().may_take_over(room)?)
+            };
             if matches!(room.run_admitted(Priority::Live, may_take_over).await, Ok(true)) {
                 let _ = room.mark_whole().await;
             }
@@ -364,6 +373,8 @@ impl Driver {
         let lacks_source = is_loss && !is_alone && !self.sync.machine.lock().is_whole(false);
         let needs_removals =
             (is_loss && is_alone || are_unaware && lacks_source) && !self.have_remaining_answered();
+        let replica_needs_removal =
+            are_unaware && lacks_source && !self.sync.replicas_awaiting_removal.lock().is_empty();
         let residents = Vec::from_iter(self.known.0.answering.iter().cloned());
         // The first of them to answer may be hiding something, so the others get their time.
         let awaits_residents =
@@ -379,13 +390,20 @@ impl Driver {
             {
                 return Ok(false);
             }
+            // We give up our own first, or two replicas would wait for each other.
+            if replica_needs_removal {
+                note.forget_lost(room);
+                return Ok(false);
+            }
             if is_partial {
                 room.mark_partial(&residents)?;
             }
-            if room.is_whole() && !syncing.host().may_take_over(room)? {
-                return Ok(false);
+            if room.is_whole() {
+                if !syncing.host().may_take_over(room)? {
+                    return Ok(false);
+                }
+                note.forget_lost(room);
             }
-            note.forget_lost(room);
             room.mark_caught_up();
             Ok(true)
         };

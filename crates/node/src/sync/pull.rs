@@ -128,9 +128,14 @@ async fn compare_and_pull(
         }
     };
     let round_trip = Some(now().since(began.time));
+    let awaits_removal = is_replica && theirs.awaits_removal;
+    sync.replicas_awaiting_removal.lock().extend(awaits_removal.then(|| request.name.clone()));
     theirs.run.iter().filter(|_| is_replica).for_each(|run| syncing.runs.note(&request.name, *run));
     if is_replica {
         sync.note_source_of(&request.name, theirs.has_source);
+        if theirs.has_lost && syncing.context().note_unaware(&request.name).await.is_err() {
+            return Report::new(request, Outcome::Undecided);
+        }
     }
     if is_replica && (theirs.is_join_denied || clues.had_finding) {
         let (name, is_denied) = (request.name.clone(), theirs.is_join_denied);
@@ -152,6 +157,13 @@ async fn compare_and_pull(
     let mut driver = Driver::new(leader, sync, request, theirs);
     driver.payer = is_metered.then(|| leader.name.into());
     let outcome = driver.run().await;
+    // That a replica's wait is over counts only once we have what has ended it.
+    if matches!(outcome, Outcome::UpToDate { .. })
+        && !awaits_removal
+        && !driver.theirs.awaits_removal
+    {
+        sync.replicas_awaiting_removal.lock().remove(&request.name);
+    }
     let ids = BTreeSet::from_iter(driver.insertion.iter().flat_map(|it| &it.unusable));
     clues.named.extend(ids.into_iter().take(MAX_NAMED));
     let (cursor, events) = (driver.pull.cursor(), driver.pull.inserted());

@@ -23,6 +23,8 @@ pub struct RoomSync {
     replicas: Vec<ServerName>,
     /// Those of them that have last said that a server in the room shares with them.
     replicas_with_source: Mutex<BTreeSet<ServerName>>,
+    /// Those of them that wait for a removal which they have noted and lost.
+    pub(super) replicas_awaiting_removal: Mutex<BTreeSet<ServerName>>,
     pub(super) machine: Mutex<protocol::RoomSync>,
     /// Only the busiest rooms have a mesh. The others rely on comparing.
     pub(super) gossip: Mutex<Option<Gossip>>,
@@ -57,6 +59,7 @@ impl RoomSync {
             records: context.records.clone(),
             replicas,
             replicas_with_source: Mutex::default(),
+            replicas_awaiting_removal: Mutex::default(),
             machine: Mutex::new(machine),
             gossip: Mutex::default(),
             matrix_holders: MatrixHolders::default(),

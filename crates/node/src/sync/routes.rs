@@ -20,6 +20,7 @@ use super::client::priority;
 use super::log::{self, Reader};
 use super::{Syncing, TIMERS, offer, redactions};
 use crate::errors::{BUILDING_ON, WANTS_OFFER, blocking};
+use crate::rooms::RemovalNote;
 use crate::{JobError, LiveRoom, Priority, RoomHandle};
 
 /// A chunk ends with the event that takes its events' bodies past this size.
@@ -156,13 +157,12 @@ async fn serve_heads(
         if removed_by.is_some() {
             return Ok((heads, None));
         }
-        let has_lost = !room.context.losses.outstanding_in(room.room_id()).is_empty();
-        let is_whole = is_replica && room.is_whole() && !has_lost;
+        let heads = if is_replica { with_wholeness(room, heads) } else { heads };
         let posted_waiting = if is_replica { room.posted_waiting()? } else { Vec::new() };
         let run = is_replica.then_some(syncing.runs.own);
         let has_source = crate::rooms::is_followed_through(room, &sources)?;
         let is_join_denied = is_replica && room.is_join_denied();
-        let heads = Heads { is_whole, has_source, is_join_denied, run, posted_waiting, ..heads };
+        let heads = Heads { has_source, is_join_denied, run, posted_waiting, ..heads };
         let waiting = if is_replica { log::waiting_digest(room)? } else { 0 };
         let (amid_backlog, followers) =
             (room.present().is_amid_backlog(), syncing.host().followers_digest(room)?);
@@ -177,6 +177,15 @@ async fn serve_heads(
     };
     has_news.into_iter().for_each(|has_news| sync.heard_from(&request.origin, has_news));
     Ok(Json(heads))
+}
+
+/// Adds what a replica has to know of the room's wholeness and losses here.
+fn with_wholeness(room: &LiveRoom, heads: Heads) -> Heads {
+    let (losses, room_id) = (&room.context.losses, room.room_id());
+    let is_whole = room.is_whole() && losses.outstanding_in(room_id).is_empty();
+    let has_lost = !is_whole && !heads.caught_up && losses.may_lack_some_of(room_id);
+    let awaits_removal = has_lost && RemovalNote::is_awaited_in(room);
+    Heads { is_whole, has_lost, awaits_removal, ..heads }
 }
 
 /// Adds to a refusal what lets a mirror tell whether its source keeps events back.

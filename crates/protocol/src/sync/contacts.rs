@@ -247,7 +247,9 @@ impl Contact {
         self.is_proven |=
             report.was_far_ahead || matches!(report.outcome, Outcome::UpToDate { .. });
         (self.cursor, self.outcome) = (report.cursor, Some(report.outcome));
-        self.goal = report.goal.clone().filter(|_| !report.outcome.has_nothing_more());
+        // After a cut the goal may be of any age, and says nothing of what was acknowledged meanwhile.
+        let is_over = report.outcome.has_nothing_more() || report.outcome == Outcome::Unreachable;
+        self.goal = report.goal.clone().filter(|_| !is_over);
         (self.is_syncing, self.synced_at, self.not_before) =
             (false, Some(now.time), now.time + pause);
         self.round_trip = self.round_trip.into_iter().chain(report.round_trip).min();

@@ -110,7 +110,7 @@ pub struct Request {
     pub is_after_loss: bool,
     /// How far its log has been read.
     pub cursor: Option<Cursor>,
-    /// The [`Report::goal`] of the last sync, unless that has reached it or the room has started over.
+    /// The [`Report::goal`] of the last sync, unless that has reached it or got no answer, or the room has started over.
     pub goal: Option<Arc<Heads>>,
 }
 

@@ -184,6 +184,16 @@ impl RoomSync {
         })
     }
 
+    /// Whether the room is catching up, and holds all that a replica had at which it is whole.
+    pub fn has_whole_replica(&self) -> bool {
+        self.shows(|it| it.replicas.contains(&Some(Outcome::UpToDate { is_whole: true })))
+    }
+
+    /// Whether the room is catching up, and has waited for its other servers as it would after a loss.
+    pub fn has_given_remotes_time(&self) -> bool {
+        self.shows(|it| it.has_given_remotes_time(&self.timers))
+    }
+
     /// Whether the room is catching up, and has heard enough.
     pub fn is_caught_up(&self) -> bool {
         self.shows(|evidence| readiness::is_caught_up(evidence, &self.timers))

@@ -230,6 +230,8 @@ fn a_goal_stands_until_it_is_reached_or_either_side_starts_over() {
     assert_eq!(going_on.standing_goal(&answer(1, 1)), goal);
     assert_eq!([answer(2, 1), answer(1, 2)].map(|it| going_on.standing_goal(&it)), [None, None]);
     assert_eq!([next(is_partial, false).goal, next(Outcome::Ahead, true).goal], [None, None]);
+    // After a cut, it would say nothing of what was acknowledged meanwhile.
+    assert_eq!(next(Outcome::Unreachable, false).goal, None);
 }
 
 #[test]
