@@ -147,6 +147,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 the README's [known issues](../README.md#known-issues).
 
 - [`audit` reported no reset when a banned user undid the ban by a backdated join](bugs/a-backdated-join-hid-an-undone-ban.md).
+- [A demoted moderator's backdated kick shut an honest server out](bugs/a-backdated-kick-shut-an-honest-server-out.md).
 - [A backup lacked rooms, failed for an unreadable one, or brought back a deleted one](bugs/a-backup-had-the-wrong-rooms.md).
 - [A backup listed a room without its file or its deletion](bugs/a-backup-listed-a-room-without-its-file.md).
 - [A backup of a damaged file got 200](bugs/a-backup-of-a-damaged-file-got-200.md).
@@ -246,6 +247,7 @@ the README's [known issues](../README.md#known-issues).
 - [A late leave hid a kick, so that the kicked server read on](bugs/a-late-leave-hid-a-kick.md).
 - [A resident's late retry lifted a later ban, and so did a slow invite and a crowd that overtook a plan](bugs/a-late-retry-lifted-a-ban.md).
 - [A replica that is added after a loss lets an old export pass for the present](bugs/a-later-replica-passes-an-old-export.md).
+- [A leave that a ban had not merged was undone, and the banned server read on](bugs/a-leave-in-a-crowd-was-undone-after-a-ban.md).
 - [A leave that another server had spoilt was acknowledged, and never counted](bugs/a-leave-of-another-version-was-acknowledged.md).
 - [A server that had left a room called its old state complete](bugs/a-left-room-was-called-current.md).
 - [While a room was loading, the server named too few of the replicas that it was waiting for](bugs/a-loading-room-awaited-no-replica.md).
@@ -327,6 +329,7 @@ the README's [known issues](../README.md#known-issues).
 - [A repaired server was ready without its events' keys, and the next lost disk ended the room](bugs/a-repaired-server-was-ready-without-its-keys.md).
 - [A repeated join claimed a copy that was never made](bugs/a-repeated-join-claimed-a-copy.md).
 - [`audit` missed a reset if the merging event was rejected](bugs/a-reset-at-a-rejected-merge-was-missed.md).
+- [A late message lifted a former moderator's ban or ACL, and the banned server read on](bugs/a-reset-lifted-a-former-moderator-s-ban.md).
 - [A resident kept a message blank for minutes or days, although others had it whole](bugs/a-resident-kept-a-message-blank.md).
 - [A resident's ban or demotion of a moderator undid that moderator's bans in a crowd](bugs/a-resident-s-ban-in-a-crowd-undid-bans.md).
 - [A resident was asked only for events that it lacked too, so scattered events resolved at three a second](bugs/a-resident-was-asked-only-for-what-it-lacked.md).
@@ -366,6 +369,7 @@ the README's [known issues](../README.md#known-issues).
 - [One member could leave minutes of work waiting, with merges of history that had yet to come](bugs/a-room-grew-while-its-merges-waited.md).
 - [A room that an earlier version had imported still sent to no Synapse](bugs/a-room-imported-earlier-sent-to-no-synapse.md).
 - [A room that was read from disk again said that it had caught up, although its join was denied](bugs/a-room-that-was-read-again-forgot-its-doubts.md).
+- [A lost join under a second name wins after the ban, and that name reads on](bugs/a-second-name-s-lost-join-comes-back.md).
 - [One member's second of sending left residents many minutes of merges to work out](bugs/a-second-of-sending-left-hours-of-merges.md).
 - [A server name could have any number of zeros before its port](bugs/a-server-name-could-be-endless.md).
 - [A server whose join had lost on another branch never learnt of it](bugs/a-server-never-learnt-that-its-join-had-lost.md).
@@ -378,7 +382,7 @@ the README's [known issues](../README.md#known-issues).
 - [A server with replicas noted no ban, so the banned server ended a restored pair's wait](bugs/a-server-with-replicas-noted-no-ban.md).
 - [A replica that serves takes in a large backlog too slowly to converge](bugs/a-serving-replica-fell-far-behind.md).
 - [A contact that refused `/state_ids` kept its false members for ever](bugs/a-silent-contact-kept-false-members.md).
-- [A member that does not answer holds up an honest Matrix server's gap](bugs/a-silent-member-holds-up-other-gaps.md).
+- [A member that did not answer held up an honest Matrix server's gap](bugs/a-silent-member-holds-up-other-gaps.md).
 - [A flood with many bans keeps those out of a large room's new events for two minutes](bugs/a-slow-backlog-keeps-bans-unmerged.md).
 - [A slow machine did not build on the one merge of an honest heal](bugs/a-slow-machine-held-back-the-merge-of-a-heal.md).
 - [With the module, a contact could smuggle in a redaction that blanked a verified state](bugs/a-smuggled-redaction-blanked-a-verified-state.md).
@@ -417,7 +421,8 @@ the README's [known issues](../README.md#known-issues).
 - [A wide fork cut honest messages out of everybody's scrollback](bugs/a-wide-fork-cut-the-scrollback.md).
 - [A wiped server without replicas refused its list of rooms, so nobody joined them again](bugs/a-wiped-server-refused-its-list-of-rooms.md).
 - [A server that had left acknowledged a knock that had been taken back](bugs/a-withdrawn-knock-was-acknowledged-again.md).
-- [A withheld change of profile undoes a kick, and the kicked server reads on](bugs/a-withheld-join-undoes-a-kick.md).
+- [A withheld invite let a banned server back in](bugs/a-withheld-invite-outlasted-a-ban.md).
+- [A withheld change of profile undid a kick, and the kicked server read on](bugs/a-withheld-join-undoes-a-kick.md).
 - [Making a room world-readable published its whole private past](bugs/a-world-readable-room-published-its-past.md).
 - [Accepting one room's loss gave up the replicas for all rooms](bugs/accepting-one-room-gave-up-all-replicas.md).
 - [The few merges that may wait kept the state changing for minutes, and other merges could keep a ban waiting](bugs/acknowledged-merges-rested-for-minutes.md).
@@ -504,7 +509,6 @@ the README's [known issues](../README.md#known-issues).
 - [One join with junk signatures stopped a server and its replicas from ever starting again](bugs/junk-signatures-stopped-a-server.md).
 - [A member obeyed a backdated redaction that residents ignored, after its sender had knocked many times](bugs/knocks-hid-a-kick-from-a-member.md).
 - [A kicked server read later messages after it had knocked a few hundred times](bugs/knocks-let-a-kicked-server-read-on.md).
-- [Three kinds of late event let a banned server read on](bugs/late-events-let-a-banned-server-read-on.md).
 - [A replica that lost a file called half a room the current state](bugs/losing-the-list-made-half-a-room-whole.md).
 - [Two servers whose joins had lost together vouched for each other](bugs/lost-joins-vouched-for-each-other.md).
 - [A member's made-up ancestors kept a server from asking for real ones](bugs/made-up-ancestors-hide-real-ones.md).

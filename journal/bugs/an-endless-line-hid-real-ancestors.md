@@ -12,4 +12,4 @@ To end a server's turn after some seconds would lose the one honest holder of a 
 
 **Test.** `endless_lines::a_member_with_an_endless_line_keeps_no_other_from_being_asked`.
 
-**Cost.** While such a task runs, the loop does not back off, so there are about two more requests a second, which may fetch a page twice. A slow server [still holds the loop up](a-silent-member-holds-up-other-gaps.md) for one turn whenever it is chosen.
+**Cost.** While such a task runs, the loop does not back off, so there are about two more requests a second, which may fetch a page twice. A slow server [still held the loop up](a-silent-member-holds-up-other-gaps.md), which has been mended.

@@ -1,7 +1,7 @@
 //! Fetching missing events from a server that speaks only Matrix.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use roomstate_event::{EventId, Pdu, ServerName};
 use roomstate_node::rooms::role_as_source;
@@ -19,9 +19,10 @@ use super::backfill::{Backfill, ancestry};
 #[derive(Default)]
 struct GapLock(Arc<tokio::sync::Mutex<()>>);
 
-/// When each server's state was last read in vain. A state is large, so the next try waits.
+/// When each server's state was last read in vain, and whether it is being read. A state is large, so
+/// the next try waits.
 #[derive(Default)]
-struct VainReads(BTreeMap<ServerName, Instant>);
+struct StateReads(BTreeMap<ServerName, (Instant, Weak<()>)>);
 
 /// The first few of these events with some of their ancestors, unchecked and oldest first.
 pub async fn fetch_with_ancestors(
@@ -62,27 +63,32 @@ async fn fetch_whole(
     holder: &ServerName,
     redacted: Vec<EventId>,
 ) {
-    let name = holder.clone();
+    let (name, reading) = (holder.clone(), Arc::new(()));
+    let read = (Instant::now(), Arc::downgrade(&reading));
     let choose = move |room: &mut LiveRoom| {
-        let VainReads(vain) = room.slot().0;
-        vain.retain(|_, at| at.elapsed() < *Timers::DEFAULT.whole_copies.start());
-        Ok((!vain.contains_key(&name)).then(|| waiter_known_to(room, &name, &redacted)).flatten())
+        let child = waiter_known_to(room, &name, &redacted);
+        let (StateReads(reads), pause) = (room.slot().0, *Timers::DEFAULT.whole_copies.start());
+        reads.retain(|_, (at, reading)| at.elapsed() < pause || reading.strong_count() > 0);
+        let child = child.filter(|_| !reads.contains_key(&name));
+        reads.extend(child.map(|_| (name, read)));
+        Ok(child)
     };
     let Ok(Some(child)) = room.run(Priority::Live, choose).await else { return };
-    match Backfill::new(matrix, room, holder).take_from_state(child).await {
-        Ok(true) => {
-            let sync = matrix.sync.room(room);
-            sync.tell_partners();
-            sync.ask_for_ancestors(holder);
-        }
-        outcome => {
-            tracing::info!(room = room.room_id().as_str(), %holder, ?outcome, "cannot fetch a redacted ancestor whole");
-            let name = holder.clone();
-            let note = move |room: &mut LiveRoom| {
-                Ok(room.slot::<VainReads>().0.0.insert(name, Instant::now()))
-            };
-            let _ = room.run(Priority::Live, note).await;
-        }
+    let outcome = Backfill::new(matrix, room, holder).take_from_state(child).await;
+    let (name, is_vain) = (holder.clone(), !matches!(outcome, Ok(true)));
+    let note = move |room: &mut LiveRoom| {
+        let StateReads(reads) = room.slot().0;
+        reads.remove(&name);
+        reads.extend(is_vain.then(|| (name, (Instant::now(), Weak::new()))));
+        Ok(())
+    };
+    let _ = room.run(Priority::Live, note).await;
+    if is_vain {
+        tracing::info!(room = room.room_id().as_str(), %holder, ?outcome, "cannot fetch a redacted ancestor whole");
+    } else {
+        let sync = matrix.sync.room(room);
+        sync.tell_partners();
+        sync.ask_for_ancestors(holder);
     }
 }
 

@@ -79,3 +79,35 @@ fn a_member_that_answers_every_other_request_has_few_waiting_for_it() {
     // One of the loop, one of the holder's task, and one that has just been given up.
     assert!(stalled() <= 3, "{} requests are open", stalled());
 }
+
+#[test]
+fn a_member_that_is_slow_and_keeps_naming_itself_keeps_no_other_from_being_asked() {
+    let (scene, is_asked) = (Scene::new(1), Arc::new(AtomicBool::new(false)));
+    let noted = is_asked.clone();
+    let stall = move || {
+        noted.store(true, Ordering::Relaxed);
+        std::future::pending::<()>()
+    };
+    let nothing = async || Json(json!({"pdus": []}));
+    let routes = Router::new()
+        .route("/_matrix/federation/v1/backfill/{room}", get(nothing))
+        .route("/_matrix/federation/v1/event/{id}", get(stall));
+    let (hostile, mut sketch) = (scene.add_synapse(routes), scene.sketch(0));
+    let head = sketch.head();
+    let mut leave_waiting = |count| {
+        let mut waiting = Vec::new();
+        for _ in 0..count {
+            sketch.messages(&hostile, head, 2);
+            waiting.extend(sketch.take_unsent().pop());
+        }
+        _ = send(&hostile.server, &scene.residents[0], &waiting);
+    };
+    leave_waiting(10);
+    eventually(|| is_asked.load(Ordering::Relaxed));
+    let (_honest, message, _) = push_end_of_line(&scene, 2);
+    eventually(|| {
+        leave_waiting(1);
+        std::thread::sleep(Duration::from_millis(500));
+        scene.residents[0].state_at(&message).status == 200
+    });
+}

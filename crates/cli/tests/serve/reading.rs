@@ -369,6 +369,223 @@ fn a_user_whose_removal_a_demotion_defeats_reads_on_although_another_was_banned_
 }
 
 #[test]
+fn a_withheld_change_of_profile_does_not_undo_a_kick_for_reading() {
+    for leaves in [false, true] {
+        let mut scene = Scene::new(1);
+        let first = scene.add_player();
+        let cited = [POWER_LEVELS, "m.room.join_rules"].map(|it| entry(&scene, it, ""));
+        let (user, join) = hide_second_user(&scene, &first, false);
+        let own = (&first, first.user.as_str());
+        let profile = forge_at(&scene, own, "join", [&[join], &cited], now_ms());
+        let leave = forge(&scene, own, "leave", [&[profile.id()], &[cited[0], profile.id()]]);
+        let late = Vec::from_iter([profile].into_iter().chain(leaves.then_some(leave)));
+        let (kick, secret) = (scene.set_membership(0, &first.user, "leave"), scene.say(0));
+        import(&scene.residents[0], &late);
+        scene.say(0);
+        assert_eq!(scene.membership(0, &first.user), json!(late.last().unwrap().id()));
+        assert_eq!(scene.membership(0, &user), json!(join));
+        assert_reads_up_to(&mut scene, &first, kick, secret);
+    }
+}
+
+#[test]
+fn a_removal_that_a_reset_lifts_after_its_moderator_has_lost_power_opens_nothing() {
+    for (membership, is_demoted) in [("ban", true), ("leave", true), ("ban", false)] {
+        let mut scene = Scene::new(1);
+        let [target, moderator, inviter] = [(); 3].map(|()| scene.add_player());
+        let join = entry(&scene, MEMBER, &target.user);
+        scene.set_power(0, json!({&moderator.user: 50}));
+        let (fork, mut sketch) = (scene.set_join_rule("invite"), scene.sketch(0));
+        let removal = sketch.set_membership(&moderator, fork, &target.user, membership);
+        scene.deliver(0, &mut sketch);
+        let secret = match is_demoted {
+            true => scene.set_power(0, json!({})),
+            false => scene.set_membership(0, &moderator.user, "ban"),
+        };
+        sketch.messages(&target, fork, 1);
+        scene.deliver(0, &mut sketch);
+        scene.say(0);
+        assert_eq!(scene.membership(0, &target.user), json!(join));
+        assert_reads_up_to(&mut scene, &target, removal, secret);
+
+        scene.set_membership(0, &target.user, "leave");
+        assert_reads_up_to(&mut scene, &target, removal, secret);
+        invite_by(&scene, &inviter, &target.user);
+        assert!(joins(&scene, &target, &target.user) && scene.shows(0, &target, secret));
+    }
+}
+
+fn invite_by(scene: &Scene, inviter: &Player, user: &str) -> EventId {
+    let mut sketch = scene.sketch(0);
+    let invite = sketch.set_membership(inviter, sketch.head(), user, "invite");
+    scene.deliver(0, &mut sketch);
+    invite
+}
+
+fn joins(scene: &Scene, player: &Player, user: &str) -> bool {
+    let (server, resident) = (&player.server, &scene.residents[0]);
+    let join = server.make_join(resident, &scene.room_id, user).unwrap();
+    server.send_join(resident, &join, true).is_ok()
+}
+
+#[test]
+fn an_invite_outlasts_its_server_s_ban_only_if_the_ban_has_seen_it() {
+    for is_withheld in [true, false] {
+        let mut scene = Scene::new(1);
+        let [first, inviter] = [(); 2].map(|()| scene.add_player());
+        let (banned, mut sketch) = (first.user.clone(), scene.sketch(0));
+        let second = Player { user: banned.replace("player", "second"), ..first };
+        sketch.set_membership(&second, sketch.head(), &second.user, "join");
+        scene.deliver(0, &mut sketch);
+        let (fork, mut sketch) = (scene.set_join_rule("invite"), scene.sketch(0));
+        let third = banned.replace("player", "third");
+        let invite = sketch.set_membership(&second, fork, &third, "invite");
+        let cited = [entry(&scene, POWER_LEVELS, ""), entry(&scene, MEMBER, &second.user)];
+        let leave = forge(&scene, (&second, &second.user), "leave", [&[fork], &cited]);
+        import(&scene.residents[0], &[leave]);
+        if !is_withheld {
+            scene.deliver(0, &mut sketch);
+        }
+        let (ban, secret) = (scene.set_membership(0, &banned, "ban"), scene.say(0));
+        std::thread::sleep(roomstate_protocol::Timers::DEFAULT.delivery_permit);
+        if is_withheld {
+            scene.deliver(0, &mut sketch);
+            scene.say(0);
+            assert_eq!(scene.membership(0, &third), json!(invite));
+            assert!(!joins(&scene, &second, &third));
+            assert_reads_up_to(&mut scene, &second, ban, secret);
+            invite_by(&scene, &inviter, &third);
+        }
+        assert!(joins(&scene, &second, &third) && scene.shows(0, &second, secret));
+    }
+}
+
+#[test]
+fn a_join_beside_its_server_s_ban_counts_unless_its_user_has_left_beside_it_too() {
+    for has_left in [true, false] {
+        let mut scene = Scene::new(1);
+        let first = scene.add_player();
+        let [public, levels] = ["m.room.join_rules", POWER_LEVELS].map(|it| entry(&scene, it, ""));
+        let third = first.user.replace("player", "third");
+        scene.set_join_rule("invite");
+        let invite = invite_by(&scene, &first, &third);
+        let join = forge(&scene, (&first, &third), "join", [&[invite], &[levels, public]]);
+        let cited = [&[join.id()][..], &[levels, invite]];
+        let leave = forge_at(&scene, (&first, &third), "leave", cited, now_ms() + 1);
+        let (ban, secret) = (scene.set_membership(0, &first.user, "ban"), scene.say(0));
+        let branch = Vec::from_iter([join.clone()].into_iter().chain(has_left.then_some(leave)));
+        import(&scene.residents[0], &branch);
+        let (third, mut sketch) = (Player { user: third, ..first }, scene.sketch(0));
+        sketch.messages(&third, join.id(), 1);
+        scene.deliver(0, &mut sketch);
+        scene.say(0);
+        assert_eq!(scene.membership(0, &third.user), json!(join.id()));
+        match has_left {
+            true => assert_reads_up_to(&mut scene, &third, ban, secret),
+            false => assert!(scene.shows(0, &third, secret)),
+        }
+    }
+}
+
+#[test]
+fn a_leave_that_a_ban_has_not_merged_is_not_undone_for_reading() {
+    let mut scene = Scene::new(1);
+    let first = scene.add_player();
+    let [public, levels] = ["m.room.join_rules", POWER_LEVELS].map(|it| entry(&scene, it, ""));
+    let user = first.user.replace("player", "second");
+    let change = |membership, parent, cited, timestamp| {
+        forge_at(&scene, (&first, &user), membership, [&[parent], &[levels, cited]], timestamp)
+    };
+    import(&scene.residents[0], &[change("join", scene.say(0), public, now_ms())]);
+    let join = change("join", scene.set_join_rule("invite"), public, now_ms());
+    import(&scene.residents[0], std::slice::from_ref(&join));
+    let (ban, secret) = (scene.set_membership(0, &first.user, "ban"), scene.say(0));
+    import(&scene.residents[0], &[change("leave", join.id(), join.id(), 1)]);
+    scene.say(0);
+    assert_eq!(scene.membership(0, &user), json!(join.id()));
+    assert_reads_up_to(&mut scene, &first, ban, secret);
+}
+
+#[test]
+fn a_user_whose_leave_was_undone_before_another_s_ban_stays() {
+    let scene = Scene::new(1);
+    let first = scene.add_player();
+    let (user, join) = hide_second_user(&scene, &first, false);
+    let mut sketch = scene.sketch(0);
+    sketch.messages(&first, join, 1);
+    scene.deliver(0, &mut sketch);
+    scene.set_membership(0, &first.user, "ban");
+    let message = scene.say(0);
+    assert_eq!(scene.membership(0, &user), json!(join));
+    assert!(scene.shows(0, &first, message));
+}
+
+#[test]
+fn a_demoted_moderator_s_backdated_kick_shuts_no_server_out() {
+    let mut scene = Scene::new(1);
+    let moderator = scene.add_player();
+    let early = scene.set_power(0, json!({&moderator.user: 50}));
+    let honest = scene.add_player();
+    let join = entry(&scene, MEMBER, &honest.user);
+    let (closing, mut sketch) = (scene.set_join_rule("invite"), scene.sketch(0));
+    scene.set_power(0, json!({}));
+    // The join loses in this merge, and wins again when that is merged with the present.
+    let old = sketch.messages(&moderator, early, 1);
+    let merge = sketch.write(&moderator, &[old, closing], ("m.room.message", None), json!({}));
+    sketch.set_membership(&moderator, merge, &honest.user, "leave");
+    scene.deliver(0, &mut sketch);
+    let message = scene.say(0);
+    assert_eq!(scene.membership(0, &honest.user), json!(join));
+    assert!(scene.shows(0, &honest, message));
+    scene.restart_all();
+    assert!(scene.shows(0, &honest, message));
+}
+
+#[test]
+fn a_change_of_profile_beside_a_kick_and_a_new_invite_counts() {
+    let scene = Scene::new(1);
+    let [target, inviter] = [(); 2].map(|()| scene.add_player());
+    let rules = scene.set_join_rule("invite");
+    let cited = [entry(&scene, POWER_LEVELS, ""), entry(&scene, MEMBER, &target.user), rules];
+    scene.set_membership(0, &target.user, "leave");
+    invite_by(&scene, &inviter, &target.user);
+    let profile = forge(&scene, (&target, &target.user), "join", [&[rules], &cited]);
+    import(&scene.residents[0], std::slice::from_ref(&profile));
+    let message = scene.say(0);
+    assert_eq!(scene.membership(0, &target.user), json!(profile.id()));
+    assert!(scene.shows(0, &target, message));
+}
+
+#[test]
+fn an_acl_that_a_reset_lifts_holds_until_the_next_unless_it_is_backdated() {
+    const ACL: (&str, Option<&str>) = ("m.room.server_acl", Some(""));
+    for (is_backdated, is_first) in [(false, true), (false, false), (true, true)] {
+        let mut scene = Scene::new(1);
+        let [denied, moderator] = [(); 2].map(|()| scene.add_player());
+        let allow_all = |scene: &Scene| scene.send(0, ACL.0, ACL.1, json!({"allow": ["*"]}));
+        let earlier = (!is_first).then(|| allow_all(&scene));
+        let (fork, mut sketch) =
+            (scene.set_power(0, json!({&moderator.user: 50})), scene.sketch(0));
+        let acl = sketch.write(&moderator, &[fork], ACL, json!({"allow": ["elsewhere"]}));
+        if !is_backdated {
+            scene.deliver(0, &mut sketch);
+        }
+        let secret = scene.set_power(0, json!({}));
+        sketch.messages(&denied, fork, 1);
+        scene.deliver(0, &mut sketch);
+        scene.say(0);
+        let in_state =
+            scene.residents[0].get(&scene.path("entry?type=m.room.server_acl&state_key="));
+        assert_eq!(in_state.json["entry"], json!(earlier));
+        if !is_backdated {
+            assert_reads_up_to(&mut scene, &denied, acl, secret);
+            allow_all(&scene);
+        }
+        assert!(scene.shows(0, &denied, secret));
+    }
+}
+
+#[test]
 fn a_knock_that_cites_refused_events_does_not_wait_for_them() {
     let scene = Scene::new(1);
     let mut it = Backdated::under(&scene, "knock");

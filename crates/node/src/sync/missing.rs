@@ -7,7 +7,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join;
+use futures::FutureExt;
+use futures::future::{BoxFuture, join, ready};
 use rand::seq::{IteratorRandom, SliceRandom};
 use roomstate_event::{EventId, ServerName};
 use roomstate_protocol::Backoff;
@@ -41,21 +42,23 @@ pub(super) async fn keep_fetching_ancestors(syncing: Syncing, sync: Arc<RoomSync
         let sync = &sync;
         async move {
             sleep(pause).await;
-            sync.residents(1).pop().map(Holder::Roomstate)
+            sync.residents(1).into_iter().map(Holder::Roomstate).collect()
         }
     };
     let matrix_server = |pause| async move {
         let is_named = timeout(pause, holders.added.notified()).await.is_ok();
         let names = holders.names.lock();
-        let name = if is_named { names.front() } else { names.iter().choose(&mut rand::rng()) };
-        name.cloned().map(Holder::Matrix)
+        // A server that keeps having itself named gets only every other turn.
+        let named = names.front().filter(|_| is_named);
+        let other = names.iter().filter(|&it| Some(it) != named).choose(&mut rand::rng());
+        named.into_iter().chain(other).cloned().map(Holder::Matrix).collect()
     };
     join(keep_asking(&syncing, &sync, resident), keep_asking(&syncing, &sync, matrix_server)).await;
 }
 
-/// `next` gives the server to ask, after this pause at most. One that brings something new is asked on
-/// by a task of its own, since a member can have ever more to bring.
-async fn keep_asking<F: Future<Output = Option<Holder>>>(
+/// `next` gives the servers to ask, after this pause at most. One that brings something new, or is slow
+/// to answer, is left to a task of its own, since a member can have ever more to bring, or never answer.
+async fn keep_asking<F: Future<Output = Vec<Holder>>>(
     syncing: &Syncing,
     sync: &Arc<RoomSync>,
     next: impl Fn(Duration) -> F,
@@ -66,14 +69,20 @@ async fn keep_asking<F: Future<Output = Option<Holder>>>(
     let mut backoff = Backoff::new(&TIMERS.missing_ancestors);
     while summary.wait_for(|it| it.waiting > 0).await.is_ok() {
         let pause = backoff.fail(&mut rand::rng());
-        if let Some(holder) = next(pause).await
-            && fetch_ancestors(syncing, sync, &holder).await
-            && tasks.len() < MAX_HOLDERS
-            && !tasks.iter().any(|(other, it)| *other == holder && Arc::strong_count(it) > 1)
-        {
-            let wanted = Arc::new(());
-            tasks.push((holder.clone(), wanted.clone()));
-            sync.room.spawn(ask_on(syncing.clone(), sync.clone(), holder, wanted));
+        for holder in next(pause).await {
+            let mut turn = fetch_ancestors(syncing.clone(), sync.clone(), holder.clone()).boxed();
+            let rest = match timeout(*TIMERS.missing_ancestors.end(), &mut turn).await {
+                Ok(false) => continue,
+                Ok(true) => ready(true).boxed(),
+                Err(_) => turn,
+            };
+            if tasks.len() < MAX_HOLDERS
+                && !tasks.iter().any(|(other, it)| *other == holder && Arc::strong_count(it) > 1)
+            {
+                let wanted = Arc::new(());
+                tasks.push((holder.clone(), wanted.clone()));
+                sync.room.spawn(ask_on(rest, syncing.clone(), sync.clone(), holder, wanted));
+            }
         }
         if !tasks.is_empty() || sync.room.summary().waiting == 0 {
             backoff.reset();
@@ -84,19 +93,28 @@ async fn keep_asking<F: Future<Output = Option<Holder>>>(
     }
 }
 
-async fn ask_on(syncing: Syncing, sync: Arc<RoomSync>, holder: Holder, wanted: Arc<()>) {
-    while Arc::strong_count(&wanted) > 1 && fetch_ancestors(&syncing, &sync, &holder).await {}
+/// Ends a server's turn, and gives it more for as long as they bring something new.
+async fn ask_on(
+    mut turn: BoxFuture<'static, bool>,
+    syncing: Syncing,
+    sync: Arc<RoomSync>,
+    holder: Holder,
+    wanted: Arc<()>,
+) {
+    while turn.await && Arc::strong_count(&wanted) > 1 {
+        turn = fetch_ancestors(syncing.clone(), sync.clone(), holder.clone()).boxed();
+    }
 }
 
 /// Returns whether anything new came. Nobody is asked during a transfer or a backfill.
-async fn fetch_ancestors(syncing: &Syncing, sync: &RoomSync, holder: &Holder) -> bool {
+async fn fetch_ancestors(syncing: Syncing, sync: Arc<RoomSync>, holder: Holder) -> bool {
     if sync.is_transferring() || Arc::strong_count(&sync.matrix_holders.backfills) > 1 {
         return false;
     }
     let (Holder::Matrix(name) | Holder::Roomstate(name)) = holder.clone();
     let choose = move |room: &mut LiveRoom| Ok(missing_to_ask(room, &name));
     let ids = sync.room.run(Priority::Live, choose).await.unwrap_or_default();
-    let outcomes = fetch(syncing, sync, holder, ids).await;
+    let outcomes = fetch(&syncing, &sync, &holder, ids).await;
     let any = |wanted| outcomes.iter().flatten().any(|saved| saved.inserted == Some(wanted));
     if any(Inserted::Resolved) {
         sync.tell(Input::HaveNews);

@@ -177,6 +177,34 @@ impl<L: Log> Room<L> {
         restrictions.entries.get(&key).map(|&event| Position::of(event))
     }
 
+    /// The number of a state event's type and state key.
+    pub fn key_number_at(&self, position: Position) -> Option<Key> {
+        self.dag.history.key_at(position.event())
+    }
+
+    /// The power levels and the membership of an event's sender, in `state` and among the restrictions.
+    pub fn entries_behind_power(
+        &mut self,
+        state: StateId,
+        restrictions: &Restrictions,
+        event: Position,
+    ) -> Vec<Position> {
+        let (state, history) = (self.snapshot(state), &self.dag.history);
+        let entries = [Key::POWER_LEVELS, history.sender_at(event.event())]
+            .map(|key| [history.get(state, key), restrictions.entries.get(&key).copied()]);
+        entries.into_iter().flatten().flatten().map(Position::of).collect()
+    }
+
+    /// Whether the rules allow an event by its own `auth_events`, with `entry` put in among them.
+    pub fn passes_with(&self, event: Position, entry: Position) -> bool {
+        let (history, event, entry) = (&self.dag.history, event.event(), entry.event());
+        let mut lookup = |key| {
+            let replacing = Some(entry).filter(|&it| history.key_at(it) == Some(key));
+            replacing.or_else(|| cited(history, event, key)).map(|it| history.auth_fields_at(it))
+        };
+        check(history.version(), &history.auth_fields_at(event), &mut lookup).is_ok()
+    }
+
     /// Whether a user of `server` is joined in `state`, and no restriction has removed that user.
     pub fn keeps_joined_member(
         &mut self,

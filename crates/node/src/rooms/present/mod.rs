@@ -6,6 +6,7 @@
 mod access;
 mod acl;
 mod draft;
+mod dropped;
 mod dummy;
 mod evasion;
 mod graph;

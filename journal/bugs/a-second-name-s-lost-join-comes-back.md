@@ -1,0 +1,23 @@
+# A lost join under a second name wins after the ban, and that name reads on
+
+**How it showed.** In a closed room, a hostile server delivered the join of a user of its second name, which lost in the resolution. The moderator saw one joined user, and banned it.
+Somebody else then delivered the withheld parent of a waiting message, the join won, and the second name read new messages.
+
+**Found by.** A developer who attacked the fix for [a leave in a crowd](a-leave-in-a-crowd-was-undone-after-a-ban.md).
+
+**Cause.** The resolution upholds the join, and nobody has removed a user of that name.
+
+**Fix.** None is possible. Take two runs with the same events. In the first, one operator has both names. In the second, the second name is an honest server, whose user was invited and has joined, and the hostile server has written the rest.
+A resident is sent the same bytes in both, since nothing links two names. In the second run the state has an honest user as joined, who has never left and whom nobody has removed, so [promise 1](../../SECURITY.md#what-one-hostile-server-cannot-do) owes its server the room's events.
+So they are given in the first run too.
+
+- To refuse every join that had lost at the time of any ban would let a member shut honest servers out: one message on an old parent makes their joins lose for a while.
+- To refuse the late message breaks an acknowledgement, and its withheld parent has the same effect, whoever brings it.
+
+By reading, the same holds under the banned name itself if the ban does not descend from the join, and its user has not left. To a resident that gets the ban first, that is [an honest join from a partition](a-resident-without-the-ban-lets-a-server-back-in.md).
+
+The user shows as joined from the moment that its server can read, and can be banned. An ACL that allows only known servers holds.
+
+**Test.** The scenario in `tools/known-issues/resets.py`, which is expected to fail.
+
+**Cost.** None.
