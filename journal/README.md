@@ -490,6 +490,7 @@ the README's [known issues](../README.md#known-issues).
 - [`diff` exited with 0 where the sides differed](bugs/diff-called-different-sides-the-same.md).
 - [Residents went on sending dummy events for minutes, although no member was left to need them](bugs/dummy-events-went-on-without-a-member.md).
 - [Ended invites were listed again, and a member's retried leave declined a later invite](bugs/ended-invites-come-back.md).
+- [Events that crossed a Synapse's join were never sent to it](bugs/events-that-crossed-a-synapse-s-join-were-not-sent.md).
 - [Some settings were accepted, and then the server panicked or never worked](bugs/extreme-settings-were-accepted.md).
 - [A steady supply of large merges held back a ban if it was fetched and not pushed](bugs/fetched-merges-held-back-a-ban.md).
 - [Events with many signatures under many keys cost nothing if they were fetched](bugs/fetched-signatures-were-not-charged.md).

@@ -18,6 +18,7 @@ use roomstate_node::room_path;
 use roomstate_node::sync::{self};
 use roomstate_node::{Commit, JobError, LiveRoom, Priority, RoomHandle, Source, errors};
 use roomstate_protocol::Timers;
+use roomstate_room::Position;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
@@ -55,11 +56,17 @@ fn add_followers(
         let joins = room.joins_of(present, &name);
         let first = joins.iter().filter_map(|id| room.position(id)).min();
         let Some(first) = first.filter(|_| added.len() < places) else { continue };
-        let after = room.id_at(first.max(room.end().back(LOOK_BACK)));
+        let after = room.id_at(last_known_at(room, first));
         store_follower(room, &name, Follower { share: Share::OwnEvents, after })?;
         added.push(name);
     }
     Ok(added)
+}
+
+/// The newest event that a server knew of at its join, within [`LOOK_BACK`]. It lacks those that
+/// came here between its template and its join.
+fn last_known_at(room: &LiveRoom, join: Position) -> Position {
+    room.prev_events_at(join).fold(room.end().back(LOOK_BACK), Position::max)
 }
 
 /// Says that `name` speaks only Matrix, and that one of us has joined through the other.
@@ -74,7 +81,10 @@ pub(crate) async fn become_gateway(
         let followers = &roster(room)?.followers;
         let known = followers.get(&follower).map(|it| it.after);
         if known.is_some() || followers.len() < MAX_FOLLOWERS {
-            let after = known.unwrap_or(join);
+            let is_theirs = |at: &Position| server_of(room.sender_at(*at)) == Some(&follower);
+            let theirs = room.position(&join).filter(is_theirs);
+            let before = theirs.map(|at| room.id_at(last_known_at(room, at).min(at)));
+            let after = known.or(before).unwrap_or(join);
             store_follower(room, &follower, Follower { share: Share::Everything, after })?;
         }
         Ok(vec![follower])

@@ -8,6 +8,7 @@ use axum::extract::{Path, Query, State};
 use axum::routing::{get, put};
 use axum::{Json, Router};
 use roomstate_event::{EventId, Keys, Pdu, RoomVersion};
+use roomstate_federation::escape;
 use roomstate_store::Database;
 use serde_json::{Value, json};
 
@@ -371,6 +372,20 @@ fn a_server_whose_join_the_operator_has_brought_gets_our_events() {
     node.start();
     let message = say(&node, &room_id);
     eventually(|| home.has(message));
+}
+
+#[test]
+fn a_matrix_server_gets_the_events_that_have_crossed_its_join() {
+    let (scene, home) = (Scene::new(2), Homeserver::new());
+    let (Player { server, user }, contact) = (&home.player, &scene.residents[0]);
+    scene.converge();
+    let join = server.make_join(contact, &scene.room_id, user).unwrap();
+    let crossing = [0, 1].map(|resident| scene.say(resident));
+    scene.converge();
+    let path = format!("/_matrix/federation/v2/send_join/{}/{}", escape(&scene.room_id), join.id());
+    let request = server.client.put(&contact.name, path).user_agent("Synapse/1");
+    server.ask(request.json(&transaction([&join])["pdus"][0])).unwrap();
+    eventually(|| crossing.iter().all(|it| home.has(*it)));
 }
 
 #[test]
