@@ -235,6 +235,7 @@ the README's [known issues](../README.md#known-issues).
 - [A stranger split a room with a key document that only its first reader could parse](bugs/a-key-document-split-a-room.md).
 - [A kick was called undone although its user was still out of the room](bugs/a-kick-beside-a-ban-was-called-undone.md).
 - [A member's kick of a moderator undid a ban that the member had shown](bugs/a-kick-in-a-crowd-undid-a-ban.md).
+- [A kicked moderator's unban on a far branch had a banned user's message shown](bugs/a-kicked-moderator-s-unban-showed-a-message.md).
 - [A pushed knock and its withdrawal behind a far leave got 503 for as long as the room was quiet](bugs/a-knock-behind-a-far-leave-is-put-off.md).
 - [A banned server got a user back into a closed room, as an ancestor of a knock or of a waiting message](bugs/a-knock-brought-a-backdated-join.md).
 - [A kicked moderator's knock on a fork got its backdated redaction obeyed](bugs/a-knock-on-a-fork-hides-a-kick.md).
@@ -402,6 +403,7 @@ the README's [known issues](../README.md#known-issues).
 - [The test of 16,400 siblings now and then made one event twice, and never ended](bugs/a-test-made-one-event-twice.md).
 - [A test of a lost join failed now and then on a busy machine](bugs/a-test-read-before-its-join-was-resolved.md).
 - [The test's flood over QUIC reached the limit of its address only by accident](bugs/a-test-s-flood-over-quic-was-too-small.md).
+- [A test failed now and then because its joins were siblings](bugs/a-test-took-sibling-joins-for-one-head.md).
 - [A ban from a third server left an invite listed](bugs/a-third-server-s-ban-left-an-invite-listed.md).
 - [Of two notes of a folder's age, a tie keeps the stale one](bugs/a-tie-keeps-the-stale-note-of-age.md).
 - [A timeline dropped the messages that followed an unban on a far branch](bugs/a-timeline-dropped-messages-after-a-far-unban.md).
@@ -437,6 +439,7 @@ the README's [known issues](../README.md#known-issues).
 - [`audit` passed a room all of whose events were marked as outliers](bugs/an-audit-passed-a-room-of-outliers.md).
 - [`audit` passed a database that it had not read, and blamed a sound one](bugs/an-audit-passed-what-it-had-not-read.md).
 - [`audit` took a joined room that had lost its rows in two tables for one that was left](bugs/an-audit-takes-a-damaged-room-for-a-left-one.md).
+- [A server that left in a partition and joined again was shut out](bugs/an-earlier-leave-shut-out-a-server-that-had-rejoined.md).
 - [A test of bad contacts failed now and then, because an earlier newcomer sent the join's state](bugs/an-earlier-newcomer-raced-a-test-s-good-contact.md).
 - [Any user of a Synapse could cut that whole Synapse off](bugs/an-edu-cut-a-synapse-off.md).
 - [A server that had lost a room gave an empty export and an empty backup, with 200](bugs/an-empty-backup-got-200.md).
@@ -471,6 +474,7 @@ the README's [known issues](../README.md#known-issues).
 - [An honest server's origin note made a notary's forgery verify under the true keys](bugs/an-origin-note-covered-a-forgery.md).
 - [An event that an earlier version signed a few bytes too large cannot reach other servers](bugs/an-oversized-event-stays-unreadable.md).
 - [`audit` had nothing to put back while the banned user was in the room](bugs/an-undone-ban-was-called-harmless.md).
+- [A kick on a far branch that the resolution undoes keeps a server out while the room is quiet](bugs/an-undone-kick-holds-in-a-quiet-room.md).
 - [A kick that was undone lost an invite for good](bugs/an-undone-kick-lost-an-invite.md).
 - [An unfinished repair left a copy of a database, which no redaction reached](bugs/an-unfinished-repair-left-its-copy.md).
 - [On an unknown Synapse, `unverifiable: refuse` let every join in](bugs/an-unknown-synapse-refused-no-join.md).

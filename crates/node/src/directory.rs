@@ -34,6 +34,9 @@ impl Directory {
             true if self.rooms.context().room_files.is_deleted(room_id) => {
                 JobError::not_found("this server's operator has deleted that room")
             }
+            false if self.rooms.context().room_files.is_deleted(room_id) => JobError::unavailable(
+                "that room was deleted here, but this server may have lost a later join: see `roomstate status`",
+            ),
             _ if self.members.get(room_id).is_some() => JobError::not_found(
                 "this server is a member of that room, and only a resident can do that",
             ),

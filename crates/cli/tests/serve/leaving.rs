@@ -1,11 +1,14 @@
 //! A server that has left a room decides nothing by the copy that it keeps.
 
 use axum::Router;
+use roomstate_federation::now_ms;
+use roomstate_protocol::parents::NEAR;
 use serde_json::{Value, json};
 
 use crate::harness::{Node, Reply, eventually, room_path};
 use crate::members::Harbor;
 use crate::replicating::{create, has, join};
+use crate::scene::Scene;
 use crate::strangers::Stranger;
 
 /// Has the user `sender` of a server change a membership.
@@ -182,4 +185,21 @@ fn a_knock_that_was_taken_back_is_not_acknowledged_again_by_a_server_that_has_le
     leave(&node, &room_id, "ada", &home);
     assert_eq!(set("leave").status, 200);
     set("knock").assert_error(403, "M_FORBIDDEN");
+}
+
+#[test]
+fn an_earlier_leave_on_a_far_branch_does_not_end_a_join_that_has_come_first() {
+    let scene = Scene::new(1);
+    let (player, mut sketch) = (scene.add_player(), scene.sketch(0));
+    let fork = sketch.head();
+    sketch.set_membership(&player, fork, &player.user, "leave");
+    let leave = sketch.take_unsent();
+    let head = sketch.messages(&player, fork, 2 * NEAR);
+    eventually(|| now_ms() > leave[0].origin_server_ts());
+    sketch.set_membership(&player, head, &player.user, "join");
+    scene.deliver(0, &mut sketch);
+    let message = scene.say(0);
+    scene.residents[0].save(&leave);
+    let heads = player.server.get(&scene.residents[0], &scene.remote_path("heads"));
+    assert!(heads.is_ok() && scene.shows(0, &player, message), "{heads:?}");
 }

@@ -261,8 +261,11 @@ fn a_restored_server_gives_no_content_before_it_has_its_redactions_back() {
         format!("events/{topic}"),
         format!("entry?type=m.room.topic&at={later}"),
         format!("entries?events=true&at={later}"),
+        format!("explain?type=m.room.topic&state_key=&at={later}"),
+        format!("search?at={later}"),
+        "graph".into(),
     ];
-    assert_eq!(with_content.each_ref().map(|it| get(it).status), [503; 3]);
+    assert_eq!(with_content.each_ref().map(|it| get(it).status), [503; 6]);
     assert_eq!(get(&format!("entries?at={later}")).status, 200);
     replica.start();
     node.wait_until_ready();

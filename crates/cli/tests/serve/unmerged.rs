@@ -121,6 +121,27 @@ fn a_resident_shows_a_message_after_an_unban_on_a_far_branch_unless_that_has_mis
 }
 
 #[test]
+fn a_kicked_moderator_s_unban_on_a_far_branch_shows_no_message() {
+    let scene = Scene::new(1);
+    let [moderator, guest, talker] = [(); 3].map(|()| scene.add_player());
+    scene.set_power(0, json!({&moderator.user: 50}));
+    let fork = scene.set_membership(0, &guest.user, "ban");
+    let kick = scene.set_membership(0, &moderator.user, "leave");
+    let (mut sketch, mut reader) = (scene.sketch(0), Reader::new(&scene.room_id));
+    let head = sketch.messages(&talker, kick, 2 * NEAR).to_string();
+    scene.deliver(0, &mut sketch);
+    reader.until(&scene.residents[0], &head);
+
+    let unban = sketch.set_membership(&moderator, fork, &guest.user, "leave");
+    let join = sketch.set_membership(&guest, unban, &guest.user, "join");
+    let message = sketch.write(&guest, &[join], ("m.room.message", None), json!({"body": "guest"}));
+    let last = sketch.messages(&talker, message, 1).to_string();
+    scene.deliver(0, &mut sketch);
+    reader.until(&scene.residents[0], &last);
+    assert!(!reader.bodies().contains(&"guest"));
+}
+
+#[test]
 fn nobody_shows_an_unmerged_message_that_evades_a_ban_or_a_closed_door() {
     let scene = Scene::new(3);
     let member = join_as_member(&scene);

@@ -220,7 +220,8 @@ impl<L: Log> Room<L> {
             .any(|event| dag.history.auth_fields_at(event).membership() == Some(Membership::Join))
     }
 
-    /// The entries of `state` that the restrictions replace, of those that decide who may speak.
+    /// The entries of `state` that the restrictions replace, of those that decide who may speak. It
+    /// gives none if a replacement is by somebody who is out by now, which a replay excuses.
     pub fn replaced_permissions(
         &mut self,
         state: StateId,
@@ -229,8 +230,16 @@ impl<L: Log> Room<L> {
     ) -> Vec<Position> {
         let (state, history) = (self.snapshot(state), &self.dag.history);
         let keys = [history.sender_at(message.event()), Key::POWER_LEVELS, Key::JOIN_RULES];
-        let replaced = keys.into_iter().filter(|key| restrictions.entries.contains_key(key));
-        replaced.filter_map(|key| history.get(state, key)).map(Position::of).collect()
+        let replaced = keys.iter().filter_map(|key| restrictions.entries.get_key_value(key));
+        let is_sound = |(_, &event): (&Key, &Event)| {
+            let auth_fields = [history.auth_fields_at(event)];
+            !restrictions.entries.contains_key(&history.sender_at(event))
+                && check_last(history, &auth_fields, |key| history.get(state, key)).is_ok()
+        };
+        if !replaced.clone().all(is_sound) {
+            return Vec::new();
+        }
+        replaced.filter_map(|(&key, _)| history.get(state, key)).map(Position::of).collect()
     }
 
     /// The second half of [`check_twice`](Self::check_twice).

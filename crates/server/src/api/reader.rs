@@ -60,7 +60,8 @@ pub(super) struct LiveReader {
 
 impl LiveReader {
     pub async fn begin(room: RoomHandle) -> Result<Self, MatrixError> {
-        let incarnation = room.run(Priority::Bulk, |room| Ok(room.incarnation())).await?;
+        let begin = |room: &mut LiveRoom| room.require_redactions().map(|()| room.incarnation());
+        let incarnation = room.run(Priority::Bulk, begin).await?;
         Ok(Self { room, incarnation })
     }
 }

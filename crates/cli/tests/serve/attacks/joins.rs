@@ -94,8 +94,8 @@ fn a_moderator_s_endless_backlog_of_bans_stops_no_event_and_no_template() {
     let [moderator, target] = [(); 2].map(|()| scene.add_player());
     scene.set_power(0, json!({&moderator.user: 50}));
     let boasters = add_boasters(&scene);
+    let fork = scene.say(0);
     let mut sketch = scene.sketch(0);
-    let fork = sketch.head();
     sketch.messages(&target, fork, 2000);
     scene.deliver(0, &mut sketch);
     scene.restart_all();
@@ -133,8 +133,9 @@ fn a_member_says_that_it_is_stale_for_as_long_as_a_claimed_backlog_keeps_a_ban_f
     scene.set_power(0, json!({&moderator.user: 50}));
     let (boasters, member) = (add_boasters(&scene), join_as_member(&scene));
     scene.converge();
+    // Joins that share a template are siblings.
+    let fork = scene.say(0);
     let mut sketch = scene.sketch(0);
-    let fork = sketch.head();
     sketch.messages(&target, fork, 2000);
     scene.deliver(0, &mut sketch);
     scene.converge();

@@ -121,7 +121,7 @@ impl Present<'_> {
     }
 
     /// The first of the `leaves` that ends a join. A later join outlasts a leave that it builds on,
-    /// and in a public room any leave.
+    /// and in a public room any earlier one. Which is later goes by their timestamps, as in a merge.
     pub(super) fn leave_after(
         &mut self,
         join: Position,
@@ -129,10 +129,11 @@ impl Present<'_> {
     ) -> Result<Option<Position>, JobError> {
         for &leave in leaves {
             let room = &*self.room;
-            let mut earlier = std::iter::successors(Some(join), |&it| room.replaced_at(it));
+            let builds_on = |newer, older| room.line(newer).find(|&it| it <= older) == Some(older);
+            let order = |event| (room.timestamp_at(event), event);
             if room.key_at(leave) == room.key_at(join)
-                && earlier.find(|&it| it <= leave) != Some(leave)
-                && (leave > join || !self.is_public()?)
+                && !builds_on(join, leave)
+                && (order(leave) > order(join) || builds_on(leave, join) || !self.is_public()?)
             {
                 return Ok(Some(leave));
             }
