@@ -487,6 +487,7 @@ the README's [known issues](../README.md#known-issues).
 - [Merges with ancient parents cut honest residents off from each other, so that bans and joins did not arrive](bugs/ancient-merges-held-back-bans-and-joins.md).
 - [A kicked user's backdated messages were shown, if there were enough of them](bugs/backdated-messages-of-a-kicked-user-were-shown.md).
 - [Blanked state events passed as the room's state, without a word](bugs/blanked-entries-passed-as-the-state.md).
+- [A chain of ancient merges kept an admin's bans from the other residents](bugs/chained-ancient-merges-held-back-a-ban.md).
 - [Closing a room shut out an honest server whose user was joined and talking](bugs/closing-a-room-shut-out-an-honest-server.md).
 - [Contacts that had left ended a join while the live one was slow](bugs/contacts-that-had-left-cut-a-join-short.md).
 - [Damage to `server.db-wal`, or a lost page, cost the intact rows and events behind it](bugs/damage-cost-the-rows-behind-it.md).

@@ -12,7 +12,7 @@
 The member's user had no event that merges. The resident sent at most 64, and none for a far branch. After 1,024 merged events, the rest of a crowd is far too.
 
 **Fix.** The resident works out which restrictions the event would forbid, among each sender's newest 64, and which forward extremities differ from the event's parents in those. Dummy events merge just these, near, far or ancient.
-They end after 256, which is one extremity for each of 4,000 servers, or once they have put a million events in conflict.
+They end after 256, which is one extremity for each of 4,000 servers, or once they have put a million events in conflict, or [after one large merge](chained-ancient-merges-held-back-a-ban.md).
 A user who may neither speak nor ban `@nobody:roomstate.invalid` merges with a state event of the type `org.matrix.dummy_event`.
 
 **Test.** `crowds::a_ban_of_a_moderator_undoes_no_ban_that_a_large_crowd_or_far_branches_lack`, `only_the_ban_of_a_moderator_whose_ban_an_ancient_branch_lacks_merges_that_branch` and

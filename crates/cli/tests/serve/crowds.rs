@@ -290,25 +290,38 @@ fn a_ban_of_a_moderator_undoes_no_ban_that_a_large_crowd_or_far_branches_lack() 
     }
 }
 
-#[test]
-fn only_the_ban_of_a_moderator_whose_ban_an_ancient_branch_lacks_merges_that_branch() {
+/// A room whose ancient branches lack a ban. Returns its sender, an idle moderator, and that ban.
+fn with_ancient_branches(branches: usize) -> (Scene, String, Player, EventId) {
     let resident = Node::new().with("--set", "limits.ancient_entries=20").started();
     let room_id = resident.create_room(json!({"creator": resident.user("admin")}));
     let scene = Scene::around(resident, &room_id);
     let [mut player, idle] = [(); 2].map(|()| scene.add_player());
-    let (moderator, banned) = (player.user.clone(), "@banned:x.invalid");
+    let moderator = player.user.clone();
     scene.set_power(0, json!({&moderator: 50, &idle.user: 50}));
     let mut sketch = scene.sketch(0);
     let fork = sketch.head();
-    let first = sketch.set_membership(&player, fork, banned, "ban");
+    let first = sketch.set_membership(&player, fork, "@banned:x.invalid", "ban");
     (0..NEAR + 100).fold(first, |last, number| {
         player.user = format!("@{number}:{}", player.server.name);
         sketch.set_membership(&player, last, &player.user, "join")
     });
     scene.deliver(0, &mut sketch);
-    sketch.messages(&idle, fork, 1);
+    sketch.siblings(&idle, fork, branches);
     scene.deliver(0, &mut sketch);
+    (scene, moderator, idle, first)
+}
 
+#[test]
+fn a_ban_of_a_moderator_waits_for_one_ancient_merge_at_most() {
+    let (scene, moderator, ..) = with_ancient_branches(60);
+    let before = scene.sketch(0).room.len();
+    scene.set_membership(0, &moderator, "ban");
+    assert_eq!(scene.sketch(0).room.len(), before + 2);
+}
+
+#[test]
+fn only_the_ban_of_a_moderator_whose_ban_an_ancient_branch_lacks_merges_that_branch() {
+    let ((scene, moderator, idle, first), banned) = (with_ancient_branches(1), "@banned:x.invalid");
     for (user, heads) in [("@plain:x.invalid", 2), (&idle.user, 2), (&moderator, 1)] {
         scene.set_membership(0, user, "ban");
         assert_eq!(scene.sketch(0).room.heads().len(), heads, "{user}");

@@ -127,8 +127,8 @@ impl Author {
             let (draft, key) = (draft.clone(), self.key.clone());
             let merge = move |room: &mut LiveRoom| {
                 let before = room.conflicts_met();
-                let has_merged = merge_once_before(room, draft, &key)?;
-                Ok(has_merged.then(|| room.conflicts_met().saturating_sub(before)))
+                let goes_on = merge_once_before(room, draft, &key)?;
+                Ok(goes_on.then(|| room.conflicts_met().saturating_sub(before)))
             };
             let Ok(Some(met)) = room.run(Priority::Live, merge).await else { return };
             conflicts += met;
@@ -184,7 +184,8 @@ impl Author {
     }
 }
 
-/// Returns whether a dummy event was needed.
+/// Returns whether another dummy event may follow. None follows a large merge: each waits for a turn of
+/// its own at every other resident, and the restriction waits for all.
 fn merge_once_before(
     room: &mut LiveRoom,
     draft: Draft,
@@ -200,6 +201,7 @@ fn merge_once_before(
         return Ok(false);
     }
     let parents = room.present().parents_for_merge_of(&tips)?;
+    let is_large = room.is_costly(&parents)? || room.is_large_from_scratch(&parents)?;
     let senders = [vec![restriction.sender().into()], room.present().dummy_senders()?].concat();
     let mut unsigned = room.present().draft_dummy(senders, parents.clone());
     for entry in Draft::dummy_entries(&restriction) {
@@ -207,7 +209,7 @@ fn merge_once_before(
             unsigned = room.present().draft_on(parents.clone(), entry);
         }
     }
-    sign_and_admit(room, unsigned?, key).map(|_| true)
+    sign_and_admit(room, unsigned?, key).map(|_| !is_large)
 }
 
 async fn until_quiet(room: &RoomHandle) {
