@@ -191,6 +191,7 @@ the README's [known issues](../README.md#known-issues).
 - [One deeply nested key document made `keys fetch` lose everybody's keys](bugs/a-deep-key-document-spoilt-all-keys.md).
 - [A deeply nested JSON5 file aborted the offline commands](bugs/a-deep-scenario-overflowed-the-stack.md).
 - [A name that was delegated to an honest server spent that server's shares](bugs/a-delegated-name-spent-another-server-s-shares.md).
+- [What was deleted during a backup stayed in `server.db`](bugs/a-deletion-during-a-backup-stayed-on-the-disk.md).
 - [During a slow heal, a demotion lifted bans that the server had shown for over 30 seconds](bugs/a-demotion-in-a-slow-heal-lifted-bans.md).
 - [A denied moderator could put a server in doubt by banning a user that does not exist](bugs/a-denied-moderator-put-a-server-in-doubt.md).
 - [A ban that had failed was not obeyed when a later event made the resolution uphold it](bugs/a-failed-ban-was-not-looked-at-again.md).
@@ -251,6 +252,7 @@ the README's [known issues](../README.md#known-issues).
 - [A leave that a ban had not merged was undone, and the banned server read on](bugs/a-leave-in-a-crowd-was-undone-after-a-ban.md).
 - [A leave that another server had spoilt was acknowledged, and never counted](bugs/a-leave-of-another-version-was-acknowledged.md).
 - [A server that had left a room called its old state complete](bugs/a-left-room-was-called-current.md).
+- [`resolve --gaps` listed nothing and exited with 0 when a key was missing](bugs/a-list-of-gaps-passed-over-unusable-events.md).
 - [While a room was loading, the server named too few of the replicas that it was waiting for](bugs/a-loading-room-awaited-no-replica.md).
 - [A far side that took over ten minutes to fetch never got back in](bugs/a-long-far-side-never-got-back-in.md).
 - [A member that keeps the whole state gave redacted words after a gap that was too large to fill](bugs/a-long-gap-left-redacted-state-on-a-member.md).
@@ -294,6 +296,7 @@ the README's [known issues](../README.md#known-issues).
 - [A page of a gap showed a banned user's messages after the ban](bugs/a-page-showed-messages-after-their-ban.md).
 - [An acknowledged event that was parked got 404 from every endpoint but one](bugs/a-parked-event-was-denied.md).
 - [An acknowledged parked event was dropped when its key came](bugs/a-parked-event-was-dropped.md).
+- [`resolve` and `import` passed over a part of a file, and exited with 0](bugs/a-part-of-a-file-was-passed-over.md).
 - [After a join through Synapse, a resident had a blank ACL and blank encryption, and handed them on](bugs/a-plain-join-left-the-state-blank.md).
 - [A demotion that had waited as a plan undid a ban that was acknowledged meanwhile](bugs/a-planned-demotion-undid-a-ban.md).
 - [A create event that Synapse accepts was rejected](bugs/a-port-in-other-digits-was-rejected.md).
@@ -425,6 +428,8 @@ the README's [known issues](../README.md#known-issues).
 - [A server that had left acknowledged a knock that had been taken back](bugs/a-withdrawn-knock-was-acknowledged-again.md).
 - [A withheld invite let a banned server back in](bugs/a-withheld-invite-outlasted-a-ban.md).
 - [A withheld change of profile undid a kick, and the kicked server read on](bugs/a-withheld-join-undoes-a-kick.md).
+- [A withheld change of profile undoes a kick, and the kicked server reads on](bugs/a-withheld-join-undoes-a-kick.md).
+- [A witness's retired key still vouched for joins and feeds](bugs/a-witness-s-retired-key-still-vouched.md).
 - [Making a room world-readable published its whole private past](bugs/a-world-readable-room-published-its-past.md).
 - [Accepting one room's loss gave up the replicas for all rooms](bugs/accepting-one-room-gave-up-all-replicas.md).
 - [The few merges that may wait kept the state changing for minutes, and other merges could keep a ban waiting](bugs/acknowledged-merges-rested-for-minutes.md).
@@ -453,10 +458,12 @@ the README's [known issues](../README.md#known-issues).
 - [After an export and an import, redacted words came back](bugs/an-import-brought-back-redacted-words.md).
 - [An import beside a leftover write-ahead log succeeded, and was then thrown away](bugs/an-import-was-undone-by-an-old-log.md).
 - [A notary's retired key vouched for any server once an import had brought it](bugs/an-imported-key-of-a-notary-vouched.md).
+- [An imported room without a user of ours said `caught_up: true` for ever](bugs/an-imported-room-asked-nobody.md).
 - [After an import, acknowledged events were sent to no Synapse](bugs/an-imported-room-sent-to-no-synapse.md).
 - [A replica whose refill was interrupted says `caught_up: true` without an acknowledged ban](bugs/an-interrupted-refill-called-an-old-state-complete.md).
 - [An invite after a leave turned the join into one that had been resolved away](bugs/an-invite-after-a-leave-made-a-lost-join.md).
 - [An acknowledged invite was gone after a restart if the room's name was deeply nested](bugs/an-invite-with-a-deep-preview-was-lost.md).
+- [An earlier version's backup brought back a deletion that had been undone](bugs/an-old-backup-brought-back-an-undone-deletion.md).
 - [An old deletion came back from a replica, and took a room that was in use again](bugs/an-old-deletion-beat-a-new-join.md).
 - [A restored server denied a room that its backup lists as deleted](bugs/an-old-deletion-denied-a-room.md).
 - [After a known loss, an old export passed for the present](bugs/an-old-export-passed-for-the-present.md).

@@ -58,9 +58,16 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<ExitCode> {
     let mut opened = args.reading.open(&args.events, None)?;
+    let unreadable = if args.at.is_empty() { opened.unreadable() } else { 0 };
     let asked = if args.gaps && args.at.is_empty() { opened.unresolved() } else { args.at };
     if let Some(room) = opened.room.as_mut().filter(|_| args.gaps) {
-        return print_gaps(room.gaps(asked)?, args.json);
+        let unusable = unreadable + asked.iter().filter(|id| !room.has(id)).count();
+        let code = print_gaps(room.gaps(asked)?, args.json)?;
+        if unusable == 0 {
+            return Ok(code);
+        }
+        eprintln!("no assumed state gives an answer at {unusable} absent or unusable event(s)");
+        return Ok(NOT_YET_RESOLVABLE.into());
     }
     let mut printer = Printer::new(args.json).verified(opened.is_verified);
     let mut all_resolved = !args.all || opened.unreadable() == 0;

@@ -466,6 +466,19 @@ async fn a_notary_s_key_that_only_an_import_has_brought_vouches_for_nothing() {
 }
 
 #[tokio::test]
+async fn a_witness_s_key_that_is_no_longer_pinned_counts_only_once_a_document_lists_it() {
+    let (witness, ours) = (node(1, &[], trial()), node(2, &[], trial()));
+    let stolen = SigningKey::from_seed(&witness.name, "ed25519:old", [9; 32]);
+    for (key, counts) in [(stolen, false), (key_of(&witness.name, 1), true)] {
+        let (name, id) = (key.server(), key.key_id());
+        ours.keyring.pin_for_events(name, id, key.verifying_key());
+        assert_eq!(ours.keyring.witness_keys([name]).get(name, "ed25519:old"), None);
+        ours.keyring.obtain_witness_key(name, id).await;
+        assert_eq!(ours.keyring.witness_keys([name]).get(name, id).is_some(), counts);
+    }
+}
+
+#[tokio::test]
 async fn a_notary_s_imported_key_vouches_for_nothing_under_the_id_of_its_present_one() {
     let notary = node(1, &[], trial());
     let (ours, present) = (node(2, &[&notary], trial()), key_of(&notary.name, 1));

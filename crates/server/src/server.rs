@@ -266,7 +266,9 @@ impl Server {
             server.intake.parked.remove(&server.intake.parked.of_room(&room_id))?;
             server.records().transact(|records| crate::assumed::forget(records, &room_id))?;
             server.records().transact(|records| member_erasures::forget(records, &room_id))?;
-            server.records().transact(Database::scrub)?;
+            if !server.records().transact(Database::scrub)? {
+                server.replicas.scrub_records_soon();
+            }
             Ok(())
         })
         .await

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::time::SystemTime;
 
+use roomstate_event::RoomId;
 use serde::{Deserialize, Serialize};
 
 use crate::Database;
@@ -182,6 +183,25 @@ pub(crate) fn salvage(
         _ => {}
     }
     rescued.put(table, key, value)
+}
+
+/// An older version of this program kept no trace of a deletion that was undone. So a folder that
+/// has lost nothing says at its upgrade which rooms are wanted: the `held` and the joined ones. That
+/// outranks the deletions in its old backups, and its own deletions outrank that. Any later change wins.
+pub(crate) fn date_deletions(records: &mut Database, held: &[RoomId]) -> io::Result<()> {
+    let mut stamps = BTreeMap::new();
+    let wanted = Stamp { version: 1, is_deleted: true };
+    stamps.extend(held.iter().map(|room_id| (room_id.as_bytes().to_vec(), wanted)));
+    records.each(JOINS, |room_id, _| _ = stamps.insert(room_id.into(), wanted))?;
+    let deleted = Stamp { version: 2, is_deleted: false };
+    records.each(DELETED_ROOMS, |room_id, _| _ = stamps.insert(room_id.into(), deleted))?;
+    for (room_id, stamp) in stamps {
+        let name = Row::own(DELETED_ROOMS, &room_id).name();
+        if records.get(VERSIONS_TABLE, &name)?.is_none() {
+            records.put(VERSIONS_TABLE, &name, &stamp.to_bytes())?;
+        }
+    }
+    Ok(())
 }
 
 /// Gives the rows of an older version of this program their first version. A row that damage has

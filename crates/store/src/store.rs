@@ -87,6 +87,11 @@ impl Store {
             None => format::keep_age(&mut database)?,
         }
         format::stamp(&mut database, server_name)?;
+        if crate::copied::last_version(&mut database)? == 0 && !has_lost_everywhere(&mut database)?
+        {
+            let held = RoomFiles::listed_in(&mut database)?;
+            crate::copied::date_deletions(&mut database, &held)?;
+        }
         crate::copied::reconcile(&mut database)?;
         database.count_commits_in(count)?;
         files::create_private_folder(&folder.joins())?;

@@ -249,6 +249,38 @@ fn a_file_that_breaks_off_in_a_line_is_incomplete() {
 }
 
 #[test]
+fn a_file_with_a_long_tail_of_zeros_or_a_response_among_its_lines_is_incomplete() {
+    let (story, desk) = story(RoomVersion::V11);
+    let (start, ban) = (lines(&story.lines()[..6]), story.ban.to_json());
+    let long = format!(r#"{{"pad":"{}","pdus":[{ban}]}}"#, " ".repeat(2 << 20));
+    for tail in ["\0".repeat(2 << 20), format!(r#"{{"pdus":[{ban}]}}"#), format!("[{ban}]"), long] {
+        desk.write("mixed", format!("{start}{tail}"));
+        for command in ["resolve mixed", "import mixed --data data"] {
+            assert_eq!(desk.run(&format!("{command} --keys keys")).code, 3, "{:?}", &tail[..9]);
+            let _ = std::fs::remove_dir_all(desk.0.path().join("data"));
+        }
+    }
+    for harmless in [r#"{"sender":1}"#, r#"{"pdus":[]}"#, "[INFO] done"] {
+        desk.write("mixed", format!("{start}{harmless}"));
+        assert_eq!(desk.run("resolve mixed --keys keys").code, 0, "{harmless}");
+    }
+}
+
+#[test]
+fn a_list_of_gaps_says_that_it_passes_over_events_that_cannot_be_used() {
+    let (story, desk) = story(RoomVersion::V11);
+    let (start, ban) = (lines(&story.lines()[..6]), story.ban.to_json());
+    let gaps = |tail: &str, more: &str| {
+        desk.write("file", format!("{start}{tail}"));
+        desk.run(format!("resolve file --keys keys --gaps {more}").trim_end()).code
+    };
+    let unknown_key = ban.replace("ed25519:", "ed25519:other");
+    assert_eq!([&*ban, &unknown_key, &ban[..50]].map(|it| gaps(it, "")), [0, 3, 3]);
+    let at = format!("--at {}", story.ban.id());
+    assert_eq!([&*ban, &unknown_key, ""].map(|it| gaps(it, &at)), [0, 3, 3]);
+}
+
+#[test]
 fn a_scenario_that_is_nested_too_deeply_is_refused() {
     let desk = Desk::new();
     for (open, close) in [("[", "]"), ("{a:", "}"), ("[']',/*]*/", "]")] {

@@ -123,6 +123,62 @@ fn a_deleted_room_s_events_are_refused_and_its_parked_events_and_losses_go_with_
     assert_eq!(paths_in(&node.path("data/damaged")).len(), 0);
 }
 
+/// Makes a data folder look like one from before rows had versions.
+fn strip_versions(data: &std::path::Path) {
+    let mut records = roomstate_store::Database::open(&data.join("server.db")).unwrap();
+    for table in ["row versions", "row counters", "rows of replicas"] {
+        let mut keys = Vec::new();
+        records.each(table, |key, _| keys.push(key.to_vec())).unwrap();
+        keys.iter().for_each(|key| records.delete(table, key).unwrap());
+    }
+    records.close().unwrap();
+}
+
+/// Restores an earlier version's backup on the first of two replicas. Returns the one room of three
+/// whose deletion was undone after that backup.
+fn restore_old_backup(is_upgraded_first: bool) -> ([Node; 2], String) {
+    let mut nodes = Node::replicas();
+    let [undone, gone, gone_later] = [(); 3].map(|()| create(&nodes[1], "public"));
+    for room_id in [&undone, &gone] {
+        eventually(|| delete_room(&nodes[0], &[room_id]) == Some(0));
+    }
+    let backup = nodes[0].get("/_roomstate/v1/backup").bytes;
+    assert_eq!(delete_room(&nodes[0], &[&gone_later]), Some(0));
+    assert_eq!(delete_room(&nodes[0], &[&undone, "--undo"]), Some(0));
+    eventually(|| crate::replicating::say(&nodes[1], &undone).status == 200);
+    nodes.iter_mut().for_each(Node::kill);
+    nodes.iter().for_each(|node| strip_versions(&node.path("data")));
+    nodes[1].start();
+    if is_upgraded_first {
+        nodes[0].start();
+        nodes.iter().for_each(Node::wait_until_ready);
+    }
+
+    let node = &mut nodes[0];
+    let key = fs::read(node.path("data/signing.key")).unwrap();
+    crate::catching_up::wipe(node);
+    tar::Archive::new(&backup[..]).unpack(node.path("data")).unwrap();
+    fs::write(node.path("data/signing.key"), key).unwrap();
+    strip_versions(&node.path("data"));
+    node.start();
+    node.wait_until_ready();
+    (nodes, undone)
+}
+
+#[test]
+fn an_earlier_version_s_backup_keeps_only_the_deletions_that_stood_at_the_upgrade() {
+    let (nodes, undone) = restore_old_backup(true);
+    eventually(|| held_rooms(&nodes[0]) == [json!(undone)]);
+}
+
+/// A known issue, which no fix can close: see `journal/bugs/an-old-backup-brought-back-an-undone-deletion.md`.
+#[test]
+#[should_panic = "the room is denied"]
+fn a_backup_that_is_restored_at_the_upgrade_denies_no_room() {
+    let (nodes, undone) = restore_old_backup(false);
+    assert_ne!(nodes[0].get(&room_path(&undone, "state")).status, 404, "the room is denied");
+}
+
 #[test]
 fn a_deletion_that_comes_back_late_spares_the_rooms_that_were_wanted_since() {
     let (host, [mut node, mut replica]) = (Node::new().started(), Node::replicas());

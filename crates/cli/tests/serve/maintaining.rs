@@ -14,6 +14,7 @@ use roomstate_testkit::hostile;
 use serde_json::json;
 
 use crate::harness::{BINARY, Node, eventually, room_path};
+use crate::replicating::{create, join, restart};
 
 pub fn set_topic(node: &Node, room_id: &str, topic: impl ToString) -> String {
     let content = json!({"topic": topic.to_string()});
@@ -218,6 +219,44 @@ fn a_backup_is_cut_off_if_a_room_that_it_lists_is_deleted() {
     let path = format!("/_roomstate/v1/rooms/{room_id}");
     assert_eq!(node.try_request("DELETE", &path, &[], "").unwrap().status, 200);
     assert!(body.read_to_end(&mut archive).is_err(), "it was not cut off");
+}
+
+#[test]
+fn what_is_deleted_during_a_backup_leaves_the_disk_after_it() {
+    let (node, _, mut archive, mut body) = amid_a_backup();
+    let parked = &hostile::room(1, RoomVersion::V12).pdus[1];
+    node.save(std::slice::from_ref(parked));
+    let json: serde_json::Value = serde_json::from_str(&parked.to_json()).unwrap();
+    let is_on_disk = || {
+        let files = ["data/server.db", "data/server.db-wal"].map(|it| fs::read(node.path(it)));
+        let hash = json["hashes"]["sha256"].as_str().unwrap();
+        files.iter().flatten().any(|it| String::from_utf8_lossy(it).contains(hash))
+    };
+    assert!(is_on_disk());
+    let path = format!("/_roomstate/v1/rooms/{}", parked.room_id());
+    assert_eq!(node.try_request("DELETE", &path, &[], "").unwrap().status, 200);
+    body.read_to_end(&mut archive).unwrap();
+    eventually(|| !is_on_disk());
+}
+
+#[test]
+fn a_witness_s_retired_key_vouches_for_no_join() {
+    let (host, mut witness) = (Node::new().started(), Node::new().started());
+    let rooms = [(); 2].map(|()| create(&host, "public"));
+    rooms.iter().for_each(|room_id| join(&witness, room_id, &host));
+    let node = Node::new().with("--witness", &witness.name).with("--threshold", "1").started();
+    let (file, name) = (witness.path("data/signing.key"), witness.name.clone());
+    let stolen = fs::read(&file).unwrap();
+    let mut vouching = |room_id: &str| {
+        restart(&mut witness);
+        witness.wait_until_ready();
+        node.in_room(room_id, "join", json!({"via": [host.name], "until": "verified"}));
+        node.get(&room_path(room_id, "join")).json["witnesses"].to_string()
+    };
+    fs::remove_file(&file).unwrap();
+    assert!(vouching(&rooms[0]).contains(&name));
+    fs::write(&file, stolen).unwrap();
+    assert!(!vouching(&rooms[1]).contains(&name));
 }
 
 #[test]

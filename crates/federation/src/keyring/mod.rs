@@ -154,6 +154,22 @@ impl Keyring {
         current
     }
 
+    /// The keys under which these witnesses' statements count: none that may have been stolen.
+    pub fn witness_keys<'a>(&self, witnesses: impl IntoIterator<Item = &'a str>) -> Keys {
+        let mut keys = Keys::default();
+        witnesses.into_iter().for_each(|it| keys.extend(&self.unretired_keys(it)));
+        keys
+    }
+
+    /// Seeks one of [those](Self::witness_keys), unless it is known to be retired.
+    pub async fn obtain_witness_key(&self, witness: &str, key_id: &str) {
+        let is_settled = || {
+            self.unretired_keys(witness).get(witness, key_id).is_some()
+                || self.0.archive.lock().has_retired(witness, key_id)
+        };
+        self.find((witness, key_id), None, is_settled).await;
+    }
+
     /// The keys known now. Hold the guard briefly: no key can be learnt meanwhile.
     pub fn keys(&self) -> RwLockReadGuard<'_, Keys> {
         self.0.keys.read()

@@ -387,9 +387,12 @@ impl Joins {
             roomstate_store::remove_if_there(&file)?;
             crate::member::remove_whole_state(&copy)?;
             let was_stored = saved::delete(records, &key)?;
-            records.scrub().map(|_| was_stored)
+            Ok((was_stored, records.scrub()?))
         };
-        let was_stored = self.parts.records.run(delete).await?;
+        let (was_stored, is_scrubbed) = self.parts.records.run(delete).await?;
+        if !is_scrubbed {
+            self.residency.replicas.scrub_records_soon();
+        }
         (was_stored || join.is_some()).then_some(()).ok_or(JoinError::NotFound)
     }
 

@@ -230,14 +230,15 @@ impl JoinContext {
             .policy
             .as_ref()
             .filter(|it| it.witnesses().contains(signature.server.as_str()))?;
-        if keyring.keys().get(&signature.server, &signature.key_id).is_none() {
+        let keys = || keyring.witness_keys([signature.server.as_str()]);
+        if keys().get(&signature.server, &signature.key_id).is_none() {
             let mut documents = documents.iter().filter_map(|json| KeyDocument::parse(json));
             if let Some(document) = documents.find(|it| it.server() == signature.server) {
                 keyring.offer(&document).await;
             }
-            keyring.obtain_one(&signature.server, &signature.key_id).await;
+            keyring.obtain_witness_key(&signature.server, &signature.key_id).await;
         }
-        signed.check(&keyring.keys()).is_ok().then_some(Input::KeptStatement(signed))
+        signed.check(&keys()).is_ok().then_some(Input::KeptStatement(signed))
     }
 
     async fn ask_witness(self: Arc<Self>, witness: ServerName, at: At, via: ServerName) -> Input {
@@ -278,15 +279,17 @@ impl JoinContext {
         let checked = async {
             let ((join, welcome), parts) = (self.welcome(&delivery)?, self.parts.clone());
             let signers = statements.iter().map(|signed| signed.signature.server.as_str());
-            let signers =
-                signers.chain([&*delivery.sender]).map(Into::into).chain(join.required_signers());
-            let keys = parts.keys.keyring().keys().only_of(signers);
+            let keyring = parts.keys.keyring();
+            let mut keys = keyring.witness_keys(signers);
+            keys.extend(&keyring.keys().only_of([&delivery.sender]));
+            let event_keys = keyring.keys().only_of(join.required_signers());
             let check = move || {
                 let (at, convictions) = (At::Event(join.id()), parts.disputes.convictions().all());
                 let trust = Trust {
                     policy: parts.policy.as_ref(),
                     statements: &statements,
                     convictions: &convictions,
+                    event_keys: Some(&event_keys),
                     ..Trust::new(&at, &keys)
                 };
                 let verified = VerifiedJoin::on_witnesses(join, &welcome, trust)?;

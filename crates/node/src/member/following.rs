@@ -308,7 +308,8 @@ async fn check(
     let keyring = member.services.context.keys.keyring();
     let ours =
         signatures.iter().filter(|it| member.policy.witnesses().contains(it.server.as_str()));
-    let fetches = ours.take(MAX_WITNESSES).map(|it| keyring.obtain_one(&it.server, &it.key_id));
+    let fetches =
+        ours.take(MAX_WITNESSES).map(|it| keyring.obtain_witness_key(&it.server, &it.key_id));
     tokio::join!(keyring.prepare_for_answer(feeder), join_all(Vec::from_iter(fetches)));
 
     let (member, feeder) = (member.clone(), feeder.clone());
@@ -337,7 +338,9 @@ impl Inner {
         if !is_well_formed {
             return Err(DecodeError("the certificate is not about the heads of a feed").into());
         }
-        let (create, keys) = (self.create.id(), self.services.context.keys.keyring().keys());
+        let (create, keyring) = (self.create.id(), self.services.context.keys.keyring());
+        let mut keys = keyring.witness_keys(self.policy.witnesses().iter().map(ServerName::as_str));
+        keys.extend(&keyring.keys().only_of([feeder]));
         let statement = Statement { create, claim: draft.plan.anchors[0].claim.clone() };
         // Each witness has one signature here, so the ones that count are the ones whose times do.
         let mut signers = HashSet::new();

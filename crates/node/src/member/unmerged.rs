@@ -119,7 +119,8 @@ impl Member {
         if seals.create != self.create.id() {
             return Err(DecodeError("the seals are of another room").into());
         }
-        let keys = self.services.context.keys.keyring().keys();
+        let witnesses = self.policy.witnesses().iter().map(ServerName::as_str);
+        let keys = self.services.context.keys.keyring().witness_keys(witnesses);
         let is_excluded =
             |name: &str| *feeder == *name || self.services.convictions.is_convicted(name);
         for signed in signatures.iter().filter(|it| seals.check(it, &keys).is_err()) {

@@ -103,7 +103,7 @@ impl Replicas {
     }
 
     /// Gets the remains of replaced rows off the disk in a moment, once for all who ask meanwhile.
-    pub(crate) fn scrub_records_soon(&self) {
+    pub fn scrub_records_soon(&self) {
         let shared = self.0.clone();
         if !shared.is_scrub_due.swap(true, Ordering::AcqRel) {
             self.0.context.stop.spawn(async move {

@@ -182,7 +182,7 @@ fn is_trusted(room: &LiveRoom, server: &ServerName) -> bool {
 }
 
 /// Whether this server or one of its replicas has ever had a user in the room.
-fn has_had_user(room: &mut LiveRoom) -> bool {
+pub(crate) fn has_had_user(room: &mut LiveRoom) -> bool {
     let context = room.context.clone();
     let mut names = context.settings.replicas.iter().chain([&context.settings.name]);
     names.any(|name| room.present().has_had_user(name))

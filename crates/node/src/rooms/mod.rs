@@ -42,8 +42,8 @@ use tokio::sync::mpsc;
 pub use self::commits::{Commit, Commits};
 pub use self::completeness::{Completeness, remaining_without_us, require_not_left_behind};
 pub(crate) use self::completeness::{
-    excuse_refusals, has_finding, has_lost_its_place, has_other_resident, is_cut_off, is_denial,
-    is_followed_through, note_denial, note_finding,
+    excuse_refusals, has_finding, has_had_user, has_lost_its_place, has_other_resident, is_cut_off,
+    is_denial, is_followed_through, note_denial, note_finding,
 };
 pub use self::context::Context;
 pub(crate) use self::context::ParkedEvents;

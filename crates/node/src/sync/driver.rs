@@ -16,7 +16,7 @@ use tokio::task::JoinSet;
 
 use super::room::{RoomSync, newest_loss};
 use super::{Syncing, TIMERS, gossip, pull};
-use crate::rooms::{KnownResidents, RemovalNote, excuse_own_events, join_contacts};
+use crate::rooms::{KnownResidents, RemovalNote, excuse_own_events, has_had_user, join_contacts};
 use crate::{JobError, LiveRoom, Priority, Standing};
 
 /// The number of joined servers that are looked up at a time, as possible residents.
@@ -317,7 +317,12 @@ impl Driver {
             })),
             Action::ListJoinedServers => {
                 let is_loss = self.need.is_some_and(|(need, _)| need == Need::Loss);
-                let list = move |room: &mut LiveRoom| joined_servers(room, is_loss);
+                // A start does not wait for those whom a mirror asks only to learn that it is behind.
+                let lacks_source = self.need.is_none() && sync.sources().is_empty();
+                let list = move |room: &mut LiveRoom| {
+                    let asks_anyway = is_loss || lacks_source && !has_had_user(room);
+                    joined_servers(room, asks_anyway)
+                };
                 self.tasks.spawn(async move { sync.room.run(Priority::Live, list).await.ok() });
             }
             Action::DeclareCaughtUp => self.declare_caught_up().await,
@@ -423,11 +428,11 @@ impl Drop for Driver {
     }
 }
 
-/// The servers that may share the room with us. None does while we have no user in it, unless our
-/// own join is among what was lost.
-pub(super) fn joined_servers(room: &mut LiveRoom, is_after_loss: bool) -> Result<Input, JobError> {
+/// The servers that may share the room with us. None does while we have no user in it, but it
+/// `asks_anyway` if its own join may have been lost, or if it is a mirror that nobody keeps up to date.
+pub(super) fn joined_servers(room: &mut LiveRoom, asks_anyway: bool) -> Result<Input, JobError> {
     let (state, context) = (room.present().state()?, room.context.clone());
-    let is_in_room = is_after_loss || room.has_joined_member(state, &context.settings.name);
+    let is_in_room = asks_anyway || room.has_joined_member(state, &context.settings.name);
     let servers = if is_in_room { room.joined_servers(state) } else { Vec::new() };
     let names = servers.iter().filter(|name| HostPort::parse(name).is_some());
     let sample = names.cloned().choose_multiple(&mut rand::rng(), GUESSES);

@@ -73,9 +73,10 @@ impl WitnessClient {
         let ids = unmerged.links.iter().map(|link| link.id).collect();
         let question = Question::Feed { heads: inquiry.at.events().into(), unmerged: ids };
         let mut reply = self.ask_question(question, witness, inquiry).await?;
-        reply.unmerged.take_if(|it| {
-            it.signature.server != *witness || unmerged.check(it, &self.keyring.keys()).is_err()
-        });
+        let keys = self.keyring.witness_keys([witness.as_str()]);
+        reply
+            .unmerged
+            .take_if(|it| it.signature.server != *witness || unmerged.check(it, &keys).is_err());
         Ok(reply)
     }
 
@@ -93,8 +94,8 @@ impl WitnessClient {
         if reply.signed.statement.claim.at() != *inquiry.at || signature.server != *witness {
             return Err(bad_response("its statement is not the one that was asked for"));
         }
-        self.keyring.obtain_one(witness, &signature.key_id).await;
-        reply.signed.check(&self.keyring.keys()).map_err(bad_response)?;
+        self.keyring.obtain_witness_key(witness, &signature.key_id).await;
+        reply.signed.check(&self.keyring.witness_keys([witness.as_str()])).map_err(bad_response)?;
         self.clocks.write().learn(witness, reply.unix_ms, asked, received);
         Ok(reply)
     }
@@ -195,8 +196,10 @@ impl WitnessClient {
             serde_json::from_slice(&response).map_err(bad_response)?;
         let proof = base64::decode(&response.proof).unwrap_or_default();
         let proof = JoinProof::from_bytes(&proof).map_err(bad_response)?;
-        self.keyring.obtain_one(witness, &proof.signed.signature.key_id).await;
-        proof.check(inquiry.at, witness, &self.keyring.keys()).map_err(bad_response)?;
+        self.keyring.obtain_witness_key(witness, &proof.signed.signature.key_id).await;
+        proof
+            .check(inquiry.at, witness, &self.keyring.witness_keys([witness]))
+            .map_err(bad_response)?;
         Ok(proof)
     }
 

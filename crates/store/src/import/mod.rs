@@ -23,10 +23,9 @@ use std::io;
 use std::num::NonZeroUsize;
 use std::sync::Arc;
 
-use roomstate_event::{
-    EventError, EventId, Keys, MAX_INPUT_BYTES, Pdu, RoomVersion, SignatureError,
-};
+use roomstate_event::{EventError, EventId, Keys, Pdu, RoomVersion, SignatureError, json};
 use roomstate_room::{Answer, HistoryError, Log, Reach, Room, RoomError, begins_room};
+use serde::Deserialize;
 use serde::de::IgnoredAny;
 
 pub use exported::{mark_ignored, parse_exported};
@@ -297,13 +296,23 @@ impl<L: Log> Imported<L> {
     }
 }
 
-/// Whether a line begins like an event, or with the zeros that a crash leaves, and is no JSON. An
-/// invalid event is JSON, and nothing is missing without it.
+/// Whether a line that is no usable event may hide some. It begins like one, or with the zeros that
+/// a crash leaves, and is no JSON as far as it was read. Or it is a list or a response with events
+/// inside. An invalid event is JSON, and nothing is missing without it.
 fn is_damaged(line: &[u8]) -> bool {
+    #[derive(Deserialize)]
+    struct Event {
+        #[serde(rename = "sender")]
+        _sender: IgnoredAny,
+    }
     let is_json = |text| serde_json::from_str::<IgnoredAny>(text).is_ok();
-    matches!(line.trim_ascii_start().first(), Some(b'{' | 0))
-        && line.len() <= MAX_INPUT_BYTES
-        && !str::from_utf8(line).is_ok_and(is_json)
+    let has_sender = || String::from_utf8_lossy(line).contains(r#""sender""#);
+    match line.trim_ascii_start().first() {
+        Some(b'{' | 0) if !str::from_utf8(line).is_ok_and(is_json) => true,
+        Some(b'{') => json::from_slice::<Event>(line).is_err() && has_sender(),
+        Some(b'[') => has_sender(),
+        _ => false,
+    }
 }
 
 /// A usable copy of an event, with what kept its signatures from being checked, if anything did.
