@@ -568,6 +568,7 @@ the README's [known issues](../README.md#known-issues).
 - [The simulation's checker refused a good certificate](bugs/the-checker-refused-a-good-certificate.md).
 - [The simulation blamed a member for two events that were made after it had lost its disk](bugs/the-checker-wiped-a-member-before-a-ban-was-made.md).
 - [The inspector's graph and the assumptions denied a parked event](bugs/the-graph-denied-a-parked-event.md).
+- [The kick of an earlier join hid a later join's messages](bugs/the-kick-of-an-earlier-join-hid-later-messages.md).
 - [The module resolved with a copy of an event that Synapse had not stored](bugs/the-module-resolved-with-an-unstored-copy.md).
 - [An old folder passed for current, although the note of its age was intact](bugs/the-note-of-a-folder-s-age-forgot.md).
 - [A power cut could hide that a folder had been put back](bugs/the-note-of-a-folder-s-age-was-not-synced.md).

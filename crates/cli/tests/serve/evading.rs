@@ -280,6 +280,24 @@ fn a_kick_behind_a_knock_still_counts_once_its_sender_has_lost_the_right() {
 }
 
 #[test]
+fn the_kick_of_an_earlier_join_on_a_fork_hides_nothing_of_a_later_one() {
+    let scene = Scene::new(1);
+    let (node, [moderator, player]) = (&scene.residents[0], [(); 2].map(|()| scene.add_player()));
+    let fork = scene.set_power(0, json!({&moderator.user: 50}));
+    let kick = scene.set_membership(0, &player.user, "leave");
+    let mut sketch = scene.sketch(0);
+    let join = sketch.set_membership(&player, kick, &player.user, "join");
+    let said = sketch.messages(&player, join, 3);
+    let joined_ms = roomstate_federation::now_ms();
+    eventually(|| roomstate_federation::now_ms() > joined_ms);
+    sketch.set_membership(&player, said, &player.user, "leave");
+    sketch.set_membership(&moderator, fork, &player.user, "leave");
+    scene.deliver(0, &mut sketch);
+    scene.say(0);
+    assert_eq!(shown(&scene, node, &player, ("messages", "")), 3);
+}
+
+#[test]
 fn a_former_moderator_s_backdated_kick_hides_nothing_of_a_user_who_has_left() {
     for kicks in [true, false] {
         let scene = Scene::new(1);

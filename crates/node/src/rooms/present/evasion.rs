@@ -77,7 +77,12 @@ impl Present<'_> {
         let Some(removal) = self.room.first_membership(entry, is_out) else {
             return Ok(Vec::new());
         };
-        let kicks = self.kicks_outside_line(entry);
+        let (mut kicks, room) = (self.kicks_outside_line(entry), &*self.room);
+        // The kick of an earlier join says nothing about the one that `removal` has ended.
+        let last_join = room.replaced_at(removal);
+        if let Some(join) = last_join.and_then(|it| room.first_membership(it, |it| !is_out(it))) {
+            kicks.retain(|&kick| room.line(kick).find(|&it| it <= join) == Some(join));
+        }
         let kicks = self.without_backdated(kicks)?;
         // An unban stands for its ban.
         let first = kicks.into_iter().filter_map(|it| self.room.first_membership(it, is_out));
