@@ -9,10 +9,14 @@ So it did after `roomstate key --replacing` and a lost disk.
 
 **Fix.** Such a key counts too, for the events that a room had before any event of the keys that we have. Those are the history that a new join brings. A server that has kept its key begins with its own join, so a notary can plant nothing later.
 
-An event under an unknown key can also come after one under our own, if a folder is put back to before its key was replaced, or if the event reaches us only after our new join.
-Those are the very bytes of a notary's forgery, which must not make a ban get 200. So no server can rightly return that event, or make another. A request for the same content under that ID, or for any once the event is redacted, gets 403, which names the event.
-A request for other content is no retry, and makes its event.
+**Still open.** An event under an unknown key that comes after one under our own does not count. That happens if a folder is put back to before its key was replaced, or if the event reaches us only after our new join.
+Those are the very bytes of a notary's forgery, which must not make a ban get 200. Pinning the lost key's public half with `keys` before that start avoids it.
 
-**Test.** In `retrying`: `a_transaction_id_holds_although_the_signing_key_has_gone_with_the_disk` and `a_retry_makes_no_second_event_although_the_key_of_the_first_is_newer_than_the_folder`. `notaries::a_notary_cannot_use_up_a_transaction_id_of_ours` has the forgery.
+**Tried and undone.** Such an event was listed as in doubt, and a request for the same content under its ID, or for any once it was redacted, got 403. The equal retry then made no second event.
+But a notary's forgery could use up a request in the same way, although only our own signature may show that a transaction ID was used. The test of the forgery missed that, since it took a refusal for another event. It now requires 200.
+And with other content, one ID still made two events. No fix can serve both cases, since they look the same.
 
-**Cost.** A hostile notary, which can forge any event of its room, can use up IDs that it guesses before we join. Later it can have a request refused, if it guesses the ID and forges that very event, or a redacted one. A new ID gets past that. A retry of such an old event reads our events up to the first under a key that we have.
+**Test.** `retrying::a_transaction_id_holds_although_the_signing_key_has_gone_with_the_disk`, and `notaries::a_notary_cannot_use_up_a_transaction_id_of_ours` for the forgery.
+`retrying::a_transaction_id_holds_although_its_key_is_newer_than_the_folder` shows what is open, and is marked `should_panic`.
+
+**Cost.** A hostile notary, which can forge any event of its room, can use up IDs that it guesses before we join. A retry of such an old event reads our events up to the first under a key that we have.

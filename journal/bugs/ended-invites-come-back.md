@@ -18,6 +18,11 @@ It deletes one only if that is a minute old, and its server has had its share.
 **Cost.** `GET /invites` makes a request for each such room and server, 64 at a time, and waits up to 2 seconds more. Those servers learn when the list is read. An invite is not listed until its server has put it into the room.
 A member tells any server whether that server's own users are invited. With 4,096 invites or more nobody is asked, so that junk cannot hide.
 
+## More than 16 users on a member
+
+A tester of this fix has shown that a member could judge none of a room's invites if they were for more than 16 users, since a resident proves only so many entries at once. It now asks for 16 at a time.
+So one question can cost a member 16 requests in a row, and a distant resident may take longer than the 2 seconds. The test is `inviting::a_member_tells_of_the_end_of_one_of_more_invites_than_it_can_fetch_at_once`.
+
 ## Still open
 
 An ended invite is listed while its server does not answer, has left the room before the end, or does not run roomstate, unless our own view shows the end. A server outside the room has nobody else to believe: it cannot check a third server's power.

@@ -2,6 +2,7 @@
 
 use axum::Router;
 use roomstate_event::{Pdu, RoomVersion, SigningKey};
+use roomstate_protocol::feed::wire::MAX_CHUNKS;
 use serde_json::{Value, json};
 
 use crate::harness::{Node, Reply, eventually, room_path};
@@ -245,6 +246,24 @@ fn a_third_server_s_ban_ends_an_invite_of_a_server_that_is_not_in_the_room() {
         scene.set_membership(0, &banned, "ban");
         eventually(|| invited_users(&outsider) == kept);
     }
+}
+
+#[test]
+fn a_member_tells_of_the_end_of_one_of_more_invites_than_it_can_fetch_at_once() {
+    let (scene, outsider) = (Scene::new(2), Node::new().started());
+    let (member, room) = (join_as_member(&scene), &scene.room_id);
+    let guests = Vec::from_iter((0..=MAX_CHUNKS).map(|it| outsider.user(&format!("guest{it}"))));
+    for guest in &guests {
+        event_id(&patiently(|| change(&member, room, &member.user("new"), guest, "invite")));
+    }
+    let host = &scene.residents[0];
+    eventually(|| membership(host, room, &guests[MAX_CHUNKS])["membership"] == "invite");
+    scene.set_membership(0, &guests[0], "ban");
+    eventually(|| membership(&member, room, &guests[0])["membership"] == "ban");
+    eventually(|| {
+        let listed = invited_users(&outsider);
+        listed.len() == MAX_CHUNKS && !listed.contains(&json!(guests[0]))
+    });
 }
 
 #[test]

@@ -11,6 +11,7 @@ use axum::extract::Request;
 use axum::middleware::{Next, from_fn};
 use axum::response::Response;
 use roomstate_lab::loopback::Embedded;
+use roomstate_protocol::parents::NEAR;
 use roomstate_store::copied::MAX_REMEMBERED_PLAN_DELETIONS;
 use serde_json::{Value, json};
 use tokio::sync::watch;
@@ -671,6 +672,57 @@ fn the_retry_of_a_member_s_join_rule_whose_client_has_hung_up_undoes_no_later_on
     replica.hang_up(&member, &room_id, &rule("invite"));
     event_id(&send(&member, &room_id, &rule("invite")));
     send(&member, &room_id, &rule("knock")).assert_error(403, "M_FORBIDDEN");
+}
+
+/// Has clients hang up on restrictions of one entry, which `admin` then retries in their order.
+fn assert_retries_keep_their_order(replica: &SlowReplica, node: &Node, room_id: &str, admin: &str) {
+    let rule = |rule: &str| json!({"sender": node.user(admin), "type": "m.room.join_rules", "state_key": "", "content": {"join_rule": rule}, "txn_id": rule});
+    let [ban, unban] = ["ban", "leave"].map(|change| {
+        move |name: &str| {
+            let mut event = membership(&node.user(admin), &node.user(name), change);
+            event["txn_id"] = json!(format!("{change} {name}"));
+            event
+        }
+    });
+    let in_order = [rule("knock"), rule("invite"), ban("bob"), unban("bob"), ban("eve")];
+    // The first one's plan is renewed after the second one's.
+    for event in in_order.iter().chain([&unban("eve"), &rule("knock")]) {
+        replica.hang_up(node, room_id, event);
+    }
+    change(node, room_id, ["mod", "eve", "ban"]);
+    in_order.iter().for_each(|event| drop(event_id(&send(node, room_id, event))));
+    // The retried ban has only replaced one that came after both requests.
+    send(node, room_id, &unban("eve")).assert_error(403, "M_FORBIDDEN");
+}
+
+#[test]
+fn the_retry_of_a_restriction_does_not_supersede_one_that_was_asked_for_later() {
+    let (replica, node) = SlowReplica::of(Node::new());
+    assert_retries_keep_their_order(&replica, &node, &moderated_room(&node).0, "alice");
+}
+
+#[test]
+fn the_retry_of_a_member_s_restriction_does_not_supersede_one_that_was_asked_for_later() {
+    let (_cast, replica, member, room_id, _) = moderating_member();
+    assert_retries_keep_their_order(&replica, &member, &room_id, "new");
+}
+
+#[test]
+fn the_retry_of_a_kick_lifts_no_ban_on_a_far_branch() {
+    let (replica, node) = SlowReplica::of(Node::new());
+    let room_id = node.create_room(json!({"creator": node.user("admin")}));
+    let scene = Scene::around(node, &room_id);
+    let (node, [moderator, troll]) = (&scene.residents[0], [(); 2].map(|()| scene.add_player()));
+    let fork = scene.set_power(0, json!({&moderator.user: 50}));
+    let mut sketch = scene.sketch(0);
+    sketch.messages(&moderator, fork, 2 * NEAR);
+    scene.deliver(0, &mut sketch);
+    scene.say(0);
+    let kick = membership(&scene.admin(0), &troll.user, "leave");
+    replica.hang_up(node, &room_id, &kick);
+    sketch.set_membership(&moderator, fork, &troll.user, "ban");
+    scene.deliver(0, &mut sketch);
+    send(node, &room_id, &kick).assert_error(403, "M_FORBIDDEN");
 }
 
 #[test]

@@ -337,7 +337,6 @@ fn save_once(
     if let Some(event) = retries::event_of(room, transaction)? {
         return Ok(event);
     }
-    retries::require_not_in_doubt(room, transaction, &draft)?;
     let is_knock = |event: &Pdu| membership_of(event).as_deref() == Some("knock");
     let event = match already_sent(room, &draft, transaction)? {
         // The copy of a room that we have left does not show that a knock was taken back.

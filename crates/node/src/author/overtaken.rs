@@ -25,26 +25,62 @@ const NEWEST_OF_SENDER: usize = 64;
 
 /// Whether a state event that `planned` could have descended from would be lost.
 pub(super) fn would_undo(room: &mut LiveRoom, planned: &Pdu) -> Result<bool, JobError> {
-    let last_parent = last_parent_of(room, planned);
-    Ok(is_superseded(room, planned)?
+    let (last_parent, entry) = (last_parent_of(room, planned), merged_entry(room, planned)?);
+    Ok(gives_way_to(room, planned, entry)?
         || forbids_later(room, planned, last_parent)?
         || fork_resets(room, planned, last_parent)?)
 }
 
-/// Whether the present entry under the key of `planned` has come since, and [supersedes] it.
-pub(super) fn is_superseded(room: &mut LiveRoom, planned: &Pdu) -> Result<bool, JobError> {
-    let Some(state_key) = planned.state_key().filter(|_| draft_of(planned).restricts()) else {
+/// Whether a new event in place of `planned` would undo an entry that has come since, and [supersedes] it.
+/// That event would also descend from the restrictions on far branches.
+/// An entry whose request `is_earlier` does not count, but what it has replaced does.
+pub(super) fn is_superseded(
+    room: &mut LiveRoom,
+    planned: &Pdu,
+    is_earlier: impl Fn(&Pdu) -> bool,
+) -> Result<bool, JobError> {
+    let unmerged = room.present().unmerged_restriction_under(planned)?;
+    for mut entry in [merged_entry(room, planned)?, unmerged] {
+        while let Some(position) = entry.filter(|&it| it > last_parent_of(room, planned))
+            && let retried = room.event_at(position)?
+            && is_earlier(&retried)
+        {
+            let replaced = auth_events_of(room, &retried)?.into_iter().find(|it| {
+                (it.event_type(), it.state_key()) == (planned.event_type(), planned.state_key())
+            });
+            entry = replaced.and_then(|it| room.position(&it.id()));
+        }
+        if gives_way_to(room, planned, entry)? {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+/// The entry under the key of a restriction, in the state of the chosen parents.
+fn merged_entry(room: &mut LiveRoom, planned: &Pdu) -> Result<Option<Position>, JobError> {
+    let Some(state_key) = planned.state_key().filter(|_| can_be_superseded(planned)) else {
+        return Ok(None);
+    };
+    let present = room.present().state()?;
+    Ok(room.get(present, planned.event_type(), state_key).and_then(|id| room.position(&id)))
+}
+
+/// Whether an `entry` has come since `planned` was drafted, and [supersedes] it.
+fn gives_way_to(
+    room: &mut LiveRoom,
+    planned: &Pdu,
+    entry: Option<Position>,
+) -> Result<bool, JobError> {
+    let is_later = |&it: &Position| it > last_parent_of(room, planned);
+    let Some(later) = entry.filter(is_later).filter(|_| can_be_superseded(planned)) else {
         return Ok(false);
     };
-    let (present, last_parent) = (room.present().state()?, last_parent_of(room, planned));
-    let entry = room.get(present, planned.event_type(), state_key);
-    let Some(later) = entry.filter(|id| room.position(id) > Some(last_parent)) else {
-        return Ok(false);
-    };
+    let present = room.present().state()?;
     let levels = room.get(present, "m.room.power_levels", "");
     let (levels, create_id) = (levels.map(|id| room.held(&id)).transpose()?, room.create_id());
     let levels = Levels { levels: levels.as_ref(), create: &room.held(&create_id)? };
-    Ok(supersedes(&room.held(&later)?, planned, &levels))
+    Ok(supersedes(&room.event_at(later)?, planned, &levels))
 }
 
 /// Whether any entry [supersedes] an event. None does a ban.

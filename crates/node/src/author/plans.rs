@@ -9,6 +9,7 @@
 //!
 //! If a request ends before its event can have left, its retry makes a new one. The plan of a restriction
 //! then stays as *unsent*, because that retry must still give way to what has superseded the first request.
+//! The retry of a request from before that one has not, so each such plan names those that it found.
 
 use std::io;
 use std::sync::Arc;
@@ -24,6 +25,9 @@ use super::retries::{self, Transaction};
 use super::{Author, admit, draft_of, save_once, sign_alone};
 use crate::{Draft, JobError, LiveRoom, Priority, RoomHandle};
 
+/// How many earlier requests for its entry a plan names.
+const MAX_PREDECESSORS: usize = 64;
+
 /// One request's turn at its transaction. Cheap to clone.
 #[derive(Clone)]
 pub struct Planner {
@@ -36,13 +40,15 @@ pub struct Planner {
 /// An event that has yet to be acknowledged, and where it goes.
 #[derive(Clone)]
 pub struct Plan {
-    pub(super) event: Pdu,
+    pub(crate) event: Pdu,
     /// Who takes the event, unless it is saved in a room that is held here.
     pub elsewhere: Option<Elsewhere>,
     /// Whether another event may have been made in its place.
     pub(super) is_void: bool,
     /// Whether none has been, and a retry may make one.
     pub(super) is_unsent: bool,
+    /// The transactions that had plans for the same entry when this restriction was first asked for.
+    pub(super) predecessors: Vec<String>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -54,6 +60,8 @@ struct StoredPlan {
     is_void: bool,
     #[serde(default)]
     is_unsent: bool,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    predecessors: Vec<String>,
 }
 
 /// The servers to which a member hands an event.
@@ -111,9 +119,9 @@ impl Planner {
         Ok(self.stored().await?.filter(|plan| !plan.is_unsent))
     }
 
-    /// The restriction of an earlier request, if that has never left.
-    pub(crate) async fn unsent(&self) -> Result<Option<Pdu>, JobError> {
-        Ok(self.stored().await?.filter(|plan| plan.is_unsent).map(|plan| plan.event))
+    /// The plan of an earlier request, if its event has never left and can be superseded.
+    pub(crate) async fn unsent(&self) -> Result<Option<Plan>, JobError> {
+        Ok(self.stored().await?.filter(|plan| plan.is_unsent && can_be_superseded(&plan.event)))
     }
 
     pub(super) async fn stored(&self) -> Result<Option<Plan>, JobError> {
@@ -203,11 +211,11 @@ impl Planner {
         self.retire(false).await
     }
 
-    /// Deletes the plan, but for the redacted copy of an event that can be superseded.
+    /// Deletes the plan, but for the redacted copy of a restriction.
     async fn retire(&self, is_unsent: bool) -> Result<(), JobError> {
         let retire = move |records: &mut Database, key: &[u8]| {
             let plan = records.get(PLANS, key)?.and_then(|row| Plan::read(&row).ok());
-            let Some(plan) = plan.filter(|it| can_be_superseded(&it.event)) else {
+            let Some(plan) = plan.filter(|it| draft_of(&it.event).restricts()) else {
                 return Plan::delete(records, key);
             };
             let plan = Plan { event: plan.event.redacted(), is_void: true, is_unsent, ..plan };
@@ -258,7 +266,7 @@ impl Planner {
         void: &Pdu,
         draft: Draft,
     ) -> Result<Option<Pdu>, JobError> {
-        if is_superseded(room, void)? {
+        if is_superseded(room, void, |_| false)? {
             return Ok(None);
         }
         save_once(room, draft, Some(self.transaction), &self.author.key).map(Some)
@@ -304,9 +312,8 @@ impl Planner {
             return Ok(Some((event, false)));
         }
         room.require_serving()?;
-        retries::require_not_in_doubt(room, Some(self.transaction), &draft)?;
         if let Some(unsent) = earlier.take_if(|plan| plan.is_unsent)
-            && is_superseded(room, &unsent.event)?
+            && is_superseded(room, &unsent.event, |entry| unsent.comes_after(entry))?
         {
             return Ok(None);
         }
@@ -337,16 +344,17 @@ impl Planner {
     }
 
     async fn save(&self, plan: Plan, is_new: bool) -> Result<(), JobError> {
-        let in_held_room = plan.elsewhere.is_none().then_some(&plan.event);
-        let json = plan.to_row().map_err(JobError::internal)?;
+        let in_held_room = plan.elsewhere.is_none().then(|| plan.event.clone());
         // The write has the guard meanwhile, so that no deletion comes before it.
         let unsent = Unsent(is_new.then(|| self.clone()));
         let write = move |records: &mut Database, key: &[u8]| {
+            let predecessors = predecessors_of(records, key, &plan.event)?;
+            let json = Plan { predecessors, ..plan }.to_row()?;
             Ok((copied::renew(records, PLANS, key, json)?, unsent))
         };
         let (row, mut unsent) = self.with_row(write).await?;
         self.author.note_plan();
-        let placed = self.author.replicas.save_row(row, in_held_room).await;
+        let placed = self.author.replicas.save_row(row, in_held_room.as_ref()).await;
         if unsent.0.take().is_some() && placed.is_err() {
             self.abandon().await?;
         }
@@ -400,8 +408,14 @@ impl Plan {
         )
     }
 
+    /// Whether an event was asked for before this one, although it may have been made later.
+    pub(crate) fn comes_after(&self, event: &Pdu) -> bool {
+        let transaction = Transaction::signed_in(event, self.event.origin());
+        transaction.is_some_and(|it| self.predecessors.contains(&it.text()))
+    }
+
     fn of(event: Pdu, elsewhere: Option<Elsewhere>) -> Self {
-        Self { event, elsewhere, is_void: false, is_unsent: false }
+        Self { event, elsewhere, is_void: false, is_unsent: false, predecessors: Vec::new() }
     }
 
     fn overtaken() -> JobError {
@@ -425,17 +439,50 @@ impl Plan {
     }
 
     pub(super) fn read(row: &[u8]) -> Result<Self, JobError> {
-        let StoredPlan { version, event, elsewhere, is_void, is_unsent } =
+        let StoredPlan { version, event, elsewhere, is_void, is_unsent, predecessors } =
             serde_json::from_slice(row).map_err(JobError::internal)?;
         let event = Pdu::parse_stored(event.as_bytes(), version).map_err(JobError::internal)?;
-        Ok(Self { event, elsewhere, is_void, is_unsent })
+        Ok(Self { event, elsewhere, is_void, is_unsent, predecessors })
     }
 
     pub(super) fn to_row(&self) -> serde_json::Result<Vec<u8>> {
         let (version, event) = (self.event.version(), self.event.to_json());
-        let Self { elsewhere, is_void, is_unsent, .. } = self.clone();
-        serde_json::to_vec(&StoredPlan { version, event, elsewhere, is_void, is_unsent })
+        let Self { elsewhere, is_void, is_unsent, predecessors, .. } = self.clone();
+        serde_json::to_vec(&StoredPlan {
+            version,
+            event,
+            elsewhere,
+            is_void,
+            is_unsent,
+            predecessors,
+        })
     }
+}
+
+/// The predecessors of the transaction `key`, which are settled by its first plan. Another user's ban is
+/// none, since a kick was not meant to lift that.
+fn predecessors_of(records: &mut Database, key: &[u8], event: &Pdu) -> io::Result<Vec<String>> {
+    let Some(state_key) = event.state_key().filter(|_| can_be_superseded(event)) else {
+        return Ok(Vec::new());
+    };
+    if let Some(own) = records.get(PLANS, key)?.and_then(|row| Plan::read(&row).ok()) {
+        return Ok(own.predecessors);
+    }
+    let is_rival = |it: &Pdu| {
+        (it.event_type(), it.state_key()) == (event.event_type(), Some(state_key))
+            && it.room_id() == event.room_id()
+            && (state_key.is_empty() || it.sender() == event.sender())
+    };
+    let mut rivals = Vec::new();
+    records.each(PLANS, |_, row| {
+        // An outage can leave thousands of plans, and most need not be parsed.
+        if str::from_utf8(row).is_ok_and(|it| it.contains(state_key)) {
+            rivals.extend(Plan::read(row).ok().map(|plan| plan.event).filter(is_rival));
+        }
+    })?;
+    rivals.sort_by_key(Pdu::origin_server_ts);
+    let newest = rivals.iter().rev().take(MAX_PREDECESSORS);
+    Ok(newest.filter_map(Transaction::of).map(Transaction::text).collect())
 }
 
 /// The room moves on while a plan is being saved. What allows the event may also be on a far branch,

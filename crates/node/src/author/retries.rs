@@ -114,34 +114,6 @@ pub(super) fn event_of(
     Ok(is_ours(room, &event, &mut None)?.then_some(event))
 }
 
-/// Refuses a request whose very event is in the room under its transaction, but is not [ours](is_ours)
-/// for sure. To return that event could acknowledge a forgery, and to make another could double it.
-pub(super) fn require_not_in_doubt(
-    room: &mut LiveRoom,
-    transaction: Option<Transaction>,
-    draft: &Draft,
-) -> Result<(), JobError> {
-    let listed = listed_event(room, transaction)?.and_then(|id| room.position(&id));
-    let Some(position) = listed else { return Ok(()) };
-    let event = room.event_at(position)?;
-    let content = json::canonical(draft.content.as_bytes()).unwrap_or_default();
-    let is_same = event.state_key() == draft.state_key.as_deref()
-        && (event.content() == content || room.is_redacted_at(position));
-    if !is_same || !may_be_ours(room, position, &event) {
-        return Ok(());
-    }
-    Err(JobError::forbidden(format!(
-        "the room has this event under that txn_id, as {}, but signed with a key that this server \
-         does not have. Only a new txn_id makes another",
-        event.id()
-    )))
-}
-
-fn may_be_ours(room: &LiveRoom, position: Position, event: &Pdu) -> bool {
-    room.verdict_at(position).is_ok()
-        && Transaction::signed_in(event, &room.context.settings.name).is_some()
-}
-
 fn listed_event(
     room: &mut LiveRoom,
     transaction: Option<Transaction>,
@@ -216,11 +188,8 @@ fn list_returned_events(room: &mut LiveRoom) -> Result<(), JobError> {
         if server_of(room.sender_at(position)) == Some(&room.context.settings.name) {
             let event = room.event_at(position)?;
             let transaction = Transaction::of(&event);
-            let listed = listed_event(room, transaction)?;
-            let is_news = transaction.is_some() && listed != Some(event.id());
-            // One that is in doubt takes no other's place.
-            let is_first = listed.is_none() && may_be_ours(room, position, &event);
-            if is_news && (is_first || is_ours(room, &event, &mut first_signed)?) {
+            let is_news = listed_event(room, transaction)? != Some(event.id());
+            if transaction.is_some() && is_news && is_ours(room, &event, &mut first_signed)? {
                 note(room, transaction, event.id())?;
             }
         }

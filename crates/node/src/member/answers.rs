@@ -14,6 +14,7 @@ use roomstate_certificate::{At, Checkpoint, Claim, Finding, Hash, Kind, Record, 
 use roomstate_event::{EventId, Pdu, base64};
 use roomstate_federation::{ClientError, now};
 use roomstate_protocol::feed::Hold;
+use roomstate_protocol::feed::wire::MAX_CHUNKS;
 use roomstate_store::Database;
 use tokio::time::timeout;
 
@@ -100,7 +101,12 @@ impl Member {
     pub async fn entries(&self, keys: &[(&str, &str)]) -> Result<Vec<Pdu>, MemberError> {
         let progress = self.view.borrow().progress.clone();
         let keys = Vec::from_iter(keys.iter().map(|&(kind, key)| (kind.into(), key.into())));
-        self.fetch_entries(&progress.at(), progress.parsed_state_hash()?, &keys).await
+        let (at, state_hash, mut entries) =
+            (progress.at(), progress.parsed_state_hash()?, Vec::new());
+        for keys in keys.chunks(MAX_CHUNKS) {
+            entries.extend(self.fetch_entries(&at, state_hash, keys).await?);
+        }
+        Ok(entries)
     }
 
     /// The same, with the events of the outbox in place of those that they replace.

@@ -61,7 +61,7 @@ impl Member {
 
     /// Whether the entry under an event's key has come since the view `before`, and [supersedes] it.
     async fn is_superseded(&self, event: &Pdu, before: &View) -> Result<bool, MemberError> {
-        let Some(later) = self.superseding_entry(event).await? else { return Ok(false) };
+        let Some(later) = self.superseding_entry(event, |_| false).await? else { return Ok(false) };
         Ok(self.entries_for(event, before).await?.iter().all(|it| it.id() != later.id()))
     }
 
@@ -70,8 +70,9 @@ impl Member {
         &self,
         planner: &Planner,
     ) -> Result<(), MemberError> {
-        let Some(unsent) = planner.unsent().await.map_err(refusal)? else { return Ok(()) };
-        let Some(later) = self.superseding_entry(&unsent).await? else { return Ok(()) };
+        let Some(plan) = planner.unsent().await.map_err(refusal)? else { return Ok(()) };
+        let (unsent, is_earlier) = (&plan.event, |entry: &Pdu| plan.comes_after(entry));
+        let Some(later) = self.superseding_entry(unsent, is_earlier).await? else { return Ok(()) };
         // Only these cite the entry that they replace, and the view of that time is gone.
         let has_come_since = matches!(unsent.event_type(), "m.room.member" | "m.room.power_levels")
             || later.depth() >= unsent.depth()
@@ -84,15 +85,26 @@ impl Member {
     }
 
     /// The entry under an event's key, if the event does not cite it and must give way to it.
-    async fn superseding_entry(&self, event: &Pdu) -> Result<Option<Pdu>, MemberError> {
+    /// One whose request `is_earlier` does not count, but what it has replaced does.
+    async fn superseding_entry(
+        &self,
+        event: &Pdu,
+        is_earlier: impl Fn(&Pdu) -> bool,
+    ) -> Result<Option<Pdu>, MemberError> {
         let view = self.view.borrow().clone();
         let entries = self.entries_for(event, &view).await?;
         let find = |key| entries.iter().find(|it| (it.event_type(), it.state_key()) == key);
         let levels =
             Levels { levels: find(("m.room.power_levels", Some(""))), create: &self.create };
-        let later = find((event.event_type(), event.state_key()))
-            .filter(|it| !event.auth_events().contains(&it.id()) && supersedes(it, event, &levels));
-        Ok(later.cloned())
+        let (key, cited) = ((event.event_type(), event.state_key()), event.auth_events());
+        let mut later = find(key).filter(|it| !cited.contains(&it.id())).cloned();
+        while let Some(retried) = later.take_if(|it| is_earlier(it)) {
+            for id in retried.auth_events().iter().filter(|id| !cited.contains(id)) {
+                let entry = self.own_event(*id).await?;
+                later = later.or(((entry.event_type(), entry.state_key()) == key).then_some(entry));
+            }
+        }
+        Ok(later.filter(|it| supersedes(it, event, &levels)))
     }
 
     /// Whether an event no longer fits the end of the outbox, or could undo what has come since the view `before`.

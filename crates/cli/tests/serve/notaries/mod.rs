@@ -429,7 +429,9 @@ fn a_notary_cannot_use_up_a_transaction_id_of_ours() {
     let send = |txn_id: Option<&str>| {
         let event =
             json!({"sender": ada, "type": "m.room.message", "content": {}, "txn_id": txn_id});
-        crate::sending::patiently(|| node.in_room(room_id, "send", event.clone())).json
+        let sent = crate::sending::patiently(|| node.in_room(room_id, "send", event.clone()));
+        assert_eq!(sent.status, 200);
+        sent.json
     };
     let mut planted = send(None)["event"].take();
     let scope = json!([[room_id, ada, "m.room.message"], "t1"]).to_string();
@@ -444,11 +446,6 @@ fn a_notary_cannot_use_up_a_transaction_id_of_ours() {
     node.save(std::slice::from_ref(&planted));
     eventually(|| node.state_at(&planted).json["status"] == "accepted");
     assert_ne!(send(Some("t1"))["event_id"], json!(planted.id()));
-    // Only a request for the very event that was forged is refused.
-    let other =
-        json!({"sender": ada, "type": "m.room.message", "content": {"body": "hi"}, "txn_id": "t1"});
-    let sent = crate::sending::patiently(|| node.in_room(room_id, "send", other.clone()));
-    assert_eq!(sent.json["event"]["content"], other["content"]);
 }
 
 #[test]

@@ -201,6 +201,17 @@ impl Present<'_> {
         merged.into_iter().chain(unmerged).map(|it| Ok(room.event_at(it)?)).collect()
     }
 
+    /// The restriction that is in force under an event's key, if the chosen parents lack it.
+    pub(crate) fn unmerged_restriction_under(
+        &mut self,
+        event: &Pdu,
+    ) -> Result<Option<Position>, JobError> {
+        let key = event.state_key().map(|state_key| (event.event_type(), state_key));
+        let (view, room) = self.view()?;
+        let any = view.restrictions.events().iter().find(|&&it| room.key_at(it) == key);
+        Ok(any.and_then(|&it| room.restricted_by(&view.restrictions, it)))
+    }
+
     /// Whether anyone may join.
     pub fn is_public(&mut self) -> Result<bool, JobError> {
         let rules = self.settings("m.room.join_rules")?;
