@@ -209,6 +209,7 @@ the README's [known issues](../README.md#known-issues).
 - [An old folder under a new path passed for current](bugs/a-folder-under-a-new-path-found-no-notes.md).
 - [A Matrix server got no events while the one resident that knew of it was down](bugs/a-follower-is-known-to-one-resident-alone.md).
 - [Any member could keep the creator's server from sending dummy events](bugs/a-forged-first-join-stopped-a-creators-dummy-events.md).
+- [A resident could not answer a retry from its time as a member without its old witnesses](bugs/a-former-member-s-retry-needed-its-witnesses.md).
 - [A fraud proof from a private room was given to anybody in a public one](bugs/a-fraud-proof-left-its-room.md).
 - [`roomstate key` panicked if it could not write to its output](bugs/a-full-output-made-key-panic.md).
 - [A further user's join ended with the first user's error](bugs/a-further-user-got-the-first-user-s-error.md).
@@ -234,6 +235,7 @@ the README's [known issues](../README.md#known-issues).
 - [A join was withdrawn for a second, although nothing had undone it](bugs/a-join-was-withdrawn-as-it-was-merged.md).
 - [Any server's key document could plant keys for other servers in a keys file](bugs/a-key-document-planted-keys-for-others.md).
 - [A stranger split a room with a key document that only its first reader could parse](bugs/a-key-document-split-a-room.md).
+- [A resident that Synapse had kicked behind a gap stayed joined](bugs/a-kick-behind-a-gap-went-unnoticed.md).
 - [A kick was called undone although its user was still out of the room](bugs/a-kick-beside-a-ban-was-called-undone.md).
 - [A member's kick of a moderator undid a ban that the member had shown](bugs/a-kick-in-a-crowd-undid-a-ban.md).
 - [A kicked moderator's unban on a far branch had a banned user's message shown](bugs/a-kicked-moderator-s-unban-showed-a-message.md).
@@ -347,6 +349,7 @@ the README's [known issues](../README.md#known-issues).
 - [A restart of the residents took a crowd's joins out of a member's state again](bugs/a-restart-took-a-crowd-out-of-a-member-s-state.md).
 - [A member that restarted on the other side of a partition lost a ban that it had shown](bugs/a-restarted-member-lost-a-ban.md).
 - [A restarted replica stays unready while the others take events as fast as it fetches them](bugs/a-restarted-replica-chases-the-end-of-a-log.md).
+- [A restarted resident stayed behind every Synapse but its gateway](bugs/a-restarted-resident-greeted-only-its-gateway.md).
 - [After a restore or an import, expired keys signed requests again](bugs/a-restore-revived-expired-keys.md).
 - [A restored backup's join overwrote the later one that a replica had](bugs/a-restored-join-overwrote-a-later-one.md).
 - [After a restore, a member sent a retried message twice](bugs/a-restored-member-sent-a-retry-again.md).
@@ -542,6 +545,7 @@ the README's [known issues](../README.md#known-issues).
 - [One stranger that tried many rooms could end the fetching of an honest far side](bugs/one-stranger-took-the-scratch-space-of-others.md).
 - [A member acknowledged an event on one witness's word, and the event never reached the room](bugs/one-witness-acknowledged-an-event.md).
 - [One witness of three made a member read-only, and spoilt joins](bugs/one-witness-made-a-member-read-only.md).
+- [Our own power levels made Synapse fail on every later message](bugs/our-power-levels-stopped-synapse.md).
 - [Overlapping retries of a member's join through a resident make an event each](bugs/overlapping-retries-of-a-join-make-several-events.md).
 - [Many overtaken plans held back the server's own bans while a replica was slow or silent](bugs/overtaken-plans-hold-back-a-ban.md).
 - [A server got its own lost events back, and named no loss](bugs/own-events-came-back-and-named-no-loss.md).

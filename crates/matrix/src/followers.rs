@@ -208,18 +208,31 @@ pub(super) async fn swap(
     Ok(Json(ours))
 }
 
-/// Resumes sending to the followers of every room.
-pub(super) async fn resume(matrix: Matrix) {
+/// Resumes sending to the followers of every room, and greets the gateways. Returns the others that
+/// are to hear that we are back.
+pub(super) async fn resume(matrix: &Matrix) -> BTreeSet<ServerName> {
+    let (mut gateways, mut others) = (BTreeSet::new(), BTreeSet::new());
     for room in matrix.rooms.all() {
-        let list = |room: &mut LiveRoom| Ok(roster(room)?.followers.clone());
-        for (name, follower) in room.run_admitted(Priority::Bulk, list).await.unwrap_or_default() {
+        let list = |room: &mut LiveRoom| {
+            let followers = roster(room)?.followers.clone().into_iter();
+            let mut is_allowed = |name: &ServerName| room.present().check_acl(name).is_ok();
+            Ok(Vec::from_iter(followers.map(|(name, it)| (is_allowed(&name), name, it))))
+        };
+        let followers = room.run_admitted(Priority::Bulk, list).await.unwrap_or_default();
+        for (is_allowed, name, follower) in followers {
             let is_gateway = follower.share == Share::Everything;
             if is_gateway || room.summary().waiting > 0 {
                 matrix.sync.room(&room).ask_for_ancestors(&name);
             }
-            outbox::start_sending(&matrix, &room, &name, is_gateway);
+            outbox::start_sending(matrix, &room, &name, is_gateway);
+            if is_gateway {
+                gateways.insert(name);
+            } else if is_allowed {
+                others.insert(name);
+            }
         }
     }
+    &others - &gateways
 }
 
 /// Wakes the senders for our own events, and adds the servers whose events followers bring.

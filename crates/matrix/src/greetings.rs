@@ -15,7 +15,7 @@ use roomstate_protocol::{Backoff, Time, Timers};
 use tokio::time::{sleep, timeout};
 
 use super::Matrix;
-use super::followers::add_follower;
+use super::followers::{self, add_follower};
 use super::outbox::{Answer, send_transaction};
 use super::roster::roster;
 
@@ -29,6 +29,17 @@ const TABLE: &str = "older rooms noted";
 pub(super) async fn start(matrix: Matrix, found: Vec<RoomHandle>) {
     let _ = note_older_rooms(&matrix, found).await;
     matrix.rooms.clone().for_each_room(move |room| keep_greeting(matrix.clone(), room));
+}
+
+/// Tells each follower once that we are back. A Synapse sends only its own events, and none for ten
+/// minutes or more after a failure, unless it hears from us.
+pub(super) async fn resume_and_greet(matrix: Matrix) {
+    let names = followers::resume(&matrix).await;
+    let greet = |name| {
+        let matrix = &matrix;
+        async move { _ = send_greeting(matrix, &name).await }
+    };
+    stream::iter(names).for_each_concurrent(GREETED_AT_ONCE, greet).await;
 }
 
 /// Earlier versions did not note what the operator had brought, so any of their rooms may be such.
@@ -118,13 +129,17 @@ fn has_merged_all(room: &mut LiveRoom) -> Result<bool, JobError> {
 
 /// A server of which nothing is noted here stays unmet.
 pub(super) async fn greet(matrix: &Matrix, room: &RoomHandle, name: ServerName) {
-    let greeting = timeout(TIMERS.greeting, send_transaction(matrix, &name, Vec::new()));
-    match tokio::join!(greeting, sleep(TIMERS.greeting_pace)).0 {
-        Ok(Ok(Answer { roomstate: false })) => drop(add_follower(matrix, room, &name).await),
-        Ok(Ok(Answer { roomstate: true })) => {
+    match send_greeting(matrix, &name).await {
+        Some(Answer { roomstate: false }) => drop(add_follower(matrix, room, &name).await),
+        Some(Answer { roomstate: true }) => {
             let note = move |room: &mut LiveRoom| Ok(roster(room)?.mistaken.insert(name));
             let _ = room.run(Priority::Bulk, note).await;
         }
-        Ok(Err(_)) | Err(_) => {}
+        None => {}
     }
+}
+
+async fn send_greeting(matrix: &Matrix, name: &ServerName) -> Option<Answer> {
+    let greeting = timeout(TIMERS.greeting, send_transaction(matrix, name, Vec::new()));
+    tokio::join!(greeting, sleep(TIMERS.greeting_pace)).0.ok()?.ok()
 }

@@ -140,7 +140,7 @@ impl Matrix {
                 refetch::resume(matrix, room).await;
             }
         });
-        self.spawn(followers::resume(self.clone()));
+        self.spawn(greetings::resume_and_greet(self.clone()));
     }
 
     /// Matrix's federation endpoints.

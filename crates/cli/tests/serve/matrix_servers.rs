@@ -15,7 +15,9 @@ use serde_json::{Value, json};
 use crate::catching_up::accept_loss;
 use crate::federating::through;
 use crate::harness::{Node, eventually, room_path};
+use crate::joining::last_status;
 use crate::scene::{Player, Scene, Sketch};
+use crate::sending::patiently;
 use crate::strangers::Stranger;
 
 const BINARY: &str = env!("CARGO_BIN_EXE_roomstate");
@@ -33,6 +35,8 @@ struct Store {
     /// The events that it hands out, ancestors first.
     events: Vec<Pdu>,
     received: HashSet<EventId>,
+    /// How many empty transactions it has had.
+    greetings: usize,
 }
 
 fn transaction<'a>(events: impl IntoIterator<Item = &'a Pdu>) -> Value {
@@ -62,6 +66,7 @@ async fn backfill(
 async fn receive(State(store): State<Shared>, body: Json<Value>) -> Json<Value> {
     let id = |it: &Value| Pdu::parse(it.to_string().as_bytes(), RoomVersion::V12).unwrap().id();
     store.lock().unwrap().received.extend(body["pdus"].as_array().into_iter().flatten().map(id));
+    store.lock().unwrap().greetings += usize::from(body["pdus"] == json!([]));
     Json(json!({"pdus": {}}))
 }
 
@@ -491,5 +496,119 @@ fn a_newcomer_is_not_greeted_if_the_resident_that_brought_its_join_knows_what_it
         let ask =
             || resident.server.client.post(&node.name, &path).json(&[&home.player.server.name]);
         eventually(|| resident.server.ask(ask()) == Ok(json!({"followers": [], "unsure": []})));
+    }
+}
+
+#[test]
+fn a_restarted_server_greets_a_follower_that_is_not_its_gateway() {
+    let (home, mut node) = (Homeserver::new(), Node::new().started());
+    let mut sketch = home.join_new_room(&node);
+    let join = sketch.take_unsent();
+    home.push(&node, &join);
+    wait_for(&node, &join[0]);
+    home.push(&node, &home.write_messages(&mut sketch, 1, 0));
+    let message = say(&node, join[0].room_id());
+    eventually(|| home.has(message));
+    node.kill();
+    home.shared.lock().unwrap().greetings = 0;
+    node.start();
+    eventually(|| home.shared.lock().unwrap().greetings > 0);
+}
+
+/// The second resident, which is left alone, is sent its user's kick without that event's parent.
+/// The kick's sender has the power for it at the parent, and has been `demoted` since or not.
+fn kick_behind_a_gap(is_demoted: bool) -> Scene {
+    let (mut scene, home) = (Scene::new(2), Homeserver::new());
+    let join = bring_join(&scene, &scene.add_player(), &home);
+    scene.set_power(0, json!({&home.player.user: 50}));
+    let mut sketch = scene.sketch(0);
+    let parent = sketch.messages(&home.player, sketch.head(), 1);
+    sketch.set_membership(&home.player, parent, &scene.admin(1), "leave");
+    if is_demoted {
+        scene.set_power(0, json!({}));
+    }
+    wait_for(&scene.residents[1], &join);
+    scene.converge();
+    scene.residents[0].kill();
+    let kick = sketch.take_unsent().split_off(1);
+    home.push(&scene.residents[1], &kick);
+    assert_eq!(scene.residents[1].state_at(&kick[0]).json["missing"], json!([parent]));
+    scene
+}
+
+fn try_to_say(scene: &Scene) -> u16 {
+    let message = json!({"sender": scene.admin(1), "type": "m.room.message", "content": {}});
+    scene.residents[1].in_room(&scene.room_id, "send", message).status
+}
+
+fn is_caught_up(scene: &Scene) -> bool {
+    scene.residents[1].get(&scene.path("state")).json["caught_up"] == true
+}
+
+#[test]
+fn a_kick_behind_a_gap_counts_until_a_new_join() {
+    let mut scene = kick_behind_a_gap(false);
+    for _ in 0..2 {
+        assert_eq!((try_to_say(&scene), is_caught_up(&scene)), (503, false));
+        eventually(|| scene.residents[1].get(&scene.path("join")).json["withdrawn"] == "removed");
+        scene.residents[1].kill();
+        scene.residents[1].start();
+    }
+    scene.residents[0].start();
+    let join =
+        json!({"user": scene.admin(1), "via": [scene.residents[0].name], "until": "resident"});
+    let old = scene.residents[1].get(&scene.path("join")).json["event_id"].take();
+    let join = patiently(|| scene.residents[1].in_room(&scene.room_id, "join", join.clone()));
+    assert_ne!(last_status(&join)["event_id"], old);
+    eventually(|| try_to_say(&scene) == 200 && is_caught_up(&scene));
+}
+
+#[test]
+fn a_kick_behind_a_gap_can_be_dismissed() {
+    let scene = kick_behind_a_gap(false);
+    assert_eq!(try_to_say(&scene), 503);
+    accept_loss(&scene.residents[1]);
+    assert_eq!((try_to_say(&scene), is_caught_up(&scene)), (200, true));
+}
+
+#[test]
+fn a_kick_behind_a_gap_stops_nothing_if_its_sender_has_no_power_now() {
+    let scene = kick_behind_a_gap(true);
+    assert_eq!((try_to_say(&scene), is_caught_up(&scene)), (200, true));
+}
+
+#[test]
+fn a_kick_behind_a_gap_stops_no_server_that_has_another_user() {
+    let (home, node) = (Homeserver::new(), Node::new().started());
+    let join = home.join_new_room(&node).take_unsent();
+    home.push(&node, &join);
+    wait_for(&node, &join[0]);
+    let guest = node.user("guest");
+    let scene = Scene::around(node, join[0].room_id());
+    let content = json!({"user_id": guest, "membership": "join"});
+    assert_eq!(scene.residents[0].in_room(&scene.room_id, "membership", content).status, 200);
+    scene.set_power(0, json!({&home.player.user: 50}));
+    let mut sketch = scene.sketch(0);
+    let parent = sketch.messages(&home.player, sketch.head(), 1);
+    sketch.set_membership(&home.player, parent, &guest, "ban");
+    home.push(&scene.residents[0], &sketch.take_unsent()[1..]);
+    scene.say(0);
+    assert_eq!(scene.residents[0].get(&scene.path("state")).json["caught_up"], true);
+}
+
+#[test]
+fn power_levels_on_which_synapse_fails_are_not_made() {
+    let node = Node::new().started();
+    let admin = node.user("admin");
+    let room_id = node.create_room(json!({"creator": admin, "room_version": "9"}));
+    for (field, levels, status) in [
+        ("notifications", json!([]), 400),
+        ("events", json!([]), 400),
+        ("notifications", json!({"room": "-99999999999999999999"}), 400),
+        ("notifications", json!({"room": "50"}), 200),
+    ] {
+        let content = json!({"users": {&admin: 100}, field: levels});
+        let event = json!({"sender": admin, "type": "m.room.power_levels", "state_key": "", "content": content});
+        assert_eq!(node.in_room(&room_id, "send", event).status, status, "{levels}");
     }
 }

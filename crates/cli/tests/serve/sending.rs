@@ -230,6 +230,18 @@ fn a_transaction_id_outlasts_a_new_join() {
 }
 
 #[test]
+fn a_resident_answers_a_retry_from_its_time_as_a_member_without_its_witnesses() {
+    let mut harbor = Harbor::new(4, "12");
+    let member = harbor.member();
+    let first = say_once(&harbor, &member, "once");
+    harbor.reader().until(&member, &first);
+    harbor.join(&member, "resident");
+    say_once(&harbor, &member, "later");
+    harbor.residents.iter_mut().for_each(Node::kill);
+    assert_eq!(say_once(&harbor, &member, "once"), first);
+}
+
+#[test]
 fn a_transaction_id_outlasts_an_old_disk() {
     let harbor = Harbor::new(4, "12");
     let mut member = harbor.member();

@@ -4,7 +4,7 @@
 use std::collections::HashSet;
 
 use super::limits::{MAX_EVENT_BYTES, require};
-use super::{Pdu, REDACTION};
+use super::{POWER_LEVELS, Pdu, REDACTION};
 use crate::{EventError, json};
 
 /// What an event may still gain: a mark, two signatures, and Synapse's `unsigned`, which it counts.
@@ -12,6 +12,8 @@ const BYTES_TO_SPARE: usize = 1024;
 /// PostgreSQL indexes 2,704 bytes of a row, and a relation has three texts in one index.
 const MAX_INDEXED_BYTES: usize = 800;
 const BE_INDEXABLE: &str = "be a string of at most 800 bytes, without a NUL character";
+/// A level that is written as a string of this length fits into 64 bits.
+const MAX_LEVEL_BYTES: usize = 18;
 const LABELS: &str = "org.matrix.labels";
 
 /// Refuses an unsigned event whose size, or whose fields that Synapse puts into columns, do not fit.
@@ -37,8 +39,23 @@ pub(super) fn check(event: &Pdu) -> Result<(), EventError> {
             BE_INDEXABLE,
         )?;
     }
+    // From room version 10 on, the rules see to that.
+    if event.event_type() == POWER_LEVELS && !event.version().integer_power_levels() {
+        check_levels(content)?;
+    }
     let be_labels = "list distinct strings of at most 800 bytes, without a NUL character";
     require(json::get(content, LABELS).is_none_or(are_labels), LABELS, be_labels)
+}
+
+/// Synapse takes these power levels, and then fails on every later message.
+fn check_levels(content: &str) -> Result<(), EventError> {
+    for field in ["events", "notifications"] {
+        let is_object = json::get(content, field).is_none_or(|it| it.starts_with('{'));
+        require(is_object, field, "be an object")?;
+    }
+    let mut levels = json::get(content, "notifications").into_iter().flat_map(json::members);
+    let fits = levels.all(|(_, it)| json::string(it).is_none_or(|it| it.len() <= MAX_LEVEL_BYTES));
+    require(fits, "notifications", "have no level of more than 18 digits")
 }
 
 fn are_labels(value: &str) -> bool {

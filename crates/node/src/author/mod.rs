@@ -22,7 +22,7 @@ pub use self::retries::Transaction;
 use self::retries::{Refusals, Turns};
 use crate::keys::Verified;
 use crate::replicas::Replicas;
-use crate::rooms::{Rooms, membership_of, remaining_without_us};
+use crate::rooms::{Rooms, membership_of, remaining_without_us, require_no_waiting_removal};
 use crate::{Delivery, Draft, JobError, LiveRoom, Priority, RoomHandle, Source};
 
 /// Makes, signs and saves the events of this server's users. Cheap to clone.
@@ -354,6 +354,7 @@ fn save_once(
 /// a copy of the room that nobody reads any more.
 fn unsigned_event(room: &mut LiveRoom, draft: Draft) -> Result<Pdu, JobError> {
     let event = room.present().draft(draft)?;
+    require_no_waiting_removal(room)?;
     if event.event_type() == "m.room.member"
         && !remaining_without_us(room)?.is_empty()
         && !room.present().is_joined(event.sender())?
@@ -393,6 +394,7 @@ pub fn already_sent(
 ) -> Result<Option<Pdu>, JobError> {
     let (Some(state_key), None) = (&draft.state_key, transaction) else { return Ok(None) };
     room.require_serving()?;
+    require_no_waiting_removal(room)?;
     let state = room.present().state_with_own()?;
     let Some(id) = room.get(state, &draft.event_type, state_key) else { return Ok(None) };
     let content = json::canonical(draft.content.as_bytes());

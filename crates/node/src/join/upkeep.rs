@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use roomstate_certificate::Conviction;
-use roomstate_event::{EventId, Pdu, ServerName};
+use roomstate_event::{EventId, Pdu, ServerName, is_user_of};
 use roomstate_protocol::Timers;
 use roomstate_protocol::join::Failure;
 use roomstate_protocol::join::spreading::{HOLDERS_WANTED, Spreading};
@@ -13,7 +13,7 @@ use tokio::time::sleep;
 use super::newcomer::holders_of;
 use super::parts::Parts;
 use super::{Join, JoinStatus, SavedJoin, Stage, VerifiedJoin, Withdrawal, client};
-use crate::rooms::membership_of;
+use crate::rooms::{is_removed_behind_gap, membership_of};
 use crate::witness::Convictions;
 use crate::{JobError, LiveRoom, Priority, RoomHandle};
 
@@ -144,7 +144,10 @@ pub(crate) fn loss_of_membership(
         event.state_key() == Some(user) && membership_of(event).as_deref() == Some("join")
     };
     if entry.as_ref().is_some_and(is_join) {
-        return Ok(None);
+        let is_ours = is_user_of(&room.context.settings.name, user);
+        let reason = || format!("an event that waits for its ancestors has removed {user}");
+        let is_removed = is_ours && is_merged && is_removed_behind_gap(room)?;
+        return Ok(is_removed.then(|| (Withdrawal::Removed, reason())));
     }
     if removal.is_none() && !is_merged {
         match room.present().check(join) {

@@ -34,6 +34,12 @@ impl Member {
         is_listed().await
     }
 
+    /// Whether the witnesses have refused a transaction's event.
+    pub async fn was_refused(&self, transaction: Transaction) -> Result<bool, MemberError> {
+        let row = self.read(move |member, database, _| get(member, database, transaction)).await?;
+        Ok(row.is_some_and(|(_, refusal)| refusal.is_some()))
+    }
+
     /// Lists a transaction's event that a resident has put into the room.
     pub async fn note_taken(
         &self,

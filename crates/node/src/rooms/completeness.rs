@@ -6,7 +6,7 @@ use roomstate_event::{Pdu, ServerName};
 use roomstate_federation::HostPort;
 use roomstate_room::{Position, SERVER_ACL};
 
-use super::live::door::{is_in_room, join_contacts};
+use super::live::door::{is_in_room, is_removed_behind_gap, join_contacts};
 use super::live::doubts::Finding;
 use super::{Levels, LiveRoom, Present};
 use crate::JobError;
@@ -190,7 +190,22 @@ pub(crate) fn has_had_user(room: &mut LiveRoom) -> bool {
 
 /// Whether this server hears nothing more of the room, by its own state or by the word of the others.
 pub(crate) fn is_cut_off(room: &mut LiveRoom) -> Result<bool, JobError> {
-    Ok(room.doubts.is_join_denied() || has_lost_its_place(room)?)
+    Ok(room.doubts.is_join_denied() || is_out(room)?)
+}
+
+fn is_out(room: &mut LiveRoom) -> Result<bool, JobError> {
+    Ok(has_lost_its_place(room)? || is_removed_behind_gap(room)?)
+}
+
+/// Refuses our users' events while their removal waits for an ancestor. Nobody else would take them.
+pub(crate) fn require_no_waiting_removal(room: &mut LiveRoom) -> Result<(), JobError> {
+    match is_removed_behind_gap(room)? {
+        true => Err(JobError::unavailable(
+            "an event that removes this server from that room waits for its ancestors: \
+             join again with `via`",
+        )),
+        false => Ok(()),
+    }
 }
 
 /// Whether this server and all its replicas have been removed from the room, and so hear nothing
@@ -209,7 +224,7 @@ pub(crate) fn has_lost_its_place(room: &mut LiveRoom) -> Result<bool, JobError> 
 /// Some of the servers with which the room has gone on, if this one has lost its place. What is added
 /// to our copy then reaches nobody, and that copy lacks later bans. If nobody has stayed, it is the room.
 pub fn remaining_without_us(room: &mut LiveRoom) -> Result<Vec<ServerName>, JobError> {
-    match room.require_serving().is_ok() && has_lost_its_place(room)? {
+    match room.require_serving().is_ok() && is_out(room)? {
         true => other_servers(room),
         false => Ok(Vec::new()),
     }

@@ -43,7 +43,7 @@ pub use self::commits::{Commit, Commits};
 pub use self::completeness::{Completeness, remaining_without_us, require_not_left_behind};
 pub(crate) use self::completeness::{
     excuse_refusals, has_finding, has_had_user, has_lost_its_place, has_other_resident, is_cut_off,
-    is_denial, is_followed_through, note_denial, note_finding,
+    is_denial, is_followed_through, note_denial, note_finding, require_no_waiting_removal,
 };
 pub use self::context::Context;
 pub(crate) use self::context::ParkedEvents;
@@ -57,8 +57,8 @@ pub use self::live::door::{
     role_as_source,
 };
 pub(crate) use self::live::door::{
-    Preparation, add_sponsor, close_way_in, entrant, is_in_room, is_join, join_contacts,
-    keep_assumed_joins, ways_in,
+    Preparation, add_sponsor, close_way_in, entrant, is_in_room, is_join, is_removed_behind_gap,
+    join_contacts, keep_assumed_joins, ways_in,
 };
 pub(crate) use self::live::doubts::{Finding, MAX_NAMED};
 pub use self::membership::{membership_in, membership_of};

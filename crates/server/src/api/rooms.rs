@@ -265,9 +265,19 @@ pub(super) async fn send_event(
         if draft.event_type == MEMBER && member.ending().is_none() {
             return Ok((change_as_member(&server.matrix, &member, draft, planner).await?, 0));
         }
-        match member.send(draft.clone(), planner).await {
-            Err(MemberError::Resident) => {}
-            sent => return Ok((sent?, 0)),
+        // It would ask its old witnesses for an event that the room holds.
+        let is_in_room = match planner.filter(|_| !member.is_in_charge()) {
+            Some(planner) => {
+                !member.was_refused(planner.transaction()).await?
+                    && server.author().is_retry(room_id, &draft, txn_id).await?
+            }
+            None => false,
+        };
+        if !is_in_room {
+            match member.send(draft.clone(), planner).await {
+                Err(MemberError::Resident) => {}
+                sent => return Ok((sent?, 0)),
+            }
         }
     }
     Ok(server.send(&server.room(room_id)?, draft, txn_id).await?)

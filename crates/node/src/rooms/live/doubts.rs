@@ -306,6 +306,7 @@ impl LiveRoom {
 
     /// Disregards all present causes for doubt, because the operator has accepted them as a loss.
     pub fn dismiss_doubts(&mut self) -> Result<(), JobError> {
+        super::door::dismiss_waiting_removals(self)?;
         let (doubts, log) = (&mut self.doubts, self.room.log_mut());
         doubts.awaits_witnesses = false;
         doubts.denied_replicas.clear();

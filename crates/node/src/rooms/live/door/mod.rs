@@ -15,6 +15,7 @@ mod roles;
 mod sponsors;
 mod turn;
 mod unmet;
+mod waiting_removals;
 mod work;
 
 use std::collections::{BTreeMap, HashMap, HashSet};
@@ -51,6 +52,8 @@ pub(crate) use self::sponsors::add_sponsor;
 use self::turn::Turn;
 pub(crate) use self::unmet::note_unmet_servers_in;
 pub use self::unmet::{has_unmet_servers, note_all_servers_met, note_unmet_servers};
+use self::waiting_removals::WaitingRemovals;
+pub(crate) use self::waiting_removals::{dismiss_waiting_removals, is_removed_behind_gap};
 use crate::JobError;
 use crate::keys::Verified;
 use crate::rooms::own_events::note_if_lost;
@@ -70,6 +73,7 @@ pub(crate) struct Door {
     pub merges_adopted: u64,
     roles: Roles,
     sponsors: Sponsors,
+    waiting_removals: WaitingRemovals,
     /// The room's first so many postponed events have been found to need their turn.
     queued: usize,
     turns: HashMap<EventId, Turn>,
@@ -94,6 +98,7 @@ impl Door {
             merges_adopted: 0,
             roles: Roles::load(room)?,
             sponsors: Sponsors::default(),
+            waiting_removals: WaitingRemovals::load(room)?,
             queued,
             turns: HashMap::new(),
             due,
@@ -211,6 +216,7 @@ impl Delivery {
             unmet::note_unmet_servers(room)?;
         }
         fetched_joins::enter_in_ledger(room)?;
+        let removed_user = waiting_removals::removed_user(room, &event);
         let outcome = match self.admit_metered(room, event) {
             Err(error @ JobError::Storage(_)) => return Err(error),
             outcome => outcome,
@@ -223,6 +229,9 @@ impl Delivery {
         }
         if self.source == Source::Operator && matches!(outcome, Ok(Inserted::Waiting)) {
             room.note_posted(id)?;
+        }
+        if let Some(user) = removed_user.filter(|_| matches!(outcome, Ok(Inserted::Waiting))) {
+            waiting_removals::note(room, id, &user)?;
         }
         room.note_delivery(first, &self.source);
         room.door.time_spent += now().since(began);
