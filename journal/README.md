@@ -406,6 +406,7 @@ the README's [known issues](../README.md#known-issues).
 - [A waiting join still outlasted a ban if it came from a stranger, or in a room with assumptions](bugs/a-stranger-s-waiting-join-outlasted-a-ban.md).
 - [A stranger could have rejected events stored in a room that had assumptions or was being joined](bugs/a-stranger-stores-rejected-events-beside-assumptions.md).
 - [A witness that knew of a gap signed that its old heads were complete](bugs/a-stuck-witness-signed-fresh-times.md).
+- [A loss that was taken over spread to intact replicas, and all stopped serving](bugs/a-taken-over-loss-stopped-intact-replicas.md).
 - [The test of 16,400 siblings now and then made one event twice, and never ended](bugs/a-test-made-one-event-twice.md).
 - [A test of a lost join failed now and then on a busy machine](bugs/a-test-read-before-its-join-was-resolved.md).
 - [The test's flood over QUIC reached the limit of its address only by accident](bugs/a-test-s-flood-over-quic-was-too-small.md).

@@ -15,6 +15,8 @@ use roomstate_room::RoomError;
 pub(crate) const UNDECIDED: &str = "undecided";
 /// The field by which such a refusal asks for an offer of that join, which a loss may have taken.
 pub(crate) const WANTS_OFFER: &str = "wants_offer";
+/// The field by which a replica says that it lacks a room because it cannot read it.
+pub(crate) const HAS_LOST: &str = "has_lost";
 /// The field of a 503 that names an event which a join cites, and the resident lacks.
 pub(crate) const MISSING: &str = "missing";
 /// The field of a refusal that names the events up to which a removed server may still read.

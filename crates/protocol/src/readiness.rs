@@ -63,7 +63,7 @@ pub struct Evidence<'a> {
     pub need: Need,
     /// The outcome with each of its replicas, since any of them last began a new run.
     pub replicas: &'a [Option<Outcome>],
-    /// Whether none of the replicas knows what the lost disk had, because each is new or has a loss too.
+    /// Whether some replica does not know what the lost disk had, because it is new or has a loss too.
     pub are_replicas_unaware: bool,
     /// The outcome with each remote server that may hold the room.
     pub remotes: &'a [Option<Outcome>],

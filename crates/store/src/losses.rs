@@ -43,6 +43,9 @@ pub struct Loss {
     /// The replicas that did not know the lost disk, because they came after it or had a loss too.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub unknown_to: BTreeSet<ServerName>,
+    /// Whether it was a replica's disk that was lost, and not this one.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_taken_over: bool,
 }
 
 /// How a loss came to light.
@@ -118,6 +121,12 @@ impl Losses {
     /// Whether a loss of the whole server is neither accepted nor made good by a replica.
     pub fn may_lack_anything(&self) -> bool {
         self.list.borrow().iter().any(|it| it.room_id.is_none() && it.is_open())
+    }
+
+    /// When the newest such loss came to light, of those that were not taken over.
+    pub fn own_noticed_ms(&self) -> Option<u64> {
+        let is_own = |it: &&Loss| it.room_id.is_none() && it.is_open() && !it.is_taken_over;
+        self.list.borrow().iter().rfind(is_own).map(|it| it.noticed_ms)
     }
 
     /// Like [`may_lack_anything`](Self::may_lack_anything), with the losses of a room's own file.
@@ -196,6 +205,18 @@ impl Losses {
         })
     }
 
+    /// Records a replica's loss of its whole disk. This disk has lost nothing, so it is not outstanding.
+    pub fn take_over(&self, detail: String) -> io::Result<()> {
+        self.change(|records| {
+            record_in(records, None, Cause::OldDisk, detail)?;
+            let mut list: Vec<Loss> = read(records, LIST)?;
+            if let Some(it) = list.last_mut() {
+                (it.recovered, it.recovered_alone, it.is_taken_over) = (true, true, true);
+            }
+            write(records, LIST, &list)
+        })
+    }
+
     /// Notes in the outstanding losses that these replicas did not know the lost disk.
     pub fn mark_unknown_to(&self, replicas: &[ServerName]) -> io::Result<()> {
         self.edit(|list| {
@@ -264,6 +285,7 @@ pub(crate) fn record_in(
         recovered: cause == Cause::SigningKey,
         recovered_alone,
         unknown_to,
+        is_taken_over: false,
     });
     write(records, LAST_SERIAL, &serial)?;
     write(records, LIST, &list)

@@ -13,7 +13,7 @@ fn bytes(text: &Value) -> Vec<u8> {
     base64::decode(text.as_str().unwrap()).unwrap()
 }
 
-fn keys_of(node: &Node) -> Keys {
+pub fn keys_of(node: &Node) -> Keys {
     Keys::from_json(&node.get("/_roomstate/v1/keys").bytes).unwrap()
 }
 

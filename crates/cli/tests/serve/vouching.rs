@@ -3,6 +3,7 @@
 use std::fs;
 
 use roomstate_lab::loopback::copy_folder;
+use roomstate_store::Store;
 use serde_json::json;
 
 use crate::catching_up::{
@@ -10,6 +11,7 @@ use crate::catching_up::{
     wipe, with_key_outside,
 };
 use crate::harness::{Node, Reply, eventually};
+use crate::proving::keys_of;
 use crate::replicating::{create, has, join, say};
 use crate::restoring::{has_recovered, outdated_export, start_until_ready};
 
@@ -19,13 +21,19 @@ fn with_notes() -> Node {
 
 /// A pair with snapshots, and another resident of its room.
 fn pair_with_snapshots(guests: &[&Node]) -> ([Node; 2], Node, String) {
+    pair_with_users(true, guests)
+}
+
+fn pair_with_users(has_both: bool, guests: &[&Node]) -> ([Node; 2], Node, String) {
     let (mut pair, other) =
         (start_until_ready(paired(with_notes(), with_notes())), Node::new().started());
     let room_id = create(&pair[0], "public");
     // The guests share the room only with servers that have a user in it.
     let user = pair[1].user("ada");
     let own_join = json!({"sender": user, "user_id": user, "membership": "join"});
-    eventually(|| pair[1].in_room(&room_id, "membership", own_join.clone()).status == 200);
+    eventually(|| {
+        !has_both || pair[1].in_room(&room_id, "membership", own_join.clone()).status == 200
+    });
     for guest in guests.iter().copied().chain([&other]) {
         join(guest, &room_id, &pair[0]);
     }
@@ -75,8 +83,65 @@ fn replicas_whose_rooms_were_put_back_do_not_vouch_for_each_other() {
     lose_an_event_at_both([put_back_rooms; 2]);
 }
 
-/// The first of a pair has lost a ban, of which the banned server has never heard. Only that is running.
+#[test]
+fn a_replica_that_cannot_read_a_room_does_not_vouch_for_an_old_folder() {
+    let (mut pair, mut other, room_id) = pair_with_snapshots(&[]);
+    let sent = say(&pair[0], &room_id);
+    eventually(|| has(&other, &room_id, &sent));
+    other.kill();
+    let (file, second) = (pair[1].room_file(), create(&pair[1], "public"));
+    pair.iter_mut().for_each(Node::kill);
+    put_back(&mut pair[0]);
+    let store = Store::open(&pair[1].path("data"), None, |_| ()).unwrap();
+    let second = store.folder.room_file(&second.as_str().into());
+    drop(store);
+    for extension in ["db", "db-wal", "count"] {
+        fs::copy(second.with_extension(extension), file.with_extension(extension)).unwrap();
+    }
+    pair.iter_mut().for_each(Node::start);
+    throughout_the_wait(|| assert_eq!(present(&pair[0], &room_id).status, 503));
+    other.start();
+    eventually(|| present(&pair[0], &room_id).status == 200);
+    assert!(has(&pair[0], &room_id, &sent));
+}
+
+#[test]
+fn a_third_replica_that_never_had_the_room_does_not_vouch_for_two_old_folders() {
+    let [first, second] = paired(with_notes(), with_notes());
+    let third = with_notes().with("--replica", &first.name).with("--replica", &second.name);
+    let pair = [first, second].map(|it| it.with("--replica", &third.name));
+    let (mut third, mut other) = (third.started(), Node::new().started());
+    let mut pair = start_until_ready(pair);
+    third.wait_until_ready();
+    third.kill();
+    let room_id = create(&pair[0], "public");
+    join(&other, &room_id, &pair[0]);
+    let sent = say(&other, &room_id);
+    eventually(|| pair.iter().all(|it| has(it, &room_id, &sent)));
+    for node in &pair {
+        node.signal("STOP");
+        copy_folder(&node.path("data"), &node.path("snapshot")).unwrap();
+        node.signal("CONT");
+    }
+    let sent = say(&pair[0], &room_id);
+    eventually(|| has(&other, &room_id, &sent));
+    other.kill();
+    pair.iter_mut().for_each(put_back);
+    third.start();
+    pair.iter_mut().for_each(Node::start);
+    assert_wait_for(&mut other, &pair, &room_id, &sent);
+}
+
 fn lose_a_ban_at_both(is_seen_by_both: bool, lose: fn(&mut Node)) {
+    let (pair, [mut other, _banned], room_id, ban) = without_a_ban(is_seen_by_both, lose);
+    assert_wait_for(&mut other, &pair, &room_id, &ban);
+}
+
+/// The first of a pair has lost a ban, of which the banned server has never heard. Only that is running.
+fn without_a_ban(
+    is_seen_by_both: bool,
+    lose: fn(&mut Node),
+) -> ([Node; 2], [Node; 2], String, Reply) {
     let mut banned = Node::new().started();
     let (mut pair, mut other, room_id) = pair_with_snapshots(&[&banned]);
     banned.kill();
@@ -93,7 +158,17 @@ fn lose_a_ban_at_both(is_seen_by_both: bool, lose: fn(&mut Node)) {
     lose(&mut pair[1]);
     banned.start();
     pair.iter_mut().for_each(Node::start);
-    assert_wait_for(&mut other, &pair, &room_id, &ban);
+    (pair, [other, banned], room_id, ban)
+}
+
+#[test]
+fn a_replica_that_is_given_up_while_it_awaits_a_ban_holds_up_nobody_who_has_that() {
+    let ([mut dead, node], [mut other, _banned], room_id, ban) = without_a_ban(true, wipe);
+    throughout_the_wait(|| assert_eq!(present(&node, &room_id).status, 503));
+    dead.kill();
+    other.start();
+    eventually(|| has(&node, &room_id, &ban));
+    eventually(|| accept_loss(&node).is_object() && present(&node, &room_id).status == 200);
 }
 
 fn forget_removals(node: &Node) {
@@ -115,8 +190,17 @@ fn a_replica_without_a_note_of_a_lost_ban_waits_with_the_one_that_has_it() {
 
 #[test]
 fn replicas_give_up_together_a_ban_that_no_remaining_server_has() {
+    lose_a_ban_everywhere(true);
+}
+
+#[test]
+fn so_they_do_if_one_has_no_user_in_the_room() {
+    lose_a_ban_everywhere(false);
+}
+
+fn lose_a_ban_everywhere(has_both_users: bool) {
     let mut banned = Node::new().started();
-    let (mut pair, mut other, room_id) = pair_with_snapshots(&[&banned]);
+    let (mut pair, mut other, room_id) = pair_with_users(has_both_users, &[&banned]);
     [&mut banned, &mut other].into_iter().for_each(Node::kill);
     let ban =
         json!({"sender": pair[0].user("ada"), "user_id": banned.user("ada"), "membership": "ban"});
@@ -162,4 +246,57 @@ fn a_later_replica_takes_no_old_export_for_the_present() {
 #[test]
 fn nor_does_one_that_comes_with_the_first_start_after_the_loss() {
     post_after_adding_a_replica(false, 1);
+}
+
+#[test]
+fn nor_does_one_that_is_posted_the_export_before_they_meet() {
+    let [mut node, mut other] = [(); 2].map(|()| with_notes().started());
+    let (room_id, export, sent) = outdated_export(&node, &mut other);
+    let keys = keys_of(&node);
+    wipe(&mut node);
+    let mut pair = paired(node, with_notes().with_keys(&keys));
+    pair[1].start();
+    pair[1].post("/_roomstate/v1/import", &export);
+    pair[1].kill();
+    pair.iter_mut().for_each(Node::start);
+    assert_wait_for(&mut other, &pair, &room_id, &sent);
+}
+
+#[test]
+fn nor_does_a_former_replica_that_is_named_again() {
+    let [mut node, mut former] = start_until_ready(paired(with_notes(), with_notes()));
+    [&mut node, &mut former].into_iter().for_each(Node::kill);
+    let (mut node, mut other) = (node.without("--replica").started(), with_notes().started());
+    node.wait_until_ready();
+    let (room_id, export, sent) = outdated_export(&node, &mut other);
+    let keys = keys_of(&node);
+    wipe(&mut node);
+    let pair = start_until_ready([node.with("--replica", &former.name), former.with_keys(&keys)]);
+    pair[1].post("/_roomstate/v1/import", &export);
+    assert_wait_for(&mut other, &pair, &room_id, &sent);
+}
+
+#[test]
+fn an_intact_server_goes_on_serving_beside_a_new_replica_that_was_once_emptied() {
+    let [mut node, mut new] = [(); 2].map(|()| with_notes().started());
+    let room_id = create(&node, "public");
+    node.kill();
+    wipe(&mut new);
+    let pair = start_until_ready(paired(node, new));
+    eventually(|| pair.iter().all(|node| present(node, &room_id).status == 200));
+}
+
+#[test]
+fn a_loss_that_a_third_replica_has_taken_over_does_not_reach_the_intact_one() {
+    let [mut emptied, mut intact] = start_until_ready(paired(with_notes(), with_notes()));
+    let room_id = create(&emptied, "public");
+    intact.kill();
+    wipe(&mut emptied);
+    let third = with_notes().with("--replica", &emptied.name).with("--replica", &intact.name);
+    let [emptied, intact] = [emptied, intact].map(|it| it.with("--replica", &third.name));
+    let (emptied, third) = (emptied.started(), third.started());
+    eventually(|| losses(&third) != json!([]));
+    let group = [emptied, intact.started(), third];
+    eventually(|| group.iter().all(|node| present(node, &room_id).status == 200));
+    assert_eq!(losses(&group[1]), json!([]));
 }

@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 use roomstate_event::ServerName;
 use roomstate_protocol::replicas::DiskGeneration;
 use roomstate_store::Cause;
+use serde::{Deserialize, Serialize};
 
 use crate::rooms::Context;
 use crate::{JobError, errors};
@@ -16,6 +17,17 @@ use crate::{JobError, errors};
 const RUNS_TABLE: &str = "runs";
 /// The last generation of each replica's disk.
 const REPLICAS_TABLE: &str = "marks";
+/// When the last loss that each replica has told us of came to light.
+const LOSSES_TABLE: &str = "losses of replicas";
+
+/// A replica's loss of its whole disk, which is neither accepted nor made good.
+#[derive(Clone, Copy, Deserialize, Serialize)]
+pub(super) struct OwnLoss {
+    /// Tells it from an earlier one.
+    pub noticed_ms: u64,
+    /// Whether the note outside the lost folder says that the receiver did not know all its rooms.
+    pub is_unnoted: bool,
+}
 
 /// Our own disk's generations, and those that the replicas have left here.
 pub(super) struct Generations {
@@ -111,19 +123,31 @@ impl Generations {
         .await
     }
 
-    /// Takes over the loss of a replica whose disk we have never known. Nothing here can make it good,
-    /// and a room that the operator brings here may be as old as one that is brought there.
-    pub async fn share_loss_of(&self, name: &ServerName) -> Result<(), JobError> {
+    /// What a replica is told of our own loss of the whole server.
+    pub async fn own_loss_for(&self, name: &ServerName) -> Result<Option<OwnLoss>, JobError> {
+        let Some(noticed_ms) = self.context.losses.own_noticed_ms() else { return Ok(None) };
         let (context, name) = (self.context.clone(), name.clone());
         errors::blocking_job(move || {
-            let held = context.records.transact(|it| it.get(REPLICAS_TABLE, name.as_bytes()));
-            if held.map_err(JobError::unavailable)?.is_some() || context.losses.may_lack_anything()
-            {
+            let is_unnoted = context.folder.noted_replicas().is_some_and(|it| !it.contains(&name));
+            Ok(Some(OwnLoss { noticed_ms, is_unnoted }))
+        })
+        .await
+    }
+
+    /// Takes over, once, the loss of a replica whose lost disk we did not know. A room that the
+    /// operator brings here may be as old as one that is brought there.
+    pub async fn share_loss_of(&self, name: &ServerName, loss: OwnLoss) -> Result<(), JobError> {
+        let (context, name) = (self.context.clone(), name.clone());
+        errors::blocking_job(move || {
+            let get = |table| context.records.transact(|it| it.get(table, name.as_bytes()));
+            let noticed = loss.noticed_ms.to_be_bytes();
+            if get(LOSSES_TABLE)?.is_some_and(|it| it == noticed) {
                 return Ok(());
             }
-            let detail =
-                format!("{name} had a known loss before it became a replica of this folder");
-            context.losses.record(None, Cause::OldDisk, detail).map_err(JobError::unavailable)
+            if loss.is_unnoted || get(REPLICAS_TABLE)?.is_none() {
+                context.take_over_loss_of(&name).map_err(JobError::unavailable)?;
+            }
+            context.records.transact(|it| it.put(LOSSES_TABLE, name.as_bytes(), &noticed))
         })
         .await
     }

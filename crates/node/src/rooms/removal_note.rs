@@ -74,12 +74,20 @@ impl RemovalNote {
         self.removals.iter().any(|id| room.position(id).is_none())
     }
 
-    /// Whether a room that has yet to catch up lacks a noted removal, after a loss that is neither
-    /// accepted nor made good by a replica.
-    pub fn is_awaited_in(room: &LiveRoom) -> bool {
-        !room.standing().is_caught_up()
-            && room.context.losses.may_lack_some_of(room.room_id())
-            && Self::read(&room.context, room.room_id()).names_more_than(room)
+    /// The noted removals that a room lacks while it catches up after a loss that is neither accepted
+    /// nor made good by a replica.
+    pub fn awaited_in(room: &LiveRoom) -> Vec<EventId> {
+        if room.standing().is_caught_up() || !room.context.losses.may_lack_some_of(room.room_id()) {
+            return Vec::new();
+        }
+        let mut removals = Self::read(&room.context, room.room_id()).removals;
+        removals.retain(|id| room.position(id).is_none());
+        removals
+    }
+
+    /// Whether this removal is noted.
+    pub fn names(&self, removal: &EventId) -> bool {
+        self.removals.contains(removal)
     }
 
     /// Whether a server has left by an event that the room has lost, and not got back.

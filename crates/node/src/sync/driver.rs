@@ -245,7 +245,8 @@ impl Driver {
         need.is_some()
     }
 
-    /// Says so if no replica knows what the room's lost disk had. Returns whether that is the case.
+    /// Says so if some replica does not know what the room's lost disk had, so that only one at which
+    /// the room is whole can vouch for it. Returns whether that is the case.
     /// A room that has never been whole here waits for a whole one anyway.
     fn follow_unaware_replicas(&self) -> bool {
         let (context, room) = (self.syncing.context(), &self.sync.room);
@@ -257,7 +258,7 @@ impl Driver {
         let is_unknown = |loss: &Loss| {
             (loss.room_id.is_none() || loss.cause == Cause::OldDisk)
                 && (loss.recovered_alone
-                    || replicas.iter().all(|name| loss.unknown_to.contains(name)))
+                    || replicas.iter().any(|name| loss.unknown_to.contains(name)))
         };
         let are_unaware = !replicas.is_empty()
             && context.losses.outstanding_in(room.room_id()).iter().any(is_unknown);
@@ -277,10 +278,13 @@ impl Driver {
             // The replicas will believe us, so we need as much evidence as they would after a loss.
             let is_second_hand = !syncing.context().settings.replica_names().is_empty()
                 && !self.sync.machine.lock().has_whole_replica();
-            let is_early = !self.sync.replicas_awaiting_removal.lock().is_empty()
-                || has_lost && !self.sync.machine.lock().has_given_remotes_time();
+            let is_early = has_lost && !self.sync.machine.lock().has_given_remotes_time();
+            let awaited_by_replicas = self.awaited_by_replicas();
             let may_take_over = move |room: &mut LiveRoom| {
-                let must_wait = is_second_hand && (is_early || RemovalNote::is_awaited_in(room));
+                let must_wait = is_second_hand
+                    && (is_early
+                        || awaited_by_replicas.iter().any(|id| room.position(id).is_none())
+                        || !RemovalNote::awaited_in(room).is_empty());
                 Ok(!must_wait && syncing.host().may_take_over(room)?)
             };
             if matches!(room.run_admitted(Priority::Live, may_take_over).await, Ok(true)) {
@@ -290,6 +294,11 @@ impl Driver {
         if room.is_whole() && matches!(self.need, Some((Need::History, _))) {
             self.declare_caught_up().await;
         }
+    }
+
+    /// The removals that the replicas have lost, and were waiting for when they last answered.
+    fn awaited_by_replicas(&self) -> Vec<EventId> {
+        self.sync.replicas_awaiting_removal.lock().values().flatten().cloned().collect()
     }
 
     async fn follow_awaited_events(&mut self) {
@@ -378,8 +387,8 @@ impl Driver {
         let lacks_source = is_loss && !is_alone && !self.sync.machine.lock().is_whole(false);
         let needs_removals =
             (is_loss && is_alone || are_unaware && lacks_source) && !self.have_remaining_answered();
-        let replica_needs_removal =
-            are_unaware && lacks_source && !self.sync.replicas_awaiting_removal.lock().is_empty();
+        let awaited_by_replicas =
+            if are_unaware && lacks_source { self.awaited_by_replicas() } else { Vec::new() };
         let residents = Vec::from_iter(self.known.0.answering.iter().cloned());
         // The first of them to answer may be hiding something, so the others get their time.
         let awaits_residents =
@@ -395,8 +404,9 @@ impl Driver {
             {
                 return Ok(false);
             }
-            // We give up our own first, or two replicas would wait for each other.
-            if replica_needs_removal {
+            // For a removal that we have noted too, our evidence is as good as a replica's.
+            if awaited_by_replicas.iter().any(|id| !note.names(id) && room.position(id).is_none()) {
+                // We give up our own first, or two replicas would wait for each other.
                 note.forget_lost(room);
                 return Ok(false);
             }

@@ -128,8 +128,9 @@ async fn compare_and_pull(
         }
     };
     let round_trip = Some(now().since(began.time));
-    let awaits_removal = is_replica && theirs.awaits_removal;
-    sync.replicas_awaiting_removal.lock().extend(awaits_removal.then(|| request.name.clone()));
+    let awaits_removal = is_replica && !theirs.awaited_removals.is_empty();
+    let awaited = awaits_removal.then(|| (request.name.clone(), theirs.awaited_removals.clone()));
+    sync.replicas_awaiting_removal.lock().extend(awaited);
     theirs.run.iter().filter(|_| is_replica).for_each(|run| syncing.runs.note(&request.name, *run));
     if is_replica {
         sync.note_source_of(&request.name, theirs.has_source);
@@ -160,7 +161,7 @@ async fn compare_and_pull(
     // That a replica's wait is over counts only once we have what has ended it.
     if matches!(outcome, Outcome::UpToDate { .. })
         && !awaits_removal
-        && !driver.theirs.awaits_removal
+        && driver.theirs.awaited_removals.is_empty()
     {
         sync.replicas_awaiting_removal.lock().remove(&request.name);
     }
@@ -206,7 +207,13 @@ async fn after_refusal(
     Clues { named: removals, building_on, .. }: &mut Clues,
 ) -> Outcome {
     match error {
-        ClientError::Refused(error) if error.status == 404 => Outcome::Absent,
+        ClientError::Refused(error) if error.status == 404 => {
+            let has_lost = request.is_replica && error.has(crate::errors::HAS_LOST);
+            if has_lost && remote.syncing.context().note_unaware(&request.name).await.is_err() {
+                return Outcome::Undecided;
+            }
+            Outcome::Absent
+        }
         ClientError::Refused(error) if error.status == 403 => {
             let ids = error.field(crate::errors::BUILDING_ON).cloned().unwrap_or_default();
             *building_on = serde_json::from_value(ids).unwrap_or_default();

@@ -1,12 +1,12 @@
 //! One room's sync: the handle that other parts use. `driver` carries out its decisions.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 use rand::SeedableRng;
-use roomstate_event::{RoomId, ServerName};
+use roomstate_event::{EventId, RoomId, ServerName};
 use roomstate_federation::{Gossip, HostPort, now};
 use roomstate_protocol::sync::{self as protocol, Contacts, Input};
 use roomstate_protocol::{Random, Timers};
@@ -23,8 +23,8 @@ pub struct RoomSync {
     replicas: Vec<ServerName>,
     /// Those of them that have last said that a server in the room shares with them.
     replicas_with_source: Mutex<BTreeSet<ServerName>>,
-    /// Those of them that wait for a removal which they have noted and lost.
-    pub(super) replicas_awaiting_removal: Mutex<BTreeSet<ServerName>>,
+    /// Those of them that wait for removals which they have noted and lost, with those removals.
+    pub(super) replicas_awaiting_removal: Mutex<BTreeMap<ServerName, Vec<EventId>>>,
     pub(super) machine: Mutex<protocol::RoomSync>,
     /// Only the busiest rooms have a mesh. The others rely on comparing.
     pub(super) gossip: Mutex<Option<Gossip>>,

@@ -19,7 +19,7 @@ use serde::Deserialize;
 use super::client::priority;
 use super::log::{self, Reader};
 use super::{Syncing, TIMERS, offer, redactions};
-use crate::errors::{BUILDING_ON, WANTS_OFFER, blocking};
+use crate::errors::{BUILDING_ON, HAS_LOST, WANTS_OFFER, blocking};
 use crate::rooms::RemovalNote;
 use crate::{JobError, LiveRoom, Priority, RoomHandle};
 
@@ -119,7 +119,13 @@ async fn serve_heads(
     Query(HeadsQuery { newest, as_removed }): Query<HeadsQuery>,
     request: Signed,
 ) -> Result<Json<Heads>, MatrixError> {
-    let room = syncing.held(&room_id, &request.origin)?;
+    let room = syncing.held(&room_id, &request.origin).map_err(|error| {
+        let context = syncing.context();
+        match context.is_replica(&request.origin) && context.losses.unreadable(&room_id).is_some() {
+            true => MatrixError::from(error).with(HAS_LOST, true),
+            false => error.into(),
+        }
+    })?;
     let sync = syncing.room(&room);
     let has_lost = !syncing.context().losses.outstanding_in(&room_id).is_empty();
     if newest.is_some() && has_lost {
@@ -184,8 +190,8 @@ fn with_wholeness(room: &LiveRoom, heads: Heads) -> Heads {
     let (losses, room_id) = (&room.context.losses, room.room_id());
     let is_whole = room.is_whole() && losses.outstanding_in(room_id).is_empty();
     let has_lost = !is_whole && !heads.caught_up && losses.may_lack_some_of(room_id);
-    let awaits_removal = has_lost && RemovalNote::is_awaited_in(room);
-    Heads { is_whole, has_lost, awaits_removal, ..heads }
+    let awaited_removals = if has_lost { RemovalNote::awaited_in(room) } else { Vec::new() };
+    Heads { is_whole, has_lost, awaited_removals, ..heads }
 }
 
 /// Adds to a refusal what lets a mirror tell whether its source keeps events back.

@@ -30,9 +30,9 @@ pub struct Heads {
     /// For a replica, whether it may have lost some of the room, and so does not know what we had.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_lost: bool,
-    /// For a replica, whether it has noted the removal of a server, and waits for it after that loss.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub awaits_removal: bool,
+    /// For a replica, the removals of servers that it has noted, and waits for after that loss.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub awaited_removals: Vec<EventId>,
     /// For a replica, whether it is a mirror with which a server in the room shares.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_source: bool,
