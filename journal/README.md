@@ -251,7 +251,6 @@ the README's [known issues](../README.md#known-issues).
 - [A late leave hid a kick, so that the kicked server read on](bugs/a-late-leave-hid-a-kick.md).
 - [A resident's late retry lifted a later ban, and so did a slow invite and a crowd that overtook a plan](bugs/a-late-retry-lifted-a-ban.md).
 - [A replica that is added after a loss lets an old export pass for the present](bugs/a-later-replica-passes-an-old-export.md).
-- [A leave that a ban had not merged was undone, and the banned server read on](bugs/a-leave-in-a-crowd-was-undone-after-a-ban.md).
 - [A leave that another server had spoilt was acknowledged, and never counted](bugs/a-leave-of-another-version-was-acknowledged.md).
 - [A server that had left a room called its old state complete](bugs/a-left-room-was-called-current.md).
 - [`resolve --gaps` listed nothing and exited with 0 when a key was missing](bugs/a-list-of-gaps-passed-over-unusable-events.md).
@@ -335,7 +334,6 @@ the README's [known issues](../README.md#known-issues).
 - [A repaired server was ready without its events' keys, and the next lost disk ended the room](bugs/a-repaired-server-was-ready-without-its-keys.md).
 - [A repeated join claimed a copy that was never made](bugs/a-repeated-join-claimed-a-copy.md).
 - [`audit` missed a reset if the merging event was rejected](bugs/a-reset-at-a-rejected-merge-was-missed.md).
-- [A late message lifted a former moderator's ban or ACL, and the banned server read on](bugs/a-reset-lifted-a-former-moderator-s-ban.md).
 - [A resident kept a message blank for minutes or days, although others had it whole](bugs/a-resident-kept-a-message-blank.md).
 - [A resident's ban or demotion of a moderator undid that moderator's bans in a crowd](bugs/a-resident-s-ban-in-a-crowd-undid-bans.md).
 - [A resident was asked only for events that it lacked too, so scattered events resolved at three a second](bugs/a-resident-was-asked-only-for-what-it-lacked.md).
@@ -430,8 +428,6 @@ the README's [known issues](../README.md#known-issues).
 - [A wide fork cut honest messages out of everybody's scrollback](bugs/a-wide-fork-cut-the-scrollback.md).
 - [A wiped server without replicas refused its list of rooms, so nobody joined them again](bugs/a-wiped-server-refused-its-list-of-rooms.md).
 - [A server that had left acknowledged a knock that had been taken back](bugs/a-withdrawn-knock-was-acknowledged-again.md).
-- [A withheld invite let a banned server back in](bugs/a-withheld-invite-outlasted-a-ban.md).
-- [A withheld change of profile undid a kick, and the kicked server read on](bugs/a-withheld-join-undoes-a-kick.md).
 - [A withheld change of profile undoes a kick, and the kicked server reads on](bugs/a-withheld-join-undoes-a-kick.md).
 - [A witness's retired key still vouched for joins and feeds](bugs/a-witness-s-retired-key-still-vouched.md).
 - [Making a room world-readable published its whole private past](bugs/a-world-readable-room-published-its-past.md).
@@ -526,6 +522,7 @@ the README's [known issues](../README.md#known-issues).
 - [One join with junk signatures stopped a server and its replicas from ever starting again](bugs/junk-signatures-stopped-a-server.md).
 - [A member obeyed a backdated redaction that residents ignored, after its sender had knocked many times](bugs/knocks-hid-a-kick-from-a-member.md).
 - [A kicked server read later messages after it had knocked a few hundred times](bugs/knocks-let-a-kicked-server-read-on.md).
+- [Three kinds of late event let a banned server read on](bugs/late-events-let-a-banned-server-read-on.md).
 - [A replica that lost a file called half a room the current state](bugs/losing-the-list-made-half-a-room-whole.md).
 - [Two servers whose joins had lost together vouched for each other](bugs/lost-joins-vouched-for-each-other.md).
 - [A member's made-up ancestors kept a server from asking for real ones](bugs/made-up-ancestors-hide-real-ones.md).

@@ -7,8 +7,11 @@ But its server got no more events from the closed room.
 
 **Cause.** A kick that descends from a join and has not replaced it was taken to have given way without failing, so the join counted as [revived](../../docs/protocol/present-state.md#joins-that-a-reset-brings-back). Its sender's power was not looked at.
 
-**Fix.** No kick or ban counts that is [overruled](a-reset-lifted-a-former-moderator-s-ban.md), and a backdated one always is. That replaces the guesses from what a kick has replaced.
+**Fix.** Such a kick does not count if it is *overruled*: its sender has lost the power by an event that does not descend from it. A backdated one always is. `present/overruled.rs` takes the newest such event
+in the lines of the present power levels and of the sender's membership, and judges the kick under it. That only takes removals away, so it shuts nobody out.
 
 **Test.** `reading::a_demoted_moderator_s_backdated_kick_shuts_no_server_out`.
 
-**Cost.** A moderator who still has the power can make such a kick, which counts although the state does not show it, also after its demotion. A kick and an invite mend that.
+**What stays.** By reading, a moderator who still has the power can make such a kick, as before. It counts although the state does not show it, also after that moderator's demotion. So does a backdated one, if the power levels that it has not seen have lost to others that have.
+
+**Cost.** Such a kick costs one pass through the events since then, whenever the power levels or its sender's membership change.

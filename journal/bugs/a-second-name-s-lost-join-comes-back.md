@@ -3,7 +3,7 @@
 **How it showed.** In a closed room, a hostile server delivered the join of a user of its second name, which lost in the resolution. The moderator saw one joined user, and banned it.
 Somebody else then delivered the withheld parent of a waiting message, the join won, and the second name read new messages.
 
-**Found by.** A developer who attacked the fix for [a leave in a crowd](a-leave-in-a-crowd-was-undone-after-a-ban.md).
+**Found by.** A developer who attacked an attempt to fix [three other kinds of late event](late-events-let-a-banned-server-read-on.md).
 
 **Cause.** The resolution upholds the join, and nobody has removed a user of that name.
 
@@ -18,6 +18,6 @@ By reading, the same holds under the banned name itself if the ban does not desc
 
 The user shows as joined from the moment that its server can read, and can be banned. An ACL that allows only known servers holds.
 
-**Test.** The scenario in `tools/known-issues/resets.py`, which is expected to fail.
+**Test.** The scenario in `tools/known-issues/aliases.py`, which is expected to fail.
 
 **Cost.** None.

@@ -17,9 +17,9 @@ These were weighed and dropped:
 - *Acknowledge no event that has to wait, and drop it as it wakes if its deliverer has been removed.* The withheld parent causes the reset by itself, whoever brings it.
 - *Let no join count if its user's leave descends from it.* That refuses servers which nobody has removed. And it misses a join that had lost to another of the same user, and then wins over a kick.
 
-**What stays.** A join that the ban does not descend from [cannot be told from an honest one](a-resident-without-the-ban-lets-a-server-back-in.md), nor can [one under a second name](a-second-name-s-lost-join-comes-back.md).
-The fix missed [a former moderator's ban](a-reset-lifted-a-former-moderator-s-ban.md), [a withheld invite](a-withheld-invite-outlasted-a-ban.md) and [a leave in a crowd](a-leave-in-a-crowd-was-undone-after-a-ban.md).
-It also [shut out an honest server](closing-a-room-shut-out-an-honest-server.md) and [missed some kicks](a-late-leave-hid-a-kick.md). All those have been mended.
+**What stays.** A kick or ban that fails in the resolution counts for nothing, also if a reset makes it fail because its moderator has been demoted since. A join that the ban does not descend from
+[cannot be told from an honest one](a-resident-without-the-ban-lets-a-server-back-in.md). An invite that the second user wrote while it was joined outlasts the ban, like any of that server's.
+Those are [open bugs](late-events-let-a-banned-server-read-on.md). The fix also [shut out an honest server](closing-a-room-shut-out-an-honest-server.md) and [missed some kicks](a-late-leave-hid-a-kick.md), which have been mended.
 
 **Test.** `reading::a_user_whom_a_late_message_brings_back_after_a_ban_opens_nothing` and `a_join_that_had_lost_and_then_wins_over_its_server_s_only_kick_opens_nothing`.
 `a_user_whose_removal_a_demotion_defeats_reads_on_although_another_was_banned_since` guards the other side.

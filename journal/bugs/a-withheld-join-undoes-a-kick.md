@@ -1,14 +1,15 @@
-# A withheld change of profile undid a kick, and the kicked server read on
+# A withheld change of profile undoes a kick, and the kicked server reads on
 
-**How it showed.** In a closed room, a user left an event waiting for a join of its own that cites the old public rule, and was kicked. Somebody else delivered that join, and the server read a later message. A ban held.
+**How it showed.** In a closed room, a user left an event waiting for a join of its own that cites the old public rule, and was kicked. Somebody else delivered that join, and the server read a later message. A ban holds.
 
 **Found by.** A tester of [the fix for revived joins](a-waiting-message-undoes-a-leave.md). The bug is older.
 
-**Cause.** The join wins over the kick in the resolution. `revived_joins.rs` looked only for kicks that had come after the newest join, and took a kick that gave way to a concurrent join for one that had failed.
+**Cause.** By reading, the late join has a later position than the kick, and `revived_joins.rs` counts only kicks after the join.
 
-**Fix.** It looks for kicks and bans since the first join of the line. Whether one counts no longer depends on what has replaced it, but on whether it is [overruled](a-reset-lifted-a-former-moderator-s-ban.md).
-An honest change of profile can win too, if its user was kicked and invited again meanwhile. So a join is not [revived](../../docs/protocol/present-state.md#joins-that-a-reset-brings-back) once a joined user of another server has invited its user since.
+**Fix.** None. One was written, and both scenarios held: it counted every kick since the first join of the line, although the resolution had dropped it. But an honest change of profile wins over a kick too, if its user was invited again meanwhile.
+So a join was excused while a user who had invited it since was still joined, and a tester showed that an honest server was shut out when that inviter left.
+It was undone with [the rule that it rested on](late-events-let-a-banned-server-read-on.md#what-was-tried). A rule for only those joins that cite an outdated join rule was not tried, and none has been shown to be impossible.
 
-**Test.** `reading::a_withheld_change_of_profile_does_not_undo_a_kick_for_reading`. `a_change_of_profile_beside_a_kick_and_a_new_invite_counts` guards the other side.
+**Test.** The two scenarios with a kick in `tools/known-issues/resets.py`, which are expected to fail. `reading::a_change_of_profile_beside_a_kick_and_a_new_invite_counts` has the honest case.
 
-**Cost.** A room whose removals have been asked for keeps eight bytes, in a tree, for each invite, leave, kick and ban.
+**Cost.** None.

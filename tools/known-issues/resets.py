@@ -1,45 +1,156 @@
-"""A late event lets a banned server read on under a further name."""
+"""Ways in which a late event lets a removed server read on."""
 import time
 
-from lib.federation import Server
-from lib.hostile import Hostile, canonical, event_id
+from lib.federation import Server, restart_all
+from lib.hostile import Hostile, canonical, event_id, now_ms
 from lib.scenarios import CONTROL, require, run, set_up, throughout, within
 
 
-def second_name_s_lost_join_does_not_come_back_after_a_ban():
-    """A user of the hostile server's second name has a join that has lost, so no moderator sees it. After the ban a late message makes it win.
-    In the control that message's parent never comes."""
-    with set_up():
-        server, evil, alias = Server("A").start(), Hostile(), Hostile("127.0.0.67")
-        room, second = server.create(), f"@second:{evil.name}"
-        join, (levels, _) = evil.become_member(server, room)
-        alias.introduce(server, room)
-        as_newcomer = evil.join_auth[:-1]
+class Scene:
+    """A closed room on A. A hostile server has two joined users."""
 
-        def deliver(event):
-            is_taken = lambda: server.state(room, event_id(event)).status == 200
-            require(evil.push(server, [event]) and within(10, is_taken), f"{event['content']} is not taken")
-            return event_id(event)
+    @set_up()
+    def __init__(self):
+        self.server, self.evil = Server("A").start(), Hostile()
+        server, evil = self.server, self.evil
+        self.room, self.second, self.third = server.create(), f"@second:{evil.name}", f"@third:{evil.name}"
+        self.join, (self.levels, _) = evil.become_member(server, self.room)
+        self.as_newcomer = evil.join_auth[:-1]
+        self.joined = self.change(self.second, "join", self.join, self.as_newcomer)
+        self.rules = server.send(self.room, "m.room.join_rules", {"join_rule": "invite"}, state_key="")
 
-        def change(signer, sender, user, membership, parent, auth):
-            return deliver(signer.event(room, "m.room.member", {"membership": membership}, [parent], auth, state_key=user, sender=sender))
+    def member(self, user, membership, parent, auth, sender=None, **fields):
+        return self.evil.event(self.room, "m.room.member", {"membership": membership}, [parent], auth, state_key=user, sender=sender or user, **fields)
 
-        message = lambda *parents: evil.message(room, parents, [levels, join])
-        joined = change(evil, second, second, "join", join, as_newcomer)
-        rules = server.send(room, "m.room.join_rules", {"join_rule": "invite"}, state_key="")
-        change(evil, second, second, "leave", rules, [levels, joined])
-        server.say(room)
-        deliver(message(joined))
-        invite = change(evil, second, alias.user, "invite", rules, [levels, joined, rules])
-        withheld = message(change(alias, alias.user, alias.user, "join", invite, as_newcomer))
-        evil.push(server, [message(event_id(withheld))])
-        require(server.membership(room, alias.user) is None, "the second name's user shows")
-        server.set_membership(room, evil.user, "ban")
-        secret = server.say(room, "SECRET")
-        require(CONTROL or server.post([canonical(withheld)]), "the parent is not taken")
+    def deliver(self, event):
+        is_taken = lambda: self.server.state(self.room, event_id(event)).status == 200
+        require(self.evil.push(self.server, [event]) and within(10, is_taken), f"{event['content']} is not taken")
+        return event_id(event)
+
+    def change(self, *args, **fields):
+        return self.deliver(self.member(*args, **fields))
+
+    def message(self, *parents):
+        return self.evil.message(self.room, parents, [self.levels, self.join])
+
+    def reads(self):
+        return b"SECRET" in self.evil.read(self.server, self.room, [self.secret])
+
+    def shut_out(self):
+        self.secret = self.server.say(self.room, "SECRET")
+        require(not self.reads(), "the removal has not shut it out")
+
+    def wake(self, *withheld):
+        require(self.server.post(list(map(canonical, withheld))), "the parent is not taken")
         time.sleep(1)
-        server.say(room)
-    throughout(5, lambda: require(b"SECRET" not in alias.read(server, room, [secret]), "its second name reads a message from after the ban"))
+        self.server.say(self.room)
+
+    def require_shut_out(self):
+        def check():
+            if self.reads():
+                users = {user.split(":")[0]: self.server.membership(self.room, user) for user in (self.evil.user, self.second, self.third)}
+                require(False, f"it reads a message from after its removal: {users}")
+        throughout(5, check)
+        restart_all([self.server])
+        throughout(3, check)
 
 
-run([second_name_s_lost_join_does_not_come_back_after_a_ban], seconds=120)
+def outlasts_demotion(remove):
+    """A moderator removes the server, and is demoted later. Then a message wakes that the server had left waiting. In the control the moderator keeps its power."""
+    it = Scene()
+    with set_up():
+        server, room, moderator = it.server, it.room, f"@moderator:{it.server.name}"
+        it.change(it.second, "leave", it.rules, [it.levels, it.joined])
+        server.set_membership(room, moderator, "invite")
+        server.set_membership(room, moderator, "join")
+        parent = it.message(server.send(room, "m.room.power_levels", {"users": {moderator: 50}}, state_key=""))
+        it.evil.push(server, [it.message(event_id(parent))])
+        remove(it, moderator)
+        server.send(room, "m.room.power_levels", {"users": {moderator: 60 if CONTROL else 0}}, state_key="")
+        it.shut_out()
+        it.wake(parent)
+    it.require_shut_out()
+
+
+def ban_outlasts_its_moderator_s_demotion():
+    """The moderator bans the server's only user."""
+    outlasts_demotion(lambda it, moderator: it.server.set_membership(it.room, it.evil.user, "ban", sender=moderator))
+
+
+def acl_outlasts_its_moderator_s_demotion():
+    """The moderator denies the server."""
+    outlasts_demotion(lambda it, moderator: it.server.send(it.room, "m.room.server_acl", {"allow": ["*"], "deny": [it.evil.host]}, state_key="", sender=moderator))
+
+
+def withheld_invite_lets_nobody_in_after_a_ban():
+    """The second user invites a third before it leaves, and that invite is the withheld parent of a message. It comes after the ban, and the
+    third user joins. In the control the withheld parent is a message."""
+    it = Scene()
+    with set_up():
+        parent = it.message(it.rules) if CONTROL else it.member(it.third, "invite", it.rules, [it.levels, it.joined, it.rules], sender=it.second)
+        time.sleep(0.1)  # so that the leave is the later of the two
+        it.change(it.second, "leave", it.rules, [it.levels, it.joined])
+        it.evil.push(it.server, [it.message(event_id(parent))])
+        it.server.set_membership(it.room, it.evil.user, "ban")
+        require(it.server.membership(it.room, it.third) is None, "the invite shows")
+        it.shut_out()
+        it.wake(parent)
+    banned, it.evil.user = it.evil.user, it.third
+    it.evil.try_join(it.server, it.room)
+    it.evil.user = banned
+    it.require_shut_out()
+
+
+def join_in_a_crowd_does_not_come_back_after_a_ban():
+    """A third user is invited, joins and leaves on one of many branches, which the ban does not merge. A late message undoes that leave.
+    In the control there are no other branches."""
+    it = Scene()
+    with set_up():
+        left = it.change(it.second, "leave", it.rules, [it.levels, it.joined])
+        base = it.change(it.third, "invite", left, [it.levels, it.join, it.rules], sender=it.evil.user)
+        it.server.say(it.room)
+        crowd = lambda: CONTROL or it.evil.push(it.server, [it.evil.message(it.room, [base], [it.levels, it.join], str(n)) for n in range(60)])
+        crowd()
+        joined = it.change(it.third, "join", base, it.as_newcomer, origin_server_ts=now_ms() + 2000)
+        gone = it.change(it.third, "leave", joined, [it.levels, base], origin_server_ts=now_ms() + 10)
+        it.deliver(it.message(gone))
+        parent = it.message(joined)
+        it.evil.push(it.server, [it.message(event_id(parent), gone)])
+        crowd()
+        require(it.server.membership(it.room, it.third) == "leave", "the third user has not left")
+        it.server.set_membership(it.room, it.evil.user, "ban")
+        it.shut_out()
+        it.wake(parent)
+    it.require_shut_out()
+
+
+def kick_outlasts(with_leave):
+    """The second user leaves. The first leaves events waiting for its own change of profile, which cites the public rule and
+    forks from before that leave. It is kicked, and somebody else delivers the change. In the control it is banned instead."""
+    it = Scene()
+    with set_up():
+        joined = it.change(it.second, "join", it.rules, it.as_newcomer, origin_server_ts=now_ms() + 2000)
+        it.change(it.second, "leave", joined, [it.levels, it.joined])
+        parent = it.member(it.evil.user, "join", joined, it.as_newcomer)
+        time.sleep(0.1)  # so that the leave is the later of the two
+        leave = it.member(it.evil.user, "leave", event_id(parent), [it.levels, event_id(parent)])
+        require(it.evil.push(it.server, [leave if with_leave else it.message(event_id(parent))]), "nothing waits")
+        require(it.server.membership(it.room, it.second) == "leave", "the second user has not left")
+        it.server.set_membership(it.room, it.evil.user, "ban" if CONTROL else "leave")
+        it.shut_out()
+        it.wake(parent)
+    it.require_shut_out()
+
+
+def kick_outlasts_a_withheld_join():
+    """The kicked user is joined again."""
+    kick_outlasts(with_leave=False)
+
+
+def kick_outlasts_a_withheld_join_and_a_leave():
+    """The kicked user's leave takes the place of the kick, and the second user's revived join counts."""
+    kick_outlasts(with_leave=True)
+
+
+run([ban_outlasts_its_moderator_s_demotion, acl_outlasts_its_moderator_s_demotion, withheld_invite_lets_nobody_in_after_a_ban,
+     join_in_a_crowd_does_not_come_back_after_a_ban, kick_outlasts_a_withheld_join, kick_outlasts_a_withheld_join_and_a_leave], seconds=120)

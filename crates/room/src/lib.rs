@@ -37,7 +37,7 @@ pub use room::{Inserted, Room};
 pub use roomstate_resolve::{
     Detached, DetachedState, HistoryError, RULE_SET, Resolution, StateId, Verdict, begins_room,
 };
-pub use roomstate_rules::{Key, Membership, Power};
+pub use roomstate_rules::{Membership, Power};
 pub use roomstate_trie::{FalseTop, Hash};
 pub use salvage::Salvage;
 pub use trial::Trial;

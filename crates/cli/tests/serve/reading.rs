@@ -368,142 +368,11 @@ fn a_user_whose_removal_a_demotion_defeats_reads_on_although_another_was_banned_
     }
 }
 
-#[test]
-fn a_withheld_change_of_profile_does_not_undo_a_kick_for_reading() {
-    for leaves in [false, true] {
-        let mut scene = Scene::new(1);
-        let first = scene.add_player();
-        let cited = [POWER_LEVELS, "m.room.join_rules"].map(|it| entry(&scene, it, ""));
-        let (user, join) = hide_second_user(&scene, &first, false);
-        let own = (&first, first.user.as_str());
-        let profile = forge_at(&scene, own, "join", [&[join], &cited], now_ms());
-        let leave = forge(&scene, own, "leave", [&[profile.id()], &[cited[0], profile.id()]]);
-        let late = Vec::from_iter([profile].into_iter().chain(leaves.then_some(leave)));
-        let (kick, secret) = (scene.set_membership(0, &first.user, "leave"), scene.say(0));
-        import(&scene.residents[0], &late);
-        scene.say(0);
-        assert_eq!(scene.membership(0, &first.user), json!(late.last().unwrap().id()));
-        assert_eq!(scene.membership(0, &user), json!(join));
-        assert_reads_up_to(&mut scene, &first, kick, secret);
-    }
-}
-
-#[test]
-fn a_removal_that_a_reset_lifts_after_its_moderator_has_lost_power_opens_nothing() {
-    for (membership, is_demoted) in [("ban", true), ("leave", true), ("ban", false)] {
-        let mut scene = Scene::new(1);
-        let [target, moderator, inviter] = [(); 3].map(|()| scene.add_player());
-        let join = entry(&scene, MEMBER, &target.user);
-        scene.set_power(0, json!({&moderator.user: 50}));
-        let (fork, mut sketch) = (scene.set_join_rule("invite"), scene.sketch(0));
-        let removal = sketch.set_membership(&moderator, fork, &target.user, membership);
-        scene.deliver(0, &mut sketch);
-        let secret = match is_demoted {
-            true => scene.set_power(0, json!({})),
-            false => scene.set_membership(0, &moderator.user, "ban"),
-        };
-        sketch.messages(&target, fork, 1);
-        scene.deliver(0, &mut sketch);
-        scene.say(0);
-        assert_eq!(scene.membership(0, &target.user), json!(join));
-        assert_reads_up_to(&mut scene, &target, removal, secret);
-
-        scene.set_membership(0, &target.user, "leave");
-        assert_reads_up_to(&mut scene, &target, removal, secret);
-        invite_by(&scene, &inviter, &target.user);
-        assert!(joins(&scene, &target, &target.user) && scene.shows(0, &target, secret));
-    }
-}
-
 fn invite_by(scene: &Scene, inviter: &Player, user: &str) -> EventId {
     let mut sketch = scene.sketch(0);
     let invite = sketch.set_membership(inviter, sketch.head(), user, "invite");
     scene.deliver(0, &mut sketch);
     invite
-}
-
-fn joins(scene: &Scene, player: &Player, user: &str) -> bool {
-    let (server, resident) = (&player.server, &scene.residents[0]);
-    let join = server.make_join(resident, &scene.room_id, user).unwrap();
-    server.send_join(resident, &join, true).is_ok()
-}
-
-#[test]
-fn an_invite_outlasts_its_server_s_ban_only_if_the_ban_has_seen_it() {
-    for is_withheld in [true, false] {
-        let mut scene = Scene::new(1);
-        let [first, inviter] = [(); 2].map(|()| scene.add_player());
-        let (banned, mut sketch) = (first.user.clone(), scene.sketch(0));
-        let second = Player { user: banned.replace("player", "second"), ..first };
-        sketch.set_membership(&second, sketch.head(), &second.user, "join");
-        scene.deliver(0, &mut sketch);
-        let (fork, mut sketch) = (scene.set_join_rule("invite"), scene.sketch(0));
-        let third = banned.replace("player", "third");
-        let invite = sketch.set_membership(&second, fork, &third, "invite");
-        let cited = [entry(&scene, POWER_LEVELS, ""), entry(&scene, MEMBER, &second.user)];
-        let leave = forge(&scene, (&second, &second.user), "leave", [&[fork], &cited]);
-        import(&scene.residents[0], &[leave]);
-        if !is_withheld {
-            scene.deliver(0, &mut sketch);
-        }
-        let (ban, secret) = (scene.set_membership(0, &banned, "ban"), scene.say(0));
-        std::thread::sleep(roomstate_protocol::Timers::DEFAULT.delivery_permit);
-        if is_withheld {
-            scene.deliver(0, &mut sketch);
-            scene.say(0);
-            assert_eq!(scene.membership(0, &third), json!(invite));
-            assert!(!joins(&scene, &second, &third));
-            assert_reads_up_to(&mut scene, &second, ban, secret);
-            invite_by(&scene, &inviter, &third);
-        }
-        assert!(joins(&scene, &second, &third) && scene.shows(0, &second, secret));
-    }
-}
-
-#[test]
-fn a_join_beside_its_server_s_ban_counts_unless_its_user_has_left_beside_it_too() {
-    for has_left in [true, false] {
-        let mut scene = Scene::new(1);
-        let first = scene.add_player();
-        let [public, levels] = ["m.room.join_rules", POWER_LEVELS].map(|it| entry(&scene, it, ""));
-        let third = first.user.replace("player", "third");
-        scene.set_join_rule("invite");
-        let invite = invite_by(&scene, &first, &third);
-        let join = forge(&scene, (&first, &third), "join", [&[invite], &[levels, public]]);
-        let cited = [&[join.id()][..], &[levels, invite]];
-        let leave = forge_at(&scene, (&first, &third), "leave", cited, now_ms() + 1);
-        let (ban, secret) = (scene.set_membership(0, &first.user, "ban"), scene.say(0));
-        let branch = Vec::from_iter([join.clone()].into_iter().chain(has_left.then_some(leave)));
-        import(&scene.residents[0], &branch);
-        let (third, mut sketch) = (Player { user: third, ..first }, scene.sketch(0));
-        sketch.messages(&third, join.id(), 1);
-        scene.deliver(0, &mut sketch);
-        scene.say(0);
-        assert_eq!(scene.membership(0, &third.user), json!(join.id()));
-        match has_left {
-            true => assert_reads_up_to(&mut scene, &third, ban, secret),
-            false => assert!(scene.shows(0, &third, secret)),
-        }
-    }
-}
-
-#[test]
-fn a_leave_that_a_ban_has_not_merged_is_not_undone_for_reading() {
-    let mut scene = Scene::new(1);
-    let first = scene.add_player();
-    let [public, levels] = ["m.room.join_rules", POWER_LEVELS].map(|it| entry(&scene, it, ""));
-    let user = first.user.replace("player", "second");
-    let change = |membership, parent, cited, timestamp| {
-        forge_at(&scene, (&first, &user), membership, [&[parent], &[levels, cited]], timestamp)
-    };
-    import(&scene.residents[0], &[change("join", scene.say(0), public, now_ms())]);
-    let join = change("join", scene.set_join_rule("invite"), public, now_ms());
-    import(&scene.residents[0], std::slice::from_ref(&join));
-    let (ban, secret) = (scene.set_membership(0, &first.user, "ban"), scene.say(0));
-    import(&scene.residents[0], &[change("leave", join.id(), join.id(), 1)]);
-    scene.say(0);
-    assert_eq!(scene.membership(0, &user), json!(join.id()));
-    assert_reads_up_to(&mut scene, &first, ban, secret);
 }
 
 #[test]
@@ -551,38 +420,86 @@ fn a_change_of_profile_beside_a_kick_and_a_new_invite_counts() {
     invite_by(&scene, &inviter, &target.user);
     let profile = forge(&scene, (&target, &target.user), "join", [&[rules], &cited]);
     import(&scene.residents[0], std::slice::from_ref(&profile));
+    assert_is_in_room(&scene, &target, profile.id());
+}
+
+/// Merges what has come, and checks that the player has this join, and reads.
+fn assert_is_in_room(scene: &Scene, player: &Player, join: EventId) {
     let message = scene.say(0);
-    assert_eq!(scene.membership(0, &target.user), json!(profile.id()));
-    assert!(scene.shows(0, &target, message));
+    assert_eq!(scene.membership(0, &player.user), json!(join));
+    assert!(scene.shows(0, player, message));
 }
 
 #[test]
-fn an_acl_that_a_reset_lifts_holds_until_the_next_unless_it_is_backdated() {
+fn a_local_moderator_s_kick_that_its_ban_defeats_shuts_no_server_out() {
+    let scene = Scene::new(1);
+    let moderator = scene.add_player();
+    scene.set_power(0, json!({&moderator.user: 50}));
+    let user = moderator.user.replace("player", "second");
+    let cited = [POWER_LEVELS, "m.room.join_rules"].map(|it| entry(&scene, it, ""));
+    let join = forge_at(&scene, (&moderator, &user), "join", [&[scene.say(0)], &cited], now_ms());
+    import(&scene.residents[0], std::slice::from_ref(&join));
+    let (fork, mut sketch) = (scene.set_join_rule("invite"), scene.sketch(0));
+    sketch.set_membership(&moderator, fork, &user, "leave");
+    scene.set_membership(0, &moderator.user, "ban");
+    scene.deliver(0, &mut sketch);
+    assert_is_in_room(&scene, &Player { user, ..moderator }, join.id());
+}
+
+#[test]
+fn a_ban_by_a_moderator_whom_both_sides_demote_shuts_no_server_out() {
+    let scene = Scene::new(1);
+    let [target, moderator, boss] = [(); 3].map(|()| scene.add_player());
+    let join = entry(&scene, MEMBER, &target.user);
+    scene.set_power(0, json!({&moderator.user: 50, &boss.user: 100}));
+    let (fork, mut sketch) = (scene.set_join_rule("invite"), scene.sketch(0));
+    scene.set_power(0, json!({&boss.user: 100}));
+    let ban = sketch.set_membership(&moderator, fork, &target.user, "ban");
+    sketch.write(&boss, &[ban], (POWER_LEVELS, Some("")), json!({"users": {&boss.user: 100}}));
+    scene.deliver(0, &mut sketch);
+    assert_is_in_room(&scene, &target, join);
+}
+
+#[test]
+fn a_user_whose_kick_a_reset_has_undone_stays_when_its_inviter_leaves() {
+    let scene = Scene::new(1);
+    let [target, moderator, inviter, distant] = [(); 4].map(|()| scene.add_player());
+    scene.set_power(0, json!({&moderator.user: 50}));
+    let (rules, mut sketch) = (scene.set_join_rule("invite"), scene.sketch(0));
+    let left = sketch.set_membership(&target, rules, &target.user, "leave");
+    let invite = sketch.set_membership(&inviter, left, &target.user, "invite");
+    let join = sketch.set_membership(&target, invite, &target.user, "join");
+    sketch.set_membership(&moderator, join, &target.user, "leave");
+    scene.deliver(0, &mut sketch);
+    scene.set_power(0, json!({}));
+    invite_by(&scene, &inviter, &target.user);
+    sketch.messages(&distant, join, 1);
+    scene.deliver(0, &mut sketch);
+    assert_is_in_room(&scene, &target, join);
+
+    let mut sketch = scene.sketch(0);
+    sketch.set_membership(&inviter, sketch.head(), &inviter.user, "leave");
+    scene.deliver(0, &mut sketch);
+    assert_is_in_room(&scene, &target, join);
+}
+
+#[test]
+fn an_acl_that_was_lifted_does_not_come_back_when_resets_drop_both() {
     const ACL: (&str, Option<&str>) = ("m.room.server_acl", Some(""));
-    for (is_backdated, is_first) in [(false, true), (false, false), (true, true)] {
-        let mut scene = Scene::new(1);
-        let [denied, moderator] = [(); 2].map(|()| scene.add_player());
-        let allow_all = |scene: &Scene| scene.send(0, ACL.0, ACL.1, json!({"allow": ["*"]}));
-        let earlier = (!is_first).then(|| allow_all(&scene));
+    let scene = Scene::new(1);
+    let [denied, first, second] = [(); 3].map(|()| scene.add_player());
+    let join = entry(&scene, MEMBER, &denied.user);
+    for (moderator, allowed) in [(first, "elsewhere"), (second, "*")] {
         let (fork, mut sketch) =
             (scene.set_power(0, json!({&moderator.user: 50})), scene.sketch(0));
-        let acl = sketch.write(&moderator, &[fork], ACL, json!({"allow": ["elsewhere"]}));
-        if !is_backdated {
-            scene.deliver(0, &mut sketch);
-        }
-        let secret = scene.set_power(0, json!({}));
-        sketch.messages(&denied, fork, 1);
+        sketch.write(&moderator, &[fork], ACL, json!({"allow": [allowed]}));
+        scene.deliver(0, &mut sketch);
+        scene.set_power(0, json!({}));
+        sketch.messages(&moderator, fork, 1);
         scene.deliver(0, &mut sketch);
         scene.say(0);
-        let in_state =
-            scene.residents[0].get(&scene.path("entry?type=m.room.server_acl&state_key="));
-        assert_eq!(in_state.json["entry"], json!(earlier));
-        if !is_backdated {
-            assert_reads_up_to(&mut scene, &denied, acl, secret);
-            allow_all(&scene);
-        }
-        assert!(scene.shows(0, &denied, secret));
     }
+    assert_is_in_room(&scene, &denied, join);
 }
 
 #[test]

@@ -12,7 +12,6 @@ use std::sync::Arc;
 use roomstate_event::{EventError, EventId, Keys, Pdu, RoomId, SigningKey, is_user_of, json};
 use roomstate_federation::{MatrixError, now};
 use roomstate_protocol::Timers;
-use roomstate_room::SERVER_ACL;
 
 pub use self::create::NewRoom;
 pub(crate) use self::overtaken::supersedes;
@@ -404,9 +403,7 @@ pub fn already_sent(
     let age_ms = now().unix_ms.abs_diff(event.origin_server_ts());
     let stands = !room.present().has_deferred()
         || u128::from(age_ms) < Timers::DEFAULT.state_retry.as_millis();
-    // Only a new ACL ends one that a reset has dropped.
-    let is_needed = draft.event_type == SERVER_ACL && !room.present().dropped_acls()?.is_empty();
-    Ok((is_same && stands && !is_needed).then_some(event))
+    Ok((is_same && stands).then_some(event))
 }
 
 /// The error for a key that the room's notaries have not signed. We make no event that the room's

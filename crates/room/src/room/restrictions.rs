@@ -177,11 +177,6 @@ impl<L: Log> Room<L> {
         restrictions.entries.get(&key).map(|&event| Position::of(event))
     }
 
-    /// The number of a state event's type and state key.
-    pub fn key_number_at(&self, position: Position) -> Option<Key> {
-        self.dag.history.key_at(position.event())
-    }
-
     /// The power levels and the membership of an event's sender, in `state` and among the restrictions.
     pub fn entries_behind_power(
         &mut self,

@@ -11,7 +11,7 @@ use roomstate_protocol::sync::wire::MAX_HEADS;
 use roomstate_room::{Membership, Room, SERVER_ACL, StateId};
 use roomstate_store::Database;
 
-use super::{Present, PresentMemory, View, acl, catching_up, held};
+use super::{Present, View, acl, held};
 use crate::{JobError, Standing};
 
 pub(super) const MEMBER: &str = "m.room.member";
@@ -110,11 +110,6 @@ impl Present<'_> {
         for event in rests_on.iter().chain([event]) {
             if self.rests_on_revived_join(event)? {
                 return Err(JobError::forbidden("only a state reset has put that user back"));
-            }
-            if json::get(event.content(), "membership") == Some(r#""join""#)
-                && self.has_unseen_invite(event.sender())?
-            {
-                return Err(JobError::forbidden("the inviting server is not in this room"));
             }
         }
         Ok(())
@@ -246,8 +241,8 @@ impl Present<'_> {
         if self.room.redacted().len() == 0 || self.standing == Standing::Joining {
             return Ok(Vec::new());
         }
-        let (newest, room) = (self.newest_acls()?, &*self.room);
-        let lines = newest.into_iter().map(|acl| replaced_in_turn(room, acl));
+        let (view, room) = self.view()?;
+        let lines = newest_acls(view, room).into_iter().map(|acl| replaced_in_turn(room, acl));
         let blank = lines.flat_map(|line| line.take_while(|&it| room.lacks_content_at(it)));
         Ok(blank.map(|acl| room.id_at(acl)).collect())
     }
@@ -255,37 +250,23 @@ impl Present<'_> {
     /// The position of an ACL in force that denies the server. A redacted ACL would deny every
     /// server, so the ACL that it replaced stays in force until a whole copy comes.
     pub(super) fn denying_acl(&mut self, server: &str) -> Result<Option<Position>, JobError> {
-        if let Some(acls) = &self.view()?.0.acls {
-            return Ok(first_denying(acls, server));
+        let (view, room) = self.view()?;
+        if view.acls.is_none() {
+            let newest = newest_acls(view, room).into_iter();
+            let whole = Vec::from_iter(newest.filter_map(|acl| last_whole(room, acl)));
+            let read = |event| Ok((event, held(room, &room.id_at(event))?.content().to_owned()));
+            view.acls = Some(whole.into_iter().map(read).collect::<Result<_, JobError>>()?);
         }
-        let (newest, room) = (self.newest_acls()?, &mut *self.room);
-        let whole = Vec::from_iter(newest.into_iter().filter_map(|acl| last_whole(room, acl)));
-        let read = |event| Ok((event, held(room, &room.id_at(event))?.content().to_owned()));
-        let acls = whole.into_iter().map(read).collect::<Result<_, JobError>>()?;
-        let view = self.memory.view.as_mut().ok_or_else(catching_up)?;
-        Ok(first_denying(view.acls.insert(acls), server))
-    }
-
-    /// The ACL of the chosen parents' state, those that a reset has dropped, and those among the
-    /// restrictions.
-    fn newest_acls(&mut self) -> Result<Vec<Position>, JobError> {
-        let (dropped, (view, room)) = (self.dropped_acls()?, self.view()?);
-        let merged = room.get(view.state, SERVER_ACL, "").and_then(|id| room.position(&id));
-        let all =
-            merged.into_iter().chain(dropped).chain(view.restrictions.events().iter().copied());
-        Ok(all.filter(|&event| room.key_at(event) == Some((SERVER_ACL, ""))).collect())
-    }
-
-    /// The ACLs that are obeyed although a reset has taken them out of the state.
-    pub(crate) fn dropped_acls(&mut self) -> Result<Vec<Position>, JobError> {
-        self.view()?;
-        let PresentMemory { view, revived_joins, .. } = &mut *self.memory;
-        Ok(revived_joins.dropped.acls(self.room, view.as_ref().ok_or_else(catching_up)?))
+        let denying = view.acls.iter().flatten().find(|(_, content)| !acl::allows(content, server));
+        Ok(denying.map(|(event, _)| *event))
     }
 }
 
-fn first_denying(acls: &[(Position, String)], server: &str) -> Option<Position> {
-    acls.iter().find(|(_, content)| !acl::allows(content, server)).map(|(event, _)| *event)
+/// The ACL of the chosen parents' state, and those among the restrictions.
+fn newest_acls(view: &View, room: &mut Room<Database>) -> Vec<Position> {
+    let merged = room.get(view.state, SERVER_ACL, "").and_then(|id| room.position(&id));
+    let all = merged.into_iter().chain(view.restrictions.events().iter().copied());
+    all.filter(|&event| room.key_at(event) == Some((SERVER_ACL, ""))).collect()
 }
 
 /// A state event, the one that it replaced, and so on.

@@ -96,8 +96,8 @@ impl Present<'_> {
     }
 
     fn kicks_outside_line(&mut self, entry: Position) -> Vec<Position> {
-        let room = &*self.room;
-        let kicks = self.memory.revived_joins.kicks_of(room, entry);
+        let (room, user) = (&*self.room, self.room.key_at(entry).unwrap_or_default().1);
+        let kicks = self.memory.revived_joins.kicks_of(room, user);
         let since_first = |it: &Position| kicks.first().is_some_and(|first| it >= first);
         let line = BTreeSet::from_iter(room.line(entry).take_while(since_first));
         kicks.iter().copied().filter(|it| !line.contains(it)).collect()

@@ -98,7 +98,7 @@ impl Present<'_> {
             let removals = self.memory.revived_joins.removals(self.room, old, &server)?;
             let mut tips = BTreeSet::new();
             for (join, remover) in joins {
-                if self.memory.revived_joins.find(self.room, old, join, &removals)?.is_none() {
+                if self.revived(join, &removals)?.is_none() {
                     tips.extend(remover.map_or_else(|| new.parents.clone(), |it| vec![it]));
                 }
             }

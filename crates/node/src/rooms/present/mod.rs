@@ -6,13 +6,13 @@
 mod access;
 mod acl;
 mod draft;
-mod dropped;
 mod dummy;
 mod evasion;
 mod graph;
 mod late_removals;
 mod leaves;
 mod losses;
+mod overruled;
 mod removal;
 mod revived_joins;
 

@@ -5,21 +5,19 @@
 //! its server descends from it, and its user was not joined then. A revived join gives no rights.
 //! If the room has been public since, and the user was joined when it was closed, a moderator has seen it.
 //!
-//! A kick or ban can count although the resolution has [dropped](super::dropped) it.
-//!
 //! This needs only the log, so it holds after a restart and on a server that comes later.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::HashMap;
 
 use roomstate_event::{Pdu, json, server_of};
 use roomstate_protocol::join::AUTHORISER;
 use roomstate_protocol::parents::{Effect, Position};
-use roomstate_room::{Key, Membership, Room, StateId};
+use roomstate_room::{Membership, Room};
 use roomstate_store::Database;
 
-use super::access::{MEMBER, is_public};
-use super::dropped::Dropped;
+use super::access::is_public;
 use super::late_removals::ancestors_from;
+use super::overruled::Overruled;
 use super::{Present, PresentMemory, View, catching_up};
 use crate::JobError;
 
@@ -30,38 +28,21 @@ const MAX_REMEMBERED: usize = 1 << 16;
 
 #[derive(Default)]
 pub(super) struct RevivedJoins {
-    /// What was found of each join and removal that were asked about, by the number of later leaves.
-    known: HashMap<(Position, Position, usize), Option<Revived>>,
-    pub dropped: Dropped,
-    /// The invites, kicks and bans by other servers, as far as the log has been `searched`.
-    imposed: ByUser,
-    /// The leaves that users' own servers have written.
-    leaves: ByUser,
+    /// What was found of each join and removal that were asked about.
+    known: HashMap<(Position, Position), Option<Revived>>,
+    /// By user, the kicks by other servers, as far as the log has been `searched`.
+    kicks: HashMap<String, Vec<Position>>,
     searched: Position,
+    overruled: Overruled,
     /// The join rule of the view whose removals were last asked for.
     rule: Option<Position>,
     /// The newest rule in that one's line that has replaced a public one. `known` depends on it.
     closing: Option<Position>,
 }
 
-#[derive(Default)]
-struct ByUser(BTreeSet<(Key, Position)>);
-
-impl ByUser {
-    /// Those that came after a membership event, and are of the same user.
-    fn after(&self, room: &Room<Database>, event: Position) -> Vec<Position> {
-        self.since(room, event, event + 1)
-    }
-
-    fn since(&self, room: &Room<Database>, event: Position, first: Position) -> Vec<Position> {
-        let Some(user) = room.key_number_at(event) else { return Vec::new() };
-        self.0.range((user, first)..=(user, room.end())).map(|&(_, it)| it).collect()
-    }
-}
-
 #[derive(Clone, Copy)]
 pub(super) struct Revived {
-    /// The membership that the user had at the removal, or its leave beside that.
+    /// The membership that the user had at the removal.
     pub entry_then: Option<Position>,
 }
 
@@ -74,20 +55,26 @@ impl RevivedJoins {
         view: &View,
         server: &str,
     ) -> Result<Vec<Position>, JobError> {
-        self.note_memberships(room);
+        self.note_kicks(room);
         self.note_closing(room, view)?;
         let mut removals = Vec::new();
         for entry in room.memberships_of(view.state, server) {
             let newest = room.restricted_by(&view.restrictions, entry).into_iter().chain([entry]);
             let since_join =
-                newest.flat_map(|it| room.line(it).take_while(|&it| !is_join(room, it)));
-            let in_line = BTreeSet::from_iter(since_join.filter(|&it| is_forced(room, it)));
-            removals.extend(&in_line);
-            let Some(join) = room.line(entry).find(|&it| is_join(room, it)) else { continue };
-            let mut dropped = self.imposed.after(room, first_join(room, join));
-            dropped.retain(|it| is_forced(room, *it) && !in_line.contains(it));
-            for removal in dropped.into_iter().take(MAX_REMOVALS) {
-                removals.extend(self.find(room, view, join, &[removal])?.map(|_| removal));
+                newest.flat_map(|it| line(room, it).take_while(|&it| !is_join(room, it)));
+            removals.extend(since_join.filter(|&it| is_forced(room, it)));
+            let Some(join) = line(room, entry).find(|&it| is_join(room, it)) else { continue };
+            let kicks = self.kicks.get(room.sender_at(join)).into_iter().flatten();
+            let (of_join, of_others): (Vec<Position>, Vec<_>) =
+                kicks.filter(|&&it| it > join).partition(|&&it| room.replaced_at(it) == Some(join));
+            for kick in of_others.into_iter().take(MAX_REMOVALS) {
+                let is_revived = self.find(room, join, &[kick])?.is_some();
+                if is_revived && !self.overruled.contains(room, view, kick) {
+                    removals.push(kick);
+                }
+            }
+            for kick in of_join.into_iter().take(MAX_REMOVALS) {
+                removals.extend(is_hidden(room, view, kick, entry)?.then_some(kick));
             }
         }
         removals.sort_unstable();
@@ -95,62 +82,33 @@ impl RevivedJoins {
         Ok(removals.split_off(removals.len().saturating_sub(MAX_REMOVALS)))
     }
 
-    /// Whether a join is revived after one of the `removals` of its sender's server, or an invite is
-    /// [unseen](unseen_at) at one.
+    /// Whether a join is revived after one of its server's `removals`.
     pub fn find(
         &mut self,
         room: &mut Room<Database>,
-        view: &View,
-        event: Position,
+        join: Position,
         removals: &[Position],
     ) -> Result<Option<Revived>, JobError> {
-        if removals.is_empty() {
-            return Ok(None);
-        }
         if self.known.len() >= MAX_REMEMBERED {
             self.known.clear();
         }
-        let mut leaves = self.leaves.after(room, first_join(room, event));
-        leaves.truncate(MAX_REMOVALS);
         for &removal in removals {
-            let found = match self.known.get(&(event, removal, leaves.len())) {
+            let found = match self.known.get(&(join, removal)) {
                 Some(&found) => found,
-                None if !is_join(room, event) => unseen_at(room, event, removal)?,
-                None => revived_after(room, event, &leaves, removal, self.closing)?,
+                None => revived_after(room, join, removal, self.closing)?,
             };
-            self.known.insert((event, removal, leaves.len()), found);
-            if found.is_some_and(|it| !self.is_excused(room, view, removal, it)) {
+            self.known.insert((join, removal), found);
+            if found.is_some() {
                 return Ok(found);
             }
         }
         Ok(None)
     }
 
-    /// All kicks and unbans by other servers of the user of an `entry`, the oldest first.
-    pub fn kicks_of(&mut self, room: &Room<Database>, entry: Position) -> Vec<Position> {
-        self.note_memberships(room);
-        let mut kicks = self.imposed.since(room, entry, Position::FIRST);
-        kicks.retain(|&it| room.membership_at(it) == Some(Membership::Leave));
-        kicks
-    }
-
-    /// Whether the removal, or what kept the user out then, is overruled, or the user is invited again.
-    fn is_excused(
-        &mut self,
-        room: &mut Room<Database>,
-        view: &View,
-        removal: Position,
-        Revived { entry_then }: Revived,
-    ) -> bool {
-        let since_join = entry_then.into_iter().flat_map(|it| room.line(it));
-        let forced =
-            since_join.take_while(|&it| !is_join(room, it)).filter(|&it| is_forced(room, it));
-        let forced = Vec::from_iter([removal].into_iter().chain(forced).take(MAX_REMOVALS));
-        forced.into_iter().any(|it| self.dropped.is_overruled(room, view, it))
-            || entry_then.is_some_and(|entry| {
-                let mut later = self.imposed.after(room, entry).into_iter();
-                later.any(|it| it > removal && is_invite_after(room, view, it, entry))
-            })
+    /// All kicks and unbans of a user by other servers, the oldest first.
+    pub fn kicks_of(&mut self, room: &Room<Database>, user: &str) -> &[Position] {
+        self.note_kicks(room);
+        self.kicks.get(user).map_or(&[], Vec::as_slice)
     }
 
     fn note_closing(&mut self, room: &mut Room<Database>, view: &View) -> Result<(), JobError> {
@@ -175,15 +133,13 @@ impl RevivedJoins {
         Ok(())
     }
 
-    fn note_memberships(&mut self, room: &Room<Database>) {
+    fn note_kicks(&mut self, room: &Room<Database>) {
         for event in std::mem::replace(&mut self.searched, room.end()).until(room.end()) {
-            let list = match room.membership_at(event).filter(|_| room.verdict_at(event).is_ok()) {
-                None | Some(Membership::Join) => continue,
-                Some(_) if is_imposed(room, event) => &mut self.imposed,
-                Some(Membership::Leave | Membership::Ban) => &mut self.leaves,
-                Some(_) => continue,
-            };
-            list.0.extend(room.key_number_at(event).map(|user| (user, event)));
+            if room.membership_at(event) == Some(Membership::Leave)
+                && let Some((_, user)) = room.key_at(event).filter(|_| is_forced(room, event))
+            {
+                self.kicks.entry(user.into()).or_default().push(event);
+            }
         }
     }
 }
@@ -205,21 +161,7 @@ impl Present<'_> {
         join: Position,
         removals: &[Position],
     ) -> Result<Option<Revived>, JobError> {
-        let PresentMemory { view, revived_joins, .. } = &mut *self.memory;
-        revived_joins.find(self.room, view.as_ref().ok_or_else(catching_up)?, join, removals)
-    }
-
-    /// Whether a user's invite is from a server that is out of the room, and [unseen](unseen_at) at its removal.
-    pub(super) fn has_unseen_invite(&mut self, user: &str) -> Result<bool, JobError> {
-        let (view, room) = self.view()?;
-        let entry = room.get(view.state, MEMBER, user).and_then(|it| room.position(&it));
-        let Some(invite) = entry.filter(|&it| is_invite(room, it)) else { return Ok(false) };
-        let server = server_of(room.sender_at(invite)).unwrap_or_default().to_owned();
-        if self.is_in_room(&server)? {
-            return Ok(false);
-        }
-        let removals = self.removals_of(&server)?;
-        Ok(self.revived(invite, &removals)?.is_some())
+        self.memory.revived_joins.find(self.room, join, removals)
     }
 
     /// Whether a membership event is made or authorised by a user whose join is revived, and whose
@@ -228,7 +170,8 @@ impl Present<'_> {
         let authoriser = json::get(event.content(), AUTHORISER).and_then(json::string);
         for user in authoriser.as_deref().into_iter().chain([event.sender()]) {
             let (server, (view, room)) = (server_of(user).unwrap_or_default(), self.view()?);
-            let entry = room.get(view.state, MEMBER, user).and_then(|it| room.position(&it));
+            let entry =
+                room.get(view.state, "m.room.member", user).and_then(|it| room.position(&it));
             let Some(join) = entry.filter(|&it| is_join(room, it)) else { continue };
             let removals = self.removals_of(server)?;
             if self.revived(join, &removals)?.is_some() && !self.is_in_room(server)? {
@@ -239,93 +182,76 @@ impl Present<'_> {
     }
 }
 
-/// `leaves` are the user's that came after the join.
 fn revived_after(
     room: &mut Room<Database>,
     join: Position,
-    leaves: &[Position],
     removal: Position,
     closing: Option<Position>,
 ) -> Result<Option<Revived>, JobError> {
-    let first = first_join(room, join);
-    let seen = descends(room, removal, first).then(|| entry_after(room, removal, join));
-    let unjoined = seen.transpose()?.filter(|entry| !entry.is_some_and(|it| is_join(room, it)));
-    // A removal in a crowd may lack the branch on which the user has left.
-    let is_beside = |&leave: &Position| {
-        descends(room, leave, first) && !descends(room, leave.max(removal), leave.min(removal))
-    };
-    let Some(entry_then) = unjoined.or_else(|| leaves.iter().copied().find(is_beside).map(Some))
-    else {
+    // A change of profile is no better than the join that it builds on.
+    let first = line(room, join).take_while(|&it| is_join(room, it)).last().unwrap_or(join);
+    if first > removal {
         return Ok(None);
-    };
+    }
+    let entry_then = entry_after(room, removal, join)?;
+    let holds = entry_then.is_some_and(|it| is_join(room, it) || had_to_fail(room, it, join));
+    if holds || !descends(room, removal, first) {
+        return Ok(None);
+    }
     let closing = closing.filter(|&it| descends(room, it, removal));
     let at_closing = closing.map(|it| entry_after(room, it, join)).transpose()?.flatten();
     Ok((!at_closing.is_some_and(|it| is_join(room, it))).then_some(Revived { entry_then }))
 }
 
-/// An invite is *unseen* at a removal that it does not descend from, if the state after that has neither
-/// the invite nor its sender. The moderator had nobody to kick, and no invite to take back.
-fn unseen_at(
-    room: &mut Room<Database>,
-    invite: Position,
-    removal: Position,
-) -> Result<Option<Revived>, JobError> {
-    if descends(room, invite, removal) {
-        return Ok(None);
-    }
-    let (state, entry_then) =
-        (room.state_after(&[room.id_at(removal)])?, entry_after(room, removal, invite)?);
-    let is_seen = room.is_entry_of(state, invite) || entry_then.is_some_and(|it| is_join(room, it));
-    Ok((!is_seen).then_some(Revived { entry_then }))
-}
-
-/// The membership of the sender of `sent` in the state after an event.
+/// The membership of a join's user in the state after an event.
 fn entry_after(
     room: &mut Room<Database>,
     event: Position,
-    sent: Position,
+    join: Position,
 ) -> Result<Option<Position>, JobError> {
-    let state = room.state_after(&[room.id_at(event)])?;
-    Ok(entry_of_sender(room, state, sent))
+    let (user, state) = (room.sender_at(join).to_owned(), room.state_after(&[room.id_at(event)])?);
+    Ok(room.get(state, "m.room.member", &user).and_then(|it| room.position(&it)))
 }
 
-fn entry_of_sender(room: &mut Room<Database>, state: StateId, sent: Position) -> Option<Position> {
-    let user = room.sender_at(sent).to_owned();
-    room.get(state, MEMBER, &user).and_then(|it| room.position(&it))
-}
-
-/// Whether an event is an invite that has come of `entry`, from a user who is still joined.
-fn is_invite_after(
+/// Whether a concurrent event that is no join has taken the place of a kick that would still pass.
+fn is_hidden(
     room: &mut Room<Database>,
     view: &View,
-    event: Position,
+    kick: Position,
     entry: Position,
-) -> bool {
-    is_invite(room, event)
-        && entry_of_sender(room, view.state, event).is_some_and(|it| is_join(room, it))
-        && room.line(event).find(|&it| it <= entry) == Some(entry)
+) -> Result<bool, JobError> {
+    if is_join(room, entry) || line(room, entry).find(|&it| it <= kick) == Some(kick) {
+        return Ok(false);
+    }
+    let kick = room.event_at(kick)?;
+    Ok(room.check_against(view.state, &kick).is_ok())
 }
 
-/// The join that a change of profile builds on, and is no better than.
-fn first_join(room: &Room<Database>, join: Position) -> Position {
-    room.first_membership(join, |it| it == Membership::Join).unwrap_or(join)
+/// Whether another server's ban or kick, which is `entry` or came just before it, must have failed for
+/// `join` to be in force. It does if its sender turns out to have been demoted. But a kick also gives way,
+/// without failing, to a join that had lost before it.
+fn had_to_fail(room: &Room<Database>, entry: Position, join: Position) -> bool {
+    let is_ban = is_forced(room, entry) && room.membership_at(entry) == Some(Membership::Ban);
+    let exit = line(room, entry).take_while(|&it| !is_join(room, it)).last();
+    is_ban
+        || exit
+            .filter(|&it| is_forced(room, it))
+            .is_some_and(|exit| room.replaced_at(exit) == Some(join) || !descends(room, exit, join))
+}
+
+/// A membership event and the earlier ones of its user, each replaced by the one before it.
+fn line(room: &Room<Database>, newest: Position) -> impl Iterator<Item = Position> {
+    std::iter::successors(Some(newest), |&event| room.replaced_at(event))
 }
 
 fn is_join(room: &Room<Database>, event: Position) -> bool {
     room.effect_at(event) == Effect::Joins
 }
 
-fn is_invite(room: &Room<Database>, event: Position) -> bool {
-    room.membership_at(event) == Some(Membership::Invite)
-}
-
 /// Whether a membership event is a kick, a ban or an unban by another server than its target's.
 fn is_forced(room: &Room<Database>, event: Position) -> bool {
-    room.effect_at(event) == Effect::Restricts && is_imposed(room, event)
-}
-
-fn is_imposed(room: &Room<Database>, event: Position) -> bool {
-    room.key_at(event).and_then(|it| server_of(it.1)) != server_of(room.sender_at(event))
+    room.effect_at(event) == Effect::Restricts
+        && room.key_at(event).and_then(|it| server_of(it.1)) != server_of(room.sender_at(event))
 }
 
 fn descends(room: &Room<Database>, event: Position, ancestor: Position) -> bool {
