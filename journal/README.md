@@ -233,6 +233,7 @@ the README's [known issues](../README.md#known-issues).
 - [A join through this server alone was refused in a restricted room](bugs/a-join-via-oneself-had-no-authoriser.md).
 - [A join was acknowledged before its key was on the disk](bugs/a-join-was-acknowledged-before-its-key-was-saved.md).
 - [A join was withdrawn for a second, although nothing had undone it](bugs/a-join-was-withdrawn-as-it-was-merged.md).
+- [A Synapse ignored the events that we sent while it was still joining](bugs/a-joining-synapse-ignored-our-first-events.md).
 - [Any server's key document could plant keys for other servers in a keys file](bugs/a-key-document-planted-keys-for-others.md).
 - [A stranger split a room with a key document that only its first reader could parse](bugs/a-key-document-split-a-room.md).
 - [A resident that Synapse had kicked behind a gap stayed joined](bugs/a-kick-behind-a-gap-went-unnoticed.md).
@@ -333,6 +334,7 @@ the README's [known issues](../README.md#known-issues).
 - [A repaired server without replicas never asked again for the keys that it had lost](bugs/a-repaired-server-did-not-seek-its-keys.md).
 - [A repaired server was ready without its events' keys, and the next lost disk ended the room](bugs/a-repaired-server-was-ready-without-its-keys.md).
 - [A repeated join claimed a copy that was never made](bugs/a-repeated-join-claimed-a-copy.md).
+- [A kicked moderator got a redaction obeyed by repeating its join on a fork](bugs/a-repeated-join-got-a-redaction-past-a-kick.md).
 - [`audit` missed a reset if the merging event was rejected](bugs/a-reset-at-a-rejected-merge-was-missed.md).
 - [A resident kept a message blank for minutes or days, although others had it whole](bugs/a-resident-kept-a-message-blank.md).
 - [A resident's ban or demotion of a moderator undid that moderator's bans in a crowd](bugs/a-resident-s-ban-in-a-crowd-undid-bans.md).
@@ -429,6 +431,8 @@ the README's [known issues](../README.md#known-issues).
 - [A wiped server without replicas refused its list of rooms, so nobody joined them again](bugs/a-wiped-server-refused-its-list-of-rooms.md).
 - [A server that had left acknowledged a knock that had been taken back](bugs/a-withdrawn-knock-was-acknowledged-again.md).
 - [A withheld change of profile undoes a kick, and the kicked server reads on](bugs/a-withheld-join-undoes-a-kick.md).
+- [A withheld invite let a banned server back in](bugs/a-withheld-invite-outlasted-a-ban.md).
+- [A withheld change of profile undid a kick, and the kicked server read on](bugs/a-withheld-join-undoes-a-kick.md).
 - [A witness's retired key still vouched for joins and feeds](bugs/a-witness-s-retired-key-still-vouched.md).
 - [Making a room world-readable published its whole private past](bugs/a-world-readable-room-published-its-past.md).
 - [Accepting one room's loss gave up the replicas for all rooms](bugs/accepting-one-room-gave-up-all-replicas.md).

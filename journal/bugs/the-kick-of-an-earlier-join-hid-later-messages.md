@@ -6,8 +6,8 @@
 
 **Cause.** Every kick outside the line of a user's entry counted, whichever join it had ended.
 
-**Fix.** Only the kicks of the user's last stay in the room count.
+**Fix.** The kick of an earlier join in that line does not count.
 
 **Test.** `evading::the_kick_of_an_earlier_join_on_a_fork_hides_nothing_of_a_later_one`.
 
-**Cost.** Where a kicked user can join again on a fork, its displaced kick no longer counts.
+**Cost.** Where a kicked user can leave and join again on a fork, as in a public room, its displaced kick no longer counts.

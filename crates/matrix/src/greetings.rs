@@ -130,8 +130,8 @@ fn has_merged_all(room: &mut LiveRoom) -> Result<bool, JobError> {
 /// A server of which nothing is noted here stays unmet.
 pub(super) async fn greet(matrix: &Matrix, room: &RoomHandle, name: ServerName) {
     match send_greeting(matrix, &name).await {
-        Some(Answer { roomstate: false }) => drop(add_follower(matrix, room, &name).await),
-        Some(Answer { roomstate: true }) => {
+        Some(Answer { roomstate: false, .. }) => drop(add_follower(matrix, room, &name).await),
+        Some(Answer { roomstate: true, .. }) => {
             let note = move |room: &mut LiveRoom| Ok(roster(room)?.mistaken.insert(name));
             let _ = room.run(Priority::Bulk, note).await;
         }

@@ -8,9 +8,9 @@ use std::sync::{Arc, Weak};
 use parking_lot::Mutex;
 use roomstate_event::json::Raw;
 use roomstate_event::{EventId, RoomId, ServerName, base64, server_of};
-use roomstate_federation::ClientError;
+use roomstate_federation::{ClientError, now};
 use roomstate_node::{JobError, LiveRoom, Priority, RoomHandle};
-use roomstate_protocol::{Backoff, Timers};
+use roomstate_protocol::{Backoff, Time, Timers};
 use roomstate_room::Position;
 use serde::Deserialize;
 use sha2::{Digest, Sha256};
@@ -99,8 +99,10 @@ pub(super) fn start_sending(matrix: &Matrix, room: &RoomHandle, name: &ServerNam
         return;
     }
     let (destination, wake) = (outbox.destination(name), senders.wake.subscribe());
+    let (matrix, name) = (matrix.clone(), name.into());
+    let joining_until = Some(now().time + Timers::DEFAULT.follower_joining);
     let sender =
-        Sender { matrix: matrix.clone(), room: room.clone(), name: name.into(), destination, wake };
+        Sender { matrix, room: room.clone(), name, destination, wake, joining_until, ignored: 0 };
     room.spawn(sender.run(greeting));
 }
 
@@ -110,6 +112,10 @@ struct Sender {
     name: ServerName,
     destination: Arc<Destination>,
     wake: watch::Receiver<()>,
+    /// Until when it may not have stored the room yet, unless it has shown that it has.
+    joining_until: Option<Time>,
+    /// How many transactions it has ignored for that reason.
+    ignored: u32,
 }
 
 /// What the last transaction has achieved.
@@ -177,11 +183,17 @@ impl Sender {
         }
     }
 
-    async fn send(&self, pdus: Vec<Raw>, up_to: EventId) -> Option<TransactionOutcome> {
-        let Self { matrix, room, name, .. } = self;
-        match send_transaction(matrix, name, pdus).await {
-            Ok(Answer { roomstate: false }) => Some(TransactionOutcome::DeliveredUpTo(up_to)),
-            Ok(Answer { roomstate: true }) => {
+    async fn send(&mut self, pdus: Vec<Raw>, up_to: EventId) -> Option<TransactionOutcome> {
+        let Self { matrix, room, name, .. } = &*self;
+        match send_anew(matrix, name, pdus, self.ignored).await {
+            Ok(Answer { roomstate: false, pdus }) => {
+                // Synapse passes over the events of a room whose join it has not finished.
+                let is_ignored = pdus.is_some_and(|it| it.get() == "{}");
+                self.joining_until.take_if(|until| !is_ignored || now().time >= *until);
+                self.ignored += u32::from(self.joining_until.is_some());
+                self.joining_until.is_none().then_some(TransactionOutcome::DeliveredUpTo(up_to))
+            }
+            Ok(Answer { roomstate: true, .. }) => {
                 matrix.sync.room(room).heard_from(name, true);
                 Some(TransactionOutcome::RunsRoomstate)
             }
@@ -272,6 +284,8 @@ fn batch(
 pub(super) struct Answer {
     #[serde(default)]
     pub roomstate: bool,
+    /// The events that it has looked at.
+    pdus: Option<Raw>,
 }
 
 pub(super) async fn send_transaction(
@@ -279,8 +293,18 @@ pub(super) async fn send_transaction(
     name: &str,
     pdus: Vec<Raw>,
 ) -> Result<Answer, ClientError> {
+    send_anew(matrix, name, pdus, 0).await
+}
+
+/// Under another `round`, the same events are a new transaction.
+async fn send_anew(
+    matrix: &Matrix,
+    name: &str,
+    pdus: Vec<Raw>,
+    round: u32,
+) -> Result<Answer, ClientError> {
     // The receiver drops a transaction whose ID it has seen, so the ID follows from the contents.
-    let mut hash = Sha256::new();
+    let mut hash = Sha256::new_with_prefix(round.to_le_bytes());
     pdus.iter().for_each(|pdu| hash.update(pdu.get()));
     let id: [u8; 32] = if pdus.is_empty() { rand::random() } else { hash.finalize().into() };
     let id = base64::encode(&id[..18]).replace(['+', '/'], "_");

@@ -484,6 +484,8 @@ timers! {
     outbox_idle: Duration = secs(30),
     /// A transaction that is not answered in this time is sent again.
     matrix_transaction: Duration = secs(60),
+    /// For so long, a follower that has answered for no event yet is taken to be still joining.
+    follower_joining: Duration = secs(120),
     /// The pauses of a plain join between rounds of asking every known server for what is missing.
     plain_join_rounds: RangeInclusive<Duration> = millis(500)..=secs(60),
 }

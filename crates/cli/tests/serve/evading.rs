@@ -298,6 +298,35 @@ fn the_kick_of_an_earlier_join_on_a_fork_hides_nothing_of_a_later_one() {
 }
 
 #[test]
+fn a_kicked_user_gets_nothing_past_its_kick_by_repeating_its_join_on_a_fork() {
+    let scene = Scene::new(1);
+    let mut player = scene.add_player();
+    player.user = format!("@guest:{}", player.server.name);
+    scene.set_power(0, json!({&player.user: 50, format!("@player:{}", player.server.name): 50}));
+    let (fork, mut sketch) = (scene.set_join_rule("knock"), scene.sketch(0));
+    let guest = std::mem::replace(&mut player.user, format!("@player:{}", player.server.name));
+    let invite = sketch.set_membership(&player, fork, &guest, "invite");
+    player.user = guest.clone();
+    sketch.set_membership(&player, invite, &guest, "join");
+    scene.deliver(0, &mut sketch);
+    let (said, mut sketch) = (scene.say(0), scene.sketch(0));
+    scene.set_membership(0, &guest, "leave");
+
+    let set = |sketch: &mut crate::scene::Sketch, parent, to| {
+        let earlier_ms = roomstate_federation::now_ms();
+        eventually(|| roomstate_federation::now_ms() > earlier_ms);
+        sketch.set_membership(&player, parent, &guest, to)
+    };
+    let (again, kind) = (set(&mut sketch, invite, "join"), ("m.room.redaction", None));
+    let redaction = sketch.write(&player, &[again, said], kind, json!({"redacts": said}));
+    let leave = set(&mut sketch, redaction, "leave");
+    set(&mut sketch, leave, "knock");
+    scene.deliver(0, &mut sketch);
+    let event = scene.residents[0].get(&scene.path(&format!("events/{said}"))).json;
+    assert_eq!(event["content"]["body"], "secret");
+}
+
+#[test]
 fn a_former_moderator_s_backdated_kick_hides_nothing_of_a_user_who_has_left() {
     for kicks in [true, false] {
         let scene = Scene::new(1);

@@ -35,6 +35,9 @@ struct Store {
     /// The events that it hands out, ancestors first.
     events: Vec<Pdu>,
     received: HashSet<EventId>,
+    /// Meanwhile it ignores transactions, and it remembers its answers.
+    is_joining: bool,
+    ignored: HashSet<String>,
     /// How many empty transactions it has had.
     greetings: usize,
 }
@@ -63,11 +66,21 @@ async fn backfill(
     Json(transaction(page.take(100)))
 }
 
-async fn receive(State(store): State<Shared>, body: Json<Value>) -> Json<Value> {
+async fn receive(
+    State(store): State<Shared>,
+    Path(transaction): Path<String>,
+    body: Json<Value>,
+) -> Json<Value> {
     let id = |it: &Value| Pdu::parse(it.to_string().as_bytes(), RoomVersion::V12).unwrap().id();
-    store.lock().unwrap().received.extend(body["pdus"].as_array().into_iter().flatten().map(id));
-    store.lock().unwrap().greetings += usize::from(body["pdus"] == json!([]));
-    Json(json!({"pdus": {}}))
+    let ids = Vec::from_iter(body["pdus"].as_array().into_iter().flatten().map(id));
+    let store = &mut *store.lock().unwrap();
+    store.greetings += usize::from(body["pdus"] == json!([]));
+    if store.is_joining || store.ignored.contains(&transaction) {
+        store.ignored.insert(transaction);
+        return Json(json!({"pdus": {}}));
+    }
+    store.received.extend(&ids);
+    Json(json!({"pdus": Value::from_iter(ids.iter().map(|it| (it.to_string(), json!({}))))}))
 }
 
 impl Homeserver {
@@ -387,9 +400,12 @@ fn a_matrix_server_gets_the_events_that_have_crossed_its_join() {
     let join = server.make_join(contact, &scene.room_id, user).unwrap();
     let crossing = [0, 1].map(|resident| scene.say(resident));
     scene.converge();
+    home.shared.lock().unwrap().is_joining = true;
     let path = format!("/_matrix/federation/v2/send_join/{}/{}", escape(&scene.room_id), join.id());
     let request = server.client.put(&contact.name, path).user_agent("Synapse/1");
     server.ask(request.json(&transaction([&join])["pdus"][0])).unwrap();
+    eventually(|| home.shared.lock().unwrap().ignored.len() >= 2);
+    home.shared.lock().unwrap().is_joining = false;
     eventually(|| crossing.iter().all(|it| home.has(*it)));
 }
 

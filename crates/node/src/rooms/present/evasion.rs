@@ -79,9 +79,13 @@ impl Present<'_> {
         };
         let (mut kicks, room) = (self.kicks_outside_line(entry), &*self.room);
         // The kick of an earlier join says nothing about the one that `removal` has ended.
-        let last_join = room.replaced_at(removal);
-        if let Some(join) = last_join.and_then(|it| room.first_membership(it, |it| !is_out(it))) {
-            kicks.retain(|&kick| room.line(kick).find(|&it| it <= join) == Some(join));
+        let join_ended_by = |event| {
+            let last_join = room.replaced_at(room.first_membership(event, is_out)?)?;
+            room.first_membership(last_join, |it| !is_out(it))
+        };
+        if let Some(join) = join_ended_by(removal).filter(|_| !kicks.is_empty()) {
+            let earlier = BTreeSet::from_iter(room.line(join).skip(1));
+            kicks.retain(|&kick| !join_ended_by(kick).is_some_and(|it| earlier.contains(&it)));
         }
         let kicks = self.without_backdated(kicks)?;
         // An unban stands for its ban.
