@@ -286,6 +286,7 @@ the README's [known issues](../README.md#known-issues).
 - [A resident that lacked one key stopped for good, and called its old state complete](bugs/a-missing-key-hid-a-gap.md).
 - [A hostile moderator could have the residents of a large room refuse messages and joins](bugs/a-moderator-s-backlog-stops-messages.md).
 - [A ban of a moderator still undoes that moderator's bans beside a very large crowd or a far branch](bugs/a-moderator-s-ban-still-undoes-its-bans-on-some-forks.md).
+- [A moderator's large bans put off its own ban, and a flood the closing of a room](bugs/a-moderator-s-large-bans-put-off-its-own-ban.md).
 - [A new key and an older backup shut a notary out of its own room](bugs/a-new-key-shut-a-notary-out.md).
 - [A new resident's `explain` called an event unknown whose state it was giving](bugs/a-new-resident-called-an-answered-event-unknown-in-explain.md).
 - [A new resident denied an event whose state it had given as a member](bugs/a-new-resident-denies-what-it-had-resolved.md).

@@ -9,6 +9,6 @@ So it was in 6 of 7 runs if the moderator was still sending 900 messages on a pa
 
 **Fix.** Both rules are gone. Up to 64 dummy events went first, as before.
 
-**Test.** `crowds::a_crowd_that_is_too_large_to_merge_whole_is_merged_in_part`. It replaces a test that required no dummy event before such a ban.
+**Test.** `crowds::a_crowd_that_is_too_large_to_merge_whole_is_merged_in_part`. It replaces a test that required no dummy event before such a ban. Its crowds exceed the present limit of 256.
 
 **Cost.** Banning a moderator who is flooding takes 1.3 to 2.3 seconds in place of 0.04, and sends dummy events, also [where they do not save the earlier ban](a-moderator-s-ban-still-undoes-its-bans-on-some-forks.md).

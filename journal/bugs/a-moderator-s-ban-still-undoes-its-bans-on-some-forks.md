@@ -12,14 +12,14 @@
 The member's user had no event that merges. The resident sent at most 64, and none for a far branch. After 1,024 merged events, the rest of a crowd is far too.
 
 **Fix.** The resident works out which restrictions the event would forbid, among each sender's newest 64, and which forward extremities differ from the event's parents in those. Dummy events merge just these, near, far or ancient.
-They end after 256, which is one extremity for each of 4,000 servers, or once they have put a million events in conflict, or [after one large merge](chained-ancient-merges-held-back-a-ban.md).
+They end after 256, which is one extremity for each of 4,000 servers, or once they have put a million events in conflict, or [after one merge of a distant state](chained-ancient-merges-held-back-a-ban.md).
 A user who may neither speak nor ban `@nobody:roomstate.invalid` merges with a state event of the type `org.matrix.dummy_event`.
 
 **Test.** `crowds::a_ban_of_a_moderator_undoes_no_ban_that_a_large_crowd_or_far_branches_lack`, `only_the_ban_of_a_moderator_whose_ban_an_ancient_branch_lacks_merges_that_branch` and
 `a_ban_of_a_moderator_by_a_member_s_user_at_the_default_level_undoes_no_ban`.
 
 **Cost.** A moderator can make its ban wait for 256 merges in place of 64. With 4,500 extremities it took 1.8 seconds. If an ancient branch lacks its bans, the room stands still for that merge, which takes some seconds in the full room, and
-the other residents obey the ban only when they have worked it out too. While an extremity is left out, a moderator's ban or new power levels also take a pass over the room's positions for each dummy event. The removal of any other user does not.
+the other residents obey the ban only when they have worked it out too. While an extremity is left out, a moderator's ban or new power levels also take [one pass](a-moderator-s-large-bans-put-off-its-own-ban.md) over the room's positions. The removal of any other user does not.
 
 ## Still open
 

@@ -10,6 +10,6 @@ a stranger had asked for a template, or the room had got more than 20 forward ex
 **Fix.** It no longer does: [what lacks the moderator's bans is merged first](a-moderator-s-ban-still-undoes-its-bans-on-some-forks.md), due or not. Looking for that puts no merge off.
 Unused parents still begin a quiet period, since otherwise all templates that are made together would merge the same branches. That delays only branches without a restriction, by two minutes at most.
 
-**Test.** `crowds::a_ban_of_a_moderator_undoes_no_ban_that_a_large_crowd_or_far_branches_lack`, in which a message is refused just before the ban.
+**Test.** `crowds::a_ban_of_a_moderator_undoes_no_ban_whatever_has_used_up_a_merge_that_was_due`, which has all three cases.
 
 **Cost.** That of the other fix.

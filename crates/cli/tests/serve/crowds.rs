@@ -206,7 +206,9 @@ fn a_ban_of_a_user_without_power_in_a_crowd_brings_no_other_event() {
 
 #[test]
 fn a_resident_s_user_who_takes_a_moderator_s_power_in_a_crowd_undoes_no_ban() {
-    for (events_default, is_ban) in [(0, true), (100, true), (0, false)] {
+    for (events_default, is_ban, joins) in
+        [(0, true, 200), (100, true, 200), (0, false, 200), (0, true, 1500)]
+    {
         let scene = Scene::new(1);
         let (mut player, resident) = (scene.add_player(), &scene.residents[0]);
         let (sender, moderator) = (resident.user("senior"), player.user.clone());
@@ -218,7 +220,7 @@ fn a_resident_s_user_who_takes_a_moderator_s_power_in_a_crowd_undoes_no_ban() {
         let mut sketch = scene.sketch(0);
         let (fork, banned) = (sketch.head(), "@banned:x.invalid");
         let ban = sketch.set_membership(&player, fork, banned, "ban");
-        for number in 0..200 {
+        for number in 0..joins {
             player.user = format!("@{number}:{}", player.server.name);
             sketch.set_membership(&player, fork, &player.user, "join");
         }
@@ -235,16 +237,17 @@ fn a_resident_s_user_who_takes_a_moderator_s_power_in_a_crowd_undoes_no_ban() {
     }
 }
 
-#[test]
-fn a_crowd_that_is_too_large_to_merge_whole_is_merged_in_part() {
+/// Bans a moderator beside so many forward extremities that lack its ban, and so many that have it.
+/// Returns whether that ban has stayed, how many dummy events there were, and how many tries.
+fn ban_in_crowd(lacking: usize, having: usize) -> (bool, usize, usize) {
     let scene = Scene::new(1);
     let (player, resident) = (scene.add_player(), &scene.residents[0]);
     scene.set_power(0, json!({&player.user: 50}));
     let mut sketch = scene.sketch(0);
     let fork = sketch.head();
     let first = sketch.set_membership(&player, fork, "@banned:x.invalid", "ban");
-    sketch.siblings(&player, fork, 100);
-    sketch.siblings(&player, first, 1300);
+    sketch.siblings(&player, fork, lacking);
+    sketch.siblings(&player, first, having);
     scene.deliver(0, &mut sketch);
 
     let ban = json!({"sender": scene.admin(0), "user_id": player.user, "membership": "ban"});
@@ -254,8 +257,98 @@ fn a_crowd_that_is_too_large_to_merge_whole_is_merged_in_part() {
         tries += 1;
         resident.in_room(&scene.room_id, "membership", ban.clone())
     }));
-    assert_eq!(scene.membership(0, "@banned:x.invalid"), json!(first));
-    assert!(count() - before <= 64 * tries + 1, "{} events for one ban", count() - before);
+    (scene.membership(0, "@banned:x.invalid") == json!(first), count() - before - 1, tries)
+}
+
+#[test]
+fn a_crowd_that_is_too_large_to_merge_whole_is_merged_in_part() {
+    // 256 dummy events merge fewer than 5,000 extremities.
+    let (has_stayed, dummies, tries) = ban_in_crowd(100, 5500);
+    assert!(has_stayed && dummies <= 64 * tries, "{has_stayed}, after {dummies} dummy events");
+    let (_, dummies, tries) = ban_in_crowd(5500, 0);
+    assert!((256..=256 * tries).contains(&dummies), "{dummies} dummy events for one ban");
+}
+
+#[test]
+fn large_bans_do_not_multiply_the_work_before_the_ban_of_their_sender() {
+    let [small, large] = [0, 6000].map(|fields| {
+        let scene = Scene::new(1);
+        let player = scene.add_player();
+        scene.set_power(0, json!({&player.user: 50}));
+        let mut sketch = scene.sketch(0);
+        let fork = sketch.head();
+        sketch.siblings(&player, fork, 3000);
+        let mut content = Value::from_iter((0..fields).map(|it| (format!("k{it}"), 0)));
+        content["membership"] = "ban".into();
+        for user in (0..64).map(|it| format!("@{it}:x.invalid")) {
+            sketch.write(&player, &[fork], ("m.room.member", Some(&user)), content.clone());
+        }
+        scene.deliver(0, &mut sketch);
+
+        let (resident, before) = (&scene.residents[0], scene.residents[0].processor_time());
+        let ban = json!({"sender": scene.admin(0), "user_id": player.user, "membership": "ban"});
+        event_id(&patiently(|| resident.in_room(&scene.room_id, "membership", ban.clone())));
+        resident.processor_time() - before
+    });
+    assert!(large < 4 * small, "{large} ticks in place of {small}");
+}
+
+#[test]
+fn closing_a_room_in_a_crowd_brings_no_other_event_however_many_bans_there_are() {
+    let scene = Scene::new(1);
+    let mut player = scene.add_player();
+    let moderators = Vec::from_iter((0..20).map(|it| format!("@{it}:{}", player.server.name)));
+    scene.set_power(0, Value::from_iter(moderators.iter().map(|user| (user, 50))));
+    let mut sketch = scene.sketch(0);
+    let (fork, mut last) = (sketch.head(), sketch.head());
+    sketch.siblings(&player, fork, 100);
+    for (index, moderator) in moderators.iter().enumerate() {
+        player.user = moderator.clone();
+        last = sketch.set_membership(&player, last, moderator, "join");
+        for user in (0..55).map(|it| format!("@{index}.{it}:x.invalid")) {
+            last = sketch.set_membership(&player, last, &user, "ban");
+        }
+    }
+    scene.deliver(0, &mut sketch);
+    scene.set_join_rule("invite");
+    assert_eq!(scene.sketch(0).room.len(), sketch.room.len() + 1);
+}
+
+#[test]
+fn a_ban_of_a_moderator_undoes_no_ban_whatever_has_used_up_a_merge_that_was_due() {
+    let rooms = ["siblings", "template", "refusal"].map(|case| {
+        let scene = Scene::new(1);
+        let player = scene.add_player();
+        scene.set_power(0, json!({&player.user: 50}));
+        let mut sketch = scene.sketch(0);
+        let fork = sketch.head();
+        let first = sketch.set_membership(&player, fork, "@banned:x.invalid", "ban");
+        let last = sketch.messages(&player, first, 2 * NEAR);
+        scene.deliver(0, &mut sketch);
+        sketch.messages(&player, fork, 1);
+        scene.deliver(0, &mut sketch);
+        assert_eq!(scene.membership(0, "@banned:x.invalid"), json!(first));
+        (case, scene, player, sketch, [first, last])
+    });
+    std::thread::sleep(*Timers::DEFAULT.merge_quiet_period.end() + Timers::DEFAULT.merge_overdue);
+
+    let undone = rooms.map(|(case, scene, player, mut sketch, [first, last])| {
+        let resident = &scene.residents[0];
+        if case == "siblings" {
+            sketch.siblings(&player, last, 25);
+            scene.deliver(0, &mut sketch);
+        } else if case == "template" {
+            scene.template_parents(0);
+        } else {
+            let sender = resident.user("stranger");
+            let message = json!({"sender": sender, "type": "m.room.message", "content": {}});
+            let reply = patiently(|| resident.in_room(&scene.room_id, "send", message.clone()));
+            assert_eq!(reply.status, 403);
+        }
+        scene.set_membership(0, &player.user, "ban");
+        (scene.membership(0, "@banned:x.invalid") != json!(first)).then_some(case)
+    });
+    assert_eq!(undone, [None; 3]);
 }
 
 #[test]
@@ -288,6 +381,25 @@ fn a_ban_of_a_moderator_undoes_no_ban_that_a_large_crowd_or_far_branches_lack() 
             "{messages}, {branches}"
         );
     }
+}
+
+#[test]
+fn a_ban_of_a_moderator_waits_for_one_merge_of_distant_states_at_most() {
+    let scene = Scene::new(1);
+    let [mut player, moderator] = [(); 2].map(|()| scene.add_player());
+    scene.set_power(0, json!({&moderator.user: 50}));
+    let mut sketch = scene.sketch(0);
+    let fork = sketch.head();
+    let first = sketch.set_membership(&moderator, fork, "@banned:x.invalid", "ban");
+    (0..9000).fold(first, |last, number| {
+        player.user = format!("@{number}:{}", player.server.name);
+        sketch.set_membership(&player, last, &player.user, "join")
+    });
+    scene.deliver(0, &mut sketch);
+    sketch.siblings(&moderator, fork, 60);
+    scene.deliver(0, &mut sketch);
+    scene.set_membership(0, &moderator.user, "ban");
+    assert_eq!(scene.sketch(0).room.len(), sketch.room.len() + 2);
 }
 
 /// A room whose ancient branches lack a ban. Returns its sender, an idle moderator, and that ban.

@@ -16,7 +16,7 @@ use roomstate_protocol::Timers;
 use roomstate_protocol::merges::ancient_merge_delay;
 use tokio::time::{sleep, timeout};
 
-use super::overtaken::extremities_at_odds;
+use super::overtaken::Endangered;
 use super::{Author, sign_and_admit, uncertified};
 use crate::{Draft, JobError, LiveRoom, Priority, RoomHandle};
 
@@ -24,6 +24,13 @@ use crate::{Draft, JobError, LiveRoom, Priority, RoomHandle};
 const MAX_BEFORE_RESTRICTION: usize = 256;
 /// They also end once their merges have put so many events in conflict, which is some seconds of work.
 const MAX_CONFLICTS_BEFORE_RESTRICTION: u64 = 1 << 20;
+
+/// What the dummy events before one restriction have found out and used up.
+#[derive(Default)]
+struct MergesBefore {
+    endangered: Option<Endangered>,
+    conflicts: u64,
+}
 
 impl Author {
     /// Sends a dummy event whenever one is wanted. After a failure, events, feeds and templates
@@ -122,19 +129,14 @@ impl Author {
         if !draft.restricts() {
             return;
         }
-        let mut conflicts = 0;
+        let mut merges = MergesBefore::default();
         for _ in 0..MAX_BEFORE_RESTRICTION {
             let (draft, key) = (draft.clone(), self.key.clone());
             let merge = move |room: &mut LiveRoom| {
-                let before = room.conflicts_met();
-                let goes_on = merge_once_before(room, draft, &key)?;
-                Ok(goes_on.then(|| room.conflicts_met().saturating_sub(before)))
+                Ok(merge_once_before(room, draft, &mut merges, &key)?.then_some(merges))
             };
-            let Ok(Some(met)) = room.run(Priority::Live, merge).await else { return };
-            conflicts += met;
-            if conflicts >= MAX_CONFLICTS_BEFORE_RESTRICTION {
-                return;
-            }
+            let Ok(Some(so_far)) = room.run(Priority::Live, merge).await else { return };
+            merges = so_far;
         }
     }
 
@@ -184,24 +186,31 @@ impl Author {
     }
 }
 
-/// Returns whether another dummy event may follow. None follows a large merge: each waits for a turn of
-/// its own at every other resident, and the restriction waits for all.
+/// Returns whether another dummy event may follow. None follows the merge of a distant state: each waits
+/// for a long turn of its own at every other resident, and the restriction waits for all. The work of a
+/// merge is no measure for that, since a few hundred joins side by side already make it large.
 fn merge_once_before(
     room: &mut LiveRoom,
     draft: Draft,
+    merges: &mut MergesBefore,
     key: &SigningKey,
 ) -> Result<bool, JobError> {
+    let conflicts_before = room.conflicts_met();
     let (usual, mergeable) = room.present().parents_and_mergeable()?;
     if mergeable.iter().all(|&tip| usual.contains(&room.id_at(tip))) {
         return Ok(false);
     }
     let restriction = room.present().draft_on(usual, draft)?;
-    let tips = extremities_at_odds(room, &restriction, mergeable)?;
+    let endangered = match &mut merges.endangered {
+        Some(known) => known,
+        unknown => unknown.insert(Endangered::by(room, &restriction)?),
+    };
+    let tips = endangered.extremities_at_odds(room, &restriction, mergeable);
     if tips.is_empty() {
         return Ok(false);
     }
     let parents = room.present().parents_for_merge_of(&tips)?;
-    let is_large = room.is_costly(&parents)? || room.is_large_from_scratch(&parents)?;
+    let is_distant = room.is_costly(&parents)? || room.distance_from_present(&parents)? > 0;
     let senders = [vec![restriction.sender().into()], room.present().dummy_senders()?].concat();
     let mut unsigned = room.present().draft_dummy(senders, parents.clone());
     for entry in Draft::dummy_entries(&restriction) {
@@ -209,7 +218,9 @@ fn merge_once_before(
             unsigned = room.present().draft_on(parents.clone(), entry);
         }
     }
-    sign_and_admit(room, unsigned?, key).map(|_| !is_large)
+    sign_and_admit(room, unsigned?, key)?;
+    merges.conflicts += room.conflicts_met().saturating_sub(conflicts_before);
+    Ok(!is_distant && merges.conflicts < MAX_CONFLICTS_BEFORE_RESTRICTION)
 }
 
 async fn until_quiet(room: &RoomHandle) {

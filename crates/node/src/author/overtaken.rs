@@ -149,37 +149,78 @@ fn forbids_later(
     Ok(false)
 }
 
-/// Those of the forward extremities `tips` whose merge with `planned` would undo a restriction, since
-/// only one of the two descends from it.
-pub(super) fn extremities_at_odds(
-    room: &mut LiveRoom,
-    planned: &Pdu,
-    mut tips: Vec<Position>,
-) -> Result<Vec<Position>, JobError> {
-    let endangered = endangered_by(room, planned)?;
-    let Some(&first) = endangered.last() else { return Ok(Vec::new()) };
-    if endangered.len() > u64::BITS as usize {
-        return Ok(tips);
-    }
-    // For each event from the first on, which of them it has, with one bit for each.
-    let mut sets = vec![0_u64; room.end() - first];
-    endangered.iter().enumerate().for_each(|(bit, &event)| sets[event - first] = 1 << bit);
-    let set_of = |sets: &[u64], event| if event < first { 0 } else { sets[event - first] };
-    for event in first.until(room.end()) {
-        for parent in room.prev_events_at(event) {
-            sets[event - first] |= set_of(&sets, parent);
+/// The restrictions that a planned event would undo at a merge. Finding them takes a pass over the
+/// room and up to [`MAX_CHECKED`] events from the disk, so one request does that once.
+pub(super) enum Endangered {
+    None,
+    /// For each event from the `first` of them on, which of them it has, with one bit for each.
+    Few {
+        first: Position,
+        sets: Vec<u64>,
+    },
+    /// More than there are bits.
+    Many,
+}
+
+impl Endangered {
+    pub fn by(room: &mut LiveRoom, planned: &Pdu) -> Result<Self, JobError> {
+        let endangered = endangered_by(room, planned)?;
+        let Some(&first) = endangered.last() else { return Ok(Self::None) };
+        if endangered.len() > u64::BITS as usize {
+            return Ok(Self::Many);
         }
+        let mut sets = Vec::new();
+        extend_sets(room, first, &mut sets, |event| {
+            endangered.iter().position(|&it| it == event).map_or(0, |bit| 1 << bit)
+        });
+        Ok(Self::Few { first, sets })
     }
-    let parents = planned.prev_events().iter().filter_map(|id| room.position(id));
-    let ours = parents.fold(0, |ours, parent| ours | set_of(&sets, parent));
-    tips.retain(|&tip| set_of(&sets, tip) != ours);
-    Ok(tips)
+
+    /// Those of the forward extremities `tips` whose merge with `planned` would undo one of them, since
+    /// only one of the two descends from it.
+    pub fn extremities_at_odds(
+        &mut self,
+        room: &LiveRoom,
+        planned: &Pdu,
+        mut tips: Vec<Position>,
+    ) -> Vec<Position> {
+        match self {
+            Self::None => tips.clear(),
+            Self::Few { first, sets } => {
+                extend_sets(room, *first, sets, |_| 0);
+                let parents = planned.prev_events().iter().filter_map(|id| room.position(id));
+                let ours = parents.fold(0, |ours, parent| ours | set_of(*first, sets, parent));
+                tips.retain(|&tip| set_of(*first, sets, tip) != ours);
+            }
+            Self::Many => {}
+        }
+        tips
+    }
+}
+
+/// Adds the sets of the events that have none yet: each has its `own` bit, and those of its parents.
+fn extend_sets(
+    room: &LiveRoom,
+    first: Position,
+    sets: &mut Vec<u64>,
+    own: impl Fn(Position) -> u64,
+) {
+    for event in (first + sets.len()).until(room.end()) {
+        let parents = room.prev_events_at(event);
+        sets.push(parents.fold(own(event), |set, parent| set | set_of(first, sets, parent)));
+    }
+}
+
+fn set_of(first: Position, sets: &[u64], event: Position) -> u64 {
+    if event < first { 0 } else { sets[event - first] }
 }
 
 /// The restrictions that are not allowed once `planned` is in force, newest first, and without those
 /// that another of them descends from.
 fn endangered_by(room: &mut LiveRoom, planned: &Pdu) -> Result<Vec<Position>, JobError> {
-    if removes_plain_user(room, planned)? {
+    // No restriction rests on a join rule or an ACL.
+    let can_take_power = matches!(planned.event_type(), MEMBER | "m.room.power_levels");
+    if !can_take_power || removes_plain_user(room, planned)? {
         return Ok(Vec::new());
     }
     let mut counts = HashMap::<_, usize>::new();
