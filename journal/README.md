@@ -254,6 +254,7 @@ the README's [known issues](../README.md#known-issues).
 - [A replica that is added after a loss lets an old export pass for the present](bugs/a-later-replica-passes-an-old-export.md).
 - [A leave that another server had spoilt was acknowledged, and never counted](bugs/a-leave-of-another-version-was-acknowledged.md).
 - [A server that had left a room called its old state complete](bugs/a-left-room-was-called-current.md).
+- [An event whose line had a spoilt beginning was passed over](bugs/a-line-with-a-spoilt-beginning-was-passed-over.md).
 - [`resolve --gaps` listed nothing and exited with 0 when a key was missing](bugs/a-list-of-gaps-passed-over-unusable-events.md).
 - [While a room was loading, the server named too few of the replicas that it was waiting for](bugs/a-loading-room-awaited-no-replica.md).
 - [A far side that took over ten minutes to fetch never got back in](bugs/a-long-far-side-never-got-back-in.md).
@@ -279,6 +280,7 @@ the README's [known issues](../README.md#known-issues).
 - [A member's event never reached a Synapse that its resident had not heard of yet](bugs/a-members-event-missed-a-new-synapse.md).
 - [After an old disk, a member's token skipped and repeated events](bugs/a-members-token-skipped-events-after-an-old-disk.md).
 - [A message with a list in `content.redacts` cut every Synapse off from the room](bugs/a-message-with-redacts-cut-synapses-off.md).
+- [A mirror forgot its doubt when the server that refused it went down](bugs/a-mirror-forgot-its-doubt-when-its-refuser-went-down.md).
 - [A resident that all its contacts refused called its state the present](bugs/a-mirror-s-refusal-raised-no-doubt.md).
 - [A mirror stopped for good at the first event that it might not read](bugs/a-mirror-stopped-and-did-not-say-so.md).
 - [After one join of a room that declared an unsupported version, the server never started again](bugs/a-mislabelled-room-stopped-a-server.md).

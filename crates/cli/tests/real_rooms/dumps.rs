@@ -267,6 +267,18 @@ fn a_file_with_a_long_tail_of_zeros_or_a_response_among_its_lines_is_incomplete(
 }
 
 #[test]
+fn a_file_with_a_line_whose_beginning_is_spoilt_is_incomplete() {
+    let (story, desk) = story(RoomVersion::V11);
+    let (start, ban) = (lines(&story.lines()[..6]), story.ban.to_json());
+    let (marked, listed) = (format!("\u{feff}{ban}"), format!(",{ban},"));
+    let spoilt = [&ban[40..], &ban[ban.len() - 10..], &marked, &listed].map(str::as_bytes);
+    for (number, line) in spoilt.into_iter().chain([&[0xff; 4096][..]]).enumerate() {
+        std::fs::write(desk.0.path().join("spoilt"), [start.as_bytes(), line].concat()).unwrap();
+        assert_eq!(desk.run("resolve spoilt --keys keys").code, 3, "case {number}");
+    }
+}
+
+#[test]
 fn a_list_of_gaps_says_that_it_passes_over_events_that_cannot_be_used() {
     let (story, desk) = story(RoomVersion::V11);
     let (start, ban) = (lines(&story.lines()[..6]), story.ban.to_json());

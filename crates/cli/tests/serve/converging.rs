@@ -506,6 +506,24 @@ fn a_mirror_that_has_a_room_from_an_export_finds_out_that_it_cannot_follow() {
     assert_eq!(mirror.get("/ready").status, 200);
 }
 
+#[test]
+fn a_mirror_stays_in_doubt_when_the_server_that_refused_it_goes_down() {
+    let [mut host, mirror] = [(); 2].map(|()| Node::new().started());
+    let room_id = create(&host, "public");
+    let export = host.get(&room_path(&room_id, "export")).bytes;
+    say(&host, &room_id);
+    mirror.post("/_roomstate/v1/import", str::from_utf8(&export).unwrap());
+    let refusing = || mirror.get("/_roomstate/v1/status").json["rooms"][0]["refused_by"].take();
+    eventually(|| refusing() == json!([host.name]));
+    eventually(|| is_caught_up(&mirror, &room_id) == Some(false));
+    host.kill();
+    for _ in 0..2 {
+        throughout_the_wait(|| assert_eq!(is_caught_up(&mirror, &room_id), Some(false)));
+    }
+    accept_loss(&mirror);
+    eventually(|| is_caught_up(&mirror, &room_id) == Some(true));
+}
+
 /// The second server has not joined through a mirror, and so refuses both. The first refuses one.
 #[test]
 fn a_refusal_puts_mirrors_in_doubt_only_once_no_server_of_the_room_shares_with_them() {

@@ -169,6 +169,8 @@ pub(crate) fn note_finding(
         Finding::Removal(ids) if !room.present().has_own_removal_among(&ids)? => {
             Finding::Refusal(Vec::new())
         }
+        // What a server has withheld from a mirror is still lacking when that server goes down.
+        Finding::Silence if !has_had_user(room) => return Ok(()),
         finding => finding,
     };
     Ok(room.doubts.note(&mut room.room, (server, is_trusted), finding)?)

@@ -298,7 +298,8 @@ impl<L: Log> Imported<L> {
 
 /// Whether a line that is no usable event may hide some. It begins like one, or with the zeros that
 /// a crash leaves, and is no JSON as far as it was read. Or it is a list or a response with events
-/// inside. An invalid event is JSON, and nothing is missing without it.
+/// inside, the rest of an event whose beginning is spoilt, or no text at all. An invalid event is
+/// JSON, and nothing is missing without it.
 fn is_damaged(line: &[u8]) -> bool {
     #[derive(Deserialize)]
     struct Event {
@@ -310,8 +311,7 @@ fn is_damaged(line: &[u8]) -> bool {
     match line.trim_ascii_start().first() {
         Some(b'{' | 0) if !str::from_utf8(line).is_ok_and(is_json) => true,
         Some(b'{') => json::from_slice::<Event>(line).is_err() && has_sender(),
-        Some(b'[') => has_sender(),
-        _ => false,
+        _ => has_sender() || line.trim_ascii_end().ends_with(b"}") || str::from_utf8(line).is_err(),
     }
 }
 
