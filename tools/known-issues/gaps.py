@@ -4,38 +4,37 @@ from lib.hostile import Hostile, event_id
 from lib.scenarios import CONTROL, require, run, set_up, within
 
 
-def kick_behind_a_gap(has_second_user, is_promoted_in_the_gap):
-    """A Matrix server's moderator kicks B's user, and sends the kick without its parent."""
+def kick_behind_a_gap(has_replica, is_promoted_in_the_gap):
+    """A Matrix server's moderator kicks B's user and speaks. It sends the message alone, and refuses the history."""
     with set_up():
         servers = maker, server = Server("A"), Server("B")
-        start_all(servers)
+        pair = [server, Server("R")] if has_replica else []
+        for it in pair:
+            it.name_as("replica", pair)
+        start_all([*servers, *pair[1:]])
         home, room = Hostile(), maker.create()
         home.agent = "Synapse/1"
         server.settle_in(room, [maker])
-        second = f"@second:{server.name}"
-        second_join = has_second_user and server.set_membership(room, second, "join")
         join, _ = home.become_member(maker, room)
         home.introduce(server, room)
-        require(within(20, lambda: server.state_hash(room, join) and maker.state_hash(room, second_join or join)), "no sync")
+        require(within(20, lambda: all(it.state(room, join).status == 200 for it in pair or [server])), "no sync")
         if is_promoted_in_the_gap:
             server.kill()
         head = levels = maker.send(room, "m.room.power_levels", {"users": {home.user: 50}}, state_key="")
-        require(is_promoted_in_the_gap or within(20, lambda: server.state_hash(room, levels)), "no sync")
+        require(is_promoted_in_the_gap or within(20, lambda: server.state(room, levels).status == 200), "no sync")
         entry = maker.ok("an entry", in_room(room, f"entry?type=m.room.member&state_key={server.user}&inline=false")).json["entry"]
         maker.kill()
         if is_promoted_in_the_gap:
             server.start()
-
-        def kick(user, parent, its_join):
-            return home.event(room, "m.room.member", {"membership": "leave"}, [parent], [levels, join, its_join], state_key=user)
-
-        missed = kick(second, head, second_join) if has_second_user else home.message(room, [head], [levels, join])
-        require(home.push(server, [kick(server.user, event_id(missed), entry)]), "the kick is refused")
-    require(within(20, lambda: server.state(room).json.get("caught_up") is False), "B has no user left, and says caught_up: true")
+        kick = home.event(room, "m.room.member", {"membership": "leave"}, [head], [levels, join, entry], state_key=server.user)
+        home.stock_reply = 403, {}, b'{"errcode":"M_FORBIDDEN","error":"Host not in room."}'
+        require(home.push(server, [home.message(room, [event_id(kick)], [levels, join])]), "the message is refused")
+    for it in pair or [server]:
+        require(within(20, lambda: it.state(room).json.get("caught_up") is False), f"B has no user left, and {it.name} says caught_up: true")
 
 
-def server_learns_of_two_kicks_behind_a_gap():
-    """B has two users, and the first one's kick is in the gap. In the control it has one."""
+def replica_learns_of_a_kick_behind_a_gap():
+    """B has a replica without a user, which must say so too. In the control it has none."""
     kick_behind_a_gap(not CONTROL, False)
 
 
@@ -44,4 +43,4 @@ def server_learns_of_a_new_moderator_s_kick_behind_a_gap():
     kick_behind_a_gap(False, not CONTROL)
 
 
-run([server_learns_of_two_kicks_behind_a_gap, server_learns_of_a_new_moderator_s_kick_behind_a_gap], seconds=110)
+run([replica_learns_of_a_kick_behind_a_gap, server_learns_of_a_new_moderator_s_kick_behind_a_gap], seconds=110)

@@ -3,7 +3,8 @@
 use roomstate_event::json::Raw;
 use roomstate_event::{EventId, Pdu, ServerName};
 use roomstate_federation::{Client, ClientError, Lane, Request};
-use roomstate_node::{RoomHandle, errors};
+use roomstate_node::rooms::{note_history_given, note_history_refused};
+use roomstate_node::{Priority, RoomHandle, errors};
 use roomstate_protocol::Timers;
 use ruma::OwnedRoomId;
 use ruma::api::federation::authorization::get_event_authorization;
@@ -59,7 +60,11 @@ impl RemoteHistory<'_> {
     /// The first few of these events, with a stretch of their ancestors. Oldest come first.
     pub async fn each_with_ancestors(&self, ids: &[EventId]) -> Result<Vec<Pdu>, ClientError> {
         let ids = &ids[..ids.len().min(Self::MAX_ASKED)];
-        let mut events = match self.backfill(ids).await {
+        let page = self.backfill(ids).await;
+        if !ids.is_empty() {
+            self.note_access(&page).await;
+        }
+        let mut events = match page {
             Err(ClientError::Refused(_)) => Vec::new(),
             other => other?,
         };
@@ -102,6 +107,20 @@ impl RemoteHistory<'_> {
         let request = as_listing(wire::prepare(&self.matrix.client, self.holder, request)?);
         let AuthChain { auth_chain } = request.send().await?.json().await?;
         self.parse_many(auth_chain).await
+    }
+
+    /// A refusal may be all that we learn of our removal. A Synapse that is still joining the room
+    /// gives 403 too, with another code.
+    async fn note_access(&self, page: &Result<Vec<Pdu>, ClientError>) {
+        let note = match page {
+            Err(ClientError::Refused(it)) if it.status == 403 && it.errcode == "M_FORBIDDEN" => {
+                note_history_refused
+            }
+            Ok(_) if self.room.summary().waiting_removals > 0 => note_history_given,
+            _ => return,
+        };
+        let holder = self.holder.clone();
+        let _ = self.room.run(Priority::Live, move |room| note(room, &holder)).await;
     }
 
     async fn page(&self, request: Request) -> Result<Vec<Pdu>, ClientError> {

@@ -5,6 +5,7 @@ use std::process::Command;
 use std::sync::{Arc, Mutex};
 
 use axum::extract::{Path, Query, State};
+use axum::http::StatusCode;
 use axum::routing::{get, put};
 use axum::{Json, Router};
 use roomstate_event::{EventId, Keys, Pdu, RoomVersion};
@@ -12,7 +13,7 @@ use roomstate_federation::escape;
 use roomstate_store::Database;
 use serde_json::{Value, json};
 
-use crate::catching_up::accept_loss;
+use crate::catching_up::{accept_loss, wipe};
 use crate::federating::through;
 use crate::harness::{Node, eventually, room_path};
 use crate::joining::last_status;
@@ -40,6 +41,8 @@ struct Store {
     ignored: HashSet<String>,
     /// How many empty transactions it has had.
     greetings: usize,
+    /// The code with which it refuses history, and how often it has.
+    refusal: Option<(&'static str, usize)>,
 }
 
 fn transaction<'a>(events: impl IntoIterator<Item = &'a Pdu>) -> Value {
@@ -54,8 +57,12 @@ async fn event(State(store): State<Shared>, Path(id): Path<EventId>) -> Json<Val
 async fn backfill(
     State(store): State<Shared>,
     Query(query): Query<Vec<(String, String)>>,
-) -> Json<Value> {
-    let store = store.lock().unwrap();
+) -> Result<Json<Value>, (StatusCode, Json<Value>)> {
+    let mut store = store.lock().unwrap();
+    if let Some((errcode, count)) = &mut store.refusal {
+        *count += 1;
+        return Err((StatusCode::FORBIDDEN, Json(json!({"errcode": errcode, "error": "no"}))));
+    }
     let mut wanted = HashSet::<EventId>::from_iter(query.iter().filter_map(|it| it.1.parse().ok()));
     let page = store.events.iter().rev().filter(|event| {
         wanted.contains(&event.id()) && {
@@ -63,7 +70,7 @@ async fn backfill(
             true
         }
     });
-    Json(transaction(page.take(100)))
+    Ok(Json(transaction(page.take(100))))
 }
 
 async fn receive(
@@ -610,6 +617,96 @@ fn a_kick_behind_a_gap_stops_no_server_that_has_another_user() {
     home.push(&scene.residents[0], &sketch.take_unsent()[1..]);
     scene.say(0);
     assert_eq!(scene.residents[0].get(&scene.path("state")).json["caught_up"], true);
+}
+
+#[test]
+fn a_kick_behind_a_gap_comes_back_from_a_replica() {
+    let (home, mut pair) = (Homeserver::new(), Node::replicas());
+    let (node, guest) = (&pair[0], pair[0].user("guest"));
+    let join = home.join_new_room(node).take_unsent();
+    let room_id = join[0].room_id();
+    home.push(node, &join);
+    wait_for(node, &join[0]);
+    let users = json!({"users": {&home.player.user: 50}});
+    let levels = json!({"sender": node.user("admin"), "type": "m.room.power_levels", "state_key": "", "content": users});
+    assert_eq!(patiently(|| node.in_room(room_id, "send", levels.clone())).status, 200);
+    for (user, membership) in [(guest.clone(), "join"), (node.user("admin"), "leave")] {
+        let content = json!({"user_id": user, "membership": membership});
+        assert_eq!(patiently(|| node.in_room(room_id, "membership", content.clone())).status, 200);
+    }
+    let mut sketch = Sketch::of(node, room_id);
+    let parent = sketch.messages(&home.player, sketch.head(), 1);
+    sketch.set_membership(&home.player, parent, &guest, "leave");
+    let kick = sketch.take_unsent().split_off(1);
+    home.push(node, &kick);
+    eventually(|| pair[1].state_at(&kick[0]).json["missing"] == json!([parent]));
+    wipe(&mut pair[0]);
+    pair[0].start();
+    let message = json!({"sender": guest, "type": "m.room.message", "content": {}});
+    eventually(|| {
+        let reply = pair[0].in_room(room_id, "send", message.clone());
+        reply.json["error"].as_str().is_some_and(|it| it.contains("waits for its ancestors"))
+    });
+}
+
+/// The second resident, which is left alone, is sent a message or a leave of a user at `level`, and is
+/// refused that event's parent twice.
+fn refusal_behind_a_gap(level: u8, errcode: &'static str, leaves: bool) -> (Scene, Homeserver) {
+    let (mut scene, home) = (Scene::new(2), Homeserver::new());
+    let join = bring_join(&scene, &scene.add_player(), &home);
+    scene.set_power(0, json!({&home.player.user: level}));
+    wait_for(&scene.residents[1], &join);
+    scene.converge();
+    let mut sketch = scene.sketch(0);
+    let last = sketch.messages(&home.player, sketch.head(), 2);
+    if leaves {
+        sketch.set_membership(&home.player, last, &home.player.user, "leave");
+    }
+    scene.residents[0].kill();
+    home.shared.lock().unwrap().refusal = Some((errcode, 0));
+    home.push(&scene.residents[1], &sketch.take_unsent()[1..]);
+    wait_for_two_refusals(&home);
+    (scene, home)
+}
+
+/// The first has been dealt with by then.
+fn wait_for_two_refusals(home: &Homeserver) {
+    let count = || home.shared.lock().unwrap().refusal.unwrap().1;
+    let before = count();
+    eventually(|| count() >= before + 2);
+}
+
+#[test]
+fn a_moderator_s_refusal_of_a_gap_counts_until_it_answers() {
+    let (mut scene, home) = refusal_behind_a_gap(50, "M_FORBIDDEN", false);
+    eventually(|| scene.residents[1].get(&scene.path("join")).json["withdrawn"] == "removed");
+    assert_eq!((try_to_say(&scene), is_caught_up(&scene)), (503, false));
+    scene.residents[1].kill();
+    home.shared.lock().unwrap().refusal = Some(("M_UNKNOWN", 0));
+    scene.residents[1].start();
+    assert_eq!((try_to_say(&scene), is_caught_up(&scene)), (503, false));
+    home.shared.lock().unwrap().refusal = None;
+    eventually(|| try_to_say(&scene) == 200 && is_caught_up(&scene));
+}
+
+#[test]
+fn a_moderator_s_refusal_of_a_gap_can_be_dismissed() {
+    let (scene, home) = refusal_behind_a_gap(50, "M_FORBIDDEN", false);
+    eventually(|| !is_caught_up(&scene));
+    accept_loss(&scene.residents[1]);
+    wait_for_two_refusals(&home);
+    assert_eq!((try_to_say(&scene), is_caught_up(&scene)), (200, true));
+}
+
+#[test]
+fn a_refusal_of_a_gap_stops_nothing_if_its_server_is_powerless_or_joining_or_gone() {
+    let joining = "ORG.MATRIX.MSC3895_UNABLE_DUE_TO_PARTIAL_STATE";
+    for (level, errcode, leaves) in
+        [(0, "M_FORBIDDEN", false), (50, joining, false), (50, "M_FORBIDDEN", true)]
+    {
+        let (scene, _home) = refusal_behind_a_gap(level, errcode, leaves);
+        assert_eq!((try_to_say(&scene), is_caught_up(&scene)), (200, true), "{level} {errcode}");
+    }
 }
 
 #[test]

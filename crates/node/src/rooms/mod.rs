@@ -53,8 +53,8 @@ pub(crate) use self::known_residents::KnownResidents;
 pub(crate) use self::levels::{Levels, creators};
 pub use self::live::LiveRoom;
 pub use self::live::door::{
-    Delivery, Gaps, add_join_contact, has_unmet_servers, note_all_servers_met, note_unmet_servers,
-    role_as_source,
+    Delivery, Gaps, add_join_contact, has_unmet_servers, note_all_servers_met, note_history_given,
+    note_history_refused, note_unmet_servers, role_as_source,
 };
 pub(crate) use self::live::door::{
     Preparation, add_sponsor, close_way_in, entrant, is_in_room, is_join, is_removed_behind_gap,

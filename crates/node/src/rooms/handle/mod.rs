@@ -96,6 +96,7 @@ impl RoomHandle {
             resolved: 0,
             waiting: 0,
             postponed: 0,
+            waiting_removals: 0,
             made_whole: 0,
             merges_adopted: 0,
             ancient_round: None,

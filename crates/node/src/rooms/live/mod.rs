@@ -250,6 +250,7 @@ impl LiveRoom {
             resolved,
             waiting,
             postponed: self.postponed().len(),
+            waiting_removals: door::count_waiting_removals(self),
             made_whole: self.made_whole(0).len(),
             merges_adopted: self.door.merges_adopted,
             ancient_round: self.present.ancient_round(),
