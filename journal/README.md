@@ -152,6 +152,7 @@ the README's [known issues](../README.md#known-issues).
 - [A backup listed a room without its file or its deletion](bugs/a-backup-listed-a-room-without-its-file.md).
 - [A backup of a damaged file got 200](bugs/a-backup-of-a-damaged-file-got-200.md).
 - [One user's request stopped all of a member's sends in a room for good](bugs/a-bad-event-blocked-a-members-outbox.md).
+- [A ban was undone that came while dummy events went before its sender's own ban](bugs/a-ban-amid-the-merges-was-undone.md).
 - [On a member, a ban ended only the last of two invites](bugs/a-ban-ended-one-of-two-invites-on-a-member.md).
 - [A server showed a ban and did not obey it, because the ban failed in the replay of unmerged events](bugs/a-ban-failed-only-in-the-replay.md).
 - [A member without power could make the admin's next ban get 200 and never exist](bugs/a-ban-got-200-and-was-never-made.md).
@@ -282,6 +283,7 @@ the README's [known issues](../README.md#known-issues).
 - [A message with a list in `content.redacts` cut every Synapse off from the room](bugs/a-message-with-redacts-cut-synapses-off.md).
 - [A mirror forgot its doubt when the server that refused it went down](bugs/a-mirror-forgot-its-doubt-when-its-refuser-went-down.md).
 - [A resident that all its contacts refused called its state the present](bugs/a-mirror-s-refusal-raised-no-doubt.md).
+- [A mirror that had every event stayed in doubt about a dead server](bugs/a-mirror-stayed-in-doubt-about-a-dead-server.md).
 - [A mirror stopped for good at the first event that it might not read](bugs/a-mirror-stopped-and-did-not-say-so.md).
 - [After one join of a room that declared an unsupported version, the server never started again](bugs/a-mislabelled-room-stopped-a-server.md).
 - [A real missing ancestor was now and then left out of a request](bugs/a-missing-ancestor-fell-between-two-lists.md).
@@ -409,6 +411,7 @@ the README's [known issues](../README.md#known-issues).
 - [A waiting join still outlasted a ban if it came from a stranger, or in a room with assumptions](bugs/a-stranger-s-waiting-join-outlasted-a-ban.md).
 - [A stranger could have rejected events stored in a room that had assumptions or was being joined](bugs/a-stranger-stores-rejected-events-beside-assumptions.md).
 - [A witness that knew of a gap signed that its old heads were complete](bugs/a-stuck-witness-signed-fresh-times.md).
+- [A Synapse that left during an outage made a resident take itself for removed](bugs/a-synapse-that-left-stopped-a-resident.md).
 - [A loss that was taken over spread to intact replicas, and all stopped serving](bugs/a-taken-over-loss-stopped-intact-replicas.md).
 - [The test of 16,400 siblings now and then made one event twice, and never ended](bugs/a-test-made-one-event-twice.md).
 - [A test of a lost join failed now and then on a busy machine](bugs/a-test-read-before-its-join-was-resolved.md).
@@ -434,8 +437,6 @@ the README's [known issues](../README.md#known-issues).
 - [A wiped server without replicas refused its list of rooms, so nobody joined them again](bugs/a-wiped-server-refused-its-list-of-rooms.md).
 - [A server that had left acknowledged a knock that had been taken back](bugs/a-withdrawn-knock-was-acknowledged-again.md).
 - [A withheld change of profile undoes a kick, and the kicked server reads on](bugs/a-withheld-join-undoes-a-kick.md).
-- [A withheld invite let a banned server back in](bugs/a-withheld-invite-outlasted-a-ban.md).
-- [A withheld change of profile undid a kick, and the kicked server read on](bugs/a-withheld-join-undoes-a-kick.md).
 - [A witness's retired key still vouched for joins and feeds](bugs/a-witness-s-retired-key-still-vouched.md).
 - [Making a room world-readable published its whole private past](bugs/a-world-readable-room-published-its-past.md).
 - [Accepting one room's loss gave up the replicas for all rooms](bugs/accepting-one-room-gave-up-all-replicas.md).
@@ -466,6 +467,7 @@ the README's [known issues](../README.md#known-issues).
 - [An import beside a leftover write-ahead log succeeded, and was then thrown away](bugs/an-import-was-undone-by-an-old-log.md).
 - [A notary's retired key vouched for any server once an import had brought it](bugs/an-imported-key-of-a-notary-vouched.md).
 - [An imported room without a user of ours said `caught_up: true` for ever](bugs/an-imported-room-asked-nobody.md).
+- [After a loss, a lone server gave no content of a room that was imported](bugs/an-imported-room-gave-no-content.md).
 - [After an import, acknowledged events were sent to no Synapse](bugs/an-imported-room-sent-to-no-synapse.md).
 - [A replica whose refill was interrupted says `caught_up: true` without an acknowledged ban](bugs/an-interrupted-refill-called-an-old-state-complete.md).
 - [An invite after a leave turned the join into one that had been resolved away](bugs/an-invite-after-a-leave-made-a-lost-join.md).
@@ -519,6 +521,7 @@ the README's [known issues](../README.md#known-issues).
 - [Half a megabyte of events on old parents took hundreds of megabytes, and gigabytes in the full room](bugs/heads-on-old-parents-took-gigabytes.md).
 - [Heavy key documents kept every later newcomer from becoming a resident](bugs/heavy-key-documents-stopped-newcomers.md).
 - [After a burst of merges with ancient parents, a restarted replica stayed unready for minutes](bugs/hostile-merges-kept-a-replica-unready.md).
+- [A server that names no events in its answers got only 50 in two minutes](bugs/ignored-events-held-up-a-follower-s-queue.md).
 - [A history of invented third-party invites cost its verifier a thousand signature checks for each](bugs/invented-invites-kept-a-verifier-busy.md).
 - [The history visibility `invited` was taken for `joined`](bugs/invited-visibility-was-taken-for-joined.md).
 - [Seventeen third-party invites made a lie impossible to convict](bugs/invites-kept-a-liar-from-being-convicted.md).

@@ -6,8 +6,8 @@
 
 **Cause.** Synapse passes over the events of a room that it does not know, and we took any 200 for a delivery.
 
-**Fix.** Its answer then names no event. Until a follower has named one, such a transaction is sent again under a new ID, for two minutes at most.
+**Fix.** Its answer then names no event. Until a follower has named one, such events are sent again after growing pauses, under new transaction IDs, for two minutes at most. Later events do not wait for that.
 
 **Test.** `matrix_servers::a_matrix_server_gets_the_events_that_have_crossed_its_join`.
 
-**Cost.** A server that never names events in its answers gets repeats, and later events after a pause, for two minutes after its join and after each of our starts.
+**Cost.** A server that never names events in its answers gets repeats for two minutes after its join and after each of our starts. What was ignored is forgotten if we restart before the repeat.

@@ -26,6 +26,7 @@ the other residents obey the ban only when they have worked it out too. While an
 The two scenarios of `tools/known-issues/crowds.py` show the first and the last of these. Send the lost bans again.
 
 - A crowd that the limits leave. Without a limit a moderator could put off its own ban for ever, and with any limit it can make one more extremity.
+- The branches that are left after the first dummy event with a distant one, as `tools/known-issues/distances.py` shows with 60. Going on after it [held back the ban for minutes](chained-ancient-merges-held-back-a-ban.md). Merging the near ones first has not been tried.
 - A backlog that is still arriving, or a merge that is held back. The rest of a backlog lacks the first ban however much of it is merged. Building on held-back merges [cuts residents off from each other](ancient-merges-held-back-bans-and-joins.md).
 - A user who may neither speak nor set state, and does not outrank `users_default`. [The events that it has left do harm](a-ban-of-a-moderator-in-a-crowd-undoes-its-bans.md).
 

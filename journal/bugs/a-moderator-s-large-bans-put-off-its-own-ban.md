@@ -11,5 +11,5 @@ In a room with 1,100 bans, 5,000 joins on an old parent put off a new join rule 
 
 **Test.** `crowds::large_bans_do_not_multiply_the_work_before_the_ban_of_their_sender`, which compares the processor time with that for small bans, and `closing_a_room_in_a_crowd_brings_no_other_event_however_many_bans_there_are`.
 
-**Cost.** A restriction that arrives while the dummy events are being sent gets none of its own, and can be undone like any other that is concurrent with its sender's ban.
+**Cost.** Restrictions that arrive while the dummy events are being sent [are sought twice more](a-ban-amid-the-merges-was-undone.md), and no more often.
 The request holds 8 bytes for each event since the oldest endangered restriction.

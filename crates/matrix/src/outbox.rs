@@ -100,9 +100,9 @@ pub(super) fn start_sending(matrix: &Matrix, room: &RoomHandle, name: &ServerNam
     }
     let (destination, wake) = (outbox.destination(name), senders.wake.subscribe());
     let (matrix, name) = (matrix.clone(), name.into());
-    let joining_until = Some(now().time + Timers::DEFAULT.follower_joining);
-    let sender =
-        Sender { matrix, room: room.clone(), name, destination, wake, joining_until, ignored: 0 };
+    let until = Some(now().time + Timers::DEFAULT.follower_joining);
+    let joining = Joining { until, ignored_after: None, repeats: 0 };
+    let sender = Sender { matrix, room: room.clone(), name, destination, wake, joining };
     room.spawn(sender.run(greeting));
 }
 
@@ -112,10 +112,35 @@ struct Sender {
     name: ServerName,
     destination: Arc<Destination>,
     wake: watch::Receiver<()>,
-    /// Until when it may not have stored the room yet, unless it has shown that it has.
-    joining_until: Option<Time>,
-    /// How many transactions it has ignored for that reason.
-    ignored: u32,
+    joining: Joining,
+}
+
+/// Synapse passes over the events of a room whose join it has not finished, and its answer then names none.
+struct Joining {
+    /// Until when that may be the reason, unless the follower has named an event.
+    until: Option<Time>,
+    /// Its place in the log before the first events that it has passed over.
+    ignored_after: Option<EventId>,
+    /// How often we have gone back to such a place.
+    repeats: u32,
+}
+
+impl Joining {
+    fn note(&mut self, after: EventId, is_ignored: bool) {
+        self.until.take_if(|until| !is_ignored || now().time >= *until);
+        self.ignored_after = self.ignored_after.or(self.until.map(|_| after));
+    }
+
+    /// After a pause, goes back to what was ignored. It never ends if there is nothing.
+    async fn repeat(&mut self) -> TransactionOutcome {
+        let Some(after) = self.ignored_after else { return std::future::pending().await };
+        if self.until.is_some() {
+            sleep(Timers::DEFAULT.outbox_retry.start().saturating_mul(1 << self.repeats.min(6)))
+                .await;
+        }
+        (self.ignored_after, self.repeats) = (None, self.repeats + 1);
+        TransactionOutcome::DeliveredUpTo(after)
+    }
 }
 
 /// What the last transaction has achieved.
@@ -127,8 +152,12 @@ enum TransactionOutcome {
 }
 
 enum Next {
-    /// Send these events. That covers the log up to the event with this ID.
-    Send(Vec<Raw>, EventId),
+    /// Send these events. That covers the log after one event and up to another.
+    Send {
+        pdus: Vec<Raw>,
+        after: EventId,
+        up_to: EventId,
+    },
     LookFurther,
     Wait(Share),
     /// The follower has left the room, and has been told all that it may know.
@@ -156,19 +185,21 @@ impl Sender {
             match next {
                 Next::Gone => return,
                 Next::LookFurther => {}
-                Next::Wait(Share::Everything) => drop(summary.changed().await),
-                Next::Wait(Share::OwnEvents) => {
+                Next::Wait(share) => {
                     let other_events = async {
                         let _ = summary.changed().await;
-                        sleep(Timers::DEFAULT.outbox_idle).await;
+                        if share == Share::OwnEvents {
+                            sleep(Timers::DEFAULT.outbox_idle).await;
+                        }
                     };
                     tokio::select! {
                         biased;
+                        back = self.joining.repeat() => progress = back,
                         _ = self.wake.changed() => {}
                         () = other_events => {}
                     }
                 }
-                Next::Send(pdus, up_to) => match self.send(pdus, up_to).await {
+                Next::Send { pdus, after, up_to } => match self.send(pdus, after, up_to).await {
                     Some(made) => {
                         progress = made;
                         backoff.reset();
@@ -183,15 +214,17 @@ impl Sender {
         }
     }
 
-    async fn send(&mut self, pdus: Vec<Raw>, up_to: EventId) -> Option<TransactionOutcome> {
-        let Self { matrix, room, name, .. } = &*self;
-        match send_anew(matrix, name, pdus, self.ignored).await {
+    async fn send(
+        &mut self,
+        pdus: Vec<Raw>,
+        after: EventId,
+        up_to: EventId,
+    ) -> Option<TransactionOutcome> {
+        let Self { matrix, room, name, joining, .. } = self;
+        match send_anew(matrix, name, pdus, joining.repeats).await {
             Ok(Answer { roomstate: false, pdus }) => {
-                // Synapse passes over the events of a room whose join it has not finished.
-                let is_ignored = pdus.is_some_and(|it| it.get() == "{}");
-                self.joining_until.take_if(|until| !is_ignored || now().time >= *until);
-                self.ignored += u32::from(self.joining_until.is_some());
-                self.joining_until.is_none().then_some(TransactionOutcome::DeliveredUpTo(up_to))
+                joining.note(after, pdus.is_some_and(|it| it.get() == "{}"));
+                Some(TransactionOutcome::DeliveredUpTo(up_to))
             }
             Ok(Answer { roomstate: true, .. }) => {
                 matrix.sync.room(room).heard_from(name, true);
@@ -239,7 +272,7 @@ fn next(
     }
     let (pdus, after) = batch(room, name, follower.share, start)?;
     if !pdus.is_empty() {
-        return Ok(Next::Send(pdus, after));
+        return Ok(Next::Send { pdus, after: follower.after, up_to: after });
     }
     // It is not worth a write: a restart only looks through these events again.
     roster(room)?.followers.insert(name.into(), Follower { after, ..follower });

@@ -308,7 +308,7 @@ fn a_banned_server_reads_its_ban_and_that_ban_s_ancestors_on_no_path_more() {
     let inbox = received.clone();
     let receive = put(async move |request: Signed| {
         inbox.lock().unwrap().push_str(&String::from_utf8_lossy(&request.body));
-        Json(json!({"pdus": {"$taken": {}}}))
+        Json(json!({"pdus": {}}))
     });
     let mut scene = Scene::new(1);
     let banned =

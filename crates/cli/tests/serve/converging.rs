@@ -545,6 +545,24 @@ fn a_refusal_puts_mirrors_in_doubt_only_once_no_server_of_the_room_shares_with_t
 }
 
 #[test]
+fn a_mirror_with_a_source_forgets_a_refusal_without_events_once_its_server_is_gone() {
+    let cast = Cast::new(room_of(20), 1, &[]);
+    let (mirror, room_id) = (&cast.honest[0], &cast.room.manifest.room_id);
+    let source = cast.newcomer(&[], 0);
+    join(&source, room_id, mirror);
+    let refuse = get(async || MatrixError::forbidden("not in this room"));
+    let refuser =
+        Stranger::serving(Router::new().route("/_roomstate/v1/rooms/{room_id}/heads", refuse));
+    let its_join = refuser.make_join(mirror, room_id, &format!("@it:{}", refuser.name)).unwrap();
+    refuser.send_join(mirror, &its_join, true).unwrap();
+    eventually(|| is_caught_up(mirror, room_id) == Some(false));
+    let sent = say(&source, room_id);
+    eventually(|| crate::replicating::has(mirror, room_id, &sent));
+    drop(refuser);
+    eventually(|| is_caught_up(mirror, room_id) == Some(true));
+}
+
+#[test]
 fn the_refusal_of_a_contact_without_a_user_puts_a_resident_in_doubt() {
     let cast = Cast::new(room_of(20), 0, &[None]);
     let (contact, room_id) = (&cast.rogues[0], &cast.room.manifest.room_id);

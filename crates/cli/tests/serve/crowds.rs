@@ -294,6 +294,40 @@ fn large_bans_do_not_multiply_the_work_before_the_ban_of_their_sender() {
 }
 
 #[test]
+fn a_ban_amid_the_merges_before_its_sender_s_own_ban_stays() {
+    let scene = Scene::new(1);
+    let (mut player, resident) = (scene.add_player(), &scene.residents[0]);
+    let moderator = resident.user("moderator");
+    let change = |sender: &str, user: &str, membership: &str| {
+        let change = json!({"sender": sender, "user_id": user, "membership": membership});
+        patiently(|| resident.in_room(&scene.room_id, "membership", change.clone()))
+    };
+    event_id(&change(&moderator, &moderator, "join"));
+    let fork = scene.set_power(0, json!({&moderator: 50}));
+    event_id(&change(&moderator, "@first:x.invalid", "ban"));
+    let mut sketch = scene.sketch(0);
+    let first = sketch.head();
+    for number in 0..1600 {
+        player.user = format!("@{number}:{}", player.server.name);
+        let parent = if number < 1200 { fork } else { first };
+        sketch.set_membership(&player, parent, &player.user, "join");
+    }
+    scene.deliver(0, &mut sketch);
+
+    let resolved = || resident.get("/_roomstate/v1/rooms").json["rooms"][0]["resolved"].take();
+    let (before, admin) = (resolved(), scene.admin(0));
+    let second = std::thread::scope(|scope| {
+        scope.spawn(|| event_id(&change(&admin, &moderator, "ban")));
+        eventually(|| resolved() != before);
+        change(&moderator, "@second:x.invalid", "ban")
+    });
+    // On a busy machine it may have come too late.
+    if second.status == 200 {
+        assert_eq!(scene.membership(0, "@second:x.invalid"), second.json["event_id"]);
+    }
+}
+
+#[test]
 fn closing_a_room_in_a_crowd_brings_no_other_event_however_many_bans_there_are() {
     let scene = Scene::new(1);
     let mut player = scene.add_player();

@@ -39,6 +39,7 @@ struct Store {
     /// Meanwhile it ignores transactions, and it remembers its answers.
     is_joining: bool,
     ignored: HashSet<String>,
+    passed_over: HashSet<EventId>,
     /// How many empty transactions it has had.
     greetings: usize,
     /// The code with which it refuses history, and how often it has.
@@ -84,6 +85,7 @@ async fn receive(
     store.greetings += usize::from(body["pdus"] == json!([]));
     if store.is_joining || store.ignored.contains(&transaction) {
         store.ignored.insert(transaction);
+        store.passed_over.extend(ids);
         return Json(json!({"pdus": {}}));
     }
     store.received.extend(&ids);
@@ -411,7 +413,9 @@ fn a_matrix_server_gets_the_events_that_have_crossed_its_join() {
     let path = format!("/_matrix/federation/v2/send_join/{}/{}", escape(&scene.room_id), join.id());
     let request = server.client.put(&contact.name, path).user_agent("Synapse/1");
     server.ask(request.json(&transaction([&join])["pdus"][0])).unwrap();
-    eventually(|| home.shared.lock().unwrap().ignored.len() >= 2);
+    // More than a transaction holds, since what is ignored must not hold up the rest.
+    let crossing = Vec::from_iter(crossing.into_iter().chain((0..60).map(|_| scene.say(0))));
+    eventually(|| crossing.iter().all(|it| home.shared.lock().unwrap().passed_over.contains(it)));
     home.shared.lock().unwrap().is_joining = false;
     eventually(|| crossing.iter().all(|it| home.has(*it)));
 }
@@ -686,6 +690,17 @@ fn a_moderator_s_refusal_of_a_gap_counts_until_it_answers() {
     scene.residents[1].start();
     assert_eq!((try_to_say(&scene), is_caught_up(&scene)), (503, false));
     home.shared.lock().unwrap().refusal = None;
+    eventually(|| try_to_say(&scene) == 200 && is_caught_up(&scene));
+}
+
+#[test]
+fn a_moderator_s_refusal_of_a_gap_ends_when_its_own_leave_comes() {
+    let (scene, home) = refusal_behind_a_gap(50, "M_FORBIDDEN", false);
+    eventually(|| !is_caught_up(&scene));
+    let (mut sketch, Player { user, .. }) = (scene.sketch(1), &home.player);
+    let parent = sketch.messages(&home.player, sketch.head(), 1);
+    sketch.set_membership(&home.player, parent, user, "leave");
+    home.push(&scene.residents[1], &sketch.take_unsent()[1..]);
     eventually(|| try_to_say(&scene) == 200 && is_caught_up(&scene));
 }
 

@@ -277,3 +277,19 @@ fn a_restored_server_gives_no_content_before_it_has_its_redactions_back() {
         );
     }
 }
+
+#[test]
+fn an_export_that_is_posted_after_a_loss_gives_content_only_if_nobody_could_have_redacted_it() {
+    let [mut node, mut other] = [(); 2].map(|()| with_key_outside(Node::new()).started());
+    let rooms = ["public", "invite"].map(|rule| create(&node, rule));
+    join(&other, &rooms[0], &node);
+    let sent = rooms.each_ref().map(|it| (it, say(&node, it).json["event_id"].take()));
+    let exports = rooms.each_ref().map(|it| node.get(&room_path(it, "export")).bytes).concat();
+    other.kill();
+    wipe(&mut node);
+    node.start();
+    node.wait_until_ready();
+    assert_eq!(node.post("/_roomstate/v1/import", str::from_utf8(&exports).unwrap()).status, 200);
+    let paths = sent.map(|(room, id)| room_path(room, &format!("events/{}", id.as_str().unwrap())));
+    assert_eq!(paths.map(|it| node.get(&it).status), [503, 200]);
+}

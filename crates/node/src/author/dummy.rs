@@ -14,6 +14,7 @@ use roomstate_event::{EventId, MAX_PREV_EVENTS, SigningKey};
 use roomstate_federation::now;
 use roomstate_protocol::Timers;
 use roomstate_protocol::merges::ancient_merge_delay;
+use roomstate_room::{Effect, Position};
 use tokio::time::{sleep, timeout};
 
 use super::overtaken::Endangered;
@@ -22,12 +23,16 @@ use crate::{Draft, JobError, LiveRoom, Priority, RoomHandle};
 
 /// The most dummy events that go before one restriction. They merge an extremity of each of 4,000 servers.
 const MAX_BEFORE_RESTRICTION: usize = 256;
-/// They also end once their merges have put so many events in conflict, which is some seconds of work.
+/// How often one request may seek the restrictions that it endangers, which can take a second.
+const MAX_SEARCHES_BEFORE_RESTRICTION: usize = 3;
+/// The dummy events also end once their merges have put so many events in conflict, which is some seconds of work.
 const MAX_CONFLICTS_BEFORE_RESTRICTION: u64 = 1 << 20;
 
 /// What the dummy events before one restriction have found out and used up.
 #[derive(Default)]
 struct MergesBefore {
+    /// How often the endangered restrictions have been sought, and the room's end at the last time.
+    searches: (usize, Position),
     endangered: Option<Endangered>,
     conflicts: u64,
 }
@@ -203,11 +208,18 @@ fn merge_once_before(
     let restriction = room.present().draft_on(usual, draft)?;
     let endangered = match &mut merges.endangered {
         Some(known) => known,
-        unknown => unknown.insert(Endangered::by(room, &restriction)?),
+        unknown => {
+            merges.searches = (merges.searches.0 + 1, room.end());
+            unknown.insert(Endangered::by(room, &restriction)?)
+        }
     };
     let tips = endangered.extremities_at_odds(room, &restriction, mergeable);
     if tips.is_empty() {
-        return Ok(false);
+        // A restriction that has come meanwhile may be endangered too.
+        let (searches, searched) = merges.searches;
+        let has_more = searched.until(room.end()).any(|it| room.effect_at(it) == Effect::Restricts);
+        merges.endangered = None;
+        return Ok(has_more && searches < MAX_SEARCHES_BEFORE_RESTRICTION);
     }
     let parents = room.present().parents_for_merge_of(&tips)?;
     let is_distant = room.is_costly(&parents)? || room.distance_from_present(&parents)? > 0;

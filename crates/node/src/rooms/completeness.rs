@@ -170,7 +170,9 @@ pub(crate) fn note_finding(
             Finding::Refusal(Vec::new())
         }
         // What a server has withheld from a mirror is still lacking when that server goes down.
-        Finding::Silence if !has_had_user(room) => return Ok(()),
+        Finding::Silence if !has_had_user(room) && !room.doubts.is_stood_in_for(server) => {
+            return Ok(());
+        }
         finding => finding,
     };
     Ok(room.doubts.note(&mut room.room, (server, is_trusted), finding)?)

@@ -457,6 +457,12 @@ impl<L: Log> Room<L> {
         joined
     }
 
+    /// Whether every user that the room has ever named is of this server.
+    pub fn names_only(&mut self, server: &str) -> bool {
+        let dag = &mut self.dag;
+        dag.servers.users(dag.history.names()).keys().all(|it| **it == *server)
+    }
+
     /// The `auth_events` that an event like `pdu` should have after `state`.
     pub fn auth_events_for(&mut self, state: StateId, pdu: &Pdu) -> Vec<EventId> {
         let (state, history) = (self.snapshot(state), &mut self.dag.history);

@@ -189,6 +189,11 @@ impl Doubts {
         lasting.filter(|(_, it)| !it.is_harmless(room)).map(|(server, _)| server.clone())
     }
 
+    /// Whether a server's refusal has named no events, and another server shares with us.
+    pub fn is_stood_in_for(&self, server: &ServerName) -> bool {
+        self.refusing.get(server).is_some_and(|it| it.has_other_source && it.building_on.is_empty())
+    }
+
     /// Whether a server has backed its refusal with an event that removes us.
     pub fn has_shown_removal(&self, server: &ServerName) -> bool {
         self.refusing.get(server).is_some_and(|it| it.has_shown_removal)

@@ -188,13 +188,18 @@ impl LiveRoom {
         self.standing.is_serving().then_some(()).ok_or_else(present::catching_up)
     }
 
-    /// Refuses with a retry hint while a known loss may have taken redactions. It guards the content
-    /// of events, which does change.
-    pub fn require_redactions(&self) -> Result<(), JobError> {
-        match self.context.losses.outstanding_in(self.room_id()).is_empty() {
-            true => Ok(()),
-            false => self.require_serving(),
+    /// Refuses with a retry hint while a known loss may have taken redactions that another server
+    /// could give back. It guards the content of events, which does change.
+    pub fn require_redactions(&mut self) -> Result<(), JobError> {
+        let context = self.context.clone();
+        if self.standing.is_serving() || context.losses.outstanding_in(self.room_id()).is_empty() {
+            return Ok(());
         }
+        let settings = &context.settings;
+        let is_alone = settings.replica_names().is_empty()
+            && self.names_only(&settings.name)
+            && self.waiting().next().is_none();
+        is_alone.then_some(()).ok_or_else(present::catching_up)
     }
 
     /// The error for an unknown event: 404, or a retry hint if the event may be one that this

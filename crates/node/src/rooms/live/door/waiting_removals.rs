@@ -92,7 +92,12 @@ pub fn note_history_refused(room: &mut LiveRoom, server: &str) -> Result<(), Job
     if !room.is_whole() {
         return Ok(());
     }
-    let Some(event) = waiter_delivered_by(room, server)? else { return Ok(()) };
+    let ids = waiters_delivered_by(room, server);
+    // A server that is out of the room itself refuses everybody, and did so before its leave came.
+    if has_leave_of(room, &ids, server)? {
+        return note_history_given(room, server);
+    }
+    let Some(event) = ids.into_iter().find(|id| lacks_ancestor(room, id)) else { return Ok(()) };
     let (context, state) = (room.context.clone(), room.present().state()?);
     let listed = listed_users(room, server)?;
     for join in room.joins_of(state, &context.settings.name) {
@@ -162,19 +167,21 @@ fn lacks_ancestor(room: &LiveRoom, id: &EventId) -> bool {
     room.is_waiting(id) && !room.is_held_up(id)
 }
 
-/// A waiting event that a server has delivered, unless the leave of one of its users is among them.
-/// A server that is out of the room itself refuses everybody.
-fn waiter_delivered_by(room: &mut LiveRoom, server: &str) -> Result<Option<EventId>, JobError> {
+fn waiters_delivered_by(room: &LiveRoom, server: &str) -> Vec<EventId> {
     let is_theirs =
         |id: &EventId| room.door.deliverer_and_origin(id).is_some_and(|[it, _]| *it == *server);
-    let ids = Vec::from_iter(room.waiting().filter(is_theirs).take(MAX_WAITERS_READ));
-    for id in &ids {
+    room.waiting().filter(is_theirs).take(MAX_WAITERS_READ).collect()
+}
+
+/// Whether one of the events ends the membership of a server's user.
+fn has_leave_of(room: &mut LiveRoom, ids: &[EventId], server: &str) -> Result<bool, JobError> {
+    for id in ids {
         let event = room.held(id)?;
         if event.state_key().is_some_and(|it| is_user_of(server, it)) && is_leave_or_ban(&event) {
-            return Ok(None);
+            return Ok(true);
         }
     }
-    Ok(ids.into_iter().find(|id| lacks_ancestor(room, id)))
+    Ok(false)
 }
 
 /// A server's users who have made the room, or have a level of their own.
