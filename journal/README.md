@@ -292,6 +292,7 @@ the README's [known issues](../README.md#known-issues).
 - [A ban of a moderator still undoes that moderator's bans beside a very large crowd or a far branch](bugs/a-moderator-s-ban-still-undoes-its-bans-on-some-forks.md).
 - [A moderator's large bans put off its own ban, and a flood the closing of a room](bugs/a-moderator-s-large-bans-put-off-its-own-ban.md).
 - [A new key and an older backup shut a notary out of its own room](bugs/a-new-key-shut-a-notary-out.md).
+- [An emptied server took a new replica's old copy of a room for the present](bugs/a-new-replica-s-old-copy-passed-for-the-present.md).
 - [A new resident's `explain` called an event unknown whose state it was giving](bugs/a-new-resident-called-an-answered-event-unknown-in-explain.md).
 - [A new resident denied an event whose state it had given as a member](bugs/a-new-resident-denies-what-it-had-resolved.md).
 - [A server that had just become a resident gave a state whose `history` link was 404](bugs/a-new-resident-gave-a-link-that-it-could-not-serve.md).

@@ -277,6 +277,21 @@ fn nor_does_a_former_replica_that_is_named_again() {
 }
 
 #[test]
+fn nor_does_one_that_has_run_alone_with_the_export() {
+    let [mut node, mut other] = [(); 2].map(|()| with_notes().started());
+    let (room_id, export, sent) = outdated_export(&node, &mut other);
+    let mut new = with_notes().with_keys(&keys_of(&node)).started();
+    wipe(&mut node);
+    new.post("/_roomstate/v1/import", &export);
+    eventually(|| present(&new, &room_id).status == 200);
+    new.kill();
+    let mut pair = paired(node, new);
+    pair.iter_mut().for_each(Node::start);
+    pair.iter().for_each(|node| eventually(|| losses(node) != json!([])));
+    assert_wait_for(&mut other, &pair, &room_id, &sent);
+}
+
+#[test]
 fn an_intact_server_goes_on_serving_beside_a_new_replica_that_was_once_emptied() {
     let [mut node, mut new] = [(); 2].map(|()| with_notes().started());
     let room_id = create(&node, "public");

@@ -10,8 +10,8 @@ use roomstate_protocol::replicas::DiskGeneration;
 use roomstate_store::Cause;
 use serde::{Deserialize, Serialize};
 
-use crate::rooms::Context;
-use crate::{JobError, errors};
+use crate::rooms::{Context, Rooms};
+use crate::{JobError, LiveRoom, Priority, errors};
 
 /// The last tick of each of our runs.
 const RUNS_TABLE: &str = "runs";
@@ -136,15 +136,28 @@ impl Generations {
 
     /// Takes over, once, the loss of a replica whose lost disk we did not know. A room that the
     /// operator brings here may be as old as one that is brought there.
-    pub async fn share_loss_of(&self, name: &ServerName, loss: OwnLoss) -> Result<(), JobError> {
+    pub async fn share_loss_of(
+        &self,
+        name: &ServerName,
+        loss: OwnLoss,
+        rooms: &Rooms,
+    ) -> Result<(), JobError> {
+        let (records, noticed) = (&self.context.records, loss.noticed_ms.to_be_bytes());
+        let get = |table, key: ServerName| records.run(move |it| it.get(table, key.as_bytes()));
+        if get(LOSSES_TABLE, name.clone()).await?.is_some_and(|it| it == noticed) {
+            return Ok(());
+        }
+        let is_new = get(REPLICAS_TABLE, name.clone()).await?.is_none();
+        // Being unnoted is not enough: so is an intact replica while an earlier loss is not accepted.
+        if is_new && !self.context.losses.may_lack_anything() {
+            for room in rooms.all().into_iter().filter(|it| !it.is_closed()) {
+                let name = name.clone();
+                room.run_admitted(Priority::Live, move |room| note_if_copy_of(room, &name)).await?;
+            }
+        }
         let (context, name) = (self.context.clone(), name.clone());
         errors::blocking_job(move || {
-            let get = |table| context.records.transact(|it| it.get(table, name.as_bytes()));
-            let noticed = loss.noticed_ms.to_be_bytes();
-            if get(LOSSES_TABLE)?.is_some_and(|it| it == noticed) {
-                return Ok(());
-            }
-            if loss.is_unnoted || get(REPLICAS_TABLE)?.is_none() {
+            if is_new || loss.is_unnoted {
                 context.take_over_loss_of(&name).map_err(JobError::unavailable)?;
             }
             context.records.transact(|it| it.put(LOSSES_TABLE, name.as_bytes(), &noticed))
@@ -184,4 +197,16 @@ impl Generations {
         });
         swap.await
     }
+}
+
+/// A room in which the replica has a user, and we have none, may have gone on without us. So it
+/// counts as one that the operator has brought.
+fn note_if_copy_of(room: &mut LiveRoom, replica: &ServerName) -> Result<(), JobError> {
+    let (state, context) = (room.present().state()?, room.context.clone());
+    if room.has_joined_member(state, replica)
+        && !room.has_joined_member(state, &context.settings.name)
+    {
+        context.room_files.note_early(room.room_id()).map_err(JobError::unavailable)?;
+    }
+    Ok(())
 }

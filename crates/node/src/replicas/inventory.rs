@@ -374,7 +374,7 @@ async fn read_page(
     }
     generations.examine(name, page.generation).await?;
     if let Some(loss) = page.own_loss {
-        generations.share_loss_of(name, loss).await?;
+        generations.share_loss_of(name, loss, &replicas.0.rooms).await?;
     }
     if page.has_lost {
         replicas.0.context.note_unaware(name).await?;
@@ -423,7 +423,8 @@ async fn serve_rooms(
     let (mut rooms, generations) = (replicas.0.rooms.all(), &replicas.0.generations);
     let is_replica = replicas.0.context.settings.is_replica(&origin);
     if let Some(noticed_ms) = lost_ms.filter(|_| is_replica) {
-        generations.share_loss_of(&origin, OwnLoss { noticed_ms, is_unnoted }).await?;
+        let loss = OwnLoss { noticed_ms, is_unnoted };
+        generations.share_loss_of(&origin, loss, &replicas.0.rooms).await?;
     }
     let is_complete = replicas.has_room_list();
     let mut page = Page { version: UNSEEN, is_complete, ticket, ..Page::default() };
