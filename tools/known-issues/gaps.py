@@ -4,7 +4,7 @@ from lib.hostile import Hostile, event_id
 from lib.scenarios import CONTROL, require, run, set_up, within
 
 
-def kick_behind_a_gap(has_replica, is_promoted_in_the_gap):
+def kick_behind_a_gap(has_replica, is_promoted_in_the_gap, replica_has_user=False):
     """A Matrix server's moderator kicks B's user and speaks. It sends the message alone, and refuses the history."""
     with set_up():
         servers = maker, server = Server("A"), Server("B")
@@ -15,6 +15,8 @@ def kick_behind_a_gap(has_replica, is_promoted_in_the_gap):
         home, room = Hostile(), maker.create()
         home.agent = "Synapse/1"
         server.settle_in(room, [maker])
+        if replica_has_user:
+            pair[1].settle_in(room, [maker])
         join, _ = home.become_member(maker, room)
         home.introduce(server, room)
         require(within(20, lambda: all(it.state(room, join).status == 200 for it in pair or [server])), "no sync")
@@ -22,13 +24,15 @@ def kick_behind_a_gap(has_replica, is_promoted_in_the_gap):
             server.kill()
         head = levels = maker.send(room, "m.room.power_levels", {"users": {home.user: 50}}, state_key="")
         require(is_promoted_in_the_gap or within(20, lambda: server.state(room, levels).status == 200), "no sync")
-        entry = maker.ok("an entry", in_room(room, f"entry?type=m.room.member&state_key={server.user}&inline=false")).json["entry"]
+        users = [it.user for it in (pair if replica_has_user else [server])]
+        entries = [maker.ok("an entry", in_room(room, f"entry?type=m.room.member&state_key={it}&inline=false")).json["entry"] for it in users]
         maker.kill()
         if is_promoted_in_the_gap:
             server.start()
-        kick = home.event(room, "m.room.member", {"membership": "leave"}, [head], [levels, join, entry], state_key=server.user)
+        for user, entry in zip(users, entries):
+            head = event_id(home.event(room, "m.room.member", {"membership": "leave"}, [head], [levels, join, entry], state_key=user))
         home.stock_reply = 403, {}, b'{"errcode":"M_FORBIDDEN","error":"Host not in room."}'
-        require(home.push(server, [home.message(room, [event_id(kick)], [levels, join])]), "the message is refused")
+        require(home.push(server, [home.message(room, [head], [levels, join])]), "the message is refused")
     for it in pair or [server]:
         require(within(20, lambda: it.state(room).json.get("caught_up") is False), f"B has no user left, and {it.name} says caught_up: true")
 
@@ -38,9 +42,14 @@ def replica_learns_of_a_kick_behind_a_gap():
     kick_behind_a_gap(not CONTROL, False)
 
 
+def server_learns_of_a_kick_beside_its_replica_s():
+    """B's replica has a user too, who is kicked as well. In the control B has no replica."""
+    kick_behind_a_gap(not CONTROL, False, replica_has_user=not CONTROL)
+
+
 def server_learns_of_a_new_moderator_s_kick_behind_a_gap():
     """The moderator's promotion is in the gap. In the control B has seen it."""
     kick_behind_a_gap(False, not CONTROL)
 
 
-run([replica_learns_of_a_kick_behind_a_gap, server_learns_of_a_new_moderator_s_kick_behind_a_gap], seconds=110)
+run([replica_learns_of_a_kick_behind_a_gap, server_learns_of_a_kick_beside_its_replica_s, server_learns_of_a_new_moderator_s_kick_behind_a_gap], seconds=110)
