@@ -216,6 +216,7 @@ the README's [known issues](../README.md#known-issues).
 - [A further user's join ended with the first user's error](bugs/a-further-user-got-the-first-user-s-error.md).
 - [A further user's join was judged by the copy of a room that its server had left](bugs/a-further-user-joined-a-room-that-was-left.md).
 - [One room with a gap stopped everything from that Synapse, in all rooms](bugs/a-gap-in-one-room-stopped-all-rooms.md).
+- [Another user's leave made a resident forget its waiting kick](bugs/a-guest-s-leave-hid-a-waiting-kick.md).
 - [After a heal, a server's next event passed over its own acknowledged events, and undid them](bugs/a-heal-passed-over-own-events.md).
 - [After a large heal, all that a resident sends is left out of the others' events and of members' state for ten minutes](bugs/a-healed-resident-s-events-are-held-back.md).
 - [A server showed a ban, and still let the banned server read and talk](bugs/a-held-ban-was-not-obeyed.md).
@@ -413,6 +414,7 @@ the README's [known issues](../README.md#known-issues).
 - [A stranger could have rejected events stored in a room that had assumptions or was being joined](bugs/a-stranger-stores-rejected-events-beside-assumptions.md).
 - [A witness that knew of a gap signed that its old heads were complete](bugs/a-stuck-witness-signed-fresh-times.md).
 - [A Synapse that left during an outage made a resident take itself for removed](bugs/a-synapse-that-left-stopped-a-resident.md).
+- [A Synapse whose user was banned during its join was never told](bugs/a-synapse-that-was-banned-while-joining-was-not-told.md).
 - [A loss that was taken over spread to intact replicas, and all stopped serving](bugs/a-taken-over-loss-stopped-intact-replicas.md).
 - [The test of 16,400 siblings now and then made one event twice, and never ended](bugs/a-test-made-one-event-twice.md).
 - [A test of a lost join failed now and then on a busy machine](bugs/a-test-read-before-its-join-was-resolved.md).

@@ -10,4 +10,4 @@
 
 **Test.** `matrix_servers::a_matrix_server_gets_the_events_that_have_crossed_its_join`.
 
-**Cost.** A server that never names events in its answers gets repeats for two minutes after its join and after each of our starts. What was ignored is forgotten if we restart before the repeat.
+**Cost.** A server that never names events in its answers gets repeats for two minutes after its join and after each of our starts.

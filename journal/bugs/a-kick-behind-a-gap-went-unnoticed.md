@@ -27,8 +27,9 @@ So can its server, by a refusal. If that server has itself been removed inside t
 In these cases the server still says `caught_up: true`, with an event counted in `waiting`, and acknowledges messages. A join by `POST …/membership` with `via` asks the other server in any case.
 
 - **The kick's sender has got its power inside the gap.** Any member can write the same event, citing power levels that do not exist, and refuse the history. No design can tell the two apart by what this server is sent.
+- **The kick is inside the gap, and the leave of another user of that server comes.** That server would send and refuse the same if the gap held its moderator's leave in place of our kick. Counting such a refusal [stopped an honest resident for good](a-synapse-that-left-stopped-a-resident.md).
 - **The server has replicas, and the kick itself does not come.** A refusal speaks only of the server that has asked, since Synapse always refuses a replica without a user. So that replica goes on as before, and so do both if both had users.
   Replicas would have to tell each other of their refusals. That needs a new field between them, and has not been tried.
 
-Both are in `tools/known-issues/gaps.py`. These were only read, and have no test. A refusal is missed if a leave of that server's user is waiting too, if the moderator's power comes from `users_default`, or after a refill until that server sends again.
+All are in `tools/known-issues/gaps.py`. These were only read, and have no test. A refusal is missed if the moderator's power comes from `users_default`, or after a refill until that server sends again.
 A waiting kick is missed if it cites an earlier join of the user, overtakes the join or the promotion, or came before the upgrade or before a restart in the middle of a refill, unless it comes again or its server refuses us. An ACL behind a gap counts only through a refusal.

@@ -4,7 +4,7 @@ from lib.hostile import Hostile, event_id
 from lib.scenarios import CONTROL, require, run, set_up, within
 
 
-def kick_behind_a_gap(has_replica, is_promoted_in_the_gap, replica_has_user=False):
+def kick_behind_a_gap(has_replica, is_promoted_in_the_gap, replica_has_user=False, guest_leaves=False):
     """A Matrix server's moderator kicks B's user and speaks. It sends the message alone, and refuses the history."""
     with set_up():
         servers = maker, server = Server("A"), Server("B")
@@ -32,7 +32,10 @@ def kick_behind_a_gap(has_replica, is_promoted_in_the_gap, replica_has_user=Fals
         for user, entry in zip(users, entries):
             head = event_id(home.event(room, "m.room.member", {"membership": "leave"}, [head], [levels, join, entry], state_key=user))
         home.stock_reply = 403, {}, b'{"errcode":"M_FORBIDDEN","error":"Host not in room."}'
-        require(home.push(server, [home.message(room, [head], [levels, join])]), "the message is refused")
+        last = home.message(room, [head], [levels, join])
+        if guest_leaves:
+            last = home.event(room, "m.room.member", {"membership": "leave"}, [head], [levels, join], state_key=f"@guest:{home.name}")
+        require(home.push(server, [last]), "the last event is refused")
     for it in pair or [server]:
         require(within(20, lambda: it.state(room).json.get("caught_up") is False), f"B has no user left, and {it.name} says caught_up: true")
 
@@ -47,9 +50,15 @@ def server_learns_of_a_kick_beside_its_replica_s():
     kick_behind_a_gap(not CONTROL, False, replica_has_user=not CONTROL)
 
 
+def server_learns_of_a_kick_behind_a_guest_s_leave():
+    """What comes is the removal of another user of the Matrix server. In the control it is a message."""
+    kick_behind_a_gap(False, False, guest_leaves=not CONTROL)
+
+
 def server_learns_of_a_new_moderator_s_kick_behind_a_gap():
     """The moderator's promotion is in the gap. In the control B has seen it."""
     kick_behind_a_gap(False, not CONTROL)
 
 
-run([replica_learns_of_a_kick_behind_a_gap, server_learns_of_a_kick_beside_its_replica_s, server_learns_of_a_new_moderator_s_kick_behind_a_gap], seconds=110)
+run([replica_learns_of_a_kick_behind_a_gap, server_learns_of_a_kick_beside_its_replica_s, server_learns_of_a_kick_behind_a_guest_s_leave,
+     server_learns_of_a_new_moderator_s_kick_behind_a_gap], seconds=110)

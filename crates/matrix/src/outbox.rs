@@ -176,7 +176,8 @@ impl Sender {
             let _ = summary.wait_for(|it| it.standing.is_serving()).await;
             self.wake.mark_unchanged();
             let (matrix, name) = (self.matrix.clone(), self.name.clone());
-            let look = move |room: &mut LiveRoom| next(&matrix, room, &name, progress);
+            let goes_back = self.joining.ignored_after.is_some();
+            let look = move |room: &mut LiveRoom| next(&matrix, room, &name, progress, goes_back);
             let Ok(next) = self.room.run(Priority::Feed, look).await else {
                 sleep(*pauses.start()).await;
                 continue;
@@ -238,12 +239,14 @@ impl Sender {
     }
 }
 
-/// Saves the progress, and looks at what comes after it.
+/// Saves the progress, and looks at what comes after it. While the sender `goes_back` to ignored
+/// events, a follower is kept although it is out of the room: its removal may be among them.
 fn next(
     matrix: &Matrix,
     room: &mut LiveRoom,
     name: &ServerName,
     progress: TransactionOutcome,
+    goes_back: bool,
 ) -> Result<Next, JobError> {
     room.require_serving()?;
     let end = |room: &mut LiveRoom, mistaken| {
@@ -259,12 +262,16 @@ fn next(
         TransactionOutcome::RunsRoomstate => return end(room, true),
         TransactionOutcome::DeliveredUpTo(after) => {
             follower.after = after;
-            store_follower(room, name, follower)?;
+            match goes_back {
+                // After a restart it is to begin at the ignored events.
+                true => drop(roster(room)?.followers.insert(name.into(), follower)),
+                false => store_follower(room, name, follower)?,
+            }
         }
     }
     let start = room.position(&follower.after).map_or(room.end().back(MAX_SCANNED), |at| at + 1);
     if start == room.end() {
-        return if room.present().is_in_room(name)? {
+        return if goes_back || room.present().is_in_room(name)? {
             Ok(Next::Wait(follower.share))
         } else {
             end(room, false)

@@ -421,6 +421,32 @@ fn a_matrix_server_gets_the_events_that_have_crossed_its_join() {
 }
 
 #[test]
+fn a_matrix_server_that_is_banned_while_it_is_joining_is_told_afterwards() {
+    [false, true].into_iter().for_each(ban_while_joining);
+}
+
+fn ban_while_joining(restarts: bool) {
+    let (mut scene, home) = (Scene::new(1), Homeserver::new());
+    let (Player { server, user }, contact) = (&home.player, &scene.residents[0]);
+    let join = server.make_join(contact, &scene.room_id, user).unwrap();
+    home.shared.lock().unwrap().is_joining = true;
+    let path = format!("/_matrix/federation/v2/send_join/{}/{}", escape(&scene.room_id), join.id());
+    let request = server.client.put(&contact.name, path).user_agent("Synapse/1");
+    server.ask(request.json(&transaction([&join])["pdus"][0])).unwrap();
+    let ban = scene.set_membership(0, user, "ban");
+    eventually(|| home.shared.lock().unwrap().passed_over.contains(&ban));
+    if restarts {
+        // A repeat shows that the first answer has been dealt with.
+        let before = home.shared.lock().unwrap().ignored.len();
+        eventually(|| home.shared.lock().unwrap().ignored.len() > before);
+        scene.say(0);
+        scene.restart_all();
+    }
+    home.shared.lock().unwrap().is_joining = false;
+    eventually(|| home.has(ban));
+}
+
+#[test]
 fn an_event_that_synapse_could_not_store_is_not_made() {
     let scene = Scene::new(2);
     let member = Node::new().with("--witness", &scene.residents[1].name).with("--threshold", "1");
@@ -702,6 +728,19 @@ fn a_moderator_s_refusal_of_a_gap_ends_when_its_own_leave_comes() {
     sketch.set_membership(&home.player, parent, user, "leave");
     home.push(&scene.residents[1], &sketch.take_unsent()[1..]);
     eventually(|| try_to_say(&scene) == 200 && is_caught_up(&scene));
+}
+
+#[test]
+fn a_kick_behind_a_gap_outlasts_the_refusal_that_came_before_it() {
+    let (scene, home) = refusal_behind_a_gap(50, "M_FORBIDDEN", false);
+    eventually(|| !is_caught_up(&scene));
+    let (mut sketch, guest) = (scene.sketch(1), format!("@guest:{}", home.player.server.name));
+    let parent = sketch.messages(&home.player, sketch.head(), 1);
+    let leave = sketch.set_membership(&home.player, parent, &guest, "leave");
+    sketch.set_membership(&home.player, leave, &scene.admin(1), "leave");
+    home.push(&scene.residents[1], &sketch.take_unsent()[1..]);
+    wait_for_two_refusals(&home);
+    assert_eq!((try_to_say(&scene), is_caught_up(&scene)), (503, false));
 }
 
 #[test]

@@ -114,7 +114,7 @@ impl Homeserver {
                 return Err(MatrixError::internal("not now"));
             }
             inbox.received.extend(pdus.as_array().unwrap().iter().cloned());
-            Ok(Json(json!({"pdus": {}})))
+            Ok(Json(json!({"pdus": {"$taken": {}}})))
         };
         let routes = Router::new()
             .route("/_matrix/federation/v1/make_join/{room}/{user}", get(make_join))

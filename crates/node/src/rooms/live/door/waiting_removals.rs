@@ -132,7 +132,10 @@ pub(super) fn note(room: &mut LiveRoom, id: EventId, user: &str) -> Result<(), J
     let (event, state) = (room.held(&id)?, room.present().state()?);
     let join = room.get(state, "m.room.member", user);
     let Some(join) = join.filter(|it| event.auth_events().contains(it)) else { return Ok(()) };
-    if has_power(room, &event)? && !is_ended(room, &join)? {
+    // A refusal can be taken back, so it gives way to the removal itself.
+    let is_shown =
+        room.door.waiting_removals.by_join.get(&join).is_some_and(|it| it.moderator.is_none());
+    if has_power(room, &event)? && !(is_shown && is_ended(room, &join)?) {
         save(room, join, Removal { event: id, moderator: None })?;
     }
     Ok(())
