@@ -167,6 +167,7 @@ the README's [known issues](../README.md#known-issues).
 - [A message that came blank came blank a second time](bugs/a-blank-message-came-blank-again.md).
 - [`audit` passes a database that has dropped a branch older than a gap, whose state should have won against a concurrent change](bugs/a-branch-behind-a-gap-is-not-missed.md).
 - [A planned demotion still undid the server's own acknowledged bans, if they kept coming or overtook a retry](bugs/a-busy-moderator-lost-acknowledged-bans.md).
+- [A Synapse that was banned during its join is not told while the room is busy](bugs/a-busy-room-puts-off-the-repeat-of-a-ban.md).
 - [After a heal, a request that changed state back got 200 and made no event](bugs/a-change-back-was-taken-for-a-retry.md).
 - [A state event without a `txn_id` merged no lagging branch, so banning a moderator undid its ban](bugs/a-check-for-a-retry-used-up-a-due-merge.md).
 - [Checking a `checkpoint` certificate could cost more than resolving the whole room](bugs/a-checkpoint-cost-more-than-resolving.md).
@@ -416,6 +417,7 @@ the README's [known issues](../README.md#known-issues).
 - [A Synapse that left during an outage made a resident take itself for removed](bugs/a-synapse-that-left-stopped-a-resident.md).
 - [A Synapse whose user was banned during its join was never told](bugs/a-synapse-that-was-banned-while-joining-was-not-told.md).
 - [A loss that was taken over spread to intact replicas, and all stopped serving](bugs/a-taken-over-loss-stopped-intact-replicas.md).
+- [A test failed now and then because a random key contained its word](bugs/a-test-found-its-word-in-a-random-key.md).
 - [The test of 16,400 siblings now and then made one event twice, and never ended](bugs/a-test-made-one-event-twice.md).
 - [A test of a lost join failed now and then on a busy machine](bugs/a-test-read-before-its-join-was-resolved.md).
 - [The test's flood over QUIC reached the limit of its address only by accident](bugs/a-test-s-flood-over-quic-was-too-small.md).
@@ -458,6 +460,7 @@ the README's [known issues](../README.md#known-issues).
 - [A server that left in a partition and joined again was shut out](bugs/an-earlier-leave-shut-out-a-server-that-had-rejoined.md).
 - [A test of bad contacts failed now and then, because an earlier newcomer sent the join's state](bugs/an-earlier-newcomer-raced-a-test-s-good-contact.md).
 - [Any user of a Synapse could cut that whole Synapse off](bugs/an-edu-cut-a-synapse-off.md).
+- [A join through a contact that has lost the room gets 404](bugs/an-emptied-contact-denies-the-room.md).
 - [A server that had lost a room gave an empty export and an empty backup, with 200](bugs/an-empty-backup-got-200.md).
 - [A member that served an endless line kept real ancestors from being asked for](bugs/an-endless-line-hid-real-ancestors.md).
 - [An event lay for 33 seconds in the inbox of a Synapse with the module](bugs/an-event-lay-in-synapse-s-inbox.md).

@@ -88,7 +88,7 @@ fn a_server_s_own_redacted_events_do_not_keep_honest_ones_blank() {
     scene.converge();
 
     scene.residents[0].save(&events[5000..]);
-    let is_honest_and_whole = |it: &&Pdu| it.is_whole() && it.content().contains("Hi");
+    let is_honest_and_whole = |it: &&Pdu| it.is_whole() && it.content() == r#"{"body":"Hi"}"#;
     let whole =
         || export(&scene.residents[1], &scene.room_id).iter().filter(is_honest_and_whole).count();
     eventually(|| whole() == 10);
