@@ -62,7 +62,9 @@ impl<'a> Backfill<'a> {
             ids.iter().take(RemoteHistory::MAX_ASKED).map(|id| (u64::MAX, *id)).collect();
         let (mut pages, began) = (Vec::new(), Instant::now());
         while !self.frontier.is_empty() {
-            if pages.len() == MAX_BRIDGED_PAGES || began.elapsed() > Timers::DEFAULT.gap_descent {
+            if pages.len() == MAX_BRIDGED_PAGES
+                || began.elapsed() > Timers::DEFAULT.matrix.gap_descent
+            {
                 return Err(ClientError::BadResponse("the gap has no end".into()));
             }
             let seeds = self.seeds();
@@ -75,7 +77,7 @@ impl<'a> Backfill<'a> {
         }
         let RemoteHistory { room, holder, .. } = self.history;
         while let Some(seeds) =
-            pages.pop().filter(|_| began.elapsed() < 2 * Timers::DEFAULT.gap_descent)
+            pages.pop().filter(|_| began.elapsed() < 2 * Timers::DEFAULT.matrix.gap_descent)
         {
             let events = ancestry(&seeds, self.history.backfill(&seeds).await?);
             let events = self.matrix.sync.keep_verified(room.keys(), events, holder, Pace::Full);

@@ -130,7 +130,7 @@ pub async fn compare_followers(
 ) {
     let is_news = move |room: &mut LiveRoom| {
         let Roster { lists_read, digest, .. } = roster(room)?;
-        lists_read.retain(|_, at| at.elapsed() < Timers::DEFAULT.followers_memory);
+        lists_read.retain(|_, at| at.elapsed() < Timers::DEFAULT.matrix.followers_memory);
         let is_news = theirs != *digest && !lists_read.contains_key(&theirs);
         lists_read.entry(theirs).or_insert_with(Instant::now);
         Ok(is_news)
@@ -150,7 +150,7 @@ async fn swap_followers(
     let request = matrix.client.post(resident, room_path(room.room_id(), "followers"));
     let response = request
         .json(&List { followers, after })
-        .timeout(Timers::DEFAULT.followers_swap)
+        .timeout(Timers::DEFAULT.matrix.followers_swap)
         .send()
         .await
         .ok()?;
@@ -201,7 +201,8 @@ pub(super) async fn swap(
     if let Some(join) = after {
         matrix.sync.room(&room).heard_from(&request.origin, true);
         let arrival =
-            timeout(Timers::DEFAULT.followers_swap, sync::resolved(&room, &mut vec![join])).await;
+            timeout(Timers::DEFAULT.matrix.followers_swap, sync::resolved(&room, &mut vec![join]))
+                .await;
         arrival.map_err(|_| errors::unavailable("that join has not come yet"))??;
     }
     hear_of(&matrix, &room, followers).await?;

@@ -67,7 +67,8 @@ async fn fetch_whole(
     let read = (Instant::now(), Arc::downgrade(&reading));
     let choose = move |room: &mut LiveRoom| {
         let child = waiter_known_to(room, &name, &redacted);
-        let (StateReads(reads), pause) = (room.slot().0, *Timers::DEFAULT.whole_copies.start());
+        let (StateReads(reads), pause) =
+            (room.slot().0, *Timers::DEFAULT.sync.whole_copies.start());
         reads.retain(|_, (at, reading)| at.elapsed() < pause || reading.strong_count() > 0);
         let child = child.filter(|_| !reads.contains_key(&name));
         reads.extend(child.map(|_| (name, read)));
@@ -108,5 +109,5 @@ async fn bridge(matrix: Matrix, room: RoomHandle, holder: ServerName) {
     }
     matrix.sync.room(&room).tell_partners();
     // A gap that cannot be filled is not walked all the time.
-    tokio::time::sleep(*Timers::DEFAULT.whole_copies.start()).await;
+    tokio::time::sleep(*Timers::DEFAULT.sync.whole_copies.start()).await;
 }

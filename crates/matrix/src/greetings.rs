@@ -64,7 +64,7 @@ async fn keep_greeting(matrix: Matrix, room: RoomHandle) {
     let mut retries = BTreeMap::<ServerName, (Backoff, Time)>::new();
     while summary.wait_for(|it| it.standing.is_serving()).await.is_ok() {
         let Ok(unmet) = room.run(Priority::Bulk, unmet_servers).await else {
-            sleep(*TIMERS.greeting_retry.start()).await;
+            sleep(*TIMERS.matrix.greeting_retry.start()).await;
             continue;
         };
         retries.retain(|name, _| unmet.as_ref().is_some_and(|it| it.contains(name)));
@@ -73,7 +73,7 @@ async fn keep_greeting(matrix: Matrix, room: RoomHandle) {
         let greetings = due.clone().into_iter().map(|name| greet(&matrix, &room, name));
         stream::iter(greetings).buffered(GREETED_AT_ONCE).count().await;
         for name in due {
-            let new = || (Backoff::gentle(&TIMERS.greeting_retry), now().time);
+            let new = || (Backoff::gentle(&TIMERS.matrix.greeting_retry), now().time);
             let (backoff, next_try) = retries.entry(name).or_insert_with(new);
             *next_try = now().time + backoff.fail(&mut rand::rng());
         }
@@ -85,7 +85,7 @@ async fn keep_greeting(matrix: Matrix, room: RoomHandle) {
             Some(next_try) => drop(timeout(next_try.since(now().time), news).await),
             None => news.await,
         }
-        sleep(*TIMERS.greeting_retry.start()).await;
+        sleep(*TIMERS.matrix.greeting_retry.start()).await;
         while commits.try_next().is_some() {}
     }
 }
@@ -140,6 +140,6 @@ pub(super) async fn greet(matrix: &Matrix, room: &RoomHandle, name: ServerName) 
 }
 
 async fn send_greeting(matrix: &Matrix, name: &ServerName) -> Option<Answer> {
-    let greeting = timeout(TIMERS.greeting, send_transaction(matrix, name, Vec::new()));
-    tokio::join!(greeting, sleep(TIMERS.greeting_pace)).0.ok()?.ok()
+    let greeting = timeout(TIMERS.matrix.greeting, send_transaction(matrix, name, Vec::new()));
+    tokio::join!(greeting, sleep(TIMERS.matrix.greeting_pace)).0.ok()?.ok()
 }

@@ -256,7 +256,7 @@ impl Handshake<'_> {
         let (room_id, id) = (escape(self.room_id), escape(&event.id().to_string()).to_string());
         let path = format!("/_matrix/federation/{endpoint}/{room_id}/{id}{query}");
         let request = self.matrix.client.put(self.resident, path).json(&Raw::from(event));
-        let request = request.timeout(Timers::DEFAULT.matrix_send_join);
+        let request = request.timeout(Timers::DEFAULT.matrix.matrix_send_join);
         request.max_response_bytes(MAX_RECEIPT_BYTES).send().await?.json().await
     }
 }

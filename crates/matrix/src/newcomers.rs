@@ -72,7 +72,7 @@ pub(super) async fn keep_meeting(matrix: Matrix, room: RoomHandle) {
         let (round, next_round) = planned.inspect(|_| new.clear()).unwrap_or_default();
         let work = async {
             meet(&matrix, &room, round).await;
-            sleep(TIMERS.newcomers_round).await;
+            sleep(TIMERS.matrix.newcomers_round).await;
         };
         // The room soon forgets who has delivered what, so we listen all the while.
         tokio::select! {
@@ -143,7 +143,7 @@ async fn ask(
     names: Vec<ServerName>,
 ) -> Result<(), MatrixError> {
     let request = matrix.client.post(&resident, room_path(room.room_id(), "newcomers"));
-    let request = request.json(&names).timeout(TIMERS.greeting);
+    let request = request.json(&names).timeout(TIMERS.matrix.greeting);
     let answer = match async { request.send().await?.json::<Answer>().await }.await {
         Ok(answer) => Some(answer),
         // A resident that is busy is still there, and will find out.
@@ -264,8 +264,13 @@ fn read(room: &mut LiveRoom) -> Result<Newcomers, JobError> {
 impl Newcomer {
     /// The first question waits for a round, in which the resident that took the join notes what it knows.
     fn new(resident: Option<ServerName>) -> Self {
-        let greetings = Backoff::gentle(&TIMERS.greeting_retry);
-        Self { resident, questions: 0, greetings, not_before: now().time + TIMERS.newcomers_round }
+        let greetings = Backoff::gentle(&TIMERS.matrix.greeting_retry);
+        Self {
+            resident,
+            questions: 0,
+            greetings,
+            not_before: now().time + TIMERS.matrix.newcomers_round,
+        }
     }
 
     /// The resident to ask now. Without one, the newcomer is to be greeted.
@@ -276,7 +281,7 @@ impl Newcomer {
             Some(_) => self.questions += 1,
             None => {
                 let pause = self.greetings.fail(&mut rand::rng());
-                self.not_before = now().time + TIMERS.greeting + pause;
+                self.not_before = now().time + TIMERS.matrix.greeting + pause;
             }
         }
         resident

@@ -100,7 +100,7 @@ pub(super) fn start_sending(matrix: &Matrix, room: &RoomHandle, name: &ServerNam
     }
     let (destination, wake) = (outbox.destination(name), senders.wake.subscribe());
     let (matrix, name) = (matrix.clone(), name.into());
-    let until = Some(now().time + Timers::DEFAULT.follower_joining);
+    let until = Some(now().time + Timers::DEFAULT.matrix.follower_joining);
     let joining = Joining { until, ignored_after: None, repeats: 0 };
     let sender = Sender { matrix, room: room.clone(), name, destination, wake, joining };
     room.spawn(sender.run(greeting));
@@ -135,8 +135,14 @@ impl Joining {
     async fn repeat(&mut self) -> TransactionOutcome {
         let Some(after) = self.ignored_after else { return std::future::pending().await };
         if self.until.is_some() {
-            sleep(Timers::DEFAULT.outbox_retry.start().saturating_mul(1 << self.repeats.min(6)))
-                .await;
+            sleep(
+                Timers::DEFAULT
+                    .matrix
+                    .outbox_retry
+                    .start()
+                    .saturating_mul(1 << self.repeats.min(6)),
+            )
+            .await;
         }
         (self.ignored_after, self.repeats) = (None, self.repeats + 1);
         TransactionOutcome::DeliveredUpTo(after)
@@ -170,7 +176,7 @@ impl Sender {
             let _ = send_transaction(&self.matrix, &self.name, Vec::new()).await;
         }
         let (mut summary, mut progress) = (self.room.watch(), TransactionOutcome::None);
-        let pauses = &Timers::DEFAULT.outbox_retry;
+        let pauses = &Timers::DEFAULT.matrix.outbox_retry;
         let mut backoff = Backoff::gentle(pauses);
         loop {
             let _ = summary.wait_for(|it| it.standing.is_serving()).await;
@@ -190,7 +196,7 @@ impl Sender {
                     let other_events = async {
                         let _ = summary.changed().await;
                         if share == Share::OwnEvents {
-                            sleep(Timers::DEFAULT.outbox_idle).await;
+                            sleep(Timers::DEFAULT.matrix.outbox_idle).await;
                         }
                     };
                     tokio::select! {
@@ -353,7 +359,7 @@ async fn send_anew(
     let request = matrix.client.put(name, format!("/_matrix/federation/v1/send/{id}"));
     request
         .json(&wire::OwnTransaction::new(matrix, pdus))
-        .timeout(Timers::DEFAULT.matrix_transaction)
+        .timeout(Timers::DEFAULT.matrix.matrix_transaction)
         .send()
         .await?
         .json()

@@ -140,7 +140,7 @@ async fn finish(matrix: &Matrix, join: &Join, saved: &SavedJoin) -> Result<(), M
     add_holders(&room, &saved.status.sender, saved.residents.clone()).await?;
     matrix.sync.room(&room).ask_for_ancestors(&saved.status.sender);
 
-    let pauses = &Timers::DEFAULT.plain_join_rounds;
+    let pauses = &Timers::DEFAULT.matrix.plain_join_rounds;
     let (mut backoff, mut states_read) = (Backoff::new(pauses), HashSet::new());
     loop {
         for holder in saved.residents.iter().rev() {

@@ -80,12 +80,13 @@ fn note(room: &mut LiveRoom, name: &ServerName, events: &[Pdu]) -> Result<bool, 
 }
 
 async fn keep_fetching(matrix: Matrix, room: RoomHandle, sender: Sender) {
-    let (mut backoff, began) = (Backoff::gentle(&TIMERS.refetch_retry), now().time);
+    let (mut backoff, began) = (Backoff::gentle(&TIMERS.matrix.refetch_retry), now().time);
     let mut refused = Vec::new();
     loop {
         let pause = backoff.fail(&mut rand::rng());
         sleep(pause).await;
-        let (name, is_late) = (sender.name.clone(), now().since(began) > TIMERS.refetch_stranger);
+        let (name, is_late) =
+            (sender.name.clone(), now().since(began) > TIMERS.matrix.refetch_stranger);
         let settled = std::mem::take(&mut refused);
         let look = move |room: &mut LiveRoom| next(room, &name, &settled, is_late);
         match room.run(Priority::Live, look).await {

@@ -125,7 +125,7 @@ impl RemoteHistory<'_> {
 
     async fn page(&self, request: Request) -> Result<Vec<Pdu>, ClientError> {
         let request =
-            request.timeout(Timers::DEFAULT.matrix_page).max_response_bytes(MAX_PAGE_BYTES);
+            request.timeout(Timers::DEFAULT.matrix.matrix_page).max_response_bytes(MAX_PAGE_BYTES);
         let Transaction { mut pdus } = request.send().await?.json().await?;
         pdus.truncate(MAX_EVENTS);
         Ok(of_room(self.room, &pdus))
@@ -148,7 +148,7 @@ impl RemoteHistory<'_> {
 fn as_listing(request: Request) -> Request {
     request
         .lane(Lane::Bulk)
-        .timeout(Timers::DEFAULT.matrix_state)
+        .timeout(Timers::DEFAULT.matrix.matrix_state)
         .max_response_bytes(MAX_STATE_BYTES)
 }
 

@@ -88,7 +88,8 @@ impl LargeReplies {
             return Err(refusal());
         }
         if rivals().count() >= if is_large_room { LARGE_ROOM_PLACES } else { SMALL_ROOM_PLACES } {
-            let is_overdue = |it: &&Place| now.since(it.since) >= Timers::DEFAULT.large_reply_stay;
+            let is_overdue =
+                |it: &&Place| now.since(it.since) >= Timers::DEFAULT.admission.large_reply_stay;
             let loser = rivals().find(|it| held_by(&it.reader) > 1);
             let loser = loser.or_else(|| rivals().find(is_overdue));
             loser.filter(|_| held_by(&reader) == 0).ok_or_else(refusal)?.give_way();
@@ -229,7 +230,7 @@ mod tests {
         let _others = [3, 4].map(|it| begin(Time::ZERO, it, true).unwrap());
         assert_eq!(have_ended(), [true, false, true, false]);
         assert!(begin(Time::ZERO, 5, true).is_err());
-        assert!(begin(Time::ZERO + Timers::DEFAULT.large_reply_stay, 5, true).is_ok());
+        assert!(begin(Time::ZERO + Timers::DEFAULT.admission.large_reply_stay, 5, true).is_ok());
         assert_eq!(have_ended(), [true, true, true, false]);
     }
 }

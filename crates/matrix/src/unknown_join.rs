@@ -25,7 +25,7 @@ pub(super) async fn fetch(
     sender: &Sender,
     events: &[Pdu],
 ) -> Result<bool, MatrixError> {
-    let (origin, wait) = (&sender.name, Timers::DEFAULT.unknown_join);
+    let (origin, wait) = (&sender.name, Timers::DEFAULT.admission.unknown_join);
     let own = events.iter().filter(|event| event.origin() == origin);
     let (name, mut cited) =
         (origin.clone(), Vec::from_iter(own.flat_map(Pdu::auth_events).copied()));

@@ -115,7 +115,7 @@ impl PublicHalf {
 /// Whether the key in this file was made within the last day.
 pub(crate) fn is_new(path: &Path) -> bool {
     let age = fs::metadata(path).and_then(|file| file.modified()).map(|at| at.elapsed());
-    age.is_ok_and(|age| age.unwrap_or_default() < Timers::DEFAULT.new_own_key)
+    age.is_ok_and(|age| age.unwrap_or_default() < Timers::DEFAULT.keys.new_own_key)
 }
 
 /// Letters and digits that nobody has used before.

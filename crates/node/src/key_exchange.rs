@@ -109,7 +109,7 @@ async fn serve_documents(
 /// Gets the documents for events that came in under our own sources of keys, as those of an offline
 /// import do. Without them we could not hand those events on.
 pub async fn complete_documents(store: KeyStore, room: RoomHandle) {
-    let (keys, mut backoff) = (room.keys(), Backoff::new(&Timers::DEFAULT.key_search));
+    let (keys, mut backoff) = (room.keys(), Backoff::new(&Timers::DEFAULT.keys.key_search));
     while keys.has_notaries() {
         let (own, held) = (store.snapshot(), keys.clone());
         let list = move |room: &mut crate::LiveRoom| {
@@ -140,7 +140,7 @@ pub async fn seek_lost_keys(losses: Losses, room: RoomHandle) {
     let (mut losses, mut last) = (losses.watch(), None);
     let concerns = |it: &&Loss| it.room_id.as_ref().is_none_or(|id| id == room.room_id());
     let newest = |list: &Vec<Loss>| list.iter().filter(concerns).map(|it| it.serial).max();
-    let (mut wanted, mut backoff) = (Vec::new(), Backoff::new(&Timers::DEFAULT.key_search));
+    let (mut wanted, mut backoff) = (Vec::new(), Backoff::new(&Timers::DEFAULT.keys.key_search));
     loop {
         let loss = newest(&losses.borrow_and_update());
         if loss > last

@@ -33,7 +33,7 @@ impl Records {
     /// Gets the remains of replaced values off the disk, once no backup is reading the file.
     pub(crate) async fn scrub(&self) {
         while !self.run(Database::scrub).await.unwrap_or(true) {
-            tokio::time::sleep(Timers::DEFAULT.scrub_delay).await;
+            tokio::time::sleep(Timers::DEFAULT.disk.scrub_delay).await;
         }
     }
 

@@ -80,9 +80,11 @@ impl WriteBatches {
 
     async fn keep_saving(self, room_id: RoomId) {
         while let Some(batch) = self.take_batch(&room_id) {
-            let _ =
-                timeout(Timers::DEFAULT.write_batch, tokio::spawn(self.clone().save_batch(batch)))
-                    .await;
+            let _ = timeout(
+                Timers::DEFAULT.author.write_batch,
+                tokio::spawn(self.clone().save_batch(batch)),
+            )
+            .await;
         }
     }
 

@@ -125,7 +125,7 @@ mod tests {
     use super::*;
 
     const RATES: Rates = Rates { cpu_percent: 10, bytes_per_second: 1000 };
-    const BURST: Duration = crate::Timers::DEFAULT.budget_burst;
+    const BURST: Duration = crate::Timers::DEFAULT.admission.budget_burst;
 
     fn sender(name: &str, address: u8) -> Sender {
         Sender { name: name.into(), address: Some([10, 0, 0, address].into()) }

@@ -44,7 +44,7 @@ struct Stream<T> {
 impl<T> HistoryStreams<T> {
     /// No stream is open.
     pub fn new(timers: &Timers) -> Self {
-        let (stall, stay) = (timers.history_reader_stall, timers.history_check);
+        let (stall, stay) = (timers.answers.history_reader_stall, timers.join.history_check);
         Self { streams: BTreeMap::new(), opened: 0, stall, stay }
     }
 
@@ -147,7 +147,7 @@ mod tests {
         assert_eq!((100..200).filter(|&name| is_let_in(start, name, 0)).count(), 16);
         assert!((1..16).all(|other| is_let_in(start, other.into(), other)));
         assert!(!is_let_in(start, 100, 0) && !is_let_in(start, 16, 16));
-        assert!(is_let_in(start + timers.history_check, 16, 16));
+        assert!(is_let_in(start + timers.join.history_check, 16, 16));
     }
 
     #[test]
@@ -157,7 +157,7 @@ mod tests {
         let opened = (0..).map_while(|number| streams.open(start, server(number), LARGE_ROOM));
         let opened = Vec::from_iter(opened);
         assert_eq!(opened.len(), 16);
-        let late = start + timers.history_reader_stall;
+        let late = start + timers.answers.history_reader_stall;
         assert_eq!(streams.open(late, None, LARGE_ROOM), None, "they all wait for the room");
 
         streams.pause(start, opened[3], "stalled");

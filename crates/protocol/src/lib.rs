@@ -24,7 +24,7 @@ pub mod readiness;
 pub mod replicas;
 pub mod sync;
 mod time;
-mod timers;
+pub mod timers;
 pub mod witness;
 
 pub use backoff::Backoff;

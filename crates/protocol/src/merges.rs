@@ -108,7 +108,7 @@ struct Debt {
 
 impl Debt {
     fn excess(&self, now: Time, timers: &Timers) -> Duration {
-        self.paid_off_at.since(now).saturating_sub(timers.budget_burst)
+        self.paid_off_at.since(now).saturating_sub(timers.admission.budget_burst)
     }
 }
 
@@ -269,7 +269,7 @@ impl MergeLanes {
         }
         turns.resting.retain(|_, until| *until > now);
         let until = turns.resting.entry(origin.into()).or_default();
-        *until = (*until).max(now + timers.shortest_merge_rest.max(took * own));
+        *until = (*until).max(now + timers.admission.shortest_merge_rest.max(took * own));
     }
 }
 
@@ -316,7 +316,7 @@ pub struct HiddenWork(HashMap<Account, (u64, Time)>);
 impl HiddenWork {
     /// Whether another of a deliverer's merges may have a turn.
     pub fn has_room(&mut self, now: Time, deliverer: &Account, timers: &Timers) -> bool {
-        self.0.retain(|_, (_, since)| now.since(*since) < timers.unacknowledged_waiting);
+        self.0.retain(|_, (_, since)| now.since(*since) < timers.admission.unacknowledged_waiting);
         let limit = u64::from(RELAY_DIVISOR) * WaitingWork::PER_ADDRESS;
         self.0.get(deliverer).is_none_or(|(work, _)| *work < limit)
     }

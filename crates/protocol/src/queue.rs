@@ -15,7 +15,7 @@ const BULK_LANE: usize = 3;
 /// One remote server or address may fill this fraction of the queue.
 const SHARE_DIVISOR: usize = 4;
 
-/// The join rate is high if this many jobs of joins arrive within `Timers::high_join_rate`. Each join
+/// The join rate is high if this many jobs of joins arrive within `ParentTimers::high_join_rate`. Each join
 /// has two jobs.
 const HIGH_JOIN_RATE_JOBS: usize = 64;
 
@@ -92,7 +92,7 @@ impl<T> Queue<T> {
     pub fn awaits_many_joins(&self, now: Time) -> bool {
         let oldest = self.join_arrivals.get(HIGH_JOIN_RATE_JOBS - 1);
         self.lanes.iter().all(BTreeMap::is_empty)
-            && oldest.is_some_and(|&at| now.since(at) < self.timers.high_join_rate)
+            && oldest.is_some_and(|&at| now.since(at) < self.timers.parents.high_join_rate)
     }
 
     /// Whether another job of this sender should be refused. Remote servers cannot fill the queue
@@ -143,7 +143,7 @@ impl<T> Queue<T> {
                 lane.insert((turn, number), entry);
             }
         }
-        let live_turn_ends = self.live_since.map(|since| since + self.timers.live_turn);
+        let live_turn_ends = self.live_since.map(|since| since + self.timers.sync.live_turn);
         if !self.lanes[BACKLOG_LANE].is_empty() && live_turn_ends.is_some_and(|end| now >= end) {
             return Some(BACKLOG_LANE);
         }
@@ -151,7 +151,8 @@ impl<T> Queue<T> {
         let mut fronts = lanes.filter_map(|(index, lane)| Some((lane.keys().next()?, index)));
         let oldest_first = (self.popped + 1).is_multiple_of(TURNS_BETWEEN_OLDEST);
         let first = fronts.next()?;
-        let bulk_rests = self.last_bulk.is_some_and(|at| now.since(at) < self.timers.bulk_turn);
+        let bulk_rests =
+            self.last_bulk.is_some_and(|at| now.since(at) < self.timers.sync.bulk_turn);
         let others = fronts.filter(|&(_, lane)| oldest_first && !(lane == BULK_LANE && bulk_rests));
         Some(others.fold(first, Ord::min).1)
     }
@@ -188,7 +189,10 @@ mod tests {
     use super::*;
 
     fn budget() -> Budget {
-        Budget::new(Rates { cpu_percent: 20, bytes_per_second: 0 }, Timers::DEFAULT.budget_burst)
+        Budget::new(
+            Rates { cpu_percent: 20, bytes_per_second: 0 },
+            Timers::DEFAULT.admission.budget_burst,
+        )
     }
 
     fn ticket(priority: Priority, sender: Option<&str>) -> Ticket {
@@ -197,7 +201,7 @@ mod tests {
 
     #[test]
     fn only_a_high_rate_of_joins_is_worth_waiting_for() {
-        let (jobs, within) = (HIGH_JOIN_RATE_JOBS, Timers::DEFAULT.high_join_rate);
+        let (jobs, within) = (HIGH_JOIN_RATE_JOBS, Timers::DEFAULT.parents.high_join_rate);
         let mut queue = Queue::new(&Timers::DEFAULT);
         for (priority, count, awaits) in [
             (Priority::Live, jobs, false),
@@ -230,7 +234,7 @@ mod tests {
         (0..100).for_each(|_| queue.push(ticket(Priority::Bulk, None), "bulk"));
         (0..1000).for_each(|_| queue.push(ticket(Priority::Live, None), "live"));
         let order = [(); 1000].map(|()| {
-            now = now + Timers::DEFAULT.bulk_turn / 400;
+            now = now + Timers::DEFAULT.sync.bulk_turn / 400;
             queue.pop(now, &budget).unwrap()
         });
         assert_eq!(order.iter().filter(|job| **job == "bulk").count(), 3);
@@ -244,7 +248,7 @@ mod tests {
             queue.push(ticket(Priority::Backlog, None), "backlog");
         }
         let order = [(); 6].map(|()| {
-            now = now + Timers::DEFAULT.live_turn / 2;
+            now = now + Timers::DEFAULT.sync.live_turn / 2;
             queue.pop(now, &budget).unwrap()
         });
         assert_eq!(order, ["live", "live", "backlog", "live", "live", "backlog"]);

@@ -119,7 +119,7 @@ impl Evidence<'_> {
 
     /// Whether the first answer is no longer the only one that could have come.
     pub fn has_given_remotes_time(&self, timers: &Timers) -> bool {
-        self.waited >= timers.consult_residents && self.has_witnesses()
+        self.waited >= timers.replicas.consult_residents && self.has_witnesses()
     }
 
     fn has_recovered_from_remotes(&self, timers: &Timers) -> bool {
@@ -131,7 +131,7 @@ impl Evidence<'_> {
     fn has_consulted(&self, timers: &Timers) -> bool {
         let has_answered = |it: &Option<Outcome>| it.is_some_and(|it| it.has_nothing_more());
         (!self.has_more_remotes && self.remotes.iter().all(has_answered))
-            || self.waited >= timers.consult_residents
+            || self.waited >= timers.replicas.consult_residents
     }
 
     /// Whether enough witnesses have handed over. Those that do not hold the room are not awaited.

@@ -55,7 +55,7 @@ async fn only_the_waiting_events_that_nobody_was_told_are_saved_expire() {
     assert_eq!(room.summary().waiting, 6);
 
     tokio::time::pause();
-    tokio::time::advance(Timers::DEFAULT.unacknowledged_waiting).await;
+    tokio::time::advance(Timers::DEFAULT.admission.unacknowledged_waiting).await;
     tokio::time::resume();
     let mut summary = room.watch();
     let expired = summary.wait_for(|summary| summary.waiting <= kept.len());

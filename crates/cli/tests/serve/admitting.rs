@@ -190,7 +190,7 @@ fn a_stranger_s_join_brings_no_ancestors_that_are_cut_off_from_the_room() {
     *stranger.stock.lock() = junk.to_vec();
     let _ = send(&stranger.server, &node, &[join]);
     // The ancestors are fetched at once, and nothing shows that they have been dropped.
-    std::thread::sleep(4 * *Timers::DEFAULT.missing_ancestors.start());
+    std::thread::sleep(4 * *Timers::DEFAULT.sync.missing_ancestors.start());
     assert_unknown(&node, &junk);
 }
 

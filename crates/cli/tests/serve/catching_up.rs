@@ -69,7 +69,7 @@ pub fn throughout_the_wait(mut check: impl FnMut()) {
     let began = Instant::now();
     eventually(|| {
         check();
-        began.elapsed() > Timers::DEFAULT.consult_residents + Duration::from_secs(2)
+        began.elapsed() > Timers::DEFAULT.replicas.consult_residents + Duration::from_secs(2)
     });
 }
 
@@ -350,7 +350,7 @@ fn without_replicas_the_first_answer_does_not_end_a_start() {
         let began = Instant::now();
         node.launch();
         eventually(|| present(&node, &room_id).status == 200 || say(&node, &room_id).status == 200);
-        assert!(began.elapsed() >= Timers::DEFAULT.consult_residents);
+        assert!(began.elapsed() >= Timers::DEFAULT.replicas.consult_residents);
         informed.start();
         eventually(|| has(&node, &room_id, &sent));
     }

@@ -364,7 +364,9 @@ fn a_ban_of_a_moderator_undoes_no_ban_whatever_has_used_up_a_merge_that_was_due(
         assert_eq!(scene.membership(0, "@banned:x.invalid"), json!(first));
         (case, scene, player, sketch, [first, last])
     });
-    std::thread::sleep(*Timers::DEFAULT.merge_quiet_period.end() + Timers::DEFAULT.merge_overdue);
+    std::thread::sleep(
+        *Timers::DEFAULT.parents.merge_quiet_period.end() + Timers::DEFAULT.parents.merge_overdue,
+    );
 
     let undone = rooms.map(|(case, scene, player, mut sketch, [first, last])| {
         let resident = &scene.residents[0];
@@ -523,7 +525,7 @@ fn is_fresh(scene: &Scene, asker: &Player, heads: &[EventId]) -> Option<bool> {
     let reply = asker.server.fetch(request.json(&json!({"heads": heads}))).ok()?;
     let reply = WitnessReply::from_bytes(&reply).unwrap();
     let age_ms = reply.unix_ms - reply.signed.signature.freshness.complete_until_ms;
-    Some(u128::from(age_ms) < Timers::DEFAULT.member_stale.as_millis())
+    Some(u128::from(age_ms) < Timers::DEFAULT.feed.member_stale.as_millis())
 }
 
 #[test]

@@ -480,7 +480,7 @@ fn a_join_is_not_taken_for_undone_while_the_parents_are_from_before_a_backlog() 
 
     let mut status = cast.join(&node, &[&contact.name], "resident");
     let began = Instant::now();
-    while began.elapsed() < Timers::DEFAULT.backlog_silence {
+    while began.elapsed() < Timers::DEFAULT.parents.backlog_silence {
         assert_eq!((&status["stage"], &status["error"]), (&json!("resident"), &Value::Null));
         status = node.get(&cast.path("join")).json;
     }

@@ -98,7 +98,7 @@ fn a_resident_that_may_not_send_messages_leaves_a_crowd_unmerged_and_undoes_no_k
     let kick = sketch.set_membership(&moderator, fork, &user, "leave");
 
     let began = Instant::now();
-    while began.elapsed() < 3 * *Timers::DEFAULT.merge_quiet_period.end() {
+    while began.elapsed() < 3 * *Timers::DEFAULT.parents.merge_quiet_period.end() {
         ask_as_feeder(&scene, &moderator, fork);
         std::thread::sleep(Duration::from_secs(1));
     }

@@ -87,7 +87,7 @@ fn a_backlog_does_not_crowd_the_new_messages_out_of_a_frame() {
     let mut sketch = scene.sketch(0);
     let fork = sketch.head();
     let far = sketch.messages(&player, fork, frame::MAX_EVENTS);
-    std::thread::sleep(Timers::DEFAULT.member_stale + Timers::DEFAULT.feed_round);
+    std::thread::sleep(Timers::DEFAULT.feed.member_stale + Timers::DEFAULT.feed.feed_round);
     let held = scene.say(0);
     let new = scene.say(0);
     scene.deliver(0, &mut sketch);

@@ -186,7 +186,7 @@ impl Backdated {
     /// Bans the first user, and waits until its server may deliver nothing more.
     fn ban(&self, scene: &Scene) -> EventId {
         let ban = scene.set_membership(0, &self.second.user.replace("second", "player"), "ban");
-        std::thread::sleep(roomstate_protocol::Timers::DEFAULT.delivery_permit);
+        std::thread::sleep(roomstate_protocol::Timers::DEFAULT.admission.delivery_permit);
         ban
     }
 }
@@ -841,7 +841,7 @@ fn leave_far_behind(scene: &Scene, player: &Player, rule: &str) -> (EventId, Eve
     let leave = sketch.set_membership(player, fork, &player.user, "leave");
     assert!(push(&player.server, &scene.residents[0], &sketch.take_unsent()));
     // It may go on delivering for a moment.
-    std::thread::sleep(roomstate_protocol::Timers::DEFAULT.delivery_permit);
+    std::thread::sleep(roomstate_protocol::Timers::DEFAULT.admission.delivery_permit);
     (leave, rules)
 }
 
@@ -883,7 +883,7 @@ fn a_server_that_answers_its_ban_at_once_with_a_backdated_join_stays_out() {
     let auth_events = [entry(&scene, POWER_LEVELS, ""), it.rules, entry(&scene, MEMBER, &first)];
     let profile = forge(&scene, (&it.second, &first), "join", [&[it.rules], &auth_events]);
     // So that the delivery before the ban earns a new permit.
-    std::thread::sleep(roomstate_protocol::Timers::DEFAULT.delivery_permit);
+    std::thread::sleep(roomstate_protocol::Timers::DEFAULT.admission.delivery_permit);
     assert!(push(&it.second.server, &scene.residents[0], &[profile]));
     let ban = scene.set_membership(0, &first, "ban");
     push(&it.second.server, &scene.residents[0], &backdated);

@@ -197,9 +197,9 @@ fn a_witness_signs_when_it_got_what_the_heads_lack_and_refuses_very_many_heads()
     let send = |event_type: &str, content| {
         let event =
             json!({"sender": alice, "type": event_type, "state_key": "", "content": content});
-        std::thread::sleep(3 * Timers::DEFAULT.freshness_step);
+        std::thread::sleep(3 * Timers::DEFAULT.witness.freshness_step);
         let id = node.in_room(&room, "send", event).json["event_id"].take();
-        std::thread::sleep(3 * Timers::DEFAULT.freshness_step);
+        std::thread::sleep(3 * Timers::DEFAULT.witness.freshness_step);
         id
     };
     let topic = |text| send("m.room.topic", json!({"topic": text}));

@@ -121,7 +121,7 @@ fn a_restarted_room_gives_no_present_until_its_other_servers_have_answered_or_ha
     node.launch();
     eventually(|| is_caught_up(&node, &private));
     eventually(|| node.get("/ready").status == 200 || say(&node, &shared).status == 200);
-    assert!(began.elapsed() >= Timers::DEFAULT.consult_residents);
+    assert!(began.elapsed() >= Timers::DEFAULT.replicas.consult_residents);
     let sent = say(&node, &shared);
     other.start();
     eventually(|| has(&other, &shared, &sent));
@@ -174,7 +174,7 @@ fn a_request_for_the_present_waits_for_a_room_that_catches_up_before_it_is_refus
     for request in requests.repeat(5) {
         let began = Instant::now();
         request().assert_error(503, "M_UNKNOWN");
-        assert!(began.elapsed() >= Timers::DEFAULT.catching_up_patience);
+        assert!(began.elapsed() >= Timers::DEFAULT.replicas.catching_up_patience);
     }
 }
 

@@ -132,7 +132,9 @@ impl Request {
                     attempts.push(self.twin()?.send());
                     sent += 1;
                 }
-                match tokio::time::timeout(Timers::DEFAULT.insisting, attempts.next()).await {
+                match tokio::time::timeout(Timers::DEFAULT.replicas.insisting, attempts.next())
+                    .await
+                {
                     Ok(Some(Err(ClientError::Unreachable(_)))) if sent < MAX_ATTEMPTS => {}
                     Ok(outcome) => return outcome.unwrap_or(Err(ClientError::TimedOut)),
                     Err(_) => {}

@@ -39,9 +39,11 @@ impl Keyring {
         let own = [(self.own_name().to_owned(), self.0.client.signing_key().key_id().to_owned())];
         let query = Query::for_keys(&own);
         let asking = servers.iter().map(|server| self.query(server, QUERY_PATH, &query));
-        let _ =
-            tokio::time::timeout(Timers::DEFAULT.key_farewell, futures::future::join_all(asking))
-                .await;
+        let _ = tokio::time::timeout(
+            Timers::DEFAULT.keys.key_farewell,
+            futures::future::join_all(asking),
+        )
+        .await;
     }
 
     pub(super) fn is_witness_or_notary(&self, server: &str) -> bool {
@@ -62,7 +64,7 @@ impl Keyring {
             let batch = self.unknown_to_notaries(batch).await;
             if !batch.is_empty() {
                 let _ = tokio::time::timeout(
-                    Timers::DEFAULT.notary_answer,
+                    Timers::DEFAULT.keys.notary_answer,
                     self.gather(lenders, &batch),
                 )
                 .await;

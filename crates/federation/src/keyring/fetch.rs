@@ -84,7 +84,7 @@ impl Keyring {
         }
         let may_ask = self.0.fetches.lock().may_ask(server, address, now().time);
         let direct = self.fetch_directly(server, key_id, address).shared();
-        let _ = timeout(Timers::DEFAULT.key_head_start, direct.clone()).await;
+        let _ = timeout(Timers::DEFAULT.keys.key_head_start, direct.clone()).await;
         let wanted = [(server.to_owned(), key_id.to_owned())];
         let notaries = self.notaries().filter(|_| may_ask);
         let mut attempts: FuturesUnordered<_> = notaries
@@ -160,7 +160,7 @@ impl Keyring {
 
     async fn fetch(self, server: ServerName, key_id: String, address: Option<IpAddr>) {
         let request = self.0.client.get(&server, OWN_KEYS_PATH).lane(Lane::Join);
-        let request = request.timeout(Timers::DEFAULT.key_fetch);
+        let request = request.timeout(Timers::DEFAULT.keys.key_fetch);
         let request = request.max_response_bytes(MAX_PUBLISHED_BYTES);
         let fetching = async {
             let response = request.send().await?;
@@ -207,7 +207,7 @@ impl Keyring {
         // A join waits for a single key: its own, or the joining server's.
         let lane = if query.server_keys.len() == 1 { Lane::Join } else { Lane::Interactive };
         let request = self.0.client.post(server, path).lane(lane).json(query);
-        let request = request.timeout(Timers::DEFAULT.notary_answer);
+        let request = request.timeout(Timers::DEFAULT.keys.notary_answer);
         let answer = async { request.send().await?.json::<ServerKeys>().await }.await;
         let answer = answer.inspect_err(|error| tracing::debug!(server, %error, "no keys")).ok()?;
         let documents = answer.server_keys.iter().filter_map(|raw| KeyDocument::parse(raw.get()));
@@ -231,8 +231,8 @@ impl Fetches {
     fn pause(&mut self, server: ServerName, is_found: bool, caused_by: Option<IpAddr>) {
         let earlier = self.paused.pop(&server);
         let earlier = earlier.filter(|_| !is_found && !self.replicas.contains(&server));
-        let mut backoff =
-            earlier.map_or_else(|| Backoff::new(&Timers::DEFAULT.key_refetch), |it| it.backoff);
+        let mut backoff = earlier
+            .map_or_else(|| Backoff::new(&Timers::DEFAULT.keys.key_refetch), |it| it.backoff);
         let since = now().time;
         let until = since + backoff.fail(&mut rand::rng());
         self.paused.put(server, Pause { since, until, backoff, caused_by });
@@ -241,7 +241,7 @@ impl Fetches {
     fn may_ask(&self, server: &str, address: Option<IpAddr>, now: Time) -> bool {
         self.paused.peek(server).is_none_or(|pause| {
             let is_anothers = pause.caused_by.is_some() && pause.caused_by != address;
-            let shortest = pause.since + *Timers::DEFAULT.key_refetch.start();
+            let shortest = pause.since + *Timers::DEFAULT.keys.key_refetch.start();
             pause.until <= now || is_anothers && shortest <= now
         })
     }

@@ -171,7 +171,7 @@ impl Keyring {
                 false => self.refresh(server, ids, address).await,
             },
         );
-        let _ = tokio::time::timeout(Timers::DEFAULT.notary_refresh, refreshing).await;
+        let _ = tokio::time::timeout(Timers::DEFAULT.keys.notary_refresh, refreshing).await;
         let mut answer = gather(query, |server| self.vouch_for(server, query.with_pinned)).await;
         if query.for_room {
             answer.appointments.clone_from(&self.0.appointments.lock());
@@ -195,7 +195,7 @@ impl Keyring {
             self.find((server, id), address, || can_sign(id)).await;
         } else if ids.values().any(|criteria| criteria.minimum_valid_until_ts > now_ms()) {
             let refetching = self.fetch_directly(server, "", address);
-            let _ = tokio::time::timeout(Timers::DEFAULT.key_head_start, refetching).await;
+            let _ = tokio::time::timeout(Timers::DEFAULT.keys.key_head_start, refetching).await;
         }
     }
 

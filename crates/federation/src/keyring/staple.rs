@@ -69,7 +69,7 @@ impl Keyring {
             let signers = self.keys().only_of(self.notaries().chain([self.own_name()]));
             self.0.client.staple(&document.with_signatures_under(&signers).unwrap_or(document));
             self.0.stapling.is_done.send_replace(true);
-            sleep(Timers::DEFAULT.staple_lifetime).await;
+            sleep(Timers::DEFAULT.keys.staple_lifetime).await;
         }
     }
 
@@ -84,10 +84,10 @@ impl Keyring {
 
     async fn get_notarised_by(&self, notary: &str) -> KeyDocument {
         let key_id = self.signing_key().key_id();
-        let mut backoff = Backoff::new(&Timers::DEFAULT.key_search);
+        let mut backoff = Backoff::new(&Timers::DEFAULT.keys.key_search);
         loop {
             self.ask(notary, QUERY_PATH, &[(self.own_name().into(), key_id.into())]).await;
-            let lasting = now_ms() + Timers::DEFAULT.staple_lifetime.as_millis() as i64;
+            let lasting = now_ms() + Timers::DEFAULT.keys.staple_lifetime.as_millis() as i64;
             let fits = |it: &KeyDocument| it.key(key_id).is_some() && it.valid_until_ms() > lasting;
             if let Some(document) = self.notarised(self.own_name()).into_iter().find(fits) {
                 return document;

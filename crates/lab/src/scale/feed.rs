@@ -76,7 +76,7 @@ impl Feeds {
             Ask(round, name, heads) => {
                 let this = self.clone();
                 world.clock.spawn(async move {
-                    let patience = this.world.timers.feed_trial;
+                    let patience = this.world.timers.feed.feed_trial;
                     let inquiry = Inquiry { asker: server, heads: &heads, via: server, patience };
                     let reply = witness::ask(&this.world, server_named(&name), inquiry).await.ok();
                     let agreeing =
@@ -151,7 +151,7 @@ impl Feeds {
         let mut follower = Follower::new(now, timers, world.new_random(), policy, residents);
         world.referrals.borrow_mut().insert(arrival.server, follower.residents());
         let (inbox, feeds, stale_for) = Default::default();
-        let fresh_until = Cell::new(now + world.timers.member_stale);
+        let fresh_until = Cell::new(now + world.timers.feed.member_stale);
         let member = Rc::new(Member { arrival, join, inbox, feeds, fresh_until, stale_for });
         self.members.borrow_mut().push(member.clone());
         let mut inbox = member.inbox.open();
@@ -162,7 +162,7 @@ impl Feeds {
             let input = world.clock.next(&mut inbox, follower.poll_timeout()).await;
             if let Some(follower::Input::Proven(_, age)) = input {
                 let now = world.clock.time();
-                member.note_proof(now, now + world.timers.member_stale - age);
+                member.note_proof(now, now + world.timers.feed.member_stale - age);
             }
             follower.handle(world.clock.time(), input.unwrap_or(follower::Input::Timeout));
         }
@@ -210,7 +210,8 @@ impl Feeds {
             self.feeders[server].inbox.send(publisher::Input::Subscribed(id, subscriber));
             Some(())
         };
-        let answer = world.network.request((own, server), world.timers.feed_trial, subscribe).await;
+        let answer =
+            world.network.request((own, server), world.timers.feed.feed_trial, subscribe).await;
         match answer.flatten() {
             _ if !is_wanted() => {}
             Some(()) => member.inbox.send(follower::Input::Heard(name)),
@@ -223,7 +224,7 @@ impl Feeds {
         let refer =
             async { self.serves(witness, &member).then(|| world.recommended(witness, REFERRALS)) };
         if let Some(Some(residents)) =
-            world.network.request(ends, world.timers.feed_trial, refer).await
+            world.network.request(ends, world.timers.feed.feed_trial, refer).await
         {
             member.inbox.send(follower::Input::Referred(world.network.name(witness), residents));
         }

@@ -135,7 +135,7 @@ impl Gossip {
     /// Asks for a pull if the parents do not come, and in the end leaves the event to that.
     async fn wait_for_parents(self: Rc<Self>, server: Server, event: EventIndex, from: Server) {
         for _ in 0..2 {
-            self.world.clock.sleep(self.world.timers.gossip_overtaken).await;
+            self.world.clock.sleep(self.world.timers.sync.gossip_overtaken).await;
             if self.world.room(server).log.has(event) {
                 break;
             }

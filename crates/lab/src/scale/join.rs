@@ -97,7 +97,7 @@ impl Joining {
             self.gossip.publish(sender, event);
         };
         let ends = (self.arrival.server, sender);
-        world.network.request(ends, world.timers.member_patience, deliver).await;
+        world.network.request(ends, world.timers.feed.member_patience, deliver).await;
     }
 
     /// Whether an action asks a witness about parents that it lacks, although it has been running
@@ -148,7 +148,7 @@ impl Joining {
             }
             Action::WithdrawTemplateRequest(name) => _ = self.withdrawn.borrow_mut().insert(name),
             Action::AskWitness { witness, at, via } => {
-                let (via, patience) = (server_named(&via), world.timers.join_request);
+                let (via, patience) = (server_named(&via), world.timers.join.join_request);
                 let inquiry = Inquiry { asker, heads: at.events(), via, patience };
                 let reply = witness::ask(world, server_named(&witness), inquiry).await;
                 self.inbox.send(Input::Reply(witness, at, reply));
@@ -189,7 +189,8 @@ impl Joining {
             }
             serve.await
         };
-        let answer = self.world.network.request(ends, self.world.timers.join_request, serve).await;
+        let answer =
+            self.world.network.request(ends, self.world.timers.join.join_request, serve).await;
         answer.unwrap_or(Err(Failure::TimedOut))
     }
 }

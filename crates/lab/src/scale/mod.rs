@@ -26,6 +26,7 @@ use anyhow::{Result, ensure};
 use futures::executor::LocalPool;
 use roomstate_protocol::Timers;
 use roomstate_protocol::parents::Effect;
+use roomstate_protocol::timers::parents::ParentTimers;
 
 use self::clock::Clock;
 use self::feed::Feeds;
@@ -141,21 +142,24 @@ pub fn simulate(args: &Args) -> Result<Report> {
 
 fn timers_without(mechanism: Option<Mechanism>) -> &'static Timers {
     const ZERO: Duration = Duration::ZERO;
+    macro_rules! with {
+        ($($name:ident: $value:expr),*) => {
+            &const {
+                let parents = ParentTimers { $($name: $value,)* ..ParentTimers::DEFAULT };
+                Timers { parents, ..Timers::DEFAULT }
+            }
+        };
+    }
     match mechanism {
         None => &Timers::DEFAULT,
-        Some(Mechanism::PreHealParents) => &Timers { longest_pre_heal: ZERO, ..Timers::DEFAULT },
-        Some(Mechanism::MergeSeries) => &Timers { longest_merge_series: ZERO, ..Timers::DEFAULT },
-        Some(Mechanism::DeferredMerges) => {
-            &const {
-                Timers {
-                    merge_quiet_period: ZERO..=ZERO,
-                    merge_overdue: ZERO,
-                    feed_merge_overdue: ZERO,
-                    foreign_merge: ZERO,
-                    ..Timers::DEFAULT
-                }
-            }
-        }
+        Some(Mechanism::PreHealParents) => with!(longest_pre_heal: ZERO),
+        Some(Mechanism::MergeSeries) => with!(longest_merge_series: ZERO),
+        Some(Mechanism::DeferredMerges) => with!(
+            merge_quiet_period: ZERO..=ZERO,
+            merge_overdue: ZERO,
+            feed_merge_overdue: ZERO,
+            foreign_merge: ZERO
+        ),
     }
 }
 

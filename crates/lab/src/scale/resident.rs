@@ -105,7 +105,7 @@ impl Resident {
         parents.observe(now.time, room);
         let is_cheap =
             !(parents.is_busy() || parents.has_deferred() || parents.is_amid_backlog(now.time));
-        if is_cheap || now.since(self.chosen_at) >= self.timers.idle_choice {
+        if is_cheap || now.since(self.chosen_at) >= self.timers.parents.idle_choice {
             parents.choose(now.time, room);
             self.chosen_at = now.time;
         }

@@ -42,7 +42,7 @@ impl Syncing {
             let input = world.clock.next(&mut inbox, timeout).await.unwrap_or(Input::Timeout);
             // A server that is down does not find out that the others are silent.
             while !world.network.is_up(self.server) {
-                world.clock.sleep(world.timers.sync_pause).await;
+                world.clock.sleep(world.timers.sync.sync_pause).await;
             }
             node.sync.borrow_mut().handle(world.clock.now(), input);
             std::iter::from_fn(|| node.sync.borrow_mut().poll_action()).for_each(|it| self.act(it));
@@ -81,7 +81,8 @@ impl Syncing {
         let (world, leader) = (&self.world, server_named(&request.name));
         let (began, newest) = (world.clock.time(), world.room(self.server).log.newest());
         let heads = async { world.is_resident(leader).then(|| self.heads_of(leader, newest)) };
-        let asking = world.network.request((self.server, leader), world.timers.sync_request, heads);
+        let asking =
+            world.network.request((self.server, leader), world.timers.sync.sync_request, heads);
         let theirs = match asking.await {
             Some(Some(theirs)) => theirs,
             Some(None) => return Report::new(request, Outcome::Absent),
@@ -90,7 +91,8 @@ impl Syncing {
         let round_trip = Some(world.clock.time().since(began));
         theirs.contacts.iter().for_each(|name| self.tell(Input::Introduced(name.as_str().into())));
 
-        let mut pull = Pull::new(world.clock.now(), request, &theirs, world.timers.transfer_turn);
+        let mut pull =
+            Pull::new(world.clock.now(), request, &theirs, world.timers.sync.transfer_turn);
         let mut last_timestamp = None;
         let outcome = match self.take_steps(&mut pull, leader, &theirs, &mut last_timestamp).await {
             Some(Ending::UpToDate) => Outcome::UpToDate { is_whole: true },
@@ -98,7 +100,8 @@ impl Syncing {
             Some(Ending::Failed(_)) | None => Outcome::Unhelpful,
         };
         let age = |at| Duration::from_millis(world.clock.now().unix_ms.abs_diff(at));
-        let has_reached_present = last_timestamp.is_some_and(|at| age(at) < world.timers.settling);
+        let has_reached_present =
+            last_timestamp.is_some_and(|at| age(at) < world.timers.parents.settling);
         let has_all = matches!(outcome, Outcome::UpToDate { .. })
             && (!theirs.amid_backlog || has_reached_present);
         if pull.has_transfer() && has_all {
@@ -167,7 +170,7 @@ impl Syncing {
     }
 
     async fn ask<T>(&self, leader: Server, serve: impl FnOnce() -> T) -> Option<T> {
-        let patience = self.world.timers.leader_patience;
+        let patience = self.world.timers.sync.leader_patience;
         self.world.network.request((self.server, leader), patience, async { serve() }).await
     }
 
@@ -218,7 +221,8 @@ impl Syncing {
             let mut sync = world.residents[self.server].sync.borrow_mut();
             !pull.has_transfer() || sync.transferred(world.clock.now(), &name, events)
         };
-        let slice = world.timers.transfer_slice.div_duration_f64(costs::BACKLOG_EVENT) as usize;
+        let slice =
+            world.timers.sync.transfer_slice.div_duration_f64(costs::BACKLOG_EVENT) as usize;
         let (wanted, mut inserted) = (world.events.borrow().indices(ids), 0);
         for (number, chunk) in wanted.chunks(chunk::MAX_EVENTS).enumerate() {
             let packing = costs::PACKED_EVENT * chunk.len() as u32;

@@ -69,12 +69,14 @@ async fn answer(
     obstruct(world, witness).await?;
     world.residents[witness].questions.update(|count| count + 1);
     let (indices, began) = (world.events.borrow().indices(heads), world.clock.time());
-    let (mut pauses, mut has_pulled) = (Backoff::new(&world.timers.witness_looks), false);
+    let (mut pauses, mut has_pulled) = (Backoff::new(&world.timers.witness.witness_looks), false);
     while !world.room(witness).log.has_all(&indices) {
         let waited = world.clock.time().since(began);
-        if waited >= world.timers.witness_patience {
+        if waited >= world.timers.witness.witness_patience {
             return Err(Failure::Busy("not resolved here".into(), world.timers.retry_hint));
-        } else if waited >= world.timers.witness_pull && !std::mem::replace(&mut has_pulled, true) {
+        } else if waited >= world.timers.witness.witness_pull
+            && !std::mem::replace(&mut has_pulled, true)
+        {
             world.heard_from(witness, via, true);
         }
         let pause = pauses.fail(&mut *world.random());
@@ -96,7 +98,7 @@ fn signature(world: &World, witness: Server, freshness: Freshness) -> StatementS
 /// Asks the witnesses that newcomers name about a resident's parents, for as long as any are named.
 pub async fn keep_statements(world: Rc<World>, server: Server) {
     loop {
-        let next_round = world.clock.time() + world.timers.kept_statements_round;
+        let next_round = world.clock.time() + world.timers.join.kept_statements_round;
         if keep_one_round(&world, server).await == Some(0) {
             return;
         }
@@ -117,7 +119,7 @@ async fn keep_one_round(world: &World, server: Server) -> Option<usize> {
     let is_other = |name: &str| server_named(name) != server;
     let asked = kept.borrow_mut().begin_round(is_other, now, timers);
     let (parents, count) = (world.events.borrow().ids(chosen), asked.len());
-    let patience = timers.kept_statements_timeout;
+    let patience = timers.join.kept_statements_timeout;
     let inquiry = Inquiry { asker: server, heads: &parents, via: server, patience };
     let replies = join_all(asked.iter().map(|name| ask(world, server_named(name), inquiry))).await;
     let ours = statement(world, server, &parents);

@@ -269,7 +269,7 @@ async fn forget_ended(matrix: &Matrix, new: &Invite) -> Result<(), MatrixError> 
     let mut share = matrix.invites.all();
     share.retain(|it| is_of_server(it) || (it.address.is_some() && it.address == new.address));
     // A younger one may still be on its way into the room.
-    let settled_ts = now_ms() - 2 * Timers::DEFAULT.matrix_invite.as_millis() as i64;
+    let settled_ts = now_ms() - 2 * Timers::DEFAULT.matrix.matrix_invite.as_millis() as i64;
     let (mut ended, mut unsure) = (Vec::new(), Vec::new());
     for (invite, standing) in standing::of_each(matrix, share).await {
         match standing {
@@ -377,7 +377,7 @@ pub(super) async fn deliver(
         };
         let path = format!("/_matrix/federation/v2/invite/{room_id}/{id}");
         let request = matrix.client.put(invited, path).json(&body);
-        let request = request.timeout(Timers::DEFAULT.matrix_invite);
+        let request = request.timeout(Timers::DEFAULT.matrix.matrix_invite);
         let answer: Countersigned = request.send().await?.json().await?;
         countersigned(matrix, invited, event, Some(&answer.event)).await
     };
@@ -406,7 +406,7 @@ pub(super) fn is_removal(event: &Pdu) -> bool {
 /// Sends a kick or a ban to its user's server, which need not be in the room.
 pub(super) async fn tell_of_removal(matrix: Matrix, event: Pdu) {
     let Some(name) = event.state_key().and_then(server_of) else { return };
-    for pause in Timers::DEFAULT.removal_notice {
+    for pause in Timers::DEFAULT.matrix.removal_notice {
         tokio::time::sleep(pause).await;
         if send_transaction(&matrix, name, vec![Raw::from(&event)]).await.is_ok() {
             return;

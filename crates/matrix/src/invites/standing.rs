@@ -56,7 +56,7 @@ pub(super) async fn of_each(matrix: &Matrix, invites: Vec<Invite>) -> Vec<(Invit
             let look = move |room: &mut LiveRoom| on_resident(room, questions);
             matrix.room(room_id).ok()?.run(Priority::Live, look).await.ok()
         };
-        let standings = timeout(Timers::DEFAULT.invite_check, check).await.ok().flatten();
+        let standings = timeout(Timers::DEFAULT.matrix.invite_check, check).await.ok().flatten();
         standings.unwrap_or_else(|| vec![Standing::Unknown; invites.len()])
     });
     let standings = join_all(checks).await;
@@ -72,7 +72,7 @@ pub(super) async fn disowned(matrix: &Matrix, invites: Vec<Invite>) -> Vec<Invit
     }
     let asking = Vec::from_iter(by_inviter.into_values().map(|invites| ask(matrix, invites)));
     let answers = futures::stream::iter(asking).buffer_unordered(ASKED_AT_ONCE);
-    answers.take_until(sleep(Timers::DEFAULT.invite_check)).concat().await
+    answers.take_until(sleep(Timers::DEFAULT.matrix.invite_check)).concat().await
 }
 
 /// Asks about one server's invites to one room.

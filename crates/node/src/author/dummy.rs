@@ -60,7 +60,7 @@ impl Author {
             return Ok(());
         };
         // Others' merges go first, and must not keep ours from its turn for ever.
-        let deadline = now().time + Timers::DEFAULT.longest_deferral;
+        let deadline = now().time + Timers::DEFAULT.parents.longest_deferral;
         loop {
             let (parents, key) = (parents.clone(), self.key.clone());
             let merge = move |room: &mut LiveRoom| {
@@ -91,7 +91,7 @@ impl Author {
     pub async fn keep_merging_crowds(self, room: RoomHandle) {
         let mut summary = room.watch();
         while summary.wait_for(|it| it.has_crowded_feed).await.is_ok() {
-            let longest = rand::rng().random_range(Timers::DEFAULT.crowded_feed);
+            let longest = rand::rng().random_range(Timers::DEFAULT.parents.crowded_feed);
             let _ = timeout(longest, until_quiet(&room)).await;
             if let Err(error) = self.merge_crowd(&room).await {
                 tracing::info!(room = %room.room_id(), %error, "cannot merge forward extremities");
@@ -124,7 +124,7 @@ impl Author {
                 return Ok(());
             };
             most = before.saturating_sub(MAX_PREV_EVENTS / 2);
-            sleep(Timers::DEFAULT.dummy_event_pause).await;
+            sleep(Timers::DEFAULT.parents.dummy_event_pause).await;
         }
     }
 
@@ -236,7 +236,7 @@ fn merge_once_before(
 }
 
 async fn until_quiet(room: &RoomHandle) {
-    let period = rand::rng().random_range(Timers::DEFAULT.merge_quiet_period);
+    let period = rand::rng().random_range(Timers::DEFAULT.parents.merge_quiet_period);
     let (mut summary, mut resolved) = (room.watch(), room.summary().resolved);
     while let Ok(Ok(now)) = timeout(period, summary.wait_for(|it| it.resolved != resolved)).await {
         resolved = now.resolved;

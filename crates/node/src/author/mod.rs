@@ -402,7 +402,7 @@ pub fn already_sent(
     // A branch that is yet to be merged may have replaced it, unless this is a retry.
     let age_ms = now().unix_ms.abs_diff(event.origin_server_ts());
     let stands = !room.present().has_deferred()
-        || u128::from(age_ms) < Timers::DEFAULT.state_retry.as_millis();
+        || u128::from(age_ms) < Timers::DEFAULT.author.state_retry.as_millis();
     Ok((is_same && stands).then_some(event))
 }
 

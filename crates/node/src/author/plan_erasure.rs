@@ -37,7 +37,7 @@ impl Author {
                 }
             }
             seen = events.iter().map(|event| event.id()).collect();
-            tokio::time::sleep(Timers::DEFAULT.scrub_delay).await;
+            tokio::time::sleep(Timers::DEFAULT.disk.scrub_delay).await;
         }
     }
 

@@ -232,7 +232,8 @@ struct Remembered {
 impl Refusals {
     pub fn remember(&self, request: Option<Digest>, left: EventId) {
         let Some(request) = request else { return };
-        let (expiry, mut remembered) = (now().time + Timers::DEFAULT.refusal_memory, self.0.lock());
+        let (expiry, mut remembered) =
+            (now().time + Timers::DEFAULT.author.refusal_memory, self.0.lock());
         remembered.by_request.entry(request).or_default().push_back((expiry, left));
         remembered.expiries.push_back((expiry, request));
     }

@@ -152,8 +152,9 @@ impl Round {
         let Some(held_ms) = held_ms.max().filter(|_| all.len() > ORDINARY_EVENTS) else {
             return all;
         };
-        let from_ms =
-            held_ms.min(now_ms()).saturating_sub(Timers::DEFAULT.member_stale.as_millis() as i64);
+        let from_ms = held_ms
+            .min(now_ms())
+            .saturating_sub(Timers::DEFAULT.feed.member_stale.as_millis() as i64);
         let is_old = |it| room.timestamp_at(it) < from_ms && !self.heads.contains(&room.id_at(it));
         room.events_between_unless(&self.heads, held, limits, is_old)
     }

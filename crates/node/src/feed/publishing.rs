@@ -174,7 +174,8 @@ impl Publishing {
         self.charge_for_question(&witness);
         let (feeds, room, at) = (self.feeds.clone(), self.room.clone(), round.statement.claim.at());
         self.work.push(Box::pin(async move {
-            let (via, timeout) = (feeds.client.signing_key().server(), Timers::DEFAULT.feed_trial);
+            let (via, timeout) =
+                (feeds.client.signing_key().server(), Timers::DEFAULT.feed.feed_trial);
             let inquiry = Inquiry { room_id: room.room_id(), at: &at, via, timeout };
             feeds.rooms.context().metrics.feed_questions.inc();
             let began = now().time;
@@ -266,7 +267,7 @@ impl Publishing {
             Done::News(input) => {
                 if let Input::Answer(round, witness, Some(signatures)) = &input {
                     let age = self.feeds.witnesses.clocks().age_of(&signatures.heads, now());
-                    if age.complete.max(age.restrictions) >= Timers::DEFAULT.member_stale {
+                    if age.complete.max(age.restrictions) >= Timers::DEFAULT.feed.member_stale {
                         self.tell(Input::Outdated(*round, witness.clone()));
                     }
                 }

@@ -463,7 +463,7 @@ async fn until_resolved(room: &RoomHandle, mut ids: Vec<EventId>) -> Result<(), 
         }
         Ok(())
     };
-    timeout(TIMERS.feed_silence, waiting).await.map_err(|_| JobError::unavailable(LACKING))?
+    timeout(TIMERS.feed.feed_silence, waiting).await.map_err(|_| JobError::unavailable(LACKING))?
 }
 
 fn require_readable(room: &mut LiveRoom, sender: &Sender, at: &At) -> Result<(), JobError> {

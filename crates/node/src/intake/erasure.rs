@@ -17,7 +17,7 @@ impl Intake {
             if self.parked.count() == 0 {
                 self.parked.added.notified().await;
             }
-            tokio::time::sleep(Timers::DEFAULT.scrub_delay).await;
+            tokio::time::sleep(Timers::DEFAULT.disk.scrub_delay).await;
             let mut needs_scrub = false;
             for (room_id, events) in self.parked.unerased() {
                 if let Some(room) = self.rooms.get(&room_id).filter(|it| it.summary().loaded) {

@@ -23,7 +23,7 @@ pub async fn keep_evicting(rooms: Rooms, is_evidence: impl Fn(&str) -> bool) {
             let Ok(()) = learnt.changed().await else { return };
             continue;
         }
-        sleep(Timers::DEFAULT.key_eviction).await;
+        sleep(Timers::DEFAULT.keys.key_eviction).await;
         if let Err(error) = evict(&rooms, evictable.into_iter().collect(), &is_evidence).await {
             tracing::warn!(%error, "cannot make room for key documents yet");
         }

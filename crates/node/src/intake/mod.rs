@@ -417,7 +417,7 @@ pub async fn deliver(
             let began = now().time;
             while let Some(event) = events.pop_front() {
                 outcomes.push(delivery.admit(room, event)?);
-                if now().since(began) >= Timers::DEFAULT.delivery_slice {
+                if now().since(began) >= Timers::DEFAULT.admission.delivery_slice {
                     break;
                 }
             }

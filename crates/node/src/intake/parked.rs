@@ -298,7 +298,7 @@ impl Parked {
     pub(super) fn put_off(&self, name: &Name) {
         let mut index = self.index.lock();
         let Some(entry) = index.entries.get_mut(name) else { return };
-        let fresh = || Backoff::new(&Timers::DEFAULT.key_search);
+        let fresh = || Backoff::new(&Timers::DEFAULT.keys.key_search);
         let mut backoff = entry.retry.take().map_or_else(fresh, |(_, backoff)| backoff);
         entry.retry = Some((now().time + backoff.fail(&mut rand::rng()), backoff));
         self.changed.notify_one();

@@ -12,7 +12,7 @@ use crate::JobError;
 
 /// Tries until the join has passed stage 1. From there it goes on as any other join does.
 pub(super) async fn join(joins: Arc<Joins>, plain: Arc<dyn PlainJoins>, entry: String) {
-    let mut pauses = Backoff::new(&Timers::DEFAULT.automatic_joins);
+    let mut pauses = Backoff::new(&Timers::DEFAULT.join.automatic_joins);
     while let Err(error) = attempt(&joins, plain.clone(), &entry).await {
         tracing::warn!(room = entry, %error, "cannot join a room of `auto_join` yet");
         joins.failed_auto_joins.lock().insert(entry.clone(), MatrixError::from(error).message);

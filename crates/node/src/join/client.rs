@@ -27,7 +27,8 @@ pub async fn ask_for_template(
     let versions = RoomVersion::ALL.map(|version| format!("ver={version}")).join("&");
     let mut path = format!("/_matrix/federation/v1/make_{membership}/{room_id}/{user}?{versions}");
     path.extend(query.to_pairs().iter().map(|(name, value)| format!("&{name}={}", escape(value))));
-    let request = client.get(resident, path).lane(Lane::Join).timeout(Timers::DEFAULT.join_request);
+    let request =
+        client.get(resident, path).lane(Lane::Join).timeout(Timers::DEFAULT.join.join_request);
     request.max_response_bytes(MAX_TEMPLATE_BYTES).send().await?.json().await
 }
 
@@ -77,7 +78,7 @@ pub(super) async fn check_signer(
 fn join_request(client: &Client, resident: &str, join: &Pdu) -> Request {
     let path = room_path(join.room_id(), "join");
     let request = client.put(resident, path).lane(Lane::Join).bytes(join.to_json());
-    request.timeout(Timers::DEFAULT.join_request).max_response_bytes(MAX_WELCOME_BYTES)
+    request.timeout(Timers::DEFAULT.join.join_request).max_response_bytes(MAX_WELCOME_BYTES)
 }
 
 async fn welcome_in(response: Result<Response, ClientError>) -> Result<Welcome, Failure> {

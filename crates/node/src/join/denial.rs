@@ -28,7 +28,7 @@ const SAMPLE: usize = 32;
 /// Asks a resident whether the user of a join is in the room.
 pub(super) async fn ask(client: &Client, resident: &str, join: &Pdu) -> Result<bool, ClientError> {
     let request = client.post(resident, room_path(join.room_id(), "joined")).lane(Lane::Join);
-    let request = request.json(&PlaceRequest { join: join.id() }).timeout(TIMERS.member_stale);
+    let request = request.json(&PlaceRequest { join: join.id() }).timeout(TIMERS.feed.member_stale);
     request.max_response_bytes(MAX_ANSWER_BYTES).send().await?.json().await
 }
 
@@ -64,10 +64,10 @@ async fn refuses(client: &Client, resident: &ServerName, join: &Pdu) -> bool {
 /// others hold it, they may all have been removed.
 pub(super) async fn watch_as_member(parts: &Parts, members: &Members, join: &Join, event: &Pdu) {
     let Some(policy) = &parts.policy else { return };
-    let mut pauses = Backoff::new(&TIMERS.join_spreading);
+    let mut pauses = Backoff::new(&TIMERS.join.join_spreading);
     loop {
         let pause = pauses.fail(&mut rand::rng());
-        sleep(pause.max(TIMERS.doubt)).await;
+        sleep(pause.max(TIMERS.replicas.doubt)).await;
         let member = members.get(&join.room_id).filter(|it| it.awaits_join(&event.id()));
         let is_member = join.status().is_some_and(|it| it.stage < Stage::Resident);
         let Some(member) = member.filter(|_| is_member) else { return };
@@ -113,7 +113,7 @@ impl Inquiry<'_> {
 
     async fn until_denied(&self) {
         while self.denier().is_none() {
-            sleep(TIMERS.doubt).await;
+            sleep(TIMERS.replicas.doubt).await;
             let is_standing = self.join.status().is_some_and(|it| it.withdrawn.is_none());
             if !is_standing || self.sync.refusing().is_empty() {
                 continue;
@@ -127,21 +127,21 @@ impl Inquiry<'_> {
             let others = Vec::from_iter(others.into_iter().chain(rest));
             match self.denier_among(&believed).await {
                 Some(denier) if !self.is_vouched_for(&others).await => self.join.deny(denier).await,
-                _ => sleep(TIMERS.join_stall).await,
+                _ => sleep(TIMERS.join.join_stall).await,
             }
         }
     }
 
     /// Ends a denial if its server is no longer believed, or another vouches for the join.
     async fn review(&self, denier: ServerName) {
-        sleep(TIMERS.doubt).await;
+        sleep(TIMERS.replicas.doubt).await;
         let is_void = self.believed_among(vec![denier]).await.is_ok_and(|it| it.is_empty());
         let (refusing, others) = self.servers_to_ask().await.unwrap_or_default();
         if !is_void && !self.is_vouched_for(&[others, refusing].concat()).await {
-            sleep(TIMERS.join_stall).await;
+            sleep(TIMERS.join.join_stall).await;
         } else if self.join.save(|saved| saved.denied_by = None).await.is_ok() {
             while upkeep::check_membership(self.room, self.join, self.event).await.is_err() {
-                sleep(TIMERS.membership_check).await;
+                sleep(TIMERS.join.membership_check).await;
             }
         }
     }

@@ -24,7 +24,7 @@ pub(super) async fn follow_member(join: &Join, member: &Member, records: &Record
         let Ok(redacted) = errors::blocking_job(find).await else { return };
         erase(join, &redacted, records).await;
         moved.await;
-        sleep(Timers::DEFAULT.scrub_delay).await;
+        sleep(Timers::DEFAULT.disk.scrub_delay).await;
     }
 }
 
@@ -52,7 +52,7 @@ async fn follow(join: &Join, room: &RoomHandle, records: &Records) {
             erase(join, &redacted, records).await;
             let _ = summary.changed().await;
         }
-        sleep(Timers::DEFAULT.scrub_delay).await;
+        sleep(Timers::DEFAULT.disk.scrub_delay).await;
     }
 }
 

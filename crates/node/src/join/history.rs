@@ -90,7 +90,9 @@ impl Download<'_> {
             let outcome = check.run_until_cancelled(streaming).await;
             outcome.filter(|_| !check.is_cancelled()).unwrap_or_else(|| Err(invalid(TOO_LARGE)))
         };
-        timeout(Timers::DEFAULT.history_check, checking).await.map_err(|_| Failure::TimedOut)?
+        timeout(Timers::DEFAULT.join.history_check, checking)
+            .await
+            .map_err(|_| Failure::TimedOut)?
     }
 
     /// Returns the keys that the room's notaries have signed, or `None` if our own sources count.
@@ -168,5 +170,8 @@ impl Download<'_> {
 }
 
 fn in_bulk(request: Request, max_bytes: usize) -> Request {
-    request.lane(Lane::Bulk).timeout(Timers::DEFAULT.history_silence).max_response_bytes(max_bytes)
+    request
+        .lane(Lane::Bulk)
+        .timeout(Timers::DEFAULT.join.history_silence)
+        .max_response_bytes(max_bytes)
 }

@@ -259,7 +259,8 @@ impl Joins {
         for name in via {
             self.residency.sync.room(&room).add_contact(name, None).await?;
         }
-        let (mut summary, patience) = (room.watch(), 2 * Timers::DEFAULT.consult_residents);
+        let (mut summary, patience) =
+            (room.watch(), 2 * Timers::DEFAULT.replicas.consult_residents);
         let caught_up = summary.wait_for(|it| it.standing.is_serving());
         let refusal = |_| JobError::unavailable("this server is catching up with the room");
         tokio::time::timeout(patience, caught_up).await.map(drop).map_err(refusal)

@@ -72,7 +72,7 @@ pub(super) async fn run(
 ) -> Result<Result<Passed, NotJoined>, JobError> {
     let keyring = parts.keys.keyring().clone();
     let stapled = async move {
-        drop(timeout(Timers::DEFAULT.wait_for_staple, keyring.until_stapled()).await)
+        drop(timeout(Timers::DEFAULT.join.wait_for_staple, keyring.until_stapled()).await)
     };
     let stapled = stapled.boxed().shared();
     // Polling it once sends the requests to the notaries.
@@ -185,7 +185,7 @@ impl Driver {
     async fn collect_late_replies(mut self) {
         self.finished.cancel();
         // By the end of this pause, the join has also reached the residents that are to dispute.
-        let _ = timeout(Timers::DEFAULT.dispute_delay, async {
+        let _ = timeout(Timers::DEFAULT.witness.dispute_delay, async {
             while self.running.next().await.is_some() {}
             std::future::pending::<()>().await;
         })
@@ -242,7 +242,7 @@ impl JoinContext {
     }
 
     async fn ask_witness(self: Arc<Self>, witness: ServerName, at: At, via: ServerName) -> Input {
-        let timeout = Timers::DEFAULT.join_request;
+        let timeout = Timers::DEFAULT.join.join_request;
         let inquiry = Inquiry { room_id: &self.room_id, at: &at, via: &via, timeout };
         let reply = self.parts.witnesses.ask(&witness, inquiry).await.map_err(failure);
         let signed = reply.iter().map(|reply| (at.clone(), reply.signed.clone()));

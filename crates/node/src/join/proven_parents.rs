@@ -83,6 +83,6 @@ impl<'a> ProvenParents<'a> {
 }
 
 fn inquiry<'a>(room_id: &'a RoomId, at: &'a At, via: &'a ServerName) -> Inquiry<'a> {
-    let timeout = Timers::DEFAULT.witness_patience + Timers::DEFAULT.vouching;
+    let timeout = Timers::DEFAULT.witness.witness_patience + Timers::DEFAULT.witness.vouching;
     Inquiry { room_id, at, via, timeout }
 }

@@ -127,7 +127,7 @@ async fn recompute(
         }
         // The timeout only renews the status, and tries a failed job again.
         let has_changed = changes.wait_for(|now| now.standing != summary.standing);
-        let _ = timeout(Timers::DEFAULT.join_progress, has_changed).await;
+        let _ = timeout(Timers::DEFAULT.join.join_progress, has_changed).await;
     };
     if recomputed != verified.finding {
         let verdict = if recomputed.accepted { "accepted" } else { "rejected" };
@@ -153,7 +153,7 @@ async fn signed_create(parts: &Parts, join: &Join, verified: &VerifiedJoin) -> P
         join.update(|saved| {
             saved.status.missing_keys = parts.keys.missing(Some(&copy.room_id().into()))
         });
-        sleep(Timers::DEFAULT.create_event_retry).await;
+        sleep(Timers::DEFAULT.join.create_event_retry).await;
         if let Ok(welcome) =
             client::send_join(&parts.client, resident.unwrap_or_default(), &verified.join).await
         {

@@ -58,7 +58,7 @@ impl Joins {
     async fn is_saved_by(&self, server: &ServerName, event: &Pdu) -> bool {
         let delivery = Delivery { events: vec![Raw::from(event)], committed: 1 };
         let request = self.parts.client.post(server, room_path(event.room_id(), "deliver"));
-        let request = request.json(&delivery).timeout(Timers::DEFAULT.member_patience);
+        let request = request.json(&delivery).timeout(Timers::DEFAULT.feed.member_patience);
         let receipt = async { request.max_response_bytes(16 << 10).send().await?.json().await };
         receipt.await.is_ok_and(|Receipt { saved, .. }| saved > 0)
     }

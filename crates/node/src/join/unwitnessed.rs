@@ -46,7 +46,7 @@ pub(super) async fn is_joined(
 pub(super) async fn watch_for_removal(client: &Client, join: &Join, verified: &VerifiedJoin) {
     let is_fetching = |it: &JoinStatus| it.stage < Stage::Resident;
     while join.status().is_some_and(|it| is_fetching(&it)) {
-        sleep(Timers::DEFAULT.join_stall).await;
+        sleep(Timers::DEFAULT.join.join_stall).await;
         let (mut deniers, mut is_in) = (Vec::new(), false);
         // The contacts come last, and nearly always the first of them settles it.
         for resident in verified.residents.iter().rev() {
@@ -77,7 +77,7 @@ pub(super) async fn watch_for_loss(parts: &Parts, join: &Join, verified: &Verifi
     let fetched = |it: &JoinStatus| (it.entries_fetched, it.events_fetched);
     let (began, mut was_late) = (now().time, false);
     while let Some(before) = join.status().filter(|it| it.stage < Stage::Resident) {
-        sleep(Timers::DEFAULT.join_stall).await;
+        sleep(Timers::DEFAULT.join.join_stall).await;
         let Some(SavedJoin { status, contacts, .. }) = join.saved() else { return };
         // Progress alone shows nothing, since a hostile holder can keep a trickle up for ever.
         let is_late = fetched(&status) == fetched(&before)

@@ -94,7 +94,7 @@ pub(super) async fn watch_membership(room: &RoomHandle, join: &Join, event: &Pdu
     let mut changes = room.watch();
     loop {
         let is_settled = check_membership(room, join, event).await.is_ok();
-        sleep(Timers::DEFAULT.membership_check).await;
+        sleep(Timers::DEFAULT.join.membership_check).await;
         if changes.has_changed().is_err() || is_settled && changes.changed().await.is_err() {
             return;
         }

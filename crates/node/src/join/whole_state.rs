@@ -83,7 +83,7 @@ async fn complete(download: &Download<'_>, join: &Join, mut fetched: u64) -> Res
             }
             () = sleep_until(machine.poll_timeout()) => {}
         }
-        if reported.elapsed() > Timers::DEFAULT.join_progress {
+        if reported.elapsed() > Timers::DEFAULT.join.join_progress {
             reported = Instant::now();
             join.update(|saved| saved.status.entries_fetched = fetched);
         }
@@ -125,7 +125,7 @@ impl Download<'_> {
         );
         let request = self.parts.client.get(source, path).lane(Lane::Bulk);
         let request =
-            request.timeout(Timers::DEFAULT.state_chunk).max_response_bytes(chunk::MAX_BYTES);
+            request.timeout(Timers::DEFAULT.join.state_chunk).max_response_bytes(chunk::MAX_BYTES);
         request.send().await?.bytes().await
     }
 
@@ -149,7 +149,7 @@ impl Download<'_> {
     /// Syncs the file from time to time, so that little is left to wait for at the end.
     async fn keep_syncing(&self) -> Result<(), JobError> {
         loop {
-            sleep(Timers::DEFAULT.state_file_sync).await;
+            sleep(Timers::DEFAULT.join.state_file_sync).await;
             self.sync().await?;
         }
     }

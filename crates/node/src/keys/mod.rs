@@ -231,7 +231,7 @@ impl KeyStore {
         let mut learnt = self.keyring().learnt();
         while learnt.changed().await.is_ok() {
             self.0.records.flush().await;
-            tokio::time::sleep(roomstate_protocol::Timers::DEFAULT.key_flush).await;
+            tokio::time::sleep(roomstate_protocol::Timers::DEFAULT.keys.key_flush).await;
         }
     }
 

@@ -72,7 +72,8 @@ impl KeyStore {
             return Ok(keys);
         }
         // A notary key is named for good, so it must not be one that its server has since lost.
-        let _ = timeout(Timers::DEFAULT.notary_keys_for_new_room, keyring.refetch(server)).await;
+        let _ =
+            timeout(Timers::DEFAULT.keys.notary_keys_for_new_room, keyring.refetch(server)).await;
         let keys = Some(keyring.current_keys(server)).filter(|keys| !keys.is_empty());
         keys.ok_or_else(|| OperatorError::NoKeyFrom(server.clone()))
     }

@@ -308,7 +308,7 @@ impl RoomKeys {
             (self.clone(), vec![key.clone()], deliverer.map(String::from));
         let seeking =
             self.spawn_search(async move { drop(room.seek(wanted, deliverer.as_deref()).await) });
-        let _ = timeout(TIMERS.key_for_request, seeking).await;
+        let _ = timeout(TIMERS.keys.key_for_request, seeking).await;
         match (self.has(&key), shared.is_out_of_reach.load(Ordering::Relaxed)) {
             (true, _) => Ok(()),
             (false, true) => Err(Unverified::NoNotary(key)),
@@ -367,7 +367,7 @@ impl RoomKeys {
             let from_notaries = async {
                 tokio::select! {
                     () = from_deliverer.clone() => {}
-                    () = sleep(TIMERS.key_head_start) => {}
+                    () = sleep(TIMERS.keys.key_head_start) => {}
                 }
                 self.ask_notaries(&lacking()).await;
             };

@@ -91,7 +91,7 @@ impl Inner {
     ) -> Result<(T, Vec<T>), MemberError> {
         let trusted = self.witnesses().filter(|it| !self.services.convictions.is_convicted(it));
         let mut asking = FuturesUnordered::from_iter(trusted.map(|witness| {
-            let request = self.post(&witness, endpoint, body).timeout(TIMERS.member_stale);
+            let request = self.post(&witness, endpoint, body).timeout(TIMERS.feed.member_stale);
             async {
                 request.max_response_bytes(MAX_ANSWER_BYTES).send().await?.json::<Response>().await
             }

@@ -153,13 +153,13 @@ impl Member {
             }
         });
         let late = || MemberError::unanswered("no resident has begun to feed this server yet");
-        timeout(TIMERS.member_stale, followed).await.map_err(|_| late())?
+        timeout(TIMERS.feed.member_stale, followed).await.map_err(|_| late())?
     }
 
     /// What enough of the witnesses sign about a place in the room.
     pub(super) async fn ask_witnesses(&self, at: &At) -> Result<Anchor, MemberError> {
         let via = self.contacts.lock().in_order(&[]).into_iter().next();
-        let (via, timeout) = (via.as_deref().unwrap_or_default(), TIMERS.member_stale);
+        let (via, timeout) = (via.as_deref().unwrap_or_default(), TIMERS.feed.member_stale);
         let inquiry = Inquiry { room_id: self.room_id(), at, via, timeout };
         let witnesses =
             self.policy.witnesses().iter().filter(|it| !self.services.convictions.is_convicted(it));

@@ -92,7 +92,7 @@ impl Member {
     async fn ask_whether_it_holds(self, witness: ServerName, heads: Vec<EventId>) {
         let question =
             AncestryRequest { events: Vec::new(), of: heads.clone(), of_first_loss: false };
-        let request = self.post(&witness, "ancestry", &question).timeout(TIMERS.feed_trial);
+        let request = self.post(&witness, "ancestry", &question).timeout(TIMERS.feed.feed_trial);
         if request.send().await.is_ok() {
             let add = move |_: &Inner, _: &mut Database, view: &mut View| {
                 if view.progress.ban_heads == heads {

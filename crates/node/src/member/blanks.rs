@@ -31,7 +31,7 @@ struct Blanks {
 }
 
 pub(super) async fn keep_fetching(member: &Member) {
-    let (mut blanks, mut backoff) = (Blanks::default(), Backoff::new(&TIMERS.whole_copies));
+    let (mut blanks, mut backoff) = (Blanks::default(), Backoff::new(&TIMERS.sync.whole_copies));
     loop {
         if blanks.events.is_empty() {
             let has_grown =
@@ -71,7 +71,7 @@ async fn ask_witnesses(
     };
     let wanted = Wanted { from: &[link], held: &[], limit: PAGE_EVENTS, at: &at, state_hash };
     for witness in Vec::from_iter(member.witnesses()) {
-        let asking = timeout(TIMERS.member_patience, member.page_from(witness, &wanted));
+        let asking = timeout(TIMERS.feed.member_patience, member.page_from(witness, &wanted));
         let Ok(Ok((mut page, _))) = asking.await else { continue };
         asked.extend(page.events.iter().map(|event| event.pdu.id()));
         page.events.retain(|event| event.pdu.is_whole());

@@ -76,7 +76,7 @@ impl Member {
                 }
             }
         };
-        if timeout(TIMERS.member_patience, delivering).await.is_err() {
+        if timeout(TIMERS.feed.member_patience, delivering).await.is_err() {
             failure = "they have not answered in time".into();
         }
         self.fate_of(id).unwrap_or(Err(MemberError::Undelivered(*id, failure)))
@@ -132,7 +132,7 @@ impl Member {
         let (mut savers, mut refusals) = (Vec::new(), Vec::<Refusal>::new());
         let mut failure = "the witnesses do not agree".to_owned();
         while savers.len() < threshold {
-            match timeout(TIMERS.member_hedge, asked.next()).await {
+            match timeout(TIMERS.feed.member_hedge, asked.next()).await {
                 Ok(Some((Ok(None), witness))) => {
                     savers.push(witness);
                     continue;
@@ -171,7 +171,7 @@ impl Member {
         }
         let events = lacking.iter().map(|event| Raw::from(&event.pdu)).collect();
         let delivery = Delivery { events, committed: committed.saturating_sub(held) };
-        let request = self.post(witness, "deliver", &delivery).timeout(TIMERS.member_patience);
+        let request = self.post(witness, "deliver", &delivery).timeout(TIMERS.feed.member_patience);
         let receipt = request.max_response_bytes(16 << 10).send().await?.json().await?;
         let Receipt { saved, refusal, is_invalid } = receipt;
         if let Some(event) = lacking.get(saved).map(|event| event.pdu.id()) {
@@ -253,7 +253,7 @@ fn forget(member: &Inner, database: &mut Database, event: &Outgoing) -> io::Resu
 /// A witness may lie or lose its disk, so each event is offered until enough of them have signed for it.
 pub(super) async fn keep_offering(member: Member) {
     let (mut backoff, mut random) =
-        (Backoff::new(&TIMERS.member_offer), Random::from_rng(&mut rand::rng()));
+        (Backoff::new(&TIMERS.feed.member_offer), Random::from_rng(&mut rand::rng()));
     loop {
         let oldest = member.until(|view| view.outbox.first().map(|event| event.pdu.id())).await;
         let is_brought = member.until(|view| view.outgoing(&oldest).is_none().then_some(()));
@@ -305,7 +305,7 @@ pub(super) fn leave_over(member: &Inner, database: &mut Database, view: &View) -
 /// before the removal.
 pub(super) async fn offer_left_over(member: Member) {
     let (mut backoff, mut random) =
-        (Backoff::new(&TIMERS.member_offer), Random::from_rng(&mut rand::rng()));
+        (Backoff::new(&TIMERS.feed.member_offer), Random::from_rng(&mut rand::rng()));
     let mut witnesses = Vec::from_iter(member.witnesses());
     while let Ok(events) = member.read(left_over).await
         && !events.is_empty()

@@ -109,7 +109,7 @@ async fn keep_following(member: &Member) {
                     for witness in witnesses {
                         let learnt_at = clocks_learnt_at.entry(witness.clone()).or_insert(began);
                         let is_known = member.services.witnesses.clocks().knows(&witness);
-                        if !is_known || now().since(*learnt_at) >= TIMERS.member_clocks {
+                        if !is_known || now().since(*learnt_at) >= TIMERS.feed.member_clocks {
                             *learnt_at = now().time;
                             requests.push(Box::pin(learn_clock(member, witness.clone())));
                         }
@@ -196,7 +196,7 @@ impl Inner {
 /// Each time that a witness signs is read by its own clock, which a restart has forgotten.
 async fn learn_clock(member: &Member, witness: ServerName) -> Outcome {
     let at = At::Event(member.join());
-    let (room_id, timeout) = (member.room_id(), TIMERS.member_stale);
+    let (room_id, timeout) = (member.room_id(), TIMERS.feed.member_stale);
     let inquiry = Inquiry { room_id, at: &at, via: "", timeout };
     let _ = member.services.witnesses.ask(&witness, inquiry).await;
     Outcome::Nothing
@@ -204,7 +204,7 @@ async fn learn_clock(member: &Member, witness: ServerName) -> Outcome {
 
 async fn ask_for_place(member: &Member, witness: ServerName) -> Outcome {
     let request = member.post(&witness, "place", &PlaceRequest { join: member.join() });
-    let request = request.timeout(TIMERS.feed_trial).max_response_bytes(64 << 10);
+    let request = request.timeout(TIMERS.feed.feed_trial).max_response_bytes(64 << 10);
     match async { request.send().await?.json().await }.await {
         Ok(Place::Residents(residents)) => {
             Outcome::Input(Input::Referred(witness, member.others(residents)))
@@ -269,7 +269,7 @@ async fn read_feed(
                     let is_taken = try_to_take(member, feeder, checked, news).await?;
                     refusals = if is_taken { 0 } else { refusals + 1 };
                     if last.as_ref().is_some_and(LastUpdate::is_in_step) {
-                        let margin_ms = TIMERS.member_stale.as_millis() as i64;
+                        let margin_ms = TIMERS.feed.member_stale.as_millis() as i64;
                         let until_ms = fed_at_ms - margin_ms;
                         let mut contacts = member.contacts.lock();
                         contacts.fed_until_ms = contacts.fed_until_ms.max(Some(until_ms));
@@ -287,10 +287,11 @@ async fn read_feed(
             }
         }
         sleep(rest.max(SHORTEST_REST)).await;
-        if member.view.borrow().recency.age(now().time).complete < TIMERS.member_stale {
+        if member.view.borrow().recency.age(now().time).complete < TIMERS.feed.member_stale {
             fresh_at = now().time;
         }
-        let is_stuck = refusals >= most_refusals || now().since(fresh_at) >= TIMERS.feed_renewal;
+        let is_stuck =
+            refusals >= most_refusals || now().since(fresh_at) >= TIMERS.feed.feed_renewal;
         if is_stuck || last.as_ref().is_some_and(LastUpdate::needs_new_start) {
             return Ok(refusals);
         }

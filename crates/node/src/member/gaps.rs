@@ -124,7 +124,7 @@ impl Member {
     /// gap on purpose, so it is asked for the first page only, and is not believed if it blanks anything.
     async fn first_page_from_feeder(&self, wanted: &Wanted<'_>) -> Option<GapPage> {
         let feeder = self.contacts.lock().proven_feeder.clone()?;
-        let page = timeout(TIMERS.member_gap_hedge, self.gap_page_from(feeder, wanted))
+        let page = timeout(TIMERS.feed.member_gap_hedge, self.gap_page_from(feeder, wanted))
             .await
             .ok()?
             .ok()?;
@@ -140,18 +140,20 @@ pub(super) async fn keep_filling(member: &Member, part: Part) {
         has_failed &= member.view.borrow().progress.gaps[part as usize].is_some();
         member.until(|view| view.progress.gaps[part as usize].as_ref().map(drop)).await;
         if part == Part::Old {
-            sleep(TIMERS.member_old_gap.mul_f64(random.random_range(0.5..1.0))).await;
+            sleep(TIMERS.feed.member_old_gap.mul_f64(random.random_range(0.5..1.0))).await;
         }
         let (mut source, mut began) = (None, now().time);
         while let Some(bytes) = fill_some(member, part, &mut source, &mut has_failed).await {
             let rest = match part {
                 Part::Recent => Duration::ZERO,
-                Part::Old => TIMERS.member_old_gap.min(now().since(began) * REST_AFTER_OLD_PAGE),
+                Part::Old => {
+                    TIMERS.feed.member_old_gap.min(now().since(began) * REST_AFTER_OLD_PAGE)
+                }
             };
             sleep(rest.max(Duration::from_secs(bytes as u64) / BYTES_A_SECOND)).await;
             began = now().time;
         }
-        sleep(TIMERS.member_gap).await;
+        sleep(TIMERS.feed.member_gap).await;
     }
 }
 
@@ -174,7 +176,8 @@ async fn fill_some(
         let mut residents = member.before_witnesses(member.contacts.lock().for_a_gap());
         residents.sort_by_key(|name| Some(name) != source.as_ref());
         let ask = |resident| member.gap_page_from(resident, &wanted);
-        let Ok(answer) = member.ask_in_order(residents, TIMERS.member_gap_hedge, ask).await else {
+        let Ok(answer) = member.ask_in_order(residents, TIMERS.feed.member_gap_hedge, ask).await
+        else {
             *has_failed = true;
             step_back_from_left_branch(member, part, gap, &at).await;
             return None;

@@ -103,6 +103,6 @@ impl Member {
             None => view.outbox.is_empty().then_some(Ok(())),
         });
         let late = |_| MemberError::unanswered("the feed has not brought this server's last event");
-        timeout(TIMERS.member_stale, emptied).await.map_err(late)?.map(|()| turn)
+        timeout(TIMERS.feed.member_stale, emptied).await.map_err(late)?.map(|()| turn)
     }
 }

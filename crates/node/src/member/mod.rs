@@ -196,7 +196,7 @@ pub struct MemberStatus {
 impl MemberStatus {
     /// The status to give beside a state of this `age`. The member may have moved on since it read that.
     pub fn beside(self, age: Option<Duration>) -> Self {
-        Self { stale: self.stale || age.is_none_or(|age| age >= TIMERS.member_stale), ..self }
+        Self { stale: self.stale || age.is_none_or(|age| age >= TIMERS.feed.member_stale), ..self }
     }
 }
 
@@ -445,7 +445,7 @@ impl Member {
             || !self.status().read_only
             || !self.contacts.lock().lacks_witnesses
         {
-            tokio::time::sleep(TIMERS.member_stale).await;
+            tokio::time::sleep(TIMERS.feed.member_stale).await;
         }
     }
 
@@ -642,7 +642,7 @@ mod tests {
         let fresh = r#"{"stale": false, "read_only": false, "removed": false, "has_gap": false,
             "unconfirmed": 0, "residents": 3}"#;
         let beside = |age| serde_json::from_str::<MemberStatus>(fresh).unwrap().beside(age).stale;
-        assert!(beside(Some(TIMERS.member_stale)) && beside(None));
+        assert!(beside(Some(TIMERS.feed.member_stale)) && beside(None));
         assert!(!beside(Some(Duration::ZERO)));
     }
 }

@@ -90,7 +90,7 @@ pub(super) async fn keep_scrubbing(member: Member) {
             () = member.erased.notified() => {}
             Ok(()) = losses.changed() => continue,
         }
-        tokio::time::sleep(super::TIMERS.scrub_delay).await;
+        tokio::time::sleep(super::TIMERS.disk.scrub_delay).await;
         if !context.records.run(Database::scrub).await.unwrap_or(true) {
             member.erased.notify_one();
         }

@@ -50,7 +50,8 @@ impl Member {
     /// Has a resident answer another server's request. They are asked one after another, since each
     /// that takes a Matrix server's join then sends it every event.
     pub async fn pass_on(&self, relay: &Relay) -> Result<Response, MatrixError> {
-        let patience = if relay.is_put() { TIMERS.relayed_change } else { TIMERS.relayed_template };
+        let patience =
+            if relay.is_put() { TIMERS.feed.relayed_change } else { TIMERS.feed.relayed_template };
         let (mut refusal, mut refusals) = (None, 0);
         let context = &self.services.context;
         for resident in self.residents() {
@@ -100,6 +101,6 @@ impl Member {
             let id = event.id();
             MemberError::unanswered(format!("a resident has taken {id}, but the feed lacks it"))
         };
-        timeout(TIMERS.member_patience, waiting).await.map_err(late)?
+        timeout(TIMERS.feed.member_patience, waiting).await.map_err(late)?
     }
 }

@@ -82,7 +82,7 @@ pub(super) async fn read_to_the_end(member: &Member, mut last_readable: Vec<Vec<
 /// another of its users may have joined just then.
 pub(super) async fn come_back(member: &Member) {
     let own_name = member.services.client.signing_key().server();
-    let mut pauses = roomstate_protocol::Backoff::new(&TIMERS.member_return);
+    let mut pauses = roomstate_protocol::Backoff::new(&TIMERS.feed.member_return);
     loop {
         match member.ending() {
             None => return,
@@ -118,7 +118,7 @@ async fn best_last_page(member: &Member, last_readable: &[Vec<EventId>]) -> Opti
         if empty.is_some() || last_readable.is_empty() || tried == TRIES {
             break;
         }
-        sleep(TIMERS.member_gap).await;
+        sleep(TIMERS.feed.member_gap).await;
     }
     empty
 }

@@ -148,7 +148,7 @@ impl Inner {
         ask: impl Fn(ServerName) -> F,
     ) -> Result<(ServerName, T), MemberError> {
         let residents = self.before_witnesses(self.contacts.lock().in_order(doubted));
-        let (name, answer) = self.ask_in_order(residents, TIMERS.member_hedge, ask).await?;
+        let (name, answer) = self.ask_in_order(residents, TIMERS.feed.member_hedge, ask).await?;
         self.contacts.lock().helper = Some(name.clone());
         Ok((name, answer))
     }
@@ -178,7 +178,7 @@ impl Inner {
                 }
             }
         };
-        let answered = timeout(TIMERS.member_patience, asking).await.ok().flatten();
+        let answered = timeout(TIMERS.feed.member_patience, asking).await.ok().flatten();
         answered.ok_or(MemberError::Unanswered(failure))
     }
 }
@@ -238,7 +238,7 @@ impl Member {
                 let ask = |it| self.chunks_from(it, state, std::slice::from_ref(range));
                 if !blanks.is_empty()
                     && let Ok((witness, mut theirs)) =
-                        self.ask_in_order(witnesses.clone(), TIMERS.member_hedge, ask).await
+                        self.ask_in_order(witnesses.clone(), TIMERS.feed.member_hedge, ask).await
                 {
                     witnesses.retain(|name| *name != witness);
                     let theirs = theirs.pop().flatten().map(|it| it.events).unwrap_or_default();
@@ -314,7 +314,8 @@ impl BlankEntries {
 
     fn extend(&mut self, ids: HashSet<EventId>) {
         if now().time >= self.until || self.ids.len() > MOST_BLANK_ENTRIES {
-            *self = Self { ids: HashSet::new(), until: now().time + *TIMERS.whole_copies.end() };
+            *self =
+                Self { ids: HashSet::new(), until: now().time + *TIMERS.sync.whole_copies.end() };
         }
         self.ids.extend(ids);
     }

@@ -147,7 +147,7 @@ impl Member {
                 None => (is_fresh && view.outgoing(event).is_none()).then_some(Ok(())),
             }
         });
-        timeout(TIMERS.member_patience, confirmed).await.map_err(|_| Hold::Stale)?
+        timeout(TIMERS.feed.member_patience, confirmed).await.map_err(|_| Hold::Stale)?
     }
 
     pub(super) async fn own_event(&self, id: EventId) -> Result<Pdu, MemberError> {
@@ -213,7 +213,8 @@ impl Member {
         };
         let is_settled = |view: &View| !matches!(check(view), Err(MemberError::Held(_)));
         let _ =
-            timeout(TIMERS.member_stale, self.until(|view| is_settled(view).then_some(()))).await;
+            timeout(TIMERS.feed.member_stale, self.until(|view| is_settled(view).then_some(())))
+                .await;
         let view = self.view.borrow().clone();
         check(&view).map(|()| view)
     }

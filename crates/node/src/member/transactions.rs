@@ -78,7 +78,7 @@ impl Member {
             let _turn = self.authoring.lock().await;
             while !is_sure() {
                 if self.learn_transactions().await.is_err() {
-                    sleep(TIMERS.member_hedge).await;
+                    sleep(TIMERS.feed.member_hedge).await;
                 }
             }
         };
@@ -87,7 +87,7 @@ impl Member {
                 "this server is catching up, and cannot tell yet whether that txn_id has been used",
             )
         };
-        timeout(TIMERS.member_stale, learning).await.map_err(late)
+        timeout(TIMERS.feed.member_stale, learning).await.map_err(late)
     }
 
     /// Lists the next of the transactions that the witnesses find in our events.

@@ -172,7 +172,8 @@ impl Origins {
 
     /// The servers whose fresh notes would save the most, each with the longest note to take.
     fn worth_asking(&mut self, now: Time) -> Vec<(ServerName, usize)> {
-        if self.gathered_at.is_some_and(|at| now.since(at) < Timers::DEFAULT.note_gathering) {
+        if self.gathered_at.is_some_and(|at| now.since(at) < Timers::DEFAULT.answers.note_gathering)
+        {
             return Vec::new();
         }
         self.gathered_at = Some(now);

@@ -310,7 +310,7 @@ async fn keep_partial(
     mut rooms: BTreeSet<RoomId>,
     awaits_whole: bool,
 ) -> BTreeSet<RoomId> {
-    let deadline = tokio::time::Instant::now() + Timers::DEFAULT.copy_pull;
+    let deadline = tokio::time::Instant::now() + Timers::DEFAULT.replicas.copy_pull;
     for room_id in rooms.iter().filter(|_| awaits_whole) {
         match replicas.0.rooms.get(room_id) {
             None => replicas.room_mentioned_by(sender),

@@ -364,7 +364,7 @@ async fn read_page(
         generation.unwrap_or_default(),
         loss.unwrap_or_default()
     );
-    let request = replicas.0.client.get(name, path).timeout(Timers::DEFAULT.sync_request);
+    let request = replicas.0.client.get(name, path).timeout(Timers::DEFAULT.sync.sync_request);
     let began = now().time;
     let page: Page =
         request.max_response_bytes(MAX_PAGE_BYTES).send_insisting().await?.json().await?;

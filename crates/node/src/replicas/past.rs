@@ -28,11 +28,13 @@ pub(super) async fn pull_until_resolved(
     mut events: Vec<EventId>,
 ) -> Result<(), MatrixError> {
     let timers = Timers::DEFAULT;
-    if let Ok(outcome) = timeout(timers.copy_overtaken, sync::resolved(room, &mut events)).await {
+    if let Ok(outcome) =
+        timeout(timers.replicas.copy_overtaken, sync::resolved(room, &mut events)).await
+    {
         return Ok(outcome?);
     }
     replicas.0.syncing.room(room).heard_from(sender, true);
-    let pulled = timeout(timers.copy_pull, sync::resolved(room, &mut events)).await;
+    let pulled = timeout(timers.replicas.copy_pull, sync::resolved(room, &mut events)).await;
     Ok(pulled
         .map_err(|_| errors::unavailable("the ancestors of these events are not all here yet"))??)
 }

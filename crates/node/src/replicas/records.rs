@@ -107,7 +107,7 @@ impl Replicas {
         let shared = self.0.clone();
         if !shared.is_scrub_due.swap(true, Ordering::AcqRel) {
             self.0.context.stop.spawn(async move {
-                tokio::time::sleep(Timers::DEFAULT.scrub_delay).await;
+                tokio::time::sleep(Timers::DEFAULT.disk.scrub_delay).await;
                 shared.is_scrub_due.store(false, Ordering::Release);
                 shared.context.records.scrub().await;
             });

@@ -96,9 +96,9 @@ impl Context {
         let client = Client::new(key, &ClientSettings { carrier, ..client_settings(&settings) })?;
         let keys = KeyStore::open(&settings, &folder, &records, client.clone(), &key_file)?;
         let context = Self {
-            budget: budget(Timers::DEFAULT.budget_burst),
-            bulk_budget: budget(Timers::DEFAULT.bulk_budget_burst),
-            gossip_budget: budget(Timers::DEFAULT.budget_burst),
+            budget: budget(Timers::DEFAULT.admission.budget_burst),
+            bulk_budget: budget(Timers::DEFAULT.admission.bulk_budget_burst),
+            gossip_budget: budget(Timers::DEFAULT.admission.budget_burst),
             client: client.clone(),
             proxies: Proxies::parse(&limits.proxies)?,
             settings,

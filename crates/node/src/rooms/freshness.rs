@@ -52,7 +52,8 @@ pub(crate) fn freshness_of_feed(
     heads: &[Position],
 ) -> Result<Freshness, JobError> {
     let (mut times, timers) = (freshness_of(room, heads)?, &Timers::DEFAULT);
-    let due_ms = present(now(), timers).saturating_sub(timers.longest_left_out.as_millis() as u64);
+    let due_ms =
+        present(now(), timers).saturating_sub(timers.parents.longest_left_out.as_millis() as u64);
     let oldest = room.present().overdue_extremity(heads);
     if oldest.is_some_and(|tip| recent_parents(room).received_ms(tip) <= due_ms) {
         room.present().note_feed();

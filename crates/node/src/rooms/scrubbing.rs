@@ -13,7 +13,7 @@ use crate::Records;
 pub async fn keep_scrubbing(room: RoomHandle, records: Records) {
     let mut summary = room.watch();
     while summary.wait_for(|summary| summary.needs_scrub).await.is_ok() {
-        tokio::time::sleep(Timers::DEFAULT.scrub_delay).await;
+        tokio::time::sleep(Timers::DEFAULT.disk.scrub_delay).await;
         // The room's file comes last, because scrubbing it withdraws the request.
         if records.run(Database::scrub).await.unwrap_or(false) {
             let _ = room.run_admitted(Priority::Live, |room| Ok(room.log_mut().scrub()?)).await;
@@ -40,6 +40,6 @@ pub async fn keep_removing_damaged_copies(room: RoomHandle, context: Arc<Context
             _ = losses.changed() => {}
             _ = summary.changed(), if has_copy => {}
         }
-        tokio::time::sleep(Timers::DEFAULT.scrub_delay).await;
+        tokio::time::sleep(Timers::DEFAULT.disk.scrub_delay).await;
     }
 }

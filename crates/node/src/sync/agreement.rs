@@ -136,7 +136,7 @@ async fn statement(remote: Remote<'_>, event: EventId) -> Result<Statement, Clie
     let Remote { syncing, name, .. } = remote;
     let request = syncing.client.post(name, remote.path("statement")).json(&Question::Event(event));
     let bytes = request
-        .timeout(TIMERS.sync_request)
+        .timeout(TIMERS.sync.sync_request)
         .max_response_bytes(16 << 10)
         .send()
         .await?

@@ -50,7 +50,7 @@ impl Remote<'_> {
     }
 
     async fn get_heads(&self, path: String) -> Result<Heads, ClientError> {
-        let request = self.syncing.client.get(self.name, path).timeout(TIMERS.sync_request);
+        let request = self.syncing.client.get(self.name, path).timeout(TIMERS.sync.sync_request);
         let request = request.max_response_bytes(MAX_HEADS_BYTES);
         let is_awaited = self.room.summary().standing == Standing::Behind
             && self.syncing.context().settings.is_replica(self.name);
@@ -115,7 +115,7 @@ impl Remote<'_> {
         events.iter().for_each(|event| packer.push(event));
         let request =
             self.syncing.client.post(self.name, self.path(endpoint)).bytes(packer.finish());
-        request.timeout(TIMERS.sync_request).send().await.map(drop)
+        request.timeout(TIMERS.sync.sync_request).send().await.map(drop)
     }
 
     pub fn path(&self, endpoint: &str) -> String {
@@ -124,8 +124,9 @@ impl Remote<'_> {
 
     async fn ids(&self, path: String, most: usize) -> Result<Vec<EventId>, ClientError> {
         let request = self.syncing.client.get(self.name, path).lane(lane(most));
-        let request =
-            request.timeout(TIMERS.leader_patience).max_response_bytes(most * size_of::<EventId>());
+        let request = request
+            .timeout(TIMERS.sync.leader_patience)
+            .max_response_bytes(most * size_of::<EventId>());
         Ok(unpack_ids(&request.send().await?.bytes().await?))
     }
 }

@@ -174,7 +174,7 @@ impl Driver {
         }
         let name = report.name.clone();
         if let Ok(known) = self.sync.update_known(move |it| it.add_answering(name)).await {
-            self.known = (known, now().time + TIMERS.known_residents);
+            self.known = (known, now().time + TIMERS.replicas.known_residents);
         }
     }
 
@@ -391,8 +391,8 @@ impl Driver {
             if are_unaware && lacks_source { self.awaited_by_replicas() } else { Vec::new() };
         let residents = Vec::from_iter(self.known.0.answering.iter().cloned());
         // The first of them to answer may be hiding something, so the others get their time.
-        let awaits_residents =
-            !residents.is_empty() && now().since(self.need_since) < TIMERS.consult_residents;
+        let awaits_residents = !residents.is_empty()
+            && now().since(self.need_since) < TIMERS.replicas.consult_residents;
         let declare = move |room: &mut LiveRoom| {
             let note = RemovalNote::read(&room.context, room.room_id());
             let is_partial = lacks_source && room.is_damaged();

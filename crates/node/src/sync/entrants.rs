@@ -291,7 +291,7 @@ impl Attempt {
         };
         let ((mut trial, timeouts), began) = (self.in_room(copy).await?, now().time);
         // Running out of time is no verdict, so the stranger's next trial gets twice as long.
-        let patience = TIMERS.entrant_trial.saturating_mul(2_u32.saturating_pow(timeouts));
+        let patience = TIMERS.matrix.entrant_trial.saturating_mul(2_u32.saturating_pow(timeouts));
         let resolve = move || {
             let mut unresolved = ways_in.clone();
             while let Some(id) = unresolved.last() {

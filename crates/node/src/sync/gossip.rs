@@ -75,7 +75,7 @@ pub(super) async fn keep_publishing(syncing: Syncing, sync: Arc<RoomSync>) {
         };
         let messages = sync.room.run_admitted(Priority::Live, pack).await;
         messages.into_iter().flatten().for_each(|message| mesh.publish(message));
-        sleep(TIMERS.gossip_batch).await;
+        sleep(TIMERS.sync.gossip_batch).await;
     }
 }
 
@@ -216,7 +216,9 @@ async fn validate(
     }
     // Relaying what only waits would let one server fill everybody's room for waiting events.
     for _ in 0..2 {
-        if let Ok(validation) = timeout(TIMERS.gossip_overtaken, when_resolved(&sync, &ids)).await {
+        if let Ok(validation) =
+            timeout(TIMERS.sync.gossip_overtaken, when_resolved(&sync, &ids)).await
+        {
             return validation;
         }
         sync.heard_from(&from, true);
@@ -238,7 +240,7 @@ async fn read_charged(
     let checks = documents.iter().map(|json| json.len().div_ceil(KEY_BYTES_PER_CHECK));
     let time = SCREENING_TIME * checks.sum::<usize>() as u32;
     match context.charge_for_reading(&Source::Gossiped(neighbour), time) {
-        Err(error) if error.retry_after() > Some(TIMERS.budget_burst) => return Ok(None),
+        Err(error) if error.retry_after() > Some(TIMERS.admission.budget_burst) => return Ok(None),
         Err(error) => {
             sync.heard_from(from, true);
             return Err(error);

@@ -35,7 +35,8 @@ pub(super) async fn keep_asking(syncing: Syncing, sync: Arc<RoomSync>) {
     if sync.room.create().version().updated_redaction() {
         return;
     }
-    let (mut summary, mut backoff) = (sync.room.watch(), Backoff::new(&TIMERS.replica_redactions));
+    let (mut summary, mut backoff) =
+        (sync.room.watch(), Backoff::new(&TIMERS.sync.replica_redactions));
     let mut is_open = true;
     while is_open || summary.changed().await.is_ok() {
         let pause = backoff.fail(&mut rand::rng());

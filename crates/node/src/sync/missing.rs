@@ -66,12 +66,12 @@ async fn keep_asking<F: Future<Output = Vec<Holder>>>(
     let mut summary = sync.room.watch();
     // Each task holds a clone while it runs. None is replaced, since its answer would stay in memory.
     let mut tasks = Vec::<(Holder, Arc<()>)>::new();
-    let mut backoff = Backoff::new(&TIMERS.missing_ancestors);
+    let mut backoff = Backoff::new(&TIMERS.sync.missing_ancestors);
     while summary.wait_for(|it| it.waiting > 0).await.is_ok() {
         let pause = backoff.fail(&mut rand::rng());
         for holder in next(pause).await {
             let mut turn = fetch_ancestors(syncing.clone(), sync.clone(), holder.clone()).boxed();
-            let rest = match timeout(*TIMERS.missing_ancestors.end(), &mut turn).await {
+            let rest = match timeout(*TIMERS.sync.missing_ancestors.end(), &mut turn).await {
                 Ok(false) => continue,
                 Ok(true) => ready(true).boxed(),
                 Err(_) => turn,
@@ -89,7 +89,7 @@ async fn keep_asking<F: Future<Output = Vec<Holder>>>(
         }
         tasks.retain(|(_, wanted)| Arc::strong_count(wanted) > 1);
         // A server that keeps sending such events does not get to set our pace.
-        sleep(*TIMERS.missing_ancestors.start() / 5).await;
+        sleep(*TIMERS.sync.missing_ancestors.start() / 5).await;
     }
 }
 
@@ -211,7 +211,7 @@ pub(super) async fn fetch(
 
 /// Asks a roomstate server for some events, and offers them to the room.
 pub(super) async fn fetch_by_id(remote: Remote<'_>, ids: &[EventId]) -> Outcomes {
-    let events = remote.packed(ids, TIMERS.sync_request).await.unwrap_or_default();
+    let events = remote.packed(ids, TIMERS.sync.sync_request).await.unwrap_or_default();
     let source = Source::Fetched(remote.name.into());
     remote.syncing.host().submit(source, Priority::Live, events).await.unwrap_or_default()
 }

@@ -321,8 +321,9 @@ impl<'a> Driver<'a> {
     /// Whether the last event that this pull has brought was made a moment ago.
     fn has_reached_present(&self) -> bool {
         let made_at = self.insertion.as_ref().and_then(|it| it.last_timestamp);
-        made_at
-            .is_some_and(|at| Duration::from_millis(now().unix_ms.abs_diff(at)) < TIMERS.settling)
+        made_at.is_some_and(|at| {
+            Duration::from_millis(now().unix_ms.abs_diff(at)) < TIMERS.parents.settling
+        })
     }
 
     fn unhelpful(&self, reason: &str) -> Outcome {
@@ -525,9 +526,9 @@ impl<'a> Driver<'a> {
         insertion.prepend(chunk);
         let (room, is_backlog) = (&self.sync.room, self.pull.has_transfer());
         let slice = if room.is_in_background() {
-            TIMERS.background_transfer_slice
+            TIMERS.sync.background_transfer_slice
         } else {
-            TIMERS.transfer_slice
+            TIMERS.sync.transfer_slice
         };
         let mut result = Fetched::All;
         while !insertion.events.is_empty() {
@@ -651,8 +652,8 @@ impl<'a> Driver<'a> {
 
 fn new_pull(sync: &RoomSync, request: &Request, theirs: &Heads) -> Pull {
     let turn = match sync.room.is_in_background() {
-        true => TIMERS.background_transfer_turn,
-        false => TIMERS.transfer_turn,
+        true => TIMERS.sync.background_transfer_turn,
+        false => TIMERS.sync.transfer_turn,
     };
     Pull::new(now(), request, theirs, turn)
 }

@@ -45,7 +45,7 @@ struct Unconfirmed {
 
 pub(super) async fn keep_comparing(syncing: Syncing, room: RoomHandle) {
     let replicas = syncing.context().settings.replica_names();
-    let (mut summary, mut backoff) = (room.watch(), Backoff::new(&TIMERS.replica_redactions));
+    let (mut summary, mut backoff) = (room.watch(), Backoff::new(&TIMERS.sync.replica_redactions));
     let mut is_open = !replicas.is_empty();
     while is_open || !replicas.is_empty() && summary.changed().await.is_ok() {
         let pause = backoff.fail(&mut rand::rng());
@@ -84,7 +84,7 @@ pub(super) async fn ask(
 ) -> Result<Vec<Option<Judged>>, ClientError> {
     let request = remote.syncing.client.post(remote.name, remote.path("redactions")).json(&ids);
     request
-        .timeout(TIMERS.sync_request)
+        .timeout(TIMERS.sync.sync_request)
         .max_response_bytes(MAX_ANSWER_BYTES)
         .send()
         .await?

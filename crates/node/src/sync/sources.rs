@@ -87,7 +87,7 @@ impl Sources {
         if let Some(helper) = turn.checked_sub(1).map(|turn| &helpers[turn]) {
             self.gather_from_helper(helper, &ids, &mut copies).await;
         }
-        self.gather(&self.leader, TIMERS.leader_patience, &ids, &mut copies).await?;
+        self.gather(&self.leader, TIMERS.sync.leader_patience, &ids, &mut copies).await?;
         if let Some(helper) = helpers.first().filter(|_| turn == 0) {
             self.gather_from_helper(helper, &ids, &mut copies).await;
         }
@@ -97,7 +97,7 @@ impl Sources {
 
     /// The leader's copies of a chunk's worth of events, whatever their signatures.
     pub async fn fetch_unchecked(&self, ids: &[EventId]) -> Result<Vec<Pdu>, ClientError> {
-        self.receive(&self.leader, Instant::now() + TIMERS.leader_patience, ids).await
+        self.receive(&self.leader, Instant::now() + TIMERS.sync.leader_patience, ids).await
     }
 
     async fn gather_from_helper(
@@ -106,7 +106,7 @@ impl Sources {
         ids: &[EventId],
         copies: &mut HashMap<EventId, Verified>,
     ) {
-        let gathered = self.gather(helper, TIMERS.helper_patience, ids, copies).await;
+        let gathered = self.gather(helper, TIMERS.sync.helper_patience, ids, copies).await;
         if gathered.is_err() || copies.len() < ids.len() {
             self.helpers.lock().retain(|name| name != helper);
         }
@@ -134,7 +134,7 @@ impl Sources {
         }
         let checked =
             self.syncing.keep_verified(self.room.keys(), received, name, self.room.pace()).await;
-        if began.elapsed() > TIMERS.sync_round && !self.room.is_in_background() {
+        if began.elapsed() > TIMERS.sync.sync_round && !self.room.is_in_background() {
             let (wanted, good, checking) =
                 (wanted.len(), checked.len(), began.elapsed() - fetching);
             tracing::debug!(from = name, wanted, good, ?fetching, ?checking, "a slow chunk");
@@ -159,7 +159,7 @@ impl Sources {
                         && self.leader == *name
                         && Instant::now() < deadline =>
                 {
-                    sleep(TIMERS.sync_pause).await;
+                    sleep(TIMERS.sync.sync_pause).await;
                     continue;
                 }
                 other => other?,

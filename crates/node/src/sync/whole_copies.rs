@@ -43,7 +43,7 @@ struct Round {
 
 /// Looks at the room only after it has changed, and less often while no whole copy turns up.
 pub(super) async fn keep_fetching(syncing: Syncing, sync: Arc<RoomSync>) {
-    let (mut summary, mut backoff) = (sync.room.watch(), Backoff::new(&TIMERS.whole_copies));
+    let (mut summary, mut backoff) = (sync.room.watch(), Backoff::new(&TIMERS.sync.whole_copies));
     let mut has_blanks = true;
     while has_blanks || summary.changed().await.is_ok() {
         let pause = backoff.fail(&mut rand::rng());

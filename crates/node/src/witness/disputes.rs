@@ -107,7 +107,7 @@ impl Disputes {
 
     async fn have_disputed(&self, room_id: &RoomId, signed: &Signed, by: &str, rooms: &[EventId]) {
         let request = self.client.post(by, room_path(room_id, "dispute")).bytes(signed.to_bytes());
-        let request = request.lane(Lane::Bulk).timeout(Timers::DEFAULT.dispute);
+        let request = request.lane(Lane::Bulk).timeout(Timers::DEFAULT.witness.dispute);
         let request = request.max_response_bytes(MAX_FOREIGN_PROOF_BYTES);
         if let Ok(proof) = async { request.send().await?.bytes().await }.await
             && room_of_fraud(&proof).is_ok_and(|room| rooms.contains(&room.create))
@@ -122,7 +122,7 @@ impl Disputes {
         let accused = ServerName::from(&signed.signature.server);
         // Many newcomers meet the same liar at once, and one proof serves them all.
         let lock = usize::from(Hash::of(&[accused.as_bytes()]).0[0]) % LOCKS;
-        let _turn = timeout(Timers::DEFAULT.dispute_turn, self.locks[lock].lock()).await;
+        let _turn = timeout(Timers::DEFAULT.witness.dispute_turn, self.locks[lock].lock()).await;
         // A proof shows events, so one from another room is not for those who may read this one.
         if let Some(proof) = self.convictions().proof_against(&accused).await?
             && room_of_fraud(&proof).is_ok_and(|it| it.create == room.create().id())
@@ -188,7 +188,7 @@ impl Disputes {
     ) -> Result<Vec<Testimony>, ClientError> {
         let request = self.client.post(accused, room_path(room_id, "testimony")).json(&events);
         Ok(read_testimonies(
-            &request.timeout(Timers::DEFAULT.dispute_round).send().await?.bytes().await?,
+            &request.timeout(Timers::DEFAULT.witness.dispute_round).send().await?.bytes().await?,
         ))
     }
 

@@ -25,7 +25,7 @@ pub async fn vouched_anchor(
 ) -> Option<Anchor> {
     let asked = at.clone();
     let ours = room.run(Priority::Live, move |room| Ok(room.statement(&asked)?)).await.ok()?;
-    let (via, timeout) = (client.own_name(), Timers::DEFAULT.vouching);
+    let (via, timeout) = (client.own_name(), Timers::DEFAULT.witness.vouching);
     let inquiry = Inquiry { room_id: room.room_id(), at, via, timeout };
     let (agreeing, others) = client.until_upheld(policy, inquiry, |it| *it == ours).await;
     others.into_iter().for_each(|reply| disputes.pursue(room, reply.signed));

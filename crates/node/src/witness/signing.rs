@@ -163,7 +163,7 @@ impl Witness {
         let (mut changes, at, timers) = (room.watch(), Arc::new(at), Timers::DEFAULT);
         let waiting = async {
             let mut priority = if is_for_feed { Priority::Feed } else { Priority::Join };
-            let mut pauses = Backoff::new(&timers.witness_looks);
+            let mut pauses = Backoff::new(&timers.witness.witness_looks);
             loop {
                 let (at, asker) = (at.clone(), payer.clone());
                 let job = move |room: &mut LiveRoom| match is_for_feed {
@@ -186,7 +186,7 @@ impl Witness {
                 }
             }
         };
-        let outcome = timeout(timers.witness_patience, waiting).await;
+        let outcome = timeout(timers.witness.witness_patience, waiting).await;
         outcome.map_err(|_| JobError::unavailable("those events are not resolved here"))?
     }
 

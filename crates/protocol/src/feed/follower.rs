@@ -136,7 +136,7 @@ impl Follower {
             Input::Heard(name) => self.feed(&name).into_iter().for_each(|it| it.heard = Some(now)),
             Input::Proven(name, age) => self.note_proof(now, &name, age),
             Input::Advanced(name) => {
-                let overdue_at = Some(now + self.timers.feed_overdue);
+                let overdue_at = Some(now + self.timers.feed.feed_overdue);
                 self.feed(&name).into_iter().for_each(|feed| feed.overdue_at = overdue_at);
             }
             Input::Ended(name, referrals) => {
@@ -218,7 +218,7 @@ impl Follower {
     }
 
     fn note_proof(&mut self, now: Time, name: &ServerName, age: Duration) {
-        let until = now + self.timers.member_stale - age;
+        let until = now + self.timers.feed.member_stale - age;
         let Some(feed) = self.feed(name) else { return };
         (feed.heard, feed.fresh_until) = (Some(now), feed.fresh_until.max(Some(until)));
         (feed.proven_at, feed.overdue_at) = (Some(now), None);
@@ -243,8 +243,8 @@ impl Follower {
     }
 
     fn silent_at(&self, feed: &Feed) -> Time {
-        let first_word_by = feed.opened + self.timers.feed_opening;
-        feed.heard.map_or(first_word_by, |heard| heard + self.timers.feed_silence)
+        let first_word_by = feed.opened + self.timers.feed.feed_opening;
+        feed.heard.map_or(first_word_by, |heard| heard + self.timers.feed.feed_silence)
     }
 
     /// When a feed stops being good enough, unless more comes.
@@ -254,8 +254,9 @@ impl Follower {
     }
 
     fn silent_or_stale_at(&self, feed: &Feed) -> Time {
-        self.silent_at(feed)
-            .min(feed.fresh_until.unwrap_or_default().max(feed.opened + self.timers.feed_trial))
+        self.silent_at(feed).min(
+            feed.fresh_until.unwrap_or_default().max(feed.opened + self.timers.feed.feed_trial),
+        )
     }
 
     fn search_if_need_be(&mut self, now: Time) {
@@ -275,7 +276,7 @@ impl Follower {
         // A connection can die without a word, so a feed that stays silent is opened anew.
         let is_worthless = |feed: &&Feed| {
             Some(&feed.resident) != kept.as_ref()
-                || self.silent_at(feed) + self.timers.member_stale <= now
+                || self.silent_at(feed) + self.timers.feed.member_stale <= now
         };
         let worthless = self.feeds.iter().filter(is_worthless).map(|feed| feed.resident.clone());
         Vec::from_iter(worthless).into_iter().for_each(|name| self.close(now, name));
@@ -288,7 +289,7 @@ impl Follower {
         }
         let rested_at = self.unopened().map(|resident| resident.pace.not_before).min();
         let silent_at = self.feeds.iter().map(|feed| self.silent_at(feed));
-        let changes = silent_at.flat_map(|at| [at, at + self.timers.member_stale]);
+        let changes = silent_at.flat_map(|at| [at, at + self.timers.feed.member_stale]);
         let times = changes.chain(rested_at.map(|at| at.max(may_try_at)));
         self.timeout =
             times.chain([self.questions.not_before]).chain(lost_at).filter(|at| *at > now).min();
@@ -345,7 +346,7 @@ impl Follower {
 
 impl Pace {
     fn new(timers: &Timers) -> Self {
-        Self { backoff: Backoff::new(&timers.feed_search), not_before: Time::ZERO }
+        Self { backoff: Backoff::new(&timers.feed.feed_search), not_before: Time::ZERO }
     }
 
     fn rest(&mut self, now: Time, random: &mut Random) {

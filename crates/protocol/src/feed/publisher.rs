@@ -194,7 +194,7 @@ impl<S: Clone, H: Clone> Publisher<S, H> {
                 named_by: 0,
                 is_slow: false,
                 dissents: false,
-                backoff: Backoff::new(&self.timers.feed_witness_retry),
+                backoff: Backoff::new(&self.timers.feed.feed_witness_retry),
                 rests_until: Time::ZERO,
             };
             self.witnesses.entry(name.clone()).or_insert_with(unknown).named_by += 1;
@@ -231,7 +231,8 @@ impl<S: Clone, H: Clone> Publisher<S, H> {
 
     fn next_round_at(&self) -> Option<Time> {
         let is_busy = self.has_news || self.had_news;
-        let pause = if is_busy { self.timers.feed_round } else { self.timers.feed_idle_round };
+        let pause =
+            if is_busy { self.timers.feed.feed_round } else { self.timers.feed.feed_idle_round };
         (!self.is_choosing).then(|| self.round_began.map_or(Time::ZERO, |began| began + pause))
     }
 
@@ -246,7 +247,7 @@ impl<S: Clone, H: Clone> Publisher<S, H> {
             self.actions.push_back(Action::ChooseHeads);
         }
         if self.heartbeat_at <= now {
-            self.heartbeat_at = now + self.timers.feed_heartbeat;
+            self.heartbeat_at = now + self.timers.feed.feed_heartbeat;
             self.actions.push_back(Action::Heartbeat);
         }
     }
@@ -295,7 +296,7 @@ impl<S: Clone, H: Clone> Publisher<S, H> {
             for (name, _) in unasked.into_iter().take(lacking) {
                 round.questions.insert(name.clone(), Question::Open);
                 if is_newest {
-                    round.hedge_at.get_or_insert(now + self.timers.feed_hedge);
+                    round.hedge_at.get_or_insert(now + self.timers.feed.feed_hedge);
                 }
                 self.actions.push_back(Action::Ask(round.id, name.clone(), round.heads.clone()));
             }
@@ -517,10 +518,10 @@ mod tests {
     fn a_member_that_comes_in_the_middle_of_a_round_does_not_wait_for_the_next() {
         let mut bench = Bench::new(10);
         bench.subscribe(1, 1, &["a", "b"], 2);
-        bench.run_for(Timers::DEFAULT.feed_round / 4);
+        bench.run_for(Timers::DEFAULT.feed.feed_round / 4);
         bench.subscribe(2, 2, &["a", "b"], 2);
         bench.subscribe(3, 3, &["a", "c"], 2);
-        bench.run_for(Timers::DEFAULT.feed_round / 4);
+        bench.run_for(Timers::DEFAULT.feed.feed_round / 4);
         assert_eq!([1, 2, 3].map(|id| bench.sealed_for(id).len()), [0, 1, 1]);
         assert_eq!(["a", "b", "c"].map(|it| bench.questions_to(it)), [0, 0, 1]);
     }

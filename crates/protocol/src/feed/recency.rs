@@ -99,12 +99,12 @@ impl Recency {
 
     /// Whether the member must say that it may lack events.
     pub fn is_stale(&self, now: Time, timers: &Timers) -> bool {
-        self.age(now).longest() >= timers.member_stale
+        self.age(now).longest() >= timers.feed.member_stale
     }
 
     /// Whether the member can send nothing at all.
     pub fn is_read_only(&self, now: Time, timers: &Timers) -> bool {
-        let is_recent = |(at, _)| now.since(at) < timers.member_read_only;
+        let is_recent = |(at, _)| now.since(at) < timers.feed.member_read_only;
         !(self.is_proven && self.dated.is_some_and(is_recent))
     }
 
@@ -123,7 +123,8 @@ impl Recency {
         let may_jump = has_our_bans && theirs.complete <= ours.complete
             || theirs.complete < ours.complete
                 && theirs.restrictions <= now.since(self.restricted_at);
-        let is_contested = self.contested_at.is_some_and(|at| now.since(at) < timers.member_stale);
+        let is_contested =
+            self.contested_at.is_some_and(|at| now.since(at) < timers.feed.member_stale);
         match how {
             Move::Jump if !may_jump => {
                 self.contested_at =
@@ -163,7 +164,7 @@ impl Recency {
             ("m.room.member", Some(_)) => membership == Some(r#""ban""#),
             _ => false,
         };
-        let is_confirmed = self.age(now).restrictions < timers.member_stale;
+        let is_confirmed = self.age(now).restrictions < timers.feed.member_stale;
         if cannot_undo_a_ban || is_confirmed { Ok(()) } else { Err(Hold::Stale) }
     }
 }
@@ -278,7 +279,7 @@ mod tests {
     #[test]
     fn heads_become_stale_with_the_older_of_their_two_ages() {
         let (timers, second) = (&Timers::DEFAULT, Duration::from_secs(1));
-        let stale_at = at(100) + (timers.member_stale - second);
+        let stale_at = at(100) + (timers.feed.member_stale - second);
         for age in [Age { complete: second, ..aged(0) }, Age { restrictions: second, ..aged(0) }] {
             let recency = Recency::proven(at(100), age);
             assert!(!recency.is_stale(stale_at - Duration::from_millis(1), timers));

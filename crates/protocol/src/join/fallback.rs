@@ -36,7 +36,7 @@ impl Newcomer {
             attempt.is_lacked()
                 || (attempt.is_awaited() || is_busy)
                     && self.contacts().any(|(_, remote)| remote.template.is_some())
-                    && self.clock.has_reached(self.began + self.config.timers.contact_overdue)
+                    && self.clock.has_reached(self.began + self.config.timers.join.contact_overdue)
         };
         let quorum = self.quorum(&attempt.parents).filter(|_| self.config.policy.is_some());
         let Some(quorum) = quorum else { return false };
@@ -56,7 +56,7 @@ impl Newcomer {
     ///
     /// No check begins after `history_check`. Liars could otherwise stall in turns for ever.
     pub(super) fn check_histories(&mut self) {
-        let last_start = self.began + self.config.timers.history_check;
+        let last_start = self.began + self.config.timers.join.history_check;
         if !self.needs_history() || self.clock.has_reached(last_start) {
             return;
         }
@@ -93,10 +93,10 @@ impl Newcomer {
         let events = self.template_of(contact).and_then(|template| template.events).unwrap_or(0);
         let timers = &self.config.timers;
         let checking =
-            timers.history_per_event.saturating_mul(events.try_into().unwrap_or(u32::MAX));
+            timers.join.history_per_event.saturating_mul(events.try_into().unwrap_or(u32::MAX));
         let since = self.history_since.filter(|_| self.senders().any(Sender::is_checking_history));
         since.is_none_or(|since| {
-            self.clock.has_reached(since + timers.history_head_start + checking)
+            self.clock.has_reached(since + timers.join.history_head_start + checking)
         })
     }
 
@@ -114,9 +114,9 @@ impl Newcomer {
         let is_impossible = !quorum.is_possible_without("")
             || !senders.any(|name| quorum.is_possible_without(name))
                 && attempt.is_welcomed()
-                && self.clock.has_reached(attempt.began + self.config.timers.wait_for_helper);
+                && self.clock.has_reached(attempt.began + self.config.timers.join.wait_for_helper);
         let mut sizes = self.contacts().filter_map(|(_, remote)| remote.template.as_ref()?.events);
         is_impossible && sizes.any(|events| events <= SMALL_ROOM_EVENTS)
-            || self.clock.has_reached(self.began + self.config.timers.history_after)
+            || self.clock.has_reached(self.began + self.config.timers.join.history_after)
     }
 }

@@ -60,7 +60,7 @@ impl KeptStatements {
         timers: &Timers,
     ) -> Vec<ServerName> {
         self.named.retain(|name, (_, last)| {
-            now.since(*last) < timers.witness_interest && is_resident(name)
+            now.since(*last) < timers.join.witness_interest && is_resident(name)
         });
         if self.named.is_empty() {
             *self = Self::default();
@@ -75,7 +75,7 @@ impl KeptStatements {
         let has_signed = |name: &str| round.statements.iter().any(|it| it.signature.server == name);
         self.silent = asked.into_iter().filter(|name| !has_signed(name)).collect();
         self.rounds.push_front(round);
-        let rounds = timers.stale_join.div_duration_f64(timers.kept_statements_round);
+        let rounds = timers.join.stale_join.div_duration_f64(timers.join.kept_statements_round);
         self.rounds.truncate(rounds as usize + 1);
     }
 
@@ -100,7 +100,7 @@ impl KeptStatements {
         let counts = |signed: &&Signed| {
             let age = Clocks::default().age_of(&signed.signature, now).restrictions;
             query.witnesses.iter().any(|name| *name == *signed.signature.server)
-                && age.saturating_add(timers.template_patience) < timers.stale_join
+                && age.saturating_add(timers.join.template_patience) < timers.join.stale_join
         };
         let mut rounds = self.rounds.iter().map(|round| SignedParents {
             parents: round.parents.clone(),
@@ -180,7 +180,9 @@ mod tests {
         kept.note_named(&query(false).witnesses, at(0));
         assert!(!kept.note_named(&query(false).witnesses, at(1)));
         assert_eq!(kept.begin_round(|name| name == "b", at(2), &TIMERS), [ServerName::from("b")]);
-        assert!(kept.begin_round(|_| true, at(2) + TIMERS.witness_interest, &TIMERS).is_empty());
+        assert!(
+            kept.begin_round(|_| true, at(2) + TIMERS.join.witness_interest, &TIMERS).is_empty()
+        );
         assert!(kept.note_named(&query(false).witnesses, at(200)));
     }
 }

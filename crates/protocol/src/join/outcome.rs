@@ -23,7 +23,8 @@ impl Newcomer {
         let best = verified.min_by_key(|joined| (joined.is_stale, joined.behind))?;
         if best.is_stale {
             let since = self.attempts.last()?.began;
-            let has_waited = self.clock.has_reached(since + self.config.timers.wait_for_fresher);
+            let has_waited =
+                self.clock.has_reached(since + self.config.timers.join.wait_for_fresher);
             if !has_waited && self.may_become_fresh() {
                 return None;
             }
@@ -48,7 +49,7 @@ impl Newcomer {
 
     pub(super) fn is_stale(&self, quorum: &Quorum, statement: &Statement, sender: &str) -> bool {
         quorum.age(statement, sender, &self.witness_clocks, self.clock.now)
-            >= self.config.timers.stale_join
+            >= self.config.timers.join.stale_join
     }
 
     pub(super) fn is_verified(&self) -> bool {
@@ -64,7 +65,7 @@ impl Newcomer {
         let has_no_chance = |name: &ServerName| self.has_refused_every_chance(name);
         let is_hopeless = self.contacts().all(|(name, _)| has_no_chance(name))
             && !self.senders().any(|it| it.statement.is_some() || it.request.is_in_flight());
-        let is_late = self.clock.has_reached(self.began + self.config.timers.join_deadline);
+        let is_late = self.clock.has_reached(self.began + self.config.timers.join.join_deadline);
         if !is_hopeless && !is_late && !self.is_refused_by_most() {
             return None;
         }
@@ -133,7 +134,7 @@ impl Newcomer {
             return false;
         }
         let since = *self.refused_since.get_or_insert(self.clock.now.time);
-        self.clock.has_reached(since + self.config.timers.wait_after_refusal)
+        self.clock.has_reached(since + self.config.timers.join.wait_after_refusal)
     }
 
     /// What became of the contacts that `filter` picks, if anything went wrong with them.

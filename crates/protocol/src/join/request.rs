@@ -50,7 +50,7 @@ impl Clock {
 impl Request {
     /// A request that is due at once.
     pub fn new(timers: &Timers) -> Self {
-        let backoff = Backoff::new(&timers.join_retry);
+        let backoff = Backoff::new(&timers.join.join_retry);
         Self { state: State::Due(Time::ZERO), backoff, failure: None }
     }
 

@@ -89,8 +89,8 @@ impl HeadStart {
 
     /// When stage 3 may begin, unless stage 2 makes progress or ends before.
     pub fn ends_at(&self) -> Time {
-        let stalled_at = self.progress.1 + self.timers.whole_state_stall;
-        stalled_at.min(self.began + self.timers.whole_state_head_start)
+        let stalled_at = self.progress.1 + self.timers.join.whole_state_stall;
+        stalled_at.min(self.began + self.timers.join.whole_state_head_start)
     }
 }
 
@@ -124,7 +124,7 @@ mod tests {
     fn neither_silence_nor_a_trickle_of_chunks_holds_stage_3_back_for_long() {
         let timers = &Timers::DEFAULT;
         for (per_second, waits) in
-            [(0, timers.whole_state_stall), (1, timers.whole_state_head_start)]
+            [(0, timers.join.whole_state_stall), (1, timers.join.whole_state_head_start)]
         {
             let (mut now, mut head_start) = (Time::ZERO, HeadStart::new(Time::ZERO, timers));
             while now < head_start.ends_at() {

@@ -28,7 +28,7 @@ impl Spreading {
         let residents = residents.iter().rev().cloned().collect();
         Self {
             residents,
-            pauses: Backoff::new(&timers.join_spreading),
+            pauses: Backoff::new(&timers.join.join_spreading),
             looks_left: 0,
             offers_left: 0,
         }

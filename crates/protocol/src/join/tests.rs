@@ -430,7 +430,7 @@ fn a_contact_that_is_behind_gets_no_third_event() {
     // Without witnesses, nothing but time tells a contact that is behind from joins that are lost.
     let world = World { earlier_joins: vec![sign(NEW), sign(NEWER)], ..World::default() };
     let run = world.contact("c", behind).run();
-    assert!(Duration::from_millis(run.ms) >= Timers::DEFAULT.third_join_patience);
+    assert!(Duration::from_millis(run.ms) >= Timers::DEFAULT.join.third_join_patience);
     assert_eq!(run.parent(), 60);
 }
 
@@ -548,5 +548,5 @@ fn contacts_that_stall_their_histories_in_turns_cannot_keep_a_join_open_for_ever
     let world = World::default().contact("a", stalling(100_000)).contact("b", stalling(170_000));
     let run = world.contact("c", stalling(230_000)).run();
     assert!(run.outcome.is_err());
-    assert!(Duration::from_millis(run.ms) <= 2 * Timers::DEFAULT.history_check, "{}", run.ms);
+    assert!(Duration::from_millis(run.ms) <= 2 * Timers::DEFAULT.join.history_check, "{}", run.ms);
 }

@@ -83,7 +83,7 @@ impl StateDownload {
 
     /// From when on a source that lacks the join is handed it. Until then gossip may bring it.
     pub fn hands_over_join_at(&self) -> Time {
-        self.began + self.timers.join_withheld
+        self.began + self.timers.join.join_withheld
     }
 
     /// The next request to send. No new slots go to a source that `is_convicted`.
@@ -99,9 +99,10 @@ impl StateDownload {
             self.slots.extend(slots.filter(|name| !is_convicted(name)).cloned());
         }
         if self.slots.is_empty() && self.in_flight == 0 {
-            let rest = now
-                .since(self.began)
-                .clamp(self.timers.state_chunk_pause / 8, 8 * self.timers.state_chunk_pause);
+            let rest = now.since(self.began).clamp(
+                self.timers.join.state_chunk_pause / 8,
+                8 * self.timers.join.state_chunk_pause,
+            );
             self.renewal.get_or_insert(now + rest);
         }
         let source = self.slots.front().filter(|_| self.in_flight < REQUESTS_IN_FLIGHT)?;
@@ -119,7 +120,7 @@ impl StateDownload {
     pub fn handle(&mut self, now: Time, request: ChunkRequest, outcome: ChunkOutcome) {
         match (outcome, request.range.halves()) {
             (ChunkOutcome::NotNow, _) => {
-                return self.paused.push_back((now + self.timers.state_chunk_pause, request));
+                return self.paused.push_back((now + self.timers.join.state_chunk_pause, request));
             }
             (ChunkOutcome::Verified, _) => self.slots.push_front(request.source),
             // The source loses this slot, since otherwise a liar could have ranges halved for ever.

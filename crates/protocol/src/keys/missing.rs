@@ -76,7 +76,7 @@ impl MissingKeys {
     pub fn list(&mut self, now: Now, known: &Keys) -> Vec<(MissingKey, Option<ServerName>)> {
         let mut listed = Vec::new();
         self.0.retain(|deliverer, keys| {
-            let remembered = Timers::DEFAULT.missing_key_listed;
+            let remembered = Timers::DEFAULT.keys.missing_key_listed;
             keys.retain(|key, at| !key.may_be_in(known) && now.since(*at) < remembered);
             listed.extend(keys.keys().map(|key| (key.clone(), deliverer.clone())));
             !keys.is_empty()
@@ -108,6 +108,6 @@ mod tests {
         assert!(listed.len() == MAX_LISTED && listed.contains(&disputed));
         known.insert("a", "ed25519:1", key(2));
         assert!(!missing.list(now, &known).contains(&disputed));
-        assert_eq!(missing.list(now + Timers::DEFAULT.missing_key_listed, &known), []);
+        assert_eq!(missing.list(now + Timers::DEFAULT.keys.missing_key_listed, &known), []);
     }
 }

@@ -45,7 +45,7 @@ impl<Sender: Ord + Clone, Key: Ord + Clone> Searches<Sender, Key> {
             failed: Vec::new(),
             wanted: BTreeSet::new(),
             retry_at: Time::ZERO,
-            backoff: Backoff::new(&Timers::DEFAULT.key_search),
+            backoff: Backoff::new(&Timers::DEFAULT.keys.key_search),
             running: None,
             served_at: Time::ZERO,
         });

@@ -58,7 +58,7 @@ impl Deferred {
             backlog_until: Time::ZERO,
             foreign_merge_until: Time::ZERO,
             merged_at: Time::ZERO,
-            quiet_period: random.random_range(timers.merge_quiet_period.clone()),
+            quiet_period: random.random_range(timers.parents.merge_quiet_period.clone()),
             random,
         }
     }
@@ -132,11 +132,12 @@ impl Deferred {
     /// first and most others see its merge in time.
     pub fn note_merge(&mut self, now: Time) {
         self.merged_at = now;
-        self.quiet_period = self.random.random_range(self.timers.merge_quiet_period.clone());
+        self.quiet_period =
+            self.random.random_range(self.timers.parents.merge_quiet_period.clone());
     }
 
     pub fn expect_merge(&mut self, now: Time) {
-        self.foreign_merge_until = now + self.timers.foreign_merge;
+        self.foreign_merge_until = now + self.timers.parents.foreign_merge;
     }
 
     pub fn awaits_foreign_merge(&self, now: Time) -> bool {
@@ -152,12 +153,12 @@ impl Deferred {
     /// worked out. Anybody can send one such merge after another, so they do not count for long.
     pub fn is_healing(&self, now: Time) -> bool {
         let merging_until =
-            self.foreign_merge_until.min(self.backlog_until + self.timers.longest_deferral);
+            self.foreign_merge_until.min(self.backlog_until + self.timers.parents.longest_deferral);
         now < self.backlog_until.max(merging_until)
     }
 
     pub fn note_backlog(&mut self, now: Time, more: bool) {
-        self.backlog_until = if more { now + self.timers.backlog_silence } else { now };
+        self.backlog_until = if more { now + self.timers.parents.backlog_silence } else { now };
     }
 
     pub fn is_amid_backlog(&self, now: Time) -> bool {
@@ -184,7 +185,8 @@ impl Deferred {
         let after_lull = |newest: Time| {
             (newest.max(self.backlog_until).max(self.merged_at) + self.quiet_period).max(busy_until)
         };
-        let deadline = |oldest: Time| oldest + self.timers.longest_deferral + self.quiet_period;
+        let deadline =
+            |oldest: Time| oldest + self.timers.parents.longest_deferral + self.quiet_period;
 
         let other_side = tips(true).map(|(oldest, _)| oldest.max(busy_until).min(deadline(oldest)));
         let restrictions = arrivals_of(arrivals, restrictions.iter().map(|&it| (it, it)));
@@ -201,7 +203,7 @@ impl Deferred {
     /// A burst of joins leaves more of them than one event can cite. If the rest were due at once,
     /// every server would merge the same ones before it saw anybody else's merge.
     fn series_pause(&self) -> Time {
-        let longest = self.timers.longest_merge_series;
+        let longest = self.timers.parents.longest_merge_series;
         let Some(since) = self.lagging_since.filter(|_| !longest.is_zero()) else {
             return Time::ZERO;
         };

@@ -20,7 +20,7 @@ pub(super) struct LastHeads {
 impl Parents {
     /// What a feed takes for these [`heads`](Self::for_feed). If they are costly to merge, that is the
     /// heaviest of them alone, or else the last heads again. Either must have every restriction that
-    /// `heads` have, and may lag for [`feed_lag`](crate::Timers::feed_lag) at most.
+    /// `heads` have, and may lag for [`feed_lag`](crate::timers::feed::FeedTimers::feed_lag) at most.
     pub fn spare_witnesses(
         &mut self,
         now: Time,
@@ -59,13 +59,13 @@ impl Parents {
         // A restart must not begin the wait anew, or the members' state would move back.
         let is_overdue = |&tip: &Position| {
             tip < self.arrivals.settled
-                || now.since(self.arrivals.of(tip)) >= self.timers.feed_merge_overdue
+                || now.since(self.arrivals.of(tip)) >= self.timers.parents.feed_merge_overdue
         };
         self.left_out(now, room, heads).first().copied().filter(is_overdue)
     }
 
     fn cheaper_heads(&self, now: Time, room: &impl Graph, heads: &[Position]) -> Option<LastHeads> {
-        let is_recent = |at: Time| now.since(at) < self.timers.feed_lag;
+        let is_recent = |at: Time| now.since(at) < self.timers.feed.feed_lag;
         let last = &self.last_heads;
         let comparison = self.compare_near(room, heads, &last.heads);
         let (heaviest, held) = (comparison.heaviest(), comparison.set_of(&last.heads));

@@ -155,7 +155,7 @@ impl Parents {
 
     /// Takes note of the events that have arrived. All methods that take the room do this first.
     pub fn observe(&mut self, now: Time, room: &impl Graph) {
-        self.arrivals.settle(now, self.timers.settling);
+        self.arrivals.settle(now, self.timers.parents.settling);
         if self.held_back.release(now) {
             self.last_choice = None;
         }
@@ -205,7 +205,7 @@ impl Parents {
     pub fn choose_shared(&mut self, now: Time, room: &mut impl Graph) -> &[Position] {
         self.observe(now, room);
         let still_serves = |it: &Choice| {
-            it.changes == self.changes && now.since(it.at) < self.timers.shared_choice
+            it.changes == self.changes && now.since(it.at) < self.timers.parents.shared_choice
         };
         match self.is_busy() && self.last_choice.as_ref().is_some_and(still_serves) {
             true => &self.chosen,
@@ -558,8 +558,11 @@ impl Parents {
         let waits_for_backlog = self.has_dummy_events && self.is_amid_backlog(now);
         let is_urgent = self.deferred.has_other_side() && !waits_for_backlog
             || !self.restrictions(room).is_empty();
-        let overdue =
-            if is_urgent { self.timers.merge_overdue } else { self.timers.feed_merge_overdue };
+        let overdue = if is_urgent {
+            self.timers.parents.merge_overdue
+        } else {
+            self.timers.parents.feed_merge_overdue
+        };
         let is_due = self.is_merge_due(now, room, overdue);
         self.wants_dummy_event |= is_due && self.has_dummy_events;
         let merges = is_due && !self.has_dummy_events;
@@ -569,7 +572,8 @@ impl Parents {
     /// Whether the last choice left a far branch that even a feed should have merged by now. In a quiet
     /// room no event does, and until then a witness cannot tell a member that its feed lacks the branch.
     pub fn has_overdue_branch(&self, now: Time, room: &mut impl Graph) -> bool {
-        !self.deferred.is_empty() && self.is_merge_due(now, room, self.timers.feed_merge_overdue)
+        !self.deferred.is_empty()
+            && self.is_merge_due(now, room, self.timers.parents.feed_merge_overdue)
     }
 
     /// The forward extremities that a feed's `heads` leave out, and that its members should see
@@ -584,7 +588,7 @@ impl Parents {
     /// Keeps new events off costly merges, for which other servers may have had no turn yet, and off
     /// all that descends from them. It must be called before the next choice.
     pub fn hold_back(&mut self, now: Time, room: &impl Graph, merges: &[Position]) {
-        self.hold_back_for(now, room, merges, self.timers.costly_deferral);
+        self.hold_back_for(now, room, merges, self.timers.parents.costly_deferral);
     }
 
     /// Does that for `at_least` so long, if that is longer than usual. With zero, it ends early if
@@ -599,10 +603,10 @@ impl Parents {
         self.observe(now, room);
         self.costly_merges += merges.len() as u64;
         let unmerged = merges.iter().copied().filter(|&merge| !self.merged.contains(merge));
-        let until = now + self.timers.costly_deferral.max(at_least);
+        let until = now + self.timers.parents.costly_deferral.max(at_least);
         for merge in unmerged.clone() {
             self.held_back.insert(merge, until);
-            let for_all = self.timers.turn_for_costly_merge * self.held_back.len() as u32;
+            let for_all = self.timers.parents.turn_for_costly_merge * self.held_back.len() as u32;
             self.held_back.expect_work(if at_least.is_zero() { now + for_all } else { until });
         }
         self.held_back.retrace(room, &self.merged, unmerged.min().unwrap_or(room.end()));
@@ -676,8 +680,8 @@ impl Parents {
         let brought = self.made_before(now - span, room, restrictions);
         let pause = brought.iter().max().and_then(with_age);
         brought.len() > MAX_PREV_EVENTS
-            && pause.is_some_and(|(_, pause)| pause < self.timers.longest_deferral)
-            && span < self.timers.longest_heal
+            && pause.is_some_and(|(_, pause)| pause < self.timers.parents.longest_deferral)
+            && span < self.timers.parents.longest_heal
             && 1000 * (room.end() - first) as u128 >= HEALING_RATE * span.as_millis()
     }
 
@@ -697,7 +701,7 @@ impl Parents {
     }
 
     fn is_overdue(&self, now: Time, restrictions: &[Position]) -> bool {
-        let longest = self.timers.longest_unmerged_restriction;
+        let longest = self.timers.parents.longest_unmerged_restriction;
         restrictions.iter().min().is_some_and(|&oldest| {
             self.is_from_earlier_run(oldest) || now.since(self.arrivals.of(oldest)) >= longest
         })

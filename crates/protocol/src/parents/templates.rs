@@ -23,7 +23,7 @@ const MAX_SPREADING: usize = 384;
 const MAX_STEPS: usize = 4096;
 /// How many of a backlog's first events are looked at to see where it has forked.
 const FIRST_OF_BACKLOG: usize = 512;
-/// The join rate is high if this many joins are let in within `Timers::high_join_rate`.
+/// The join rate is high if this many joins are let in within `ParentTimers::high_join_rate`.
 const HIGH_RATE_JOINS: usize = 32;
 
 /// Who a join template is for, which decides how new its parents may be.
@@ -96,7 +96,7 @@ impl Parents {
             if is_wide
                 && !self.has_high_join_rate(now.time)
                 && let Some(parents) = self.propagated(now, room)
-                && !self.must_merge(now.time, room, joiner, self.timers.merge_overdue)
+                && !self.must_merge(now.time, room, joiner, self.timers.parents.merge_overdue)
             {
                 return parents;
             }
@@ -122,7 +122,7 @@ impl Parents {
             return self.is_merge_due(now, room, overdue)
                 || self.has_overdue_restriction(now, room);
         }
-        self.wants_dummy_event |= self.is_merge_due(now, room, self.timers.merge_overdue);
+        self.wants_dummy_event |= self.is_merge_due(now, room, self.timers.parents.merge_overdue);
         self.has_overdue_restriction(now, room)
     }
 
@@ -135,7 +135,7 @@ impl Parents {
     /// Whether hundreds of joins a second are being let in here.
     pub fn has_high_join_rate(&self, now: Time) -> bool {
         let earliest = self.templates.joins.get(HIGH_RATE_JOINS - 1);
-        earliest.is_some_and(|&at| now.since(at) < self.timers.high_join_rate)
+        earliest.is_some_and(|&at| now.since(at) < self.timers.parents.high_join_rate)
     }
 
     /// About how many events templates are built on.
@@ -148,7 +148,7 @@ impl Parents {
     pub(super) fn keep_pre_heal_parents(&mut self, now: Now, room: &mut impl Graph) {
         self.choose(now.time, room);
         let is_recent = |it: &PreHeal| {
-            now.since(it.since) < 2 * self.timers.longest_pre_heal && it.is_heal(room)
+            now.since(it.since) < 2 * self.timers.parents.longest_pre_heal && it.is_heal(room)
         };
         if self.templates.pre_heal.as_ref().is_some_and(is_recent) {
             return;
@@ -168,8 +168,8 @@ impl Parents {
 
     fn pre_heal(&self, now: Time, room: &impl Graph) -> Option<&PreHeal> {
         self.templates.pre_heal.as_ref().filter(|it| {
-            now.since(it.since) < self.timers.longest_pre_heal
-                && now.since(it.backlog_at) < self.timers.others_backlog
+            now.since(it.since) < self.timers.parents.longest_pre_heal
+                && now.since(it.backlog_at) < self.timers.parents.others_backlog
                 && it.is_heal(room)
         })
     }
@@ -178,7 +178,8 @@ impl Parents {
     /// lack something that is binding, or are far from the chosen parents.
     fn propagated(&mut self, now: Now, room: &mut impl Graph) -> Option<Vec<Position>> {
         let [spread_ms, step_ms] =
-            [self.timers.propagation, self.timers.propagation_step].map(|it| it.as_millis() as i64);
+            [self.timers.parents.propagation, self.timers.parents.propagation_step]
+                .map(|it| it.as_millis() as i64);
         let cut_ms = (now.unix_ms - spread_ms) / step_ms * step_ms;
         if let Some((_, parents)) = self.templates.propagated.as_ref().filter(|it| it.0 == cut_ms) {
             return parents.clone();
@@ -215,7 +216,7 @@ impl Parents {
         let known = self.last_choice.as_ref()?.end;
         let mut left_over = self.waiting(&self.extremities(room));
         let dealt = &mut self.templates.dealt;
-        dealt.retain(|_, at| now.since(*at) < self.timers.dealt_extremity);
+        dealt.retain(|_, at| now.since(*at) < self.timers.parents.dealt_extremity);
         dealt.extend(shared.iter().map(|&event| (event, now)));
         left_over.retain(|event| *event < known && !dealt.contains_key(event));
         left_over.reverse();

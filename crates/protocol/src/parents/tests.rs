@@ -8,6 +8,7 @@ use rand::{Rng, SeedableRng};
 use super::model::{Model, ModelEvent};
 use super::*;
 use crate::Now;
+use crate::timers::parents::ParentTimers;
 
 const TIMERS: &Timers = &Timers::DEFAULT;
 const WIDE: Joiner = Joiner::Verifying { is_wide: true };
@@ -106,7 +107,7 @@ impl Server {
     fn heal(&mut self) -> [Position; 2] {
         let ours = self.room.chain(&[TIP], 5000);
         self.choose();
-        self.wait(TIMERS.settling);
+        self.wait(TIMERS.parents.settling);
         self.parents.expect_backlog(self.now, &mut self.room);
         let half = self.room.chain(&[TIP], 3000);
         assert_eq!(self.all_parents(), [[ours]; 4], "half a backlog is not merged");
@@ -153,8 +154,8 @@ fn the_heaviest_branch_leads_only_while_what_it_lacks_is_recent() {
         let fork = server.room.chain(&[TIP], 2000);
         [[message], [fork]].iter().position(|it| *it == *server.choose())
     };
-    assert_eq!(chosen_after(TIMERS.settling / 2, false), Some(1));
-    assert_eq!(chosen_after(TIMERS.settling, false), Some(0));
+    assert_eq!(chosen_after(TIMERS.parents.settling / 2, false), Some(1));
+    assert_eq!(chosen_after(TIMERS.parents.settling, false), Some(0));
     assert_eq!(chosen_after(Duration::ZERO, true), Some(0));
 }
 
@@ -163,7 +164,7 @@ fn nothing_settles_while_the_room_catches_up() {
     let mut server = Server::new(1);
     server.room.chain(&[TIP], 1);
     server.choose();
-    server.wait(2 * TIMERS.settling);
+    server.wait(2 * TIMERS.parents.settling);
     server.parents.note_catching_up(server.now.time);
     let main = server.room.chain(&[TIP], 2000);
     assert_eq!(server.choose(), [main]);
@@ -174,7 +175,7 @@ fn a_ban_among_siblings_is_in_all_parents_even_when_every_chosen_slot_has_settle
     let mut server = Server::new(1);
     server.siblings(TIP, 100);
     assert_eq!(server.choose().len(), MAX_CHOSEN);
-    server.wait(TIMERS.settling);
+    server.wait(TIMERS.parents.settling);
     let ban = server.push(&[TIP], HONEST, Effect::Restricts);
     server.siblings(TIP, 100);
     for _ in 0..50 {
@@ -214,9 +215,9 @@ fn a_heal_is_merged_once_and_what_lags_behind_waits_for_a_quiet_period() {
     let late = server.room.chain(&[theirs], 50);
     assert_eq!((server.choose(), server.for_event()), (vec![merge], vec![merge]));
     assert!(!server.parents.merged().contains(recent));
-    server.wait(*TIMERS.merge_quiet_period.start() / 2);
+    server.wait(*TIMERS.parents.merge_quiet_period.start() / 2);
     assert_eq!(server.for_event(), [merge]);
-    server.wait(*TIMERS.merge_quiet_period.end());
+    server.wait(*TIMERS.parents.merge_quiet_period.end());
     assert_eq!(server.for_event(), [recent, merge, late]);
 }
 
@@ -234,8 +235,11 @@ fn branches_that_one_merge_has_no_slots_for_wait_again_but_not_for_ever() {
         waited += Duration::from_secs(1);
         tip = server.room.chain(&[tip, lagging.pop().expect("the branches are starved")], 1);
     }
-    let longest = TIMERS.longest_merge_series;
-    assert!((longest..=longest + *TIMERS.merge_quiet_period.end()).contains(&waited), "{waited:?}");
+    let longest = TIMERS.parents.longest_merge_series;
+    assert!(
+        (longest..=longest + *TIMERS.parents.merge_quiet_period.end()).contains(&waited),
+        "{waited:?}"
+    );
 
     let mut server = Server::new(1);
     let [ours, theirs] = server.heal();
@@ -280,7 +284,10 @@ fn merges_of_a_burst(timers: &'static Timers, seed: u64) -> usize {
 
 #[test]
 fn pauses_in_a_series_of_merges_keep_residents_from_all_making_the_same_ones() {
-    const NO_PAUSES: &Timers = &Timers { longest_merge_series: Duration::ZERO, ..Timers::DEFAULT };
+    const NO_PAUSES: &Timers = &Timers {
+        parents: ParentTimers { longest_merge_series: Duration::ZERO, ..ParentTimers::DEFAULT },
+        ..Timers::DEFAULT
+    };
     for seed in 0..20 {
         let [with, without] = [TIMERS, NO_PAUSES].map(|timers| merges_of_a_burst(timers, seed));
         assert!(2 * with < without, "seed {seed}: {with} merges with pauses, {without} without");
@@ -325,7 +332,7 @@ fn a_slow_backlog_full_of_bans_is_not_merged_anew_by_every_event() {
         let mut server = Server::new(1);
         server.room.chain(&[TIP], 5000);
         server.choose();
-        server.wait(TIMERS.settling);
+        server.wait(TIMERS.parents.settling);
         let (mut backlog, mut merges) = (TIP, 0);
         for _ in 0..60 {
             server.parents.expect_backlog(server.now, &mut server.room);
@@ -366,7 +373,7 @@ impl Backlog {
             let ours = server.room.chain(&[TIP], 5000);
             server.choose();
             before(&mut server);
-            server.wait(TIMERS.settling);
+            server.wait(TIMERS.parents.settling);
             let mut tip = TIP;
             let merges = |&second: &u64| {
                 if second < self.seconds || self.is_claimed_for_ever {
@@ -424,7 +431,7 @@ fn amid_a_slow_backlog() -> (Server, Position, Position) {
     server.parents.use_dummy_events(true);
     let ours = server.room.chain(&[TIP], 5000);
     server.choose();
-    server.wait(TIMERS.settling);
+    server.wait(TIMERS.parents.settling);
     let mut tip = server.push(&[TIP], HONEST, Effect::Restricts);
     for _ in 0..PROMISE.as_secs() {
         server.parents.expect_backlog(server.now, &mut server.room);
@@ -444,7 +451,7 @@ fn a_flood_makes_no_heal_of_the_bans_that_a_moderator_sends_meanwhile() {
         server.parents.use_dummy_events(true);
         server.room.chain(&[TIP], 5000);
         server.choose();
-        server.wait(TIMERS.settling);
+        server.wait(TIMERS.parents.settling);
         let first = server.push(&[TIP], HONEST, Effect::Restricts);
         let mut tip = (0..old_bans).fold(first, |tip, _| server.push_old_ban(tip));
         for second in 0..PROMISE.as_secs() {
@@ -469,7 +476,7 @@ fn old_bans_that_are_not_in_force_do_not_have_half_of_a_backlog_merged() {
             server.room.overruled.extend([ban]);
         }
         server.choose();
-        server.wait(TIMERS.longest_heal);
+        server.wait(TIMERS.parents.longest_heal);
     };
     let backlog = Backlog { seconds: 50, bans_a_second: 5, is_claimed_for_ever: false };
     assert_eq!(backlog.merged_at(backdated_bans), [50, 50].map(Some));
@@ -491,14 +498,14 @@ fn a_user_s_event_leaves_a_large_room_s_other_side_to_a_dummy_event_until_a_ban_
     server.parents.use_dummy_events(true);
     server.room.chain(&[TIP], 5000);
     server.choose();
-    server.wait(TIMERS.settling);
+    server.wait(TIMERS.parents.settling);
     let other_side = server.room.chain(&[TIP], 4000);
     let other_side = server.push(&[other_side], HONEST, Effect::Restricts);
     server.choose();
     server.wait(Duration::from_secs(1));
     assert!(!server.for_event().contains(&other_side));
     assert!(server.parents.wants_dummy_event());
-    server.wait(TIMERS.longest_unmerged_restriction);
+    server.wait(TIMERS.parents.longest_unmerged_restriction);
     assert!(server.for_event().contains(&other_side));
 }
 
@@ -519,7 +526,7 @@ fn every_ban_of_an_endless_backlog_is_merged_in_time_and_by_few_merges() {
         server.parents.use_dummy_events(true);
         server.room.chain(&[TIP], 5000);
         server.choose();
-        server.wait(TIMERS.settling);
+        server.wait(TIMERS.parents.settling);
         let (mut tips, mut merges) = (vec![server.room.chain(&[TIP], 1500)], 0);
         for second in 0..120 {
             server.parents.expect_backlog(server.now, &mut server.room);
@@ -594,7 +601,7 @@ fn one_template_merges_a_lagging_branch_but_all_do_if_it_has_a_ban() {
         server.room.chain(&[TIP], 5000);
         server.choose();
         let lagging = server.push(&[TIP], HONEST, effect);
-        server.wait(*TIMERS.merge_quiet_period.end());
+        server.wait(*TIMERS.parents.merge_quiet_period.end());
         let templates = (0..5).map(|_| server.for_template(Joiner::Trusting));
         assert_eq!(templates.filter(|parents| parents.contains(&lagging)).count(), merging);
     }
@@ -608,9 +615,9 @@ fn no_user_s_event_merges_an_ancient_branch_unless_a_restriction_is_on_it() {
         [Effect::Message, Effect::Restricts].map(|it| server.push(&[Position::new(5)], HONEST, it));
     server.room.ancient.extend([message, ban]);
     assert_eq!(server.for_event(), [main]);
-    server.wait(*TIMERS.merge_quiet_period.end());
+    server.wait(*TIMERS.parents.merge_quiet_period.end());
     assert_eq!(server.for_event(), [main, ban]);
-    server.wait(TIMERS.costly_deferral);
+    server.wait(TIMERS.parents.costly_deferral);
     assert_eq!(server.for_event(), [main, ban]);
     let dummy = server.parents.for_ancient_merge(server.now.time, &mut server.room);
     assert_eq!((dummy, server.parents.ancient_round()), (vec![main, message, ban], Some(0)));
@@ -641,7 +648,7 @@ fn while_other_servers_merges_are_waiting_ours_takes_a_ban_but_no_lagging_branch
         }
     };
     assert_eq!(server.for_event(), [main]);
-    wait_amid_merges(&mut server, 2 * TIMERS.longest_merge_series);
+    wait_amid_merges(&mut server, 2 * TIMERS.parents.longest_merge_series);
     assert_eq!(server.for_event(), [main]);
 
     let ban = server.push(&[Position::new(5)], HONEST, Effect::Restricts);
@@ -659,13 +666,13 @@ fn with_dummy_events_a_template_merges_only_a_ban_that_none_has_merged_in_time()
     let for_feed = |it: &mut Server| it.parents.for_feed(it.now.time, &mut it.room);
     assert_eq!((for_feed(&mut server), server.parents.wants_dummy_event()), (vec![main], false));
 
-    server.wait(*TIMERS.merge_quiet_period.end() + TIMERS.merge_overdue);
+    server.wait(*TIMERS.parents.merge_quiet_period.end() + TIMERS.parents.merge_overdue);
     assert_eq!([for_feed(&mut server), server.for_template(WIDE)], [[main]; 2]);
     assert!(server.parents.wants_dummy_event());
     let dummy = server.parents.for_dummy_event(server.now.time, &mut server.room);
     assert_eq!((dummy, server.parents.wants_dummy_event()), (Some(vec![main, ban]), false));
 
-    server.wait(PROMISE - *TIMERS.merge_quiet_period.end() - TIMERS.merge_overdue);
+    server.wait(PROMISE - *TIMERS.parents.merge_quiet_period.end() - TIMERS.parents.merge_overdue);
     assert_eq!(server.for_template(WIDE), [main, ban]);
 }
 
@@ -676,7 +683,7 @@ fn amid_a_backlog_no_dummy_event_repeats_a_merge_that_another_server_has_made() 
         server.parents.use_dummy_events(true);
         let ours = server.room.chain(&[TIP], 5000);
         server.choose();
-        server.wait(TIMERS.settling);
+        server.wait(TIMERS.parents.settling);
         server.parents.expect_backlog(server.now, &mut server.room);
         let theirs = server.room.chain(&[TIP], 5000);
         let ban = server.push(&[theirs], HONEST, Effect::Restricts);
@@ -760,7 +767,7 @@ fn whatever_arrives_a_user_s_event_descends_from_all_our_own() {
 fn a_busy_room_shares_one_choice_for_a_moment_unless_more_than_a_join_has_come() {
     for (effect, pause, is_shared) in [
         (Effect::Joins, Duration::ZERO, true),
-        (Effect::Joins, TIMERS.shared_choice, false),
+        (Effect::Joins, TIMERS.parents.shared_choice, false),
         (Effect::SetsState, Duration::ZERO, false),
         (Effect::Restricts, Duration::ZERO, false),
     ] {
@@ -834,14 +841,14 @@ fn a_descendant_is_merged_once_its_own_costly_ancestors_have_had_their_time() {
     let mut server = Server::new(1);
     let first = costly_merge(&mut server, TIP);
     let between = server.room.chain(&[first], 3);
-    server.wait(TIMERS.costly_deferral / 2);
+    server.wait(TIMERS.parents.costly_deferral / 2);
     let second = costly_merge(&mut server, between);
     let last = server.room.chain(&[second], 2 * NEAR);
     assert_eq!(server.all_parents(), [[TIP]; 4]);
-    server.wait(TIMERS.costly_deferral / 2);
+    server.wait(TIMERS.parents.costly_deferral / 2);
     server.assert_all_descend_from(between);
     assert!(!server.ancestors(server.parents.chosen()).contains(second));
-    server.wait(TIMERS.costly_deferral / 2);
+    server.wait(TIMERS.parents.costly_deferral / 2);
     server.choose();
     server.wait(PROMISE);
     server.assert_all_descend_from(last);
@@ -891,14 +898,14 @@ fn a_wide_room_s_templates_leave_out_the_last_second_but_not_a_ban() {
     let ban = server.push(&[message], HONEST, Effect::Restricts);
     let last = server.push(&[ban], HONEST, Effect::Message);
     assert_eq!(server.for_template(WIDE), [ban]);
-    server.wait(TIMERS.propagation + TIMERS.propagation_step);
+    server.wait(TIMERS.parents.propagation + TIMERS.parents.propagation_step);
     assert_eq!(server.for_template(WIDE), [last]);
 }
 
 #[test]
 fn templates_stay_the_same_for_a_whole_step_and_then_move_on() {
     let (mut server, mut events) = (Server::new(1), vec![TIP]);
-    let tick = TIMERS.propagation_step / 5;
+    let tick = TIMERS.parents.propagation_step / 5;
     let mut templates = Vec::new();
     for _ in 0..60 {
         events.push(server.push(&events[events.len() - 1..], HONEST, Effect::Joins));
@@ -916,7 +923,7 @@ fn of_too_many_propagated_extremities_a_template_takes_the_oldest_and_the_newest
         joins.push(server.push(&[TIP], HONEST, Effect::Joins));
         server.wait(Duration::from_millis(1));
     }
-    server.wait(2 * TIMERS.propagation);
+    server.wait(2 * TIMERS.parents.propagation);
     assert_eq!(server.for_template(WIDE), [&joins[..10], &joins[20..]].concat());
 }
 
@@ -959,7 +966,7 @@ fn whatever_arrives_no_choice_drops_a_restriction_or_a_settled_event() {
             let (merged, extended) = (server.ancestors(&chosen), server.ancestors(&for_event));
             for (event, arrived) in Position::FIRST.until(server.room.end()).zip(&arrived) {
                 let is_binding = server.room.effect(event) == Effect::Restricts
-                    || arrived.is_none_or(|at| server.now.since(at) >= TIMERS.settling);
+                    || arrived.is_none_or(|at| server.now.since(at) >= TIMERS.parents.settling);
                 assert_eq!(merged.contains(event), server.parents.merged().contains(event));
                 let is_kept = merged.contains(event) && extended.contains(event);
                 assert!(
@@ -988,9 +995,9 @@ fn a_busy_feed_rests_on_one_event_for_as_long_as_events_do_the_merging() {
         let heads = server.for_costly_feed();
         assert!(heads.len() == 1 && tips.contains(&heads[0]), "{heads:?}");
         assert!(server.ancestors(&heads).contains(std::mem::replace(&mut held, heads[0])));
-        server.wait(TIMERS.feed_round);
+        server.wait(TIMERS.feed.feed_round);
     }
-    server.wait(TIMERS.feed_lag);
+    server.wait(TIMERS.feed.feed_lag);
     assert_eq!(server.for_costly_feed(), server.for_feed(), "a quiet room's feed lacks nothing");
 }
 
@@ -998,11 +1005,11 @@ fn a_busy_feed_rests_on_one_event_for_as_long_as_events_do_the_merging() {
 fn a_feed_that_must_merge_does_so_in_few_rounds_but_at_once_for_a_ban() {
     let (mut server, mut rounds) = (Server::new(1), Vec::new());
     let mut tips = server.siblings(TIP, 5);
-    server.wait(TIMERS.feed_lag);
+    server.wait(TIMERS.feed.feed_lag);
     for _ in 0..10 {
         tips.iter_mut().for_each(|tip| *tip = server.room.chain(&[*tip], 1));
         rounds.push(server.for_costly_feed());
-        server.wait(TIMERS.feed_round);
+        server.wait(TIMERS.feed.feed_round);
     }
     rounds.dedup();
     assert_eq!(Vec::from_iter(rounds.iter().map(Vec::len)), [5; 4]);

@@ -78,7 +78,7 @@ impl Inventory {
     ) -> Self {
         let asking = || Asking {
             outcome: None,
-            backoff: Backoff::new(&timers.sync_unreachable),
+            backoff: Backoff::new(&timers.sync.sync_unreachable),
             not_before: Some(now.time),
             regular_at: now.time,
             is_urgent: true,
@@ -158,14 +158,14 @@ impl Inventory {
         let Some(replica) = self.replicas.get_mut(name) else { return };
         let pause = if outcome.has_nothing_more() {
             replica.backoff.reset();
-            self.timers.disk_generation
+            self.timers.replicas.disk_generation
         } else {
             replica.is_urgent = true;
             let pause = replica.backoff.fail(&mut self.random);
-            if self.need.is_some() { pause.min(self.timers.insisting) } else { pause }
+            if self.need.is_some() { pause.min(self.timers.replicas.insisting) } else { pause }
         };
         replica.not_before = Some(self.now.time + pause);
-        replica.regular_at = self.now.time + self.timers.room_list;
+        replica.regular_at = self.now.time + self.timers.replicas.room_list;
         // A replica that has handed over its list once has done so, even if it fails later.
         let has_answered = replica.outcome.is_some_and(|it| it.has_nothing_more());
         if std::mem::take(&mut replica.is_outdated) {

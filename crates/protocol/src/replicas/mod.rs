@@ -43,7 +43,12 @@ pub struct DiskGeneration {
 impl Replica {
     /// A replica that has yet to be asked anything.
     pub fn new(name: ServerName, is_on_other_machine: bool, timers: &Timers) -> Self {
-        Self { name, is_on_other_machine, round_trip: timers.assumed_round_trip, failed_at: None }
+        Self {
+            name,
+            is_on_other_machine,
+            round_trip: timers.replicas.assumed_round_trip,
+            failed_at: None,
+        }
     }
 
     /// Records that a short request succeeded, and how long it took.
@@ -58,11 +63,11 @@ impl Replica {
 
     /// Whether its last answer was a failure, and a recent one.
     pub fn is_failing(&self, now: Now, timers: &Timers) -> bool {
-        self.failed_at.is_some_and(|at| now.since(at) < timers.replica_failure_memory)
+        self.failed_at.is_some_and(|at| now.since(at) < timers.replicas.replica_failure_memory)
     }
 
     /// How long it may take to save a copy before the next replica is asked as well.
     pub fn patience(&self, timers: &Timers) -> Duration {
-        2 * self.round_trip + timers.copy_hedge
+        2 * self.round_trip + timers.replicas.copy_hedge
     }
 }

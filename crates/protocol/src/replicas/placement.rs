@@ -203,10 +203,10 @@ mod tests {
         };
         let (asked, patience) = first_asked(&near, Now::default());
         assert_eq!(asked, [Ask("near".into())]);
-        assert!(patience.abs_diff(2 * ms(10) + timers.copy_hedge) < ms(1), "{patience:?}");
+        assert!(patience.abs_diff(2 * ms(10) + timers.replicas.copy_hedge) < ms(1), "{patience:?}");
         near.failed(Now::default());
         assert_eq!(first_asked(&near, Now::default() + ms(1)).0, [Ask("far".into())]);
-        let later = Now::default() + timers.replica_failure_memory;
+        let later = Now::default() + timers.replicas.replica_failure_memory;
         assert_eq!(first_asked(&near, later).0, [Ask("near".into())]);
     }
 }

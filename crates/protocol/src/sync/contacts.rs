@@ -103,7 +103,7 @@ impl Contacts {
     /// Whether they are so many, or so far apart, that an event takes a while to reach them all.
     pub fn are_widespread(&self, timers: &Timers) -> bool {
         let known = self.named(|it| !it.is_guess).count();
-        let far = self.named(|it| it.round_trip >= Some(timers.far_round_trip)).count();
+        let far = self.named(|it| it.round_trip >= Some(timers.sync.far_round_trip)).count();
         known > 4 * PARTNERS || (known >= PARTNERS && far > 1)
     }
 
@@ -232,10 +232,10 @@ impl Contact {
         let pause = match report.outcome {
             Outcome::UpToDate { .. } | Outcome::Ahead => {
                 self.backoff.reset();
-                timers.sync_pause
+                timers.sync.sync_pause
             }
             Outcome::Unreachable | Outcome::Undecided => {
-                self.backoff.fail(random).min(*timers.sync_unreachable.end())
+                self.backoff.fail(random).min(*timers.sync.sync_unreachable.end())
             }
             Outcome::Absent | Outcome::Refused | Outcome::Unhelpful => self.backoff.fail(random),
         };
@@ -264,7 +264,7 @@ impl Contact {
         self.is_urgent |= has_news || (self.is_replica && !self.is_sharing());
         if let Some(synced_at) = self.synced_at.filter(|_| self.outcome != Some(Outcome::Unhelpful))
         {
-            self.not_before = self.not_before.min(synced_at + timers.sync_pause);
+            self.not_before = self.not_before.min(synced_at + timers.sync.sync_pause);
         }
     }
 
@@ -445,7 +445,7 @@ mod tests {
             let mut sample = Sample::new();
             (0..10).for_each(|_| sample.sync("other", outcome, 1));
             let (contact, soon) =
-                (sample.0.0.get_mut("other").unwrap(), Now::default() + TIMERS.sync_pause);
+                (sample.0.0.get_mut("other").unwrap(), Now::default() + TIMERS.sync.sync_pause);
             contact.heard(Now::default(), false, TIMERS);
             assert!(!contact.is_urgent && !contact.is_due(Now::default()));
             contact.heard(Now::default(), true, TIMERS);

@@ -54,7 +54,7 @@ impl Meshes {
 
     fn activity_of(&self, now: Now, room_id: &RoomId, timers: &Timers) -> f64 {
         let (activity, at) = self.activity.get(room_id).copied().unwrap_or_default();
-        activity * 0.5f64.powf(now.since(at).div_duration_f64(timers.activity_half_life))
+        activity * 0.5f64.powf(now.since(at).div_duration_f64(timers.sync.activity_half_life))
     }
 }
 

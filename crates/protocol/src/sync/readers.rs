@@ -52,7 +52,7 @@ impl Readers {
             place.asked_at = now.time;
             return true;
         }
-        self.places.retain(|_, place| now.since(place.asked_at) < timers.reader_silence);
+        self.places.retain(|_, place| now.since(place.asked_at) < timers.sync.reader_silence);
         let neighbours =
             self.places.values().filter(|it| address.is_some() && it.address == address);
         if neighbours.count() >= NAMES_PER_ADDRESS as usize {
@@ -78,13 +78,13 @@ impl Readers {
     /// Whether there is a place for a waiter. Those that have waited long go in order, and may also
     /// take the place of a reader that has stayed as long.
     fn is_due(&self, now: Now, account: &Account, most: usize, timers: &Timers) -> bool {
-        let is_overdue = |it: &Asker| it.asked_at.since(it.since) >= timers.reader_wait;
-        let is_still_there = |it: &Asker| now.since(it.asked_at) < timers.reader_wait;
+        let is_overdue = |it: &Asker| it.asked_at.since(it.since) >= timers.sync.reader_wait;
+        let is_still_there = |it: &Asker| now.since(it.asked_at) < timers.sync.reader_wait;
         let waiter = &self.waiting[account];
         let ahead = self.waiting.values().filter(|it| it.since < waiter.since);
         let ahead = ahead.filter(|it| is_overdue(it) && is_still_there(it)).count();
         let has_stayed =
-            |it: &&Asker| is_overdue(waiter) && now.since(it.since) >= timers.reader_wait;
+            |it: &&Asker| is_overdue(waiter) && now.since(it.since) >= timers.sync.reader_wait;
         ahead < most - self.places.len() + self.places.values().filter(has_stayed).count()
     }
 }

@@ -132,7 +132,7 @@ impl RoomSync {
     /// When to call [`handle`](Self::handle) if nothing happens.
     pub fn poll_timeout(&self) -> Option<Time> {
         let wanted = self.contacts.0.values().filter(|it| !it.is_syncing && self.is_wanted(it));
-        let deadline = self.need.map(|(_, since)| since + self.timers.consult_residents);
+        let deadline = self.need.map(|(_, since)| since + self.timers.replicas.consult_residents);
         // What was due and has not begun waits for the end of another sync, not for a time.
         let later = wanted.map(|it| it.not_before).chain(deadline).filter(|at| *at > self.now.time);
         later.chain(self.lease_expires_at()).chain([self.next_round]).min()
@@ -264,7 +264,7 @@ impl RoomSync {
         let former = self.contacts.record(self.now, report, &self.timers, &mut self.random);
         self.actions.extend(former.map(Action::HangUp));
         if self.contacts.0.get(&report.name).is_some_and(|it| self.awaits(it)) {
-            let soon = self.now.time + self.timers.insisting;
+            let soon = self.now.time + self.timers.replicas.insisting;
             let hurry = |it: &mut Contact| it.not_before = it.not_before.min(soon);
             let contact = self.contacts.0.get_mut(&report.name);
             contact.filter(|_| report.outcome != Outcome::Unhelpful).map(hurry);
@@ -299,8 +299,8 @@ impl RoomSync {
 
     fn lease_expires_at(&self) -> Option<Time> {
         self.transfers.expires_at(match self.is_in_background {
-            true => self.timers.background_transfer_stall,
-            false => self.timers.transfer_stall,
+            true => self.timers.sync.background_transfer_stall,
+            false => self.timers.sync.transfer_stall,
         })
     }
 
@@ -340,7 +340,7 @@ impl RoomSync {
     /// tries those that may be the far side of a partition.
     fn start_round(&mut self) {
         let (now, slowdown) = (self.now, self.rooms_held.div_ceil(ROOMS_AT_FULL_PACE).max(1));
-        let length: Duration = self.timers.sync_round * slowdown as u32;
+        let length: Duration = self.timers.sync.sync_round * slowdown as u32;
         self.next_round = now.time + length.mul_f64(self.random.random_range(0.75..1.25));
         self.actions.push_back(Action::CheckNeighbours);
         if !self.depends_on_remotes() {

@@ -89,7 +89,7 @@ impl Transfers {
         timers: &Timers,
         trust: impl Fn(&ServerName) -> Trust,
     ) -> Vec<ServerName> {
-        self.last_turns.retain(|_, turn| now.since(turn.ended) < timers.transfer_memory);
+        self.last_turns.retain(|_, turn| now.since(turn.ended) < timers.sync.transfer_memory);
         let waiting = std::mem::take(&mut self.waiting);
         let speed = |name| self.last_turns.get(name).map(|turn| turn.events_per_minute);
         let fastest =

@@ -45,7 +45,7 @@ impl DisputeBudget {
 
     /// Says that `accused` did not answer in a dispute about a large room.
     pub fn note_silence(&mut self, now: Time, accused: ServerName, timers: &Timers) {
-        self.silent.insert(accused, now + timers.rest_after_silence);
+        self.silent.insert(accused, now + timers.witness.rest_after_silence);
     }
 }
 
@@ -60,7 +60,7 @@ mod tests {
         budget.note_silence(Time::ZERO, silent.clone(), timers);
         assert_eq!(budget.begin(Time::ZERO, &silent), Err(Declined::Silent));
         (0..MAX_AT_ONCE).for_each(|_| budget.begin(Time::ZERO, &other).unwrap());
-        let later = Time::ZERO + timers.rest_after_silence;
+        let later = Time::ZERO + timers.witness.rest_after_silence;
         assert_eq!(budget.begin(later, &silent), Err(Declined::Busy));
         budget.end();
         assert_eq!(budget.begin(later, &silent), Ok(()));

@@ -23,7 +23,7 @@ pub struct FeedMerges {
 impl FeedMerges {
     /// How long the next merge must wait, if it may not be worked out now.
     pub fn wait(&self, now: Time, timers: &Timers) -> Option<Duration> {
-        Some(self.paid_off_at.since(now + timers.feed_round)).filter(|wait| !wait.is_zero())
+        Some(self.paid_off_at.since(now + timers.feed.feed_round)).filter(|wait| !wait.is_zero())
     }
 
     /// Records a merge that began at `began` and took this long.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use crate::{Time, Timers};
 
-/// A witness that has had this many questions within `Timers::witness_demand` is in demand.
+/// A witness that has had this many questions within `WitnessTimers::witness_demand` is in demand.
 const QUESTIONS_IN_DEMAND: usize = 48;
 
 /// The recent questions to one witness, in all of its rooms.
@@ -27,7 +27,7 @@ impl Load {
     /// Whether so many newcomers rely on the witness that it should keep its processor for them.
     pub fn is_in_demand(&self, now: Time, timers: &Timers) -> bool {
         let oldest = self.asked.get(QUESTIONS_IN_DEMAND - 1);
-        oldest.is_some_and(|&at| now.since(at) < timers.witness_demand)
+        oldest.is_some_and(|&at| now.since(at) < timers.witness.witness_demand)
     }
 
     /// Takes on a question about ancient events, or returns how long its asker has to wait.
@@ -35,7 +35,7 @@ impl Load {
         if now < self.next_ancient {
             return Err(self.next_ancient.since(now));
         }
-        self.next_ancient = now + timers.rest_after_ancient_question;
+        self.next_ancient = now + timers.witness.rest_after_ancient_question;
         Ok(())
     }
 }
@@ -54,12 +54,12 @@ mod tests {
             load.note_question(Time::ZERO);
         }
         assert!(load.is_in_demand(Time::ZERO, TIMERS));
-        assert!(!load.is_in_demand(Time::ZERO + TIMERS.witness_demand, TIMERS));
+        assert!(!load.is_in_demand(Time::ZERO + TIMERS.witness.witness_demand, TIMERS));
     }
 
     #[test]
     fn a_refused_ancient_question_does_not_prolong_the_rest() {
-        let (mut load, rest) = (Load::default(), TIMERS.rest_after_ancient_question);
+        let (mut load, rest) = (Load::default(), TIMERS.witness.rest_after_ancient_question);
         let mut ask_after = |time| load.take_ancient_question(Time::ZERO + time, TIMERS);
         assert_eq!(ask_after(Duration::ZERO), Ok(()));
         assert_eq!(ask_after(rest / 2), Err(rest / 2));

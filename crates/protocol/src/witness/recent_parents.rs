@@ -15,7 +15,7 @@ use crate::{Now, Time, Timers};
 
 /// This many of the newest snapshots are all kept. Half as many are kept for each doubling of age.
 const DENSE_SNAPSHOTS: u64 = 32;
-/// When events came is remembered for this many [`Timers::freshness_step`]s in which any came.
+/// When events came is remembered for this many `freshness_step`s in which any came.
 const MAX_ARRIVALS: usize = 1024;
 
 /// A room's resolved events, named by their positions. An ancestor always has a lower position.
@@ -65,7 +65,7 @@ impl RecentParents {
     /// Whether events have come since the last snapshot, and that is old enough for another.
     pub fn is_snapshot_due(&self, now: Now, timers: &Timers) -> bool {
         self.snapshots.last().is_none_or(|last| {
-            last.end < self.end && now.since(last.taken_at) >= timers.parents_snapshot
+            last.end < self.end && now.since(last.taken_at) >= timers.witness.parents_snapshot
         })
     }
 
@@ -138,7 +138,7 @@ impl RecentParents {
 
 /// The present, rounded down so that questions which come together share one signature.
 pub fn present(now: Now, timers: &Timers) -> u64 {
-    let step_ms = timers.freshness_step.max(Duration::from_millis(1)).as_millis() as u64;
+    let step_ms = timers.witness.freshness_step.max(Duration::from_millis(1)).as_millis() as u64;
     u64::try_from(now.unix_ms).unwrap_or(0) / step_ms * step_ms
 }
 

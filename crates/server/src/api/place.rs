@@ -153,7 +153,7 @@ impl Place {
         if located.present.is_none() {
             return located.work_out(server).await.map(|()| located);
         }
-        let patience = Timers::DEFAULT.whole_state_patience;
+        let patience = Timers::DEFAULT.answers.whole_state_patience;
         match tokio::time::timeout(patience, located.work_out(server)).await {
             Ok(outcome) => {
                 outcome?;
@@ -246,7 +246,7 @@ impl Located {
         let (heads, awaits_merge) = self.room.run(Priority::Live, choose).await?;
         let whole = self.link("state");
         let located = Self { awaits_merge, ..self.on_only(heads) };
-        let patience = Timers::DEFAULT.whole_state_patience;
+        let patience = Timers::DEFAULT.answers.whole_state_patience;
         let refusal =
             errors::unavailable("the current state is being worked out").with("whole", whole);
         if located.at.events().len() > MAX_HEADS_IN_STAND_IN {

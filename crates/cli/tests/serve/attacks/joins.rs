@@ -158,7 +158,7 @@ fn a_member_says_that_it_is_stale_for_as_long_as_a_claimed_backlog_keeps_a_ban_f
     event_id(&patiently(|| member.in_room(&scene.room_id, "send", message.clone())));
     eventually(|| {
         boast(&scene, &boasters);
-        let is_due = held_since.elapsed() >= Timers::DEFAULT.member_stale;
+        let is_due = held_since.elapsed() >= Timers::DEFAULT.feed.member_stale;
         let answer = entry();
         let is_fresh = answer["member"]["stale"] == false;
         assert!(!(is_due && is_fresh) || answer["entry"] == ban, "{answer}");

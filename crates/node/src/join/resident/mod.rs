@@ -112,8 +112,11 @@ async fn serve_join(
         restricted::countersign((&resident.directory, resident.client.signing_key()), &room, join)
             .await?;
     let age = Duration::from_millis(now_ms().abs_diff(join.origin_server_ts()));
-    let count =
-        if age < Timers::DEFAULT.new_join || request.is_signed() { MAX_RESIDENTS } else { 0 };
+    let count = if age < Timers::DEFAULT.admission.new_join || request.is_signed() {
+        MAX_RESIDENTS
+    } else {
+        0
+    };
     let residents = resident.sync.room(&room).residents(count);
     let (prover, create) = (resident.clone(), room.create().to_json());
     let welcome =

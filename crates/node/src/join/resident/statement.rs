@@ -64,7 +64,7 @@ async fn answer(
     let room = resident.directory.room(room_id)?;
     let asker = asker.map_or(ClientAddress(None), |Extension(address)| address);
     let mut answering = std::pin::pin!(resident.witness.answer(&room, question, asker));
-    if let Ok(reply) = timeout(Timers::DEFAULT.witness_pull, &mut answering).await {
+    if let Ok(reply) = timeout(Timers::DEFAULT.witness.witness_pull, &mut answering).await {
         return Ok(reply?);
     }
     // Whoever is in the room can have us compare forward extremities with it anyway.

@@ -125,7 +125,7 @@ fn on_signed_parents(
 /// Asks the witnesses that newcomers name about our parents, for as long as any are named.
 async fn keep_statements(room: RoomHandle, client: WitnessClient) {
     loop {
-        let next_round = Instant::now() + Timers::DEFAULT.kept_statements_round;
+        let next_round = Instant::now() + Timers::DEFAULT.join.kept_statements_round;
         match ask_named_witnesses(&room, &client).await {
             Ok(false) => return,
             Ok(true) => {}
@@ -160,7 +160,7 @@ async fn ask_named_witnesses(room: &RoomHandle, client: &WitnessClient) -> Resul
     if asked.is_empty() {
         return Ok(false);
     }
-    let (at, timeout) = (ours.claim.at(), Timers::DEFAULT.kept_statements_timeout);
+    let (at, timeout) = (ours.claim.at(), Timers::DEFAULT.join.kept_statements_timeout);
     let inquiry = Inquiry { room_id: room.room_id(), at: &at, via: client.own_name(), timeout };
     let replies: Vec<_> = client.ask_all(asked.clone(), inquiry).collect().await;
     let statements = replies.into_iter().filter_map(|(_, reply)| Some(reply.ok()?.signed));

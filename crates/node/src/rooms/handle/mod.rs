@@ -195,7 +195,7 @@ impl RoomHandle {
 
     /// Gives a room that is catching up a moment to finish, before a client's request is refused.
     pub async fn wait_briefly_until_serving(&self) {
-        let (mut summary, patience) = (self.watch(), Timers::DEFAULT.catching_up_patience);
+        let (mut summary, patience) = (self.watch(), Timers::DEFAULT.replicas.catching_up_patience);
         let serving = summary.wait_for(|it| it.standing.is_serving());
         let _ = tokio::time::timeout(patience, serving).await;
     }

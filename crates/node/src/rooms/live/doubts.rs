@@ -339,7 +339,7 @@ fn waits(room: &Room<Database>, context: &Context, id: &EventId) -> bool {
 }
 
 fn is_overdue(since: Time) -> bool {
-    now().since(since) >= Timers::DEFAULT.doubt
+    now().since(since) >= Timers::DEFAULT.replicas.doubt
 }
 
 #[cfg(test)]

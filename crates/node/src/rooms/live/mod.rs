@@ -74,7 +74,7 @@ impl LiveRoom {
     /// How long a long job should run at a time, if `usual` is enough on a fast disk. Each slice
     /// ends in a commit, so on a slow disk short slices would leave little time for the work.
     pub fn slice(&self, usual: Duration) -> Duration {
-        usual.max(self.commit_time.min(Timers::DEFAULT.longest_slice))
+        usual.max(self.commit_time.min(Timers::DEFAULT.sync.longest_slice))
     }
 
     /// The state of type `T` that a higher layer keeps for this room, beside the room itself.

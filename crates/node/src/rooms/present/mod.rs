@@ -220,7 +220,7 @@ impl Present<'_> {
         let is_crowded =
             extremities > MAX_CITED_HEADS || parents.has_overdue_branch(now().time, &mut graph);
         let fed_at = &mut self.memory.crowded_feed_at;
-        fed_at.take_if(|at| !is_crowded || now().since(*at) > TIMERS.feed_abandoned);
+        fed_at.take_if(|at| !is_crowded || now().since(*at) > TIMERS.parents.feed_abandoned);
         fed_at.map(|_| extremities)
     }
 
@@ -380,7 +380,7 @@ impl Present<'_> {
         let is_urgent =
             parents.last_restricting() >= stored.map(|(_, end)| end) && !is_amid_backlog;
         let is_cheap = !(parents.is_busy() || parents.has_deferred() || is_amid_backlog);
-        let is_due = stored.is_none_or(|(at, _)| now.since(at) >= TIMERS.idle_choice);
+        let is_due = stored.is_none_or(|(at, _)| now.since(at) >= TIMERS.parents.idle_choice);
         if is_serving && (is_urgent || is_cheap || is_due) {
             self.renew_view()?;
         }
@@ -429,7 +429,7 @@ impl Present<'_> {
         parents.observe(now, &graph);
         let (is_busy, changes) = (parents.is_busy(), parents.changes());
         let still_serves = |view: &View| {
-            view.checked.1 == changes && now.since(view.checked.0) < TIMERS.shared_state
+            view.checked.1 == changes && now.since(view.checked.0) < TIMERS.parents.shared_state
         };
         if !(is_busy && self.memory.view.as_ref().is_some_and(still_serves)) {
             self.renew_view()?;

@@ -93,7 +93,7 @@ impl Newcomer {
             Input::WelcomeChecked(delivery, result) => self.on_welcome_checked(&delivery, result),
             Input::HistoryChecked(delivery, result) => self.on_history_checked(&delivery, result),
         }
-        let lifetime = self.config.timers.stale_join;
+        let lifetime = self.config.timers.join.stale_join;
         self.quorums.iter_mut().for_each(|quorum| quorum.expire_kept(lifetime, now));
         self.check_welcomes();
         if let Some(outcome) = self.joined().map(Ok).or_else(|| self.not_joined().map(Err)) {

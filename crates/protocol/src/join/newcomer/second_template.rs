@@ -45,7 +45,7 @@ impl Search {
         Self {
             is_active: false,
             wants_signed: false,
-            rounds: Backoff::new(&timers.template_rounds),
+            rounds: Backoff::new(&timers.join.template_rounds),
             next_round: Time::ZERO,
             next_names: Time::ZERO,
             next_vetting: [Time::ZERO; 2],
@@ -105,7 +105,7 @@ impl Newcomer {
     fn has_an_event_to_spare(&self) -> bool {
         self.attempts.len() < MAX_JOIN_EVENTS
             || self.are_all_dead()
-                && self.clock.has_reached(self.began + self.config.timers.third_join_patience)
+                && self.clock.has_reached(self.began + self.config.timers.join.third_join_patience)
     }
 
     /// Whether the joins are an earlier request's, and seem never to get into the room: every contact
@@ -132,13 +132,15 @@ impl Newcomer {
         let has_contact =
             attempt.is_welcomed() || self.contacts().any(|(_, it)| it.template.is_some());
         let Some(upheld) = quorum.upheld() else {
-            return (has_contact && has_waited(timers.join_doubt)).then_some(Doubt::Unvouched);
+            return (has_contact && has_waited(timers.join.join_doubt)).then_some(Doubt::Unvouched);
         };
-        if self.is_stale(quorum, upheld, "") && (!quorum.is_open() || has_waited(timers.join_doubt))
+        if self.is_stale(quorum, upheld, "")
+            && (!quorum.is_open() || has_waited(timers.join.join_doubt))
         {
             return Some(Doubt::Stale);
         }
-        let wait = if attempt.is_awaited() { timers.contact_overdue } else { timers.join_doubt };
+        let wait =
+            if attempt.is_awaited() { timers.join.contact_overdue } else { timers.join.join_doubt };
         let is_turned_down = !attempt.is_welcomed()
             && self.contacts().any(|(name, _)| attempt.is_turned_down_by(name));
         (is_turned_down && has_waited(wait)).then_some(Doubt::TurnedDown)
@@ -171,7 +173,8 @@ impl Newcomer {
         if self.clock.has_reached(self.search.next_names) {
             let contacts = self.servers.values_mut().filter(|remote| remote.contact_of.is_some());
             contacts.for_each(|remote| remote.request.repeat());
-            self.search.next_names = self.clock.now.time + self.config.timers.template_patience / 2;
+            self.search.next_names =
+                self.clock.now.time + self.config.timers.join.template_patience / 2;
             self.clock.has_reached(self.search.next_names);
         }
     }
@@ -230,7 +233,8 @@ impl Newcomer {
     }
 
     fn is_out_of_patience(&self) -> bool {
-        let patience = self.config.timers.template_patience + self.config.timers.join_doubt;
+        let patience =
+            self.config.timers.join.template_patience + self.config.timers.join.join_doubt;
         self.attempts.last().is_some_and(|attempt| self.clock.has_reached(attempt.began + patience))
     }
 
@@ -245,7 +249,7 @@ impl Newcomer {
             };
             let is_new = self.quorum(&parents).is_none_or(|quorum| quorum.questions.is_empty());
             if is_new && self.clock.has_reached(self.search.next_vetting[kind]) {
-                let pause = self.config.timers.join_doubt
+                let pause = self.config.timers.join.join_doubt
                     * self.search.rounds.failures().div_ceil(3).max(1);
                 self.search.next_vetting[kind] = self.clock.now.time + pause;
                 self.ask_witnesses(parents, name);
@@ -270,8 +274,8 @@ impl Newcomer {
                 .iter()
                 .all(|it| it.is_turned_down_by(name) && it.proposer.as_ref() != Some(name))
                 && self.is_history_overdue_for(name)
-                && has_waited(last, timers.join_doubt)
-                && (!is_awaited || has_waited(first, timers.template_patience))
+                && has_waited(last, timers.join.join_doubt)
+                && (!is_awaited || has_waited(first, timers.join.template_patience))
         };
         // A liar may have named more of its own, so the contacts that the user has named take turns.
         let has_had_a_turn = |remote: &Remote| {

@@ -33,7 +33,7 @@ impl LiveRoom {
             Some(wait) => wait,
             None => ask(self, parents, &asker.name, &asker, Need::Question)?,
         };
-        let retry_after = wait.max(TIMERS.large_merge);
+        let retry_after = wait.max(TIMERS.admission.large_merge);
         Err(JobError::Overloaded { reason: "large merges take turns".into(), retry_after })
     }
 }
@@ -173,7 +173,7 @@ impl Adoption {
 
 /// Hashes the state after `parents` for one slice of time, and says whether that is done.
 pub(super) fn prepare_for_a_slice(room: &mut LiveRoom, parents: &[EventId]) -> bool {
-    let end = now().time + TIMERS.transfer_slice;
+    let end = now().time + TIMERS.sync.transfer_slice;
     while !room.prepare_for_child(parents) {
         if now().time >= end {
             return false;

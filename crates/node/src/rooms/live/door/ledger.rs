@@ -182,7 +182,9 @@ impl Ledger {
         let began = now().time;
         let expired = self.expiring().filter(|(_, expiry)| *expiry <= until).map(|(id, _)| id);
         let mut expired: Vec<_> = expired.collect();
-        while let Some(id) = expired.pop().filter(|_| now().since(began) < TIMERS.delivery_slice) {
+        while let Some(id) =
+            expired.pop().filter(|_| now().since(began) < TIMERS.admission.delivery_slice)
+        {
             let is_expired = self.entries.get(&id).is_some_and(|(it, _)| !it.is_acknowledged);
             let Some(event) = is_expired.then(|| room.event(&id)).transpose()?.flatten() else {
                 continue;
@@ -192,7 +194,7 @@ impl Ledger {
                 // What it alone had kept here goes with it.
                 expired.extend(super::cited(&event));
             } else if let Some((_, expiry)) = self.entries.get_mut(&id) {
-                *expiry = until + TIMERS.unacknowledged_waiting;
+                *expiry = until + TIMERS.admission.unacknowledged_waiting;
             }
         }
         Ok(())
@@ -217,7 +219,7 @@ impl Ledger {
 
     /// Returns when the entry expires, unless it is acknowledged.
     fn remember(&mut self, id: EventId, entry: Entry) -> Time {
-        let expiry = now().time + TIMERS.unacknowledged_waiting;
+        let expiry = now().time + TIMERS.admission.unacknowledged_waiting;
         if entry.must_be_accepted {
             self.from_outsiders.insert((entry.sender.name.clone(), Some(id)));
         }

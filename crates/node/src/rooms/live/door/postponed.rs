@@ -60,7 +60,9 @@ fn resume(room: &mut LiveRoom, began: Time, occasion: Occasion) -> Result<(), Jo
             (Some(Turn::AfterMerge), _) => Some(Turn::AfterMerge),
             (_, None) if occasion == Occasion::Operator => room.room.resume(&id).map(|()| None)?,
             (_, None) => resume_trusted(room, &id)?,
-            _ if now().since(began) >= TIMERS.delivery_slice => Some(Turn::after(Duration::ZERO)),
+            _ if now().since(began) >= TIMERS.admission.delivery_slice => {
+                Some(Turn::after(Duration::ZERO))
+            }
             (_, Some(entry)) => {
                 let event = room.held(&id)?;
                 let need = need_of_resolved(room, &id);
@@ -79,7 +81,7 @@ fn resume(room: &mut LiveRoom, began: Time, occasion: Occasion) -> Result<(), Jo
 
 /// Lets the sponsors, in turn, pay for the events that block theirs.
 fn resume_sponsored(room: &mut LiveRoom) -> Result<(), JobError> {
-    let deadline = now().time + TIMERS.delivery_slice;
+    let deadline = now().time + TIMERS.admission.delivery_slice;
     for _ in 0..room.door.sponsors.len() {
         let Some(mut sponsor) = room.door.sponsors.pop_front() else { break };
         resume_for(room, &sponsor, deadline)?;

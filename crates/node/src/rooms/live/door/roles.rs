@@ -176,7 +176,7 @@ pub(crate) fn is_in_room(room: &mut LiveRoom, server: &str) -> Result<bool, JobE
     let is_outdated = are_permits_outdated(room);
     let (permitted, until) = &mut room.door.roles.permits;
     if is_outdated {
-        (*permitted, *until) = (HashSet::new(), now().time + TIMERS.delivery_permit);
+        (*permitted, *until) = (HashSet::new(), now().time + TIMERS.admission.delivery_permit);
     }
     if permitted.contains(server) {
         return Ok(true);

@@ -48,5 +48,5 @@ pub(crate) fn add_sponsor(room: &mut LiveRoom, server: &Sender, events: &[EventI
     }
     sponsors.push_front(Sponsor { server: server.clone(), events });
     sponsors.truncate(MAX_SPONSORS);
-    room.door.wake_at(Some(now().time + TIMERS.sponsoring));
+    room.door.wake_at(Some(now().time + TIMERS.admission.sponsoring));
 }

@@ -1,0 +1,56 @@
+//! Servers that speak only Matrix.
+
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use super::{millis, secs};
+
+timers! {
+    MatrixTimers
+
+    /// A transaction that has failed is sent again after these pauses, which grow gently.
+    outbox_retry: RangeInclusive<Duration> = millis(500)..=secs(600),
+    /// An event that a room could not take from a transaction is asked for after these pauses.
+    refetch_retry: RangeInclusive<Duration> = millis(500)..=secs(600),
+    /// Such events are given up once their sender has not got into the room for this long.
+    refetch_stranger: Duration = secs(24 * 3600),
+    /// A server that an import has brought has this long to say what it runs.
+    greeting: Duration = secs(10),
+    /// A greeting keeps its place for this long at least, which spreads those of a large room.
+    greeting_pace: Duration = millis(500),
+    /// One that has failed is repeated after these pauses, which grow gently.
+    greeting_retry: RangeInclusive<Duration> = secs(1)..=secs(600),
+    /// A kick or a ban is offered to its user's server after these pauses, since that server is
+    /// not in the room and nothing else will tell it.
+    removal_notice: [Duration; 4] = [secs(0), secs(2), secs(10), secs(60)],
+    /// A server that takes longer for a page of history is passed over for the next.
+    matrix_page: Duration = secs(20),
+    /// A whole state can be hundreds of megabytes, which Synapse builds before it answers.
+    matrix_state: Duration = secs(300),
+    /// A stranger's join counts as rejected if resolving its ancestors takes longer than this. The
+    /// far side of a partition with 25,000 events takes about a second.
+    entrant_trial: Duration = secs(30),
+    /// A walk down a gap ends after this long, so that a server cannot lead us on for ever.
+    gap_descent: Duration = secs(600),
+    /// How long a list of followers that we have read is not asked for again, if ours still differs.
+    followers_memory: Duration = secs(10),
+    /// A new follower's join waits no longer than this for another resident to hear of it.
+    followers_swap: Duration = secs(2),
+    /// A resident asks this often what the servers run whose joins others have brought it.
+    newcomers_round: Duration = secs(2),
+    /// Synapse may have to load a large room's state before it answers `send_join`.
+    matrix_send_join: Duration = secs(120),
+    /// Our user waits this long for the invited server to sign an invite.
+    matrix_invite: Duration = secs(30),
+    /// How long the list of invites waits for a room to say which of them have ended.
+    invite_check: Duration = secs(2),
+    /// A task that sends transactions is woken for this server's own events. After other events it
+    /// looks at the room within this time, which is how it finds that its destination has left.
+    outbox_idle: Duration = secs(30),
+    /// A transaction that is not answered in this time is sent again.
+    matrix_transaction: Duration = secs(60),
+    /// For so long, a follower that has answered for no event yet is taken to be still joining.
+    follower_joining: Duration = secs(120),
+    /// The pauses of a plain join between rounds of asking every known server for what is missing.
+    plain_join_rounds: RangeInclusive<Duration> = millis(500)..=secs(60),
+}
