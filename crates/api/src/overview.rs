@@ -32,6 +32,11 @@ pub struct Overview {
     /// If its disk has lost events: the replicas that it has yet to hear from.
     #[schema(value_type = Vec<String>)]
     pub awaited_peers: Vec<ServerName>,
+    /// Up to 100 rooms that only their known residents can bring back after a loss, each with those
+    /// that have yet to hand over. If none is left, or one is gone for good, accept the loss.
+    #[serde(default)]
+    #[schema(value_type = std::collections::BTreeMap<String, Vec<String>>)]
+    pub awaited_residents: std::collections::BTreeMap<RoomId, Vec<ServerName>>,
     /// Up to 100 rooms: first those that are behind or have waiting events, then the largest.
     pub rooms: Vec<RoomOverview>,
     /// How many rooms are left out.

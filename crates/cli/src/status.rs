@@ -105,6 +105,14 @@ impl Display for Report {
         let awaited = &self.server.awaited_peers;
         list(f, "until `roomstate accept-loss` it waits to hear from", awaited, awaited.len())?;
 
+        let held = Vec::from_iter(&self.server.awaited_residents);
+        if !held.is_empty() {
+            let title = "Rooms that wait for their residents, or for `roomstate accept-loss`";
+            section(f, title, &held, |f, (room_id, names)| {
+                write!(f, "\n  {}", Printable(room_id))?;
+                list(f, "has yet to hear from", names, names.len())
+            })?;
+        }
         if !self.server.losses.is_empty() {
             let title = "Known losses, listed until `roomstate accept-loss`";
             section(f, title, &self.server.losses, crate::accept_loss::describe)?;

@@ -116,7 +116,7 @@ pub fn key(args: KeyArgs) -> Result<ExitCode> {
         roomstate_node::keys::create_successor(&args.name, old, &args.file)?;
     }
     let file = args.replacing.as_ref().filter(|_| args.add_to.is_some()).unwrap_or(&args.file);
-    let key = roomstate_node::load_or_create_key(&args.name, file)?;
+    let key = roomstate_node::load_or_create_unused_key(&args.name, file)?;
     keys.insert(key.server(), key.key_id(), key.verifying_key());
     let is_there = keys.with_id(key.server(), key.key_id()).len() == 1;
     ensure!(is_there, "{} already has another key called {}", key.server(), key.key_id());

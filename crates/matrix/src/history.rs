@@ -33,7 +33,10 @@ pub(super) async fn event(
     // An event that the asker may not read gets the same answer as one that does not exist.
     let (id, absent) = (event_id(&request.event_id)?, || MatrixError::not_found("no such event"));
     let room = matrix.event_finder.find(&matrix.rooms, &asker.sender(), id).await?;
-    let choose = move |room: &mut LiveRoom| Ok(Vec::from_iter(room.position(&id)));
+    // The path names no room, so the server's gate cannot tell which one this is about.
+    let choose = move |room: &mut LiveRoom| {
+        room.require_redactions().map(|()| Vec::from_iter(room.position(&id)))
+    };
     let mut pdus =
         copies(&room.ok_or_else(absent)?, asker.sender(), Priority::Bulk, choose).await?;
     Ok(Json(OwnTransaction::new(&matrix, vec![pdus.pop().ok_or_else(absent)?])))

@@ -30,7 +30,7 @@ impl Directory {
         if let Some(loss) = self.rooms.context().losses.unreadable(room_id) {
             return Err(JobError::unavailable(format!("a known loss: {}", loss.detail)));
         }
-        self.rooms.get(room_id).ok_or_else(|| match self.replicas.has_room_list() {
+        self.rooms.get(room_id).ok_or_else(|| match self.knows_all_rooms() {
             true if self.rooms.context().room_files.is_deleted(room_id) => {
                 JobError::not_found("this server's operator has deleted that room")
             }
@@ -44,8 +44,16 @@ impl Directory {
                 "this server is a member of that room, and has no witnesses: name some, or join again to become a resident",
             ),
             true => JobError::not_found("this server does not hold that room"),
+            false if self.replicas.has_room_list() => JobError::unavailable(
+                "this server may have lost that room or its join: join it again, or run `roomstate accept-loss`",
+            ),
             false => JobError::unavailable("this server is catching up with its replicas, or has a known loss: see `roomstate status`"),
         })
+    }
+
+    /// Whether no room can be missing here that this server has had.
+    pub fn knows_all_rooms(&self) -> bool {
+        self.replicas.has_room_list() && self.rooms.context().loss_of_rooms().is_none()
     }
 
     /// Whether a user is joined to a room, if this server is in that room and up to date with it.

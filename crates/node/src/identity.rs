@@ -1,8 +1,12 @@
 //! The server's signing key.
+//!
+//! It may be all that is left of a server, so it also tells a first start from a lost machine. A key
+//! that roomstate has made counts as used, unless the empty file `KEY.unused` still lies beside it. So a
+//! copy of the key alone is evidence enough, and its file is never written to.
 
 use std::fs;
 use std::io::{ErrorKind, Write};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use rand::distr::{Alphanumeric, SampleString};
@@ -15,8 +19,49 @@ use crate::Records;
 /// The public half of the key that the server last ran with, in one row.
 const TABLE: &str = "signing key";
 
+/// How the ID of a key begins that roomstate has made.
+const MADE_HERE: &str = "ed25519:rs_";
+
+/// Reads a key for a server's first start, or makes one if the file is not there.
+pub fn load_or_create_unused_key(server: &ServerName, path: &Path) -> Result<SigningKey> {
+    if path.try_exists().is_ok_and(|exists| !exists) {
+        let mark = private_file().write(true).create(true).truncate(true).open(unused_mark(path));
+        mark.with_context(|| cannot_use(path))?;
+    }
+    load_or_create_key(server, path)
+}
+
+/// Whether a key's file shows that some server has run with it. Of a key that was made elsewhere, only
+/// its succession key can tell.
+pub(crate) fn has_been_used(server: &ServerName, path: &Path, data: &Path) -> bool {
+    load_key(server, path).is_ok_and(|key| {
+        path.with_added_extension("succession").exists()
+            || key.key_id().starts_with(MADE_HERE)
+                && !unused_marks(path, data).iter().any(|mark| mark.exists())
+    })
+}
+
+/// Records that a server has run with the key.
+pub(crate) fn mark_used(path: &Path, data: &Path) {
+    for mark in unused_marks(path, data).iter().filter(|mark| mark.exists()) {
+        if let Err(error) = remove_if_there(mark).and_then(|()| sync_folder_of(mark)) {
+            let file = mark.display();
+            tracing::warn!(%error, %file, "remove this file, or a lost machine passes for a new one");
+        }
+    }
+}
+
+/// A service manager may show the server only a copy of its key, and then moves the mark to the folder.
+fn unused_marks(key: &Path, data: &Path) -> [PathBuf; 2] {
+    [unused_mark(key), unused_mark(&data.join("signing.key"))]
+}
+
+fn unused_mark(key: &Path) -> PathBuf {
+    key.with_added_extension("unused")
+}
+
 /// Reads a server's signing key, or makes one if the file is not there.
-pub fn load_or_create_key(server: &ServerName, path: &Path) -> Result<SigningKey> {
+fn load_or_create_key(server: &ServerName, path: &Path) -> Result<SigningKey> {
     if path.try_exists().is_ok_and(|exists| !exists) {
         let key = new_key(server);
         write_secret(path, &key.to_file_text()).with_context(|| cannot_use(path))?;
@@ -33,7 +78,7 @@ pub(crate) fn load_key(server: &str, path: &Path) -> Result<SigningKey> {
 
 /// Makes a key with a new ID, because Synapse keeps the first key that it sees under an ID.
 pub(crate) fn new_key(server: &ServerName) -> SigningKey {
-    SigningKey::from_seed(server, &format!("ed25519:{}", random_name(8)), rand::random())
+    SigningKey::from_seed(server, &format!("{MADE_HERE}{}", random_name(6)), rand::random())
 }
 
 fn cannot_use(path: &Path) -> String {

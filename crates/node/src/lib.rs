@@ -38,7 +38,7 @@ pub mod write_batch;
 pub use author::{Author, AuthorError, Memberships, NewRoom};
 pub use blocking::simulate_threads;
 pub use errors::JobError;
-pub use identity::load_or_create_key;
+pub use identity::load_or_create_unused_key;
 pub use intake::{Incoming, Intake, Outcomes, Saved};
 pub use paths::room_path;
 pub use proving::keep_note;

@@ -22,6 +22,7 @@ pub mod parents;
 pub mod queue;
 pub mod readiness;
 pub mod replicas;
+pub mod residents;
 pub mod sync;
 mod time;
 pub mod timers;

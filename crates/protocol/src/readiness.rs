@@ -1,8 +1,9 @@
 //! The one rule for when a server has caught up.
 //!
 //! It is asked for each room, and once more for the server's list of rooms, which only replicas can
-//! give back. No timer ever excuses a replica: only the operator does. Any other server can prolong
-//! a wait only up to a bound, so nothing that a stranger does keeps a server unready.
+//! give back. The numbers are those of the rules in `docs/protocol/federation.md`. No timer ends a
+//! known loss or excuses a replica: only the operator does. Without a loss, any other server can
+//! prolong a wait only up to a bound, so nothing that a stranger does keeps a restart from ending.
 
 use std::time::Duration;
 
@@ -63,18 +64,31 @@ pub struct Evidence<'a> {
     pub need: Need,
     /// The outcome with each of its replicas, since any of them last began a new run.
     pub replicas: &'a [Option<Outcome>],
+    /// The outcomes with those of the `replicas` that did not come only after a loss.
+    pub earlier_replicas: &'a [Option<Outcome>],
     /// Whether some replica does not know what the lost disk had, because it is new or has a loss too.
     pub are_replicas_unaware: bool,
+    /// What the room's known residents have said, if it may have lost something and has had any.
+    pub residents: Option<ResidentOutcomes<'a>>,
     /// The outcome with each remote server that may hold the room.
     pub remotes: &'a [Option<Outcome>],
     /// The outcomes with those of the `remotes` that are its witnesses, and their threshold.
     pub witnesses: (&'a [Option<Outcome>], usize),
     /// Whether the room's state may name servers that are not among the `remotes`.
     pub has_more_remotes: bool,
-    /// Whether it has got back the events that were noted, outside its disk, as the room's last.
-    pub has_last_events: bool,
     /// The time since the need arose.
     pub waited: Duration,
+}
+
+/// The outcomes with the servers that are known as a room's [residents](crate::residents).
+#[derive(Clone, Copy, Debug)]
+pub struct ResidentOutcomes<'a> {
+    /// With all of them.
+    pub all: &'a [Option<Outcome>],
+    /// With those that no replica has seen go from the room.
+    pub believed: &'a [Option<Outcome>],
+    /// Whether there are more of them than could be listed.
+    pub is_cut: bool,
 }
 
 const WHOLE: Option<Outcome> = Some(Outcome::UpToDate { is_whole: true });
@@ -83,17 +97,21 @@ const WHOLE: Option<Outcome> = Some(Outcome::UpToDate { is_whole: true });
 pub fn is_caught_up(evidence: &Evidence, timers: &Timers) -> bool {
     let Evidence { need, replicas, .. } = *evidence;
     match (need, replicas.is_empty()) {
-        (Need::History, _) => evidence.has_whole_source(),
-        (Need::Loss, false) if evidence.are_replicas_unaware && !replicas.contains(&WHOLE) => {
-            evidence.has_heard_all_replicas() && evidence.has_recovered_from_remotes(timers)
+        // Rule 6.
+        (Need::History, _) => evidence.has_whole_source(timers),
+        // Rule 1. Any one replica may have the only copy of an acknowledged event.
+        (Need::Restart, false) => evidence.has_heard_all_replicas(),
+        // Rule 2.
+        (Need::Restart | Need::AcceptedLoss, true) => evidence.has_consulted(timers),
+        // Rule 1, and then rule 3 or rule 4.
+        (Need::Loss, _) => {
+            evidence.has_heard_all_replicas()
+                && (!evidence.needs_residents() || evidence.has_heard_all_residents(timers))
         }
-        // Any one replica may have the only copy of an acknowledged event.
-        (Need::Restart | Need::Loss, false) => evidence.has_heard_all_replicas(),
+        // Rule 5.
         (Need::AcceptedLoss, false) => {
             !replicas.iter().any(|it| matches!(it, None | Some(Outcome::Ahead)))
         }
-        (Need::Restart | Need::AcceptedLoss, true) => evidence.has_consulted(timers),
-        (Need::Loss, true) => evidence.has_recovered_from_remotes(timers),
     }
 }
 
@@ -102,14 +120,35 @@ pub fn has_handed_over(replica: Option<Outcome>) -> bool {
     matches!(replica, Some(Outcome::UpToDate { .. } | Outcome::Absent))
 }
 
+/// Whether a remote server has given us all that it ever will.
+pub fn has_answered(remote: Option<Outcome>) -> bool {
+    remote.is_some_and(|it| it.has_nothing_more())
+}
+
 impl Evidence<'_> {
     /// Whether we hold all that a server had at which the room is whole. Servers that lack events
     /// themselves cannot make a room whole, however many of them agree.
-    pub fn has_whole_source(&self) -> bool {
-        // After a loss any server may bring events, so only a replica's word counts then.
-        let believes_remotes =
+    pub fn has_whole_source(&self, timers: &Timers) -> bool {
+        // While the replicas are being heard any server may bring events, so only their word counts.
+        let believes_others =
             self.need == Need::History && !self.replicas.contains(&Some(Outcome::Ahead));
-        self.replicas.contains(&WHOLE) || believes_remotes && self.remotes.contains(&WHOLE)
+        self.earlier_replicas.contains(&WHOLE)
+            || believes_others
+                && match self.needs_residents() {
+                    true => self.has_heard_all_residents(timers),
+                    false => self.replicas.contains(&WHOLE) || self.remotes.contains(&WHOLE),
+                }
+    }
+
+    /// Whether only the room's known residents can make good what it may have lost. Rule 3 says when
+    /// the replicas can.
+    pub fn needs_residents(&self) -> bool {
+        !self.earlier_replicas.contains(&WHOLE)
+            && match self.need {
+                Need::Loss => self.replicas.is_empty() || self.are_replicas_unaware,
+                Need::History => self.residents.is_some(),
+                Need::Restart | Need::AcceptedLoss => false,
+            }
     }
 
     /// Whether every replica has handed over.
@@ -117,20 +156,19 @@ impl Evidence<'_> {
         self.replicas.iter().copied().all(has_handed_over)
     }
 
-    /// Whether the first answer is no longer the only one that could have come.
-    pub fn has_given_remotes_time(&self, timers: &Timers) -> bool {
-        self.waited >= timers.replicas.consult_residents && self.has_witnesses()
-    }
-
-    fn has_recovered_from_remotes(&self, timers: &Timers) -> bool {
-        let has_all = self.remotes.contains(&WHOLE) || self.has_last_events;
-        self.has_consulted(timers) && has_all && self.has_witnesses()
+    /// Rule 4. It asks for all that a restart does too, which can only make the wait longer.
+    fn has_heard_all_residents(&self, timers: &Timers) -> bool {
+        let Some(ResidentOutcomes { all, believed, is_cut }) = self.residents else { return false };
+        !is_cut
+            && all.iter().copied().all(has_answered)
+            && believed.contains(&WHOLE)
+            && self.has_witnesses()
+            && self.has_consulted(timers)
     }
 
     /// The first answer is never enough, since it may come from the server that we have banned.
     fn has_consulted(&self, timers: &Timers) -> bool {
-        let has_answered = |it: &Option<Outcome>| it.is_some_and(|it| it.has_nothing_more());
-        (!self.has_more_remotes && self.remotes.iter().all(has_answered))
+        (!self.has_more_remotes && self.remotes.iter().copied().all(has_answered))
             || self.waited >= timers.replicas.consult_residents
     }
 
@@ -203,7 +241,9 @@ mod tests {
     /// One letter for each server: `C` is up to date with one that is whole, `u` with one that
     /// is not, `>` is ahead, `-` is absent, `x` refuses, `~` is undecided, `!` is unhelpful,
     /// `.` is unreachable, and `?` is yet to be asked. A `+` says that the room has more servers,
-    /// a `=` that it has its last events again, and a `0` that the replicas are unaware.
+    /// and a `0` that the replicas are unaware. Replicas after a `|` have come since the loss.
+    /// Remotes in brackets are known residents: those after a `;` have gone by a replica's list, and
+    /// a `*` says that the list is cut. Remotes after a `/` are witnesses, of which two must agree.
     fn outcomes(letters: &str) -> Vec<Option<Outcome>> {
         let outcome = |letter| match letter {
             'C' => Some(Outcome::UpToDate { is_whole: true }),
@@ -216,14 +256,22 @@ mod tests {
             '.' => Some(Outcome::Unreachable),
             _ => None,
         };
-        letters.chars().filter(|letter| !"+/=0".contains(*letter)).map(outcome).collect()
+        letters.chars().filter(|letter| !"+/0|[];*".contains(*letter)).map(outcome).collect()
     }
 
     /// The first second at which the server is caught up, if any in the first hour is.
     fn caught_up_after(need: Need, replicas: &str, remotes: &str) -> Option<u64> {
-        let (has_more_remotes, has_last_events) = (remotes.contains('+'), remotes.contains('='));
-        let are_replicas_unaware = replicas.contains('0');
-        // The remotes after a `/` are witnesses, of which two must agree.
+        let (has_more_remotes, are_replicas_unaware) =
+            (remotes.contains('+'), replicas.contains('0'));
+        let before = |text: &str, mark| outcomes(text.split(mark).next().unwrap());
+        let earlier_replicas = &before(replicas, '|');
+        let known = remotes.split(['[', ']']).nth(1);
+        let known = known.map(|it| (outcomes(it), before(it, ';'), it.contains('*')));
+        let residents = known.as_ref().map(|(all, believed, is_cut)| ResidentOutcomes {
+            all,
+            believed,
+            is_cut: *is_cut,
+        });
         let witnesses = (&outcomes(remotes.split('/').nth(1).unwrap_or(""))[..], 2);
         let (replicas, remotes) = (&outcomes(replicas)[..], &outcomes(remotes)[..]);
         (0..3600).find(|&second| {
@@ -231,11 +279,12 @@ mod tests {
             let evidence = Evidence {
                 need,
                 replicas,
+                earlier_replicas,
                 are_replicas_unaware,
+                residents,
                 remotes,
                 witnesses,
                 has_more_remotes,
-                has_last_events,
                 waited,
             };
             is_caught_up(&evidence, &Timers::DEFAULT)
@@ -264,32 +313,41 @@ mod tests {
             (Restart, "CCx", "CCC", NEVER),
             (Restart, "C?", "", NEVER),
             (Restart, "C>", "", NEVER),
-            // A known loss needs the same, and without replicas a resident and enough witnesses.
+            // A known loss needs the same, and without replicas every known resident.
             (Loss, "u-", "", AT_ONCE),
             (Loss, "CC.", "C", NEVER),
             (Loss, "CC!", "C", NEVER),
             (Loss, "CC~", "C", NEVER),
             (Loss, "CCx", "C", NEVER),
             (Loss, "", "", NEVER),
-            (Loss, "", "u-x.", NEVER),
-            (Loss, "", "Cu-x", AT_ONCE),
-            (Loss, "", "C>!.?+", Some(10)),
-            (Loss, "", "C/Cu.", Some(10)),
-            (Loss, "", "C/C..", NEVER),
-            (Loss, "", "C/C-.", NEVER),
-            (Loss, "", "C/C--", AT_ONCE),
-            // The room's last events stand in for the resident, and for nobody else.
-            (Loss, "", "=~", Some(10)),
-            (Loss, "", "=/C..", NEVER),
-            (Loss, "C.", "=", NEVER),
+            (Loss, "", "CCC", NEVER),
+            (Loss, "", "[]C", NEVER),
+            (Loss, "", "[u-x]C", NEVER),
+            (Loss, "", "[Cu-x]", AT_ONCE),
+            (Loss, "", "[C.]", NEVER),
+            (Loss, "", "[C?]", NEVER),
+            (Loss, "", "[C>]", NEVER),
+            (Loss, "", "[C!]", NEVER),
+            (Loss, "", "[C~]", NEVER),
+            (Loss, "", "[CC*]", NEVER),
+            // Other servers get the time that a restart gives them, and enough witnesses must answer.
+            (Loss, "", "[C]>!.?+", Some(10)),
+            (Loss, "", "[C]/Cu.", Some(10)),
+            (Loss, "", "[C]/C..", NEVER),
+            (Loss, "", "[C]/C-.", NEVER),
+            (Loss, "", "[C]/C--", AT_ONCE),
             // Replicas that know no better than we do are heard too, but stand in for no resident.
             (Loss, "0u-", "", NEVER),
-            (Loss, "0u", "u.", NEVER),
-            (Loss, "0u.", "C", NEVER),
-            (Loss, "0u", "C/C..", NEVER),
-            (Loss, "0u", "C", AT_ONCE),
-            (Loss, "0u", "C.", Some(10)),
-            (Loss, "0uC", ".", AT_ONCE),
+            (Loss, "0u", "[u.]", NEVER),
+            (Loss, "0u.", "[C]", NEVER),
+            (Loss, "0u", "[C]/C..", NEVER),
+            (Loss, "0u", "[C]", AT_ONCE),
+            (Loss, "0u", "[C.]", NEVER),
+            (Loss, "0u", "[u;C]", NEVER),
+            (Loss, "0u", "[C;.]", NEVER),
+            (Loss, "0uC", "[.]", AT_ONCE),
+            (Loss, "0|C", "[.]", NEVER),
+            (Loss, "0|C", "[C]", AT_ONCE),
             (Restart, "0u", ".", AT_ONCE),
             // Once it is accepted, only a replica that is still handing over events is waited for.
             (AcceptedLoss, ".!", "", AT_ONCE),
@@ -301,6 +359,13 @@ mod tests {
             (History, "C?", "", AT_ONCE),
             (History, ">", "C", NEVER),
             (History, "u", "uu", NEVER),
+            (History, "|C", "", AT_ONCE),
+            // One that was here before a loss is not new.
+            (History, "", "[.]C", NEVER),
+            (History, "", "[]C", NEVER),
+            (History, "", "[Cu]", AT_ONCE),
+            (History, "|C", "[.]", NEVER),
+            (History, "C", "[.]", AT_ONCE),
         ];
         for (need, replicas, remotes, expected) in table {
             let found = caught_up_after(need, replicas, remotes);
@@ -316,7 +381,7 @@ mod tests {
                 let remotes = format!("{remotes}{}", String::from(letter).repeat(60));
                 assert_eq!(caught_up_after(need, replicas, &remotes), AT_ONCE, "{remotes}");
                 for need in [Restart, Loss] {
-                    let found = caught_up_after(need, "", &format!("C{remotes}"));
+                    let found = caught_up_after(need, "", &format!("[C]{remotes}"));
                     assert!(matches!(found, Some(..=10)), "{remotes}");
                 }
             }

@@ -18,6 +18,7 @@ pub(crate) fn finish(routes: Router<AppState>, server: &Arc<Server>) -> Router {
     let wrong_method =
         MatrixError::new(StatusCode::METHOD_NOT_ALLOWED, "M_UNRECOGNIZED", "not with that method");
     routes
+        .route_layer(middleware::from_fn_with_state(server.clone(), crate::gate::guard))
         .fallback(async || MatrixError::unrecognized())
         .method_not_allowed_fallback(async move || wrong_method)
         .layer(middleware::from_fn_with_state(server.clone(), observe))

@@ -6,6 +6,7 @@
 
 mod api;
 mod assumed;
+mod gate;
 mod http;
 mod overview;
 mod process;

@@ -55,6 +55,11 @@ pub(crate) async fn overview(server: &Arc<Server>, only: Option<&RoomId>) -> Ove
     memberships.retain(|it| wanted(&it.room_id));
     memberships.sort_by_key(|it| !it.member.stale);
     memberships.truncate(MOST_LISTED);
+    let behind = rooms.iter().filter(|room| !room.summary().standing.is_serving());
+    let awaited = |room: &RoomHandle| {
+        Some((room.room_id().clone(), server.sync.room(room).awaited_residents()?))
+    };
+    let awaited_residents = behind.filter_map(awaited).take(MOST_LISTED).collect();
     Overview {
         memberships,
         name: server.name().into(),
@@ -64,6 +69,7 @@ pub(crate) async fn overview(server: &Arc<Server>, only: Option<&RoomId>) -> Ove
         ready: server.is_ready(),
         losses: server.losses().all().into_iter().map(KnownLoss::from).collect(),
         awaited_peers: server.replicas().awaited(),
+        awaited_residents,
         rooms: join_all(listed).await,
         more_rooms: rooms.len().saturating_sub(MOST_LISTED),
         parked: server.intake().parked.overview(wanted, MOST_LISTED, MOST_NAMED),

@@ -189,31 +189,19 @@ impl Server {
             true => {
                 errors::unavailable("this server has joined that room, and is still fetching it")
             }
-            false => self.unless_lost(room_id, error.into()),
+            false => error.into(),
         })
     }
 
-    /// The join of a room, or 404. Like [`room`](Self::room), it denies none that may be lost.
+    /// The join of a room, or 404.
     pub(crate) fn join_of(&self, room_id: &RoomId) -> Result<Arc<join::Join>, MatrixError> {
-        self.joins.get(room_id).map_err(|error| self.unless_lost(room_id, error.into()))
+        Ok(self.joins.get(room_id)?)
     }
 
     /// Whether a loss may have taken whole rooms. Without replicas nobody can give the list of them
     /// back, so the server is ready all the same.
     pub(crate) fn may_lack_rooms(&self) -> bool {
         self.context.loss_of_rooms().is_some()
-    }
-
-    fn unless_lost(&self, room_id: &RoomId, denial: MatrixError) -> MatrixError {
-        let may_be_lost = self.may_lack_rooms()
-            && self.members.get(room_id).is_none()
-            && self.losses().unreadable(room_id).is_none();
-        match may_be_lost {
-            true => errors::unavailable(
-                "this server may have lost that room or its join: join it again, or run `roomstate accept-loss`",
-            ),
-            false => denial,
-        }
     }
 
     /// Every room, in the order of their IDs.

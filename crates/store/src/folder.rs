@@ -2,11 +2,12 @@
 //!
 //! ```text
 //! signing.key       unless the settings put it elsewhere
+//! signing.key.unused  until the first start: it says that the key has never been used
 //! server.db         the list of rooms, keys, parked events, known losses
 //! rooms/HASH.db     one room's events, and whatever was signed about them
 //! *.db-wal          SQLite's write-ahead log, which holds a database's newest commits
 //! *.count           how many commits the database of the same name must have
-//! rooms/HASH.removals  the room's last removals of servers, unless they are noted outside the folder
+//! rooms/HASH.residents  the room's known residents, unless they are noted outside the folder
 //! joins/HASH        the state at a join, until the room has been recomputed
 //! states/HASH.db    a member's copy of the current state, if it keeps one
 //! damaged/          files that failed a checksum, kept for the operator to look at or delete
@@ -25,7 +26,9 @@ use sha2::{Digest, Sha256};
 use crate::checksum;
 use crate::files::{self, remove_if_there};
 
-const REMOVAL_NOTE_SEED: u32 = u32::from_le_bytes(*b"rem1");
+/// Among a folder's notes: its server's name, and its path.
+const OWNER_NOTE: &str = "owner";
+const RESIDENTS_NOTE_SEED: u32 = u32::from_le_bytes(*b"res1");
 
 /// Reads the count that is recorded for a database.
 type CountOf = fn(&Path) -> io::Result<u64>;
@@ -75,13 +78,34 @@ impl Folder {
         files::create_private_folder(&notes)?;
         let notes = self.age_notes.insert(fs::canonicalize(notes)?);
         match fs::canonicalize(&other) {
-            Ok(found) if found == *notes => return Ok(()),
+            Ok(found) if found == *notes => (),
             Ok(found) => {
-                take_in_notes(notes, &found, count_of).and_then(|()| fs::remove_dir_all(&other))?
+                take_in_notes(notes, &found, count_of).and_then(|()| fs::remove_dir_all(&other))?;
+                files::link_to_sibling(&other, notes)?
             }
-            Err(_) => (),
+            Err(_) => files::link_to_sibling(&other, notes)?,
         }
-        files::link_to_sibling(&other, notes)
+        let owner = format!("{server_name}\n{}", fs::canonicalize(&self.path)?.display());
+        match fs::read_to_string(notes.join(OWNER_NOTE)) {
+            Ok(noted) if noted == owner => Ok(()),
+            _ => replace(&notes.join(OWNER_NOTE), owner.as_bytes()),
+        }
+    }
+
+    /// Whether the notes beside ours are those of another folder of this server, which is still there.
+    pub(crate) fn has_twin(&self) -> bool {
+        let owner_of = |notes: &Path| {
+            let note = fs::read_to_string(notes.join(OWNER_NOTE)).ok()?;
+            note.split_once('\n').map(|(name, path)| (name.to_owned(), PathBuf::from(path)))
+        };
+        let Some((notes, own)) = self.age_notes.as_ref().and_then(|it| Some((it, owner_of(it)?)))
+        else {
+            return false;
+        };
+        let beside = notes.parent().and_then(|place| fs::read_dir(place).ok());
+        let mut owners =
+            beside.into_iter().flatten().flatten().filter_map(|it| owner_of(&it.path()));
+        owners.any(|(name, path)| name == own.0 && path != own.1 && path.join("server.db").exists())
     }
 
     /// The name that this folder's notes have in their place.
@@ -132,20 +156,20 @@ impl Folder {
         Some(self.age_notes.as_ref()?.join("replicas"))
     }
 
-    /// What was last [noted](Self::set_removal_note) about a room, unless that is lost or damaged.
-    pub fn removal_note(&self, room_id: &RoomId) -> Option<Vec<u8>> {
-        let stored = fs::read(self.removal_note_file(room_id)).ok()?;
-        Some(checksum::unwrap(REMOVAL_NOTE_SEED, &stored).ok()?.to_vec())
+    /// What was last [noted](Self::set_residents_note) about a room, unless that is lost or damaged.
+    pub fn residents_note(&self, room_id: &RoomId) -> Option<Vec<u8>> {
+        let stored = fs::read(self.residents_note_file(room_id)).ok()?;
+        Some(checksum::unwrap(RESIDENTS_NOTE_SEED, &stored).ok()?.to_vec())
     }
 
-    /// Notes a room's last removals durably, where they outlast its file, and if possible the folder.
-    pub fn set_removal_note(&self, room_id: &RoomId, note: &[u8]) -> io::Result<()> {
-        replace(&self.removal_note_file(room_id), &checksum::wrap(REMOVAL_NOTE_SEED, note))
+    /// Notes a room's known residents durably, where they outlast its file, and if possible the folder.
+    pub fn set_residents_note(&self, room_id: &RoomId, note: &[u8]) -> io::Result<()> {
+        replace(&self.residents_note_file(room_id), &checksum::wrap(RESIDENTS_NOTE_SEED, note))
     }
 
-    pub(crate) fn removal_note_file(&self, room_id: &RoomId) -> PathBuf {
+    pub(crate) fn residents_note_file(&self, room_id: &RoomId) -> PathBuf {
         let file = self.room_file(room_id);
-        self.age_note(&file).unwrap_or(file).with_extension("removals")
+        self.age_note(&file).unwrap_or(file).with_extension("residents")
     }
 
     /// Removes the notes of all rooms' ages, which are about another folder than this one.

@@ -43,9 +43,9 @@ pub struct Loss {
     /// The replicas that did not know the lost disk, because they came after it or had a loss too.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub unknown_to: BTreeSet<ServerName>,
-    /// Whether it was a replica's disk that was lost, and not this one.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub is_taken_over: bool,
+    /// Those of them that came after it.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub later_replicas: BTreeSet<ServerName>,
 }
 
 /// How a loss came to light.
@@ -68,6 +68,12 @@ pub enum Cause {
 }
 
 impl Loss {
+    /// Whether a replica has come only after it, and so may have a copy of any age.
+    pub fn is_older_than(&self, replica: &ServerName) -> bool {
+        self.later_replicas.contains(replica)
+            || self.recovered_alone && !self.unknown_to.contains(replica)
+    }
+
     /// Whether the server has yet to catch up after it.
     fn is_outstanding(&self) -> bool {
         !self.recovered && self.cause != Cause::Unreadable
@@ -123,16 +129,19 @@ impl Losses {
         self.list.borrow().iter().any(|it| it.room_id.is_none() && it.is_open())
     }
 
-    /// When the newest such loss came to light, of those that were not taken over.
-    pub fn own_noticed_ms(&self) -> Option<u64> {
-        let is_own = |it: &&Loss| it.room_id.is_none() && it.is_open() && !it.is_taken_over;
-        self.list.borrow().iter().rfind(is_own).map(|it| it.noticed_ms)
-    }
-
     /// Like [`may_lack_anything`](Self::may_lack_anything), with the losses of a room's own file.
     pub fn may_lack_some_of(&self, room_id: &RoomId) -> bool {
         let concerns = |loss: &Loss| loss.room_id.as_ref().is_none_or(|it| it == room_id);
         self.list.borrow().iter().any(|it| concerns(it) && it.is_open())
+    }
+
+    /// The losses that may have taken events of a room, whether or not it has caught up since.
+    pub fn listed_in(&self, room_id: &RoomId) -> Vec<Loss> {
+        let concerns = |loss: &&Loss| {
+            loss.room_id.as_ref().is_none_or(|it| it == room_id)
+                && !matches!(loss.cause, Cause::SigningKey | Cause::Unreadable)
+        };
+        self.list.borrow().iter().filter(concerns).cloned().collect()
     }
 
     /// The loss of a room that cannot be read.
@@ -200,28 +209,25 @@ impl Losses {
                 format!("the room was added after a loss, and may be old: {}", earlier.detail);
             record_in(records, Some(room_id), Cause::OldDisk, detail)?;
             let mut list: Vec<Loss> = read(records, LIST)?;
-            list.last_mut().into_iter().for_each(|it| it.recovered_alone = true);
-            write(records, LIST, &list)
-        })
-    }
-
-    /// Records a replica's loss of its whole disk. This disk has lost nothing, so it is not outstanding.
-    pub fn take_over(&self, detail: String) -> io::Result<()> {
-        self.change(|records| {
-            record_in(records, None, Cause::OldDisk, detail)?;
-            let mut list: Vec<Loss> = read(records, LIST)?;
             if let Some(it) = list.last_mut() {
-                (it.recovered, it.recovered_alone, it.is_taken_over) = (true, true, true);
+                (it.recovered_alone, it.unknown_to) = (true, earlier.unknown_to.clone());
+                it.later_replicas = earlier.later_replicas.clone();
             }
             write(records, LIST, &list)
         })
     }
 
-    /// Notes in the outstanding losses that these replicas did not know the lost disk.
-    pub fn mark_unknown_to(&self, replicas: &[ServerName]) -> io::Result<()> {
+    /// Notes in the outstanding losses that these replicas did not know the lost disk, and whether
+    /// that is because they `are_later`.
+    pub fn mark_unknown_to(&self, replicas: &[ServerName], are_later: bool) -> io::Result<()> {
         self.edit(|list| {
             for loss in list.iter_mut().filter(|it| it.is_outstanding()) {
-                loss.unknown_to.extend(replicas.iter().cloned());
+                for replica in replicas {
+                    if are_later || loss.is_older_than(replica) {
+                        loss.later_replicas.insert(replica.clone());
+                    }
+                    loss.unknown_to.insert(replica.clone());
+                }
             }
         })
     }
@@ -274,8 +280,9 @@ pub(crate) fn record_in(
     let is_replaced = |loss: &mut Loss| (loss.room_id.as_ref(), loss.cause) == (room_id, cause);
     // What no replica could give back after the earlier loss is still gone.
     let earlier = list.extract_if(.., is_replaced).last();
-    let (recovered_alone, unknown_to) =
-        earlier.map(|it| (it.recovered_alone, it.unknown_to)).unwrap_or_default();
+    let (recovered_alone, unknown_to, later_replicas) = earlier
+        .map(|it| (it.recovered_alone, it.unknown_to, it.later_replicas))
+        .unwrap_or_default();
     list.push(Loss {
         serial,
         room_id: room_id.map(RoomId::from),
@@ -285,7 +292,7 @@ pub(crate) fn record_in(
         recovered: cause == Cause::SigningKey,
         recovered_alone,
         unknown_to,
-        is_taken_over: false,
+        later_replicas,
     });
     write(records, LAST_SERIAL, &serial)?;
     write(records, LIST, &list)

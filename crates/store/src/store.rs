@@ -37,15 +37,17 @@ impl Store {
         server_name: Option<&str>,
         on_failure: impl Fn(&io::Error) + Send + Sync + 'static,
     ) -> Result<Self, StoreError> {
-        Self::open_noting_age(path, server_name, None, on_failure)
+        Self::open_noting_age(path, server_name, None, false, on_failure)
     }
 
     /// Like [`open`](Self::open), and keeps the folder's age below `age_notes` too, which is outside
-    /// it. A folder that was emptied or put back is then a known loss.
+    /// it. A folder that was emptied or put back is then a known loss. So is an empty one without notes,
+    /// if the signing key shows that the server `has_run_before`.
     pub fn open_noting_age(
         path: &Path,
         server_name: Option<&str>,
         age_notes: Option<&Path>,
+        has_run_before: bool,
         on_failure: impl Fn(&io::Error) + Send + Sync + 'static,
     ) -> Result<Self, StoreError> {
         let mut folder = Folder::create(path)?;
@@ -86,6 +88,9 @@ impl Store {
             Some(_) => check_age(&folder, &mut database, &count)?,
             None => format::keep_age(&mut database)?,
         }
+        if has_run_before && format == Format::Unstamped {
+            check_first_start(&folder, &mut database)?;
+        }
         format::stamp(&mut database, server_name)?;
         if crate::copied::last_version(&mut database)? == 0 && !has_lost_everywhere(&mut database)?
         {
@@ -121,6 +126,18 @@ fn check_age(folder: &Folder, database: &mut Database, count: &CommitCount) -> i
     if is_old || is_imported {
         database.commit_after(count.noted())?;
         let _ = folder.remove_age_notes_of_rooms().inspect_err(commit_count::warn);
+    }
+    Ok(())
+}
+
+/// Records a loss if a server that has run before finds an empty folder, unless that is known already.
+/// Servers behind a load balancer share a key, so one whose other folder is still there has lost nothing.
+fn check_first_start(folder: &Folder, database: &mut Database) -> io::Result<()> {
+    if folder.room_files("db")?.is_empty() && !has_lost_everywhere(database)? && !folder.has_twin()
+    {
+        let detail = "the data folder is empty, but its signing key seems to have been used before. \
+                      If this is the server's first start, run `roomstate accept-loss`";
+        record_in(database, None, Cause::OldDisk, detail.into())?;
     }
     Ok(())
 }

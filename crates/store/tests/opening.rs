@@ -56,7 +56,7 @@ impl Machine {
 
     fn start(&self, data: &str) -> Store {
         let notes = self.path("notes");
-        Store::open_noting_age(&self.path(data), Some(NAME), Some(&notes), |_| ()).unwrap()
+        Store::open_noting_age(&self.path(data), Some(NAME), Some(&notes), false, |_| ()).unwrap()
     }
 
     fn is_old(&self, data: &str) -> bool {
@@ -217,21 +217,21 @@ fn of_two_separate_notes_the_higher_count_of_each_file_is_kept() {
     let files = [file.with_extension("count"), file];
     let copies = files.each_ref().map(|it| fs::read(it).unwrap());
     fs::rename(machine.path("disk"), machine.path("data")).unwrap();
-    commit_to_a_room(machine.start("data")).folder.set_removal_note(&room_id, b"ban").unwrap();
+    commit_to_a_room(machine.start("data")).folder.set_residents_note(&room_id, b"ban").unwrap();
     fs::rename(machine.path("data"), machine.path("disk")).unwrap();
     files.iter().zip(copies).for_each(|(file, bytes)| fs::write(file, bytes).unwrap());
     machine.link("data", "disk");
     let store = commit_to_a_room(machine.start("data"));
     assert!(store.losses.all().iter().any(|it| it.room_id.as_ref() == Some(&room_id)));
-    assert_eq!(store.folder.removal_note(&room_id).unwrap(), b"ban");
+    assert_eq!(store.folder.residents_note(&room_id).unwrap(), b"ban");
 }
 
 #[test]
 fn a_folder_under_a_new_path_finds_the_notes_of_its_last_one() {
     let (machine, room_id) = (Machine::with_a_copy("data"), create_event().room_id().into());
-    machine.start("data").folder.set_removal_note(&room_id, b"ban").unwrap();
+    machine.start("data").folder.set_residents_note(&room_id, b"ban").unwrap();
     assert!(machine.is_old("copy"));
-    assert_eq!(machine.start("copy").folder.removal_note(&room_id).unwrap(), b"ban");
+    assert_eq!(machine.start("copy").folder.residents_note(&room_id).unwrap(), b"ban");
 
     // The two go their own ways from then on, and a move is no loss.
     commit(&machine.start("copy"), 20);

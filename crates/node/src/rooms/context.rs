@@ -42,8 +42,6 @@ pub struct Context {
     pub room_files: RoomFiles,
     /// The rooms that have never been whole here.
     pub partial_rooms: PartialRooms,
-    /// Held while a posted room is added, so that a loss which is taken over does not miss it.
-    pub(super) posting: Mutex<()>,
     /// The intake fills this in.
     pub(crate) parked: OnceLock<Weak<dyn ParkedEvents>>,
     pub(crate) allowance: Mutex<Allowance>,
@@ -72,12 +70,16 @@ impl Context {
         let (metrics, stop) = (Metrics::new(), Stop::default());
         let (stopper, age_notes) = (stop.clone(), settings.place_for_age_notes());
         let on_failure = move |error: &_| stopper.fail(format!("server.db: {error}"));
+        let key_file =
+            settings.signing_key.clone().unwrap_or_else(|| settings.data.join("signing.key"));
         let Store { folder, records, losses, room_files } = Store::open_noting_age(
             &settings.data,
             Some(&settings.name),
             age_notes.as_deref(),
+            identity::has_been_used(&settings.name, &key_file, &settings.data),
             on_failure,
         )?;
+        identity::mark_used(&key_file, &settings.data);
         // A replica that is off the list misses this run. One that is new has yet to hear of the others.
         let (mut replicas, noted) = (settings.replica_names(), folder.noted_replicas());
         replicas.retain(|name| noted.as_ref().is_none_or(|it| it.contains(name)));
@@ -91,7 +93,6 @@ impl Context {
         )
         .into();
         let budget = |burst| Mutex::new(Budget::new(limits.sender_rates(), burst));
-        let key_file = settings.signing_key.clone().unwrap_or_else(|| folder.signing_key());
         let key = identity::open_server_key(&settings.name, &key_file, &folder, &records, &losses)?;
         let client = Client::new(key, &ClientSettings { carrier, ..client_settings(&settings) })?;
         let keys = KeyStore::open(&settings, &folder, &records, client.clone(), &key_file)?;
@@ -107,7 +108,6 @@ impl Context {
             losses,
             room_files,
             partial_rooms,
-            posting: Mutex::default(),
             parked: OnceLock::new(),
             keys,
             allowance,
@@ -210,19 +210,12 @@ impl Context {
     /// A loss that may have taken whole rooms, is yet to be accepted, and that no replica can make
     /// good. A room of which we were a member is in `server.db` alone, so damage can cost that too.
     pub fn loss_of_rooms(&self) -> Option<Loss> {
-        self.lone_loss(&[Cause::OldDisk, Cause::Restored, Cause::Damaged, Cause::CommitsMissing])
-    }
-
-    /// Takes over a replica's loss. Of the rooms that are here, it concerns only those that were
-    /// brought before the replicas had been heard. It blocks.
-    pub(crate) fn take_over_loss_of(&self, replica: &ServerName) -> std::io::Result<()> {
-        let _posting = self.posting.lock();
-        if !self.losses.may_lack_anything() {
-            self.losses.take_over(format!(
-                "{replica} had a known loss before it became a replica of this folder"
-            ))?;
-        }
-        self.loss_of_rooms().map_or(Ok(()), |loss| self.room_files.settle_early(Some(&loss)))
+        let is_alone = self.settings.replica_names().is_empty();
+        self.losses.all().into_iter().find(|it| {
+            (is_alone || it.recovered_alone)
+                && it.room_id.is_none()
+                && !matches!(it.cause, Cause::SigningKey | Cause::Unreadable)
+        })
     }
 
     /// Notes that a replica has a loss of its own, and so cannot vouch for what ours have taken.
@@ -231,16 +224,8 @@ impl Context {
         if losses.outstanding().iter().all(|loss| loss.unknown_to.contains(&name)) {
             return Ok(());
         }
-        let mark = move || losses.mark_unknown_to(&[name]).map_err(JobError::unavailable);
+        let mark = move || losses.mark_unknown_to(&[name], false).map_err(JobError::unavailable);
         crate::errors::blocking_job(mark).await
-    }
-
-    /// A loss outside the rooms that is yet to be accepted, and that no replica can make good.
-    pub fn lone_loss(&self, causes: &[Cause]) -> Option<Loss> {
-        let is_alone = self.settings.replica_names().is_empty();
-        self.losses.all().into_iter().find(|it| {
-            (is_alone || it.recovered_alone) && it.room_id.is_none() && causes.contains(&it.cause)
-        })
     }
 }
 

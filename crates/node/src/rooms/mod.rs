@@ -19,7 +19,6 @@ mod preload;
 mod present;
 
 mod redactions;
-mod removal_note;
 mod resuming;
 mod scrubbing;
 mod slots;
@@ -49,7 +48,9 @@ pub use self::context::Context;
 pub(crate) use self::context::ParkedEvents;
 pub(crate) use self::freshness::{freshness_of, freshness_of_feed};
 pub use self::handle::RoomHandle;
-pub(crate) use self::known_residents::KnownResidents;
+pub(crate) use self::known_residents::{
+    KnownResidents, is_resident, known_residents, note_resident, renew_residents,
+};
 pub(crate) use self::levels::{Levels, creators};
 pub use self::live::LiveRoom;
 pub use self::live::door::{
@@ -67,7 +68,6 @@ pub use self::preload::{preload, preload_residents};
 pub use self::present::{Access, Draft, Joiner, Present, StateReset, UndoneEntry};
 
 pub(crate) use self::redactions::{precede_first_loss, reach_now, reach_under};
-pub(crate) use self::removal_note::RemovalNote;
 pub use self::resuming::keep_resuming;
 pub use self::scrubbing::{keep_removing_damaged_copies, keep_scrubbing};
 pub use self::standing::{Standing, Summary};
@@ -223,11 +223,7 @@ impl Rooms {
     /// Like [`add`](Self::add), for a room whose create event the operator has posted. After a loss
     /// that may be an old export, which has to catch up as a backup does.
     pub fn add_posted(&self, create: Pdu, standing: Standing) -> Result<(), JobError> {
-        let _posting = self.context.posting.lock();
         let (most_rooms, loss) = (self.context.settings.limits.rooms, self.context.loss_of_rooms());
-        if loss.is_none() && standing == Standing::Behind {
-            self.context.room_files.note_early(&create.room_id().into())?;
-        }
         let standing = if loss.is_some() { Standing::Behind } else { standing };
         self.keep(self.add_within(most_rooms, create, standing, true, loss)?.room_id())
     }

@@ -34,6 +34,7 @@ pub fn preload(
 
 /// Tells a data folder of other servers that hold a room, as if its server had met them before.
 pub fn preload_residents(data: &Path, room_id: &RoomId, names: Vec<ServerName>) -> Result<()> {
-    let known = KnownResidents { answering: names, ..KnownResidents::default() };
+    let mut known = KnownResidents::default();
+    names.iter().for_each(|name| known.residents.add(name, false));
     Ok(Store::open(data, None, |_| ())?.records.transact(|it| known.store(it, room_id))?)
 }

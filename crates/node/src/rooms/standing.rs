@@ -14,7 +14,7 @@ const LARGE_ROOM_EVENTS: usize = 100_000;
 pub enum Standing {
     /// It has never been whole on this server, which is still fetching its history.
     Joining,
-    /// It may lack acknowledged events, and has yet to catch up with the replicas or a resident.
+    /// It may lack acknowledged events, and has yet to catch up with the replicas or its known residents.
     Behind,
     /// Restarted without replicas, and waiting for the room's other servers, for some seconds at most.
     Consulting,
@@ -32,6 +32,13 @@ impl Standing {
     /// Whether the server offers joins and the current state, and makes events.
     pub fn is_serving(self) -> bool {
         self.is_caught_up()
+    }
+
+    /// Whether the room may lack what this server has acknowledged. It then gives no present and no
+    /// content, and denies nothing.
+    pub fn is_gated(self, context: &Context, room_id: &RoomId) -> bool {
+        self == Self::Behind
+            || !self.is_serving() && !context.losses.outstanding_in(room_id).is_empty()
     }
 
     /// The standing of a room that has just been read from a disk, which cannot tell its own age.

@@ -1,22 +1,24 @@
 //! The task that carries out the decisions of one room's sync.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use rand::seq::IteratorRandom;
-use roomstate_event::{EventId, ServerName};
+use roomstate_event::ServerName;
 use roomstate_federation::{HostPort, now, sleep_until};
-use roomstate_protocol::Time;
-use roomstate_protocol::readiness::{Need, Outcome, Situation};
-use roomstate_protocol::sync::{Action, Input, Report};
+use roomstate_protocol::readiness::{Need, Situation};
+use roomstate_protocol::residents::Residents;
+use roomstate_protocol::sync::{Action, Input, Lost, Report};
 use roomstate_store::{Cause, Loss};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
 use super::room::{RoomSync, newest_loss};
-use super::{Syncing, TIMERS, gossip, pull};
-use crate::rooms::{KnownResidents, RemovalNote, excuse_own_events, has_had_user, join_contacts};
+use super::{Syncing, gossip, pull};
+use crate::rooms::{
+    KnownResidents, excuse_own_events, has_had_user, join_contacts, known_residents, note_resident,
+    renew_residents,
+};
 use crate::{JobError, LiveRoom, Priority, Standing};
 
 /// The number of joined servers that are looked up at a time, as possible residents.
@@ -30,16 +32,13 @@ pub(super) struct Driver {
     tasks: JoinSet<Option<Input>>,
     /// Why the room is catching up, with the serial number of the newest loss at that time.
     need: Option<(Need, u64)>,
-    need_since: Time,
     /// Whether the room is new here, or its replicas have been heard since the start.
     has_heard_replicas: bool,
     new_runs: watch::Receiver<()>,
-    /// What is stored of the room's other servers, and when one of them may next be replaced.
-    known: (KnownResidents, Time),
-    /// The servers that the room's last removal has left in it, with their last word since a loss.
-    remaining: BTreeMap<ServerName, Option<Outcome>>,
-    /// The events that show, once they are back, that a loss has been made good.
-    awaited_events: Vec<EventId>,
+    /// What was stored of the room's other servers when it last began to catch up.
+    known: KnownResidents,
+    /// What the machine was last told of the room's losses.
+    lost: Option<Lost>,
     /// The witnesses that held the room before the start and have not answered since, and how many
     /// of them still have to.
     unheard_witnesses: (Vec<ServerName>, usize),
@@ -54,10 +53,8 @@ impl Driver {
             sync,
             tasks: JoinSet::new(),
             need: None,
-            need_since: now().time,
             known: Default::default(),
-            remaining: BTreeMap::new(),
-            awaited_events: Vec::new(),
+            lost: None,
             unheard_witnesses: Default::default(),
         }
     }
@@ -75,9 +72,8 @@ impl Driver {
             self.follow_standing(standing).await;
             sync.has_begun.store(true, Ordering::Release);
             self.follow_runs();
-            self.follow_unaware_replicas();
+            self.follow_losses();
             self.follow_wholeness().await;
-            self.follow_awaited_events().await;
             let (is_in_background, rooms_held) =
                 (sync.room.is_in_background(), self.syncing.rooms.count());
             sync.machine.lock().handle(now(), Input::Load { is_in_background, rooms_held });
@@ -97,10 +93,6 @@ impl Driver {
             if let Some(Input::Synced(report)) = &input {
                 self.remember(report).await;
                 self.hear_witness(report).await;
-                let word = self.remaining.get_mut(&report.name);
-                if let Some(word) = word.filter(|_| report.outcome.has_nothing_more()) {
-                    *word = Some(report.outcome);
-                }
             }
             input.into_iter().for_each(|input| sync.machine.lock().handle(now(), input));
         }
@@ -120,8 +112,8 @@ impl Driver {
                 chosen.into_iter().for_each(|name| known.add_chosen(name));
             }
         };
-        self.known.0 = self.sync.update_known(adopt).await.unwrap_or_default();
-        let answering = self.known.0.answering.iter().map(|name| (name.clone(), false));
+        self.known = self.sync.update_known(adopt).await.unwrap_or_default();
+        let answering = self.known.residents.names.iter().map(|name| (name.clone(), false));
         for (name, is_chosen) in answering.chain(contacts) {
             self.sync.tell(if is_chosen { Input::Chosen(name) } else { Input::Introduced(name) });
         }
@@ -133,8 +125,9 @@ impl Driver {
         let is_restart = self.sync.room.summary().standing == Standing::Consulting;
         let policy = self.syncing.context().settings.witnesses.policy().ok().flatten();
         let Some(policy) = policy.filter(|_| is_restart) else { return };
-        let KnownResidents { chosen, answering } = &self.known.0;
-        let has_held = |name: &&ServerName| chosen.contains(name) || answering.contains(name);
+        let KnownResidents { chosen, residents } = &self.known;
+        let has_held =
+            |name: &&ServerName| chosen.contains(name) || residents.names.contains(*name);
         let names = Vec::from_iter(policy.witnesses().iter().filter(has_held).cloned());
         names.iter().for_each(|name| self.sync.tell(Input::Chosen(name.clone())));
         let needed = policy.threshold().min(names.len());
@@ -162,29 +155,17 @@ impl Driver {
         let _ = self.sync.room.run_admitted(Priority::Live, tell).await;
     }
 
-    /// Stores the name of a resident that has handed the room over.
-    async fn remember(&mut self, report: &Report) {
-        let (known, next_replacement) = &self.known;
-        if !matches!(report.outcome, Outcome::UpToDate { .. })
-            || self.syncing.context().is_replica(&report.name)
-            || known.answering.contains(&report.name)
-            || known.is_full() && now().time < *next_replacement
-        {
-            return;
-        }
+    /// Lists a resident that shares the room, before a gossip link gives it any event.
+    async fn remember(&self, report: &Report) {
         let name = report.name.clone();
-        if let Ok(known) = self.sync.update_known(move |it| it.add_answering(name)).await {
-            self.known = (known, now().time + TIMERS.replicas.known_residents);
+        if report.outcome.is_sharing() && !self.syncing.context().is_replica(&name) {
+            let note = move |room: &mut LiveRoom| note_resident(room, &name);
+            let _ = self.sync.room.run_admitted(Priority::Live, note).await;
         }
     }
 
     /// After a loss the room's own file may name nobody who can bring it back.
     async fn recall_after_loss(&mut self) {
-        let read = |room: &mut LiveRoom| Ok(RemovalNote::read_after_loss(room));
-        let note = self.sync.room.run_admitted(Priority::Live, read).await.unwrap_or_default();
-        self.awaited_events = note.awaited().to_vec();
-        self.remaining = note.remaining.into_iter().map(|name| (name, None)).collect();
-        self.remaining.keys().for_each(|name| self.sync.tell(Input::Introduced(name.clone())));
         for name in self.sync.update_known(|_| ()).await.unwrap_or_default().chosen {
             let _ = self.sync.add_contact(&name, None).await;
         }
@@ -201,9 +182,8 @@ impl Driver {
         if need == std::mem::replace(&mut self.need, need) {
             return;
         }
-        self.awaited_events.clear();
         let Some((need, _)) = need else { return self.sync.tell(Input::CaughtUp) };
-        (self.tasks, self.need_since) = (JoinSet::new(), now().time);
+        self.tasks = JoinSet::new();
         self.sync.tell(Input::CatchUp(need));
         if need != Need::History {
             let fall_behind = move |room: &mut LiveRoom| {
@@ -212,6 +192,11 @@ impl Driver {
             };
             let _ = self.sync.room.run_admitted(Priority::Live, fall_behind).await;
         }
+        let read = |room: &mut LiveRoom| known_residents(room).cloned();
+        // A list that cannot be read must not pass for an empty one.
+        let unread = |_| Residents { version: 1, is_cut: true, ..Residents::default() };
+        let residents = self.sync.room.run_admitted(Priority::Live, read).await;
+        self.known.residents = residents.unwrap_or_else(unread);
         if need == Need::Loss {
             excuse_own_events(self.syncing.context(), self.sync.room.room_id());
             self.recall_after_loss().await;
@@ -245,27 +230,32 @@ impl Driver {
         need.is_some()
     }
 
-    /// Says so if some replica does not know what the room's lost disk had, so that only one at which
-    /// the room is whole can vouch for it. Returns whether that is the case.
-    /// A room that has never been whole here waits for a whole one anyway.
-    fn follow_unaware_replicas(&self) -> bool {
+    /// Tells the machine who can make good what the room may have lost.
+    fn follow_losses(&mut self) {
         let (context, room) = (self.syncing.context(), &self.sync.room);
-        if !matches!(self.need, Some((Need::Loss, _))) || !room.is_whole() {
-            return false;
+        let losses =
+            self.need.map(|_| context.losses.listed_in(room.room_id())).unwrap_or_default();
+        let lost = (!losses.is_empty()).then(|| {
+            let mut replicas = context.settings.replica_names();
+            // A damaged file that no replica gives back makes its room a partial one instead.
+            let is_unknown = |loss: &Loss| {
+                !loss.recovered
+                    && (loss.room_id.is_none() || loss.cause == Cause::OldDisk)
+                    && (loss.recovered_alone
+                        || replicas.iter().any(|name| loss.unknown_to.contains(name)))
+            };
+            // A room that has never been whole here waits for a whole one anyway.
+            let are_replicas_unaware = room.is_whole() && losses.iter().any(is_unknown);
+            let is_open =
+                |loss: &&Loss| !loss.recovered || loss.recovered_alone && !room.is_whole();
+            replicas.retain(|name| losses.iter().filter(is_open).any(|it| it.is_older_than(name)));
+            let residents = self.known.residents.clone();
+            Lost { residents, later_replicas: replicas, are_replicas_unaware }
+        });
+        if lost != self.lost {
+            self.lost.clone_from(&lost);
+            self.sync.machine.lock().handle(now(), Input::Lost(lost));
         }
-        let replicas = context.settings.replica_names();
-        // A damaged file that no replica gives back makes its room a partial one instead.
-        let is_unknown = |loss: &Loss| {
-            (loss.room_id.is_none() || loss.cause == Cause::OldDisk)
-                && (loss.recovered_alone
-                    || replicas.iter().any(|name| loss.unknown_to.contains(name)))
-        };
-        let are_unaware = !replicas.is_empty()
-            && context.losses.outstanding_in(room.room_id()).iter().any(is_unknown);
-        if are_unaware {
-            self.sync.machine.lock().handle(now(), Input::ReplicasAreUnaware);
-        }
-        are_unaware
     }
 
     /// Records it durably once the room is whole. That need not wait for a silent replica.
@@ -275,42 +265,13 @@ impl Driver {
         let has_lost = syncing.context().losses.may_lack_some_of(room.room_id());
         let is_posted = syncing.context().partial_rooms.is_posted(room.room_id()) && !has_lost;
         if !room.is_whole() && self.sync.machine.lock().is_whole(is_posted) {
-            // The replicas will believe us, so we need as much evidence as they would after a loss.
-            let is_second_hand = !syncing.context().settings.replica_names().is_empty()
-                && !self.sync.machine.lock().has_whole_replica();
-            let is_early = has_lost && !self.sync.machine.lock().has_given_remotes_time();
-            let awaited_by_replicas = self.awaited_by_replicas();
-            let may_take_over = move |room: &mut LiveRoom| {
-                let must_wait = is_second_hand
-                    && (is_early
-                        || awaited_by_replicas.iter().any(|id| room.position(id).is_none())
-                        || !RemovalNote::awaited_in(room).is_empty());
-                Ok(!must_wait && syncing.host().may_take_over(room)?)
-            };
+            let may_take_over = move |room: &mut LiveRoom| syncing.host().may_take_over(room);
             if matches!(room.run_admitted(Priority::Live, may_take_over).await, Ok(true)) {
                 let _ = room.mark_whole().await;
             }
         }
         if room.is_whole() && matches!(self.need, Some((Need::History, _))) {
             self.declare_caught_up().await;
-        }
-    }
-
-    /// The removals that the replicas have lost, and were waiting for when they last answered.
-    fn awaited_by_replicas(&self) -> Vec<EventId> {
-        self.sync.replicas_awaiting_removal.lock().values().flatten().cloned().collect()
-    }
-
-    async fn follow_awaited_events(&mut self) {
-        if self.awaited_events.is_empty() || self.need.is_none() {
-            return;
-        }
-        let ids = self.awaited_events.clone();
-        let has_all =
-            move |room: &mut LiveRoom| Ok(ids.iter().all(|id| room.position(id).is_some()));
-        if matches!(self.sync.room.run_admitted(Priority::Live, has_all).await, Ok(true)) {
-            self.awaited_events.clear();
-            self.sync.tell(Input::HasLastEvents);
         }
     }
 
@@ -358,12 +319,6 @@ impl Driver {
         }
     }
 
-    /// Whether a removal that has not come back is lost for good. The removed server has no say.
-    fn have_remaining_answered(&self) -> bool {
-        self.remaining.values().all(Option::is_some)
-            && self.remaining.values().any(|it| *it == Some(Outcome::UpToDate { is_whole: true }))
-    }
-
     async fn declare_caught_up(&mut self) {
         let Some((need, serial)) = self.need else { return };
         // A replica may be about to say that our disk has gone back, or to return what it has parked.
@@ -375,8 +330,8 @@ impl Driver {
             return;
         }
         // What the replicas know is certain only now that they have been heard.
-        let are_unaware = self.follow_unaware_replicas();
-        if are_unaware && !self.sync.machine.lock().is_caught_up() {
+        self.follow_losses();
+        if need == Need::Loss && !self.sync.machine.lock().is_caught_up() {
             return;
         }
         let syncing = self.syncing.clone();
@@ -385,42 +340,19 @@ impl Driver {
             (need == Need::Loss, syncing.context().settings.replica_names().is_empty());
         // Replicas that have only a part of the room cannot have given back what its file has lost.
         let lacks_source = is_loss && !is_alone && !self.sync.machine.lock().is_whole(false);
-        let needs_removals =
-            (is_loss && is_alone || are_unaware && lacks_source) && !self.have_remaining_answered();
-        let awaited_by_replicas =
-            if are_unaware && lacks_source { self.awaited_by_replicas() } else { Vec::new() };
-        let residents = Vec::from_iter(self.known.0.answering.iter().cloned());
-        // The first of them to answer may be hiding something, so the others get their time.
-        let awaits_residents = !residents.is_empty()
-            && now().since(self.need_since) < TIMERS.replicas.consult_residents;
+        let sources = self.sync.sources();
         let declare = move |room: &mut LiveRoom| {
-            let note = RemovalNote::read(&room.context, room.room_id());
-            let is_partial = lacks_source && room.is_damaged();
-            if newest_loss(&room.context.losses, room.room_id()) > known
-                || is_partial && awaits_residents
-                || needs_removals && note.names_more_than(room)
-                // No honest resident is left, so one that says otherwise is hiding its leave.
-                || is_loss && is_alone && note.awaited().iter().any(|id| room.position(id).is_none())
-            {
+            if newest_loss(&room.context.losses, room.room_id()) > known {
                 return Ok(false);
             }
-            // For a removal that we have noted too, our evidence is as good as a replica's.
-            if awaited_by_replicas.iter().any(|id| !note.names(id) && room.position(id).is_none()) {
-                // We give up our own first, or two replicas would wait for each other.
-                note.forget_lost(room);
+            if lacks_source && room.is_damaged() {
+                room.mark_partial()?;
+            }
+            if room.is_whole() && !syncing.host().may_take_over(room)? {
                 return Ok(false);
-            }
-            if is_partial {
-                room.mark_partial(&residents)?;
-            }
-            if room.is_whole() {
-                if !syncing.host().may_take_over(room)? {
-                    return Ok(false);
-                }
-                note.forget_lost(room);
             }
             room.mark_caught_up();
-            Ok(true)
+            renew_residents(room, &sources).map(|()| true)
         };
         if matches!(self.sync.room.run_admitted(Priority::Live, declare).await, Ok(true)) {
             self.sync.recovered.fetch_max(serial, Ordering::AcqRel);

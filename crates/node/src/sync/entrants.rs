@@ -29,8 +29,7 @@ use crate::intake::{self, SCREENING_TIME, weight_of};
 use crate::keys::Verified;
 use crate::pace::Pace;
 use crate::rooms::{
-    RemovalNote, close_way_in, entrant, is_denial, is_in_room, note_denial, was_stored_here,
-    ways_in,
+    close_way_in, entrant, is_denial, is_in_room, note_denial, was_stored_here, ways_in,
 };
 use crate::{Delivery, JobError, LiveRoom, Priority, RoomHandle, errors};
 
@@ -92,11 +91,8 @@ pub(super) async fn try_overlooked(
     let sync = syncing.room(&room);
     let begin = move |room: &mut LiveRoom| {
         // After a loss, the stranger may be the only one that can end the wait.
-        let mut note = RemovalNote::default();
         if !room.is_whole() || room.context.losses.outstanding_in(room.room_id()).is_empty() {
             room.require_serving()?;
-        } else {
-            note = RemovalNote::read(&room.context, room.room_id());
         }
         // A server that is in the room here is pulled from, which needs no trial.
         if is_in_room(room, &entrant.name)? {
@@ -116,7 +112,6 @@ pub(super) async fn try_overlooked(
             }
             let may_take = match *event.origin() == *own_key.server() {
                 _ if room.position(&event.id()).is_some() || room.is_held_up(&event.id()) => false,
-                _ if note.awaited().contains(&event.id()) => true,
                 true => was_stored_here(&event, &own_key),
                 false => *entrant.name != *event.origin() && is_in_room(room, event.origin())?,
             };

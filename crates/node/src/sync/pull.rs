@@ -22,8 +22,8 @@ use super::{Syncing, TIMERS, log, missing, offer, whole_copies};
 use crate::intake::SCREENING_TIME;
 use crate::keys::Verified;
 use crate::rooms::{
-    Finding, MAX_NAMED, Preparation, RemovalNote, add_join_contact, add_sponsor, excuse_refusals,
-    has_finding, is_in_room, note_finding, role_as_source,
+    Finding, MAX_NAMED, Preparation, add_join_contact, add_sponsor, excuse_refusals, has_finding,
+    is_resident, note_finding, role_as_source,
 };
 use crate::{Delivery, JobError, LiveRoom, Priority, Source};
 use roomstate_protocol::admission::Sender;
@@ -128,9 +128,9 @@ async fn compare_and_pull(
         }
     };
     let round_trip = Some(now().since(began.time));
-    let awaits_removal = is_replica && !theirs.awaited_removals.is_empty();
-    let awaited = awaits_removal.then(|| (request.name.clone(), theirs.awaited_removals.clone()));
-    sync.replicas_awaiting_removal.lock().extend(awaited);
+    if let Some(residents) = theirs.residents.clone().filter(|_| is_replica) {
+        sync.tell(Input::ResidentsOf(request.name.clone(), residents));
+    }
     theirs.run.iter().filter(|_| is_replica).for_each(|run| syncing.runs.note(&request.name, *run));
     if is_replica {
         sync.note_source_of(&request.name, theirs.has_source);
@@ -158,13 +158,6 @@ async fn compare_and_pull(
     let mut driver = Driver::new(leader, sync, request, theirs);
     driver.payer = is_metered.then(|| leader.name.into());
     let outcome = driver.run().await;
-    // That a replica's wait is over counts only once we have what has ended it.
-    if matches!(outcome, Outcome::UpToDate { .. })
-        && !awaits_removal
-        && driver.theirs.awaited_removals.is_empty()
-    {
-        sync.replicas_awaiting_removal.lock().remove(&request.name);
-    }
     let ids = BTreeSet::from_iter(driver.insertion.iter().flat_map(|it| &it.unusable));
     clues.named.extend(ids.into_iter().take(MAX_NAMED));
     let (cursor, events) = (driver.pull.cursor(), driver.pull.inserted());
@@ -637,14 +630,7 @@ impl<'a> Driver<'a> {
     /// which the room itself shows to be in it.
     async fn is_believed(&self) -> bool {
         let name = self.request.name.clone();
-        let is_resident = move |room: &mut LiveRoom| {
-            // The door remembers for a moment who was in the room, and the pull may have brought a leave.
-            let is_mirror = !room.present().has_had_user(&name) && is_in_room(room, &name)?;
-            // That anybody may look on at a world-readable room makes nobody a resident.
-            let is_resident = is_mirror || room.present().require_gossip_access(&name).is_ok();
-            let note = RemovalNote::read(&room.context, room.room_id());
-            Ok(is_resident && !note.has_lost_leave_of(room, &name))
-        };
+        let is_resident = move |room: &mut LiveRoom| is_resident(room, &name);
         !self.request.is_after_loss
             || matches!(self.sync.room.run(Priority::Live, is_resident).await, Ok(true))
     }

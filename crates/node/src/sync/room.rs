@@ -1,12 +1,12 @@
 //! One room's sync: the handle that other parts use. `driver` carries out its decisions.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 use rand::SeedableRng;
-use roomstate_event::{EventId, RoomId, ServerName};
+use roomstate_event::{RoomId, ServerName};
 use roomstate_federation::{Gossip, HostPort, now};
 use roomstate_protocol::sync::{self as protocol, Contacts, Input};
 use roomstate_protocol::{Random, Timers};
@@ -23,8 +23,6 @@ pub struct RoomSync {
     replicas: Vec<ServerName>,
     /// Those of them that have last said that a server in the room shares with them.
     replicas_with_source: Mutex<BTreeSet<ServerName>>,
-    /// Those of them that wait for removals which they have noted and lost, with those removals.
-    pub(super) replicas_awaiting_removal: Mutex<BTreeMap<ServerName, Vec<EventId>>>,
     pub(super) machine: Mutex<protocol::RoomSync>,
     /// Only the busiest rooms have a mesh. The others rely on comparing.
     pub(super) gossip: Mutex<Option<Gossip>>,
@@ -59,7 +57,6 @@ impl RoomSync {
             records: context.records.clone(),
             replicas,
             replicas_with_source: Mutex::default(),
-            replicas_awaiting_removal: Mutex::default(),
             machine: Mutex::new(machine),
             gossip: Mutex::default(),
             matrix_holders: MatrixHolders::default(),
@@ -167,6 +164,11 @@ impl RoomSync {
             true => self.machine.lock().awaited().collect(),
             false => self.replicas.clone(),
         }
+    }
+
+    /// The known residents that have yet to hand over this room, if only those can make a loss good.
+    pub fn awaited_residents(&self) -> Option<Vec<ServerName>> {
+        self.machine.lock().awaited_residents()
     }
 
     /// Whether the room has got back what a known loss may have cost it.

@@ -20,7 +20,7 @@ use super::client::priority;
 use super::log::{self, Reader};
 use super::{Syncing, TIMERS, offer, redactions};
 use crate::errors::{BUILDING_ON, HAS_LOST, WANTS_OFFER, blocking};
-use crate::rooms::RemovalNote;
+use crate::rooms::{known_residents, note_resident};
 use crate::{JobError, LiveRoom, Priority, RoomHandle};
 
 /// A chunk ends with the event that takes its events' bodies past this size.
@@ -138,6 +138,7 @@ async fn serve_heads(
     // Replicas must not vouch for each other in a circle.
     sources.retain(|name| !is_replica(name));
     let wants_offers = has_lost && room.is_whole() && !room.summary().standing.is_serving();
+    let asker = request.origin.clone();
     let describe = move |mut reader: Reader| {
         match (as_removed, wants_offers) {
             (true, _) => {}
@@ -163,7 +164,8 @@ async fn serve_heads(
         if removed_by.is_some() {
             return Ok((heads, None));
         }
-        let heads = if is_replica { with_wholeness(room, heads) } else { heads };
+        note_resident(room, &asker)?;
+        let heads = if is_replica { with_wholeness(room, heads)? } else { heads };
         let posted_waiting = if is_replica { room.posted_waiting()? } else { Vec::new() };
         let run = is_replica.then_some(syncing.runs.own);
         let has_source = crate::rooms::is_followed_through(room, &sources)?;
@@ -186,12 +188,12 @@ async fn serve_heads(
 }
 
 /// Adds what a replica has to know of the room's wholeness and losses here.
-fn with_wholeness(room: &LiveRoom, heads: Heads) -> Heads {
+fn with_wholeness(room: &mut LiveRoom, heads: Heads) -> Result<Heads, JobError> {
     let (losses, room_id) = (&room.context.losses, room.room_id());
     let is_whole = room.is_whole() && losses.outstanding_in(room_id).is_empty();
     let has_lost = !is_whole && !heads.caught_up && losses.may_lack_some_of(room_id);
-    let awaited_removals = if has_lost { RemovalNote::awaited_in(room) } else { Vec::new() };
-    Heads { is_whole, has_lost, awaited_removals, ..heads }
+    let residents = if has_lost { Some(known_residents(room)?.clone()) } else { None };
+    Ok(Heads { is_whole, has_lost, residents, ..heads })
 }
 
 /// Adds to a refusal what lets a mirror tell whether its source keeps events back.
@@ -301,7 +303,16 @@ async fn serve_packed(
     };
     let place = places.map(|places| places.try_acquire()).transpose();
     let _place = place.map_err(|_| JobError::overloaded("too many transfers"))?;
-    let copy = move |mut reader: Reader| reader.events(&ids, FULL_CHUNK_BYTES);
+    let copy = move |mut reader: Reader| {
+        // A room that is catching up hands over only to those that may be waiting for it.
+        if let Err(gated) = reader.room.require_redactions()
+            && !reader.is_replica
+            && !known_residents(reader.room)?.names.iter().any(|it| *it == *reader.name)
+        {
+            return Err(gated);
+        }
+        reader.events(&ids, FULL_CHUNK_BYTES)
+    };
     let events = read(&room, &request, priority, copy).await?;
     let pack = move || {
         let mut packer = Packer::default();

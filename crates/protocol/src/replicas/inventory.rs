@@ -181,14 +181,16 @@ impl Inventory {
 
     fn check_caught_up(&mut self) {
         let Some(need) = self.need else { return };
+        let replicas = &Vec::from_iter(self.replicas.values().map(|replica| replica.outcome));
         let evidence = Evidence {
             need,
-            replicas: &Vec::from_iter(self.replicas.values().map(|replica| replica.outcome)),
+            replicas,
+            earlier_replicas: replicas,
             are_replicas_unaware: false,
+            residents: None,
             remotes: &[],
             witnesses: (&[], 0),
             has_more_remotes: false,
-            has_last_events: false,
             waited: Duration::ZERO,
         };
         if readiness::is_caught_up(&evidence, &self.timers) {

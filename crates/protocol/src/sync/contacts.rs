@@ -40,6 +40,8 @@ pub(super) struct Contact {
     /// all of our contacts.
     pub is_chosen: bool,
     pub is_witness: bool,
+    /// The room has to hear it after a loss, so it is not replaced either.
+    pub is_known_resident: bool,
     /// We know it only from the room's state, which does not say whether it is a resident.
     pub is_guess: bool,
     pub cursor: Option<Cursor>,
@@ -135,8 +137,13 @@ impl Contacts {
     }
 
     fn least_useful(&self, random: &mut Random) -> Option<ServerName> {
-        let is_idle =
-            |it: &Contact| !it.is_replica && !it.is_chosen && !it.is_partner() && !it.is_syncing;
+        let is_idle = |it: &Contact| {
+            !it.is_replica
+                && !it.is_chosen
+                && !it.is_known_resident
+                && !it.is_partner()
+                && !it.is_syncing
+        };
         let lost = Vec::from_iter(self.named(|it| is_idle(it) && it.lost_at.is_some()));
         if lost.len() > MAX_LOST {
             return lost.into_iter().min_by_key(|name| self.0[name].lost_at);
@@ -209,6 +216,7 @@ impl Contact {
             is_replica: false,
             is_chosen: false,
             is_witness: false,
+            is_known_resident: false,
             is_guess: false,
             cursor: None,
             goal: None,

@@ -28,6 +28,7 @@ pub use self::room::RoomSync;
 use self::wire::Heads;
 pub use self::withheld::Withheld;
 use crate::readiness::{Need, Outcome};
+use crate::residents::Residents;
 
 /// What has happened to a [`RoomSync`].
 #[derive(Clone, Debug)]
@@ -63,10 +64,10 @@ pub enum Input {
     Synced(Report),
     /// The room has to catch up. The driver has dropped the syncs that were under way.
     CatchUp(Need),
-    /// The room has got back the last events that it had before its loss.
-    HasLastEvents,
-    /// No replica knows what the room's lost disk had, so the room's other servers are needed too.
-    ReplicasAreUnaware,
+    /// What is known of the room's losses has changed. `None` once none is listed.
+    Lost(Option<Lost>),
+    /// A replica that may have lost some of the room knows these as its residents.
+    ResidentsOf(ServerName, Residents),
     /// The room has caught up.
     CaughtUp,
     /// The server's load has changed.
@@ -78,6 +79,18 @@ pub enum Input {
     },
     /// The time of [`RoomSync::poll_timeout`] has come.
     Timeout,
+}
+
+/// Who can make good what a room may have lost.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Lost {
+    /// The servers that the folder or its notes know as its residents.
+    pub residents: Residents,
+    /// The replicas that have come only after the loss. Their copies may be of any age.
+    pub later_replicas: Vec<ServerName>,
+    /// Whether some replica does not know what the lost disk had, because it is such a one or has
+    /// a loss too.
+    pub are_replicas_unaware: bool,
 }
 
 /// What a [`RoomSync`] wants done.

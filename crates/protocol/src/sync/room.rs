@@ -1,6 +1,6 @@
 //! Whom one room syncs with, and when.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use rand::Rng;
@@ -8,8 +8,9 @@ use roomstate_event::ServerName;
 
 use super::contacts::{Contact, Contacts, MAX_CONTACTS, MAX_UNASKED, PARTNERS};
 use super::transfer::Transfers;
-use super::{Action, Input, Report, Request};
-use crate::readiness::{self, Evidence, Need, Outcome};
+use super::{Action, Input, Lost, Report, Request};
+use crate::readiness::{self, Evidence, Need, Outcome, ResidentOutcomes};
+use crate::residents::Residents;
 use crate::{Now, Random, Time, Timers};
 
 /// The number of remote servers that a room syncs with at once. Replicas never wait for those.
@@ -42,8 +43,10 @@ pub struct RoomSync {
     /// Servers from the room's state that are yet to be tried.
     guesses: Vec<ServerName>,
     has_more_servers: bool,
-    has_last_events: bool,
-    are_replicas_unaware: bool,
+    lost: Option<Lost>,
+    residents_of_replicas: BTreeMap<ServerName, Residents>,
+    /// Those two lists together.
+    residents: Residents,
     witness_threshold: usize,
     is_in_background: bool,
     rooms_held: usize,
@@ -74,8 +77,9 @@ impl RoomSync {
             need: None,
             guesses: Vec::new(),
             has_more_servers: true,
-            has_last_events: false,
-            are_replicas_unaware: false,
+            lost: None,
+            residents_of_replicas: BTreeMap::new(),
+            residents: Residents::default(),
             witness_threshold: 0,
             is_in_background: false,
             rooms_held: 1,
@@ -103,8 +107,11 @@ impl RoomSync {
             Input::JoinedServers { sample, is_complete } => self.take_guesses(sample, is_complete),
             Input::Synced(report) => self.record(&report),
             Input::CatchUp(need) => self.start_over(need),
-            Input::HasLastEvents => self.has_last_events = true,
-            Input::ReplicasAreUnaware => self.turn_to_remotes(),
+            Input::Lost(lost) => self.note_lost(lost),
+            Input::ResidentsOf(replica, residents) => {
+                self.residents_of_replicas.insert(replica, residents);
+                self.gather_residents();
+            }
             Input::CaughtUp => self.need = None,
             Input::Load { is_in_background, rooms_held } => {
                 (self.is_in_background, self.rooms_held) = (is_in_background, rooms_held);
@@ -180,18 +187,15 @@ impl RoomSync {
     pub fn is_whole(&self, has_posted: bool) -> bool {
         self.shows(|it| {
             let has_all_there_is = !it.replicas.is_empty() && it.has_heard_all_replicas();
-            it.has_whole_source() || has_posted && has_all_there_is
+            it.has_whole_source(&self.timers) || has_posted && has_all_there_is
         })
     }
 
-    /// Whether the room is catching up, and holds all that a replica had at which it is whole.
-    pub fn has_whole_replica(&self) -> bool {
-        self.shows(|it| it.replicas.contains(&Some(Outcome::UpToDate { is_whole: true })))
-    }
-
-    /// Whether the room is catching up, and has waited for its other servers as it would after a loss.
-    pub fn has_given_remotes_time(&self) -> bool {
-        self.shows(|it| it.has_given_remotes_time(&self.timers))
+    /// The known residents that have yet to hand over, if only those can make a loss good.
+    pub fn awaited_residents(&self) -> Option<Vec<ServerName>> {
+        let is_awaited =
+            |it: &Contact| it.is_known_resident && !readiness::has_answered(it.evidence());
+        self.shows(|it| it.needs_residents()).then(|| self.contacts.named(is_awaited).collect())
     }
 
     /// Whether the room is catching up, and has heard enough.
@@ -223,17 +227,39 @@ impl RoomSync {
     /// Whether only the room's other servers can tell that it has caught up.
     fn depends_on_remotes(&self) -> bool {
         let has_replicas = self.contacts.named(|it| it.is_replica).next().is_some();
-        self.need.is_some() && (!has_replicas || self.are_replicas_unaware)
+        self.need.is_some() && (!has_replicas || self.are_replicas_unaware())
     }
 
-    /// The wait may have gone to the replicas so far, so the other servers get their time anew.
-    fn turn_to_remotes(&mut self) {
-        if let Some((Need::Loss, since)) = &mut self.need
-            && !self.are_replicas_unaware
-        {
-            (*since, self.are_replicas_unaware) = (self.now.time, true);
+    fn are_replicas_unaware(&self) -> bool {
+        self.lost.as_ref().is_some_and(|it| it.are_replicas_unaware)
+    }
+
+    fn note_lost(&mut self, lost: Option<Lost>) {
+        let depended_on_remotes = self.depends_on_remotes();
+        if lost.is_none() {
+            self.residents_of_replicas.clear();
+        }
+        self.lost = lost;
+        self.gather_residents();
+        // The wait may have gone to the replicas so far, so the other servers get their time anew.
+        if self.depends_on_remotes() && !depended_on_remotes {
+            self.need = self.need.map(|(need, _)| (need, self.now.time));
             self.actions.push_back(Action::ListJoinedServers);
         }
+    }
+
+    fn gather_residents(&mut self) {
+        let own = self.lost.as_ref().map(|it| it.residents.clone()).unwrap_or_default();
+        let mut all = own.clone();
+        self.residents_of_replicas.values().for_each(|it| all.merge(it, &own.gone));
+        all.names.remove(&self.own_name);
+        self.contacts.0.values_mut().for_each(|it| it.is_known_resident = false);
+        for name in &all.names {
+            self.add(name)
+                .into_iter()
+                .for_each(|it| (it.is_known_resident, it.is_guess) = (true, false));
+        }
+        self.residents = all;
     }
 
     fn take_guesses(&mut self, sample: Vec<ServerName>, is_complete: bool) {
@@ -252,8 +278,7 @@ impl RoomSync {
     fn start_over(&mut self, need: Need) {
         self.contacts.0.values_mut().for_each(Contact::start_over);
         (self.need, self.has_more_servers) = (Some((need, self.now.time)), true);
-        (self.transfers, self.has_last_events) = (Transfers::default(), false);
-        self.are_replicas_unaware = false;
+        self.transfers = Transfers::default();
         self.actions.clear();
         if self.depends_on_remotes() {
             self.actions.push_back(Action::ListJoinedServers);
@@ -393,7 +418,9 @@ impl RoomSync {
         let Some(contact) = self.contacts.0.get_mut(&name) else { return };
         (contact.is_syncing, contact.is_urgent) = (true, false);
         let may_have_lost = |(need, _): (Need, _)| {
-            need == Need::Loss || need == Need::Restart && contact.is_replica
+            need == Need::Loss
+                || need == Need::Restart && contact.is_replica
+                || need == Need::History && contact.is_known_resident
         };
         self.actions.push_back(Action::SyncWith(Request {
             is_replica: contact.is_replica,
@@ -413,7 +440,7 @@ impl RoomSync {
             || self.transfers.holder() == Some(name)
             || match self.is_in_background {
                 true => busy < BACKGROUND_SYNCS_AT_ONCE && !self.transfers.is_delivering(),
-                false => busy < SYNCS_AT_ONCE || contact.is_chosen,
+                false => busy < SYNCS_AT_ONCE || contact.is_chosen || contact.is_known_resident,
             }
     }
 
@@ -423,14 +450,26 @@ impl RoomSync {
         let outcomes = |wanted: fn(&Contact) -> bool| {
             Vec::from_iter(self.contacts.0.values().filter(|it| wanted(it)).map(Contact::evidence))
         };
+        let later = self.lost.as_ref().map_or(&[][..], |it| &it.later_replicas);
+        let outcomes_but = |wanted: fn(&Contact) -> bool, names: &[ServerName]| {
+            let chosen =
+                self.contacts.0.iter().filter(|(name, it)| wanted(it) && !names.contains(name));
+            Vec::from_iter(chosen.map(|(_, it)| it.evidence()))
+        };
+        let residents = ResidentOutcomes {
+            all: &outcomes(|it| it.is_known_resident),
+            believed: &outcomes_but(|it| it.is_known_resident, &self.residents.gone),
+            is_cut: self.residents.is_cut,
+        };
         question(&Evidence {
             need,
             replicas: &outcomes(|it| it.is_replica),
-            are_replicas_unaware: self.are_replicas_unaware,
+            earlier_replicas: &outcomes_but(|it| it.is_replica, later),
+            are_replicas_unaware: self.are_replicas_unaware(),
+            residents: self.residents.is_known().then_some(residents),
             remotes: &outcomes(|it| !it.is_replica),
             witnesses: (&outcomes(|it| it.is_witness), self.witness_threshold),
             has_more_remotes: self.has_more_servers,
-            has_last_events: self.has_last_events,
             waited: self.now.since(since),
         })
     }

@@ -129,6 +129,24 @@ fn a_silent_replica_is_awaited_whatever_other_servers_say() {
     }
 }
 
+#[test]
+fn no_time_and_no_crowd_ends_the_wait_for_a_known_resident() {
+    let mut residents = Residents::default();
+    ["silent", "stale"].into_iter().for_each(|name| residents.add(&name.into(), false));
+    for need in [Need::Loss, Need::History] {
+        let mut bench = Bench::new(&[], &[], Some(need));
+        bench.tell(Input::Lost(Some(Lost { residents: residents.clone(), ..Lost::default() })));
+        for number in 0..600 {
+            bench.tell(Input::HeardFrom { name: format!("other{number}").into(), has_news: true });
+            bench.run(1, |it| Some(if it == "silent" { Outcome::Unreachable } else { RESIDENT }));
+        }
+        assert_eq!(bench.sync.awaited_residents(), Some(vec!["silent".into()]));
+        assert_eq!(bench.caught_up_at, None);
+        bench.run(60, |_| Some(RESIDENT));
+        assert!(bench.caught_up_at.is_some());
+    }
+}
+
 /// A copy may move from `late` to `early` and leave `late` with its disk, between our two pulls.
 #[test]
 fn after_starting_over_every_replica_hands_over_again() {

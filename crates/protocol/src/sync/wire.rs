@@ -7,6 +7,8 @@
 use roomstate_event::{EventId, ServerName};
 use serde::{Deserialize, Serialize};
 
+use crate::residents::Residents;
+
 /// The most IDs in one answer.
 pub const MAX_LISTED_IDS: usize = 32_768;
 /// The most forward extremities in [`Heads`].
@@ -30,9 +32,9 @@ pub struct Heads {
     /// For a replica, whether it may have lost some of the room, and so does not know what we had.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_lost: bool,
-    /// For a replica, the removals of servers that it has noted, and waits for after that loss.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub awaited_removals: Vec<EventId>,
+    /// For a replica, the servers that it knows as the room's residents, if it has such a loss.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub residents: Option<Residents>,
     /// For a replica, whether it is a mirror with which a server in the room shares.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_source: bool,

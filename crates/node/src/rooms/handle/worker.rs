@@ -7,13 +7,13 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use roomstate_federation::now;
-use roomstate_room::{FalseTop, RoomError};
+use roomstate_room::{FalseTop, Position, RoomError};
 use roomstate_store::{is_damage, is_unreadable, list_event_ids};
 
 use super::{Job, Reply, Shared};
 use crate::pace::Pace;
 use crate::rooms::own_events::expect_own_events;
-use crate::rooms::{LiveRoom, Standing, Summary, removal_note};
+use crate::rooms::{LiveRoom, Standing, Summary, known_residents::note_departures};
 
 /// How long a finished job may be kept waiting so that later ones can share its fsync.
 const GROUPING: RangeInclusive<Duration> = Duration::from_millis(2)..=Duration::from_millis(20);
@@ -132,8 +132,9 @@ fn run_group(shared: &Shared, room: &mut LiveRoom, first: Job) -> io::Result<()>
         room.commit_time = now().since(start);
         metrics.commit_seconds.observe(room.commit_time.as_secs_f64());
     }
-    // After a failure the next group tries again.
-    let _ = removal_note::note_removals(room);
+    let committed = Position::new(shared.summary.borrow().resolved);
+    // After a failure the room is read from disk again, or the server stops.
+    let _ = note_departures(room, committed);
     let summary = room.summary();
     if summary.waiting < shared.summary.borrow().waiting {
         shared.gaps.have_narrowed(room);
@@ -174,7 +175,6 @@ fn load(shared: &Shared) -> io::Result<LiveRoom> {
         shared.context.clone(),
         shared.gaps.clone(),
     )?;
-    removal_note::skip_stored(&mut room);
     judge_redactions(&mut room);
     if let Some(earlier) = shared.earlier_doubts.lock().take() {
         room.doubts.inherit(earlier);

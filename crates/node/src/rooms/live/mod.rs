@@ -140,19 +140,13 @@ impl LiveRoom {
         self.context.losses.outstanding_in(self.room.room_id()).iter().any(is_damage)
     }
 
-    /// Takes a damaged room for one that has never been whole here. What is left of it may not name its
-    /// `residents`, so they become contacts, as if a replica had named them.
-    pub(crate) fn mark_partial(&mut self, residents: &[ServerName]) -> Result<(), JobError> {
+    /// Takes a damaged room for one that has never been whole here.
+    pub(crate) fn mark_partial(&mut self) -> Result<(), JobError> {
         let (context, room_id) = (self.context.clone(), self.room.room_id().clone());
         context.partial_rooms.add(&room_id).map_err(JobError::unavailable)?;
         context.partial_rooms.reconcile(&room_id, self.room.log_mut())?;
         // What is left was acknowledged, so it must not pass for something that a join has fetched.
         door::note_unmet_servers(self)?;
-        if let Some(replica) = context.settings.replica_names().pop() {
-            for name in residents {
-                door::add_join_contact(self, name.clone(), Some(replica.clone()))?;
-            }
-        }
         Ok(())
     }
 
@@ -188,18 +182,13 @@ impl LiveRoom {
         self.standing.is_serving().then_some(()).ok_or_else(present::catching_up)
     }
 
-    /// Refuses with a retry hint while a known loss may have taken redactions that another server
-    /// could give back. It guards the content of events, which does change.
-    pub fn require_redactions(&mut self) -> Result<(), JobError> {
-        let context = self.context.clone();
-        if self.standing.is_serving() || context.losses.outstanding_in(self.room_id()).is_empty() {
-            return Ok(());
+    /// Refuses with a retry hint while the room [is behind the gate](Standing::is_gated). It guards the
+    /// content of events, since the room may lack their redactions.
+    pub fn require_redactions(&self) -> Result<(), JobError> {
+        match self.standing.is_gated(&self.context, self.room_id()) {
+            true => Err(present::catching_up()),
+            false => Ok(()),
         }
-        let settings = &context.settings;
-        let is_alone = settings.replica_names().is_empty()
-            && self.names_only(&settings.name)
-            && self.waiting().next().is_none();
-        is_alone.then_some(()).ok_or_else(present::catching_up)
     }
 
     /// The error for an unknown event: 404, or a retry hint if the event may be one that this

@@ -102,6 +102,8 @@ fn is_history_source(room: &mut LiveRoom, server: &ServerName) -> Result<bool, J
                 || room.present().is_public()? && is_allowed(room.present().check_acl(server))?
         }
         Standing::Behind if room.is_whole() => is_in_room(room, server)?,
+        // The room was here before, and what has come back of it may not name its residents yet.
+        _ if crate::rooms::known_residents(room)?.names.contains(server) => true,
         // The part that has come may end between an earlier join of ours and that server's ban.
         _ if join_contacts(room).any(|(_, is_chosen)| is_chosen) => {
             room.door.roles.join_contacts.contains_key(server)

@@ -1,0 +1,109 @@
+//! The one gate before every route of every listener, for what a loss may have taken.
+//!
+//! While a room may lack what this server has acknowledged, no route that names it answers, and no
+//! route denies anything. [`readiness`](roomstate_protocol::readiness) decides when that ends. A new
+//! route is behind the gate unless it is listed here.
+
+use std::sync::Arc;
+
+use axum::extract::rejection::RawPathParamsRejection;
+use axum::extract::{MatchedPath, RawPathParams, Request, State};
+use axum::http::StatusCode;
+use axum::middleware::Next;
+use axum::response::Response;
+use roomstate_event::RoomId;
+use roomstate_federation::MatrixError;
+use roomstate_node::{RoomHandle, errors};
+
+use crate::Server;
+
+const ROOM: &str = "/_roomstate/v1/rooms/{room_id}";
+
+/// The routes below [`ROOM`] by which a room catches up, and lets others do so. Their 404 says only
+/// that there is nothing to hand over.
+const HANDING_OVER: [&str; 10] = [
+    "/heads",
+    "/extremities",
+    "/log",
+    "/waiting",
+    "/packed",
+    "/redactions",
+    "/offer",
+    "/overlooked",
+    "/gossip",
+    "/keys",
+];
+
+/// The routes below [`ROOM`] that answer a part of their requests. Those are about a given event, whose
+/// state never changes, or they are the operator's means of repair. Each refuses the present and all
+/// content itself.
+const PARTLY_OPEN: [&str; 13] = [
+    "",
+    "/history",
+    "/undelete",
+    "/join",
+    "/export",
+    "/state",
+    "/state/{event_id}",
+    "/state_ids",
+    "/state_keys",
+    "/entries",
+    "/events/{event_id}",
+    "/seals",
+    "/peers",
+];
+
+/// Answers 503 in place of the route while its room is gated, and in place of its 404 while a loss
+/// may be the cause.
+pub(crate) async fn guard(
+    State(server): State<Arc<Server>>,
+    route: MatchedPath,
+    path: Result<RawPathParams, RawPathParamsRejection>,
+    request: Request,
+    next: Next,
+) -> Result<Response, MatrixError> {
+    let is_among = |routes: &[&str]| {
+        route.as_str().strip_prefix(ROOM).is_some_and(|rest| routes.contains(&rest))
+    };
+    if is_among(&HANDING_OVER) || route.as_str().starts_with("/_matrix/key/") {
+        return Ok(next.run(request).await);
+    }
+    let mut parameters = path.iter().flatten();
+    let room_id = parameters.find(|(name, _)| *name == "room_id").map(|(_, id)| RoomId::from(id));
+    let gated = || gated_room(&server, room_id.as_ref()?);
+    if let Some(room) = gated().filter(|_| !is_among(&PARTLY_OPEN)) {
+        room.wait_briefly_until_serving().await;
+        if gated().is_some() {
+            return Err(errors::unavailable("this server is catching up with the room"));
+        }
+    }
+    let response = next.run(request).await;
+    match response.status() == StatusCode::NOT_FOUND && may_have_lost(&server, room_id.as_ref()) {
+        true => Err(errors::unavailable(
+            "this server may have lost that: see `roomstate status`, and `roomstate accept-loss`",
+        )),
+        false => Ok(response),
+    }
+}
+
+/// A membership answers from what its witnesses sign, whatever the room's own file has.
+fn gated_room(server: &Server, room_id: &RoomId) -> Option<RoomHandle> {
+    let room = server.rooms.get(room_id).filter(|room| is_gated(server, room))?;
+    server.members.in_charge(room_id).is_none().then_some(room)
+}
+
+/// A room that cannot be read has a refusal of its own.
+fn is_gated(server: &Server, room: &RoomHandle) -> bool {
+    !room.is_closed() && room.summary().standing.is_gated(server.rooms.context(), room.room_id())
+}
+
+fn may_have_lost(server: &Server, room_id: Option<&RoomId>) -> bool {
+    let may_lack_rooms = !server.directory.knows_all_rooms();
+    match room_id {
+        Some(room_id) if server.members.get(room_id).is_some() => false,
+        Some(room_id) => {
+            server.rooms.get(room_id).map_or(may_lack_rooms, |it| is_gated(server, &it))
+        }
+        None => may_lack_rooms || server.rooms().iter().any(|it| is_gated(server, it)),
+    }
+}
