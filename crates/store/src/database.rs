@@ -17,7 +17,8 @@ use crate::record_counts::{self, RecordCounts};
 
 /// The exclusive lock keeps a second process out, and spares the shared-memory file. The heap limit
 /// is on all open files together, whose caches would otherwise add up to 2 MiB a room.
-/// `secure_delete` zeroes the space of whatever is deleted or overwritten.
+/// An empty cache takes 20 pages at its first read, unless it is smaller than three. So it is emptied,
+/// and gets its size only after that read. `secure_delete` zeroes the space of whatever is deleted or overwritten.
 const SETUP: &str = "
     PRAGMA locking_mode = EXCLUSIVE;
     PRAGMA page_size = 8192;
@@ -25,6 +26,9 @@ const SETUP: &str = "
     PRAGMA fullfsync = ON;
     PRAGMA journal_mode = WAL;
     PRAGMA journal_size_limit = 8388608;
+    PRAGMA cache_size = 2;
+    PRAGMA shrink_memory;
+    PRAGMA user_version;
     PRAGMA cache_size = -2048;
     PRAGMA soft_heap_limit = 16777216;
     PRAGMA secure_delete = ON;

@@ -323,7 +323,7 @@ impl Parked {
 
     /// Seeks the keys that parked events await, for as long as it is polled.
     pub async fn keep_seeking_keys(&self) {
-        let (mut running, mut new_rooms) = (FuturesUnordered::new(), self.rooms.subscribe());
+        let (mut running, mut new_rooms) = (FuturesUnordered::new(), self.rooms.additions());
         loop {
             let timeout = {
                 let mut searches = self.searches.lock();
@@ -337,7 +337,7 @@ impl Parked {
                 () = self.key_wanted.notified() => {}
                 () = sleep_until(timeout) => {}
                 // The room's notaries may have what our own sources did not.
-                Some(_) = new_rooms.recv() => self.searches.lock().hurry(),
+                Ok(()) = new_rooms.changed() => self.searches.lock().hurry(),
             }
         }
     }

@@ -30,13 +30,11 @@ pub(super) async fn follow_member(join: &Join, member: &Member, records: &Record
 
 /// The same for the join's room, whenever that is held.
 pub(super) async fn follow_room(join: &Join, rooms: &Rooms) {
-    let mut added = rooms.subscribe();
-    while let Some(room) = added.recv().await {
-        if *room.room_id() == join.room_id {
-            tokio::select! {
-                () = follow(join, &room, &rooms.context().records) => return,
-                () = room.closed() => {}
-            }
+    loop {
+        let room = rooms.once_held(&join.room_id).await;
+        tokio::select! {
+            () = follow(join, &room, &rooms.context().records) => return,
+            () = room.closed() => {}
         }
     }
 }

@@ -62,13 +62,12 @@ pub(super) async fn look_after(member: &Member, join: &Join, rooms: &Rooms) {
         member.refute().await;
     };
     let hand_over = async {
-        let mut added = rooms.subscribe();
-        while let Some(room) = added.recv().await {
-            if room.create().id() == member.create().id() {
-                tokio::select! {
-                    () = member.hand_over_to(&room) => return,
-                    () = room.closed() => {}
-                }
+        loop {
+            let room = rooms.once_held(&join.room_id).await;
+            let is_same = room.create().id() == member.create().id();
+            tokio::select! {
+                () = member.hand_over_to(&room), if is_same => return,
+                () = room.closed() => {}
             }
         }
     };

@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use futures::future::BoxFuture;
+use futures::FutureExt;
+use futures::future::{BoxFuture, join_all};
 use roomstate_event::{Pdu, RoomId, ServerName};
 use roomstate_federation::{MatrixError, now};
 use roomstate_protocol::join::residency::{HeadStart, Residence};
@@ -59,7 +60,8 @@ pub(super) struct NewJoin {
 
 impl NewJoin {
     pub async fn run(self, joins: Arc<Joins>, plain: Arc<dyn PlainJoins>) {
-        let outcome = self.join.ended.run_until_cancelled(self.stage_1(&joins, &*plain)).await;
+        let stage_1 = Box::pin(self.stage_1(&joins, &*plain));
+        let outcome = self.join.ended.run_until_cancelled(stage_1).await;
         let outcome =
             outcome.unwrap_or_else(|| Err(JobError::not_found("the join is forgotten").into()));
         let Self { join, earlier, .. } = self;
@@ -194,11 +196,13 @@ fn stage_for(residence: Residence, wish: Option<Stage>) -> Stage {
 }
 
 /// Does all that follows stage 1, until the join is forgotten or made anew.
+///
+/// That may be for good, so each part has an allocation of its own, which is freed when it ends.
 pub(super) async fn carry_on(joins: Arc<Joins>, plain: Arc<dyn PlainJoins>, join: Arc<Join>) {
     let Some(saved) = join.saved() else { return };
     let parts = &joins.parts;
     let stages = async {
-        later_stages(&joins, &*plain, &join).await;
+        Box::pin(later_stages(&joins, &*plain, &join)).await;
         let is_sound = |it: SavedJoin| {
             it.status.stage == Stage::Resident && it.status.withdrawn != Some(Withdrawal::Refuted)
         };
@@ -242,12 +246,13 @@ pub(super) async fn carry_on(joins: Arc<Joins>, plain: Arc<dyn PlainJoins>, join
         }
     };
     let erase = erasure::follow_room(&join, &joins.rooms);
-    join.ended.run_until_cancelled(async { tokio::join!(stages, upkeep, membership, erase) }).await;
+    let parts = [stages.boxed(), upkeep.boxed(), membership.boxed(), erase.boxed()];
+    join.ended.run_until_cancelled(join_all(parts)).await;
 }
 
 /// Keeps a finished join's status true. After a loss, the join can be back before its room is.
 async fn watch_as_resident(joins: &Joins, join: &Join, event: &Pdu) {
-    let Some(room) = joins.rooms.once_held(&join.room_id).await else { return };
+    let room = joins.rooms.once_held(&join.room_id).await;
     let (client, sync) = (&joins.parts.client, &joins.residency.sync.room(&room));
     let inquiry = denial::Inquiry { client, room: &room, sync, join, event };
     tokio::select! {

@@ -132,7 +132,9 @@ impl KeyStore {
         let is_believed = self.0.believes_room_notaries
             && !self.0.rooms_on_own_sources.iter().any(|room_id| room_id == create.room_id());
         let shared = Arc::new(room::Shared::new(create, NotarisedKeys::of(create), is_believed));
-        rooms.retain(|_, room| room.strong_count() > 0);
+        if rooms.len() == rooms.capacity() {
+            rooms.retain(|_, room| room.strong_count() > 0);
+        }
         rooms.insert(create.id(), Arc::downgrade(&shared));
         RoomKeys { store: self.clone(), shared: Some(shared) }
     }

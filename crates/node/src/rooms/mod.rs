@@ -37,7 +37,7 @@ pub(crate) use roomstate_protocol::allowance::Entitlement;
 pub use roomstate_protocol::queue::Priority;
 use roomstate_room::{Answer, MemoryLog, Room};
 use roomstate_store::Loss;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 
 pub use self::commits::{Commit, Commits};
 pub use self::completeness::{Completeness, remaining_without_us, require_not_left_behind};
@@ -89,6 +89,7 @@ struct Registry {
     handles: BTreeMap<RoomId, RoomHandle>,
     /// Each is sent every room that is added. The limit on rooms bounds these channels.
     listeners: Vec<mpsc::UnboundedSender<RoomHandle>>,
+    additions: watch::Sender<()>,
 }
 
 impl Rooms {
@@ -130,17 +131,19 @@ impl Rooms {
         rooms
     }
 
-    /// Waits until a room is held.
-    pub(crate) async fn once_held(&self, room_id: &RoomId) -> Option<RoomHandle> {
-        if let Some(room) = self.get(room_id) {
-            return Some(room);
-        }
-        let mut added = self.subscribe();
+    /// Changes whenever a room is added.
+    pub(crate) fn additions(&self) -> watch::Receiver<()> {
+        self.registry.read().additions.subscribe()
+    }
+
+    /// Waits until a room is held, and is not [closed](RoomHandle::closed).
+    pub(crate) async fn once_held(&self, room_id: &RoomId) -> RoomHandle {
+        let mut additions = self.additions();
         loop {
-            let room = added.recv().await?;
-            if room.room_id() == room_id {
-                return Some(room);
+            if let Some(room) = self.get(room_id).filter(|it| !it.is_closed()) {
+                return room;
             }
+            let _ = additions.changed().await;
         }
     }
 
@@ -261,9 +264,9 @@ impl Rooms {
             return Err(JobError::invalid("that is not a valid create event"));
         }
         if self.registry.read().handles.len() >= most_rooms {
-            return Err(JobError::overloaded(
-                "this server holds as many rooms as it is allowed to",
-            ));
+            return Err(JobError::overloaded(format!(
+                "this server holds as many rooms as it is allowed to: limits.rooms is {most_rooms}"
+            )));
         }
         let (Context { room_files, partial_rooms, losses, .. }, room_id) =
             (&*self.context, &create.room_id().into());
@@ -289,6 +292,7 @@ impl Rooms {
         let mut registry = self.registry.write();
         registry.handles.insert(handle.room_id().into(), handle.clone());
         registry.listeners.retain(|listener| listener.send(handle.clone()).is_ok());
+        registry.additions.send_replace(());
         handle
     }
 }
