@@ -58,16 +58,28 @@ fn a_storm_keeps_every_promise_and_its_report_notices_each_broken_one() {
         |it: &mut Value| set(it, "/user/acknowledged/1", json!(format!("${}", "A".repeat(43))));
     assert_eq!(report_spoilt(folder, vanished)["lost"], 1);
     let other_state = |it: &mut Value| set(it, "/ending/state/state_hash", json!("00"));
-    assert_eq!(report_spoilt(folder, other_state)["disagreeing"], 1);
+    let split = report_spoilt(folder, other_state);
+    assert_eq!([&split["disagreeing"], &split["split"][1], &split["lost"]], [1, 1, 0]);
+    let unrecorded =
+        |it: &mut Value| set(it, "/ending/state/heads/0", json!(format!("${}", "A".repeat(43))));
+    assert_eq!(report_spoilt(folder, unrecorded)["troubles"], 1);
 }
 
 #[test]
 fn members_talk_in_a_storm_and_its_report_notices_each_broken_promise() {
     let folder = tempfile::tempdir().unwrap();
     let folder = folder.path();
-    let (code, summary) = storm(&format!("{SMALL} --patience 240 --data data --out out"), folder);
+    // For another number of residents than the storm has.
+    let mut prepare = Command::new(env!("CARGO_BIN_EXE_roomstate-lab"));
+    prepare.args("storm --prepare room --room-scale 0.001 --residents 16".split(' '));
+    assert!(prepare.current_dir(folder).status().unwrap().success());
+    let small = SMALL.replace("--room-scale 0.001", "--prepared room");
+    let (code, summary) = storm(&format!("{small} --patience 240 --data data --out out"), folder);
     assert_eq!(code, Some(0), "{summary}");
-    for field in ["/first_message_p99_ms", "/with_witnesses/left_out", "/attackers"] {
+    assert_eq!((&summary["room_notaries"], &summary["split"]), (&json!(true), &json!([])));
+    for field in
+        ["/first_message_p99_ms", "/with_witnesses/left_out", "/with_quorum/left_out", "/attackers"]
+    {
         assert!(summary.pointer(field).is_some_and(Value::is_number), "{field} of {summary}");
     }
 

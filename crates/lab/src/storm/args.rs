@@ -43,7 +43,7 @@ pub struct Args {
     #[arg(long, value_name = "KEY=VALUE")]
     pub(super) set: Vec<String>,
     /// Insist that the room's create event names the schedule's notaries. It does by default,
-    /// unless it was prepared without --hosts.
+    /// unless it was prepared with --no-room-notaries.
     #[arg(long)]
     pub(super) room_notaries: bool,
     /// The room names no notaries, like one that Synapse has made.

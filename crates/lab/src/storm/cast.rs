@@ -24,14 +24,18 @@ impl Cast {
     /// `hosts` has one name for each machine, or one for all of them. Machines may share a name.
     pub fn new(schedule: Schedule, hosts: &[String], first_port: u16) -> Result<Self> {
         let mut next_ports = HashMap::new();
-        let places = schedule.servers.iter().map(|server| {
-            let host = &hosts[server.machine % hosts.len()];
+        let mut places = vec![Default::default(); schedule.servers.len()];
+        // Notaries get the first ports, so that a prepared room suits any number of residents.
+        let mut servers = Vec::from_iter(0..places.len());
+        servers.sort_by_key(|server| !schedule.notaries.contains(server));
+        for server in servers {
+            let host = &hosts[schedule.servers[server].machine % hosts.len()];
             let next_port = next_ports.entry(host).or_insert(usize::from(first_port));
             *next_port += PORTS_PER_SERVER;
             let end = u16::try_from(*next_port).context("a host has too few ports")?;
-            Ok((host.clone(), end - PORTS_PER_SERVER as u16))
-        });
-        Ok(Self { places: places.collect::<Result<_>>()?, schedule })
+            places[server] = (host.clone(), end - PORTS_PER_SERVER as u16);
+        }
+        Ok(Self { places, schedule })
     }
 
     pub fn name(&self, server: usize) -> String {

@@ -29,7 +29,6 @@ impl Outcome {
         let target = Some(Target::P99(TARGET_MS));
         let residents_only = self.each_message(Route::InReach, self.schedule.residents, NEVER);
         let times = |route| self.each_message(route, usize::MAX, NEVER);
-        let merging = self.schedule.heal_ms.map_or(NEVER, |it| it as f64..self.all_merged_ms());
         vec![
             Figure::new(
                 ("a message reaches 99% of residents and members in reach", "ms"),
@@ -40,7 +39,7 @@ impl Outcome {
             Figure::new(
                 ("  if it was not sent while residents were merging", "ms"),
                 None,
-                self.each_message(Route::InReach, usize::MAX, merging),
+                self.each_message(Route::InReach, usize::MAX, self.merging()),
             ),
             Figure::new(
                 ("  across the heal, once all live residents have merged", "ms"),
@@ -55,8 +54,16 @@ impl Outcome {
         ]
     }
 
-    pub(super) fn delivery_p99_ms(&self) -> f64 {
-        percentile(&sorted(self.each_message(Route::InReach, usize::MAX, NEVER)), 99)
+    pub(super) fn delivery_ms(&self, percent: usize) -> f64 {
+        percentile(&sorted(self.each_message(Route::InReach, usize::MAX, NEVER)), percent)
+    }
+
+    pub(super) fn delivery_outside_heal_p99_ms(&self) -> f64 {
+        percentile(&sorted(self.each_message(Route::InReach, usize::MAX, self.merging())), 99)
+    }
+
+    fn merging(&self) -> Range<f64> {
+        self.schedule.heal_ms.map_or(NEVER, |it| it as f64..self.all_merged_ms())
     }
 
     /// For each message that is timed, how long 99% of the servers numbered below `below` waited.

@@ -14,7 +14,7 @@ use super::drive::Driver;
 use super::fleet::{Fleet, Yard};
 use super::inbox::Readers;
 use super::network::Network;
-use super::observe::Observer;
+use super::observe::{Observer, Scribes};
 use super::probe::Prober;
 use super::process::{Process, sent_by_machine_mib};
 use super::records::{Current, Ending, Goals, Record, Recorder, Usage};
@@ -75,8 +75,9 @@ impl Host<'_> {
         let sent_mib = sent_by_machine_mib().zip(sent_before).map(|(now, before)| now - before);
         readers.inboxes().into_iter().for_each(|it| self.recorder.write(&Record::Inbox(it)));
         self.record_endings(&fleet).await;
+        let mut scribes = Scribes::new(schedule, self.share.is_some());
         for observer in &observers {
-            self.record_timeline(&fleet, observer).await;
+            self.record_timeline(&fleet, observer, &mut scribes).await;
         }
         let (host, sent_mib) = self.share.map_or((0, None), |(host, _)| (host, sent_mib));
         self.recorder.write(&Record::Done { host, sent_mib });
@@ -244,9 +245,9 @@ impl Host<'_> {
         join_all(endings).await.into_iter().for_each(|it| self.recorder.write(&Record::Ending(it)));
     }
 
-    async fn record_timeline(&self, fleet: &Fleet, observer: &Observer) {
+    async fn record_timeline(&self, fleet: &Fleet, observer: &Observer, scribes: &mut Scribes) {
         let (Yard { cast, stock, preamble, .. }, server) = (&self.yard, observer.server);
-        match observer.records(&fleet[&server].api, cast, stock, preamble).await {
+        match observer.records(&fleet[&server].api, cast, stock, preamble, scribes).await {
             Ok(records) => records.iter().for_each(|record| self.recorder.write(record)),
             Err(error) => {
                 self.recorder.trouble(format!("server {server} exports nothing: {error:#}"))

@@ -4,7 +4,8 @@
 //! 2. Each `host` starts its `fleet`, `drive`s it and `observe`s it, and writes `records`. Each
 //!    newcomer's user keeps an `inbox`. On one machine, `network` stands in for the distances and the partition.
 //! 3. `outcome` checks all records against the `oracle`, and `report` and `delivery` set them
-//!    against the targets. `reach` says which servers could have answered.
+//!    against the targets. `reach` says which servers could have answered, and `split` which
+//!    residents have ended apart.
 
 mod api;
 mod args;
@@ -27,6 +28,7 @@ mod reach;
 mod records;
 mod report;
 pub(crate) mod schedule;
+mod split;
 mod stock;
 
 use std::path::{Path, PathBuf};
@@ -50,10 +52,10 @@ use self::stock::Stock;
 pub fn run(args: Args) -> Result<ExitCode> {
     if let Some(folder) = &args.prepare {
         let mut notaries = Keys::default();
-        let hosts = args.hosts()?;
-        ensure!(hosts.is_some() || !args.room_notaries, "--room-notaries needs --hosts here");
-        if let Some(hosts) = hosts.filter(|_| !args.no_room_notaries) {
-            let schedule = args.script(Some(hosts.len()))?.schedule()?;
+        if !args.no_room_notaries {
+            let hosts = args.hosts()?;
+            let schedule = args.script(hosts.as_ref().map(Vec::len))?.schedule()?;
+            let hosts = hosts.unwrap_or_else(|| vec![own_loopback_address()]);
             notaries = Cast::new(schedule, &hosts, args.first_port)?.notary_keys();
         }
         let stock =
@@ -99,7 +101,10 @@ fn play(args: &Args, hosts: Option<Vec<String>>, folder: &Path) -> Result<PathBu
             schedule.machines
         );
     }
-    let hosts = hosts.unwrap_or_else(|| vec![own_loopback_address()]);
+    let prepared = args.prepared.as_deref().map(Stock::read).transpose()?;
+    let hosts = hosts.unwrap_or_else(|| {
+        vec![prepared.as_ref().and_then(Stock::loopback_host).unwrap_or_else(own_loopback_address)]
+    });
     let is_rough = schedule.round_trips_ms.is_some()
         || schedule.heal_ms.is_some()
         || !schedule.cuts.is_empty();
@@ -109,8 +114,8 @@ fn play(args: &Args, hosts: Option<Vec<String>>, folder: &Path) -> Result<PathBu
     let roomstate = args.roomstate()?;
     let stock_folder = args.prepared.clone().unwrap_or_else(|| folder.join("stock"));
     let notaries = if args.no_room_notaries { Keys::default() } else { cast.notary_keys() };
-    let stock = match args.prepared {
-        Some(_) => Stock::read(&stock_folder)?,
+    let stock = match prepared {
+        Some(stock) => stock,
         None => Stock::prepare(
             &stock_folder,
             &roomstate,
@@ -121,7 +126,8 @@ fn play(args: &Args, hosts: Option<Vec<String>>, folder: &Path) -> Result<PathBu
     };
     ensure!(
         stock.notaries() == notaries || stock.notaries().is_empty() && !args.room_notaries,
-        "the prepared room names other notaries than this storm has"
+        "the prepared room names other notaries than this storm has: prepare it with this storm's \
+         arguments, or with --no-room-notaries"
     );
     let (out, index) = (args.out.as_deref().unwrap_or(folder), args.host_index.unwrap_or(0));
     let (recorder, records) = Recorder::create(out, index)?;

@@ -16,10 +16,41 @@ use super::cast::Cast;
 use super::clock::Clock;
 use super::inbox::Authors;
 use super::records::{Record, Timeline};
+use super::schedule::Schedule;
 use super::stock::{Preamble, Stock, VERSION};
 
 /// Times of arrival are late by up to this much.
 const POLL: Duration = Duration::from_millis(50);
+
+/// Across hosts, so many residents write each event down, besides the one that made it.
+const SCRIBES: usize = 8;
+
+/// Decides which exported events go into a host's records.
+pub struct Scribes {
+    /// The honest residents, if they take turns. All events from each of 1,000 hosts would be
+    /// gigabytes. The report notices if the turns have missed an event that a resident builds on.
+    turns: Option<Vec<usize>>,
+    written: HashSet<String>,
+}
+
+impl Scribes {
+    pub fn new(schedule: &Schedule, is_across_hosts: bool) -> Self {
+        let turns = is_across_hosts.then(|| schedule.honest_residents().collect());
+        Self { turns, written: HashSet::new() }
+    }
+
+    /// The event's record, unless this host has written it, or this server leaves it to others.
+    fn record(&mut self, event: &Pdu, server: usize, is_own: bool) -> Result<Option<Record>> {
+        let [a, b, c, ..] = *event.id().as_bytes();
+        let first = u32::from_be_bytes([0, a, b, c]) as usize;
+        let is_its_turn = self.turns.as_ref().is_none_or(|all| {
+            (0..SCRIBES).any(|it| all[(first + it * all.len() / SCRIBES) % all.len()] == server)
+        });
+        let json = event.to_json();
+        let is_due = (is_own || is_its_turn) && self.written.insert(json.clone());
+        Ok(is_due.then(|| RawValue::from_string(json)).transpose()?.map(Record::Event))
+    }
+}
 
 /// Which of the two sides' tips are among each event's ancestors.
 pub struct Descent(HashMap<EventId, [bool; 2]>);
@@ -71,6 +102,7 @@ impl Observer {
         cast: &Cast,
         stock: &Stock,
         preamble: &Preamble,
+        scribes: &mut Scribes,
     ) -> Result<Vec<Record>> {
         let schedule = &cast.schedule;
         let probes = (0..schedule.users.len()).step_by(schedule.probe_stride());
@@ -79,9 +111,9 @@ impl Observer {
         let authors = Authors::new(cast);
         let messages_ms = vec![None; authors.probes()];
         let mut timeline =
-            Timeline { server: self.server, probes_ms, messages_ms, merged_ms: None };
+            Timeline { server: self.server, probes_ms, messages_ms, merged_ms: None, events: 0 };
         let origins: HashSet<_> = (0..schedule.servers.len()).map(|it| cast.name(it)).collect();
-        let scribes: Vec<_> = schedule.honest_residents().collect();
+        let name = cast.name(self.server);
 
         let mut position = stock.events_at_start(cast, schedule.side(self.server));
         let (mut lines, mut records) = (api.export(position).await?, Vec::new());
@@ -100,21 +132,13 @@ impl Observer {
             if let Some(probe) = arrival.and_then(|it| authors.probe(it)) {
                 timeline.messages_ms[probe] = timeline.messages_ms[probe].or(seen_ms);
             }
-            if origins.contains(event.origin()) && self.writes_down(&event.id(), &scribes) {
-                records.push(Record::Event(RawValue::from_string(event.to_json())?));
+            if origins.contains(event.origin()) {
+                records.extend(scribes.record(&event, self.server, event.origin() == name)?);
             }
             position += 1;
         }
+        timeline.events = position;
         records.push(Record::Timeline(timeline));
         Ok(records)
-    }
-
-    /// Each event has two scribes, chosen by its ID, so that all hosts' records are small.
-    fn writes_down(&self, id: &EventId, scribes: &[usize]) -> bool {
-        let [a, b, c, ..] = *id.as_bytes();
-        let first = u32::from_be_bytes([0, a, b, c]) as usize;
-        [first, first + scribes.len() / 2]
-            .iter()
-            .any(|it| scribes[it % scribes.len()] == self.server)
     }
 }

@@ -47,6 +47,11 @@ impl Oracle {
         Ok(Self { room, descent })
     }
 
+    /// How many events all residents have together.
+    pub fn events(&self) -> usize {
+        self.room.len()
+    }
+
     pub fn holds(&self, id: &EventId) -> bool {
         self.room.position(id).is_some()
     }

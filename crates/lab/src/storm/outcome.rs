@@ -13,12 +13,14 @@ use super::oracle::Oracle;
 use super::reach::Reach;
 use super::records::{Ending, Join, Outage, Record, Setup, Timeline, Usage, User};
 use super::schedule::Schedule;
+use super::split::Camp;
 use super::stock::VERSION;
 
 /// A time that is `None` is infinite: the thing never happened.
 pub struct Outcome {
     pub schedule: Schedule,
     pub room_events: usize,
+    pub room_notaries: bool,
     /// Those of honest newcomers.
     pub joins: Vec<JoinRow>,
     pub users: Vec<UserRow>,
@@ -31,10 +33,12 @@ pub struct Outcome {
     pub hosts_sent_mib: Vec<f64>,
     pub first_packets_ms: Vec<f64>,
     pub healed_ms: Vec<Option<f64>>,
-    /// Acknowledged users' joins and newcomers' messages that the residents do not have.
+    /// Acknowledged users' joins and newcomers' messages that no honest resident has.
     pub lost: usize,
     /// Servers whose last state is not the resolution of all events.
     pub disagreeing: Vec<usize>,
+    /// Empty unless the residents disagree with each other.
+    pub split: Vec<Camp>,
     pub troubles: Vec<String>,
 }
 
@@ -58,6 +62,10 @@ pub struct JoinRow {
     pub first_contact_in_reach: bool,
     /// Whether too few of its witnesses had been in reach for 30 s.
     pub short_of_witnesses: bool,
+    /// If too few of its witnesses were in reach on arrival, when enough were again.
+    pub join_quorum_ms: Option<f64>,
+    /// The same for the moment at which its first message was sent.
+    pub message_quorum_ms: Option<f64>,
     /// How many messages its timeline lacks at the end.
     pub undelivered: usize,
     pub downloaded_bytes: Option<u64>,
@@ -115,6 +123,8 @@ impl Outcome {
         let acknowledged = acknowledged.chain(sorted.joins.values().filter_map(|it| it.message));
         let lost = acknowledged.filter(|(_, id)| !oracle.holds(id)).count();
 
+        let split = Camp::all(&sorted.endings, &sorted.timelines, oracle.events());
+        sorted.check_records_are_whole(&oracle);
         let joined = joins.iter().filter(|it| it.verified_ms.is_some()).map(|it| it.server);
         let disagreeing =
             sorted.disagreeing(schedule.honest_residents().chain(joined).collect(), &mut oracle)?;
@@ -126,6 +136,7 @@ impl Outcome {
         sorted.usage.retain(|usage| schedule.is_honest(usage.server));
         Ok(Self {
             room_events: setup.stock.events_at_start(&cast, 0),
+            room_notaries: !setup.stock.notaries().is_empty(),
             joins,
             users,
             timelines: sorted.timelines,
@@ -137,6 +148,7 @@ impl Outcome {
             healed_ms: sorted.healed_ms,
             lost,
             disagreeing,
+            split,
             troubles: sorted.troubles,
             schedule: cast.schedule,
         })
@@ -168,15 +180,27 @@ impl Sorted {
             }
         }
         all.events.sort_by_key(|event| (event.depth(), event.id()));
+        all.endings.sort_by_key(|ending| ending.server);
+        let states = all.endings.iter_mut().filter_map(|ending| ending.state.as_mut());
+        states.for_each(|state| state.heads.sort_unstable());
         Ok(all)
+    }
+
+    /// An event that a resident builds on and nobody has written down would look like a loss.
+    fn check_records_are_whole(&mut self, oracle: &Oracle) {
+        for Ending { server, state, .. } in &self.endings {
+            let mut heads = state.iter().flat_map(|state| &state.heads);
+            if self.timelines.contains_key(server) && !heads.all(|head| oracle.holds(head)) {
+                self.troubles.push(format!("the records lack events that resident {server} has"));
+            }
+        }
     }
 
     /// Residents and members must end with all forward extremities, and none may be stale.
     fn disagreeing(&mut self, mut all: BTreeSet<usize>, oracle: &mut Oracle) -> Result<Vec<usize>> {
         let truth = oracle.current()?;
         for Ending { server, state, .. } in std::mem::take(&mut self.endings) {
-            let Some(mut state) = state else { continue };
-            state.heads.sort_unstable();
+            let Some(state) = state else { continue };
             if state.is_fresh()
                 && state.heads == truth.heads
                 && state.state_hash == truth.state_hash
@@ -262,6 +286,10 @@ impl Sorted {
                 .first()
                 .is_some_and(|it| in_reach.contains(&it)),
             short_of_witnesses: reach.was_long_short_of_witnesses(arrival),
+            join_quorum_ms: reach.quorum_for_join(arrival).map(|ms| since(at_ms, ms)),
+            message_quorum_ms: join.reached_ms[0]
+                .and_then(|sent_ms| reach.quorum_for_message(arrival, sent_ms))
+                .map(|ms| since(at_ms, ms)),
             undelivered: 0,
             downloaded_bytes: join.downloaded_bytes,
             from_both_sides: answer.is_some_and(|it| oracle.is_from_both_sides(&it.event_id)),

@@ -50,4 +50,68 @@ impl<'a> Reach<'a> {
             arrival.witnesses.iter().filter(in_reach).count() < arrival.threshold
         })
     }
+
+    /// If no quorum could verify a join on its arrival, when one first could. The contact that
+    /// sends the join does not count as a witness.
+    pub fn quorum_for_join(self, arrival: &Arrival) -> Option<f64> {
+        self.return_after(arrival.at_ms as f64, |ms| {
+            let in_reach = self.throughout(arrival.server, ms, ms);
+            let witnesses = || arrival.witnesses.iter().filter(&in_reach);
+            let mut contacts = arrival.contacts.iter().filter(&in_reach);
+            contacts.any(|it| witnesses().filter(|other| *other != it).count() >= arrival.threshold)
+        })
+    }
+
+    /// If fewer than `threshold` honest witnesses were in reach when a message was sent, when
+    /// enough first were.
+    pub fn quorum_for_message(self, arrival: &Arrival, sent_ms: f64) -> Option<f64> {
+        self.return_after(sent_ms, |ms| {
+            let in_reach = self.throughout(arrival.server, ms, ms);
+            arrival.witnesses.iter().filter(in_reach).count() >= arrival.threshold
+        })
+    }
+
+    /// Unless `holds` at `from_ms`, the first end of a fault at which it does, or else infinity.
+    fn return_after(self, from_ms: f64, holds: impl Fn(f64) -> bool) -> Option<f64> {
+        let cuts = self.schedule.cuts.iter().map(|cut| cut.span_ms().end);
+        let ends = cuts.chain(self.schedule.heal_ms).map(|ms| ms as f64);
+        let ends = ends.chain(self.outages.iter().filter_map(|outage| outage.until_ms));
+        let returns = ends.filter(|&ms| ms > from_ms && holds(ms));
+        (!holds(from_ms)).then(|| returns.fold(f64::INFINITY, f64::min))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn a_quorum_returns_when_enough_honest_witnesses_are_back_in_reach() {
+        // Servers 0 to 2 and the newcomer are on one side, and 3 is on the other. Server 2 lies.
+        let schedule: Schedule = serde_json::from_value(json!({
+            "machines": 2, "residents": 4, "notaries": [], "heal_ms": 900, "duration_ms": 2000,
+            "servers": [
+                {"machine": 0}, {"machine": 0}, {"machine": 0, "conduct": "lie"}, {"machine": 1},
+                {"machine": 0},
+            ],
+            "arrivals": [
+                {"at_ms": 50, "server": 4, "contacts": [0], "witnesses": [0, 1, 2, 3], "threshold": 2},
+            ],
+        }))
+        .unwrap();
+        let outages = [
+            Outage { server: 1, from_ms: 100.0, until_ms: Some(400.0) },
+            Outage { server: 1, from_ms: 1000.0, until_ms: None },
+            Outage { server: 3, from_ms: 1200.0, until_ms: None },
+        ];
+        let (reach, arrival) =
+            (Reach { schedule: &schedule, outages: &outages }, &schedule.arrivals[0]);
+        assert_eq!(reach.quorum_for_join(arrival), Some(900.0));
+        assert_eq!(
+            [60.0, 200.0, 1100.0, 1300.0].map(|ms| reach.quorum_for_message(arrival, ms)),
+            [None, Some(400.0), None, Some(f64::INFINITY)]
+        );
+    }
 }

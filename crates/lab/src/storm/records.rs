@@ -161,6 +161,8 @@ pub struct Timeline {
     pub messages_ms: Vec<Option<u32>>,
     /// When it held both sides and had resolved an event that descends from both.
     pub merged_ms: Option<u32>,
+    /// How many events it had at the end.
+    pub events: usize,
 }
 
 /// A server's current state, once all is quiet.

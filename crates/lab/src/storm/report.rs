@@ -12,10 +12,13 @@ use serde_json::{Value, json};
 use super::figure::{Figure, Target, percentile, sorted};
 use super::outcome::{JoinRow, Outcome};
 use super::records::{Usage, place_of};
+use super::split::Camp;
 
 /// The time after the heal that is reported apart.
 const AFTERMATH_MS: u64 = 30_000;
 const SPREAD_TARGET_MS: u64 = 2_000;
+/// What has waited for a quorum should finish this soon after its return.
+const AFTER_QUORUM_TARGET_MS: f64 = 3_000.0;
 const MERGE_TARGET_MS: f64 = 10_000.0;
 
 impl Outcome {
@@ -84,7 +87,18 @@ impl Outcome {
                 "first_message_p99_ms": with_witnesses(|it| it.first_message_ms),
                 "left_out": self.in_reach().filter(|it| it.short_of_witnesses).count(),
             },
-            "delivery_p99_ms": self.delivery_p99_ms(),
+            "with_quorum": {
+                "first_message_p99_ms": percentile(&sorted(self.messages_with_quorum()), 99),
+                "left_out": self.messages_after_quorum().count(),
+                "after_return_worst_ms": percentile(
+                    &sorted(self.joins_after_quorum().chain(self.messages_after_quorum())),
+                    100
+                ),
+            },
+            "delivery_p50_ms": self.delivery_ms(50),
+            "delivery_p99_ms": self.delivery_ms(99),
+            "delivery_outside_heal_p99_ms": self.delivery_outside_heal_p99_ms(),
+            "merged_worst_ms": percentile(&sorted(self.merge_times(false)), 100),
             "undelivered": self.undelivered(),
             "whole_state_p50_ms": at(Stage::WholeState, 50),
             "whole_state_p99_ms": at(Stage::WholeState, 99),
@@ -96,9 +110,11 @@ impl Outcome {
             "unacknowledged": self.unacknowledged(),
             "lost": self.lost,
             "disagreeing": self.disagreeing.len(),
+            "split": Vec::from_iter(self.split.iter().map(|camp| camp.servers.len())),
             "troubles": self.troubles.len(),
             "residents": self.schedule.residents,
             "room_events": self.room_events,
+            "room_notaries": self.room_notaries,
         })
     }
 
@@ -114,7 +130,8 @@ impl Outcome {
             format!("the timeline of server {} lacks {} messages", it.server, it.undelivered)
         });
         let troubles = self.troubles.iter().cloned();
-        wrong.chain(troubles).chain(unfinished).chain(disagreeing).chain(undelivered)
+        let split = self.split.iter().map(Camp::complaint);
+        split.chain(wrong).chain(troubles).chain(unfinished).chain(disagreeing).chain(undelivered)
     }
 
     fn join_figures(&self) -> Vec<Figure> {
@@ -143,6 +160,11 @@ impl Outcome {
                 it.floor_ms.is_none()
             }),
             verified("  too few witnesses in reach for 30 s", None, &|it| it.short_of_witnesses),
+            Figure::new(
+                ("  without a quorum on arrival: from its return", "ms"),
+                Some(Target::Worst(AFTER_QUORUM_TARGET_MS)),
+                self.joins_after_quorum(),
+            ),
             verified("  in the 30 s after the heal", Some(1500.0), &is_after),
             verified("    descends from both sides", None, &|it| {
                 is_after(it) && it.from_both_sides
@@ -154,6 +176,16 @@ impl Outcome {
                 ("the first message is acknowledged", "ms"),
                 Some(Target::P99(1500.0)),
                 self.in_reach().map(|join| join.first_message_ms),
+            ),
+            Figure::new(
+                ("  sent with a quorum in reach", "ms"),
+                Some(Target::P99(1500.0)),
+                self.messages_with_quorum(),
+            ),
+            Figure::new(
+                ("  sent without: from the quorum's return", "ms"),
+                Some(Target::Worst(AFTER_QUORUM_TARGET_MS)),
+                self.messages_after_quorum(),
             ),
             Figure::new(
                 ("  downloaded by then, by those that stay members", "KiB"),
@@ -307,7 +339,21 @@ impl Outcome {
         self.joins.iter().filter(|join| join.in_reach)
     }
 
-    /// Those among them that were to go as far as this.
+    /// A message that was never sent stays among these, as infinite.
+    fn messages_with_quorum(&self) -> impl Iterator<Item = Option<f64>> {
+        let joins = self.in_reach().filter(|join| join.message_quorum_ms.is_none());
+        joins.map(|join| join.first_message_ms)
+    }
+
+    fn messages_after_quorum(&self) -> impl Iterator<Item = Option<f64>> {
+        self.in_reach().filter_map(|it| Some(wait(it.message_quorum_ms?, it.first_message_ms)))
+    }
+
+    fn joins_after_quorum(&self) -> impl Iterator<Item = Option<f64>> {
+        self.in_reach().filter_map(|it| Some(wait(it.join_quorum_ms?, it.verified_ms)))
+    }
+
+    /// Those in reach that were to go as far as this.
     fn bound_for(&self, stage: Stage) -> impl Iterator<Item = &JoinRow> {
         self.in_reach().filter(move |join| stage <= join.until)
     }
@@ -334,6 +380,10 @@ impl Outcome {
     fn unacknowledged(&self) -> usize {
         self.users.iter().filter(|user| user.acknowledged_ms.is_none()).count()
     }
+}
+
+fn wait(from_ms: f64, until_ms: Option<f64>) -> Option<f64> {
+    until_ms.map(|until_ms| (until_ms - from_ms).max(0.0))
 }
 
 fn time_to(stage: Stage, join: &JoinRow) -> Option<f64> {

@@ -9,6 +9,7 @@
 //! side0.jsonl, side1.jsonl     what each side has made since
 //! ```
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader, BufWriter, Write};
 use std::path::Path;
@@ -17,9 +18,10 @@ use std::process::Command;
 use anyhow::{Context, Result, ensure};
 use roomstate_event::{EventId, Keys, Pdu, RoomVersion, Template};
 use roomstate_testkit::generate::{Manifest, Partition, Recipe, Shape, write_room};
+use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 
-use super::cast::Cast;
+use super::cast::{Cast, is_loopback};
 
 pub const VERSION: RoomVersion = RoomVersion::V12;
 
@@ -97,6 +99,14 @@ impl Stock {
             .as_ref()
             .and_then(|it| Keys::from_json(it.as_bytes()).ok())
             .unwrap_or_default()
+    }
+
+    /// The address of the room's notaries, if it was prepared for a storm on one machine.
+    pub fn loopback_host(&self) -> Option<String> {
+        let keys: BTreeMap<String, IgnoredAny> =
+            serde_json::from_str(self.notaries.as_ref()?).ok()?;
+        let (host, _port) = keys.keys().next()?.rsplit_once(':')?;
+        is_loopback(host).then(|| host.to_owned())
     }
 
     /// How many events a resident on this side starts with.
