@@ -16,7 +16,7 @@ def play(mark, body, *arguments, seconds=60):
     with tempfile.TemporaryDirectory() as folder:
         Path(folder, "one.py").write_text(source)
         command = [RUN, "--python", sys.executable, "--folder", folder, *arguments]
-        done = subprocess.run(command, capture_output=True, text=True, env=os.environ | {"TMPDIR": folder})
+        done = subprocess.run(command, check=False, capture_output=True, text=True, env=os.environ | {"TMPDIR": folder})
     return done.returncode, "".join(done.stdout.splitlines()[-1:])
 
 
