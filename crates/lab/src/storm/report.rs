@@ -73,6 +73,7 @@ impl Outcome {
             percentile(&sorted(self.in_reach().filter(|it| !it.short_of_witnesses).map(time)), 99)
         };
         let apart = || self.joins.iter().filter(|join| !join.in_reach);
+        let after_quorum = self.joins_after_quorum().chain(self.messages_after_quorum());
         json!({
             "joins": self.joins.len(),
             "wrong": self.wrong(),
@@ -90,10 +91,7 @@ impl Outcome {
             "with_quorum": {
                 "first_message_p99_ms": percentile(&sorted(self.messages_with_quorum()), 99),
                 "left_out": self.messages_after_quorum().count(),
-                "after_return_worst_ms": percentile(
-                    &sorted(self.joins_after_quorum().chain(self.messages_after_quorum())),
-                    100
-                ),
+                "after_return_worst_ms": percentile(&sorted(after_quorum.chain([Some(0.0)])), 100),
             },
             "delivery_p50_ms": self.delivery_ms(50),
             "delivery_p99_ms": self.delivery_ms(99),
