@@ -41,6 +41,12 @@ groups:
         expr: histogram_quantile(0.99, rate(roomstate_queue_seconds_bucket[5m])) > 1
         for: 15m
         labels: { severity: ticket }
+      - alert: RoomstateDiskIsFilling
+        expr: >-
+          roomstate_disk_free_bytes < roomstate_disk_size_bytes / 10
+          or predict_linear(roomstate_disk_free_bytes[6h], 86400) < 0
+        for: 30m
+        labels: { severity: page }
       - alert: RoomstateDiskIsSlow
         expr: histogram_quantile(0.99, rate(roomstate_commit_seconds_bucket[5m])) > 0.5
         for: 15m

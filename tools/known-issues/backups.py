@@ -1,10 +1,11 @@
-"""A server that knows of its loss serves redacted words if its backup is older than the first join from elsewhere."""
+"""A server that knows of its loss serves no redacted words, even if its backup is older than the first join from elsewhere."""
 import shutil
 
 from lib.federation import Server, escape, in_room, require_alike, start_all
-from lib.scenarios import CONTROL, FOLDER, eventually, require, run, set_up
+from lib.scenarios import CONTROL, FOLDER, eventually, must_hold, require, run, set_up
 
 
+@must_hold
 def restored_server_gives_no_redacted_words():
     """After A's backup, B joins and A redacts a message. A is restored while B is down. In the control B joins before the backup."""
     with set_up():

@@ -1,8 +1,9 @@
-"""An emptied server that knows of its loss tells a newcomer that there is no such room."""
+"""An emptied server that knows of its loss does not tell a newcomer that there is no such room."""
 from lib.federation import Server, start_all
-from lib.scenarios import CONTROL, require, run, set_up
+from lib.scenarios import CONTROL, must_hold, require, run, set_up
 
 
+@must_hold
 def join_through_an_emptied_server_is_not_refused_for_good():
     """B loses its folder, and answers its own API with 503 for the room. A join through B must get 502 or 503. In the control B is down."""
     with set_up():

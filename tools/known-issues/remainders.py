@@ -9,7 +9,7 @@ from lib.federation import API, Network, Server, in_room, require_alike, start_a
 from lib.hostile import Hostile, canonical
 from lib.hand_made import HandMade
 from lib.members import Front, Links
-from lib.scenarios import CONTROL, FOLDER, eventually, require, run, set_up, throughout
+from lib.scenarios import CONTROL, FOLDER, eventually, must_hold, require, run, set_up, stated_limit, throughout
 
 STREAMED = ("history", "log", "packed", "chunk")  # a `Front` must give these a length
 
@@ -53,6 +53,7 @@ def removed_server_gets_back_into_a_closed_room():
     eventually(60, check)
 
 
+@must_hold
 def backup_on_a_new_machine_keeps_a_ban():
     """A server without replicas loses its folder and its notes, and gets a backup that lacks a ban. The only other resident is paused. The
     banned server says that there is nothing new, and must still be kept out. In the control the folder is kept."""
@@ -129,6 +130,7 @@ def one_refusal_does_not_put_a_mirror_in_doubt():
     throughout(45, lambda: require(mirror.ok("the state", in_room(files.id, "state?inline=false")).json["caught_up"], "it says caught_up: false"))
 
 
+@stated_limit
 def replica_that_comes_back_with_a_loss_hides_no_room():
     """A server drops its replica and makes a room. Its folder and the note of its age are both lost, and its next start names that
     replica again. It must not answer 404 for the room before the loss is accepted. In the control the note is kept."""

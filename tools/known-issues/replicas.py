@@ -1,11 +1,12 @@
-"""Replicas wait too long for a lost ban, or not at all."""
+"""Replicas wait for a lost ban as long as a resident may have it, and no longer."""
 import shutil
 import time
 
 from lib.federation import Server, require_alike, start_all
-from lib.scenarios import CONTROL, FOLDER, require, run, set_up, within
+from lib.scenarios import CONTROL, FOLDER, must_hold, require, run, set_up, within
 
 
+@must_hold
 def emptied_server_and_its_replica_give_up_a_lost_ban():
     """A is emptied, and its replica B, which has no user in the room, is put back to before a ban that nobody else has
     got. The remaining resident answers, so both must give the room's state. In the control A is put back too."""
@@ -43,6 +44,7 @@ def require_wait_or_ban(server, room, user):
                 f"{server} shows the banned user as joined, with caught_up: {server.state(room).json['caught_up']}")
 
 
+@must_hold
 def resident_that_becomes_a_replica_ends_no_wait_for_a_ban():
     """A bans X while the resident B is down, and is emptied. It comes back with B as its replica, while C, which has the
     ban, is down. A must not show X's user as joined. In the control B stays an ordinary resident."""
@@ -65,6 +67,7 @@ def resident_that_becomes_a_replica_ends_no_wait_for_a_ban():
     require_wait_or_ban(a, room, banned.user)
 
 
+@must_hold
 def former_replica_s_old_copy_is_not_the_present():
     """A drops its replica B, bans a user, is emptied, and names B again, while C, which has the ban, is down. A must not
     show the user as joined. In the control B is emptied too."""

@@ -6,6 +6,7 @@ use std::process::ExitCode;
 use anyhow::Result;
 use roomstate_node::DiskFailure;
 use roomstate_server::Settings;
+use roomstate_store::StoreError;
 
 use crate::output::tell;
 
@@ -99,12 +100,18 @@ pub fn settings(args: Args) -> Result<Settings> {
 /// How a server's end is reported.
 pub fn exit_code(end: Result<()>) -> Result<ExitCode> {
     match end {
-        Err(error) if error.is::<DiskFailure>() => {
-            tell(format_args!("error: {error}"));
+        Err(error) if error.is::<DiskFailure>() || error.chain().any(is_disk_failure) => {
+            tell(format_args!("error: {error:#}"));
             Ok(ExitCode::FAILURE)
         }
         other => other.map(|()| ExitCode::SUCCESS),
     }
+}
+
+/// A start that fails in this way may succeed later, so the service manager should try again.
+fn is_disk_failure(cause: &(dyn std::error::Error + 'static)) -> bool {
+    let wrapped = cause.downcast_ref().and_then(StoreError::as_io);
+    cause.downcast_ref().or(wrapped).is_some_and(roomstate_store::is_disk_failure)
 }
 
 fn key_and_value(text: &str) -> Result<(String, String), &'static str> {

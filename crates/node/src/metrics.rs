@@ -79,6 +79,10 @@ metrics! {
     pub damaged_files: Counter,
     /// Losses that the operator has not accepted.
     pub known_losses: Gauge,
+    /// Space that is left on the data folder's disk, on Linux.
+    pub disk_free_bytes: Gauge,
+    /// The size of the data folder's disk, on Linux.
+    pub disk_size_bytes: Gauge,
     /// Rooms held.
     pub rooms: Gauge,
     /// Events with a state.

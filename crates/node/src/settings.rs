@@ -265,6 +265,10 @@ impl Settings {
         }
         ensure!(self.api_token.as_deref() != Some(""), "api_token is empty");
         ensure!(
+            self.api_token.as_deref().is_none_or(fits_in_a_header),
+            "api_token cannot be sent in a header: use printable ASCII, without a space at either end"
+        );
+        ensure!(
             self.api_listen.ip().is_loopback() || self.api_token.is_some(),
             "the local API would listen on {}, which is not loopback: set api_token \
              ({ENVIRONMENT_PREFIX}API_TOKEN)",
@@ -332,6 +336,11 @@ impl Settings {
             threads => threads,
         }
     }
+}
+
+/// Clients disagree about the encoding of anything else, and spaces around a header's value are dropped.
+fn fits_in_a_header(text: &str) -> bool {
+    text.bytes().all(|it| it == b' ' || it.is_ascii_graphic()) && text.trim() == text
 }
 
 impl WitnessSettings {

@@ -50,6 +50,11 @@ impl Stop {
         self.request();
     }
 
+    /// An error of a start, or else the disk failure behind it.
+    pub fn explain(&self, error: anyhow::Error) -> anyhow::Error {
+        self.failure().map_or(error, |failure| failure.clone().into())
+    }
+
     /// The disk failure that has stopped the server, if that was the reason.
     pub fn failure(&self) -> Option<&DiskFailure> {
         self.failure.get()

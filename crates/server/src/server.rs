@@ -82,6 +82,11 @@ impl Server {
         let data = settings.data.clone();
         let (context, client) = Context::open(settings, carrier)
             .with_context(|| format!("cannot use {}", data.display()))?;
+        let stop = context.stop.clone();
+        Self::wire(context, client).map_err(|error| stop.explain(error))
+    }
+
+    fn wire(context: Arc<Context>, client: Client) -> Result<Arc<Self>> {
         let (settings, keyring) = (&context.settings, context.keys.keyring().clone());
         let convictions =
             witness::Convictions::load(context.records.clone(), &settings.witnesses.servers)?;

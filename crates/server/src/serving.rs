@@ -93,7 +93,7 @@ pub async fn serve(
     }
     listening();
 
-    let routers = start(server, federation)?;
+    let routers = start(server, federation).map_err(|error| server.stop().explain(error))?;
     tokio::join!(
         outside.serve(routers.federation, server.stop().requested()),
         local.serve(routers.local, server.stop().requested()),

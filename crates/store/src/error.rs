@@ -31,3 +31,19 @@ pub enum StoreError {
         ours: String,
     },
 }
+
+impl StoreError {
+    /// The failed read or write, if it is one.
+    pub fn as_io(&self) -> Option<&io::Error> {
+        if let Self::Io(error) = self { Some(error) } else { None }
+    }
+}
+
+/// Whether the disk is full or has failed a write. That is no fault of the settings or the folder.
+pub fn is_disk_failure(error: &io::Error) -> bool {
+    use io::ErrorKind::{FileTooLarge, QuotaExceeded, StorageFull};
+    let of_sqlite = error.get_ref().and_then(|it| it.downcast_ref::<rusqlite::Error>());
+    matches!(error.kind(), StorageFull | QuotaExceeded | FileTooLarge)
+        || of_sqlite.and_then(|it| it.sqlite_error_code())
+            == Some(rusqlite::ErrorCode::SystemIoFailure)
+}

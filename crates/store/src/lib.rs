@@ -34,7 +34,7 @@ pub mod transactions;
 
 pub use checksum::is_damage;
 pub use database::Database;
-pub use error::StoreError;
+pub use error::{StoreError, is_disk_failure};
 pub use event_ids::list_event_ids;
 pub use file_log::FileLog;
 pub use files::{private_file, remove_if_there, sync_folder_of};

@@ -349,8 +349,14 @@ fn without_replicas_the_first_answer_does_not_end_a_start() {
 
         let began = Instant::now();
         node.launch();
-        eventually(|| present(&node, &room_id).status == 200 || say(&node, &room_id).status == 200);
-        assert!(began.elapsed() >= Timers::DEFAULT.replicas.consult_residents);
+        let serves =
+            || present(&node, &room_id).status == 200 || say(&node, &room_id).status == 200;
+        if is_known_loss {
+            throughout_the_wait(|| assert!(!serves()));
+        } else {
+            eventually(serves);
+            assert!(began.elapsed() >= Timers::DEFAULT.replicas.consult_residents);
+        }
         informed.start();
         eventually(|| has(&node, &room_id, &sent));
     }
@@ -572,7 +578,10 @@ fn a_closed_room_gets_its_loss_back_from_a_server_that_came_and_went() {
         node.start();
         eventually(|| has(&node, &room_id, &last));
         restart(&mut node);
+        // No resident is left who could say that this is all.
+        accept_loss(&node);
         node.wait_until_ready();
+        assert!(has(&node, &room_id, &last));
     }
 }
 

@@ -23,6 +23,7 @@ mod explaining;
 mod extremities;
 mod federating;
 mod feeding;
+mod gate;
 mod handing_back;
 mod handing_over;
 mod harness;

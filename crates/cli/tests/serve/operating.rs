@@ -10,6 +10,28 @@ use serde_json::json;
 use crate::harness::{Node, eventually, room_path};
 
 #[test]
+fn a_token_that_no_header_can_carry_is_refused_at_the_start() {
+    let check = |token: &str| {
+        let (name, api_token) = ("a.example".into(), Some(token.into()));
+        roomstate_node::Settings { name, api_token, ..Default::default() }.check()
+    };
+    for token in ["grüße", "a\nb", "a ", " a", "a\u{7f}"] {
+        assert!(check(token).is_err_and(|it| it.to_string().contains("api_token")), "{token:?}");
+    }
+    check("a long random string+/=").unwrap();
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn the_metrics_say_how_full_the_disk_is() {
+    let text = String::from_utf8(Node::new().started().get("/metrics").bytes).unwrap();
+    let [free, size] = ["roomstate_disk_free_bytes ", "roomstate_disk_size_bytes "].map(|name| {
+        text.lines().find_map(|it| it.strip_prefix(name)?.parse::<u64>().ok()).unwrap()
+    });
+    assert!(0 < free && free < size, "{free} of {size}");
+}
+
+#[test]
 fn the_api_needs_a_token_off_loopback_and_checks_it_anywhere() {
     let mut open = Node::new();
     open.api = open.api.replace("127.0.0.1", "0.0.0.0");

@@ -104,6 +104,15 @@ pub fn outdated_export(node: &Node, other: &mut Node) -> (String, String, Reply)
     (room_id, export, sent)
 }
 
+/// Imports a room into a stopped server's folder, with the keys in its file `keys`.
+fn import(node: &Node, export: &[u8]) {
+    fs::write(node.path("events"), export).unwrap();
+    let mut import = Command::new(BINARY);
+    import.args(["import", "events", "--keys", "keys", "--data", "data"]);
+    let output = import.current_dir(node.path("")).output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+}
+
 pub fn has_recovered(node: &Node) -> bool {
     losses(node)[0]["recovered"] == true
 }
@@ -112,16 +121,12 @@ pub fn has_recovered(node: &Node) -> bool {
 fn an_export_that_is_imported_after_a_loss_waits_for_another_resident() {
     let [mut node, mut other] = [(); 2].map(|()| with_key_outside(Node::new()).started());
     let (room_id, export, sent) = outdated_export(&node, &mut other);
-    fs::write(node.path("events"), export).unwrap();
     fs::write(node.path("keys"), node.get("/_roomstate/v1/keys").bytes).unwrap();
     wipe(&mut node);
     node.start();
     eventually(|| has_recovered(&node));
     node.kill();
-    let mut import = Command::new(BINARY);
-    import.args(["import", "events", "--keys", "keys", "--data", "data"]);
-    let output = import.current_dir(node.path("")).output().unwrap();
-    assert!(output.status.success(), "{output:?}");
+    import(&node, export.as_bytes());
     node.start();
     throughout_the_wait(|| assert_eq!(present(&node, &room_id).status, 503));
 
@@ -279,17 +284,20 @@ fn a_restored_server_gives_no_content_before_it_has_its_redactions_back() {
 }
 
 #[test]
-fn an_export_that_is_posted_after_a_loss_gives_content_only_if_nobody_could_have_redacted_it() {
+fn an_export_that_is_imported_after_a_loss_gives_content_only_if_nobody_could_have_redacted_it() {
     let [mut node, mut other] = [(); 2].map(|()| with_key_outside(Node::new()).started());
     let rooms = ["public", "invite"].map(|rule| create(&node, rule));
     join(&other, &rooms[0], &node);
     let sent = rooms.each_ref().map(|it| (it, say(&node, it).json["event_id"].take()));
-    let exports = rooms.each_ref().map(|it| node.get(&room_path(it, "export")).bytes).concat();
+    let exports = rooms.each_ref().map(|it| node.get(&room_path(it, "export")).bytes);
+    fs::write(node.path("keys"), node.get("/_roomstate/v1/keys").bytes).unwrap();
     other.kill();
     wipe(&mut node);
     node.start();
-    node.wait_until_ready();
-    assert_eq!(node.post("/_roomstate/v1/import", str::from_utf8(&exports).unwrap()).status, 200);
+    eventually(|| has_recovered(&node));
+    node.kill();
+    exports.iter().for_each(|export| import(&node, export));
+    node.start();
     let paths = sent.map(|(room, id)| room_path(room, &format!("events/{}", id.as_str().unwrap())));
     assert_eq!(paths.map(|it| node.get(&it).status), [503, 200]);
 }

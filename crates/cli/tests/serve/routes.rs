@@ -11,6 +11,7 @@ use roomstate_federation::{ClientError, Request, escape};
 use roomstate_lab::loopback::Embedded;
 use serde_json::{Value, json};
 
+use crate::catching_up::take_snapshot;
 use crate::harness::Node;
 use crate::scene::{MEMBER, Player, Scene};
 use crate::strangers::Stranger;
@@ -231,4 +232,41 @@ fn no_route_shows_a_stranger_a_knocker_a_leaver_or_a_banned_server_anything_new(
             assert!(route.ends_with("/gossip") && error.status != 403, "{route}: {error}");
         }
     }
+}
+
+/// The asker is in the restored room, and may have been banned since.
+#[test]
+fn no_route_gives_content_or_denies_anything_while_a_loss_is_open() {
+    let mut scene = Scene::new(1);
+    let member = scene.add_player();
+    let hidden = scene.send(0, "org.example.secret", Some(""), json!({"a": "secret"}));
+    let (message, last) =
+        (scene.say(0), scene.send(0, "org.example.last", Some(""), json!({"a": "secret"})));
+    let mut room = scene.sketch(0).room;
+    let (last, create) = (room.event(&last).unwrap().unwrap(), room.create_id());
+    take_snapshot(&mut scene.residents[0]);
+    let lost = scene.say(0);
+    let lost = scene.sketch(0).room.event(&lost).unwrap().unwrap();
+    crate::catching_up::put_back(&mut scene.residents[0]);
+    std::fs::write(scene.residents[0].path("data/rebuilding"), "").unwrap();
+    scene.residents[0].start();
+
+    let mut refusals = 0;
+    for last in [last, lost] {
+        let subject = Subject { hidden, message, last, create };
+        for (route, method, _) in requests(&subject, member.server.client.signing_key()) {
+            match member.server.fetch(request(&scene, &member, &subject, &route, method)) {
+                // Chunks are compressed.
+                Ok(bytes) => {
+                    assert!(!shows(&bytes, b"secret") && !route.ends_with("/packed"), "{route}")
+                }
+                Err(ClientError::Refused(error)) => {
+                    assert!(error.status != 404 || route.ends_with("/gossip"), "{route}: {error}");
+                    refusals += usize::from(error.status == 503);
+                }
+                Err(error) => panic!("{route}: {error}"),
+            }
+        }
+    }
+    assert!(refusals > 50, "{refusals}");
 }

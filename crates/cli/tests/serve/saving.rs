@@ -160,6 +160,24 @@ fn a_write_that_fails_is_not_acknowledged_and_stops_the_server() {
     node.assert_resolves(&room.pdus[..count]);
 }
 
+/// The service manager starts no server again that has exited with 2.
+#[test]
+fn a_start_on_a_full_disk_exits_with_1_and_harms_nothing() {
+    let room = hostile::room(5, RoomVersion::V10);
+    let mut node = Node::new().with_keys(&room.keys).started();
+    node.save(&room.pdus);
+    node.kill();
+    for prelude in ["trap '' XFSZ; ulimit -f 0", "trap '' XFSZ; ulimit -f 8"] {
+        node.prelude = prelude;
+        let output = node.command().output().unwrap();
+        assert_eq!(output.status.code(), Some(1), "{output:?}");
+    }
+    node.prelude = "";
+    node.start();
+    node.assert_resolves(&room.pdus);
+    assert_eq!(crate::catching_up::losses(&node), json!([]));
+}
+
 #[test]
 fn damage_is_set_aside_and_never_served() {
     let room = hostile::room(6, RoomVersion::V12);

@@ -67,7 +67,16 @@ impl Context {
         settings: Settings,
         carrier: Option<Carrier>,
     ) -> anyhow::Result<(Arc<Self>, Client)> {
-        let (metrics, stop) = (Metrics::new(), Stop::default());
+        let stop = Stop::default();
+        Self::open_with(settings, carrier, stop.clone()).map_err(|error| stop.explain(error))
+    }
+
+    fn open_with(
+        settings: Settings,
+        carrier: Option<Carrier>,
+        stop: Stop,
+    ) -> anyhow::Result<(Arc<Self>, Client)> {
+        let metrics = Metrics::new();
         let (stopper, age_notes) = (stop.clone(), settings.place_for_age_notes());
         let on_failure = move |error: &_| stopper.fail(format!("server.db: {error}"));
         let key_file =

@@ -28,6 +28,7 @@ pub fn preload(
         store.records.transact(|records| keys::pin(records, keys))?;
         super::redactions::keep_imported_erasures(&mut room)?;
         super::live::door::note_unmet_servers_in(room.log_mut())?;
+        room.log_mut().put(super::live::FRESH_IMPORT_TABLE, b"", b"")?;
         Ok((create, room.into_log()))
     })
 }

@@ -103,6 +103,11 @@ pub(super) async fn metrics(State(server): State<Arc<Server>>) -> impl IntoRespo
     let stale =
         server.members.all().into_iter().filter(|it| it.ending().is_none() && it.status().stale);
     metrics.stale_members.set(stale.count() as i64);
+    #[cfg(target_os = "linux")]
+    if let Ok(disk) = rustix::fs::statvfs(&server.settings().data) {
+        metrics.disk_free_bytes.set(disk.f_bavail.saturating_mul(disk.f_frsize) as i64);
+        metrics.disk_size_bytes.set(disk.f_blocks.saturating_mul(disk.f_frsize) as i64);
+    }
     metrics.ready.set(server.is_ready().into());
     let kind = "application/openmetrics-text; version=1.0.0; charset=utf-8";
     ([(header::CONTENT_TYPE, kind)], metrics.encode())

@@ -25,6 +25,9 @@ use super::slots::Slots;
 use super::{Context, Gaps, Source, Standing, Summary};
 use crate::JobError;
 
+/// It has one empty row from a room's import until that room has first caught up.
+pub(super) const FRESH_IMPORT_TABLE: &str = "fresh import";
+
 /// The [`Room`], to which it dereferences, and what the server keeps beside it.
 ///
 /// `log_mut()` is the room's database. Rows put there are committed together with the events.
@@ -160,6 +163,10 @@ impl LiveRoom {
                 self.present().leave_the_past();
             }
             self.standing = Standing::Current;
+            // A failure surfaces in the commit.
+            if matches!(self.room.log_mut().get(FRESH_IMPORT_TABLE, b""), Ok(Some(_))) {
+                let _ = self.room.log_mut().delete(FRESH_IMPORT_TABLE, b"");
+            }
         }
     }
 
@@ -184,11 +191,22 @@ impl LiveRoom {
 
     /// Refuses with a retry hint while the room [is behind the gate](Standing::is_gated). It guards the
     /// content of events, since the room may lack their redactions.
-    pub fn require_redactions(&self) -> Result<(), JobError> {
-        match self.standing.is_gated(&self.context, self.room_id()) {
+    pub fn require_redactions(&mut self) -> Result<(), JobError> {
+        match self.standing.is_gated(&self.context, self.room_id()) && !self.is_private_import()? {
             true => Err(present::catching_up()),
             false => Ok(()),
         }
+    }
+
+    /// Whether the room is just as the operator has imported it, and no other server can have a copy.
+    /// Its content is then that of the operator's own file.
+    fn is_private_import(&mut self) -> Result<bool, JobError> {
+        let context = self.context.clone();
+        Ok(self.room.log_mut().get(FRESH_IMPORT_TABLE, b"")?.is_some()
+            && context.settings.replica_names().is_empty()
+            && self.names_only(&context.settings.name)
+            && self.waiting().next().is_none()
+            && !super::known_residents::known_residents(self)?.is_known())
     }
 
     /// The error for an unknown event: 404, or a retry hint if the event may be one that this
