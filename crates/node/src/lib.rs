@@ -25,6 +25,7 @@ pub mod pace;
 mod paths;
 pub mod proving;
 mod records;
+pub mod renewal;
 pub mod replicas;
 pub mod restricted;
 pub mod rooms;

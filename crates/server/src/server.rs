@@ -13,6 +13,7 @@ use roomstate_node::intake::Intake;
 use roomstate_node::key_exchange::KeyExchange;
 use roomstate_node::member::Members;
 use roomstate_node::metrics::Metrics;
+use roomstate_node::renewal::Renewals;
 use roomstate_node::replicas::Replicas;
 use roomstate_node::rooms::{Context, Rooms, member_erasures};
 use roomstate_node::write_batch::WriteBatches;
@@ -39,6 +40,7 @@ pub struct Server {
     pub(crate) rooms: Rooms,
     replicas: Replicas,
     author: Author,
+    pub(crate) renewals: Renewals,
     intake: Arc<Intake>,
     pub(crate) write_batches: WriteBatches,
     pub(crate) sync: sync::Syncing,
@@ -147,7 +149,15 @@ impl Server {
             witness_client: witness_client.clone(),
             convictions: witness.convictions().clone(),
         })?;
+        let (records, stop) = (context.records.clone(), context.stop.clone());
         Ok(Arc::new(Self {
+            renewals: Renewals::new(
+                directory.clone(),
+                members.clone(),
+                author.clone(),
+                records,
+                stop,
+            ),
             key_exchange: KeyExchange::new(rooms.clone(), directory.clone(), sync.clone()),
             directory,
             write_batches: WriteBatches::new(intake.clone(), replicas.clone()),

@@ -124,6 +124,7 @@ fn start_tasks(server: &Arc<Server>) {
 
     server.spawn(intake.clone().keep_releasing());
     server.spawn(intake.clone().keep_erasing_parked());
+    server.spawn(server.renewals.clone().resume());
     let members = server.members.clone();
     server.spawn(server.author().clone().keep_erasing_plans(move |event| {
         let member = members.get(&event.room_id().into());

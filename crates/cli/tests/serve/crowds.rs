@@ -9,6 +9,7 @@ use serde_json::{Value, json};
 
 use crate::harness::{Node, eventually};
 use crate::members::{Reader, event_id};
+use crate::renewing::banner;
 use crate::scene::{Player, Scene};
 use crate::sending::patiently;
 use crate::unmerged::join_as_member;
@@ -114,46 +115,33 @@ fn a_member_keeps_the_state_of_a_crowd_when_all_residents_restart() {
 }
 
 #[test]
-fn a_member_s_user_who_may_not_speak_can_kick_in_a_crowd_unless_that_could_undo_a_ban() {
-    for (membership, status) in [("join", 200), ("ban", 503)] {
+fn a_kick_by_a_member_s_user_who_may_not_speak_undoes_no_ban_in_a_crowd() {
+    for membership in ["join", "ban"] {
         let mut room = Muted::with_levels(60, 100);
         room.until_in_step();
-        room.crowd(40, membership);
+        let users = room.crowd(40, membership);
         room.until_in_step();
-        let (sender, user) = (room.member.user("new"), room.scene.admin(1));
-        let kick = json!({"sender": sender, "user_id": user, "membership": "leave"});
-        eventually(|| {
-            let reply = room.member.in_room(&room.scene.room_id, "membership", kick.clone());
-            let has_to_merge = reply.json["error"].as_str().is_some_and(|it| it.contains("merged"));
-            let is_decided = has_to_merge || reply.status != 503;
-            assert!(!is_decided || reply.status == status, "{}", reply.json);
-            is_decided
-        });
+        let user = room.scene.admin(1);
+        let kick = room.member_sends("membership", json!({"user_id": user, "membership": "leave"}));
+        eventually(|| room.scene.membership(1, &user) == json!(kick));
+        assert!(
+            users.iter().all(|it| banner(&room.scene, 1, it).is_some() == (membership == "ban"))
+        );
     }
 }
 
 #[test]
-fn a_member_s_kick_waits_while_only_some_of_a_crowd_s_heads_have_a_ban() {
-    let mut room = Muted::with_levels(60, 100);
-    room.until_in_step();
-    let moderator = room.moderator.user.clone();
-    let banned = room.crowd(40, "join").remove(0);
-    room.moderator.user = moderator.clone();
-    room.until_in_step();
-    let head = room.state(&room.member)["heads"][0].as_str().unwrap().parse().unwrap();
-    let mut sketch = room.scene.sketch(1);
-    let ban = sketch.set_membership(&room.moderator, head, &banned, "ban");
-    room.scene.deliver(1, &mut sketch);
-    eventually(|| room.scene.membership(1, &banned) == json!(ban));
-    room.until_in_step();
+fn a_member_s_kick_of_a_moderator_undoes_no_ban_that_only_some_of_a_crowd_s_heads_have() {
+    assert_that_a_member_renews_the_ban(Muted::with_levels(60, 100), "leave");
+}
 
-    let sender = room.member.user("new");
-    let kick = json!({"sender": sender, "user_id": moderator, "membership": "leave"});
-    eventually(|| {
-        let reply = room.member.in_room(&room.scene.room_id, "membership", kick.clone());
-        assert_eq!(reply.status, 503, "{}", reply.json);
-        reply.json["error"].as_str().is_some_and(|it| it.contains("merged"))
-    });
+fn assert_that_a_member_renews_the_ban(mut room: Muted, membership: &str) {
+    let (banned, _) = crowd_with_a_ban(&mut room);
+    let user = &room.moderator.user;
+    let removal =
+        room.member_sends("membership", json!({"user_id": user, "membership": membership}));
+    eventually(|| room.scene.membership(1, user) == json!(removal));
+    eventually(|| banner(&room.scene, 1, &banned) == Some(room.member.user("new")));
 }
 
 /// A crowd of joins, on one of which the moderator has banned a user. Returns that user and the ban.
@@ -174,22 +162,12 @@ fn crowd_with_a_ban(room: &mut Muted) -> (String, EventId) {
 
 #[test]
 fn a_ban_of_a_moderator_by_a_member_s_user_who_may_not_speak_undoes_no_ban() {
-    let mut room = Muted::with_levels(60, 100);
-    let (banned, ban) = crowd_with_a_ban(&mut room);
-    let user = &room.moderator.user;
-    let its_ban = room.member_sends("membership", json!({"user_id": user, "membership": "ban"}));
-    eventually(|| room.scene.membership(1, user) == json!(its_ban));
-    assert_eq!(room.scene.membership(1, &banned), json!(ban));
+    assert_that_a_member_renews_the_ban(Muted::with_levels(60, 100), "ban");
 }
 
 #[test]
 fn a_ban_of_a_moderator_by_a_member_s_user_at_the_default_level_undoes_no_ban() {
-    let mut room = Muted::with_defaults(70, 100, 70);
-    let (banned, ban) = crowd_with_a_ban(&mut room);
-    let user = room.moderator.user.clone();
-    let its_ban = room.member_sends("membership", json!({"user_id": user, "membership": "ban"}));
-    eventually(|| room.scene.membership(1, &user) == json!(its_ban));
-    assert_eq!(room.scene.membership(1, &banned), json!(ban));
+    assert_that_a_member_renews_the_ban(Muted::with_defaults(70, 100, 70), "ban");
 }
 
 #[test]
@@ -233,13 +211,13 @@ fn a_resident_s_user_who_takes_a_moderator_s_power_in_a_crowd_undoes_no_ban() {
         };
         let event = json!({"sender": sender, "type": kind, "state_key": key, "content": content});
         event_id(&patiently(|| resident.in_room(&scene.room_id, "send", event.clone())));
-        assert_eq!(scene.membership(0, banned), json!(ban));
+        assert!(banner(&scene, 0, banned).is_some());
     }
 }
 
 /// Bans a moderator beside so many forward extremities that lack its ban, and so many that have it.
-/// Returns whether that ban has stayed, how many dummy events there were, and how many tries.
-fn ban_in_crowd(lacking: usize, having: usize) -> (bool, usize, usize) {
+/// Returns whether that user is still banned, and how many events it took.
+fn ban_in_crowd(lacking: usize, having: usize) -> (bool, usize) {
     let scene = Scene::new(1);
     let (player, resident) = (scene.add_player(), &scene.residents[0]);
     scene.set_power(0, json!({&player.user: 50}));
@@ -251,22 +229,16 @@ fn ban_in_crowd(lacking: usize, having: usize) -> (bool, usize, usize) {
     scene.deliver(0, &mut sketch);
 
     let ban = json!({"sender": scene.admin(0), "user_id": player.user, "membership": "ban"});
-    let (count, mut tries) = (|| crate::abusing::export(resident, &scene.room_id).len(), 0);
+    let count = || crate::abusing::export(resident, &scene.room_id).len();
     let before = count();
-    event_id(&patiently(|| {
-        tries += 1;
-        resident.in_room(&scene.room_id, "membership", ban.clone())
-    }));
-    (scene.membership(0, "@banned:x.invalid") == json!(first), count() - before - 1, tries)
+    event_id(&patiently(|| resident.in_room(&scene.room_id, "membership", ban.clone())));
+    (banner(&scene, 0, "@banned:x.invalid").is_some(), count() - before)
 }
 
 #[test]
-fn a_crowd_that_is_too_large_to_merge_whole_is_merged_in_part() {
-    // 256 dummy events merge fewer than 5,000 extremities.
-    let (has_stayed, dummies, tries) = ban_in_crowd(100, 5500);
-    assert!(has_stayed && dummies <= 64 * tries, "{has_stayed}, after {dummies} dummy events");
-    let (_, dummies, tries) = ban_in_crowd(5500, 0);
-    assert!((256..=256 * tries).contains(&dummies), "{dummies} dummy events for one ban");
+fn a_ban_outlasts_its_moderator_in_a_crowd_of_any_size() {
+    assert_eq!(ban_in_crowd(100, 5500), (true, 2));
+    assert_eq!(ban_in_crowd(6000, 0), (true, 2));
 }
 
 #[test]
@@ -294,7 +266,7 @@ fn large_bans_do_not_multiply_the_work_before_the_ban_of_their_sender() {
 }
 
 #[test]
-fn a_ban_amid_the_merges_before_its_sender_s_own_ban_stays() {
+fn a_ban_that_races_its_sender_s_own_ban_in_a_crowd_stays() {
     let scene = Scene::new(1);
     let (mut player, resident) = (scene.add_player(), &scene.residents[0]);
     let moderator = resident.user("moderator");
@@ -314,17 +286,13 @@ fn a_ban_amid_the_merges_before_its_sender_s_own_ban_stays() {
     }
     scene.deliver(0, &mut sketch);
 
-    let resolved = || resident.get("/_roomstate/v1/rooms").json["rooms"][0]["resolved"].take();
-    let (before, admin) = (resolved(), scene.admin(0));
+    let admin = scene.admin(0);
     let second = std::thread::scope(|scope| {
         scope.spawn(|| event_id(&change(&admin, &moderator, "ban")));
-        eventually(|| resolved() != before);
         change(&moderator, "@second:x.invalid", "ban")
     });
-    // On a busy machine it may have come too late.
-    if second.status == 200 {
-        assert_eq!(scene.membership(0, "@second:x.invalid"), second.json["event_id"]);
-    }
+    assert!(banner(&scene, 0, "@first:x.invalid").is_some());
+    assert_eq!(banner(&scene, 0, "@second:x.invalid").is_some(), second.status == 200);
 }
 
 #[test]
@@ -362,11 +330,11 @@ fn a_ban_of_a_moderator_undoes_no_ban_whatever_has_used_up_a_merge_that_was_due(
         sketch.messages(&player, fork, 1);
         scene.deliver(0, &mut sketch);
         assert_eq!(scene.membership(0, "@banned:x.invalid"), json!(first));
-        (case, scene, player, sketch, [first, last])
+        (case, scene, player, sketch, last)
     });
     std::thread::sleep(*Timers::DEFAULT.merge_quiet_period.end() + Timers::DEFAULT.merge_overdue);
 
-    let undone = rooms.map(|(case, scene, player, mut sketch, [first, last])| {
+    let undone = rooms.map(|(case, scene, player, mut sketch, last)| {
         let resident = &scene.residents[0];
         if case == "siblings" {
             sketch.siblings(&player, last, 25);
@@ -380,7 +348,7 @@ fn a_ban_of_a_moderator_undoes_no_ban_whatever_has_used_up_a_merge_that_was_due(
             assert_eq!(reply.status, 403);
         }
         scene.set_membership(0, &player.user, "ban");
-        (scene.membership(0, "@banned:x.invalid") != json!(first)).then_some(case)
+        banner(&scene, 0, "@banned:x.invalid").is_none().then_some(case)
     });
     assert_eq!(undone, [None; 3]);
 }
@@ -409,16 +377,12 @@ fn a_ban_of_a_moderator_undoes_no_ban_that_a_large_crowd_or_far_branches_lack() 
         );
         let ban = json!({"sender": scene.admin(0), "user_id": player.user, "membership": "ban"});
         event_id(&patiently(|| resident.in_room(&scene.room_id, "membership", ban.clone())));
-        assert_eq!(
-            scene.membership(0, "@banned:x.invalid"),
-            json!(first),
-            "{messages}, {branches}"
-        );
+        assert!(banner(&scene, 0, "@banned:x.invalid").is_some(), "{messages}, {branches}");
     }
 }
 
 #[test]
-fn a_ban_of_a_moderator_waits_for_one_merge_of_distant_states_at_most() {
+fn a_ban_outlasts_its_moderator_beside_distant_branches() {
     let scene = Scene::new(1);
     let [mut player, moderator] = [(); 2].map(|()| scene.add_player());
     scene.set_power(0, json!({&moderator.user: 50}));
@@ -434,10 +398,11 @@ fn a_ban_of_a_moderator_waits_for_one_merge_of_distant_states_at_most() {
     scene.deliver(0, &mut sketch);
     scene.set_membership(0, &moderator.user, "ban");
     assert_eq!(scene.sketch(0).room.len(), sketch.room.len() + 2);
+    assert!(banner(&scene, 0, "@banned:x.invalid").is_some());
 }
 
-/// A room whose ancient branches lack a ban. Returns its sender, an idle moderator, and that ban.
-fn with_ancient_branches(branches: usize) -> (Scene, String, Player, EventId) {
+/// A room whose ancient branches lack a ban. Returns its sender too.
+fn with_ancient_branches(branches: usize) -> (Scene, String) {
     let resident = Node::new().with("--set", "limits.ancient_entries=20").started();
     let room_id = resident.create_room(json!({"creator": resident.user("admin")}));
     let scene = Scene::around(resident, &room_id);
@@ -454,25 +419,16 @@ fn with_ancient_branches(branches: usize) -> (Scene, String, Player, EventId) {
     scene.deliver(0, &mut sketch);
     sketch.siblings(&idle, fork, branches);
     scene.deliver(0, &mut sketch);
-    (scene, moderator, idle, first)
+    (scene, moderator)
 }
 
 #[test]
-fn a_ban_of_a_moderator_waits_for_one_ancient_merge_at_most() {
-    let (scene, moderator, ..) = with_ancient_branches(60);
+fn a_ban_outlasts_its_moderator_beside_ancient_branches() {
+    let (scene, moderator) = with_ancient_branches(60);
     let before = scene.sketch(0).room.len();
     scene.set_membership(0, &moderator, "ban");
     assert_eq!(scene.sketch(0).room.len(), before + 2);
-}
-
-#[test]
-fn only_the_ban_of_a_moderator_whose_ban_an_ancient_branch_lacks_merges_that_branch() {
-    let ((scene, moderator, idle, first), banned) = (with_ancient_branches(1), "@banned:x.invalid");
-    for (user, heads) in [("@plain:x.invalid", 2), (&idle.user, 2), (&moderator, 1)] {
-        scene.set_membership(0, user, "ban");
-        assert_eq!(scene.sketch(0).room.heads().len(), heads, "{user}");
-    }
-    assert_eq!(scene.membership(0, banned), json!(first));
+    assert!(banner(&scene, 0, "@banned:x.invalid").is_some());
 }
 
 #[test]
@@ -480,13 +436,14 @@ fn a_demotion_by_a_member_with_more_heads_than_it_can_cite_undoes_no_ban() {
     let mut room = Muted::with_member_at(100);
     let banned = room.crowd(MAX_HEADS, "ban");
     room.until_in_step();
-    let bans = Vec::from_iter(banned.iter().map(|user| room.scene.membership(1, user)));
 
     let content = json!({"users": {room.member.user("new"): 100}, "events_default": 50});
     let levels = json!({"type": "m.room.power_levels", "state_key": "", "content": content});
     let demotion = room.member_sends("send", levels);
-    eventually(|| room.state(&room.scene.residents[1])["heads"] == json!([demotion]));
-    assert_eq!(Vec::from_iter(banned.iter().map(|user| room.scene.membership(1, user))), bans);
+    let levels = room.scene.path("entry?type=m.room.power_levels&state_key=");
+    eventually(|| room.scene.residents[1].get(&levels).json["entry"] == json!(demotion));
+    let sender = Some(room.member.user("new"));
+    eventually(|| banned.iter().all(|user| banner(&room.scene, 1, user) == sender));
     room.until_in_step();
 }
 

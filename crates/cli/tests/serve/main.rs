@@ -51,6 +51,7 @@ mod refilling;
 mod refusing;
 mod rejoining;
 mod relaying;
+mod renewing;
 mod replicating;
 mod restoring;
 mod retrying;

@@ -19,6 +19,7 @@ use tokio::sync::watch;
 use crate::harness::{Node, Reply, eventually, room_path};
 use crate::members::event_id;
 use crate::redacting::{SECRET, disk_has_secret};
+use crate::renewing::banner;
 use crate::rogue::{Cast, room_of};
 use crate::scene::Scene;
 use crate::sending::patiently;
@@ -156,7 +157,10 @@ fn moderated_room(node: &Node) -> (String, Value) {
         node.create_room(json!({"creator": alice, "room_version": "12", "join_rule": "public"}));
     change(node, &room_id, ["mod", "mod", "join"]);
     event_id(&send(node, &room_id, &levels(&alice, json!({node.user("mod"): 50}), "up")));
-    (room_id, levels(&alice, json!({}), "down"))
+    let mut demotion = levels(&alice, json!({}), "down");
+    // Renewing the bans would hide a demotion that has undone them.
+    demotion["renew_bans"] = false.into();
+    (room_id, demotion)
 }
 
 fn entry_of_bob(node: &Node, room_id: &str) -> Value {
@@ -396,7 +400,7 @@ fn an_invite_that_is_signed_late_undoes_no_ban() {
 }
 
 #[test]
-fn a_crowd_that_overtakes_the_plan_of_a_moderator_s_ban_is_merged_first() {
+fn a_crowd_that_overtakes_the_plan_of_a_moderator_s_ban_undoes_no_ban() {
     let (replica, node) = SlowReplica::of(Node::new());
     let (room_id, _) = moderated_room(&node);
     let scene = Scene::around(node, &room_id);
@@ -421,7 +425,7 @@ fn a_crowd_that_overtakes_the_plan_of_a_moderator_s_ban_is_merged_first() {
         scene.deliver(0, &mut sketch);
     };
     event_id(&replica.overtake(|| send(node, &room_id, &ban), crowd));
-    assert_eq!(scene.membership(0, banned), json!(first));
+    assert!(banner(&scene, 0, banned).is_some());
 }
 
 /// A member with a replica, and a room in which its user `new` has spoken.

@@ -119,6 +119,7 @@ fn neither_a_stranger_nor_a_banned_server_reads_by_the_endpoints_for_members() {
             ("chunks", json!({"at": {"heads": [late]}, "ranges": [""]})),
             ("chunks", json!({"at": {"event": late}, "ranges": [""]})),
             ("chunks", json!({"at": {"heads": []}, "ranges": [""]})),
+            ("banned", json!({"at": {"heads": [late]}})),
             ("changes", json!({"from": [ban], "to": [late]})),
             ("changes", json!({"from": [late], "to": [ban]})),
         ] {

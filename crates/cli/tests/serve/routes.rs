@@ -87,6 +87,7 @@ fn requests(subject: &Subject, key: &SigningKey) -> Vec<(String, Method, Audienc
         ("page", Post(json!({"from": [last], "held": [], "heads": [last], "limit": 9})), Room),
         ("page", Post(json!({"from": [last], "held": [], "heads": [create], "limit": 9})), Room),
         ("chunks", Post(json!({"at": heads, "ranges": [""]})), Room),
+        ("banned", Post(json!({"at": heads})), Room),
         ("changes", Post(json!({"from": [create], "to": [last]})), Room),
         ("history", Post(heads.clone()), Room),
         ("place", Post(json!({"join": last})), Readers),

@@ -5,7 +5,7 @@
 //! does that. And in a large room, feeds and templates leave all far branches to events, and users'
 //! events leave the other side of a partition, so that it can be merged beside the room.
 //! Last, a feed has only so many heads, and its feeder may leave far branches out. In a quiet room
-//! nothing else would merge those. They also go before a restriction that would undo others at a later merge.
+//! nothing else would merge those.
 
 use std::time::Duration;
 
@@ -14,28 +14,10 @@ use roomstate_event::{EventId, MAX_PREV_EVENTS, SigningKey};
 use roomstate_federation::now;
 use roomstate_protocol::Timers;
 use roomstate_protocol::merges::ancient_merge_delay;
-use roomstate_room::{Effect, Position};
 use tokio::time::{sleep, timeout};
 
-use super::overtaken::Endangered;
 use super::{Author, sign_and_admit, uncertified};
-use crate::{Draft, JobError, LiveRoom, Priority, RoomHandle};
-
-/// The most dummy events that go before one restriction. They merge an extremity of each of 4,000 servers.
-const MAX_BEFORE_RESTRICTION: usize = 256;
-/// How often one request may seek the restrictions that it endangers, which can take a second.
-const MAX_SEARCHES_BEFORE_RESTRICTION: usize = 3;
-/// The dummy events also end once their merges have put so many events in conflict, which is some seconds of work.
-const MAX_CONFLICTS_BEFORE_RESTRICTION: u64 = 1 << 20;
-
-/// What the dummy events before one restriction have found out and used up.
-#[derive(Default)]
-struct MergesBefore {
-    /// How often the endangered restrictions have been sought, and the room's end at the last time.
-    searches: (usize, Position),
-    endangered: Option<Endangered>,
-    conflicts: u64,
-}
+use crate::{JobError, LiveRoom, Priority, RoomHandle};
 
 impl Author {
     /// Sends a dummy event whenever one is wanted. After a failure, events, feeds and templates
@@ -128,23 +110,6 @@ impl Author {
         }
     }
 
-    /// Before a `draft` that takes a moderator's power, merges the extremities that lack one of its restrictions,
-    /// which would otherwise be undone. Nobody may hold the draft up, so a failure is ignored.
-    pub(super) async fn merge_before(&self, room: &RoomHandle, draft: &Draft) {
-        if !draft.restricts() {
-            return;
-        }
-        let mut merges = MergesBefore::default();
-        for _ in 0..MAX_BEFORE_RESTRICTION {
-            let (draft, key) = (draft.clone(), self.key.clone());
-            let merge = move |room: &mut LiveRoom| {
-                Ok(merge_once_before(room, draft, &mut merges, &key)?.then_some(merges))
-            };
-            let Ok(Some(so_far)) = room.run(Priority::Live, merge).await else { return };
-            merges = so_far;
-        }
-    }
-
     /// Merges a room's ancient branches after a random delay. It begins again whenever a costly
     /// merge resolves, since that may be another resident's.
     pub async fn keep_merging_ancient_branches(self, room: RoomHandle) {
@@ -189,50 +154,6 @@ impl Author {
         }
         Ok(())
     }
-}
-
-/// Returns whether another dummy event may follow. None follows the merge of a distant state: each waits
-/// for a long turn of its own at every other resident, and the restriction waits for all. The work of a
-/// merge is no measure for that, since a few hundred joins side by side already make it large.
-fn merge_once_before(
-    room: &mut LiveRoom,
-    draft: Draft,
-    merges: &mut MergesBefore,
-    key: &SigningKey,
-) -> Result<bool, JobError> {
-    let conflicts_before = room.conflicts_met();
-    let (usual, mergeable) = room.present().parents_and_mergeable()?;
-    if mergeable.iter().all(|&tip| usual.contains(&room.id_at(tip))) {
-        return Ok(false);
-    }
-    let restriction = room.present().draft_on(usual, draft)?;
-    let endangered = match &mut merges.endangered {
-        Some(known) => known,
-        unknown => {
-            merges.searches = (merges.searches.0 + 1, room.end());
-            unknown.insert(Endangered::by(room, &restriction)?)
-        }
-    };
-    let tips = endangered.extremities_at_odds(room, &restriction, mergeable);
-    if tips.is_empty() {
-        // A restriction that has come meanwhile may be endangered too.
-        let (searches, searched) = merges.searches;
-        let has_more = searched.until(room.end()).any(|it| room.effect_at(it) == Effect::Restricts);
-        merges.endangered = None;
-        return Ok(has_more && searches < MAX_SEARCHES_BEFORE_RESTRICTION);
-    }
-    let parents = room.present().parents_for_merge_of(&tips)?;
-    let is_distant = room.is_costly(&parents)? || room.distance_from_present(&parents)? > 0;
-    let senders = [vec![restriction.sender().into()], room.present().dummy_senders()?].concat();
-    let mut unsigned = room.present().draft_dummy(senders, parents.clone());
-    for entry in Draft::dummy_entries(&restriction) {
-        if matches!(unsigned, Err(JobError::Forbidden(_))) {
-            unsigned = room.present().draft_on(parents.clone(), entry);
-        }
-    }
-    sign_and_admit(room, unsigned?, key)?;
-    merges.conflicts += room.conflicts_met().saturating_sub(conflicts_before);
-    Ok(!is_distant && merges.conflicts < MAX_CONFLICTS_BEFORE_RESTRICTION)
 }
 
 async fn until_quiet(room: &RoomHandle) {

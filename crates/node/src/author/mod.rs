@@ -185,6 +185,32 @@ impl Author {
         }
     }
 
+    /// Sends state events in one commit, and returns how many of them the rules have refused.
+    pub(crate) async fn send_all(
+        &self,
+        room: &RoomHandle,
+        drafts: Vec<Draft>,
+    ) -> Result<usize, JobError> {
+        room.keys().certify_own_key().await.map_err(uncertified)?;
+        let key = self.key.clone();
+        let save = move |room: &mut LiveRoom| {
+            let (mut last, mut refused) = (None, 0);
+            for draft in drafts {
+                match save_once(room, draft, None, &key) {
+                    Ok(event) => last = Some(event),
+                    Err(JobError::Forbidden(_)) => refused += 1,
+                    Err(error) => return Err(error),
+                }
+            }
+            Ok((last, refused))
+        };
+        let (last, refused) = room.run(Priority::Live, save).await?;
+        if let Some(last) = last {
+            self.replicas.save_copies_with_past(&last).await?;
+        }
+        Ok(refused)
+    }
+
     /// Whether a request is a retry of one whose event is in our copy of the room.
     pub async fn is_retry(
         &self,
@@ -270,7 +296,6 @@ impl Author {
             let note = move |room: &mut LiveRoom| retries::note(room, transaction, id);
             return room.run_admitted(priority, note).await.map(|()| invite);
         }
-        self.merge_before(room, &draft).await;
         match self.save(room, draft.clone(), transaction, planner).await {
             Err(refused) => {
                 let draft = memberships.authorised_join(room, draft, refused).await?;

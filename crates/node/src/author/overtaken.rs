@@ -3,14 +3,10 @@
 //! It does not descend from those events. So the resolution applies a demotion or a ban first, and
 //! then drops what the user has done meanwhile, such as banning somebody else. Even a message does
 //! that, if both the ban and the demotion have overtaken it: its fork puts them in conflict.
-//! So does a forward extremity that an event leaves out.
 //!
 //! The event can also replace a later restriction under its own key, on whichever parents it is made.
 
-use std::collections::HashMap;
-
 use roomstate_event::Pdu;
-use roomstate_protocol::parents::{Ancestors, Effect};
 use roomstate_room::{Position, check_with};
 
 use super::draft_of;
@@ -20,8 +16,6 @@ use crate::{JobError, LiveRoom};
 const MEMBER: &str = "m.room.member";
 /// With more events at stake, one of them is taken to be undone.
 const MAX_CHECKED: usize = 1024;
-/// So many of one sender's restrictions are looked at. They mostly descend from its earlier ones.
-const NEWEST_OF_SENDER: usize = 64;
 
 /// Whether a state event that `planned` could have descended from would be lost.
 pub(super) fn would_undo(room: &mut LiveRoom, planned: &Pdu) -> Result<bool, JobError> {
@@ -147,109 +141,6 @@ fn forbids_later(
         }
     }
     Ok(false)
-}
-
-/// The restrictions that a planned event would undo at a merge. Finding them takes a pass over the
-/// room and up to [`MAX_CHECKED`] events from the disk, so one request does that once.
-pub(super) enum Endangered {
-    None,
-    /// For each event from the `first` of them on, which of them it has, with one bit for each.
-    Few {
-        first: Position,
-        sets: Vec<u64>,
-    },
-    /// More than there are bits.
-    Many,
-}
-
-impl Endangered {
-    pub fn by(room: &mut LiveRoom, planned: &Pdu) -> Result<Self, JobError> {
-        let endangered = endangered_by(room, planned)?;
-        let Some(&first) = endangered.last() else { return Ok(Self::None) };
-        if endangered.len() > u64::BITS as usize {
-            return Ok(Self::Many);
-        }
-        let mut sets = Vec::new();
-        extend_sets(room, first, &mut sets, |event| {
-            endangered.iter().position(|&it| it == event).map_or(0, |bit| 1 << bit)
-        });
-        Ok(Self::Few { first, sets })
-    }
-
-    /// Those of the forward extremities `tips` whose merge with `planned` would undo one of them, since
-    /// only one of the two descends from it.
-    pub fn extremities_at_odds(
-        &mut self,
-        room: &LiveRoom,
-        planned: &Pdu,
-        mut tips: Vec<Position>,
-    ) -> Vec<Position> {
-        match self {
-            Self::None => tips.clear(),
-            Self::Few { first, sets } => {
-                extend_sets(room, *first, sets, |_| 0);
-                let parents = planned.prev_events().iter().filter_map(|id| room.position(id));
-                let ours = parents.fold(0, |ours, parent| ours | set_of(*first, sets, parent));
-                tips.retain(|&tip| set_of(*first, sets, tip) != ours);
-            }
-            Self::Many => {}
-        }
-        tips
-    }
-}
-
-/// Adds the sets of the events that have none yet: each has its `own` bit, and those of its parents.
-fn extend_sets(
-    room: &LiveRoom,
-    first: Position,
-    sets: &mut Vec<u64>,
-    own: impl Fn(Position) -> u64,
-) {
-    for event in (first + sets.len()).until(room.end()) {
-        let parents = room.prev_events_at(event);
-        sets.push(parents.fold(own(event), |set, parent| set | set_of(first, sets, parent)));
-    }
-}
-
-fn set_of(first: Position, sets: &[u64], event: Position) -> u64 {
-    if event < first { 0 } else { sets[event - first] }
-}
-
-/// The restrictions that are not allowed once `planned` is in force, newest first, and without those
-/// that another of them descends from.
-fn endangered_by(room: &mut LiveRoom, planned: &Pdu) -> Result<Vec<Position>, JobError> {
-    // No restriction rests on a join rule or an ACL.
-    let can_take_power = matches!(planned.event_type(), MEMBER | "m.room.power_levels");
-    if !can_take_power || removes_plain_user(room, planned)? {
-        return Ok(Vec::new());
-    }
-    let mut counts = HashMap::<_, usize>::new();
-    let is_among_newest = |&event: &Position| {
-        *counts.entry(room.sender_at(event)).and_modify(|it| *it += 1).or_default()
-            < NEWEST_OF_SENDER
-    };
-    let restrictions =
-        room.all_positions().rev().filter(|&it| room.effect_at(it) == Effect::Restricts);
-    let at_stake = at_stake(room, planned, restrictions.filter(is_among_newest));
-    let oldest = at_stake.last().copied().unwrap_or_default();
-    let (mut endangered, mut covered) = (Vec::new(), Ancestors::default());
-    for (checked, event) in at_stake.into_iter().enumerate() {
-        if !covered.contains(event) && (checked == MAX_CHECKED || forbids(room, planned, event)?) {
-            covered.add(&[event], |it| room.prev_events_at(it).filter(|&parent| parent >= oldest));
-            endangered.push(event);
-        }
-    }
-    Ok(endangered)
-}
-
-/// Whether `planned` is about the membership of a user who has no power to restrict others.
-fn removes_plain_user(room: &mut LiveRoom, planned: &Pdu) -> Result<bool, JobError> {
-    let Some(user) = planned.state_key().filter(|_| planned.event_type() == MEMBER) else {
-        return Ok(false);
-    };
-    let (entries, create_id) = (auth_events_of(room, planned)?, room.create_id());
-    let levels = entries.iter().find(|it| it.event_type() == "m.room.power_levels");
-    Ok(!Levels { levels, create: &room.held(&create_id)? }.lets_restrict(user))
 }
 
 fn forbids(room: &mut LiveRoom, planned: &Pdu, later: Position) -> Result<bool, JobError> {

@@ -247,7 +247,6 @@ impl Planner {
             Err(error) => return Err(error),
         }
         let (unsent, planner) = (self.void(&event, None).await?, self.clone());
-        self.author.merge_before(room, &draft).await;
         // One job chooses the parents and admits the event, so nothing can overtake it again.
         let save = move |room: &mut LiveRoom| {
             unsent.keep();

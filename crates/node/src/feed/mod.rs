@@ -61,6 +61,7 @@ impl Feeds {
             .route("/_roomstate/v1/rooms/{room_id}/feed", post(requests::feed))
             .route("/_roomstate/v1/rooms/{room_id}/page", post(requests::page))
             .route("/_roomstate/v1/rooms/{room_id}/chunks", post(requests::chunks))
+            .route("/_roomstate/v1/rooms/{room_id}/banned", post(requests::banned))
             .route("/_roomstate/v1/rooms/{room_id}/changes", post(requests::changes))
             .route("/_roomstate/v1/rooms/{room_id}/history", post(requests::history))
             .route("/_roomstate/v1/rooms/{room_id}/ancestry", post(requests::ancestry))

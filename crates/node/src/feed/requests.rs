@@ -21,9 +21,9 @@ use roomstate_protocol::admission::{Sender, Source};
 use roomstate_protocol::budget::Cost;
 use roomstate_protocol::feed::publisher::Subscriber;
 use roomstate_protocol::feed::wire::{
-    self, AncestryRequest, Changes, ChangesRequest, ChunksRequest, MAX_CHANGES, MAX_CHUNKS,
-    MAX_DELIVERED, MAX_JUDGED, MAX_PAGE_STARTS, MAX_SENT, MAX_WITNESSES, PageRequest, Place,
-    PlaceRequest, Receipt, Sent, SentPlace, Shown, ShownRequest, Subscription,
+    self, AncestryRequest, BannedRequest, Changes, ChangesRequest, ChunksRequest, MAX_CHANGES,
+    MAX_CHUNKS, MAX_DELIVERED, MAX_JUDGED, MAX_PAGE_STARTS, MAX_SENT, MAX_WITNESSES, PageRequest,
+    Place, PlaceRequest, Receipt, Sent, SentPlace, Shown, ShownRequest, Subscription,
 };
 use roomstate_protocol::witness::{MAX_QUESTION_HEADS, Question};
 use tokio::sync::oneshot;
@@ -36,7 +36,7 @@ use crate::join::loss_of_membership;
 use crate::join::resident::MatrixRelay;
 use crate::keys::{Unverified, Verified};
 use crate::proving::Reader;
-use crate::rooms::{Access, Delivery, precede_first_loss};
+use crate::rooms::{Access, Delivery, banned_users, precede_first_loss};
 use crate::{JobError, LiveRoom, Priority, RoomHandle, errors};
 
 const TIMERS: Timers = Timers::DEFAULT;
@@ -168,6 +168,23 @@ pub(super) async fn changes(
     };
     let entries = room.run_as(request.sender(), Priority::Live, job).await?;
     Ok(Json(Changes { entries }))
+}
+
+/// Names the banned users, for a member that is to send a moderator's bans again.
+pub(super) async fn banned(
+    State(feeds): State<Feeds>,
+    Path(room_id): Path<RoomId>,
+    request: Signed,
+) -> Result<Json<Vec<String>>, MatrixError> {
+    let (BannedRequest { at, sender: moderator }, room) = (request.json()?, feeds.room(&room_id)?);
+    let (at, sender) = (At::from(at), request.sender());
+    require_at_most(at.events().len(), MAX_QUESTION_HEADS, "heads")?;
+    until_resolved(&room, at.events().into()).await?;
+    let job = move |room: &mut LiveRoom| {
+        require_readable(room, &sender, &at)?;
+        banned_users(room, &at, moderator.as_deref())
+    };
+    Ok(Json(room.run_as(request.sender(), Priority::Live, job).await?))
 }
 
 /// Streams a certificate on the `history` basis, for the link in one of a member's answers.

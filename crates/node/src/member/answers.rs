@@ -239,8 +239,21 @@ impl Inner {
 }
 
 impl Member {
-    /// The events of some entries of a state, as far as it has them.
+    /// Like [`proven_entries`](Self::proven_entries) for the current state, whose entries are remembered.
     pub(super) async fn fetch_entries(
+        &self,
+        at: &At,
+        state_hash: Hash,
+        keys: &[(String, String)],
+    ) -> Result<Vec<Pdu>, MemberError> {
+        let events = self.proven_entries(at, state_hash, keys).await?;
+        self.known_entries.lock().retain(|key, _| !keys.contains(key));
+        events.iter().for_each(|event| self.remember_entry(event.clone()));
+        Ok(events)
+    }
+
+    /// The events of some entries of a state, as far as it has them.
+    pub(crate) async fn proven_entries(
         &self,
         at: &At,
         state_hash: Hash,
@@ -250,10 +263,7 @@ impl Member {
             roomstate_certificate::chunk::Range::entry(event_type, state_key)
         };
         let chunks = self.chunks(at, state_hash, &Vec::from_iter(keys.iter().map(range))).await?;
-        let events = Vec::from_iter(chunks.into_iter().flatten().flat_map(|chunk| chunk.events));
-        self.known_entries.lock().retain(|key, _| !keys.contains(key));
-        events.iter().for_each(|event| self.remember_entry(event.clone()));
-        Ok(events)
+        Ok(chunks.into_iter().flatten().flat_map(|chunk| chunk.events).collect())
     }
 }
 

@@ -7,6 +7,7 @@
 
 mod ancestry;
 mod answers;
+mod banned;
 mod bans;
 mod blanks;
 mod delivery;

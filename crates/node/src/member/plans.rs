@@ -51,7 +51,7 @@ impl Member {
         before: &View,
     ) -> Result<Option<Made>, MemberError> {
         let mark = Some(planner.transaction());
-        let made = self.make_after_merging(&draft_of(void), mark, true).await?;
+        let made = self.make(draft_of(void), mark, true).await?;
         // Only now does the view have all that the new event descends from.
         if restricts(void) && self.is_superseded(void, before).await? {
             return Ok(None);

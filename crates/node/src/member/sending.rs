@@ -77,6 +77,13 @@ impl Member {
         }
     }
 
+    /// Waits until the outbox is at most half full, so that a long series of events leaves room for others.
+    pub(crate) async fn until_outbox_has_room(&self) -> Result<(), MemberError> {
+        let has_room = |view: &View| (view.outbox.len() <= MAX_DELIVERED / 2).then_some(());
+        let waiting = timeout(TIMERS.member_patience, self.until(has_room));
+        waiting.await.map_err(|_| MemberError::OutboxFull)
+    }
+
     async fn make_once(
         &self,
         draft: Draft,
@@ -95,7 +102,7 @@ impl Member {
                 return Ok(Made::New(earlier));
             }
             let before = self.view.borrow().clone();
-            let event = match self.make_after_merging(&draft, transaction, is_sure).await? {
+            let event = match self.make(draft.clone(), transaction, is_sure).await? {
                 Made::New(event) => event,
                 in_force => return Ok(in_force),
             };

@@ -4,6 +4,7 @@
 //! sits behind a [`RoomHandle`], which queues jobs for it and borrows a thread only while there
 //! are some. An idle room costs no thread, and a busy one holds up nobody else.
 
+mod banned;
 mod commits;
 mod completeness;
 mod context;
@@ -39,6 +40,7 @@ use roomstate_room::{Answer, MemoryLog, Room};
 use roomstate_store::Loss;
 use tokio::sync::mpsc;
 
+pub(crate) use self::banned::banned_users;
 pub use self::commits::{Commit, Commits};
 pub use self::completeness::{Completeness, remaining_without_us, require_not_left_behind};
 pub(crate) use self::completeness::{

@@ -49,11 +49,6 @@ pub enum Hold {
     /// The heads may lack a ban or the like, which a state event on them could undo.
     #[error("this server's witnesses have not confirmed its view of that room lately")]
     Stale,
-    /// The event cannot cite all the heads, and could undo a ban on one that it leaves out.
-    #[error(
-        "that event has to wait until a user who may send messages has merged the room's forward extremities"
-    )]
-    Unmerged,
 }
 
 impl Recency {

@@ -203,6 +203,16 @@ pub struct Changes {
     pub entries: Option<Vec<(String, String)>>,
 }
 
+/// The body of `POST …/banned`. The response is a list of the users who are banned in a state.
+/// Nothing proves it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct BannedRequest {
+    /// Which state.
+    pub at: crate::witness::Question,
+    /// Only the bans that this user has sent.
+    pub sender: Option<String>,
+}
+
 /// The body of `POST …/place`, by which a member asks a witness how it stands in the room. It is also
 /// that of `POST …/joined`, whose response is a boolean: whether the join's user is in the room.
 #[derive(Clone, Debug, Serialize, Deserialize)]

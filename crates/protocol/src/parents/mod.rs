@@ -442,12 +442,6 @@ impl Parents {
             }
             self.wants_dummy_event = true;
         }
-        self.without_due_merge(now, room)
-    }
-
-    /// The same if no merge were due. Asking for these puts none off.
-    pub fn without_due_merge(&mut self, now: Time, room: &mut impl Graph) -> Vec<Position> {
-        self.choose(now, room);
         let brings_much = self.unmerged_own().any(|event| self.deferred.is_large(event));
         self.has_merged_amid_backlog |= brings_much && self.is_amid_backlog(now);
         let far = if self.unmerged_own().next().is_some() { Far::Own(&[]) } else { Far::None };
@@ -467,28 +461,6 @@ impl Parents {
     /// The `prev_events` for a new event that merges the far branches, whether or not that is due.
     pub fn for_merge(&mut self, now: Time, room: &mut impl Graph) -> Vec<Position> {
         self.merge(now, room, Far::All)
-    }
-
-    /// The forward extremities that are worth merging out of turn, oldest first. Half a backlog is not,
-    /// since its rest would still lack all that is ours.
-    pub fn mergeable(&self, now: Time, room: &impl Graph) -> Vec<Position> {
-        let is_backlog = |tip| self.is_amid_backlog(now) && self.deferred.is_large(tip);
-        let mut tips = room.forward_extremities();
-        tips.retain(|&tip| !is_backlog(tip) && !self.held_back.contains(tip));
-        tips
-    }
-
-    /// The `prev_events` for an event that merges as many of those `tips` as fit, however far they are.
-    pub fn for_merge_of(
-        &mut self,
-        now: Time,
-        room: &mut impl Graph,
-        tips: &[Position],
-    ) -> Vec<Position> {
-        self.choose(now, room);
-        let mut tips = origins_in_turn(room, tips);
-        tips.truncate(MAX_PREV_EVENTS + MAX_CHOSEN);
-        self.extend(room, MAX_PREV_EVENTS, Far::Own(&tips))
     }
 
     /// While other servers' large merges are waiting to be worked out, ours leaves the lagging

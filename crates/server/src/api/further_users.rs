@@ -24,7 +24,7 @@ pub(super) async fn join(
 ) -> Result<JoinStatus, MatrixError> {
     let event = match membership(server, room_id, user).await? {
         Some(event) if membership_of(&event).as_deref() == Some("join") => event,
-        _ => send_event(server, room_id, Change::Join.draft(user), None).await?.0,
+        _ => send_event(server, room_id, Change::Join.draft(user), None, false).await?.0,
     };
     let at = At::Event(event.id());
     let Some(member) = server.members.in_charge(room_id) else {

@@ -36,6 +36,9 @@ pub(super) struct ChangeMembership {
     #[serde(alias = "transaction_id")]
     #[schema(min_length = 1, max_length = 255)]
     txn_id: Option<String>,
+    /// As for sending an event.
+    #[schema(default = true)]
+    renew_bans: Option<bool>,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -66,8 +69,16 @@ pub(super) async fn change(
     Path(room_id): Path<RoomId>,
     body: Body,
 ) -> Result<Json<Sent>, MatrixError> {
-    let ChangeMembership { user_id, membership, sender, reason, displayname, mut via, txn_id } =
-        json_body(body).await?;
+    let ChangeMembership {
+        user_id,
+        membership,
+        sender,
+        reason,
+        displayname,
+        mut via,
+        txn_id,
+        renew_bans,
+    } = json_body(body).await?;
     let sender = sender.unwrap_or_else(|| user_id.clone());
     let own_change = Change::named(&membership).filter(|_| sender == user_id);
     let fields =
@@ -84,7 +95,7 @@ pub(super) async fn change(
         }
     }
     if via.is_empty() {
-        return send_draft(&server, &room_id, draft, txn_id.as_deref()).await;
+        return send_draft(&server, &room_id, draft, txn_id.as_deref(), renew_bans).await;
     }
     let change = own_change.ok_or_else(|| {
         MatrixError::invalid_param(

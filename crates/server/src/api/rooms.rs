@@ -12,6 +12,7 @@ use roomstate_event::{EventId, Pdu, RoomId, RoomVersion, ServerName};
 use roomstate_federation::MatrixError;
 use roomstate_matrix::{MEMBER, Stripped, change_as_member};
 use roomstate_node::member::MemberError;
+use roomstate_node::renewal::Renewed;
 use roomstate_node::{Draft, NewRoom, RoomHandle, Standing};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -114,6 +115,10 @@ pub(super) struct SendEvent {
     #[serde(alias = "transaction_id")]
     #[schema(min_length = 1, max_length = 255)]
     txn_id: Option<String>,
+    /// If the event takes a moderator's power, its sender also sends that moderator's bans, ACL and join
+    /// rules again, so that no state reset can undo them. False declines that, as for a rogue's bans.
+    #[schema(default = true)]
+    renew_bans: Option<bool>,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -128,6 +133,9 @@ pub(super) struct Sent {
     /// After a knock through another server, what that says about the room. It is not verified.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     room_state: Vec<Stripped>,
+    /// What was sent again, because the event has taken a moderator's power.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    renewed: Option<Renewed>,
 }
 
 /// The rooms that this server holds
@@ -234,9 +242,10 @@ pub(super) async fn send(
     Path(room_id): Path<RoomId>,
     body: Body,
 ) -> Result<Json<Sent>, MatrixError> {
-    let SendEvent { sender, event_type, state_key, content, txn_id } = json_body(body).await?;
+    let SendEvent { sender, event_type, state_key, content, txn_id, renew_bans } =
+        json_body(body).await?;
     let draft = Draft { sender, event_type, state_key, content: content.get().into() };
-    send_draft(&server, &room_id, draft, txn_id.as_deref()).await
+    send_draft(&server, &room_id, draft, txn_id.as_deref(), renew_bans).await
 }
 
 pub(super) async fn send_draft(
@@ -244,14 +253,32 @@ pub(super) async fn send_draft(
     room_id: &RoomId,
     draft: Draft,
     txn_id: Option<&str>,
+    renew_bans: Option<bool>,
 ) -> Result<Json<Sent>, MatrixError> {
-    let (event, copies) = send_event(server, room_id, draft, txn_id).await?;
-    Sent::of(&event, copies, Vec::new())
+    let (event, copies, renewed) =
+        send_event(server, room_id, draft, txn_id, renew_bans.unwrap_or(true)).await?;
+    Ok(Json(Sent { renewed, ..Sent::of(&event, copies, Vec::new())?.0 }))
 }
 
 /// Sends as a member or as a resident, whichever this server is in that room. Returns the event,
-/// and how many replicas have it.
+/// how many replicas have it, and what was renewed if it has taken a moderator's power.
 pub(super) async fn send_event(
+    server: &Arc<Server>,
+    room_id: &RoomId,
+    draft: Draft,
+    txn_id: Option<&str>,
+    renews_bans: bool,
+) -> Result<(Pdu, usize, Option<Renewed>), MatrixError> {
+    let renewal = if renews_bans { server.renewals.prepare(room_id, &draft).await? } else { None };
+    let (event, copies) = send_alone(server, room_id, draft, txn_id).await?;
+    let renewed = match renewal {
+        Some(renewal) => renewal.run(&event).await?,
+        None => None,
+    };
+    Ok((event, copies, renewed))
+}
+
+async fn send_alone(
     server: &Arc<Server>,
     room_id: &RoomId,
     draft: Draft,
@@ -289,6 +316,12 @@ impl Sent {
         copies: usize,
         room_state: Vec<Stripped>,
     ) -> Result<Json<Self>, MatrixError> {
-        Ok(Json(Self { event_id: event.id(), event: event.into(), copies, room_state }))
+        Ok(Json(Self {
+            event_id: event.id(),
+            event: event.into(),
+            copies,
+            room_state,
+            renewed: None,
+        }))
     }
 }

@@ -196,6 +196,13 @@ impl Present<'_> {
         merged.into_iter().chain(unmerged).map(|it| Ok(room.event_at(it)?)).collect()
     }
 
+    /// The restrictions that the chosen parents lack, and that no other has replaced.
+    pub(crate) fn restricting_entries(&mut self) -> Result<Vec<Position>, JobError> {
+        let (view, room) = self.view()?;
+        let stands = |&it: &Position| room.restricted_by(&view.restrictions, it) == Some(it);
+        Ok(view.restrictions.events().iter().copied().filter(stands).collect())
+    }
+
     /// The restriction that is in force under an event's key, if the chosen parents lack it.
     pub(crate) fn unmerged_restriction_under(
         &mut self,

@@ -4,7 +4,6 @@ use roomstate_event::{EventId, Pdu};
 use roomstate_federation::now;
 use roomstate_protocol::feed::wire::MAX_HEADS;
 use roomstate_room::Position;
-use serde_json::json;
 
 use super::{Draft, Present, held};
 use crate::JobError;
@@ -19,22 +18,6 @@ impl Draft {
     pub fn dummy(sender: String) -> Self {
         let event_type = "org.matrix.dummy_event".into();
         Self { sender, event_type, state_key: None, content: "{}".into() }
-    }
-
-    /// What can take its place before a `restriction` whose sender may send no messages: a ban of a user
-    /// who cannot exist, or else an entry that means nothing. Neither takes anything from anybody.
-    pub(crate) fn dummy_entries(restriction: &Pdu) -> [Self; 2] {
-        // An entry is not sent again with the same content.
-        let (reason, nonce) = ("Merges forward extremities", restriction.id().to_string());
-        let dummy = Self::dummy(restriction.sender().into());
-        let ban = Self {
-            event_type: "m.room.member".into(),
-            state_key: Some("@nobody:roomstate.invalid".into()),
-            content: json!({"membership": "ban", "reason": reason, "nonce": nonce}).to_string(),
-            ..dummy.clone()
-        };
-        let content = json!({"nonce": nonce}).to_string();
-        [ban, Self { state_key: Some(String::new()), content, ..dummy }]
     }
 }
 
@@ -70,23 +53,6 @@ impl Present<'_> {
             Err(JobError::Forbidden(_)) => Ok(false),
             outcome => outcome.map(|_| true),
         }
-    }
-
-    /// The parents of a user's event if no merge were due, and all forward extremities that could be merged.
-    pub(crate) fn parents_and_mergeable(
-        &mut self,
-    ) -> Result<(Vec<EventId>, Vec<Position>), JobError> {
-        let usual = self.derive(|parents, graph| parents.without_due_merge(now().time, graph))?;
-        let (parents, graph) = self.parts();
-        Ok((usual, parents.mergeable(now().time, &graph)))
-    }
-
-    /// The `prev_events` for a dummy event that merges some of these `tips`.
-    pub(crate) fn parents_for_merge_of(
-        &mut self,
-        tips: &[Position],
-    ) -> Result<Vec<EventId>, JobError> {
-        self.derive(|parents, graph| parents.for_merge_of(now().time, graph, tips))
     }
 
     /// The oldest forward extremity that `heads` leave out, if a feed should have had it by now.

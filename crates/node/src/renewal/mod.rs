@@ -1,0 +1,269 @@
+//! Sending a moderator's bans again when one of our users takes its power.
+//!
+//! State resolution judges a ban anew whenever a fork puts it in conflict, and drops it if its sender has
+//! lost the power by then. Anybody can make such a fork at any time. So the user who removes or demotes a
+//! moderator *renews* its bans, its ACL and its join rules: it sends them again under its own name.
+//!
+//! The *removal* goes first, so that no number of bans can put it off. It may undo them at once, so the
+//! place where they still stand is stored before it. From that row the work goes on after a crash. Nothing
+//! counts the progress: an entry that has been renewed needs no renewal.
+
+mod choice;
+mod view;
+
+use std::collections::HashSet;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use roomstate_certificate::At;
+use roomstate_event::{EventId, Pdu, RoomId, json};
+use roomstate_protocol::{Backoff, Timers};
+use serde::{Deserialize, Serialize};
+use tokio::sync::oneshot;
+use tokio::time::{sleep, timeout};
+use utoipa::ToSchema;
+
+use self::choice::{LEVELS, MEMBER, Removal, SETTINGS, key_of, renewal_of, was_dropped};
+use self::view::{Key, RoomView, Snapshot};
+use crate::author::draft_of;
+use crate::author::retries::{Digest, Turns, digest};
+use crate::directory::Directory;
+use crate::member::Members;
+use crate::rooms::Levels;
+use crate::{Author, Draft, JobError, Records, Stop};
+
+/// The unfinished renewals, each under a random key.
+const TABLE: &str = "renewals";
+/// So many entries are read and sent at once. Other jobs get their turn in between.
+const BATCH: usize = 64;
+
+/// Renews bans, as a resident or as a member. Cheap to clone.
+#[derive(Clone)]
+pub struct Renewals {
+    directory: Directory,
+    members: Members,
+    author: Author,
+    records: Records,
+    stop: Stop,
+    /// One renewal works on a room at a time, so that a retry finds the first request's events.
+    turns: Arc<Turns>,
+}
+
+/// How far the renewal of a moderator's bans, ACL and join rules has come.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, ToSchema)]
+pub struct Renewed {
+    /// How many were sent again.
+    pub sent: usize,
+    /// How many the sender may not send. A state reset can still undo those.
+    pub refused: usize,
+    /// Whether more are to come. The server goes on by itself, also after a restart.
+    pub unfinished: bool,
+}
+
+/// A stored renewal whose removal is about to be sent. If it is dropped, the state shows whether that was.
+pub struct Renewal {
+    renewals: Renewals,
+    row: Option<Row>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Row {
+    id: [u8; 16],
+    room_id: RoomId,
+    key: Key,
+    /// The [`fingerprint`] of the request.
+    request: Digest,
+    before: Snapshot,
+    /// Unknown until its request has succeeded.
+    removal: Option<EventId>,
+}
+
+impl Renewals {
+    /// Renewals that are kept in `records`, and that run until `stop`.
+    pub fn new(
+        directory: Directory,
+        members: Members,
+        author: Author,
+        records: Records,
+        stop: Stop,
+    ) -> Self {
+        Self { directory, members, author, records, stop, turns: Arc::default() }
+    }
+
+    /// Goes on with the renewals that a restart has interrupted.
+    pub async fn resume(self) {
+        let rows = self.records.run(|records| {
+            let mut rows = Vec::<Row>::new();
+            records.each(TABLE, |_, json| rows.extend(serde_json::from_slice(json).ok()))?;
+            Ok(rows)
+        });
+        for row in rows.await.into_iter().flatten() {
+            self.start(row, Arc::default());
+        }
+    }
+
+    /// Stores a renewal, if a draft may take a moderator's power. Call it before sending that draft.
+    pub async fn prepare(
+        &self,
+        room_id: &RoomId,
+        draft: &Draft,
+    ) -> Result<Option<Renewal>, JobError> {
+        let key = (draft.event_type.clone(), draft.state_key.clone().unwrap_or_default());
+        if !draft.restricts() || ![MEMBER, LEVELS].contains(&&*key.0) {
+            return Ok(None);
+        }
+        self.author.require_own_user(&draft.sender)?;
+        // Sending says what is wrong with the room, or answers a former member's retry.
+        let Ok(view) = self.view(room_id) else { return Ok(None) };
+        if key.0 == MEMBER {
+            let levels = view.known_levels().await?;
+            let may_restrict = |levels| {
+                Levels { levels: Some(levels), create: view.create() }.lets_restrict(&key.1)
+            };
+            if !levels.is_empty() && !levels.iter().any(may_restrict) {
+                return Ok(None);
+            }
+        }
+        let (request, before) = (fingerprint(draft), view.snapshot().await?);
+        let (id, room_id) = (rand::random(), room_id.clone());
+        let row = Row { id, room_id, key, request, before, removal: None };
+        let renewal = Renewal { renewals: self.clone(), row: Some(row.clone()) };
+        self.store(row).await.map(|()| Some(renewal))
+    }
+
+    fn view(&self, room_id: &RoomId) -> Result<RoomView, JobError> {
+        Ok(match self.members.in_charge(room_id) {
+            Some(member) => RoomView::Member(member),
+            None => RoomView::Resident(self.directory.room(room_id)?, self.author.clone()),
+        })
+    }
+
+    async fn store(&self, row: Row) -> Result<(), JobError> {
+        self.records.run(move |it| it.put(TABLE, &row.id, &serde_json::to_vec(&row)?)).await
+    }
+
+    /// Works on a row until it is done, or can never be. The receiver hears of that.
+    fn start(&self, row: Row, tally: Arc<Mutex<Renewed>>) -> oneshot::Receiver<()> {
+        let (renewals, (done, until_done)) = (self.clone(), oneshot::channel());
+        self.stop.spawn(async move {
+            let mut backoff = Backoff::new(&Timers::DEFAULT.retry);
+            loop {
+                let sent_before = tally.lock().sent;
+                let Err(error) = renewals.renew(&row, &tally).await else { break };
+                let (room, is_final) = (row.room_id.as_str(), error.retry_after().is_none());
+                tracing::warn!(room, %error, is_final, "cannot renew a moderator's bans");
+                if is_final {
+                    tally.lock().refused += 1;
+                    break;
+                } else if tally.lock().sent > sent_before {
+                    backoff.reset();
+                }
+                let pause = backoff.fail(&mut rand::rng());
+                sleep(pause).await;
+            }
+            let _ = renewals.records.run(move |records| records.delete(TABLE, &row.id)).await;
+            let _ = done.send(());
+        });
+        until_done
+    }
+
+    async fn renew(&self, row: &Row, tally: &Mutex<Renewed>) -> Result<(), JobError> {
+        let _turn = self.turns.take(digest(&row.room_id)).await;
+        let view = self.view(&row.room_id)?;
+        let event = match row.removal {
+            Some(id) => view.events(vec![id]).await?,
+            None => {
+                let mut entry = view.present_entries(vec![row.key.clone()]).await?;
+                entry.retain(|it| fingerprint(&draft_of(it)) == row.request);
+                entry
+            }
+        };
+        let Some(event) = event.into_iter().next() else { return Ok(()) };
+        let Some(removal) = Removal::of(&view, event).await? else { return Ok(()) };
+        tally.lock().refused = 0;
+        let mut pass = Pass { view: &view, removal: &removal, tally, handled: HashSet::new() };
+        for ids in row.before.unmerged.chunks(BATCH) {
+            pass.renew(view.events(ids.into()).await?).await?;
+        }
+        // The removal has what came after the snapshot, and may lack heads of it.
+        for at in [At::Event(removal.event.id()), At::heads(row.before.heads.iter().copied())] {
+            let users = view.banned_users(&at, removal.removed_user()).await?;
+            let settings = SETTINGS.map(|event_type| (event_type.into(), String::new()));
+            let keys = settings.into_iter().chain(users.into_iter().map(|it| (MEMBER.into(), it)));
+            let keys = Vec::from_iter(keys.filter(|key| !pass.handled.contains(key)));
+            let state = view.state_at(at).await?;
+            for keys in keys.chunks(BATCH) {
+                pass.renew(view.entries(&state, keys.into()).await?).await?;
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Renewal {
+    /// Renews what the `removal` puts at risk. A long renewal goes on after this has returned.
+    pub async fn run(mut self, removal: &Pdu) -> Result<Option<Renewed>, JobError> {
+        let Some(row) = &mut self.row else { return Ok(None) };
+        row.removal = Some(removal.id());
+        let row = row.clone();
+        self.renewals.store(row.clone()).await?;
+        self.row = None;
+        let tally = Arc::default();
+        let until_done = self.renewals.start(row, Arc::clone(&tally));
+        let is_done =
+            matches!(timeout(Timers::DEFAULT.member_patience, until_done).await, Ok(Ok(())));
+        let renewed = Renewed { unfinished: !is_done, ..*tally.lock() };
+        Ok(Some(renewed).filter(|it| *it != Renewed::default()))
+    }
+}
+
+impl Drop for Renewal {
+    fn drop(&mut self) {
+        if let Some(row) = self.row.take() {
+            self.renewals.start(row, Arc::default());
+        }
+    }
+}
+
+/// One attempt at a renewal.
+struct Pass<'a> {
+    view: &'a RoomView,
+    removal: &'a Removal,
+    tally: &'a Mutex<Renewed>,
+    handled: HashSet<Key>,
+}
+
+impl Pass<'_> {
+    /// Renews those of the `entries` from before the removal that need it.
+    async fn renew(&mut self, entries: Vec<Pdu>) -> Result<(), JobError> {
+        let mut entries = self.removal.endangered(self.view, entries).await?;
+        entries.retain(|it| self.handled.insert(key_of(it)));
+        if entries.is_empty() {
+            return Ok(());
+        }
+        let present = self.view.present_entries(entries.iter().map(key_of).collect()).await?;
+        let (mut drafts, mut blanks) = (Vec::new(), 0);
+        for entry in &entries {
+            let entry = match present.iter().find(|it| key_of(it) == key_of(entry)) {
+                Some(present) if self.removal.endangers(present) => present,
+                Some(present) if !was_dropped(self.view, entry, present).await? => continue,
+                _ => entry,
+            };
+            match renewal_of(entry, self.removal.event.sender()) {
+                Some(draft) => drafts.push(draft),
+                None => blanks += 1,
+            }
+        }
+        let count = drafts.len();
+        let refused = self.view.send_all(drafts).await?;
+        let mut tally = self.tally.lock();
+        (tally.sent, tally.refused) =
+            (tally.sent + count - refused, tally.refused + refused + blanks);
+        Ok(())
+    }
+}
+
+/// Tells the event of a request from another under the same key.
+fn fingerprint(draft: &Draft) -> Digest {
+    digest(&(&draft.sender, json::canonical(draft.content.as_bytes()).ok()))
+}
