@@ -48,7 +48,7 @@ impl Member {
         let (mut users, mut witnesses) = (BTreeSet::new(), Vec::from_iter(self.witnesses()));
         for _ in 0..self.policy.threshold() {
             let (witness, listed) =
-                self.ask_in_order(witnesses.clone(), TIMERS.member_hedge, ask).await?;
+                self.ask_in_order(witnesses.clone(), TIMERS.feed.member_hedge, ask).await?;
             witnesses.retain(|name| *name != witness);
             users.extend(listed);
         }

@@ -80,7 +80,7 @@ impl Member {
     /// Waits until the outbox is at most half full, so that a long series of events leaves room for others.
     pub(crate) async fn until_outbox_has_room(&self) -> Result<(), MemberError> {
         let has_room = |view: &View| (view.outbox.len() <= MAX_DELIVERED / 2).then_some(());
-        let waiting = timeout(TIMERS.member_patience, self.until(has_room));
+        let waiting = timeout(TIMERS.feed.member_patience, self.until(has_room));
         waiting.await.map_err(|_| MemberError::OutboxFull)
     }
 

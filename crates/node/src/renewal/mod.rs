@@ -211,7 +211,7 @@ impl Renewal {
         let tally = Arc::default();
         let until_done = self.renewals.start(row, Arc::clone(&tally));
         let is_done =
-            matches!(timeout(Timers::DEFAULT.member_patience, until_done).await, Ok(Ok(())));
+            matches!(timeout(Timers::DEFAULT.feed.member_patience, until_done).await, Ok(Ok(())));
         let renewed = Renewed { unfinished: !is_done, ..*tally.lock() };
         Ok(Some(renewed).filter(|it| *it != Renewed::default()))
     }
