@@ -55,6 +55,33 @@ class Scene:
         throughout(3, check)
 
 
+def outlasts_demotion(remove):
+    """A moderator removes the server, and is demoted later. Then a message wakes that the server had left waiting. In the control the moderator keeps its power."""
+    it = Scene()
+    with set_up():
+        server, room, moderator = it.server, it.room, f"@moderator:{it.server.name}"
+        it.change(it.second, "leave", it.rules, [it.levels, it.joined])
+        server.set_membership(room, moderator, "invite")
+        server.set_membership(room, moderator, "join")
+        parent = it.message(server.send(room, "m.room.power_levels", {"users": {moderator: 50}}, state_key=""))
+        it.evil.push(server, [it.message(event_id(parent))])
+        remove(it, moderator)
+        server.send(room, "m.room.power_levels", {"users": {moderator: 60 if CONTROL else 0}}, state_key="")
+        it.shut_out()
+        it.wake(parent)
+    it.require_shut_out()
+
+
+def ban_outlasts_its_moderator_s_demotion():
+    """The moderator bans the server's only user."""
+    outlasts_demotion(lambda it, moderator: it.server.set_membership(it.room, it.evil.user, "ban", sender=moderator))
+
+
+def acl_outlasts_its_moderator_s_demotion():
+    """The moderator denies the server."""
+    outlasts_demotion(lambda it, moderator: it.server.send(it.room, "m.room.server_acl", {"allow": ["*"], "deny": [it.evil.host]}, state_key="", sender=moderator))
+
+
 def withheld_invite_lets_nobody_in_after_a_ban():
     """The second user invites a third before it leaves, and that invite is the withheld parent of a message. It comes after the ban, and the
     third user joins. In the control the withheld parent is a message."""
@@ -125,5 +152,5 @@ def kick_outlasts_a_withheld_join_and_a_leave():
     kick_outlasts(with_leave=True)
 
 
-run([withheld_invite_lets_nobody_in_after_a_ban, join_in_a_crowd_does_not_come_back_after_a_ban,
-     kick_outlasts_a_withheld_join, kick_outlasts_a_withheld_join_and_a_leave], seconds=120)
+run([ban_outlasts_its_moderator_s_demotion, acl_outlasts_its_moderator_s_demotion, withheld_invite_lets_nobody_in_after_a_ban,
+     join_in_a_crowd_does_not_come_back_after_a_ban, kick_outlasts_a_withheld_join, kick_outlasts_a_withheld_join_and_a_leave], seconds=120)
