@@ -2,7 +2,7 @@
 from lib.federation import Server, in_room
 from lib.hostile import Hostile, event_id
 from lib.members import Room
-from lib.scenarios import CONTROL, eventually, require, run, set_up, throughout
+from lib.scenarios import CONTROL, eventually, must_hold, require, run, set_up, throughout
 
 VICTIM = "@victim:x.invalid"
 
@@ -13,6 +13,7 @@ def joins_on(other, room, parent, count):
             for user in users]
 
 
+@must_hold
 def ban_by_a_user_who_can_send_nothing_else_undoes_no_ban():
     """A moderator bans a user on one of 40 heads that nobody may merge. A member's user, who may neither speak nor set state, and
     does not outrank `users_default`, bans that moderator. The first ban must stay. In the control that user may set state."""
@@ -57,6 +58,7 @@ def require_that_banning_undoes_nothing(admin, room, moderator, events):
     throughout(3, lambda: require(admin.membership(room, VICTIM) == "ban", "the first ban is undone"))
 
 
+@must_hold
 def ban_of_a_moderator_in_a_large_crowd_undoes_no_ban():
     """A resident has 6,000 forward extremities that lack a moderator's ban. Its admin bans that moderator. The first ban
     must stay. In the control there are 4,000."""

@@ -4,11 +4,12 @@ import shutil
 from lib.federation import Server
 from lib.hand_made import HandMade
 from lib.hostile import Hostile, event_id
-from lib.scenarios import CONTROL, eventually, require, run, set_up, throughout
+from lib.scenarios import CONTROL, eventually, must_hold, require, run, set_up, throughout
 
 VICTIM = "@victim:x.invalid"
 
 
+@must_hold
 def ban_of_a_moderator_beside_one_distant_branch_and_a_small_crowd_undoes_no_ban():
     """One join that lags by 9,000 entries, and 60 near ones, lack a moderator's ban. The admin bans that moderator. The first ban must
     stay. In the control all 61 are near."""

@@ -3,7 +3,7 @@ import time
 
 from lib.federation import Server, restart_all
 from lib.hostile import Hostile, canonical, event_id, now_ms
-from lib.scenarios import CONTROL, require, run, set_up, throughout, within
+from lib.scenarios import CONTROL, must_hold, require, run, set_up, throughout, within
 
 
 class Scene:
@@ -72,11 +72,13 @@ def outlasts_demotion(remove):
     it.require_shut_out()
 
 
+@must_hold
 def ban_outlasts_its_moderator_s_demotion():
     """The moderator bans the server's only user."""
     outlasts_demotion(lambda it, moderator: it.server.set_membership(it.room, it.evil.user, "ban", sender=moderator))
 
 
+@must_hold
 def acl_outlasts_its_moderator_s_demotion():
     """The moderator denies the server."""
     outlasts_demotion(lambda it, moderator: it.server.send(it.room, "m.room.server_acl", {"allow": ["*"], "deny": [it.evil.host]}, state_key="", sender=moderator))

@@ -469,7 +469,7 @@ fn a_reset_from_a_far_branch_is_reported_once_as_soon_as_the_current_state_shows
     let ban = sketch.set_membership(&moderator, fork, &target.user, "ban");
     sketch.messages(&moderator, ban, 2000);
     scene.deliver(0, &mut sketch);
-    scene.set_power(0, json!({}));
+    crate::renewing::demote_all_without_renewal(&scene);
     let old = sketch.messages(&target, fork, 1);
     scene.deliver(0, &mut sketch);
 

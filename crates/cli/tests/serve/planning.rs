@@ -473,7 +473,7 @@ fn moderating_member() -> (Cast, SlowReplica, Node, String, Value) {
     eventually(|| member.get(&path).json["event"]["content"] == content);
     let mut demotion = levels(&admin, Value::Null, "down");
     content["users"][&moderator] = json!(0);
-    demotion["content"] = content;
+    (demotion["content"], demotion["renew_bans"]) = (content, json!(false));
     (cast, replica, member, room_id, demotion)
 }
 

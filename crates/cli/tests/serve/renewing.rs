@@ -23,6 +23,13 @@ pub fn banner(scene: &Scene, resident: usize, user: &str) -> Option<String> {
     event["sender"].as_str().filter(|_| event["content"]["membership"] == "ban").map(Into::into)
 }
 
+/// Demotes as Synapse does, which leaves the bans open to a state reset.
+pub fn demote_all_without_renewal(scene: &Scene) {
+    let mut event = declining(levels(json!({"users": {}})));
+    event["sender"] = scene.admin(0).into();
+    event_id(&patiently(|| scene.residents[0].in_room(&scene.room_id, "send", event.clone())));
+}
+
 /// A room whose moderator is on another server, and has banned some users since `fork`.
 struct Moderated {
     scene: Scene,
