@@ -86,6 +86,7 @@ Both sides of a trade-off were built and measured for [the store](store.md), [st
 - [spread.md](spread.md): gossip, healing a partition and refilling a disk.
 - [lost-disks-and-keys.md](lost-disks-and-keys.md): how a server notices that its disk went back, and whom it believes about a vanished server's key.
 - [replicas-and-readiness.md](replicas-and-readiness.md): why only replicas hold copies and delay readiness.
+- [no-timer-ends-a-loss.md](no-timer-ends-a-loss.md): whom a room waits for after a known loss, and how a key tells a first start from a lost machine.
 - [known-losses.md](known-losses.md): counting commits outside each database, so that damage is never silent.
 - [retries.md](retries.md): transaction IDs that outlive a disk.
 - [redactions.md](redactions.md): erasing redacted content from the disk.

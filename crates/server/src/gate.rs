@@ -35,7 +35,8 @@ const HANDING_OVER: [&str; 10] = [
 ];
 
 /// The routes below [`ROOM`] that answer a part of their requests. Those are about a given event, whose
-/// state never changes, or they are the operator's means of repair. Each refuses the present and all
+/// state never changes, and whose certificate has only redacted copies. Or they are the operator's means
+/// of repair. Each refuses the present and all
 /// content itself.
 const PARTLY_OPEN: [&str; 13] = [
     "",

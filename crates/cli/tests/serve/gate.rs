@@ -94,6 +94,7 @@ fn no_route_of_the_local_api_passes_the_gate_after_a_known_loss() {
     let mut node = with_key_outside(Node::new()).started();
     let room_id = create(&node, "public");
     let events = redact_after_a_snapshot(&mut node, &room_id);
+    create(&node, "public");
     put_back(&mut node);
     node.start();
     assert_gate_is_closed(&node, &room_id, &events);

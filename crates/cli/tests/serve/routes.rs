@@ -240,7 +240,7 @@ fn no_route_shows_a_stranger_a_knocker_a_leaver_or_a_banned_server_anything_new(
 fn no_route_gives_content_or_denies_anything_while_a_loss_is_open() {
     let mut scene = Scene::new(1);
     let member = scene.add_player();
-    let hidden = scene.send(0, "org.example.secret", Some(""), json!({"a": "secret"}));
+    let hidden = scene.send(0, "org.example.first", Some(""), json!({"a": "secret"}));
     let (message, last) =
         (scene.say(0), scene.send(0, "org.example.last", Some(""), json!({"a": "secret"})));
     let mut room = scene.sketch(0).room;
