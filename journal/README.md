@@ -124,6 +124,7 @@ These are in the order in which they happened.
 - [assumed.md](assumed.md): answers across a gap, and the one place where they leaked into real ones.
 - [real-rooms.md](real-rooms.md): reading dumps and Synapse's database, with thousands of gaps.
 - [audit.md](audit.md): finding every state reset and every wrong stored state.
+- [cannot-tell.md](cannot-tell.md): what `audit` and the inspector may claim.
 - [explaining.md](explaining.md): explaining a merge, and what counts as a state reset.
 - [diff.md](diff.md): finding where two servers part, and which is wrong.
 - [inspector.md](inspector.md): browsing two million events without holding up a join, and procedures that did not work.

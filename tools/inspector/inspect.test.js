@@ -102,7 +102,7 @@ test("the resets are listed, and lead to the undone event and its auth chain", (
     assert.ok(
       text.includes(`${ALICE}'s unban of ${BOB} was undone, because ${CAROL} demoted ${ALICE} on another branch`),
     );
-    assert.ok(text.includes(`${CAROL} sends member for ${BOB} with {"membership":"leave"}`), text);
+    assert.ok(text.includes(`${CAROL} sends m.room.member for ${BOB} with {"membership":"leave"}`), text);
     const lost = page.locator(".reset a.id").first();
     const [id, shortened] = [await lost.getAttribute("title"), await lost.textContent()];
     await lost.click();

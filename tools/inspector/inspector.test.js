@@ -245,6 +245,7 @@ test("the overview follows a join through its stages, and compares peers", async
     await reach("verified");
     await page.getByText("✓ verified").waitFor();
     assert.equal(await page.getByText("✓ resident").count(), 0);
+    await page.getByText("member, without the history").waitFor();
     await reach("resident");
     await page.getByText("✓ resident").waitFor();
     const names = harbor.events.map((it) => JSON.parse(it)).filter((it) => it.type === "m.room.name");
@@ -254,6 +255,90 @@ test("the overview follows a join through its stages, and compares peers", async
     await screenshot(page, "overview");
   });
 });
+
+async function newRoom(on) {
+  const sender = `@alice:${on.name}`;
+  const { room_id: room } = await on.ask("rooms", { creator: sender });
+  const set = (user, membership) =>
+    on.ask(`rooms/${room}/send`, { sender: user, type: "m.room.member", state_key: user, content: { membership } });
+  return { room, set };
+}
+
+test("the newest event shows the current state, and the one before it on request", async () => {
+  const [{ room, set }, bob] = [await newRoom(server), `@bob:${server.name}`];
+  await visit(server.page({ room, tab: "state" }), async (page) => {
+    const membership = (value) => page.locator(".results tr", { hasText: bob }).getByText(value).waitFor();
+    for (const value of ["join", "leave"]) {
+      await set(bob, value);
+      await page.getByRole("button", { name: "newest" }).click();
+      await membership(value);
+    }
+    await page.getByText("Show the state before this event").click();
+    await membership("join");
+  });
+});
+
+test("an agreement does not outlive its peer", async () => {
+  const names = [await freeAddress(), await freeAddress()];
+  const replicas = (other) => ["--set", `replicas=["${other}"]`];
+  const [one, other] = [await stage.start(names[0], ...replicas(names[1])), await stage.start(names[1], ...replicas(names[0]))];
+  const { room } = await newRoom(one);
+  await visit(one.page({ room }), async (page) => {
+    await page.getByText("in agreement").waitFor();
+    other.process.kill("SIGSTOP");
+    await page.getByText("no answer").waitFor();
+  });
+});
+
+test("the list of resets follows the room, and its repairs can be sent as they stand", async () => {
+  const alone = await stage.start(await freeAddress(), "--keys", keysFile);
+  await hold(alone, tangle.events.slice(0, 4));
+  await visit(alone.page({ room: tangle.room }), async (page) => {
+    const open = (pane) => page.getByRole("button", { name: pane, exact: true }).click();
+    await page.getByText("4 events").waitFor();
+    await open("State resets");
+    await page.getByText("No entry of this room's state has gone backwards").waitFor();
+    const { resets } = await (await hold(alone, tangle.events)).ask("resets");
+    await page.getByText("Events have come since").waitFor();
+    await open("Events");
+    await open("State resets");
+    await page.getByText(resets[0].why).first().waitFor();
+    const [shown, repairs] = [await page.locator(".reset li").allTextContents(), resets.flatMap((it) => it.repairs)];
+    assert.ok(repairs.length > 0 && shown.length === repairs.length);
+    repairs.forEach((it, n) => assert.ok(shown[n].includes(it.type) && shown[n].endsWith(JSON.stringify(it.content))));
+
+    const content = { users: Object.fromEntries(Array.from({ length: 40 }, (_, n) => [`@user${n}:a.test`, n])) };
+    const long = { ...resets[0], repairs: [{ ...repairs[0], content }] };
+    await page.route("**/resets?*", (route) => route.fulfill({ json: { resets: [long], total: 1 } }));
+    await open("State resets");
+    await page.getByText(JSON.stringify(content)).waitFor();
+  });
+});
+
+test("a certificate that nothing has checked says so", async () => {
+  for (const on of [server, peer]) {
+    await visit(on.page({ room: tangle.room, tab: "certificate" }), (page) => page.getByText("Not checked.").waitFor());
+  }
+});
+
+test("Reload and Back keep the tab, and an unknown event shows no other's details", () =>
+  visit(server.page({ room: tangle.room }), async (page) => {
+    const isOpen = (label) => page.locator('.tabs [aria-current="true"]', { hasText: label }).waitFor();
+    await settled(page);
+    await page.locator(".tabs").getByText("State").press("Enter");
+    await isOpen("State");
+    assert.equal(await page.evaluate(() => document.activeElement.textContent), "State");
+    await page.locator("a.row").nth(3).click();
+    await eventually(() => new URLSearchParams(page.url().split("#")[1]).get("tab") === "state");
+    await page.reload();
+    await isOpen("State");
+    await page.goBack();
+    await page.goBack();
+    await isOpen("Explanation");
+    await page.goto(server.page({ room: tangle.room, at: `$${"A".repeat(43)}` }));
+    await page.locator(".message .notice.bad").waitFor();
+    assert.equal(await page.locator(".head").textContent(), "");
+  }));
 
 test("hostile content is shown as text, and stays in its place", async () => {
   const sender = `@mallory:${server.name}`;

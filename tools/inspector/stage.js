@@ -73,11 +73,9 @@ export class Stage {
     const api = await freeAddress();
     const places = ["--name", name, "--listen", name, "--api-listen", api, "--data", join(this.folder, name)];
     const server = new Server(name, `http://${api}`);
-    this.#children.push(
-      spawn(join(PROGRAMS, "roomstate"), ["serve", "--trial", "--set", "log.level=error", ...places, ...flags], {
-        stdio: "inherit",
-      }),
-    );
+    const command = ["serve", "--trial", "--set", "log.level=error", ...places, ...flags];
+    server.process = spawn(join(PROGRAMS, "roomstate"), command, { stdio: "inherit" });
+    this.#children.push(server.process);
     await eventually(() => fetch(`${server.address}/health`).catch(() => false));
     return server;
   }

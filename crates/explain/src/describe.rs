@@ -13,7 +13,7 @@ use crate::question::Subject;
 use crate::replay::Replay;
 use crate::rollback::RolledBackKey;
 use crate::sentences;
-use crate::summary::summarise;
+use crate::summary::{summarise, to_summarise};
 use crate::{
     Against, Candidate, Check, Contest, Entry, EventSummary, ExplainError, Explanation, Loss,
     Merge, Phase, Read, Rollback, Source, Step,
@@ -233,7 +233,7 @@ impl<'a, R: RoomView> ExplanationWriter<'a, R> {
     fn summaries(self) -> Result<BTreeMap<EventId, EventSummary>, ExplainError> {
         let (room, mut summaries) = (self.room, BTreeMap::new());
         for event in self.named {
-            let pdu = room.pdu(event)?;
+            let pdu = to_summarise(room, event)?;
             let is_levels = room.events().key_at(event) == Some(Key::POWER_LEVELS);
             let levels = predecessor(room.events(), event).filter(|_| is_levels);
             let levels = levels.map(|it| room.pdu(it)).transpose()?;

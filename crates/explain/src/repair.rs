@@ -35,7 +35,7 @@ pub fn repairs(
     lost: Event,
     present: StateId,
 ) -> Result<Vec<Repair>, RoomError> {
-    let lost = room.pdu(lost)?;
+    let lost = room.quotable(lost)?;
     let (target, membership) = (lost.state_key().unwrap_or_default(), membership(&lost));
     // What redaction leaves can do harm: an empty ACL denies every server.
     if !lost.is_whole() && membership.is_none() {

@@ -51,8 +51,8 @@ pub struct Reset {
     /// Whether the current state still has what took its place. A ban or a kick stays undone until
     /// its user has been banned or has left.
     pub in_effect: bool,
-    /// If it is in effect: the events that would put things back, in order. There are none if only
-    /// a redacted copy of the lost event is here, so that its content is unknown.
+    /// If it is in effect: the events that would put things back, in order. Redacted content
+    /// is never put back, so of a redacted event only a membership is.
     pub repairs: Vec<Repair>,
 }
 

@@ -6,7 +6,7 @@ use roomstate_room::{RoomError, RoomView};
 
 use crate::excerpt::predecessor;
 use crate::rollback::{Cause, Undone};
-use crate::summary::summarise;
+use crate::summary::{summarise, to_summarise};
 
 const MEMBER: &str = "m.room.member";
 const POWER_LEVELS: &str = "m.room.power_levels";
@@ -25,7 +25,7 @@ pub fn describe(room: &mut impl RoomView, event: Event) -> Result<String, RoomEr
 /// The room's name in a state, or else its canonical alias.
 pub fn room_name(room: &mut impl RoomView, state: StateId) -> Result<Option<String>, RoomError> {
     for (event_type, field) in [("m.room.name", "name"), ("m.room.canonical_alias", "alias")] {
-        let event = room.entry(state, event_type, "").map(|it| room.pdu(it)).transpose()?;
+        let event = room.entry(state, event_type, "").map(|it| room.quotable(it)).transpose()?;
         if let Some(name) = event.and_then(|it| text(&it, field)).filter(|it| !it.is_empty()) {
             return Ok(Some(name.chars().take(255).collect()));
         }
@@ -67,8 +67,8 @@ pub(crate) fn why_undone(room: &mut impl RoomView, undone: Undone) -> Result<Str
 
 impl Change {
     fn of(room: &mut impl RoomView, event: Event) -> Result<Self, RoomError> {
-        let replaced = predecessor(room.events(), event).map(|it| room.pdu(it)).transpose()?;
-        Ok(Self { event: room.pdu(event)?, replaced })
+        let replaced = predecessor(room.events(), event).map(|it| to_summarise(room, it));
+        Ok(Self { replaced: replaced.transpose()?, event: to_summarise(room, event)? })
     }
 
     fn noun(&self) -> String {

@@ -3,8 +3,19 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use roomstate_event::{Pdu, json};
+use roomstate_resolve::Event;
+use roomstate_room::{RoomError, RoomView};
+use roomstate_rules::Key;
 
 const MAX_CHARS: usize = 100;
+
+/// An event without what was redacted. Power levels stay whole, since verdicts rest on all of them.
+pub fn to_summarise(room: &mut impl RoomView, event: Event) -> Result<Pdu, RoomError> {
+    match room.events().key_at(event) {
+        Some(Key::POWER_LEVELS) => room.pdu(event),
+        _ => room.quotable(event),
+    }
+}
 
 /// What an event says. For power levels, what it changes of those that it `replaced`.
 pub fn summarise(event: &Pdu, replaced: Option<&Pdu>) -> String {

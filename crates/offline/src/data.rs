@@ -46,6 +46,8 @@ pub(crate) struct Claims {
     pub dropped: Vec<EventId>,
     /// That these events have gone into the state after a gap.
     pub behind_gaps: Vec<EventId>,
+    /// That missing events build on these, which are no forward extremities and have no child here.
+    pub childless: Vec<EventId>,
 }
 
 /// A room of a database, before it is read.

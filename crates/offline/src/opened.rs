@@ -23,6 +23,8 @@ pub struct OpenedRoom {
     /// The events that a database has accepted as they arrived, and that lead to its forward
     /// extremities only through a gap, if at all.
     pub behind_gaps: Vec<EventId>,
+    /// The events of a database that must be forward extremities, unless missing ones build on them.
+    pub childless: Vec<EventId>,
     /// What was left out. Its room has moved into the reconstruction.
     left_out: Imported<FileLog>,
     /// For a database: the events whose rows cannot be read, and those that are no outliers.
@@ -75,12 +77,14 @@ impl OpenedRoom {
             (data.unreadable_rows(&left_out).collect(), data.timeline.take());
         let mut missing_rows = std::mem::take(&mut data.missing_rows);
         let behind_gaps = std::mem::take(&mut data.claims.behind_gaps);
+        let childless = std::mem::take(&mut data.claims.childless);
         let Some(room) = left_out.room.take() else {
             return Ok(Self {
                 room: None,
                 is_verified,
                 missing_rows,
                 behind_gaps,
+                childless,
                 left_out,
                 unreadable_rows,
                 timeline,
@@ -110,6 +114,7 @@ impl OpenedRoom {
             is_verified,
             missing_rows,
             behind_gaps,
+            childless,
             left_out,
             unreadable_rows,
             timeline,
@@ -124,24 +129,32 @@ impl OpenedRoom {
     /// current state would be another with them. A branch that brings nothing of its own is no loss.
     fn check_what_was_dropped(&mut self, dropped: &[EventId]) -> Result<(), RoomError> {
         let (Some(room), false) = (&mut self.room, dropped.is_empty()) else { return Ok(()) };
-        let Present { heads: kept, state, .. } = room.present()?;
-        let mut heads = kept.clone();
         // An event without a state makes the room incomplete as it is.
-        heads.extend(dropped.iter().filter_map(|id| room.with_state(id).ok()));
-        let history = room.states();
-        history.tidy();
-        let Ok(whole) = history.state_after(&heads);
-        let states = [history.snapshot(state), whole];
-        let mut gained = Vec::new();
-        history.visit_differing_entries(states, |_, change| {
-            self.disputed.insert(change.map(|it| it.map(|event| history.id(event))));
-            gained.extend(change[1]);
-        });
+        let dropped = Vec::from_iter(dropped.iter().filter_map(|id| room.with_state(id).ok()));
+        let (changes, new) = merge_into_present(room, &dropped)?;
+        let ids = |change: [Option<Event>; 2]| change.map(|it| it.map(|event| room.id_of(event)));
+        self.disputed.extend(changes.into_iter().map(ids));
         let is_missed = !self.disputed.is_empty()
-            && (!are_in_the_past(room, gained, kept)
-                || room.discrepancies()?.iter().any(|it| it.events.is_empty()));
+            && (!new.is_empty() || room.discrepancies()?.iter().any(|it| it.events.is_empty()));
         self.missing_rows.at_least("event_forward_extremities", is_missed.into());
         Ok(())
+    }
+
+    /// The state events that the current state lacks only if their branches have led into a gap.
+    /// Had those branches been dropped instead, these events should have won.
+    pub fn overtaken_in_gaps(&mut self) -> Result<Vec<Event>, RoomError> {
+        let Some(room) = &mut self.room else { return Ok(Vec::new()) };
+        let events = self.behind_gaps.iter().filter_map(|id| room.with_state(id).ok());
+        let events = HashSet::<_>::from_iter(events);
+        let parents = HashSet::<_>::from_iter(events.iter().flat_map(|&it| room.known_prev(it)));
+        let tips = Vec::from_iter(events.iter().copied().filter(|it| !parents.contains(it)));
+        if tips.is_empty() {
+            return Ok(tips);
+        }
+        let (_, mut new) = merge_into_present(room, &tips)?;
+        new.retain(|it| events.contains(it));
+        new.sort_unstable();
+        Ok(new)
     }
 
     /// The tables say that this server has left the room. By the events, it must have been in the
@@ -241,13 +254,31 @@ impl OpenedRoom {
     }
 }
 
-/// Whether each of these state events is among `heads` and their ancestors, or in the state that one
-/// of those was given after a gap. A merge with any old state can bring such an event back.
-fn are_in_the_past(
+/// An entry of the current state, and what would take its place.
+type Change = [Option<Event>; 2];
+
+/// What further forward extremities would change, and the entries that they would add of their own.
+fn merge_into_present(
+    room: &mut Reconstruction<FileLog>,
+    further: &[Event],
+) -> Result<(Vec<Change>, Vec<Event>), RoomError> {
+    let Present { heads, state, .. } = room.present()?;
+    let history = room.states();
+    history.tidy();
+    let Ok(whole) = history.state_after(&[&heads, further].concat());
+    let (states, mut changes) = ([history.snapshot(state), whole], Vec::new());
+    history.visit_differing_entries(states, |_, change| changes.push(change));
+    let gained = changes.iter().filter_map(|it| it[1]).collect();
+    Ok((changes, outside_the_past(room, gained, heads)))
+}
+
+/// Those of these state events that are neither among `heads` and their ancestors, nor in the state
+/// that one of those was given after a gap. A merge with any old state can bring the others back.
+fn outside_the_past(
     room: &mut Reconstruction<FileLog>,
     mut events: Vec<Event>,
     mut heads: Vec<Event>,
-) -> bool {
+) -> Vec<Event> {
     let (mut past, mut gaps) = (HashSet::new(), Vec::new());
     while let Some(event) = heads.pop() {
         if past.insert(event) {
@@ -257,13 +288,14 @@ fn are_in_the_past(
     }
     events.retain(|event| !past.contains(event));
     let history = room.states();
-    events.into_iter().all(|event| {
-        gaps.iter().any(|&gap| {
+    events.retain(|&event| {
+        !gaps.iter().any(|&gap| {
             history.tidy();
             let state = history.snapshot(history.before(gap));
             history.key_at(event).and_then(|key| history.get(state, key)) == Some(event)
         })
-    })
+    });
+    events
 }
 
 fn is_join_from(server: &str, history: &History, event: Event) -> bool {

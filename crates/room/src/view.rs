@@ -61,6 +61,16 @@ pub trait RoomView {
         self.copy_of(&id)?.ok_or(RoomError::Unresolved(id))
     }
 
+    /// Whether a redaction reaches an event that has a verdict, whichever copy of it is here.
+    fn is_redacted(&mut self, event: &Pdu) -> Result<bool, RoomError>;
+
+    /// The copy to quote. The rules read more of some events than redaction leaves, so those are
+    /// kept whole, and nobody has erased the content in a dump or a database.
+    fn quotable(&mut self, event: Event) -> Result<Pdu, RoomError> {
+        let pdu = self.pdu(event)?;
+        Ok(if self.is_redacted(&pdu)? { pdu.redacted() } else { pdu })
+    }
+
     /// An event that has a state.
     fn with_state(&self, id: &EventId) -> Result<Event, RoomError> {
         let event = self.events().find(id).filter(|&it| self.footing(it) != Footing::Outlier);
@@ -87,6 +97,10 @@ impl<L: Log> RoomView for Room<L> {
 
     fn copy_of(&mut self, id: &EventId) -> Result<Option<Pdu>, RoomError> {
         self.event(id)
+    }
+
+    fn is_redacted(&mut self, event: &Pdu) -> Result<bool, RoomError> {
+        Ok(self.is_within_reach(&event.id(), event.origin()))
     }
 
     fn unjudged(&self) -> impl Iterator<Item = EventId> {

@@ -9,15 +9,16 @@ const BASES = new Map([
   [
     "witnesses",
     {
-      meaning: "This server's witnesses have signed the same result. It is wrong only if enough of them lie together.",
+      meaning: "It claims that this server's witnesses have signed the same result. If so, that is wrong only if enough of them lie together.",
       flag: "--policy policy.json",
+      hint: 'policy.json is yours to write, with the witnesses that you trust: {"witnesses": ["server", …], "threshold": 3}',
     },
   ],
   [
     "checkpoint",
     {
       meaning:
-        "It replays the step from the seals below. Those are this server's word, so it convinces only those who hold them already.",
+        "It lets a verifier replay the step from the seals below. Those are this server's word, so it convinces only those who hold them already.",
       flag: "--checkpoint <(jq .checkpoint answer.json)",
     },
   ],
@@ -64,6 +65,7 @@ async function describe(room, event, resolved, signal) {
     basis && [
       button("Save answer.json", () => save("answer.json", text), { class: "primary" }),
       h("pre", `${verify("answer.json")} ${basis.flag}`),
+      basis.hint && h("p.muted", basis.hint),
     ],
     h("p", "On the history basis, which trusts no server:"),
     h("pre", `${curl} ${quoted(base + answer.history)} | ${verify("-")}`),

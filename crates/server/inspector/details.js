@@ -33,18 +33,25 @@ export class Details {
     this.tabs = new Map([...TABS].filter(([tab]) => !isOffline || tab !== "certificate"));
   }
 
+  clear() {
+    fill(this.#head);
+    load(this.#body, async () => null);
+  }
+
   /** `event` is one of the graph's, and `resolved` the number of the room's events. */
   show(event, place, resolved) {
     const { room } = this;
     const chosen = this.tabs.has(place.tab) ? place.tab : "explanation";
     const tab = ([tab, { label }]) =>
       h("a", { href: link({ room, at: event.event_id, tab }), "aria-current": tab === chosen }, label);
+    const hasFocus = this.#head.contains(document.activeElement);
     fill(
       this.#head,
       h("h2", statusBadge(event.status), event.footing && badge("wait", "assumed"), h("span.deed", deed(event))),
       h("p.muted", h("span.id", event.event_id), ` · ${time(event.origin_server_ts)}`),
       h("nav.tabs", [...this.tabs].map(tab)),
     );
+    if (hasFocus) this.#head.querySelector('[aria-current="true"]').focus();
     const make = event.position == null && chosen !== "event" ? unresolved : TABS.get(chosen).make;
     const footing = ["explanation", "state"].includes(chosen) && FOOTINGS.get(event.footing);
     load(this.#body, async (signal) => [

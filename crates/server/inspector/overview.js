@@ -1,42 +1,36 @@
 // The whole server: rooms, joins, peers and fraud proofs, from `GET /status`.
 
-import { get, inRoom, link } from "./api.js";
-import { badge, fill, h, load, notice, table } from "./dom.js";
-import { count, eventLinks, name, plural, shorten } from "./words.js";
+import { Agreement } from "./agreement.js";
+import { link } from "./api.js";
+import { badge, fill, h, notice, table } from "./dom.js";
+import { count, eventLinks, name, plural } from "./words.js";
 
 // Each comparison makes every peer sign something, so only the first rooms get one unasked.
 const COMPARED_ROOMS = 5;
-const COMPARE_EVERY_MS = 15_000;
 const MOST_ROOMS = 200;
+const MEMBER_STAGES = ["verified", "whole_state"];
 const STAGES = [
   ["verified", "verified"],
   ["whole_state", "whole state"],
   ["resident", "resident"],
 ];
-// The worst first.
-const AGREEMENTS = [
-  ["disagrees", "bad", "signs another seal"],
-  ["unknown", "plain", "no answer"],
-  ["forked", "wait", "forked"],
-  ["behind", "wait", "behind"],
-  ["ahead", "wait", "ahead"],
-  ["agrees", "good", "in agreement"],
-];
 
 export class Overview {
   element = h("div.overview");
-  #comparisons = new Map();
+  #agreements = new Map();
   #shown;
 
   show() {}
 
   onStatus(status) {
     if (status.offline) return fill(this.element, storedRooms(status.rooms));
-    const comparisons = status.rooms.slice(0, COMPARED_ROOMS).map((room) => this.#compare(room.room_id));
+    const agreements = status.rooms.map((room, index) => this.#compare(room.room_id, index < COMPARED_ROOMS));
     // Drawing the same again would only take away a selection.
     const [before, now] = [this.#shown, (this.#shown = JSON.stringify(status))];
     if (before === now) return;
     const { rooms, more_rooms: more, awaited_peers: awaited, joins, parked, peers, fraud } = status;
+    const isResident = (join) => rooms.some((room) => room.room_id === join.room_id);
+    const withoutHistory = joins.filter((it) => MEMBER_STAGES.includes(it.status?.stage) && !isResident(it));
     const card = (title, headings, rows, otherwise) =>
       (rows.length > 0 || otherwise != null) &&
       h("section.card", h("h2", title), rows.length > 0 ? table(headings, rows) : h("p.muted", otherwise));
@@ -52,8 +46,8 @@ export class Overview {
       card(
         "Rooms",
         ["Room", "Standing", "#Events", "#Waiting", "Heads", "Peers"],
-        rooms.map((room, index) => [...roomRow(room), comparisons[index]]),
-        "This server holds no room yet.",
+        [...rooms.map((room, index) => [...roomRow(room), agreements[index]]), ...withoutHistory.map(memberRow)],
+        "This server is in no room yet.",
       ),
       more > 0 && notice("plain", `And ${plural(more, "more room")}.`),
       card("Joins", ["Room", "Stage", "Progress", "Basis"], joins.map(joinRow), "It has joined no room as a newcomer."),
@@ -62,30 +56,12 @@ export class Overview {
     );
   }
 
-  #compare(room) {
-    if (!this.#comparisons.has(room)) this.#comparisons.set(room, { element: h("span.peers"), due: 0 });
-    const comparison = this.#comparisons.get(room);
-    if (comparison.due <= Date.now()) {
-      comparison.due = Date.now() + COMPARE_EVERY_MS;
-      load(comparison.element, (signal) => agreement(room, signal));
-    }
-    return comparison.element;
+  #compare(room, isUnasked) {
+    if (!this.#agreements.has(room)) this.#agreements.set(room, new Agreement(room));
+    const agreement = this.#agreements.get(room);
+    agreement.keepFresh(isUnasked);
+    return agreement.element;
   }
-}
-
-/** Asks the room's peers now, and gives a badge for each kind of answer. */
-export async function agreement(room, signal) {
-  const peers = await get(inRoom(room, "peers"), {}, signal);
-  if (peers.length === 0) return h("span.muted", "no peers");
-  return AGREEMENTS.map(([kind, tone, words]) => {
-    const those = peers.filter((peer) => peer.agreement === kind);
-    const title = those.map((peer) => [peer.name, peer.error].filter(Boolean).join(": ")).join("\n");
-    const who = those.length === 1 ? shorten(those[0].name, 30) : plural(those.length, "peer");
-    return (
-      those.length > 0 &&
-      h(`a.badge.${tone}`, { title, href: kind === "disagrees" && link({ room, at: those[0].at }) }, `${who}: ${words}`)
-    );
-  });
 }
 
 /** Anybody can give a room any name, so its ID is shown too. */
@@ -124,6 +100,10 @@ function roomRow({ room_id: room, standing, resolved, waiting, detail }) {
   ];
   const lacks = detail?.missing_keys.map((key) => h("div.muted", "lacks the key ", name(key.join(" "))));
   return [[roomLink(room, detail?.name), lacks], badges, count(resolved), count(waiting), heads];
+}
+
+function memberRow({ room_id: room }) {
+  return [name(room), badge("plain", "member, without the history"), null, null, null, null];
 }
 
 function joinRow({ room_id: room, status }) {

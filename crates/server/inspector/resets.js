@@ -2,7 +2,7 @@
 
 import { get, inRoom, link } from "./api.js";
 import { badge, h, notice } from "./dom.js";
-import { count, eventLink, name, plural, shortType, shorten, time } from "./words.js";
+import { count, eventLink, name, plural, time } from "./words.js";
 
 const KINDS = new Map([
   ["reset", ["bad", "reset"]],
@@ -32,10 +32,10 @@ function describe(room, reset) {
       "li",
       it.sender ? name(it.sender) : "Somebody who first regains the power",
       " sends ",
-      name(shortType(it.type)),
-      !!it.state_key && [" for ", name(it.state_key)],
+      h("bdi.id", it.type),
+      !!it.state_key && [" for ", h("bdi.id", it.state_key)],
       " with ",
-      h("bdi.id", shorten(JSON.stringify(it.content), 300)),
+      h("bdi.id", JSON.stringify(it.content)),
     );
   return h(
     "article.reset",
@@ -49,6 +49,6 @@ function describe(room, reset) {
     h("p", h("bdi", reset.why)),
     h("p.muted", "Undone: ", eventLink(room, lost), cause && [" Cause: ", eventLink(room, cause)]),
     repairs.length > 0 && [h("p", "To put it back:"), h("ol", repairs.map(repair))],
-    reset.in_effect && !repairs.length && h("p", "Only a redacted copy is here, so the content to put back is unknown."),
+    reset.in_effect && !repairs.length && h("p", "That event is redacted, so there is no content to put back."),
   );
 }

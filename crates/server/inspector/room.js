@@ -1,10 +1,10 @@
 // One room: ways to move about it, the DAG on the left, and the chosen event on the right.
 
+import { Agreement } from "./agreement.js";
 import { get, inRoom, link } from "./api.js";
 import { Details } from "./details.js";
-import { badge, button, fill, h, load } from "./dom.js";
+import { badge, button, fill, h, load, notice } from "./dom.js";
 import { choose, drawGraph, legend } from "./graph.js";
-import { agreement } from "./overview.js";
 import { resets } from "./resets.js";
 import { count, name, plural } from "./words.js";
 
@@ -24,6 +24,10 @@ export class RoomView {
   #gaps = h("span", { hidden: "" }, this.#stepper(["gap", "gap"]));
   #folding = h("input", { type: "checkbox", checked: "", onchange: () => this.#go({ at: this.#place.at }) });
   #resets = h("div.canvas.resets", { hidden: "" });
+  #outdated = notice("wait", "Events have come since. ", button("Search again", () => this.#searchResets()));
+  // How many events the room has, and had when its resets were last asked for.
+  #resolved;
+  #searched;
   #message = h("span.message", { role: "status" });
   #slider = h("input", {
     type: "range",
@@ -36,19 +40,23 @@ export class RoomView {
   constructor(room, isOffline) {
     this.room = room;
     this.details = new Details(room, isOffline);
-    const compare = () =>
-      load(this.#labels, async (signal) => [await agreement(room, signal), button("ask again", compare)]);
+    this.agreement = new Agreement(room);
     const title = h("div.title", fill(this.#heading, name(room)), this.#totals, this.#labels);
     const dag = h("section.card.dag", { "aria-label": "Events" }, this.#panes(), this.#canvas, this.#resets, legend());
     this.element = h("div.room", title, this.#toolbar(), dag, this.details.element);
-    if (!isOffline) compare();
+    if (!isOffline) fill(this.#labels, this.agreement.element);
   }
 
   /** Shows the place that the address names. The DAG stays still if the event is in it. */
   async show(place) {
-    this.#place = { tab: this.#place.tab, ...place };
+    this.#place = { tab: this.#place.tab ?? "explanation", ...place };
+    // A link to an event keeps the tab. The address says so, for the sake of Reload and Back.
+    if (this.element.isConnected) history.replaceState(null, "", link(this.#place));
     const event = this.#graph.events.find((it) => it.event_id === place.at);
-    if (!event) return this.#go({ at: place.at }, { replace: true });
+    if (!event) {
+      this.details.clear();
+      return this.#go({ at: place.at }, { replace: true });
+    }
     choose(this.#canvas, place.at).scrollIntoView({ block: "nearest" });
     this.#slider.value = event.position ?? this.#graph.resolved;
     this.details.show(event, this.#place, this.#graph.resolved);
@@ -57,6 +65,9 @@ export class RoomView {
   onStatus(status) {
     const room = status.rooms.find((it) => it.room_id === this.room);
     if (!room) return;
+    if (!status.offline) this.agreement.keepFresh(true);
+    this.#resolved = room.resolved;
+    this.#outdated.hidden = room.resolved <= (this.#searched ??= room.resolved);
     const title = room.name ?? room.detail?.name;
     if (title != null) fill(this.#heading, name(title), " ", h("span.id.muted", name(this.room)));
     const parked = status.parked?.find((it) => it.room_id === this.room)?.events ?? room.left_out ?? 0;
@@ -78,16 +89,20 @@ export class RoomView {
     );
   }
 
-  /** The switch between the DAG and the list of resets, which is made when it is first wanted. */
+  /** The switch between the DAG and the list of resets, which is made anew whenever it is opened. */
   #panes() {
     const open = (wanted) => {
       for (const [pane, tab] of tabs) [pane.hidden, tab.ariaCurrent] = [pane !== wanted, String(pane === wanted)];
-      if (wanted === this.#resets && !wanted.querySelector(".resets-list"))
-        load(wanted, (signal) => resets(this.room, signal));
+      if (wanted === this.#resets) this.#searchResets();
     };
     const tab = (pane, label) => [pane, button(label, () => open(pane), { "aria-current": String(!pane.hidden) })];
     const tabs = new Map([tab(this.#canvas, "Events"), tab(this.#resets, "State resets")]);
     return h("div.panes", [...tabs.values()], h("label", this.#folding, "fold straight runs"));
+  }
+
+  #searchResets() {
+    [this.#searched, this.#outdated.hidden] = [this.#resolved, true];
+    load(fill(this.#resets), async (signal) => [this.#outdated, await resets(this.room, signal)]);
   }
 
   #stepper([kind, label]) {

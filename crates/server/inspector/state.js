@@ -1,8 +1,8 @@
-// The state before an event, searched and paged by the server.
+// The current state, or that before an event, searched and paged by the server.
 
 import { get, inRoom, link } from "./api.js";
 import { button, facts, h, load, notice, table } from "./dom.js";
-import { count, eventLink, gist, name, shortType } from "./words.js";
+import { count, eventLink, gist, name, plural, shortType, time } from "./words.js";
 
 const PAGE = 50;
 const TYPING_MS = 150;
@@ -19,15 +19,19 @@ const FILTERS = [
 // They outlast the event, so that one entry can be followed through the room.
 const terms = { text: "", only: "" };
 
-export async function state({ room, event, signal }) {
+/** Whoever looks at a forward extremity wants the present, which no state before an event is. */
+export async function state({ room, event, when, signal }) {
   // An outlier has no state. In a dump of one state, all events are outliers.
-  const at = event.footing === "outlier" ? null : event.event_id;
+  const isOutlier = event.footing === "outlier";
+  const at = isOutlier || (when ? when === "now" : event.children === 0) ? null : event.event_id;
   const answer = at && (await get(inRoom(room, "state", at), { inline: false }, signal));
+  const other = (label, when) => h("a", { href: link({ room, at: event.event_id, tab: "state", when }) }, label);
   const results = h("div.results");
   const search = (skip) =>
     load(results, async (signal) => {
       const parameters = { at, text: terms.text, only: terms.only || null, skip, limit: PAGE };
-      return page(room, at, await get(inRoom(room, "search"), parameters, signal), skip, search);
+      const found = await get(inRoom(room, "search"), parameters, signal);
+      return [!at && age(found), page(room, at, found, skip, search)];
     });
 
   let typing;
@@ -48,14 +52,20 @@ export async function state({ room, event, signal }) {
   const only = h("select", { "aria-label": "Which entries", oninput }, options);
   search(0);
   return [
-    !answer
-      ? h("h3", "The room's current state")
-      : facts(
-          ["State hash", h("span.id", answer.state_hash)],
-          ["Entries", `${count(answer.entries)}, before this event`],
-        ),
+    h("h3", at ? "The state before this event" : "The room's current state"),
+    !isOutlier && h("p", at ? other("Show the current state", "now") : other("Show the state before this event", "before")),
+    answer && facts(["State hash", h("span.id", answer.state_hash)], ["Entries", count(answer.entries)]),
     h("div.search", text, only),
     results,
+  ];
+}
+
+/** The current state is that of one moment, and may lack what this server has not got. */
+function age({ caught_up: isCaughtUp, waiting }) {
+  return [
+    h("p.muted", `As of ${time(Date.now())}.`),
+    waiting > 0 && notice("wait", `It leaves out ${plural(waiting, "event")} that cannot be resolved yet.`),
+    isCaughtUp === false && notice("wait", "This server has not caught up, so the room may have gone further."),
   ];
 }
 

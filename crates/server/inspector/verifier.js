@@ -9,12 +9,13 @@ const PROVEN_FIELDS = ["room_id", "status", "state_hash", "entries"];
 
 let compiled;
 
-/** The buttons that check `answer`, or nothing if the server has no verifier to give. */
+/** The buttons that check `answer`, or the reason why there are none. */
 export async function checkHere(room, answer, resolved) {
   compiled ??= WebAssembly.compileStreaming(request("inspector/verifier.wasm")).catch(() => null);
   const module = await compiled;
-  if (!module) return null;
-  const outcome = h("div.outcome", { role: "status" });
+  const unchecked = (why) => notice("wait", h("b", "Not checked. "), why);
+  if (!module) return unchecked("This server gives the page no verifier (inspector_verifier). Use the commands below.");
+  const outcome = h("div.outcome", { role: "status" }, unchecked("So far all of this is the server's word."));
   const ownKeys = h("input", { type: "file" });
   const check = (certificate, checkpoint) => () =>
     load(outcome, async (signal) => {

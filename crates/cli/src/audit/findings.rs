@@ -51,9 +51,25 @@ pub enum Finding {
         after_pruning: usize,
         missing_rows: MissingRows,
     },
+    /// What is sound or damaged, depending on what events say that the database lacks.
+    CannotTell {
+        /// State events before a gap that would be in the current state, had their branch not led
+        /// into that gap.
+        entries: Vec<OpenEntry>,
+        /// Events that must be forward extremities, unless a missing event builds on them.
+        extremities: Vec<EventId>,
+    },
     Skipped {
         reason: String,
     },
+}
+
+/// A state event that was either replaced or dropped.
+#[derive(Serialize)]
+pub struct OpenEntry {
+    pub event_id: EventId,
+    /// The event in words.
+    pub event: String,
 }
 
 /// Entries that are stored wrongly, from one event on.
@@ -94,6 +110,7 @@ pub struct Totals {
     pub wrong_verdicts: usize,
     pub skipped_rooms: usize,
     pub incomplete_rooms: usize,
+    pub undecided_rooms: usize,
     pub unverified_rooms: usize,
 }
 
@@ -114,6 +131,7 @@ impl RoomAudit {
             after_pruning,
             missing_rows,
         });
+        let (mut overtaken, extremities) = (opened.overtaken_in_gaps()?, opened.childless.clone());
         let room = opened.room.as_mut().ok_or(InputError::NoCreate)?;
         let present = room.present()?;
         let mut found = resets(room, &present.heads, present.state)?;
@@ -125,6 +143,9 @@ impl RoomAudit {
             !(is_left_out && unjudged.contains(&(it.event_type.clone(), it.state_key.clone())))
         });
         let history = room.events();
+        let reset = found.iter().map(|it| history.names().find(&it.event_type, &it.state_key));
+        let reset = HashSet::<_>::from_iter(reset);
+        overtaken.retain(|&it| !reset.contains(&history.key_at(it)));
         found.retain(|it| {
             let key = history.names().find(&it.event_type, &it.state_key);
             !doubt.covers(it.at.and_then(|id| history.find(&id)), key)
@@ -147,6 +168,11 @@ impl RoomAudit {
             });
         }
         findings.extend(incomplete);
+        if overtaken.len() + extremities.len() > 0 {
+            let open = |it| Ok(OpenEntry { event_id: room.id_of(it), event: describe(room, it)? });
+            let entries = overtaken.into_iter().map(open).collect::<Result<_>>()?;
+            findings.push(Finding::CannotTell { entries, extremities });
+        }
         Ok(Self {
             room_id: room.room().room_id().into(),
             name: room_name(room, present.state)?,
@@ -215,6 +241,7 @@ impl Totals {
                 Finding::WrongState(_) => &mut self.wrong_states,
                 Finding::WrongVerdict { .. } => &mut self.wrong_verdicts,
                 Finding::Incomplete { .. } => &mut self.incomplete_rooms,
+                Finding::CannotTell { .. } => &mut self.undecided_rooms,
                 Finding::Skipped { .. } => &mut self.skipped_rooms,
             } += 1;
         }

@@ -20,7 +20,7 @@ const EXAMPLES: &str = "\
 It only reads, and Synapse may go on running. docs/operators/real-rooms.md explains each finding.
 
 Exit codes: 0 nothing found; 1 a state reset, or a wrong stored state or verdict; 3 nothing found,
-but some room could not be audited, or not all of it.
+but some room could not be audited, or not all of it, or only missing events could tell.
 
 Examples:
   roomstate audit postgresql://synapse@localhost/synapse
@@ -85,7 +85,9 @@ pub fn run(args: Args) -> Result<ExitCode> {
     printer.finish()?;
     Ok(match totals {
         _ if totals.resets + totals.wrong_states + totals.wrong_verdicts > 0 => REFUSED.into(),
-        _ if totals.skipped_rooms + totals.incomplete_rooms > 0 => NOT_YET_RESOLVABLE.into(),
+        _ if totals.skipped_rooms + totals.incomplete_rooms + totals.undecided_rooms > 0 => {
+            NOT_YET_RESOLVABLE.into()
+        }
         _ => ExitCode::SUCCESS,
     })
 }

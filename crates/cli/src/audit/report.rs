@@ -9,7 +9,7 @@ use roomstate_explain::{Repair, Reset, ResetKind};
 use roomstate_offline::RoomListing;
 use serde::Serialize;
 
-use super::findings::{Finding, RoomAudit, Totals, WrongState};
+use super::findings::{Finding, OpenEntry, RoomAudit, Totals, WrongState};
 use crate::output::{Count, KeyName, Printable, date};
 
 /// How many entries of one wrong state are shown. `--json` has them all.
@@ -93,6 +93,21 @@ impl Display for Finding {
                 parts.try_for_each(|(count, what)| write!(f, "\n    {count} {what}"))?;
                 if missing_rows.is_empty() { Ok(()) } else { write!(f, "\n    {missing_rows}") }
             }
+            Self::CannotTell { entries, extremities } => {
+                let label = style("CANNOT TELL").yellow().bold();
+                write!(f, "  {label} Only events that the database lacks could show:")?;
+                for OpenEntry { event_id, event } in entries.iter().take(MOST_ENTRIES) {
+                    let event = Printable(event);
+                    write!(f, "\n    whether {event} was replaced, or its branch was dropped")?;
+                    write_ids(f, [("event", Some(*event_id))])?;
+                }
+                if let more @ 1.. = entries.len().saturating_sub(MOST_ENTRIES) {
+                    write!(f, "\n    ... and {more} more")?;
+                }
+                extremities.iter().take(MOST_ENTRIES).try_for_each(|id| {
+                    write!(f, "\n    whether {id} had a child, or is a lost forward extremity")
+                })
+            }
             Self::Skipped { reason } => {
                 write!(f, "  {} {}", style("NOT AUDITED").yellow().bold(), Printable(reason))
             }
@@ -137,6 +152,13 @@ impl Display for Totals {
         }
         if self.incomplete_rooms > 0 {
             write!(f, " Parts of {} were left out.", Count(self.incomplete_rooms, "room"))?;
+        }
+        if self.undecided_rooms > 0 {
+            write!(
+                f,
+                " It cannot tell whether all is well in {}.",
+                Count(self.undecided_rooms, "room")
+            )?;
         }
         write!(
             f,
@@ -199,7 +221,7 @@ fn write_reset(f: &mut Formatter<'_>, reset: &Reset) -> fmt::Result {
         return write!(f, "\n    That entry has changed since, so there is nothing to put back.");
     }
     if reset.repairs.is_empty() {
-        let why = "Only a redacted copy is here, so the content to put back is unknown";
+        let why = "That event is redacted, so there is no content to put back";
         return write!(f, "\n    It is still in effect. {why}.");
     }
     write!(f, "\n    It is still in effect. To put it back:")?;

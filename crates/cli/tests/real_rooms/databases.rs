@@ -591,10 +591,8 @@ fn only_another_ban_stands_in_for_one_that_was_dropped_before_a_gap() {
     }
 }
 
-/// A known issue, which no fix can close: see `journal/bugs/a-branch-behind-a-gap-is-not-missed.md`.
 #[test]
-#[should_panic(expected = "the topic that should have won is gone, and the audit passes")]
-fn a_topic_that_was_dropped_for_a_concurrent_one_before_a_gap_is_missed() {
+fn a_topic_that_may_have_been_dropped_before_a_gap_is_not_passed() {
     let mut script = Script::new(RoomVersion::V10);
     let fork = script.head;
     let before = script.add(script.message(&[fork]));
@@ -610,21 +608,70 @@ fn a_topic_that_was_dropped_for_a_concurrent_one_before_a_gap_is_missed() {
     assert_eq!(desk.run("audit db").code, 3);
     lose(&desk, before);
     lose(&desk, hidden);
-    let code = desk.run("audit db").code;
-    assert_ne!(code, 0, "the topic that should have won is gone, and the audit passes");
+    let run = desk.run("audit db");
+    assert!(run.code == 3 && run.stdout.contains("CANNOT TELL"), "{}", run.stdout);
+    let [open] = &findings(&desk, "cannot_tell")[..] else { panic!("{}", run.stdout) };
+    assert_eq!(open["entries"][0]["event_id"], json!(lost));
 }
 
-/// A known issue, which no fix can close: see `journal/bugs/a-purged-child-looks-like-a-lost-row.md`.
 #[test]
-#[should_panic(expected = "a sound database is said to lack rows")]
-fn a_purged_event_that_was_less_deep_than_its_parent_is_not_missed() {
+fn a_topic_that_was_replaced_within_a_gap_is_passed() {
+    let mut script = Script::new(RoomVersion::V10);
+    script.add(script.state(ALICE, "m.room.topic", "", json!({"topic": "old"})));
+    let hidden = script.add(script.message(&[script.head]));
+    script.add(script.state(ALICE, "m.room.topic", "", json!({"topic": "new"})));
+    let desk = database_of(script);
+    lose(&desk, hidden);
+    assert_eq!(desk.run("audit db").code, 0);
+}
+
+#[test]
+fn a_parent_whose_child_may_have_been_purged_is_not_called_a_lost_row() {
     // The first message is a forward extremity. The other three form a line beside it.
     let (desk, ids) = conversation(&[0, 0, 2, 3]);
     let understate = "UPDATE events SET topological_ordering = 0";
     change(&desk, &format!("{understate} WHERE event_id = '{}'", ids[3]));
     assert_eq!(desk.run("audit db").code, 0);
     lose(&desk, ids[3]);
-    assert_eq!(desk.run("audit db").code, 0, "a sound database is said to lack rows");
+    assert_eq!((desk.run("audit db").code, findings(&desk, "incomplete")), (3, vec![]));
+    assert_eq!(findings(&desk, "cannot_tell")[0]["extremities"], json!([ids[2]]));
+}
+
+#[test]
+fn an_audit_neither_quotes_nor_puts_back_what_was_redacted() {
+    let invite = (MEMBER, "@guest:c.test", json!({"membership": "invite", "reason": "buy coins"}));
+    let topic = ("m.room.topic", "", json!({"topic": "buy coins"}));
+    let redactors = [(ALICE, true), (BOB, true), ("@stranger:c.test", false)];
+    for (event_type, key, content) in [invite, topic] {
+        for ((redactor, counts), has_gap) in
+            redactors.into_iter().flat_map(|it| [(it, false), (it, true)])
+        {
+            let mut script = Script::new(RoomVersion::V10);
+            let levels = |bob: i64| json!({"users": {ALICE: 100, BOB: bob}, "invite": 50});
+            script.join(BOB);
+            script.join(redactor);
+            let fork = script.add(script.state(ALICE, POWER_LEVELS, "", levels(50)));
+            let spam = script.add(script.state(BOB, event_type, key, content.clone()));
+            script.head = fork;
+            let demotion = script.add(script.state(ALICE, POWER_LEVELS, "", levels(0)));
+            script.add(script.message(&[spam, demotion]));
+            let hidden = script.add(script.message(&[script.head]));
+            let mut redaction = script.message(&[hidden]);
+            (redaction.sender, redaction.content) =
+                (redactor.into(), json!({"redacts": spam}).to_string());
+            redaction.event_type = "m.room.redaction".into();
+            script.add(redaction);
+            let desk = database_of(script);
+            if has_gap {
+                lose(&desk, hidden);
+            }
+            for command in ["audit db", "audit db --json"] {
+                let run = desk.run(command);
+                let found = (run.code, run.stdout.contains("buy coins"));
+                assert_eq!(found, (1, !counts), "{}", run.stdout);
+            }
+        }
+    }
 }
 
 #[test]

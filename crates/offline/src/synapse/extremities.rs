@@ -48,6 +48,8 @@ pub struct Findings {
     pub dropped: Vec<EventId>,
     /// The accepted events that the stored ones descend from through a gap, if at all.
     pub behind_gaps: Vec<EventId>,
+    /// The events that must still be extremities, unless a missing event builds on them.
+    pub childless: Vec<EventId>,
 }
 
 pub fn check(
@@ -59,13 +61,14 @@ pub fn check(
     let extremities = HashSet::from_iter(extremities.iter().copied());
     let count = |events: &mut [Arrival]| {
         events.sort_unstable_by_key(|it| it.order);
-        wrong(events, &extremities).max(lost(events, &extremities))
+        let (lost, childless) = lost(events, &extremities);
+        (wrong(events, &extremities).max(lost), childless)
     };
     // No index finds a room's revised events, so they are sought only if they could matter.
-    if count(events) == 0 {
+    if count(events) == (0, Vec::new()) {
         let (dropped, behind_gaps) = cut_off(events, &extremities, |_| true);
         if dropped.is_empty() {
-            return Ok(Findings { faults: 0, dropped, behind_gaps });
+            return Ok(Findings { dropped, behind_gaps, ..Findings::default() });
         }
     }
     let revisions =
@@ -76,9 +79,9 @@ pub fn check(
             (event.order, event.is_revised) = (order, true);
         }
     }
-    let faults = count(events);
+    let (faults, childless) = count(events);
     let (dropped, behind_gaps) = cut_off(events, &extremities, |it| it.order > 0);
-    Ok(Findings { faults, dropped, behind_gaps })
+    Ok(Findings { faults, dropped, behind_gaps, childless })
 }
 
 impl Arrival {
@@ -122,18 +125,25 @@ fn wrong(events: &[Arrival], extremities: &HashSet<EventId>) -> usize {
     extremities.len().saturating_sub(right)
 }
 
-/// How many events must still be extremities, and are not.
-fn lost(events: &[Arrival], extremities: &HashSet<EventId>) -> usize {
+/// How many events must still be extremities, and are not. Those that came before an event with a
+/// missing parent are listed instead: that parent may be their child, which a purge has deleted.
+fn lost(events: &[Arrival], extremities: &HashSet<EventId>) -> (usize, Vec<EventId>) {
     let oldest = events.iter().position(|it| it.may_be_live() && extremities.contains(&it.id));
     let since_oldest = &events[oldest.unwrap_or(events.len())..];
     let (built_on, mut deepest_later, mut lost) = (built_on(events), 0, 0);
+    let here = HashSet::<_>::from_iter(events.iter().map(|it| &it.id));
+    let (mut is_before_gap, mut childless) = (false, Vec::new());
     for event in since_oldest.iter().rev() {
         let is_kept = event.is_live() && deepest_later <= event.depth.saturating_add(KEPT_DEPTH);
         let is_accounted_for = extremities.contains(&event.id) || built_on.contains(&event.id);
-        lost += usize::from(is_kept && !is_accounted_for);
+        match (is_kept && !is_accounted_for, is_before_gap) {
+            (true, true) => childless.push(event.id),
+            (is_lost, _) => lost += usize::from(is_lost),
+        }
+        is_before_gap |= event.may_be_live() && !event.prev.iter().all(|id| here.contains(id));
         deepest_later = deepest_later.max(event.depth);
     }
-    lost
+    (lost, childless)
 }
 
 /// What any accepted event builds on, directly or through events that have failed.

@@ -26,7 +26,7 @@ pub fn in_room(
     // Synapse deletes the current state of a room that it leaves, and later perhaps the extremities.
     let has_left = current.is_empty() && !has_local_member(connection, room_id)?;
     let has_timeline = events.iter().any(|it| !it.is_outlier);
-    let Findings { faults, dropped, behind_gaps } = match stored.extremities.is_empty() {
+    let Findings { faults, dropped, behind_gaps, childless } = match stored.extremities.is_empty() {
         true => {
             Findings { faults: usize::from(!(has_left && has_timeline)), ..Findings::default() }
         }
@@ -36,11 +36,11 @@ pub fn in_room(
     missing.add("current_state_events", (current.is_empty() && !has_left).into());
     // An invite or a failed join leaves only outliers, which may have an old join among them.
     if !has_left || (!has_timeline && stored.extremities.is_empty()) {
-        return Ok((missing, Claims { left_by: None, dropped, behind_gaps }));
+        return Ok((missing, Claims { left_by: None, dropped, behind_gaps, childless }));
     }
     let server = server_name(connection)?;
     missing.add("users", server.is_none().into());
-    Ok((missing, Claims { left_by: server, dropped, behind_gaps }))
+    Ok((missing, Claims { left_by: server, dropped, behind_gaps, childless }))
 }
 
 /// The events that have a stored state or are forward extremities, but have no row in `events`.

@@ -38,7 +38,9 @@ impl<L: Log> Reconstruction<L> {
         // state at a gap. This order also makes the outcome independent of that of the input.
         let mut order = Vec::new();
         for id in Vec::from_iter(self.room.waiting().chain(self.copies.keys().copied())) {
-            order.extend(self.copy_of(&id)?.map(|pdu| (pdu.depth(), id)));
+            let Some(pdu) = self.copy_of(&id)? else { continue };
+            self.redactions.note(&pdu);
+            order.push((pdu.depth(), id));
         }
         order.sort_unstable_by(|a, b| b.cmp(a));
         self.fork = Some(Fork::of(self.room.events()));

@@ -7,6 +7,7 @@
 mod build;
 mod compare;
 mod pruned;
+mod redacted;
 mod stored;
 
 use std::collections::BTreeSet;
@@ -20,6 +21,7 @@ use roomstate_trie::Hash;
 
 pub use self::compare::{Discrepancy, WrongEntry};
 pub use self::pruned::InDoubt;
+use self::redacted::Redactions;
 pub use self::stored::{EntryNumber, Group, StateGroups, Stored, StoredEntry, StoredState};
 use crate::assumed::hashing::{Hasher, state_hashes};
 use crate::assumed::{Assumed, Place, Standing, Subject};
@@ -33,6 +35,7 @@ pub struct Reconstruction<L> {
     stored: Stored,
     /// Redacted copies that are assumed to do, of events that count only whole.
     copies: HashMap<EventId, Pdu>,
+    redactions: Redactions,
     /// The room's history with the assumed events. Without assumptions there is none.
     fork: Option<Fork>,
     /// For each event that only the fork has, the assumptions that it rests on.
@@ -75,7 +78,7 @@ impl<L: Log> Reconstruction<L> {
     /// Works out every event that waits in `room`. The caller has checked the signatures of
     /// `copies`, and that they are of this room.
     pub fn new(
-        room: Room<L>,
+        mut room: Room<L>,
         stored: Stored,
         copies: impl IntoIterator<Item = Pdu>,
     ) -> Result<Self, RoomError> {
@@ -84,6 +87,7 @@ impl<L: Log> Reconstruction<L> {
         let copies = copies.into_iter().filter(|it| !room.has(&it.id()) && !was_rejected(it.id()));
         let mut this = Self {
             copies: copies.map(|copy| (copy.id(), copy)).collect(),
+            redactions: Redactions::resolved_in(&mut room)?,
             room,
             stored,
             fork: None,
@@ -324,6 +328,10 @@ impl<L: Log> RoomView for Reconstruction<L> {
 
     fn copy_of(&mut self, id: &EventId) -> Result<Option<Pdu>, RoomError> {
         Ok(self.room.event(id)?.or_else(|| self.copies.get(id).cloned()))
+    }
+
+    fn is_redacted(&mut self, event: &Pdu) -> Result<bool, RoomError> {
+        Ok(self.room.is_redacted(event)? || self.has_redaction_of(event)?)
     }
 
     fn unjudged(&self) -> impl Iterator<Item = EventId> {

@@ -25,6 +25,7 @@ const FILES: &[(&str, &str, &str)] = &[
     ("/", "text/html; charset=utf-8", include_str!("../../inspector/index.html")),
     file!("icon.svg", "image/svg+xml"),
     file!("style.css", "text/css; charset=utf-8"),
+    file!("agreement.js", SCRIPT),
     file!("api.js", SCRIPT),
     file!("certificate.js", SCRIPT),
     file!("details.js", SCRIPT),
