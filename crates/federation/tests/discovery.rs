@@ -41,11 +41,14 @@ async fn proxy_to(web: u16) -> String {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_name_without_a_port_is_delegated_through_a_redirect() {
+async fn a_name_without_a_port_is_delegated_through_redirects() {
     let port = serve(Router::new().route("/who", get(async || "the delegate")));
     let delegation = Json(json!({"m.server": format!("127.0.0.1:{port}")}));
     let web = Router::new()
-        .route("/.well-known/matrix/server", get(async || Redirect::temporary("/moved")))
+        .route("/.well-known/matrix/server", get(async || Redirect::temporary("server.json")))
+        .route("/.well-known/matrix/server.json", get(async || Redirect::to("../../up?a=b")))
+        .route("/up", get(async || Redirect::permanent("//localhost/other")))
+        .route("/other", get(async || Redirect::temporary("https://localhost:443/moved")))
         .route("/moved", get(async move || delegation))
         .route("/who", get(async || "the web server"));
     let settings = ClientSettings {

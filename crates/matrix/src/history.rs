@@ -3,27 +3,42 @@
 use std::collections::{BTreeSet, HashSet};
 
 use axum::Json;
-use axum::extract::State;
+use axum::extract::rejection::QueryRejection;
+use axum::extract::{Path, Query, State};
 use roomstate_event::json::Raw;
-use roomstate_event::{EventId, Pdu};
-use roomstate_federation::MatrixError;
+use roomstate_event::{EventId, Pdu, RoomId};
+use roomstate_federation::{MatrixError, Signed};
 use roomstate_node::{JobError, LiveRoom, Priority, RoomHandle};
 use roomstate_protocol::admission::Sender;
 use roomstate_room::Position;
-use ruma::UInt;
-use ruma::api::federation::backfill::get_backfill::v1 as get_backfill;
+use ruma::api::Direction;
 use ruma::api::federation::event::get_event::v1 as get_event;
-use ruma::api::federation::event::get_missing_events::v1 as get_missing_events;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
 
 use super::Matrix;
-use super::wire::{Incoming, OwnTransaction, event_id, event_ids};
+use super::wire::{Incoming, OwnTransaction, event_id};
 
 pub(super) const MAX_EVENTS: usize = 100;
+const DEFAULT_MISSING_EVENTS: usize = 10;
 
-#[derive(Serialize)]
+#[derive(Serialize, Deserialize)]
 pub(super) struct MissingEvents {
-    events: Vec<Raw>,
+    pub events: Vec<Raw>,
+}
+
+/// Ruma would refuse the whole request for one malformed ID, which just names no event of ours.
+#[derive(Deserialize)]
+struct MissingEventsRequest {
+    earliest_events: Vec<String>,
+    latest_events: Vec<String>,
+    limit: Option<usize>,
+}
+
+#[derive(Deserialize)]
+pub(super) struct Date {
+    ts: i64,
+    dir: Direction,
 }
 
 pub(super) async fn event(
@@ -41,31 +56,65 @@ pub(super) async fn event(
 
 pub(super) async fn backfill(
     State(matrix): State<Matrix>,
-    Incoming(request, asker): Incoming<get_backfill::Request>,
+    Path(room_id): Path<RoomId>,
+    Query(query): Query<Vec<(String, String)>>,
+    asker: Signed,
 ) -> Result<Json<OwnTransaction>, MatrixError> {
-    let (room, from) = (matrix.room(&request.room_id.as_str().into())?, event_ids(&request.v)?);
-    let walk = move |room: &mut LiveRoom| walk_back(room, &from, &HashSet::new(), request.limit);
+    let values = |name| query.iter().filter(move |it| it.0 == name).map(|it| &it.1);
+    let limit = values("limit").next().and_then(|it| it.parse().ok());
+    let limit = limit.ok_or_else(|| MatrixError::invalid_param("`limit` must be a count"))?;
+    let (room, from) = (matrix.room(&room_id)?, well_formed(values("v")));
+    let walk = move |room: &mut LiveRoom| walk_back(room, &from, &HashSet::new(), limit);
     let pdus = copies(&room, asker.sender(), Priority::Bulk, walk).await?;
     Ok(Json(OwnTransaction::new(&matrix, pdus)))
 }
 
 pub(super) async fn missing_events(
     State(matrix): State<Matrix>,
-    Incoming(request, asker): Incoming<get_missing_events::Request>,
+    Path(room_id): Path<RoomId>,
+    asker: Signed,
 ) -> Result<Json<MissingEvents>, MatrixError> {
-    let room = matrix.room(&request.room_id.as_str().into())?;
+    let (request, room) = (asker.json::<MissingEventsRequest>()?, matrix.room(&room_id)?);
     let (earliest, latest) =
-        (event_ids(&request.earliest_events)?, event_ids(&request.latest_events)?);
+        (well_formed(&request.earliest_events), well_formed(&request.latest_events));
+    let limit = request.limit.unwrap_or(DEFAULT_MISSING_EVENTS);
     let walk = move |room: &mut LiveRoom| {
         let mut from = Vec::new();
         for id in latest.iter().take(MAX_EVENTS) {
             from.extend(room.event(id)?.iter().flat_map(Pdu::prev_events));
         }
         let known = earliest.into_iter().chain(latest).collect();
-        Ok(walk_back(room, &from, &known, request.limit)?.into_iter().rev().collect())
+        Ok(walk_back(room, &from, &known, limit)?.into_iter().rev().collect())
     };
     let events = copies(&room, asker.sender(), Priority::Live, walk).await?;
     Ok(Json(MissingEvents { events }))
+}
+
+/// The accepted event that is nearest to a time, on one side of it.
+pub(super) async fn timestamp_to_event(
+    State(matrix): State<Matrix>,
+    Path(room_id): Path<RoomId>,
+    date: Result<Query<Date>, QueryRejection>,
+    asker: Signed,
+) -> Result<Json<Value>, MatrixError> {
+    let Query(Date { ts, dir }) = date.map_err(MatrixError::invalid_param)?;
+    let sender = asker.sender();
+    let find = move |room: &mut LiveRoom| {
+        room.present().require_full_access(&asker.origin)?;
+        let accepted = room.all_positions().filter(|&it| room.verdict_at(it).is_ok());
+        let dated = accepted.map(|it| (room.timestamp_at(it), it));
+        let nearest = match dir {
+            Direction::Forward => dated.filter(|it| it.0 >= ts).min(),
+            Direction::Backward => dated.filter(|it| it.0 <= ts).max(),
+        };
+        let (ts, event) = nearest.ok_or_else(|| JobError::not_found("no event lies that way"))?;
+        Ok(json!({"event_id": room.id_at(event), "origin_server_ts": ts}))
+    };
+    Ok(Json(matrix.room(&room_id)?.run_as(sender, Priority::Bulk, find).await?))
+}
+
+fn well_formed<'a>(ids: impl IntoIterator<Item = &'a String>) -> Vec<EventId> {
+    ids.into_iter().filter_map(|id| id.parse().ok()).collect()
 }
 
 /// The positions of these events and their ancestors by `prev_events`, the newest first, without
@@ -74,9 +123,9 @@ fn walk_back(
     room: &mut LiveRoom,
     from: &[EventId],
     known: &HashSet<EventId>,
-    limit: UInt,
+    limit: usize,
 ) -> Result<Vec<Position>, JobError> {
-    let limit = usize::try_from(limit).unwrap_or(usize::MAX).min(MAX_EVENTS);
+    let limit = limit.min(MAX_EVENTS);
     let positions = |room: &LiveRoom, ids: &[EventId]| -> Vec<Position> {
         ids.iter().filter(|id| !known.contains(id)).filter_map(|id| room.position(id)).collect()
     };

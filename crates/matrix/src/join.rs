@@ -16,14 +16,19 @@ use roomstate_node::join::resident::{
 use roomstate_node::restricted;
 use roomstate_node::{JobError, Joiner, LiveRoom, Priority, RoomHandle};
 use roomstate_protocol::join::{MAX_REFERRALS, TemplateQuery, TemplateResponse};
+use roomstate_room::{Membership, StateId};
 use serde::Deserialize;
 use serde_json::Value;
 
 use super::MEMBER;
 use super::Matrix;
+use super::hierarchy::text_in;
 use super::membership::{read_event, require_version};
 use super::reply::{self, Piece, events_json};
 use super::state::{self, Ids, PartialState};
+
+/// Five, and the joining user in case it is among them.
+const HEROES: usize = 6;
 
 impl MatrixRelay for Matrix {
     fn note_taken(&self, room: &mut LiveRoom, id: EventId) -> Result<(), JobError> {
@@ -45,6 +50,9 @@ pub(super) async fn make_join(
     let room = matrix.room(&room_id)?;
     require_version(&room, query.iter().filter(|it| it.0 == "ver").map(|it| it.1.as_str()))?;
     let (sync, sender) = (matrix.sync.room(&room), request.sender());
+    if !request.is_roomstate {
+        room.run_as(sender.clone(), Priority::Join, require_somebody).await?;
+    }
     let (joiner, query, residents) = match request.is_roomstate {
         true => (
             Joiner::Verifying { is_wide: sync.is_wide() },
@@ -112,11 +120,13 @@ pub(super) async fn send_join(
     Ok(reply::stream(room, pieces, turn))
 }
 
-/// The shared partial state, and the little that is this user's own.
+/// The shared partial state, and the few memberships that this user needs.
 fn without_members(room: &mut LiveRoom, join: &Pdu) -> Result<Vec<Piece>, JobError> {
     let state = room.state_before(&join.id())?;
     let partial = PartialState::of(room, state)?;
-    let own_entry = Vec::from_iter(room.get(state, MEMBER, join.sender()));
+    let mut own_entry = heroes(room, state)?;
+    let own = room.get(state, MEMBER, join.sender()).filter(|id| !own_entry.contains(id));
+    own_entry.extend(own);
     let cited_by = [&own_entry[..], &[join.id()]].concat();
     let own_chain = room.auth_chain_of(&cited_by, |id| partial.included.contains(id));
     // Neither shared list is empty: a room that others can join has a create event and join rules.
@@ -135,6 +145,28 @@ fn without_members(room: &mut LiveRoom, join: &Pdu) -> Result<Vec<Piece>, JobErr
         own_chain,
         Piece::text("]}"),
     ])
+}
+
+/// The memberships of the users after whom clients call a room that has no name.
+fn heroes(room: &mut LiveRoom, state: StateId) -> Result<Vec<EventId>, JobError> {
+    for (event_type, field) in [("m.room.name", "name"), ("m.room.canonical_alias", "alias")] {
+        if text_in(room, state, event_type, field)?.is_some_and(|it| !it.is_empty()) {
+            return Ok(Vec::new());
+        }
+    }
+    let is_there = |it: &(_, _)| matches!(it.1, Membership::Join | Membership::Invite);
+    let first = Vec::from_iter(room.members(state).filter(is_there).take(HEROES));
+    Ok(first.into_iter().map(|(event, _)| room.id_at(event)).collect())
+}
+
+/// Nobody would ever hear of a join in a room that everybody has left.
+fn require_somebody(room: &mut LiveRoom) -> Result<(), JobError> {
+    room.require_serving()?;
+    let state = room.present().state()?;
+    match room.members(state).any(|it| it.1 == Membership::Join) {
+        true => Ok(()),
+        false => Err(JobError::not_found("everybody has left that room")),
+    }
 }
 
 async fn with_members(

@@ -6,11 +6,13 @@
 
 mod answers;
 mod backfill;
+mod devices;
 mod event_finder;
 mod followers;
 mod gaps;
 mod greetings;
 mod handshake;
+mod hierarchy;
 mod history;
 mod invites;
 mod join;
@@ -210,6 +212,12 @@ fn routes(matrix: &Matrix) -> Router<Matrix> {
         .route("/event/{event_id}", get(history::event))
         .route("/backfill/{room_id}", get(history::backfill))
         .route("/get_missing_events/{room_id}", post(history::missing_events))
+        .route("/timestamp_to_event/{room_id}", get(history::timestamp_to_event))
+        .route("/hierarchy/{room_id}", get(hierarchy::hierarchy))
+        .route("/publicRooms", get(hierarchy::public_rooms).post(hierarchy::public_rooms))
+        .route("/user/devices/{user_id}", get(devices::list))
+        .route("/user/keys/query", post(devices::query_keys))
+        .route("/user/keys/claim", post(devices::claim_keys))
         .route("/event_auth/{room_id}/{event_id}", get(state::event_auth))
         .route("/state_ids/{room_id}", get(state::state_ids))
         .route("/state/{room_id}", get(state::state));

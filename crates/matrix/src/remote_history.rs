@@ -4,16 +4,19 @@ use roomstate_event::json::Raw;
 use roomstate_event::{EventId, Pdu, ServerName};
 use roomstate_federation::{Client, ClientError, Lane, Request};
 use roomstate_node::rooms::{note_history_given, note_history_refused};
-use roomstate_node::{Priority, RoomHandle, errors};
+use roomstate_node::sync::waiter_known_to;
+use roomstate_node::{LiveRoom, Priority, RoomHandle, errors};
 use roomstate_protocol::Timers;
 use ruma::OwnedRoomId;
 use ruma::api::federation::authorization::get_event_authorization;
 use ruma::api::federation::backfill::get_backfill;
-use ruma::api::federation::event::{get_event, get_room_state, get_room_state_ids};
+use ruma::api::federation::event::{
+    get_event, get_missing_events, get_room_state, get_room_state_ids,
+};
 use serde::Deserialize;
 
 use super::Matrix;
-use super::history::MAX_EVENTS;
+use super::history::{MAX_EVENTS, MissingEvents};
 use super::wire::{self, Transaction, id};
 
 const MAX_PAGE_BYTES: usize = 8 << 20;
@@ -65,7 +68,8 @@ impl RemoteHistory<'_> {
             self.note_access(&page).await;
         }
         let mut events = match page {
-            Err(ClientError::Refused(_)) => Vec::new(),
+            Err(ClientError::Refused(it)) if it.status == 403 => Vec::new(),
+            Err(ClientError::Refused(_)) => self.missing_events(ids).await.unwrap_or_default(),
             other => other?,
         };
         // Events that the holder has rejected, or has only as auth events, are in no such stretch.
@@ -76,6 +80,25 @@ impl RemoteHistory<'_> {
         }
         events.sort_by_key(Pdu::depth);
         Ok(events)
+    }
+
+    /// The newest events between our forward extremities and a child of one of these. Not every
+    /// server answers `backfill`, and this is the way that the spec names for a gap.
+    async fn missing_events(&self, ids: &[EventId]) -> Result<Vec<Pdu>, ClientError> {
+        let (holder, ids) = (self.holder.clone(), ids.to_vec());
+        let ends = move |room: &mut LiveRoom| {
+            Ok((room.present().building_on_for(&holder)?, waiter_known_to(room, &holder, &ids)))
+        };
+        let (ours, Some(child)) = self.room.run(Priority::Live, ends).await? else {
+            return Ok(Vec::new());
+        };
+        let ours = ours.iter().map(id).collect::<Result<_, _>>()?;
+        let mut request =
+            get_missing_events::v1::Request::new(self.room_id()?, ours, vec![id(child)?]);
+        request.limit = (MAX_EVENTS as u32).into();
+        let request = as_page(wire::prepare(&self.matrix.client, self.holder, request)?);
+        let MissingEvents { events } = request.send().await?.json().await?;
+        Ok(of_room(self.room, &events[events.len().saturating_sub(MAX_EVENTS)..]))
     }
 
     /// Asks for one event. A faulty server may return others.
@@ -124,9 +147,7 @@ impl RemoteHistory<'_> {
     }
 
     async fn page(&self, request: Request) -> Result<Vec<Pdu>, ClientError> {
-        let request =
-            request.timeout(Timers::DEFAULT.matrix.matrix_page).max_response_bytes(MAX_PAGE_BYTES);
-        let Transaction { mut pdus } = request.send().await?.json().await?;
+        let Transaction { mut pdus } = as_page(request).send().await?.json().await?;
         pdus.truncate(MAX_EVENTS);
         Ok(of_room(self.room, &pdus))
     }
@@ -143,6 +164,10 @@ impl RemoteHistory<'_> {
     fn room_id(&self) -> Result<OwnedRoomId, ClientError> {
         id(self.room.room_id())
     }
+}
+
+fn as_page(request: Request) -> Request {
+    request.timeout(Timers::DEFAULT.matrix.slowest_answer).max_response_bytes(MAX_PAGE_BYTES)
 }
 
 fn as_listing(request: Request) -> Request {

@@ -128,7 +128,8 @@ fn allowed_rooms(room: &mut LiveRoom) -> Result<Option<Vec<RoomId>>, JobError> {
     Ok(rules.iter().map(rooms_allowed_by).reduce(allowed_by_both).flatten())
 }
 
-fn rooms_allowed_by(rules: &Pdu) -> Option<Vec<RoomId>> {
+/// The rooms whose members these join rules let in, if they are restricted.
+pub fn rooms_allowed_by(rules: &Pdu) -> Option<Vec<RoomId>> {
     let rule = json::get(rules.content(), "join_rule").and_then(json::string);
     let rule = rule.filter(|rule| rules.version().has_join_rule(rule));
     let conditions = json::get(rules.content(), "allow").into_iter().flat_map(json::elements);

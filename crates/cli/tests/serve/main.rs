@@ -32,6 +32,7 @@ mod keeping;
 mod leaving;
 mod lost_joins;
 mod maintaining;
+mod matrix_queries;
 mod matrix_servers;
 mod member_joins;
 mod member_safety;

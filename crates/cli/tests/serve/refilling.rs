@@ -160,7 +160,7 @@ fn a_flood_of_invites_is_refused_and_pushes_out_none() {
             });
             let path = format!("/_matrix/federation/v2/invite/{}/{}", escape(&made_up), event.id());
             let event: Value = serde_json::from_str(&event.to_json()).unwrap();
-            let body = json!({"room_version": "12", "event": event, "invite_room_state": []});
+            let body = json!({"room_version": "12", "event": event, "invite_room_state": [{"type": "m.room.create"}]});
             eve.server.is_answered(eve.server.client.put(&node.name, path).json(&body))
         };
         (0..256).take_while(is_taken).count()

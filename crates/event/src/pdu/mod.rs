@@ -183,6 +183,15 @@ impl Pdu {
         json::get(self.str(self.extra), name)
     }
 
+    /// Whether it is a sticky event that has not expired at this time. The spec counts from its
+    /// arrival if that is earlier than its timestamp. That is not known here, so it then is not sticky.
+    pub fn is_sticky_at(&self, now_ms: i64) -> bool {
+        const LONGEST_MS: i64 = 3_600_000;
+        let duration = self.extra_field("sticky").and_then(|it| json::get(it, "duration_ms"));
+        let duration = duration.and_then(json::integer).unwrap_or(0).min(LONGEST_MS);
+        (0..duration).contains(&now_ms.saturating_sub(self.origin_server_ts()))
+    }
+
     /// Whether this is an `m.room.create` event with the empty state key.
     #[inline]
     pub fn is_create(&self) -> bool {

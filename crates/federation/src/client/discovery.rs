@@ -2,33 +2,30 @@
 
 use std::time::Duration;
 
-use axum::body::Body;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use hickory_resolver::proto::rr::RData;
-use hyper::header;
-use serde::Deserialize;
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep, timeout};
 
 use super::connection::{Connector, Endpoint};
-use super::{ClientError, Lane, Response, dns};
+use super::well_known::{self, LONGEST_LIFETIME, WellKnown};
+use super::{ClientError, dns};
 use crate::HostPort;
 
 const DEFAULT_PORT: u16 = 8448;
-const HTTPS_PORT: u16 = 443;
 const MAX_TARGETS: usize = 3;
 /// How long an SRV target may stay silent before the next is tried as well.
 const HEAD_START: Duration = Duration::from_secs(2);
-const MAX_REDIRECTS: usize = 3;
-const MAX_WELL_KNOWN_BYTES: usize = 16 << 10;
-/// For each optional step, so that a silent web server or name server leaves time for the rest.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+const ENDPOINT_LIFETIME: Duration = Duration::from_secs(3600);
+/// The next step begins after this long, so that a silent web server or name server leaves time for it.
 const STEP_TIMEOUT: Duration = Duration::from_secs(3);
 /// The services that SRV records may name, the current one first.
 const SERVICES: [&str; 2] = ["_matrix-fed", "_matrix"];
 
 /// One SRV record.
 #[derive(Clone)]
-struct Target {
+pub(super) struct Target {
     priority: u16,
     weight: u16,
     /// Empty if the record says that there is no such service.
@@ -37,31 +34,100 @@ struct Target {
 }
 
 /// Where the steps look things up.
-trait Directory {
-    async fn delegation(&self, host: &str) -> Option<String>;
+pub(super) trait Directory {
+    async fn well_known(&self, host: &str) -> WellKnown;
     async fn targets(&self, name: &str) -> Option<Vec<Target>>;
 }
 
-/// Finds where a server listens, the best place first.
-/// A name with a port or a literal address costs no round trip.
-pub(super) async fn discover(
-    connector: &Connector,
-    server: &str,
-) -> Result<Vec<Endpoint>, ClientError> {
-    follow_steps(connector, server).await
+/// What has been found out about the way to one server.
+#[derive(Clone, Default)]
+pub(super) struct Route {
+    delegation: Option<Delegation>,
+    /// The endpoint of the last attempt, if that has worked, and until when it is used unasked.
+    endpoint: Option<(Endpoint, Instant)>,
 }
 
-async fn follow_steps(
-    directory: &impl Directory,
-    server: &str,
-) -> Result<Vec<Endpoint>, ClientError> {
-    let parsed = HostPort::parse(server).ok_or(ClientError::BadName)?;
-    let mut delegated = None;
-    if needs_lookup(parsed) {
-        delegated = timeout(STEP_TIMEOUT, directory.delegation(server)).await.ok().flatten();
+#[derive(Clone)]
+struct Delegation {
+    name: String,
+    received_at: Instant,
+    lifetime: Duration,
+}
+
+impl Route {
+    /// The route for an attempt. Until that has worked, others do not rely on its endpoint.
+    pub fn take(&mut self) -> Self {
+        Self { delegation: self.delegation.clone(), endpoint: self.endpoint.take() }
     }
-    let authority = delegated.as_deref().filter(|it| HostPort::parse(it).is_some());
-    let authority = authority.unwrap_or(server);
+
+    /// Finds where a server listens, and connects. A name with a port or a literal address costs no
+    /// round trip.
+    pub async fn connect<T, F: Future<Output = Result<T, ClientError>>>(
+        &mut self,
+        directory: &impl Directory,
+        server: &str,
+        connect: impl Fn(Endpoint) -> F,
+    ) -> Result<T, ClientError> {
+        let connect = |endpoint: Endpoint| {
+            let connecting = connect(endpoint.clone());
+            async { Ok((timeout(CONNECT_TIMEOUT, connecting).await??, endpoint)) }
+        };
+        let last = self.endpoint.take();
+        if let Some((endpoint, until)) = last.clone().filter(|it| Instant::now() < it.1) {
+            let (connection, endpoint) = connect(endpoint).await?;
+            self.endpoint = Some((endpoint, until));
+            return Ok(connection);
+        }
+        self.delegation.take_if(|it| it.received_at.elapsed() > LONGEST_LIFETIME);
+        let through = async |name: String| {
+            first_to_answer(endpoints_of(directory, &name).await?, &connect).await
+        };
+        // After a failure even a fresh delegation is asked for again, since the server may have moved.
+        let is_settled = last.is_some()
+            && self.delegation.as_ref().is_some_and(|it| it.received_at.elapsed() < it.lifetime);
+        let name = HostPort::parse(server).ok_or(ClientError::BadName)?;
+        let mut early = None;
+        if needs_lookup(name) && !is_settled {
+            // A silent web server must not hold us up, and a slow one must still be heard.
+            let name = self.name_for(server);
+            let meanwhile = async {
+                sleep(STEP_TIMEOUT).await;
+                through(name).await
+            };
+            tokio::select! {
+                answer = directory.well_known(server) => self.note(answer),
+                Ok(connected) = meanwhile => early = Some(connected),
+            }
+        }
+        let (connection, endpoint) = match early {
+            Some(connected) => connected,
+            None => through(self.name_for(server)).await?,
+        };
+        let lifetime = self.delegation.as_ref().map_or(Duration::MAX, |it| it.lifetime);
+        self.endpoint = Some((endpoint, Instant::now() + lifetime.min(ENDPOINT_LIFETIME)));
+        Ok(connection)
+    }
+
+    fn name_for(&self, server: &str) -> String {
+        self.delegation.as_ref().map_or(server, |it| &it.name).to_owned()
+    }
+
+    fn note(&mut self, answer: WellKnown) {
+        match answer {
+            WellKnown::Delegates(name, lifetime) => {
+                self.delegation = Some(Delegation { name, received_at: Instant::now(), lifetime });
+            }
+            WellKnown::Nothing => self.delegation = None,
+            WellKnown::Unavailable => {}
+        }
+    }
+}
+
+/// Where a name listens that is not delegated further, the best place first.
+async fn endpoints_of(
+    directory: &impl Directory,
+    authority: &str,
+) -> Result<Vec<Endpoint>, ClientError> {
     let endpoint = Endpoint::at(authority, DEFAULT_PORT).ok_or(ClientError::BadName)?;
     if HostPort::parse(authority).is_some_and(needs_lookup)
         && let Ok(Some(targets)) = timeout(STEP_TIMEOUT, best_targets(directory, authority)).await
@@ -86,7 +152,7 @@ async fn best_targets(directory: &impl Directory, host: &str) -> Option<Vec<Targ
 }
 
 /// Connects to the best of the endpoints that answers. Each gets a head start on the next.
-pub(super) async fn first_to_answer<T, F: Future<Output = Result<T, ClientError>>>(
+async fn first_to_answer<T, F: Future<Output = Result<T, ClientError>>>(
     endpoints: Vec<Endpoint>,
     connect: impl Fn(Endpoint) -> F,
 ) -> Result<T, ClientError> {
@@ -106,8 +172,8 @@ fn needs_lookup(name: HostPort) -> bool {
 }
 
 impl Directory for Connector {
-    async fn delegation(&self, host: &str) -> Option<String> {
-        well_known(self, host).await
+    async fn well_known(&self, host: &str) -> WellKnown {
+        well_known::ask(self, host).await
     }
 
     async fn targets(&self, name: &str) -> Option<Vec<Target>> {
@@ -119,33 +185,6 @@ impl Directory for Connector {
         });
         Some(targets.collect())
     }
-}
-
-/// What `host` delegates to, if anything.
-async fn well_known(connector: &Connector, host: &str) -> Option<String> {
-    #[derive(Deserialize)]
-    struct WellKnown {
-        #[serde(rename = "m.server")]
-        server: String,
-    }
-
-    let (mut authority, mut path) = (host.to_owned(), "/.well-known/matrix/server".to_owned());
-    for _ in 0..=MAX_REDIRECTS {
-        let endpoint = Endpoint::at(&authority, HTTPS_PORT)?;
-        let mut connection = connector.connect(&endpoint, Some(Lane::Interactive)).await.ok()?;
-        let request = hyper::Request::get(&path).body(Default::default()).ok()?;
-        let response = connection.send(request).await.ok()?;
-        if response.status().is_success() {
-            let response =
-                Response::new(response.map(Body::new), MAX_WELL_KNOWN_BYTES, STEP_TIMEOUT);
-            return Some(response.json::<WellKnown>().await.ok()?.server);
-        }
-        let location = response.headers().get(header::LOCATION)?.to_str().ok()?;
-        let location: hyper::Uri = location.parse().ok()?;
-        authority = location.authority().map_or(authority, ToString::to_string);
-        path = location.path_and_query()?.to_string();
-    }
-    None
 }
 
 #[cfg(test)]
@@ -171,11 +210,69 @@ mod tests {
         ("_matrix-fed._tcp.to-nonsense.test.", 0, 0, "fallback.test", 8),
     ];
 
+    const HOUR: Duration = Duration::from_secs(3600);
+
     struct Tables;
 
+    /// A web server that takes so many seconds for each of its answers.
+    struct Web(std::cell::RefCell<Vec<(u64, WellKnown)>>);
+
+    impl Directory for Web {
+        async fn well_known(&self, _: &str) -> WellKnown {
+            let (seconds, answer) = self.0.borrow_mut().remove(0);
+            sleep(Duration::from_secs(seconds)).await;
+            answer
+        }
+
+        async fn targets(&self, _: &str) -> Option<Vec<Target>> {
+            None
+        }
+    }
+
+    /// The host that is reached, of those that are up.
+    async fn reach(route: &mut Route, web: &Web, up: &[&str]) -> Option<String> {
+        let connect = async |it: Endpoint| match up.contains(&&*it.host) {
+            true => Ok(it.host),
+            false => Err(ClientError::TimedOut),
+        };
+        route.connect(web, "a.test", connect).await.ok()
+    }
+
+    fn to_b() -> WellKnown {
+        WellKnown::Delegates("b.test".into(), 24 * HOUR)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_slow_web_server_is_heard_and_a_silent_one_is_not_waited_for() {
+        let web = Web(vec![(15, to_b()), (20, WellKnown::Unavailable)].into());
+        assert_eq!(reach(&mut Route::default(), &web, &["b.test"]).await.unwrap(), "b.test");
+        let began = Instant::now();
+        assert_eq!(reach(&mut Route::default(), &web, &["a.test"]).await.unwrap(), "a.test");
+        assert_eq!(began.elapsed(), STEP_TIMEOUT);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_delegation_outlasts_failures_until_it_is_withdrawn() {
+        let answers = [to_b(), WellKnown::Unavailable, WellKnown::Nothing].map(|it| (0, it));
+        let (web, mut route) = (Web(Vec::from(answers).into()), Route::default());
+        let both = ["a.test", "b.test"];
+        assert_eq!(reach(&mut route, &web, &both).await.unwrap(), "b.test");
+        assert_eq!(reach(&mut route, &web, &[]).await, None);
+        for (hours, host, answers_left) in [(0, "b.test", 1), (2, "b.test", 1), (23, "a.test", 0)] {
+            sleep(hours * HOUR).await;
+            assert_eq!(reach(&mut route, &web, &both).await.unwrap(), host);
+            assert_eq!(web.0.borrow().len(), answers_left);
+        }
+    }
+
+    async fn first_endpoint(server: &str) -> Result<Endpoint, ClientError> {
+        Route::default().connect(&Tables, server, async |it| Ok(it)).await
+    }
+
     impl Directory for Tables {
-        async fn delegation(&self, host: &str) -> Option<String> {
-            DELEGATIONS.iter().find(|it| it.0 == host).map(|it| it.1.into())
+        async fn well_known(&self, host: &str) -> WellKnown {
+            let found = DELEGATIONS.iter().find(|it| it.0 == host);
+            found.map_or(WellKnown::Nothing, |it| WellKnown::delegating(it.1.into(), HOUR))
         }
 
         async fn targets(&self, name: &str) -> Option<Vec<Target>> {
@@ -205,15 +302,15 @@ mod tests {
             ("old.test", "deprecated.test", 6, "old.test"),
             ("none.test", "none.test", 8448, "none.test"),
         ] {
-            let found = follow_steps(&Tables, server).await.unwrap().remove(0);
+            let found = first_endpoint(server).await.unwrap();
             assert_eq!((&*found.host, found.port, &*found.authority), (host, port, authority));
         }
-        assert!(follow_steps(&Tables, "not a name").await.is_err());
+        assert!(first_endpoint("not a name").await.is_err());
     }
 
     #[tokio::test(start_paused = true)]
     async fn the_next_srv_target_is_tried_when_one_refuses_or_stays_silent() {
-        let endpoints = follow_steps(&Tables, "fed.test").await.unwrap();
+        let endpoints = endpoints_of(&Tables, "fed.test").await.unwrap();
         let connect = async |endpoint: Endpoint| match &*endpoint.host {
             "heavy.test" => std::future::pending().await,
             "light.test" => Err(ClientError::PrivateAddress),

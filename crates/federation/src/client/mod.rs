@@ -6,6 +6,7 @@ mod discovery;
 mod dns;
 mod pool;
 mod request;
+mod well_known;
 
 use std::net::IpAddr;
 use std::path::PathBuf;

@@ -9,31 +9,29 @@ use futures::FutureExt;
 use futures::future::{self, BoxFuture, Shared};
 use lru::LruCache;
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::connection::{Connection, Connector, Endpoint};
-use super::discovery::{discover, first_to_answer};
+use super::connection::{Connection, Connector};
+use super::discovery::Route;
 use super::{ClientError, Lane};
 
 const MAX_SLOTS: NonZeroUsize = NonZeroUsize::new(128).unwrap();
-const MAX_ENDPOINTS: NonZeroUsize = NonZeroUsize::new(1024).unwrap();
+const MAX_ROUTES: NonZeroUsize = NonZeroUsize::new(8192).unwrap();
 const MAX_MET: NonZeroUsize = NonZeroUsize::new(16_384).unwrap();
 /// HTTP/1.1 carries one request at a time, so such a remote server gets several connections.
 const MAX_KEPT_PER_SLOT: usize = 4;
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 /// When further attempts begin beside one that hangs. It may have begun while the remote server was
 /// cut off, and everybody who needs that remote server waits for it.
 const HEDGES_MS: [u64; 4] = [1000, 2500, 4500, 7000];
 /// How long an unused connection is kept. It is shorter than the listener's timeout, so that we
 /// seldom send on a connection as the remote server closes it.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(20);
-const ENDPOINT_LIFETIME: Duration = Duration::from_secs(3600);
 
 pub(super) struct Pool {
     connector: Connector,
     slots: Mutex<LruCache<(String, Lane), SharedSlot>>,
-    endpoints: Mutex<LruCache<String, (Endpoint, Instant)>>,
+    routes: Mutex<LruCache<String, Route>>,
     pub met: Mutex<LruCache<String, Met>>,
 }
 
@@ -61,7 +59,7 @@ impl Pool {
         let pool = Arc::new(Self {
             connector,
             slots: Mutex::new(LruCache::new(MAX_SLOTS)),
-            endpoints: Mutex::new(LruCache::new(MAX_ENDPOINTS)),
+            routes: Mutex::new(LruCache::new(MAX_ROUTES)),
             met: Mutex::new(LruCache::new(MAX_MET)),
         });
         tokio::spawn(close_idle(Arc::downgrade(&pool)));
@@ -109,27 +107,16 @@ impl Pool {
 
     /// Opens a connection that the pool does not keep.
     pub async fn open(&self, server: &str, lane: Option<Lane>) -> Result<Connection, ClientError> {
-        let known = self.endpoints.lock().pop(server);
-        let opening = async {
-            let (endpoints, found_at) = match known {
-                Some((endpoint, found_at)) if found_at.elapsed() < ENDPOINT_LIFETIME => {
-                    (vec![endpoint], found_at)
-                }
-                _ => (discover(&self.connector, server).await?, Instant::now()),
-            };
-            let connect = |endpoint| async move {
-                Ok((self.connector.connect(&endpoint, lane).await?, endpoint))
-            };
-            let (connection, endpoint) = first_to_answer(endpoints, connect).await?;
-            // Only an endpoint that works is remembered.
-            self.endpoints.lock().put(server.to_owned(), (endpoint, found_at));
-            let mut met = self.met.lock();
-            if !matches!(met.get(server), Some(Met::Asking(_))) {
-                met.put(server.to_owned(), Met::Called(connection.address));
-            }
-            Ok(connection)
-        };
-        timeout(CONNECT_TIMEOUT, opening).await?
+        let mut route = self.routes.lock().get_mut(server).map(Route::take).unwrap_or_default();
+        let connect = |endpoint| async move { self.connector.connect(&endpoint, lane).await };
+        let connection = route.connect(&self.connector, server, connect).await?;
+        // Only a route that works is remembered.
+        self.routes.lock().put(server.to_owned(), route);
+        let mut met = self.met.lock();
+        if !matches!(met.get(server), Some(Met::Asking(_))) {
+            met.put(server.to_owned(), Met::Called(connection.address));
+        }
+        Ok(connection)
     }
 
     /// Opens a connection, and begins further attempts while the first hangs. A join makes no

@@ -143,6 +143,27 @@ impl Request {
         })
     }
 
+    /// Like [`send`](Self::send), for a server that may be slow. Once the timeout has passed, the request
+    /// is sent again in case it was lost, and both are waited for until `longest` has.
+    pub fn send_patiently(
+        self,
+        longest: Duration,
+    ) -> BoxFuture<'static, Result<Response, ClientError>> {
+        Box::pin(async move {
+            let (usual, twin) = (self.timeout, self.twin()?);
+            let again = async {
+                tokio::time::sleep(usual).await;
+                twin.client.0.pool.forget(&twin.server, twin.lane);
+                twin.timeout(longest.saturating_sub(usual)).send().await
+            };
+            tokio::select! {
+                biased;
+                outcome = self.timeout(longest).send() => outcome,
+                outcome = again => outcome,
+            }
+        })
+    }
+
     fn twin(&self) -> Result<Self, ClientError> {
         let body = self.body.as_ref().map_err(|it| ClientError::BadRequest(it.to_string()))?;
         Ok(Self {

@@ -137,7 +137,8 @@ impl Keyring {
         wanted
     }
 
-    /// Asks the server itself, or waits for the request that is already under way.
+    /// Asks the server itself, or waits for the request that is already under way. A slow
+    /// server's answer may come after this has returned, and then serves the next caller.
     pub(super) async fn fetch_directly(&self, server: &str, key_id: &str, address: Option<IpAddr>) {
         let running = {
             let mut fetches = self.0.fetches.lock();
@@ -154,7 +155,7 @@ impl Keyring {
             fetches.running.get(server).map(|(running, _)| running.clone())
         };
         if let Some(running) = running {
-            running.await;
+            let _ = timeout(Timers::DEFAULT.keys.key_fetch, running).await;
         }
     }
 
@@ -163,7 +164,7 @@ impl Keyring {
         let request = request.timeout(Timers::DEFAULT.keys.key_fetch);
         let request = request.max_response_bytes(MAX_PUBLISHED_BYTES);
         let fetching = async {
-            let response = request.send().await?;
+            let response = request.send_patiently(2 * Timers::DEFAULT.keys.key_fetch).await?;
             Ok::<_, ClientError>((response.date_ms(), response.bytes().await?))
         };
         match fetching.await {

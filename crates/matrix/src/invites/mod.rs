@@ -74,8 +74,12 @@ pub struct Stripped {
 struct InviteRequest {
     room_version: String,
     event: Raw,
-    #[serde(default)]
-    invite_room_state: Vec<Raw>,
+    invite_room_state: Option<Vec<Raw>>,
+}
+
+#[derive(Deserialize)]
+struct Typed {
+    r#type: String,
 }
 
 /// Its answer.
@@ -185,6 +189,13 @@ pub(super) async fn receive(
     };
     if event.origin() != request.origin || event.origin() == matrix.name() {
         return Err(MatrixError::forbidden("that is not a user of your server"));
+    }
+    let invite_room_state = invite_room_state.unwrap_or_default();
+    // The spec wants whole events there, but Synapse still strips them.
+    let is_create =
+        |it: &Raw| json::from_str::<Typed>(it.get()).is_ok_and(|it| it.r#type == "m.room.create");
+    if version.privileged_creators() && !invite_room_state.iter().any(is_create) {
+        return Err(MatrixError::invalid_param("`invite_room_state` lacks the create event"));
     }
     if let Ok(room) = matrix.room(&room_id.as_str().into()) {
         let origin = request.origin.clone();
@@ -373,7 +384,7 @@ pub(super) async fn deliver(
         let body = InviteRequest {
             room_version: event.version().to_string(),
             event: event.into(),
-            invite_room_state: preview.iter().map(Raw::from).collect(),
+            invite_room_state: Some(preview.iter().map(Raw::from).collect()),
         };
         let path = format!("/_matrix/federation/v2/invite/{room_id}/{id}");
         let request = matrix.client.put(invited, path).json(&body);

@@ -2,44 +2,95 @@
 
 use std::sync::Arc;
 
+use roomstate_event::{RoomId, json};
 use roomstate_federation::{Client, HostPort, MatrixError, escape};
 use roomstate_protocol::join::{RoomAddress, RoomName};
 use roomstate_protocol::{Backoff, Timers};
 use tokio::time::sleep;
 
 use super::{JoinError, JoinRequest, Joins, MAX_CONTACTS, PlainJoins, Stage};
-use crate::JobError;
+use crate::{JobError, LiveRoom, Priority};
+
+/// Whoever may upgrade a room could otherwise lead this server through any number of rooms.
+const MAX_UPGRADES: usize = 16;
+
+/// Joins a room, and then each that replaces it.
+pub(super) async fn join(joins: Arc<Joins>, plain: Arc<dyn PlainJoins>, entry: String) {
+    let Some(name) = RoomName::parse(&entry) else { return };
+    let mut room_id = keep_trying(&joins, &plain, &entry, name).await;
+    for _ in 0..MAX_UPGRADES {
+        let next = replacement(&joins, &room_id).await;
+        room_id = keep_trying(&joins, &plain, &entry, RoomName::Id(next)).await;
+    }
+    tracing::warn!(room = entry, "no further upgrade of a room of `auto_join` is followed");
+}
+
+/// Waits until a room's present state has a tombstone that names another.
+async fn replacement(joins: &Joins, room_id: &RoomId) -> RoomAddress {
+    loop {
+        if let Some(room) = joins.rooms.get(room_id) {
+            let mut changes = room.watch();
+            match room.run(Priority::Bulk, read_tombstone).await {
+                Ok(Some(address)) => return address,
+                Ok(None) => drop(changes.changed().await),
+                Err(_) => {}
+            }
+        }
+        sleep(Timers::DEFAULT.join.membership_check).await;
+    }
+}
+
+fn read_tombstone(room: &mut LiveRoom) -> Result<Option<RoomAddress>, JobError> {
+    room.require_serving()?;
+    let Some(tombstone) = room.present().settings("m.room.tombstone")?.pop() else {
+        return Ok(None);
+    };
+    let next = json::get(tombstone.content(), "replacement_room").and_then(json::string);
+    let next = next.filter(|id| id.starts_with('!') && id != tombstone.room_id());
+    let servers = vec![tombstone.origin().into()];
+    Ok(next.map(|id| RoomAddress { room_id: (*id).into(), servers }))
+}
 
 /// Tries until the join has passed stage 1. From there it goes on as any other join does.
-pub(super) async fn join(joins: Arc<Joins>, plain: Arc<dyn PlainJoins>, entry: String) {
+async fn keep_trying(
+    joins: &Arc<Joins>,
+    plain: &Arc<dyn PlainJoins>,
+    entry: &str,
+    name: RoomName<'_>,
+) -> RoomId {
     let mut pauses = Backoff::new(&Timers::DEFAULT.join.automatic_joins);
-    while let Err(error) = attempt(&joins, plain.clone(), &entry).await {
+    loop {
+        let error = match attempt(joins, plain.clone(), name.clone()).await {
+            Ok(room_id) => {
+                joins.failed_auto_joins.lock().remove(entry);
+                return room_id;
+            }
+            Err(error) => error,
+        };
         tracing::warn!(room = entry, %error, "cannot join a room of `auto_join` yet");
-        joins.failed_auto_joins.lock().insert(entry.clone(), MatrixError::from(error).message);
+        joins.failed_auto_joins.lock().insert(entry.into(), MatrixError::from(error).message);
         let pause = pauses.fail(&mut rand::rng());
         sleep(pause).await;
     }
-    joins.failed_auto_joins.lock().remove(&entry);
 }
 
 async fn attempt(
     joins: &Arc<Joins>,
     plain: Arc<dyn PlainJoins>,
-    entry: &str,
-) -> Result<(), JoinError> {
-    let Some(name) = RoomName::parse(entry) else { return Ok(()) };
+    name: RoomName<'_>,
+) -> Result<RoomId, JoinError> {
     let RoomAddress { room_id, servers: mut via } = locate(&joins.parts.client, name).await?;
     joins.residency.replicas.require_heard().await?;
     // A room that has removed this server is not joined again behind its operator's back.
     if joins.get(&room_id).is_ok_and(|join| join.saved().is_some()) {
-        return Ok(());
+        return Ok(room_id);
     }
     joins.rooms.require_not_deleted(&room_id)?;
     via.retain(|name| name != joins.name() && HostPort::parse(name).is_some());
     via.truncate(MAX_CONTACTS);
     let request = JoinRequest { user: None, via, until: Some(Stage::Resident) };
     match joins.join(plain, &room_id, request).await {
-        Ok(_) | Err(JoinError::Held) => Ok(()),
+        Ok(_) | Err(JoinError::Held) => Ok(room_id),
         Err(error) => Err(error),
     }
 }

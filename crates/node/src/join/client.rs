@@ -29,7 +29,8 @@ pub async fn ask_for_template(
     path.extend(query.to_pairs().iter().map(|(name, value)| format!("&{name}={}", escape(value))));
     let request =
         client.get(resident, path).lane(Lane::Join).timeout(Timers::DEFAULT.join.join_request);
-    request.max_response_bytes(MAX_TEMPLATE_BYTES).send().await?.json().await
+    let request = request.max_response_bytes(MAX_TEMPLATE_BYTES);
+    request.send_patiently(Timers::DEFAULT.matrix.slowest_answer).await?.json().await
 }
 
 /// Hands a signed join to a resident. Nothing in the welcome has been checked.

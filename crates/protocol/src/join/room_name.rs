@@ -4,7 +4,7 @@ use roomstate_event::{RoomId, ServerName, server_of};
 use serde::Deserialize;
 
 /// A room, and whom to ask about it.
-#[derive(Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq)]
 pub enum RoomName<'a> {
     /// An alias, which must be looked up.
     Alias {
@@ -18,7 +18,7 @@ pub enum RoomName<'a> {
 }
 
 /// The answer of Matrix's `/query/directory`.
-#[derive(Debug, Deserialize, PartialEq)]
+#[derive(Clone, Debug, Deserialize, PartialEq)]
 pub struct RoomAddress {
     /// The room.
     pub room_id: RoomId,

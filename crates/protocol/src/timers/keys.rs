@@ -10,7 +10,7 @@ timers! {
 
     /// Our own signing key counts as new for this long after its file was made.
     new_own_key: Duration = secs(24 * 3600),
-    /// A server that does not give its own key document within this time counts as out of reach.
+    /// A server that does not give its own key document within this time is not waited for, and is asked again.
     key_fetch: Duration = secs(5),
     /// A server is not asked for its keys again before these pauses. The longest is short, because
     /// a partition may heal at any moment.

@@ -23,8 +23,9 @@ timers! {
     /// A kick or a ban is offered to its user's server after these pauses, since that server is
     /// not in the room and nothing else will tell it.
     removal_notice: [Duration; 4] = [secs(0), secs(2), secs(10), secs(60)],
-    /// A server that takes longer for a page of history is passed over for the next.
-    matrix_page: Duration = secs(20),
+    /// A template or a page of history is waited for this long. Synapse waits as long for a
+    /// template, so servers this slow get by.
+    slowest_answer: Duration = secs(20),
     /// A whole state can be hundreds of megabytes, which Synapse builds before it answers.
     matrix_state: Duration = secs(300),
     /// A stranger's join counts as rejected if resolving its ancestors takes longer than this. The

@@ -4,6 +4,7 @@ mod ancient;
 mod checkpoints;
 pub(crate) mod copying;
 pub(crate) mod evasion;
+mod members;
 pub(crate) mod proving;
 pub(crate) mod queries;
 mod recent;

@@ -6,6 +6,7 @@
 use std::collections::HashSet;
 
 use roomstate_event::{EventId, Pdu, ServerName, json, server_of};
+use roomstate_federation::now_ms;
 use roomstate_protocol::parents::{Effect, Position};
 use roomstate_protocol::sync::wire::MAX_HEADS;
 use roomstate_room::{Membership, Room, SERVER_ACL, StateId};
@@ -382,7 +383,12 @@ impl Present<'_> {
         }
         let Some(event) = self.room.event(id)? else { return Ok(None) };
         let is_needed = event.state_key().is_some() || event.needs_whole();
-        if is_needed || names_only_its_target(&event) || self.sees_all_messages(server)? {
+        let is_sticky = event.is_sticky_at(now_ms()) && self.is_in_room(server)?;
+        if is_needed
+            || is_sticky
+            || names_only_its_target(&event)
+            || self.sees_all_messages(server)?
+        {
             return Ok(Some(event));
         }
         // Who may see a waiting message is not known yet, and a redacted copy would be kept.
