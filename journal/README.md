@@ -119,6 +119,7 @@ These are in the order in which they happened.
 
 - [interop.md](interop.md): sharing rooms with a real Synapse, and what it did that surprised us.
 - [ruma-on-the-wire.md](ruma-on-the-wire.md): ruma's types for Matrix's requests, and the three places where they do not fit.
+- [slow-servers.md](slow-servers.md): timeouts that let in what Synapse lets in, and remembering delegations.
 - [synapse-module.md](synapse-module.md): making forks cheap and joins verified inside an unmodified Synapse.
 - [race.md](race.md): timing joins against Synapse fairly.
 - [assumed.md](assumed.md): answers across a gap, and the one place where they leaked into real ones.

@@ -303,7 +303,8 @@ fn a_join_gets_a_closed_auth_chain_or_matrix_s_error() {
     let old = node.create_room(json!({"creator": admin, "room_version": "10"}));
     assert_eq!(make_join(&old, &user).map(drop), Err("400 M_INCOMPATIBLE_ROOM_VERSION".into()));
 
-    let room_id = node.create_room(json!({"creator": admin}));
+    // Without a name its two members would be sent as its heroes.
+    let room_id = node.create_room(json!({"creator": admin, "name": "Named"}));
     assert_eq!(make_join(&room_id, &node.user("eve")).map(drop), forbidden());
     node.in_room(&room_id, "membership", json!({"user_id": node.user("cy"), "membership": "join"}));
     for omit_members in [true, false, true, false] {
