@@ -115,22 +115,8 @@ impl Ending<'_> {
             other => matches!(other, Got::Forbidden | Got::Busy { .. }),
         };
         match admits_it && self.is_out(server, room).await {
-            true => {
-                self.note_undone_join(server, room).await;
-                Ok(())
-            }
+            true => Ok(()),
             false => Err(format!("in room {room}, the newcomer {server} differs: {got:?}")),
-        }
-    }
-
-    async fn note_undone_join(&self, newcomer: usize, room: usize) {
-        let path = room_path(&self.clients.rooms[room].id, "join");
-        let status = self.clients.fetch(newcomer, &path, None).await.and_then(|body| parse(&body));
-        if let Some(mut status) = status.ok().filter(|it| it["withdrawn"] == "resolved_away")
-            && let Ok(join) = serde_json::from_value(status["event_id"].take())
-            && let Ok(takers) = serde_json::from_value(status["held_by"].take())
-        {
-            self.clients.record().undone_joins.insert(join, takers);
         }
     }
 

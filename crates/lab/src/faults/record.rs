@@ -45,8 +45,6 @@ pub struct Record {
     /// The events that newcomers held in the end of a room that the residents only mirror. A mirror
     /// may have lost one that it never acknowledged, and cannot read it back from a newcomer.
     pub at_newcomers: HashSet<EventId>,
-    /// The joins that newcomers called undone in the end, each with the servers that had taken it.
-    pub undone_joins: BTreeMap<EventId, Vec<String>>,
 }
 
 /// One request and its outcome.

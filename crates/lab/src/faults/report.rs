@@ -29,6 +29,7 @@ pub struct Report {
     unanswered: usize,
     owed: usize,
     owed_but_refused: usize,
+    available: BTreeMap<&'static str, f64>,
     acknowledged: usize,
     lost: usize,
     answers_checked: usize,
@@ -74,6 +75,7 @@ impl Report {
             unanswered: count(|got| matches!(got, Got::Silence)),
             owed: findings.owed,
             owed_but_refused: findings.owed_but_refused,
+            available: findings.available,
             acknowledged: record.calls.iter().flat_map(Call::saved).collect::<HashSet<_>>().len(),
             lost: findings.events_lost,
             answers_checked: findings.answers_checked,
@@ -120,6 +122,11 @@ impl Display for Report {
             "  {} calls, {} refused, {} unanswered; {} of the {} that no fault excuses",
             self.calls, self.refused, self.unanswered, self.owed_but_refused, self.owed
         )?;
+        if !self.available.is_empty() {
+            let shares =
+                self.available.iter().map(|(kind, it)| format!("{kind} {:.0}%", 100.0 * it));
+            writeln!(f, "  time available: {}", Vec::from_iter(shares).join(", "))?;
+        }
         writeln!(f, "  {} events acknowledged, {} lost", self.acknowledged, self.lost)?;
         write!(f, "  {} states checked, {} wrong, ", self.answers_checked, self.wrong)?;
         writeln!(f, "{} certificates verified, {} joins", self.certificates_verified, self.joins)?;

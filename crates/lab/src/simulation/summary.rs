@@ -47,6 +47,8 @@ pub struct Summary {
     faults: BTreeMap<String, u64>,
     #[serde(flatten)]
     counts: BTreeMap<&'static str, u64>,
+    /// The mean over the seeds of the share of time in which each kind of call was answered.
+    available: BTreeMap<String, f64>,
     median_converged_seconds: f64,
     worst_converged_seconds: f64,
 }
@@ -71,6 +73,10 @@ impl Summary {
             }
             for (promise, _) in figures["broken"].as_object().into_iter().flatten() {
                 *summary.broken.entry(promise.clone()).or_default() += 1;
+            }
+            for (kind, share) in figures["available"].as_object().into_iter().flatten() {
+                let part = share.as_f64().unwrap_or(0.0) / outcomes.len() as f64;
+                *summary.available.entry(kind.clone()).or_default() += part;
             }
             times.extend(figures["converged_seconds"].as_f64());
         }

@@ -17,7 +17,7 @@ pub fn residents_keep_what_they_answered(
     findings: &mut Findings,
 ) {
     for (call, state) in calls.iter().filter_map(|call| Some((call, call.state()?))) {
-        let is_bound = call.asked == Asked::Join && !cannot_reach_the_room(record, call, oracle)
+        let is_bound = call.asked == Asked::Join
             || call.server < record.residents
                 && !record.disk_lost(call.server, call.time.start, Micros::MAX);
         if is_bound && oracle.right(&state.at).is_none() {
@@ -28,16 +28,6 @@ pub fn residents_keep_what_they_answered(
             );
         }
     }
-}
-
-/// Whether a call's join is withdrawn, only removed newcomers have taken it, and the room now forbids it.
-fn cannot_reach_the_room(record: &Record, call: &Call, oracle: &mut Oracle) -> bool {
-    let Some(Place::Before(join)) = call.state().map(|it| &it.at) else { return false };
-    let Some(takers) = record.undone_joins.get(join) else { return false };
-    let newcomers = &record.names[record.residents..];
-    !takers.is_empty()
-        && takers.iter().all(|it| newcomers.contains(it) && oracle.keeps_out(it))
-        && oracle.keeps_out(&record.names[call.server])
 }
 
 /// Every state is the offline one, and every certificate holds. So no state changes, either.

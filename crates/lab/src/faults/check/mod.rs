@@ -3,8 +3,10 @@
 //! It knows the public interface and nothing of how a server works. `answers` judges each call by
 //! itself, `memory` by what came before it, and `refusals` by the faults that might excuse it.
 //! `events` looks at the copies that were claimed, and at the events that requests have left.
+//! `availability` requires that enough was answered at all.
 
 mod answers;
+mod availability;
 pub mod events;
 mod memory;
 mod oracle;
@@ -12,14 +14,13 @@ mod refusals;
 #[cfg(test)]
 mod tests;
 
+use std::collections::BTreeMap;
 use std::fmt::Display;
 
+pub use self::availability::enough_was_answered;
 pub use self::oracle::Oracle;
 use super::promise::Promise;
-use super::record::{Asked, Call, Got, Micros, Proof, Record};
-
-/// Of each kind of call made during the faults, at least one in this many must be answered.
-const LEAST_ANSWERED: usize = 10;
+use super::record::{Call, Micros, Record};
 
 /// What the checks have found.
 #[derive(Default)]
@@ -32,6 +33,8 @@ pub struct Findings {
     /// Calls that no fault kept a server from answering, and those of them that it did not answer.
     pub owed: usize,
     pub owed_but_refused: usize,
+    /// For each kind of call, the share of the faults' time in which a resident answered it.
+    pub available: BTreeMap<&'static str, f64>,
 }
 
 /// Checks the record of a run of faults. Its calls are in the order in which they ended.
@@ -72,25 +75,6 @@ pub fn check_answers(record: &Record, oracles: &mut [Oracle]) -> Findings {
     }
     record.crashes.iter().for_each(|crash| findings.add(Promise::StaysUp, crash));
     findings
-}
-
-/// Only whether the calls during the faults show anything.
-pub fn enough_was_answered(record: &Record, findings: &mut Findings) {
-    let during = |call: &&Call| call.time.end <= record.healed;
-    let mut require = |what: &str, kind: fn(&Asked) -> bool, answered: fn(&Got) -> bool| {
-        let calls = record.calls.iter().filter(during).filter(|call| kind(&call.asked));
-        let (all, good) = (calls.clone().count(), calls.filter(|call| answered(&call.got)).count());
-        if good == 0 || good * LEAST_ANSWERED < all {
-            findings.add(Promise::EnoughAnswered, format!("only {good} of {all} {what}"));
-        }
-    };
-    let saved = |got: &Got| matches!(got, Got::Saved { .. });
-    let proven = |got: &Got| matches!(got, Got::State(state) if state.proof == Proof::Verified);
-    let resolved = |got: &Got| matches!(got, Got::State(_));
-    require("posts were acknowledged", |asked| matches!(asked, Asked::Save(_)), saved);
-    require("new events were acknowledged", |asked| *asked == Asked::Send, saved);
-    require("states were proven", |asked| matches!(asked, Asked::StateAt(_)), proven);
-    require("current states were given", |asked| *asked == Asked::Current, resolved);
 }
 
 impl Findings {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, HashMap};
 
 use anyhow::{Context, Result};
-use roomstate_event::{EventId, Pdu, json};
+use roomstate_event::{EventId, Pdu};
 use roomstate_room::{Answer, Membership, MemoryLog, Position, Room};
 
 use crate::faults::record::Place;
@@ -74,20 +74,6 @@ impl Oracle {
     pub fn current_entry(&mut self, event_type: &str, state_key: &str) -> Option<EventId> {
         let state = self.room.state_after(&self.room.heads()).ok()?;
         self.room.get(state, event_type, state_key)
-    }
-
-    /// Whether a server's user `@new` is banned, or is neither joined nor invited in a closed room.
-    pub fn keeps_out(&mut self, server: &str) -> bool {
-        let entry = self.current_entry("m.room.member", &format!("@new:{server}"));
-        match entry.and_then(|id| self.room.membership_at(self.room.position(&id)?)) {
-            Some(Membership::Ban) => true,
-            Some(Membership::Join | Membership::Invite) => false,
-            _ => {
-                let rules = self.current_entry("m.room.join_rules", "");
-                let rules = rules.and_then(|id| self.room.event(&id).ok()?);
-                rules.is_some_and(|it| json::get(it.content(), "join_rule") != Some(r#""public""#))
-            }
-        }
     }
 
     /// Whether a server's user `@new` has joined, and is not joined in some state that takes that join

@@ -1,9 +1,7 @@
 //! The checker passes an honest record, and notices each way of spoiling it.
 
-use roomstate_event::{EventId, Pdu, RoomVersion};
+use roomstate_event::{EventId, Pdu};
 use roomstate_testkit::hostile;
-use roomstate_testkit::script::{ALICE, MEMBER, Script};
-use serde_json::json;
 
 use super::{Findings, Oracle, check, check_answers, events};
 use crate::faults::fault::Fault;
@@ -213,38 +211,6 @@ fn only_a_newcomer_s_own_answers_may_rest_on_an_event_that_no_resident_has() {
 }
 
 #[test]
-fn a_join_that_no_resident_has_passes_only_if_it_is_withdrawn_and_cannot_reach_the_room() {
-    let is_lost = |takers: Option<&[&str]>, join_rule: &str, removal: &str| {
-        let mut script = Script::new(RoomVersion::V12);
-        script.add(script.state(ALICE, MEMBER, "@new:c.test", json!({"membership": "ban"})));
-        script.join("@new:a.test");
-        let join =
-            script.state("@new:b.test", MEMBER, "@new:b.test", json!({"membership": "join"}));
-        let join = script.finish(join);
-        script.add(script.state(ALICE, MEMBER, "@new:a.test", json!({"membership": removal})));
-        script.add(script.state(ALICE, "m.room.join_rules", "", json!({"join_rule": join_rule})));
-        let events = script.fixture.pdus;
-        let oracle = Oracle::new(events.iter().chain([&join])).unwrap();
-        let names = ["c.test", "a.test", "b.test"].map(String::from).into();
-        let record = Record { residents: 1, names, ..Record::default() };
-        let mut story = Story { events, oracle, record };
-        story.answer(2, Place::Before(join.id()));
-        story.record.calls[0].asked = Asked::Join;
-        let takers = takers.map(|names| Vec::from_iter(names.iter().map(|it| it.to_string())));
-        story.record.undone_joins.extend(takers.map(|it| (join.id(), it)));
-        let oracle = Oracle::new(story.events.iter()).unwrap().set_aside(vec![join]);
-        let found = check_answers(&story.record, &mut [oracle]).broken;
-        found.iter().any(|(_, what)| what.contains("no resident has"))
-    };
-    assert!(!is_lost(Some(&["a.test"]), "invite", "ban"));
-    assert!(is_lost(None, "invite", "ban"), "it is not withdrawn");
-    assert!(is_lost(Some(&[]), "invite", "ban"), "nobody took it");
-    assert!(is_lost(Some(&["a.test", "c.test"]), "invite", "ban"), "a resident took it");
-    assert!(is_lost(Some(&["a.test"]), "invite", "invite"), "its taker is not removed");
-    assert!(is_lost(Some(&["a.test"]), "public", "ban"), "the room would take it");
-}
-
-#[test]
 fn an_acknowledgement_is_held_to_its_copies() {
     let claim = |copies| Got::Saved { saved: Vec::new(), refused: Vec::new(), copies };
     expect(&[Promise::NothingLost], |it| it.call(0, Asked::Send, claim(0)));
@@ -326,6 +292,22 @@ fn bad_refusals_disagreement_and_silence_are_noticed() {
     expect(&[Promise::EnoughAnswered], |it| {
         (0..20).for_each(|_| it.call(0, Asked::Send, Got::Silence))
     });
+}
+
+#[test]
+fn a_server_is_no_more_available_for_being_slow() {
+    let send_for = |seconds: Micros, got: Got, broken: &[Promise]| {
+        expect(broken, |it| {
+            it.call(0, Asked::Send, got.clone());
+            it.record.healed = seconds * 1_000_000;
+            it.record.calls.last_mut().unwrap().time.end = it.record.healed;
+        })
+    };
+    let saved = || Got::Saved { saved: Vec::new(), refused: Vec::new(), copies: 1 };
+    // Half of the calls are answered, or all.
+    send_for(1, Got::Busy { retry_hint: true }, &[Promise::EnoughAnswered]);
+    send_for(11, saved(), &[Promise::EnoughAnswered]);
+    send_for(9, saved(), &[]);
 }
 
 #[test]
