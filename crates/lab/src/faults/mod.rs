@@ -7,6 +7,7 @@
 //! After the `ending`, `check` holds the record against `docs/promises.md`. `attack` is a
 //! second scenario, with a hostile server in the place of the faults, and `feeding` a third, in
 //! which members have a hostile feeder. In `comebacks`, a fourth, residents return with old or empty disks.
+//! `merging`, with large merges at a cost, runs only in the simulation.
 //!
 //! A seed fixes the rooms and the draws of each client and lane of faults. It cannot fix the timing
 //! of real processes, so a failure keeps its record, the servers' logs and their disks.
@@ -24,6 +25,7 @@ pub(crate) mod feeding;
 mod figures;
 mod load;
 pub(crate) mod lone;
+pub(crate) mod merging;
 pub(crate) mod nemesis;
 mod overload;
 pub(crate) mod profile;

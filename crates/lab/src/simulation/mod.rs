@@ -36,6 +36,9 @@ pub struct Args {
     /// Residents, half of them without replicas, come back with folders that were put back in secret.
     #[arg(long, conflicts_with_all = ["hostile", "members"])]
     comebacks: bool,
+    /// A hostile server sends merges of the whole room, which take time, while residents restart.
+    #[arg(long, conflicts_with_all = ["hostile", "members", "comebacks"])]
+    merges: bool,
     /// Run each seed a second time, and fail unless the two traces are the same.
     #[arg(long)]
     twice: bool,
@@ -119,7 +122,7 @@ fn launch(
     let mut command = Command::new(program);
     command.args(["simulate", "--inside", &seed.to_string()]).current_dir(folder);
     command.args(args.hostile.then_some("--hostile")).args(args.members.then_some("--members"));
-    command.args(args.comebacks.then_some("--comebacks"));
+    command.args(args.comebacks.then_some("--comebacks")).args(args.merges.then_some("--merges"));
     platform::install(&mut command, library, seed);
     let output = command.output()?;
     Ok(serde_json::from_slice(&output.stdout).unwrap_or_else(|_| {

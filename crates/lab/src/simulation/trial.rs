@@ -18,10 +18,10 @@ use crate::faults::profile::SIMULATION;
 use crate::faults::report::Report;
 use crate::faults::rooms::{MAIN, Rooms, jumbled_schedule};
 use crate::faults::scenario::{Plan, Run, judge};
-use crate::faults::{comebacks, feeding, lone};
+use crate::faults::{comebacks, feeding, lone, merging};
 use crate::misbehave::Conduct;
 use crate::testbed::Testbed;
-use crate::testbed::simulated::{simulate, trace};
+use crate::testbed::simulated::{simulate, simulate_at_cost, trace};
 
 /// The file in the run's folder that has the trace.
 pub const TRACE_FILE: &str = "trace.log";
@@ -61,6 +61,11 @@ pub fn run(seed: u64, args: &super::Args) -> Result<Outcome> {
     } else if args.comebacks {
         simulate(comebacks::NAMES, &mut clock, async |testbed| {
             let (clients, findings) = comebacks::run(testbed, random).await?;
+            Ok((Report::new(seed, &clients.record(), findings), 1))
+        })
+    } else if args.merges {
+        simulate_at_cost(merging::NAMES, merging::COST_OF_A_CONFLICT, &mut clock, async |testbed| {
+            let (clients, findings) = merging::run(testbed, random).await?;
             Ok((Report::new(seed, &clients.record(), findings), 1))
         })
     } else {

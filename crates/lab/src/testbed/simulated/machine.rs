@@ -17,6 +17,7 @@ use tokio::task::JoinHandle;
 use super::host::Host;
 use super::network::{Line, Network};
 use super::platform::Platform;
+use super::processor::Processor;
 use super::trace;
 use crate::loopback::copy_folder;
 use crate::misbehave::{self, Conduct};
@@ -30,6 +31,7 @@ pub struct SimulatedMachine {
     settings: Settings,
     conduct: Option<Conduct>,
     network: Arc<Network>,
+    processor: Processor,
     state: Mutex<State>,
 }
 
@@ -42,7 +44,12 @@ struct State {
 }
 
 impl SimulatedMachine {
-    pub fn new(network: &Arc<Network>, number: usize, setup: &Setup) -> Result<Self> {
+    pub fn new(
+        network: &Arc<Network>,
+        number: usize,
+        setup: &Setup,
+        processor: Processor,
+    ) -> Result<Self> {
         let name = &network.names[number];
         fs::write(format!("s{number}.key"), signing_key(name).to_file_text())?;
         fs::create_dir(format!("s{number}"))?;
@@ -60,7 +67,14 @@ impl SimulatedMachine {
         };
         let pairs = needed.iter().chain(&setup.settings).map(pair).collect::<Result<Vec<_>>>()?;
         let (settings, network) = (Settings::load(None, [], pairs)?, network.clone());
-        Ok(Self { number, settings, conduct: setup.conduct, network, state: Mutex::default() })
+        Ok(Self {
+            number,
+            settings,
+            conduct: setup.conduct,
+            network,
+            processor,
+            state: Mutex::default(),
+        })
     }
 
     /// Lets the server do all that it can without time passing.
@@ -68,6 +82,9 @@ impl SimulatedMachine {
         let state = self.state.lock();
         if let Some((host, _)) = state.process.as_ref().filter(|_| !state.is_paused) {
             platform.enter(state.defects)?;
+            if self.processor.is_busy() {
+                return Ok(());
+            }
             trace::set_running(Some(self.number));
             host.settle(pending::<()>());
             trace::set_running(None);
@@ -80,7 +97,12 @@ impl Machine for SimulatedMachine {
     fn start(&self) -> Result<()> {
         trace::note(format_args!("! s{} starts", self.number));
         let (host, line) = (Host::new()?, Line(self.network.clone(), self.number));
-        let main = host.handle.spawn(serve(self.settings.clone(), line, self.conduct));
+        let main = host.handle.spawn(serve(
+            self.settings.clone(),
+            line,
+            self.conduct,
+            self.processor.clone(),
+        ));
         self.state.lock().process = Some((host, main));
         Ok(())
     }
@@ -135,7 +157,12 @@ impl Machine for SimulatedMachine {
     }
 }
 
-async fn serve(settings: Settings, line: Line, conduct: Option<Conduct>) -> Result<()> {
+async fn serve(
+    settings: Settings,
+    line: Line,
+    conduct: Option<Conduct>,
+    processor: Processor,
+) -> Result<()> {
     let (network, number) = (line.0.clone(), line.1);
     let server = Server::open_on(settings, Some(Arc::new(line)))?;
     let mut routes = roomstate_server::federation_routes(&server);
@@ -143,6 +170,7 @@ async fn serve(settings: Settings, line: Line, conduct: Option<Conduct>) -> Resu
         routes = misbehave::Args::anywhere(conduct).wrap(&server, routes);
     }
     network.listen(number, roomstate_server::start(&server, routes)?);
+    processor.charge_for_merges(&server);
     server.stop().requested().await;
     network.close(number);
     tokio::time::sleep(CLOSING).await;

@@ -2,12 +2,13 @@
 //!
 //! A run is a process of its own, on a `platform` whose clock and entropy are ours. Each `machine`
 //! is a `host` that runs in its turn, and they talk over the `network`. The scenario runs on one
-//! more host. The `trace` tells what happened.
+//! more host. A `processor` charges for merges. The `trace` tells what happened.
 
 mod host;
 mod machine;
 mod network;
 pub(crate) mod platform;
+mod processor;
 pub(crate) mod trace;
 
 use std::path::Path;
@@ -31,12 +32,14 @@ use host::Host;
 use machine::SimulatedMachine;
 use network::{Line, Network};
 use platform::Platform;
+use processor::Processor;
 
 /// The clock moves by up to this much at once, and then each host runs until it has to wait.
 const LONGEST_TICK_MICROS: u64 = 10_000;
 
 struct Simulation {
     network: Arc<Network>,
+    cost_of_a_conflict: Duration,
     machines: Mutex<Vec<Arc<SimulatedMachine>>>,
 }
 
@@ -47,13 +50,24 @@ pub fn simulate<T>(
     random: &mut impl Rng,
     scenario: impl AsyncFnOnce(Arc<dyn Testbed>) -> Result<T>,
 ) -> Result<T> {
+    simulate_at_cost(servers, Duration::ZERO, random, scenario)
+}
+
+/// The same, but a server stands still for so long for each conflicted event that it has resolved.
+pub fn simulate_at_cost<T>(
+    servers: usize,
+    cost_of_a_conflict: Duration,
+    random: &mut impl Rng,
+    scenario: impl AsyncFnOnce(Arc<dyn Testbed>) -> Result<T>,
+) -> Result<T> {
     let mut platform = Platform::connect()?;
     trace::begin();
     roomstate_node::simulate_threads(thread_delay);
     let (director, latency) = (Host::new()?, Duration::from_millis(1 << random.random_range(1..8)));
     trace::note(format_args!("! one way takes up to {latency:?}"));
     let network = Network::new(servers, latency, director.handle.clone());
-    let simulation = Arc::new(Simulation { network, machines: Mutex::default() });
+    let simulation =
+        Arc::new(Simulation { network, cost_of_a_conflict, machines: Mutex::default() });
     let mut scenario = pin!(scenario(simulation.clone()));
     loop {
         platform.advance(Duration::from_micros(random.random_range(1..LONGEST_TICK_MICROS)));
@@ -87,7 +101,8 @@ impl Testbed for Simulation {
 
     fn install(&self, server: usize, setup: &Setup) -> Result<(Arc<dyn Machine>, Api)> {
         self.note(&format!("s{server} has {setup:?}"));
-        let machine = Arc::new(SimulatedMachine::new(&self.network, server, setup)?);
+        let processor = Processor::new(self.cost_of_a_conflict);
+        let machine = Arc::new(SimulatedMachine::new(&self.network, server, setup, processor)?);
         self.machines.lock().push(machine.clone());
         let network = self.network.clone();
         let transport = move |request: axum::http::Request<String>| {
