@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use futures::future::{join_all, try_join_all};
+use futures::future::join_all;
 use parking_lot::Mutex;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -17,6 +17,7 @@ use rand_chacha::ChaCha8Rng as Random;
 use roomstate_event::{EventId, SigningKey};
 use roomstate_federation::Client;
 use serde::Deserialize;
+use serde::de::IgnoredAny;
 use serde_json::json;
 use serde_json::value::RawValue;
 use tokio::time::{Instant, sleep};
@@ -36,7 +37,9 @@ use crate::api::room_path;
 use crate::testbed::{Setup, Testbed};
 
 /// The residents are the witnesses of the newcomers, which stay members.
-const CAST: Cast = Cast { residents: 4, newcomers: 2, liars: 0 };
+const CAST: Cast = Cast { residents: 5, newcomers: 2, liars: 0 };
+/// These are each other's replicas. The other residents have none.
+const GROUP: Range<usize> = 0..3;
 /// How many server names a run takes. The last is the attacker's way into the network.
 pub const NAMES: usize = CAST.residents + CAST.newcomers + 1;
 /// The room has about 600 entries, and stands for one that is a thousand times as large.
@@ -69,6 +72,9 @@ struct Sight {
 struct Present {
     heads: Vec<EventId>,
     state_hash: String,
+    /// A newcomer that has become a resident instead would show nothing of members.
+    #[serde(rename = "member")]
+    _member: IgnoredAny,
 }
 
 /// Plays the story, and judges it.
@@ -81,7 +87,7 @@ pub async fn run(
     let setups = (0..CAST.all()).map(|server| setup(server, testbed.names()));
     let Servers { machines, apis } = Servers::start(&*testbed, setups.collect(), Some(&keys))?;
     let clients = Arc::new(Clients::new(CAST, apis, rooms, keys).await?);
-    clients.record().replicas = 0;
+    clients.record().replicas = GROUP.end;
     let supervisor = Supervisor::new(&clients, &testbed, machines);
     let story = Story { clients: clients.clone(), testbed, supervisor, sights: Mutex::default() };
     story.supervisor.during(story.play(&founder, &mut random)).await?;
@@ -100,7 +106,9 @@ pub async fn run(
 
 fn setup(server: usize, names: &[String]) -> Setup {
     let mut settings = vec![format!("limits.ancient_entries={ANCIENT_ENTRIES}")];
-    if CAST.newcomer_numbers().contains(&server) {
+    if GROUP.contains(&server) {
+        settings.push(format!("replicas={}", others(names, server, GROUP)));
+    } else if CAST.newcomer_numbers().contains(&server) {
         settings.push(format!("witnesses.servers={}", others(names, server, 0..CAST.residents)));
         settings.push(format!("witnesses.threshold={THRESHOLD}"));
     }
@@ -133,14 +141,16 @@ impl Story {
         }
     }
 
-    /// The first resident gets the room from its operator, and all others join through it.
+    /// The replicas get the room from their operator, and all others join through the first.
     async fn gather(&self) -> Result<()> {
         let (clients, room) = (&self.clients, &self.clients.rooms[MAIN]);
         let events = Vec::from_iter(&room.events);
         ensure!(within(PATIENCE, || clients.save(0, MAIN, &events)).await, "the room is not taken");
-        let has_joined = || async { !self.add_user(0, "new").await.saved().is_empty() };
-        ensure!(within(PATIENCE, has_joined).await, "the first resident cannot join");
-        let joins = (1..CAST.all()).map(async |server| {
+        for server in GROUP {
+            let has_joined = || async { !self.add_user(server, "new").await.saved().is_empty() };
+            ensure!(within(PATIENCE, has_joined).await, "server {server} cannot join");
+        }
+        for server in GROUP.end..CAST.all() {
             let until = if server < CAST.residents { "resident" } else { "verified" };
             let (user, via) = (clients.user("new", server), &clients.servers[0].name);
             let request = json!({"user": user, "via": [via], "until": until}).to_string();
@@ -150,9 +160,8 @@ impl Story {
                 reply.is_ok_and(|statuses| String::from_utf8_lossy(&statuses).contains(&wanted))
             };
             ensure!(within(PATIENCE, joins).await, "server {server} does not join");
-            Ok(())
-        });
-        try_join_all(joins).await.map(drop)
+        }
+        Ok(())
     }
 
     async fn add_user(&self, server: usize, localpart: &str) -> Got {
