@@ -26,6 +26,7 @@ mod patterns;
 mod power;
 mod power_levels;
 mod rule;
+mod solo;
 mod third_party;
 mod view;
 

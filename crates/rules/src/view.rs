@@ -12,7 +12,8 @@ const FOUNDING_POWER: i64 = 100;
 /// The accepted events that an event is checked against.
 ///
 /// One check reads a key at most once, only among [`AuthFields::auth_keys`], and only when the
-/// verdict may turn on it: whoever proves the verdict has to prove each read.
+/// verdict may turn on it: whoever proves the verdict has to prove each read. Of a user's entry it
+/// reads the membership alone.
 pub trait AuthState {
     /// The event at `key`, if there is one.
     fn get(&mut self, key: Key) -> Option<AuthFields>;
@@ -57,10 +58,7 @@ impl<'a, S: AuthState> RoomView<'a, S> {
     }
 
     pub(crate) fn join_rule(&mut self) -> JoinRule {
-        match self.state.get(Key::JOIN_RULES).map(|event| event.facts().kind) {
-            Some(Kind::JoinRules(rule)) => rule,
-            _ => JoinRule::DEFAULT,
-        }
+        JoinRule::of(self.state.get(Key::JOIN_RULES).as_ref())
     }
 
     pub(crate) fn powers(&mut self) -> Powers {

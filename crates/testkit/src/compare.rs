@@ -5,14 +5,20 @@ use std::collections::BTreeSet;
 use crate::reference::{Reference, StateMap, Variant};
 use roomstate_event::{EventId, Pdu};
 use roomstate_resolve::{state_hash, state_path};
-use roomstate_room::{Answer, MemoryLog, Resolved, Room, StateId};
+use roomstate_room::{Algorithm, Answer, MemoryLog, Resolved, Room, StateId};
 
 /// A room in memory.
 pub type TestRoom = Room<MemoryLog>;
 
 /// The room of these events, inserted as they are ordered.
 pub fn room_of(events: &[Pdu]) -> TestRoom {
+    room_with(Algorithm::default(), events)
+}
+
+/// The same, with every merge resolved by `algorithm`.
+pub fn room_with(algorithm: Algorithm, events: &[Pdu]) -> TestRoom {
     let mut room = Room::create(events[0].clone(), MemoryLog::default()).unwrap();
+    room.set_algorithm(algorithm);
     for event in &events[1..] {
         room.insert(event).unwrap();
     }

@@ -5,6 +5,7 @@ use std::time::Duration;
 use anyhow::Result;
 use clap::ValueEnum;
 use roomstate_event::{Pdu, RoomVersion};
+use roomstate_room::Algorithm;
 use roomstate_testkit::generate::{Recipe, Shape, generate};
 
 use super::report::{Report, Target, timed};
@@ -40,7 +41,7 @@ fn cost_for_each(name: &str, events: &[Pdu], report: &mut Report) -> Result<Dura
     report.time(&format!("{name}: {} events, {conflicts} conflicts", events.len()), time);
 
     let mut afresh = begin(events)?;
-    afresh.set_reuse(false);
+    afresh.set_algorithm(Algorithm::Generic);
     fill(&mut afresh, events)?;
     let ids = || events.iter().map(Pdu::id);
     report.check(

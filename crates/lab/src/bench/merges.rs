@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use roomstate_event::{EventId, Pdu, Template};
-use roomstate_room::Room;
+use roomstate_room::{Algorithm, Room};
 use roomstate_store::FileLog;
 use roomstate_testkit::generate::{Recipe, Shape, generate};
 
@@ -97,7 +97,7 @@ fn heal(
     let mut cold = vec![first];
     for _ in 1..COLD_MERGES {
         // This forgets all earlier merges.
-        stage.room.set_reuse(true);
+        stage.room.set_algorithm(Algorithm::Cheapest);
         cold.push(stage.speak(&sides)?.1);
     }
     let cold = quantile(&cold, 0.5);
@@ -114,7 +114,7 @@ fn heal(
     report.time("heal: again with one more event, median", quantile(&again, 0.5));
     report.time("heal: again with one more event, worst", quantile(&again, 1.0));
     report.ratio("heal: cold against again", [cold, quantile(&again, 0.5)], Target::AtLeast(50.0));
-    stage.room.set_reuse(false);
+    stage.room.set_algorithm(Algorithm::Generic);
     let afresh = stage.speak(&ahead)?.0;
     let hashes = [resolved(&mut stage.room, &last)?, resolved(&mut stage.room, &afresh)?]
         .map(|r| r.state_hash);

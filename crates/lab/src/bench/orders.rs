@@ -8,7 +8,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 use roomstate_event::Pdu;
-use roomstate_room::Hash;
+use roomstate_room::{Algorithm, Hash};
 
 use super::report::{Report, timed};
 use super::rooms::{begin, fill, seals};
@@ -59,7 +59,9 @@ fn take_in(events: &[Pdu], arrival: Arrival, seed: u64) -> Result<(Hash, Duratio
         }),
     }
     let (mut room, mut time) = (begin(events)?, Duration::ZERO);
-    room.set_reuse(arrival != Arrival::WithoutReuse);
+    if arrival == Arrival::WithoutReuse {
+        room.set_algorithm(Algorithm::Generic);
+    }
     timed(&mut time, || fill(&mut room, order.iter().map(|&line| &events[line])))?;
     Ok((seals(&mut room, events.iter().map(Pdu::id))?.0, time))
 }

@@ -92,6 +92,10 @@ pub struct Report {
     pub hostile: Tally,
     /// roomstate on the odd PDUs.
     pub odd: Tally,
+    /// Its dense merge on the hostile rooms.
+    pub dense: Tally,
+    /// Its dense merge on the odd PDUs, among which are unreadable power levels.
+    pub dense_odd: Tally,
     /// The plain resolver on the hostile rooms.
     pub reference: Tally,
     /// For each wrong variant of it, the number of rooms in which it was caught.
@@ -105,6 +109,8 @@ impl Report {
     pub fn new(hostile_rooms: &[Trial], odd_rooms: &[Trial]) -> Result<Self> {
         let hostile = compare(hostile_rooms, Resolver::Room)?;
         let odd = compare(odd_rooms, Resolver::Room)?;
+        let dense = compare(hostile_rooms, Resolver::Dense)?;
+        let dense_odd = compare(odd_rooms, Resolver::Dense)?;
         let reference = compare(hostile_rooms, Resolver::Reference(Variant::Right))?;
         let mut caught = BTreeMap::new();
         for variant in Variant::wrong() {
@@ -114,7 +120,7 @@ impl Report {
         let used = &hostile.rules | &odd.rules;
         let unused = Rule::ALL.iter().filter(|rule| !used.contains(rule));
         let unused_rules = unused.map(|rule| format!("{rule:?}")).collect();
-        Ok(Self { hostile, odd, reference, caught, unused_rules })
+        Ok(Self { hostile, odd, dense, dense_odd, reference, caught, unused_rules })
     }
 
     /// No difference beyond the stated ones, in a comparison that has shown that it bites.
@@ -124,10 +130,12 @@ impl Report {
             && self.unused_rules.is_empty()
     }
 
-    fn tallies(&self) -> [(&str, &Tally); 3] {
+    fn tallies(&self) -> [(&str, &Tally); 5] {
         [
             ("roomstate on hostile rooms", &self.hostile),
             ("roomstate on odd PDUs", &self.odd),
+            ("The dense merge on hostile rooms", &self.dense),
+            ("The dense merge on odd PDUs", &self.dense_odd),
             ("The plain resolver on hostile rooms", &self.reference),
         ]
     }

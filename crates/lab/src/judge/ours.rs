@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use roomstate_event::{EventId, Keys, Pdu};
-use roomstate_room::{Answer, HistoryError, MemoryLog, Room, RoomError, Verdict};
+use roomstate_room::{Algorithm, Answer, HistoryError, MemoryLog, Room, RoomError, Verdict};
 use roomstate_testkit::reference::{Reference, Variant};
 
 use super::trial::{Case, Outcome, Ruling};
@@ -12,6 +12,8 @@ use super::trial::{Case, Outcome, Ruling};
 pub enum Resolver {
     /// The real one.
     Room,
+    /// The real one, with every merge a dense one. Rooms this small would have none otherwise.
+    Dense,
     /// The plain one, or a wrong variant of it. Only for rooms whose every PDU is valid.
     Reference(Variant),
 }
@@ -29,7 +31,8 @@ impl Resolver {
         let (mut room, mut reference) = (None, None);
         let rule = |copy| match (copy, self) {
             (Err(ruling), _) => Ok(ruling),
-            (Ok(pdu), Self::Room) => by_room(&mut room, &pdu).or_else(refused),
+            (Ok(pdu), Self::Room) => by_room(&mut room, &pdu, Algorithm::Cheapest).or_else(refused),
+            (Ok(pdu), Self::Dense) => by_room(&mut room, &pdu, Algorithm::Dense).or_else(refused),
             (Ok(pdu), Self::Reference(variant)) => {
                 let reference = reference.get_or_insert(Reference::new(case.version, variant));
                 let verdict = reference.insert(&pdu);
@@ -40,10 +43,18 @@ impl Resolver {
     }
 }
 
-fn by_room(room: &mut Option<Room<MemoryLog>>, pdu: &Pdu) -> Result<Ruling, RoomError> {
+fn by_room(
+    room: &mut Option<Room<MemoryLog>>,
+    pdu: &Pdu,
+    algorithm: Algorithm,
+) -> Result<Ruling, RoomError> {
     let room = match room {
         Some(room) => room.insert(pdu).map(|_| room)?,
-        None => room.insert(Room::create(pdu.clone(), MemoryLog::default())?),
+        None => {
+            let room = room.insert(Room::create(pdu.clone(), MemoryLog::default())?);
+            room.set_algorithm(algorithm);
+            room
+        }
     };
     let Answer::Resolved(answer) = room.answer(&pdu.id())? else {
         return Ok(admitted(pdu, Outcome::Waiting));

@@ -149,7 +149,11 @@ impl ClaimedHistory {
     pub fn into_resolvers(mut self, count: usize) -> Vec<SegmentResolver> {
         self.outline.names = std::mem::take(&mut self.history.names);
         let outline = Arc::new(self.outline);
-        (0..count).map(|_| SegmentResolver::new(self.history.share(), outline.clone())).collect()
+        let resolver = |_| {
+            let history = History { dense: self.history.dense.share(), ..self.history.share() };
+            SegmentResolver::new(history, outline.clone())
+        };
+        (0..count).map(resolver).collect()
     }
 }
 

@@ -1,15 +1,12 @@
 //! Working out a large merge, or listing a whole state, on another thread, so that the history stays free meanwhile.
 
-use std::cmp::Reverse;
-
-use roomstate_event::{EventId, MAX_PREV_EVENTS};
+use roomstate_event::EventId;
 use roomstate_rules::{Key, Names};
 use smallvec::SmallVec;
 
 use super::arrays::Arrays;
 use super::reuse::{Kept, Reuse};
 use super::{History, Snapshot, StateId};
-use crate::merge::{closest_parent, entries_in_turn};
 use crate::{Event, World, apply};
 
 /// What making one parent's state ready to read costs, in differing entries.
@@ -18,8 +15,6 @@ const WORK_PER_PARENT: usize = 32;
 const DEARER_SHIFT: usize = 2;
 /// How far back among the states that a state was made from to look for one that is ready to read.
 const LINEAGE: usize = 4096;
-/// How far back among those to look for the place where a branch left the others.
-const SHORT_BRANCH: usize = 64;
 
 /// A resolution that has yet to be worked out.
 #[derive(Debug)]
@@ -86,8 +81,7 @@ impl History {
     /// Whether the resolution of the states after `events` is remembered, or they are all one state.
     pub fn has_resolved(&self, events: &[Event]) -> bool {
         let parents = self.states_after(events);
-        parents.len() < 2
-            || self.reuse.as_ref().is_some_and(|reuse| reuse.result(&parents).is_some())
+        parents.len() < 2 || self.reuse.result(&parents).is_some()
     }
 
     /// Whether resolving the states after `events` takes more work than comparing `limit` entries,
@@ -116,10 +110,9 @@ impl History {
     /// With `lends_kept`, the large merges that are kept go along, until the result is adopted.
     pub fn detach(&mut self, events: &[Event], lends_kept: bool) -> Detached {
         let parents = self.states_after(events);
-        let lender = self.reuse.as_mut().filter(|_| lends_kept);
-        let reuse = lender.map(Reuse::lend_large).unwrap_or_default();
+        let reuse = if lends_kept { self.reuse.lend_large() } else { Reuse::default() };
         let history = self.share_with(parents.iter().copied().chain(reuse.states()));
-        Detached { history: History { reuse: Some(reuse), ..history }, parents }
+        Detached { history: History { reuse, ..history }, parents }
     }
 
     /// Lets another thread read a state.
@@ -144,29 +137,11 @@ impl History {
             events: self.events.share(),
             states: self.states.share(),
             arrays: Arrays::default(),
-            reuse: Some(Reuse::default()),
+            reuse: Reuse::default(),
+            dense: Default::default(),
             conflicts_met: 0,
             ..*self
         }
-    }
-
-    /// Resolves more states than an event can merge. They may be spread over the room's whole past, so
-    /// it goes from each to the one that branched off next before it, and lets go of those behind.
-    fn merge_many(&mut self, states: &[StateId]) -> Snapshot {
-        let mut states = states.to_vec();
-        states.sort_by_cached_key(|&it| Reverse((self.lineage(it).take(SHORT_BRANCH).last(), it)));
-        (self.is_streamed, self.live_limit) = (true, 0);
-        let mut largest = (0, states[0]);
-        let Ok(entries) = entries_in_turn(self, states.len(), |history, at| {
-            history.tidy();
-            let pair = [states[at - 1], states[at]].map(|state| history.snapshot(state));
-            largest = largest.max((pair[1].entries(), pair[1].id()));
-            pair
-        });
-        let bases = [states[0], largest.1].map(|state| self.snapshot(state));
-        let Ok(base) = closest_parent(self, &bases, &entries);
-        let Ok(resolved) = apply(self, base, entries);
-        resolved
     }
 
     /// Remembers a resolution that was [detached](Self::detach) from this very history.
@@ -175,10 +150,8 @@ impl History {
         self.tidy();
         let base = self.snapshot(base);
         let Ok(resolved) = apply(self, base, changes);
-        if let Some(reuse) = &mut self.reuse {
-            kept.iter_mut().for_each(|kept| kept.rename(its_name, resolved.id()));
-            reuse.adopt(parents, resolved.id(), kept);
-        }
+        kept.iter_mut().for_each(|kept| kept.rename(its_name, resolved.id()));
+        self.reuse.adopt(parents, resolved.id(), kept);
     }
 }
 
@@ -206,15 +179,12 @@ impl Detached {
     pub fn resolve(self) -> Resolution {
         let Self { mut history, parents } = self;
         let newest_shared = history.states.newest();
-        let resolved = match parents.len() > MAX_PREV_EVENTS {
-            true => history.merge_many(&parents),
-            false => history.resolution_of(&parents),
-        };
+        let resolved = history.resolution_of(&parents);
         let base = history.lineage(resolved.id()).find(|state| *state <= newest_shared);
         let base = history.snapshot(base.unwrap_or_default());
         let mut changes = Vec::new();
         history.visit_differing_entries([base, resolved], |key, [_, new]| changes.push((key, new)));
-        let kept = history.reuse.map(Reuse::into_kept).unwrap_or_default();
+        let kept = history.reuse.into_kept();
         Resolution { parents, base: base.id(), changes, kept, resolved: resolved.id() }
     }
 }

@@ -7,7 +7,6 @@ use roomstate_event::Pdu;
 use roomstate_rules::Key;
 
 use super::events::Arrival;
-use super::reuse::Reuse;
 use super::{History, HistoryError, Snapshot, StateId};
 use crate::step::{derive_facts, verdict};
 use crate::{Edges, Event, Events, Outcome, World, apply};
@@ -40,7 +39,8 @@ impl Fork {
             events: history.events.clone(),
             states: history.states.clone(),
             arrays: history.arrays.clone(),
-            reuse: Some(Reuse::default()),
+            reuse: Default::default(),
+            dense: Default::default(),
             ..*history
         })
     }

@@ -73,10 +73,10 @@ impl Hosted {
         found
     }
 
-    /// Roughly how much memory the states and the kept merges take. The events are not counted.
+    /// Roughly how much memory the states take, with what merges keep. The events are not counted.
     pub fn state_bytes(&self) -> usize {
-        let History { arrays, states, reuse, .. } = &self.0;
-        arrays.bytes() + states.bytes() + reuse.as_ref().map_or(0, |reuse| reuse.bytes())
+        let History { arrays, states, reuse, dense, .. } = &self.0;
+        arrays.bytes() + states.bytes() + reuse.bytes() + dense.bytes()
     }
 }
 

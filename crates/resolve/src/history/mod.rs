@@ -7,11 +7,14 @@ mod arrays;
 mod checkpoint;
 mod claimed;
 mod column;
+mod dense;
 mod detached;
 mod events;
 mod fork;
 mod hashing;
 mod hosted;
+mod merging;
+mod metered;
 mod prefetch;
 mod reading;
 mod recall;
@@ -29,10 +32,12 @@ use roomstate_rules::{AuthFields, Key, Names};
 
 use self::arrays::Arrays;
 pub use self::claimed::ClaimedHistory;
+use self::dense::Dense;
 pub use self::detached::{Detached, DetachedState, Resolution};
 use self::events::{Arrival, EventTable};
 pub use self::fork::{Fork, Past};
 pub use self::hosted::Hosted;
+pub use self::merging::Algorithm;
 use self::reading::few;
 use self::reuse::Reuse;
 pub use self::saved::Saved;
@@ -60,13 +65,18 @@ pub struct History {
     events: EventTable,
     states: States,
     arrays: Arrays,
-    reuse: Option<Reuse>,
+    algorithm: Algorithm,
+    reuse: Reuse,
+    dense: Dense,
+    /// What generic merges have read beyond the cost of dense ones, since the last dense one.
+    excess_reads: usize,
     /// How many states may be ready to read before some are forgotten.
     live_limit: usize,
     is_streamed: bool,
     /// The entries of the state that the owner builds on, once it has named one.
     present_entries: Option<u64>,
     conflicts_met: u64,
+    dense_merges: u64,
 }
 
 /// Why an event cannot be part of a history.
@@ -120,11 +130,15 @@ impl History {
             events: EventTable::default(),
             states: States::default(),
             arrays: Arrays::default(),
-            reuse: Some(Reuse::default()),
+            algorithm: Algorithm::default(),
+            reuse: Reuse::default(),
+            dense: Dense::default(),
+            excess_reads: 0,
             live_limit: 2 * RECENT_STATES.start(),
             is_streamed: false,
             present_entries: None,
             conflicts_met: 0,
+            dense_merges: 0,
         }
     }
 
@@ -132,11 +146,6 @@ impl History {
     /// ready to read.
     pub fn streamed(create: &Pdu) -> Self {
         Self { is_streamed: true, ..Self::new(create) }
-    }
-
-    /// Switches the reuse of work between merges on or off. It changes no result.
-    pub fn set_reuse(&mut self, reuse: bool) {
-        self.reuse = reuse.then(Reuse::default);
     }
 
     /// Whether this copy of an event could ever be added.
@@ -266,7 +275,7 @@ impl History {
         let heads = self.events.heads().iter().rev().take(PINNED_HEADS);
         let heads = heads.flat_map(|&head| [self.before(head), self.after(head)]);
         let heads = heads.filter(|&state| !self.is_far_from_present(state));
-        heads.chain(self.reuse.iter().flat_map(Reuse::states)).collect()
+        heads.chain(self.reuse.states()).collect()
     }
 
     /// Says how many entries the state has that new events build on. Anybody can leave heads on states
@@ -307,6 +316,11 @@ impl History {
     /// The summed sizes of the full conflicted sets of the merges worked out so far.
     pub fn conflicts_met(&self) -> u64 {
         self.conflicts_met
+    }
+
+    /// How many of those merges were dense ones, each of which reads the whole room.
+    pub fn dense_merges(&self) -> u64 {
+        self.dense_merges
     }
 
     /// Whether not even the create event is here.

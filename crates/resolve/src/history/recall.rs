@@ -3,7 +3,6 @@
 use hashbrown::{HashMap, HashSet};
 use roomstate_rules::Key;
 
-use super::reuse::Reuse;
 use super::states::Route;
 use super::{History, Snapshot, StateId};
 use crate::Event;
@@ -124,7 +123,7 @@ impl History {
     fn forget_far_states(&mut self) {
         let far = self.states.live().map(|it| it.id).filter(|&it| self.is_far_from_present(it));
         let mut far: HashSet<_> = far.collect();
-        self.reuse.iter().flat_map(Reuse::states).for_each(|kept| _ = far.remove(&kept));
+        self.reuse.states().for_each(|kept| _ = far.remove(&kept));
         self.states.forget_among(FAR_STATES, |state| far.contains(state));
     }
 

@@ -9,6 +9,7 @@ use hashbrown::HashMap;
 use roomstate_rules::Key;
 use smallvec::SmallVec;
 
+use super::metered::{Metered, OutOfReads};
 use super::{History, Snapshot, StateId};
 use crate::Event;
 use crate::merge::Merge;
@@ -72,6 +73,38 @@ impl Reuse {
         self.results.get(parents).copied().or_else(|| adopted().map(|(_, resolved)| *resolved))
     }
 
+    pub fn note_result(&mut self, parents: &[StateId], resolved: StateId) {
+        if self.results.len() == MOST_RESULTS {
+            self.results.clear();
+        }
+        self.results.insert(parents.into(), resolved);
+    }
+
+    /// Shifts a kept merge if one is similar, and otherwise starts afresh.
+    pub fn merge(
+        &mut self,
+        world: &mut Metered,
+        parents: Vec<Snapshot>,
+    ) -> Result<Snapshot, OutOfReads> {
+        let similar = world.history.find_similar(&self.kept, &parents, usize::MAX);
+        let (merge, parents, resolved) = match similar {
+            Some((at, Shift { parents, keys, events })) => {
+                let Kept { mut merge, resolved, .. } = self.kept.remove(at);
+                let resolved = world.history.snapshot(resolved);
+                let resolved = merge.shift(world, resolved, &parents, &keys, &events)?;
+                (merge, parents, resolved)
+            }
+            None => {
+                let (merge, resolved) = Merge::new(world, &parents)?;
+                (merge, parents, resolved)
+            }
+        };
+        world.history.conflicts_met += merge.size() as u64;
+        let parents = parents.iter().map(Snapshot::id).collect();
+        self.keep(Kept { merge, parents, resolved: resolved.id });
+        Ok(resolved)
+    }
+
     /// Roughly how much memory the kept merges take.
     pub fn bytes(&self) -> usize {
         self.kept.iter().map(|kept| kept.merge.size() * BYTES_PER_EVENT).sum()
@@ -114,50 +147,9 @@ impl Reuse {
 impl History {
     /// If `state` came from a large merge lately: its parents, and the size of their conflict.
     pub fn merged_from(&self, state: StateId) -> Option<(Vec<StateId>, usize)> {
-        let kept = self.reuse.as_ref()?.kept.iter().find(|kept| kept.resolved == state)?;
-        Some((kept.parents.clone(), kept.merge.size()))
-    }
-
-    /// The resolution of two or more distinct states, which are in order.
-    pub(super) fn merge(&mut self, states: &[StateId]) -> Snapshot {
-        if let Some(known) = self.reuse.as_ref().and_then(|reuse| reuse.result(states)) {
-            return self.snapshot(known);
-        }
-        let parents: Vec<_> = states.iter().rev().map(|&state| self.snapshot(state)).collect();
-        let Some(mut reuse) = self.reuse.take() else {
-            let Ok((merge, resolved)) = Merge::new(self, &parents);
-            self.conflicts_met += merge.size() as u64;
-            return resolved;
-        };
-        let resolved =
-            self.small_merge(&parents).unwrap_or_else(|| self.merge_and_keep(&mut reuse, parents));
-        if reuse.results.len() == MOST_RESULTS {
-            reuse.results.clear();
-        }
-        reuse.results.insert(states.into(), resolved.id);
-        self.reuse = Some(reuse);
-        resolved
-    }
-
-    /// Shifts a kept merge if one is similar, and otherwise starts afresh.
-    fn merge_and_keep(&mut self, reuse: &mut Reuse, parents: Vec<Snapshot>) -> Snapshot {
-        let (merge, parents, resolved) = match self.find_similar(&reuse.kept, &parents, usize::MAX)
-        {
-            Some((at, Shift { parents, keys, events })) => {
-                let Kept { mut merge, resolved, .. } = reuse.kept.remove(at);
-                let resolved = self.snapshot(resolved);
-                let Ok(resolved) = merge.shift(self, resolved, &parents, &keys, &events);
-                (merge, parents, resolved)
-            }
-            None => {
-                let Ok((merge, resolved)) = Merge::new(self, &parents);
-                (merge, parents, resolved)
-            }
-        };
-        self.conflicts_met += merge.size() as u64;
-        let parents = parents.iter().map(Snapshot::id).collect();
-        reuse.keep(Kept { merge, parents, resolved: resolved.id });
-        resolved
+        let kept = self.reuse.kept.iter().find(|kept| kept.resolved == state);
+        let kept = kept.map(|kept| (kept.parents.clone(), kept.merge.size()));
+        kept.or_else(|| self.dense.merged_from(state))
     }
 
     /// Whether a merge is kept whose parents are each within `most` changes of one of these.
@@ -165,10 +157,9 @@ impl History {
         if states.len() > MOST_PARENTS {
             return false;
         }
-        let parents: Vec<_> = states.iter().rev().map(|&state| self.snapshot(state)).collect();
-        let Some(reuse) = self.reuse.take() else { return false };
+        let (parents, reuse) = (self.newest_first(states), std::mem::take(&mut self.reuse));
         let is_found = self.find_similar(&reuse.kept, &parents, most).is_some();
-        self.reuse = Some(reuse);
+        self.reuse = reuse;
         is_found
     }
 

@@ -8,7 +8,6 @@ use roomstate_rules::Names;
 use roomstate_trie::Hash;
 use smallvec::SmallVec;
 
-use super::reuse::Reuse;
 use super::{Change, History, PINNED_HEADS, Snapshot, StateId};
 use crate::Event;
 use crate::step::{verdict, verdict_in_state};
@@ -77,7 +76,7 @@ impl SegmentResolver {
         // afresh sees to that.
         self.history.states.forget(0, &Default::default());
         self.history.arrays = Default::default();
-        self.history.set_reuse(true);
+        self.history.set_algorithm(self.history.algorithm);
         self.anchor = self.history.snapshot(self.handed_over).id;
         self.start = positions.start;
         self.after.clear();
@@ -161,7 +160,7 @@ impl SegmentResolver {
             self.awaited.retain(|event| last_child[event.index()] as usize >= position);
             self.awaited.drain(..self.awaited.len().saturating_sub(PINNED_HEADS));
             let awaited = self.awaited.iter().map(|event| self.after[event.index() - self.start]);
-            let kept = history.reuse.iter().flat_map(Reuse::states);
+            let kept = history.reuse.states();
             let pinned = awaited.chain(kept).chain([self.anchor, self.handed_over]).collect();
             history.states.forget(RECENT_STATES, &pinned);
             history.live_limit = history.states.live().len() + STATES_BETWEEN_COLLECTIONS;

@@ -2,7 +2,7 @@
 //!
 //! Such a merge has no power phase and no conflicted subgraph, and is not worth keeping. What is
 //! left of the algorithm is one sort and one replay, which need none of a [`Merge`]'s indexes.
-//! A history with its reuse switched off never comes here, and tests compare the two.
+//! [`Algorithm::Generic`](super::Algorithm::Generic) never comes here, and tests compare the two.
 //!
 //! [`Merge`]: crate::merge::Merge
 

@@ -88,6 +88,10 @@ impl StateId {
     /// The state before the create event.
     pub const EMPTY: Self = Self(0);
 
+    pub(super) fn number(self) -> u32 {
+        self.0
+    }
+
     /// How far apart two states were made, which hints at how much they differ.
     pub fn distance(self, other: Self) -> u32 {
         self.0.abs_diff(other.0)

@@ -86,19 +86,9 @@ impl Observed {
         // Whatever is not the same in all differs between two neighbours too. Thousands of
         // forward extremities along one branch are each near the next, and far from the first.
         let earlier = |at| if parents.len() > MAX_PREV_EVENTS { at - 1 } else { 0 };
-        Self::by_pairs(world, parents.len(), |_, at| [parents[earlier(at)], parents[at]])
-    }
-
-    /// The same for `count` parents that need not be at hand together. `pair_for` gives an earlier
-    /// parent and the one with an index, for each index from 1 on.
-    pub fn by_pairs<W: World>(
-        world: &mut W,
-        count: usize,
-        mut pair_for: impl FnMut(&mut W, usize) -> [W::State; 2],
-    ) -> Result<Self, W::Error> {
         let (mut entries, mut presence, mut tidy_above) = (Vec::new(), Vec::new(), TIDY_ABOVE);
-        for at in 1..count {
-            let pair = pair_for(world, at);
+        for at in 1..parents.len() {
+            let pair = [parents[earlier(at)], parents[at]];
             for (key, sides) in world.differing_entries(pair)? {
                 entries.extend(sides.into_iter().flatten().map(|event| (key, event)));
             }

@@ -38,18 +38,6 @@ pub fn resolve<W: World>(
     Ok(Merge::new(world, &parents)?.1)
 }
 
-/// Like [`Merge::entries`], for `count` states of which only two need be at hand at a time. `neighbours`
-/// gives the state before the one with an index, and that one. It may make those before them invalid.
-pub(crate) fn entries_in_turn<W: World>(
-    world: &mut W,
-    count: usize,
-    mut neighbours: impl FnMut(&mut W, usize) -> [W::State; 2],
-) -> Result<Entries, W::Error> {
-    let observed = Observed::by_pairs(world, count, &mut neighbours)?;
-    let [first, _] = neighbours(world, 1);
-    Merge::default().update(world, first, observed, &mut ())
-}
-
 /// A resolution, with what it takes to move it to other parents.
 #[derive(Debug, Default)]
 pub(crate) struct Merge {

@@ -6,7 +6,7 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use roomstate_event::{EventId, Pdu};
-use roomstate_room::{Answer, HistoryError, Inserted, Room, RoomError};
+use roomstate_room::{Algorithm, Answer, HistoryError, Inserted, Room, RoomError};
 
 use roomstate_testkit::compare::{TestRoom, resolved, room_of};
 
@@ -14,6 +14,8 @@ use roomstate_testkit::compare::{TestRoom, resolved, room_of};
 enum Order {
     /// As they were written, with no reuse of work between merges.
     WithoutReuse,
+    /// Shuffled, and every merge is a dense one.
+    Dense,
     Reversed,
     Shuffled,
     /// Ancestors first, but now one fork runs ahead and now another.
@@ -26,15 +28,19 @@ enum Order {
 pub fn assert_order_is_irrelevant(seed: u64, events: &[Pdu], expected: &mut TestRoom) {
     use Order::*;
     let mut rng = ChaCha8Rng::seed_from_u64(seed);
-    for order in [WithoutReuse, Reversed, Shuffled, ForksInTurn, LateAuthEvents] {
+    for order in [WithoutReuse, Dense, Reversed, Shuffled, ForksInTurn, LateAuthEvents] {
         let mut delivery = Delivery {
             name: format!("seed {seed}, {order:?}"),
             room: room_of(&events[..1]),
-            reuse: !matches!(order, WithoutReuse),
+            algorithm: match order {
+                WithoutReuse => Algorithm::Generic,
+                Dense => Algorithm::Dense,
+                _ => Algorithm::Cheapest,
+            },
             arrived: HashMap::from([(events[0].id(), &events[0])]),
             expected,
         };
-        delivery.room.set_reuse(delivery.reuse);
+        delivery.room.set_algorithm(delivery.algorithm);
         let arranged = order.arrange(&events[1..], &mut rng);
         for (count, event) in arranged.iter().enumerate() {
             delivery.deliver(event, &mut rng);
@@ -56,7 +62,7 @@ impl Order {
         match self {
             Order::WithoutReuse => {}
             Order::Reversed => events.reverse(),
-            Order::Shuffled => events.shuffle(rng),
+            Order::Shuffled | Order::Dense => events.shuffle(rng),
             Order::ForksInTurn => {
                 let mut times = HashMap::<EventId, u64>::new();
                 for event in &events {
@@ -84,7 +90,7 @@ fn parents(event: &Pdu) -> impl Iterator<Item = EventId> {
 struct Delivery<'a> {
     name: String,
     room: TestRoom,
-    reuse: bool,
+    algorithm: Algorithm,
     arrived: HashMap<EventId, &'a Pdu>,
     expected: &'a mut TestRoom,
 }
@@ -111,7 +117,7 @@ impl<'a> Delivery<'a> {
 
     fn restarted(mut self) -> Self {
         self.room = Room::restore(self.room.into_log()).unwrap();
-        self.room.set_reuse(self.reuse);
+        self.room.set_algorithm(self.algorithm);
         self
     }
 

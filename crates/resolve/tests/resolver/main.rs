@@ -4,6 +4,7 @@
 
 mod arrival;
 mod commitments;
+mod dense;
 mod vectors;
 
 use clap::ValueEnum;

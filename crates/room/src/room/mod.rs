@@ -19,7 +19,9 @@ use std::io;
 
 use roomstate_event::codec::DecodeError;
 use roomstate_event::{EventError, EventId, Pdu};
-use roomstate_resolve::{Edges, Event, History, Link, Outcome, Record, Roots, World, begins_room};
+use roomstate_resolve::{
+    Algorithm, Edges, Event, History, Link, Outcome, Record, Roots, World, begins_room,
+};
 use roomstate_trie::Hash;
 
 use self::ancient::Ancient;
@@ -132,9 +134,15 @@ impl<L: Log> Room<L> {
         }
     }
 
-    /// Switches the reuse of work between merges on or off. It changes no answer.
-    pub fn set_reuse(&mut self, reuse: bool) {
-        self.dag.history.set_reuse(reuse);
+    /// Forgets all earlier merges, and resolves the next ones like this. It changes no answer.
+    pub fn set_algorithm(&mut self, algorithm: Algorithm) {
+        self.dag.history.set_algorithm(algorithm);
+    }
+
+    /// Does a few milliseconds of what the first large merge would have to do, and says whether
+    /// nothing is left. No answer depends on it.
+    pub fn prepare_merges(&mut self) -> bool {
+        self.dag.history.prepare_merges()
     }
 
     /// The events and states as the resolver numbers them, for looking into its work. Reading an

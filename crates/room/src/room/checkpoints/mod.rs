@@ -234,11 +234,11 @@ impl<L: Log> Room<L> {
             && self.read_saved_state(event, place).is_ok()
     }
 
-    /// Gets the states after some events ready to read.
+    /// Gets the newest of the states after some events ready to read.
     pub(crate) fn recall_states_after(&mut self, events: &[Event]) {
-        // The parents of an event are nearly always close to each other.
-        for &event in events.iter().take(TOPS_CONSIDERED) {
-            self.recall(self.dag.history.after(event));
+        // The others are near it, or else the merge is a dense one, which needs none of them.
+        if let Some(newest) = events.iter().map(|&event| self.dag.history.after(event)).max() {
+            self.recall(newest);
         }
     }
 
