@@ -26,7 +26,6 @@ mod patterns;
 mod power;
 mod power_levels;
 mod rule;
-mod solo;
 mod third_party;
 mod view;
 

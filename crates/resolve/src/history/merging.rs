@@ -2,6 +2,9 @@
 //!
 //! The generic [`Merge`] costs as much as the conflict, and the dense one as much as the room. So the
 //! generic one goes first, and is given up once it has read as much as the dense one would cost.
+//!
+//! Only the generic one can be [kept](super::reuse), which makes the next like it nearly free. So a
+//! conflict that keeps coming back gets a generic merge, once dense ones have cost as much as that.
 
 use super::metered::{Metered, OutOfReads};
 use super::reuse::Reuse;
@@ -9,12 +12,16 @@ use super::{History, Snapshot, StateId};
 use crate::merge::Merge;
 
 /// A dense merge costs as much as one read for every so many events, and so many reads besides.
-const EVENTS_FOR_EACH_READ: usize = 32;
+const EVENTS_FOR_EACH_READ: usize = 16;
 const LEAST_READS: usize = 512;
 /// Building its columns costs a read for each event. With so many more, a small room builds none.
 const READS_BEFORE_COLUMNS: usize = 16_384;
 /// Making a parent ready to read costs so many reads for each change on the way.
 const READS_FOR_EACH_CHANGE: usize = 2;
+/// The generic merge takes about so many reads for each event of the full conflicted set.
+const READS_FOR_EACH_CONFLICTED: usize = 24;
+/// A larger conflict would take the generic merge half a second, and is left to dense ones.
+const LARGEST_REPEATED: usize = 100_000;
 
 /// How a history resolves merges. No result depends on it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -79,12 +86,28 @@ impl History {
         if let Some(resolved) = self.small_merge(&parents) {
             return Ok(resolved);
         }
+        let (resolved, reads_left) = self.merge_and_keep(&parents, dense + credit);
+        self.excess_reads += credit.saturating_sub(reads_left);
+        resolved.or_else(|OutOfReads| {
+            let is_due = |size, repeats| {
+                size <= LARGEST_REPEATED && repeats * dense >= size * READS_FOR_EACH_CONFLICTED
+            };
+            let size = self.dense.take_repeated(is_due).ok_or(OutOfReads)?;
+            self.merge_and_keep(&parents, 2 * size * READS_FOR_EACH_CONFLICTED).0
+        })
+    }
+
+    /// Also says how many of the `reads` are left.
+    fn merge_and_keep(
+        &mut self,
+        parents: &[Snapshot],
+        reads: usize,
+    ) -> (Result<Snapshot, OutOfReads>, usize) {
         let mut reuse = std::mem::take(&mut self.reuse);
-        let mut metered = Metered::new(self, dense + credit);
-        let resolved = reuse.merge(&mut metered, parents);
-        self.excess_reads += credit.saturating_sub(metered.reads_left);
+        let mut metered = Metered::new(self, reads);
+        let outcome = (reuse.merge(&mut metered, parents), metered.reads_left);
         self.reuse = reuse;
-        resolved
+        outcome
     }
 
     pub(super) fn newest_first(&mut self, states: &[StateId]) -> Vec<Snapshot> {

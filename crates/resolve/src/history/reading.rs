@@ -34,7 +34,7 @@ impl History {
     }
 
     /// In how many entries and closure counts two states differ. Counting stops above `limit`.
-    pub(super) fn distance(&self, states: [Snapshot; 2], limit: usize) -> usize {
+    pub fn distance(&self, states: [Snapshot; 2], limit: usize) -> usize {
         let mut found = 0;
         for arrays in [states.map(|state| state.entries), states.map(|state| state.counts)] {
             let _ = self.arrays.diff(arrays, &mut |_, _| {

@@ -22,6 +22,8 @@ const MOST_KEPT: usize = 8;
 const MOST_EVENTS_KEPT: usize = 400_000;
 /// About what one event costs in a kept merge.
 const BYTES_PER_EVENT: usize = 150;
+/// A shift that runs out of reads loses its merge, so it gets so many more for each event of that.
+const READS_TO_SAVE_AN_EVENT: usize = 8;
 const MOST_RESULTS: usize = 1024;
 const MOST_ADOPTED: usize = 16;
 /// Pairing up old and new parents is quadratic.
@@ -84,19 +86,20 @@ impl Reuse {
     pub fn merge(
         &mut self,
         world: &mut Metered,
-        parents: Vec<Snapshot>,
+        parents: &[Snapshot],
     ) -> Result<Snapshot, OutOfReads> {
-        let similar = world.history.find_similar(&self.kept, &parents, usize::MAX);
+        let similar = world.history.find_similar(&self.kept, parents, usize::MAX);
         let (merge, parents, resolved) = match similar {
             Some((at, Shift { parents, keys, events })) => {
                 let Kept { mut merge, resolved, .. } = self.kept.remove(at);
                 let resolved = world.history.snapshot(resolved);
+                world.reads_left += merge.size() * READS_TO_SAVE_AN_EVENT;
                 let resolved = merge.shift(world, resolved, &parents, &keys, &events)?;
                 (merge, parents, resolved)
             }
             None => {
-                let (merge, resolved) = Merge::new(world, &parents)?;
-                (merge, parents, resolved)
+                let (merge, resolved) = Merge::new(world, parents)?;
+                (merge, parents.to_vec(), resolved)
             }
         };
         world.history.conflicts_met += merge.size() as u64;

@@ -188,14 +188,14 @@ fn a_result_whose_base_no_event_owns_survives_a_restart() {
 #[test]
 fn a_large_conflict_is_merged_densely_and_recalls_no_parent() {
     let mut script = Script::new(RoomVersion::V12);
-    let joins = Vec::from_iter((0..12_000).map(|user| script.join(&format!("@{user}:b.test"))));
-    let fork = [script.join(BOB), script.add(script.message(&joins[11_999..]))];
+    let joins = Vec::from_iter((0..20_000).map(|user| script.join(&format!("@{user}:b.test"))));
+    let fork = [script.join(BOB), script.add(script.message(&joins[19_999..]))];
     script.add(script.message(&fork));
     assert_eq!(script.fixture.room.history().dense_merges(), 0);
 
-    let (room, parents) = (&mut script.fixture.room, [script.head, joins[3000]]);
+    let (room, parents) = (&mut script.fixture.room, [script.head, joins[10_000]]);
     let state = room.state_after(&parents).unwrap();
-    assert_eq!(room.entries(state), 12_005);
+    assert_eq!(room.entries(state), 20_005);
     let history = room.history();
     assert_eq!(history.dense_merges(), 1);
     assert!(!history.is_live(history.after(history.find(&parents[1]).unwrap())));

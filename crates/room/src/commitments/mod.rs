@@ -29,7 +29,7 @@ const LINEAGE: usize = 64;
 /// So few changes are made faster than a better start is found.
 const FEW_CHANGES: usize = 16;
 /// A change to a folded trie costs about this many changes to a present one.
-const COST_OF_UNFOLDING: usize = 8;
+pub const COST_OF_UNFOLDING: usize = 8;
 /// Planting a top costs about as much as one change to present tries for every so many events.
 const EVENTS_FOR_EACH_PLANTED_CHANGE: usize = 1024;
 const LEAST_COST_OF_PLANTING: usize = 128;
@@ -147,7 +147,10 @@ impl Commitments {
             return true;
         }
         let mut unfinished = self.begin_or_resume(history, state, Purpose::NewEvent);
-        if self.step(history, seals, &mut unfinished, CHANGES_FOR_A_STEP) {
+        let is_small = unfinished.updates.iter().all(|it| it.changes() <= CHANGES_FOR_A_STEP);
+        let mut step = || self.step(history, seals, &mut unfinished, CHANGES_FOR_A_STEP);
+        while is_small && !step() {}
+        if step() {
             self.finish(history, seals, unfinished);
             return true;
         }
@@ -162,6 +165,23 @@ impl Commitments {
     /// The states that have been [approached](Self::approach), and whose tries are not made yet.
     pub fn unfinished(&self) -> impl Iterator<Item = StateId> {
         self.unfinished.iter().map(|it| it.wanted)
+    }
+
+    /// Whether `state` is one of those.
+    pub fn is_begun(&self, state: StateId) -> bool {
+        self.unfinished().any(|it| it == state)
+    }
+
+    /// In how many leaves the tries of `state` differ from those that a new event would make them
+    /// from. A leaf of a folded trie counts several times.
+    pub fn work(&self, history: &mut History, state: StateId) -> usize {
+        if self.has(state) {
+            return 0;
+        }
+        let start = self.start(history, state, Purpose::NewEvent);
+        let is_folded = self.has(start) && !self.is_present(start);
+        let states = [start, state].map(|it| history.snapshot(it));
+        history.distance(states, usize::MAX) * if is_folded { COST_OF_UNFOLDING } else { 1 }
     }
 
     /// Whether the tries of `state` are in memory.

@@ -1,5 +1,6 @@
 //! What the rules need to know of one event.
 
+mod solo;
 mod stored;
 
 use std::sync::Arc;

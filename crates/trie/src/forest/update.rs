@@ -42,6 +42,11 @@ impl Update {
         Self { own: source((root, changes)), donor: donor.map(source), unfolded: 0, made: 0 }
     }
 
+    /// How many changes it has to make in all.
+    pub fn changes(&self) -> usize {
+        self.own.unplaced.len() + self.own.placed.len()
+    }
+
     /// Whether every change has been made.
     pub fn is_complete(&self) -> bool {
         self.own.unplaced.is_empty() && self.made == self.own.placed.len()

@@ -35,6 +35,8 @@ use crate::Event;
 const MOST_PARENTS_PASSED: usize = 4 * chains::LANES - 1;
 /// How many of the last results the next one may be written as a change to.
 const RECENT_RESULTS: usize = 8;
+/// Two conflicts are nearly the same if one event in so many is not in both.
+const EVENTS_FOR_EACH_NEW: usize = 8;
 /// How many events [`History::prepare_merges`] takes in at a time.
 const EVENTS_FOR_A_STEP: usize = 1 << 15;
 
@@ -56,7 +58,10 @@ struct Merged {
     resolved: State,
     /// The parents that it was likely to be near.
     parents: Vec<StateId>,
+    full: Bits,
     conflict_size: usize,
+    /// How many merges before it have met nearly the same conflict.
+    repeats: usize,
 }
 
 #[derive(Debug, Default)]
@@ -118,7 +123,7 @@ impl Dense {
     /// Roughly how much memory it takes.
     pub fn bytes(&self) -> usize {
         self.0.as_ref().map_or(0, |it| {
-            let recent = it.recent.iter().map(|it| it.resolved.entries.bytes());
+            let recent = it.recent.iter().map(|it| it.resolved.entries.bytes() + it.full.bytes());
             read(&it.columns).bytes() + it.keyframes.bytes() + recent.sum::<usize>()
         })
     }
@@ -127,6 +132,15 @@ impl Dense {
     pub fn merged_from(&self, state: StateId) -> Option<(Vec<StateId>, usize)> {
         let merged = self.0.as_ref()?.recent.iter().find(|it| it.resolved.id == state)?;
         Some((merged.parents.clone(), merged.conflict_size))
+    }
+
+    /// The size of a conflict that keeps coming back, if `is_due` holds for that size and the number
+    /// of its repeats. Those then count from 0 again.
+    pub fn take_repeated(&mut self, is_due: impl Fn(usize, usize) -> bool) -> Option<usize> {
+        let recent = &mut self.0.as_mut()?.recent;
+        let size = recent.iter().find(|it| is_due(it.conflict_size, it.repeats))?.conflict_size;
+        recent.iter_mut().for_each(|it| it.repeats = 0);
+        Some(size)
     }
 
     pub fn forget_merges(&mut self) {
@@ -142,10 +156,16 @@ impl Workspace {
         let nearest = bases.min_by_key(|base| (entries.clone() ^ &base.entries).count());
         let resolved = write(history, columns, nearest.unwrap_or(&State::default()), &entries);
 
+        let conflict_size = conflict.full.count();
+        let is_similar = |it: &&Merged| {
+            (conflict.full.clone() ^ &it.full).count() * EVENTS_FOR_EACH_NEW < conflict_size
+        };
         let merged = Merged {
+            repeats: self.recent.iter().find(is_similar).map_or(0, |it| it.repeats + 1),
             resolved: State { id: resolved.id, entries },
             parents: parents.iter().map(|it| it.id).collect(),
-            conflict_size: conflict.full.count(),
+            full: conflict.full,
+            conflict_size,
         };
         history.dense_merges += 1;
         history.conflicts_met += merged.conflict_size as u64;

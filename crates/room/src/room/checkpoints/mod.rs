@@ -14,16 +14,16 @@
 //! apply to, or 0. A top counts only if it leads to the roots in its event's own record. Whatever
 //! cannot be read here is worked out the slow way, with the same result.
 
+mod preparing;
+
 use std::io;
 use std::ops::RangeInclusive;
 
 use roomstate_certificate::At;
-use roomstate_event::EventId;
 use roomstate_event::codec::{DecodeError, Write};
 use roomstate_resolve::{Event, History, Roots, StateId};
 use roomstate_trie::{FalseTop, Hash, Path, Root, TopEntry, leaves, subtree};
 
-use super::Dag;
 use crate::commitments::{Purpose, Top, Trie, Tries, top_depth};
 use crate::{Log, Room, RoomError, entry};
 
@@ -104,51 +104,6 @@ impl<L: Log> Room<L> {
     pub(crate) fn roots(&mut self, state: StateId) -> Roots {
         self.recall_tries(state);
         self.dag.commitments.roots(&mut self.dag.history, &self.dag.seals, state, Purpose::Question)
-    }
-
-    /// The commitment to the state before the event that was just added.
-    pub(super) fn roots_before_new(&mut self, event: Event) -> Roots {
-        let (history, before) = (&self.dag.history, self.dag.history.before(event));
-        // The event's own state may be a new merge, for which there can be no checkpoint.
-        let near = history.prev_of(event).iter().max().map_or(before, |&it| history.before(it));
-        if self.dag.commitments.is_empty() || self.lacks_tries_of_old(near) {
-            self.recall(near);
-            if !self.dag.commitments.is_near_present(&mut self.dag.history, near) {
-                self.roots(near);
-            }
-        }
-        let dag = &mut self.dag;
-        dag.commitments.roots(&mut dag.history, &dag.seals, before, Purpose::NewEvent)
-    }
-
-    /// Does a few milliseconds of the hashing that a child of these events needs, and says whether
-    /// nothing is left that can be done ahead. After a large merge, or where a long branch begins,
-    /// all of it would keep the room waiting for up to a second. No answer depends on it.
-    pub fn prepare_for_child(&mut self, parents: &[EventId]) -> bool {
-        let Ok(events) = self.all_resolved(parents) else { return true };
-        let Dag { history, commitments, .. } = &self.dag;
-        let is_near = |&parent: &Event| commitments.is_present(history.before(parent));
-        // The result of a merge that is not worked out yet will be near one of its parents.
-        let wanted = match events.len() > 1 && history.has_resolved(&events) {
-            true => parents,
-            false if events.iter().any(is_near) => return true,
-            false => &parents[..parents.len().min(1)],
-        };
-        let Ok(state) = self.state_after(wanted) else { return true };
-        let Dag { history, commitments, seals, .. } = &mut self.dag;
-        let is_begun = commitments.unfinished().any(|it| it == state);
-        !(is_begun || commitments.is_near_present(history, state))
-            || commitments.approach(history, seals, state)
-    }
-
-    /// Whether [`prepare_for_child`](Self::prepare_for_child) has begun for these events, or for
-    /// others that give the same state, and has not ended.
-    pub fn is_preparing_for(&mut self, parents: &[EventId]) -> Result<bool, RoomError> {
-        if self.dag.commitments.unfinished().next().is_none() || !self.has_resolved(parents)? {
-            return Ok(false);
-        }
-        let state = self.state_after(parents)?;
-        Ok(self.dag.commitments.unfinished().any(|it| it == state))
     }
 
     /// Makes the tries that nearly every request starts from after a restore: those of the largest

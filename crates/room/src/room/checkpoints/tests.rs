@@ -9,7 +9,9 @@ use roomstate_certificate::steps::Anchor;
 use roomstate_certificate::{At, Kind};
 use roomstate_event::{EventId, Keys, Pdu, RoomVersion, Template};
 use roomstate_testkit::generate::{Recipe, Shape, generate};
+use roomstate_testkit::script::{ALICE, Script};
 use roomstate_testkit::{hostile, partition};
+use serde_json::json;
 
 use super::*;
 use crate::{MemoryLog, Visit};
@@ -282,4 +284,31 @@ fn a_forged_checkpoint_is_reported_without_a_panic_and_a_log_without_it_is_whole
         }
     }
     assert!(reported > 0);
+}
+
+#[test]
+fn the_hashing_of_a_far_result_is_known_beforehand_and_can_all_be_done_in_steps() {
+    let mut script = Script::new(RoomVersion::V12);
+    let joins = Vec::from_iter((0..6000).map(|user| script.join(&format!("@{user}:b.test"))));
+    let closed =
+        script.add(script.state(ALICE, "m.room.join_rules", "", json!({"join_rule": "invite"})));
+    let saved: Saving = room_of(&script.fixture.pdus);
+    // The first merge loses the later joins, and the second has two old parents.
+    for parents in [[closed, joins[3000]], [joins[4000], joins[10]]] {
+        let mut room = restarted(&saved);
+        room.make_present_tries().unwrap();
+        assert!(room.hashing_work(&[closed]).unwrap() < 100);
+        let branches = room.dag.commitments.branches();
+        assert!(room.hashing_work(&parents).unwrap() >= 2000);
+        assert_eq!(room.dag.commitments.branches(), branches);
+
+        while !room.prepare_for_child(&parents) {}
+        assert_eq!(room.hashing_work(&parents).unwrap(), 0);
+        let merge = script.finish(script.message(&parents));
+        let seals = [room, restarted(&saved)].map(|mut room| {
+            room.insert(&merge).unwrap();
+            room.answer(&merge.id()).unwrap()
+        });
+        assert_eq!(seals[0], seals[1]);
+    }
 }

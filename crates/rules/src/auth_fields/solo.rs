@@ -1,8 +1,7 @@
 //! Events that the rules judge in only a few ways, so that a replay can remember each verdict.
 
-use crate::AuthFields;
+use super::{AuthFields, JoinRule, Kind, TargetServer};
 use crate::Membership::{Join, Knock, Leave};
-use crate::auth_fields::{JoinRule, Kind, TargetServer};
 
 impl AuthFields {
     /// Whether this is a user's own join, leave or knock that no other member has a say in, in the
