@@ -43,6 +43,7 @@ Both sides of a trade-off were built and measured for [the store](store.md), [st
 - [reference.md](reference.md): testing the incremental resolver against a plain one.
 - [judge.md](judge.md): a real Synapse as the judge of what is right, and what it found.
 - [resolver-speed.md](resolver-speed.md): why the resolver waits for memory, and not for SHA-256.
+- [dense-merge.md](dense-merge.md): any merge in a few passes over the room, and when that is chosen.
 - [heal-memory.md](heal-memory.md): what a heal costs one resident in memory, and how narrower columns saved 145 MiB.
 - [checkpoints.md](checkpoints.md): faster restarts and old states, at the price of a larger file.
 
