@@ -43,6 +43,7 @@ Both sides of a trade-off were built and measured for [the store](store.md), [st
 - [reference.md](reference.md): testing the incremental resolver against a plain one.
 - [judge.md](judge.md): a real Synapse as the judge of what is right, and what it found.
 - [resolver-speed.md](resolver-speed.md): why the resolver waits for memory, and not for SHA-256.
+- [dense-merge.md](dense-merge.md): any merge in a few passes over the room, and when that is chosen.
 - [heal-memory.md](heal-memory.md): what a heal costs one resident in memory, and how narrower columns saved 145 MiB.
 - [checkpoints.md](checkpoints.md): faster restarts and old states, at the price of a larger file.
 
@@ -120,11 +121,13 @@ These are in the order in which they happened.
 
 - [interop.md](interop.md): sharing rooms with a real Synapse, and what it did that surprised us.
 - [ruma-on-the-wire.md](ruma-on-the-wire.md): ruma's types for Matrix's requests, and the three places where they do not fit.
+- [slow-servers.md](slow-servers.md): timeouts that let in what Synapse lets in, and remembering delegations.
 - [synapse-module.md](synapse-module.md): making forks cheap and joins verified inside an unmodified Synapse.
 - [race.md](race.md): timing joins against Synapse fairly.
 - [assumed.md](assumed.md): answers across a gap, and the one place where they leaked into real ones.
 - [real-rooms.md](real-rooms.md): reading dumps and Synapse's database, with thousands of gaps.
 - [audit.md](audit.md): finding every state reset and every wrong stored state.
+- [cannot-tell.md](cannot-tell.md): what `audit` and the inspector may claim.
 - [explaining.md](explaining.md): explaining a merge, and what counts as a state reset.
 - [diff.md](diff.md): finding where two servers part, and which is wrong.
 - [inspector.md](inspector.md): browsing two million events without holding up a join, and procedures that did not work.
