@@ -10,7 +10,7 @@ use utoipa::ToSchema;
 
 pub use roomstate_node::intake::ParkedOverview;
 pub use roomstate_node::member::MemberStatus;
-pub use roomstate_node::rooms::{StateReset, UndoneEntry};
+pub use roomstate_node::rooms::{Heard, StateReset, UndoneEntry};
 
 /// What a server knows of itself. No other server is asked.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -84,9 +84,9 @@ pub struct RoomOverview {
     /// Its version.
     #[schema(value_type = String)]
     pub room_version: RoomVersion,
-    /// Whether it is caught up.
+    /// Whether it serves, or what it waits for first.
     pub standing: Standing,
-    /// Whether `standing` is `current`. Until then the server does not witness in this room.
+    /// Whether an answer about its present would say `caught_up`.
     pub caught_up: bool,
     /// The servers that have said, when last asked, that this one is not in the room.
     #[schema(value_type = Vec<String>)]
@@ -105,6 +105,13 @@ pub struct RoomDetail {
     /// Its name, or else its canonical alias. Whoever has the power chooses those freely.
     #[serde(default)]
     pub name: Option<String>,
+    /// The servers that have shown that they had nothing which this one lacks, and when.
+    #[serde(default)]
+    pub heard: Vec<Heard>,
+    /// Whether the operator, or a server that the operator chose, has built on events that cannot be
+    /// taken. Meanwhile this server signs no fresh time, and offers no joins and no feed.
+    #[serde(default)]
+    pub stuck: bool,
     /// How many heads it has.
     pub head_count: usize,
     /// Its heads.

@@ -7,7 +7,7 @@ use std::process::ExitCode;
 use anyhow::{Result, ensure};
 use console::style;
 use roomstate_api::overview::{
-    JoinOverview, MemberStatus, MembershipOverview, Overview, ParkedOverview, RoomOverview,
+    Heard, JoinOverview, MemberStatus, MembershipOverview, Overview, ParkedOverview, RoomOverview,
 };
 use roomstate_event::RoomId;
 use roomstate_node::Standing;
@@ -147,7 +147,11 @@ impl Display for Report {
 impl Report {
     fn room(&self, f: &mut Formatter<'_>, room: &RoomOverview) -> fmt::Result {
         let standing = match room.standing {
-            Standing::Current => style("caught up").green(),
+            Standing::Current if room.caught_up => style("caught up").green(),
+            Standing::Current if room.detail.as_ref().is_some_and(|it| it.stuck) => {
+                style("stuck").red()
+            }
+            Standing::Current => style("serving, but not known to be caught up").yellow(),
             Standing::Consulting => style("consulting its other servers").yellow(),
             Standing::Behind => style("catching up").yellow(),
             Standing::Joining => style("joining").yellow(),
@@ -160,6 +164,22 @@ impl Report {
         let Some(detail) = &room.detail else {
             return write!(f, "\n    busy, or being read from disk");
         };
+        if detail.stuck {
+            write!(
+                f,
+                "\n    offers no joins until it can take what waits, or `roomstate accept-loss`"
+            )?;
+        }
+        match detail.heard.first() {
+            Some(Heard { server, at_ms }) => {
+                let seconds = roomstate_federation::now_ms().saturating_sub(*at_ms).max(0) / 1000;
+                write!(f, "\n    heard {} {seconds} s ago", Printable(server))?;
+            }
+            None if !room.caught_up => {
+                write!(f, "\n    has heard no other server since it started")?
+            }
+            None => {}
+        }
         if let Some(name) = room.refused_by.first() {
             let count = Count(room.refused_by.len(), "server");
             write!(
@@ -276,6 +296,7 @@ fn join(f: &mut Formatter<'_>, join: &JoinOverview) -> fmt::Result {
     }
     write!(f, "\n    {} through {}", Printable(&it.user), Printable(&it.sender))?;
     list(f, "lacks the ancestor", &it.missing, it.missing.len())?;
+    list(f, "refused by", &it.refused_by, it.refused_by.len())?;
     it.error.iter().try_for_each(|error| write!(f, "\n    {}", style(Printable(error)).red()))
 }
 

@@ -33,7 +33,8 @@ pub(super) const LOOK_BACK: usize = 1024;
 /// How many residents are told of a new follower at once. Its join is answered when one has heard.
 const TOLD_AT_ONCE: usize = 3;
 
-fn follower_names(room: &mut LiveRoom) -> Result<Vec<ServerName>, JobError> {
+/// The room's followers.
+pub fn follower_names(room: &mut LiveRoom) -> Result<Vec<ServerName>, JobError> {
     Ok(roster(room)?.followers.keys().cloned().collect())
 }
 

@@ -49,7 +49,7 @@ use roomstate_node::{Author, Intake, JobError, Replicas, RoomHandle};
 use serde_json::{Value, json};
 
 pub use self::backfill::mend_from_state;
-pub use self::followers::compare_followers;
+pub use self::followers::{compare_followers, follower_names};
 pub use self::gaps::{fetch_missing, fetch_with_ancestors};
 pub use self::handshake::{change_through, takers_of_leave};
 pub use self::invites::{Invite, Stripped};

@@ -9,7 +9,7 @@ use roomstate_event::json::Raw;
 use roomstate_event::{EventId, Pdu, RoomId, RoomVersion, ServerName};
 use roomstate_federation::{MatrixError, Signed};
 use roomstate_node::join::resident::{require_user_of, take_membership, unhashed};
-use roomstate_node::rooms::require_not_left_behind;
+use roomstate_node::rooms::{require_not_left_behind, require_not_stuck};
 use roomstate_node::{Draft, JobError, LiveRoom, Priority, RoomHandle};
 use roomstate_room::StateId;
 use ruma::RoomVersionId;
@@ -122,6 +122,7 @@ pub(super) fn read_event(json: &[u8], room: &RoomHandle, id: &str) -> Result<Pdu
 fn template(room: &mut LiveRoom, origin: &ServerName, draft: Draft) -> Result<Pdu, JobError> {
     require_user_of(origin, &draft.sender)?;
     require_not_left_behind(room)?;
+    require_not_stuck(room)?;
     room.present().check_acl(origin)?;
     room.present().draft(draft)
 }

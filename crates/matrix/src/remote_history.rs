@@ -1,11 +1,12 @@
 //! Asking a server that speaks only Matrix for events. Their signatures are still to be checked.
 
-use roomstate_event::json::Raw;
+use roomstate_event::json::{self, Raw};
 use roomstate_event::{EventId, Pdu, ServerName};
 use roomstate_federation::{Client, ClientError, Lane, Request};
-use roomstate_node::rooms::{note_history_given, note_history_refused};
-use roomstate_node::{Priority, RoomHandle, errors};
+use roomstate_node::join::client::ask_for_template;
+use roomstate_node::{RoomHandle, errors};
 use roomstate_protocol::Timers;
+use roomstate_protocol::join::TemplateQuery;
 use ruma::OwnedRoomId;
 use ruma::api::federation::authorization::get_event_authorization;
 use ruma::api::federation::backfill::get_backfill;
@@ -18,6 +19,13 @@ use super::wire::{self, Transaction, id};
 
 const MAX_PAGE_BYTES: usize = 8 << 20;
 const MAX_STATE_BYTES: usize = 128 << 20;
+/// Synapse cites no more of its forward extremities than this.
+const MOST_PARENTS: usize = 10;
+
+#[derive(Deserialize)]
+struct Parents {
+    prev_events: Vec<EventId>,
+}
 
 #[derive(Deserialize)]
 struct State {
@@ -46,6 +54,21 @@ impl RemoteHistory<'_> {
     /// it.
     pub const MAX_ASKED: usize = 10;
 
+    /// The holder's forward extremities, and whether those are all. Matrix shows them only in a
+    /// template, so this asks for that of a joined user's leave, which is never signed.
+    pub async fn forward_extremities(
+        &self,
+        user: &str,
+    ) -> Result<(Vec<EventId>, bool), ClientError> {
+        let (subject, query) = (("leave", self.room.room_id(), user), TemplateQuery::default());
+        let template = ask_for_template(&self.matrix.client, self.holder, subject, &query).await?;
+        let Parents { mut prev_events } = json::from_str(template.event.get())
+            .map_err(|_| ClientError::BadResponse("the template is no event".into()))?;
+        let are_all = (1..MOST_PARENTS).contains(&prev_events.len());
+        prev_events.truncate(MOST_PARENTS);
+        Ok((prev_events, are_all))
+    }
+
     /// The newest hundred of these events and their ancestors.
     pub async fn backfill(&self, ids: &[EventId]) -> Result<Vec<Pdu>, ClientError> {
         if ids.is_empty() {
@@ -60,11 +83,7 @@ impl RemoteHistory<'_> {
     /// The first few of these events, with a stretch of their ancestors. Oldest come first.
     pub async fn each_with_ancestors(&self, ids: &[EventId]) -> Result<Vec<Pdu>, ClientError> {
         let ids = &ids[..ids.len().min(Self::MAX_ASKED)];
-        let page = self.backfill(ids).await;
-        if !ids.is_empty() {
-            self.note_access(&page).await;
-        }
-        let mut events = match page {
+        let mut events = match self.backfill(ids).await {
             Err(ClientError::Refused(_)) => Vec::new(),
             other => other?,
         };
@@ -107,20 +126,6 @@ impl RemoteHistory<'_> {
         let request = as_listing(wire::prepare(&self.matrix.client, self.holder, request)?);
         let AuthChain { auth_chain } = request.send().await?.json().await?;
         self.parse_many(auth_chain).await
-    }
-
-    /// A refusal may be all that we learn of our removal. A Synapse that is still joining the room
-    /// gives 403 too, with another code.
-    async fn note_access(&self, page: &Result<Vec<Pdu>, ClientError>) {
-        let note = match page {
-            Err(ClientError::Refused(it)) if it.status == 403 && it.errcode == "M_FORBIDDEN" => {
-                note_history_refused
-            }
-            Ok(_) if self.room.summary().waiting_removals > 0 => note_history_given,
-            _ => return,
-        };
-        let holder = self.holder.clone();
-        let _ = self.room.run(Priority::Live, move |room| note(room, &holder)).await;
     }
 
     async fn page(&self, request: Request) -> Result<Vec<Pdu>, ClientError> {

@@ -21,8 +21,6 @@ pub(crate) const HAS_LOST: &str = "has_lost";
 pub(crate) const MISSING: &str = "missing";
 /// The field of a refusal that names the events up to which a removed server may still read.
 pub(crate) const UP_TO: &str = "up_to";
-/// The field of a refusal that tells a mirror the events on which the refusing server builds.
-pub(crate) const BUILDING_ON: &str = "building_on";
 /// The field that marks the 404 of a server which holds a room, and is no longer in it.
 pub(crate) const HAS_LEFT: &str = "has_left";
 const RETRY_AFTER: Duration = Timers::DEFAULT.retry_hint;

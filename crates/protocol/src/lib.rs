@@ -14,6 +14,7 @@ pub mod allowance;
 mod backoff;
 pub mod budget;
 pub mod feed;
+pub mod hearing;
 pub mod history_streams;
 pub mod join;
 pub mod keys;

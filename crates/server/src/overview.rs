@@ -11,7 +11,7 @@ use roomstate_api::overview::{
 use roomstate_event::RoomId;
 use roomstate_node::join::JoinStatus;
 use roomstate_node::member::Member;
-use roomstate_node::rooms::Completeness;
+use roomstate_node::rooms::{Claim, is_stuck};
 use roomstate_node::{LiveRoom, Priority, RoomHandle, Summary};
 use tokio::time::timeout;
 
@@ -44,7 +44,7 @@ pub(crate) async fn overview(server: &Arc<Server>, only: Option<&RoomId>) -> Ove
     });
     let joins = server.joins.all().into_iter().map(|join| JoinOverview {
         room_id: join.room_id.clone(),
-        status: join.status().map(JoinStatus::without_evidence),
+        status: server.joins.status_of(&join).map(JoinStatus::without_evidence),
     });
     let mut joins = Vec::from_iter(joins.filter(|join| wanted(&join.room_id)));
     joins.sort_by_key(|join| join.status.as_ref().map(|it| (it.error.is_none(), it.stage)));
@@ -95,6 +95,8 @@ pub(crate) fn convicted(server: &Server) -> Vec<Convicted> {
 async fn room_overview(server: &Arc<Server>, room: &RoomHandle) -> RoomOverview {
     let (intake, key_store, keys) =
         (server.intake().clone(), server.keys().clone(), room.keys().clone());
+    let parked =
+        intake.parked.overview(|id| id == room.room_id(), 1, 0).pop().map_or(0, |it| it.events);
     let look = move |room: &mut LiveRoom| {
         let (mut heads, mut missing) = (room.heads(), room.missing(MOST_NAMED));
         let missing_whole = intake.redacted.among(&missing);
@@ -108,9 +110,11 @@ async fn room_overview(server: &Arc<Server>, room: &RoomHandle) -> RoomOverview 
         let mut restrictions = room.present().restrictions()?;
         restrictions.truncate(MOST_NAMED);
         let state = room.present().state()?;
-        let is_complete = Completeness::of(room)?.is_complete;
+        let Claim { caught_up, heard, .. } = Claim::of(room, parked)?;
         let detail = RoomDetail {
             name: roomstate_explain::room_name(&mut **room, state)?,
+            heard,
+            stuck: is_stuck(room)?,
             head_count,
             heads,
             missing,
@@ -124,17 +128,17 @@ async fn room_overview(server: &Arc<Server>, room: &RoomHandle) -> RoomOverview 
             removed_by: room.present().own_removal()?,
             state_resets: room.present().state_resets()?,
         };
-        Ok((detail, is_complete))
+        Ok((detail, caught_up))
     };
     let looked = timeout(PATIENCE, room.run(Priority::Live, look)).await;
-    let (detail, is_complete) = looked.ok().and_then(Result::ok).unzip();
+    let (detail, caught_up) = looked.ok().and_then(Result::ok).unzip();
     let Summary { standing, resolved, waiting, .. } = room.summary();
     RoomOverview {
         room_id: room.room_id().into(),
         room_version: room.version(),
         standing,
-        caught_up: is_complete.unwrap_or(standing.is_caught_up()),
-        refused_by: server.sync.room(room).refusing(),
+        caught_up: caught_up.unwrap_or(false),
+        refused_by: server.rooms.context().hearings.refusing(room.room_id()),
         resolved,
         waiting,
         detail,

@@ -6,6 +6,8 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{BoxFuture, join_all};
 use roomstate_event::{EventId, Pdu, RoomId, ServerName, base64};
+use roomstate_federation::ClientError;
+use roomstate_matrix::RemoteHistory;
 use roomstate_node::member::Member;
 use roomstate_node::sync::Host;
 use roomstate_node::{
@@ -54,6 +56,24 @@ impl Host for SyncHost {
 
     fn followers_digest(&self, room: &mut LiveRoom) -> Result<u32, JobError> {
         roomstate_matrix::followers_digest(room)
+    }
+
+    fn followers(&self, room: &mut LiveRoom) -> Result<Vec<ServerName>, JobError> {
+        roomstate_matrix::follower_names(room)
+    }
+
+    fn extremities_of_follower(
+        &self,
+        room: &RoomHandle,
+        name: &ServerName,
+        user: String,
+    ) -> BoxFuture<'static, Result<(Vec<EventId>, bool), ClientError>> {
+        let (server, room, name) = (self.server(), room.clone(), name.clone());
+        async move {
+            let history = RemoteHistory { matrix: &server?.matrix, room: &room, holder: &name };
+            history.forward_extremities(&user).await
+        }
+        .boxed()
     }
 
     fn compare_followers(

@@ -14,6 +14,7 @@ use roomstate_protocol::feed::publisher::Heads;
 use roomstate_protocol::feed::wire::{PageRequest, Unmerged, Update};
 use roomstate_room::Position;
 
+use crate::rooms::require_not_stuck;
 use crate::{JobError, LiveRoom};
 
 /// How far back a frame and a page look for events that the member lacks. What a frame misses, the
@@ -64,6 +65,7 @@ pub(super) struct Body {
 
 impl Round {
     pub fn choose(room: &mut LiveRoom) -> Result<Self, JobError> {
+        require_not_stuck(room)?;
         room.present().note_feed();
         let (heads, lags) = room.present().parents_for_feed()?;
         let at = At::heads(heads);

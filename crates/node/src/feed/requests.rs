@@ -66,6 +66,7 @@ pub(super) async fn feed(
     let those_in_room = move |room: &mut LiveRoom| {
         room.present().require_gossip_access(&reader)?;
         room.require_serving()?;
+        crate::rooms::require_not_stuck(room)?;
         witnesses.retain(|name| {
             room.context.is_replica(name)
                 || room.present().check_acl(name).is_ok()
@@ -225,7 +226,7 @@ pub(super) async fn joined(
         }
         let is_in = loss_of_membership(room, &join)?.is_none()
             && room.present().check_acl(&sender.name).is_ok();
-        match is_in && crate::rooms::is_cut_off(room)? {
+        match is_in && crate::rooms::is_out(room)? {
             true => Err(JobError::unavailable("this server no longer follows the room")),
             false => Ok(is_in),
         }

@@ -10,7 +10,6 @@
 
 mod automatic;
 pub mod client;
-mod denial;
 mod erasure;
 mod error;
 mod history;
@@ -20,6 +19,7 @@ mod newcomer;
 mod parts;
 mod progress;
 mod proven_parents;
+mod refusals;
 mod residency;
 pub mod resident;
 mod saved;
@@ -166,6 +166,15 @@ impl Joins {
         Ok(join.statuses(saved.status, until, std::convert::identity))
     }
 
+    /// A join's status, with the servers that refuse this one the room although it has joined.
+    pub fn status_of(&self, join: &Join) -> Option<JoinStatus> {
+        let mut status = join.status()?;
+        if status.stage == Stage::Resident && status.withdrawn.is_none() {
+            status.note_denials(&self.rooms.context().hearings.refusing(&join.room_id));
+        }
+        Some(status)
+    }
+
     /// Takes a room's join further on behalf of another user, whatever has become of the first.
     pub async fn go_on(
         &self,
@@ -215,7 +224,7 @@ impl Joins {
     }
 
     /// The stored join of a room, if this server is no longer in the room, or if it is the user's and that
-    /// user is not. The join's status says so only later, and on a member only when the whole server is out.
+    /// user is not, or one of the contacts `via` says so. The join's status says so only later, and on a member only when the whole server is out.
     async fn lapsed_join(
         &self,
         room_id: &RoomId,
@@ -235,8 +244,12 @@ impl Joins {
             (Some(member), _) => member.is_joined(user).await?,
             (None, Some(room)) if saved.status.stage == Stage::Resident => {
                 let (event, _) = saved.events()?;
+                let mut refusing = self.rooms.context().hearings.refusing(room_id);
+                refusing.retain(|name| via.contains(name));
+                let is_refused =
+                    refusals::is_still_refused(&self.parts.client, &refusing, &event).await;
                 let look = move |room: &mut LiveRoom| loss_of_membership(room, &event);
-                room.run(Priority::Join, look).await?.is_none()
+                room.run(Priority::Join, look).await?.is_none() && !is_refused
             }
             (None, _) if matches!(saved.status.stage, Stage::Verified | Stage::WholeState) => {
                 unwitnessed::is_joined(&self.parts.client, &saved, via).await?

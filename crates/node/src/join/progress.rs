@@ -86,13 +86,20 @@ impl Join {
     }
 
     /// Yields `first`, and then each change without the evidence, until the stage `until`, an
-    /// error or a withdrawal. `adapt` comes first for each.
+    /// error or a withdrawal. `adapt` comes first for each. A fetch that the residents deny may never
+    /// end, so that is an error for the request, though not for the join.
     pub(super) fn statuses(
         self: Arc<Self>,
         first: JoinStatus,
         until: Stage,
         adapt: impl Fn(JoinStatus) -> JoinStatus + Clone,
     ) -> impl Stream<Item = JoinStatus> {
+        let adapt = move |status| {
+            let mut status: JoinStatus = adapt(status);
+            let denial = status.denials().next().filter(|_| status.stage < until).cloned();
+            status.error = status.error.or(denial);
+            status
+        };
         let goes_on = move |status: &JoinStatus| {
             status.stage < until && status.error.is_none() && status.withdrawn.is_none()
         };
@@ -166,22 +173,8 @@ impl Join {
             _ => tracing::warn!(room, reason, "the join is withdrawn"),
         }
         let error = (withdrawal != Withdrawal::Left).then_some(reason);
-        let record = |SavedJoin { status, denied_by, .. }: &mut SavedJoin| {
-            (status.withdrawn, status.error, *denied_by) = (Some(withdrawal), error.clone(), None);
-        };
-        let _ = self.save(record).await;
-    }
-
-    /// Withdraws the join on another server's word, unless it is withdrawn already.
-    pub(super) async fn deny(&self, server: &str) {
-        let reason = format!("{server} says that {} is not in the room", self.user);
-        tracing::warn!(room = self.room_id.as_str(), reason, "the join is withdrawn");
-        let record = |SavedJoin { status, denied_by, .. }: &mut SavedJoin| {
-            if status.withdrawn.is_none() {
-                status.withdrawn = Some(Withdrawal::ResolvedAway);
-                *denied_by = Some(server.into());
-                status.error = Some(reason.clone());
-            }
+        let record = |SavedJoin { status, .. }: &mut SavedJoin| {
+            (status.withdrawn, status.error) = (Some(withdrawal), error.clone());
         };
         let _ = self.save(record).await;
     }

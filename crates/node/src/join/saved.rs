@@ -32,9 +32,6 @@ pub struct SavedJoin {
     /// Whether this server becomes a resident only because its witnesses have not vouched.
     #[serde(default)]
     pub(super) stands_in_for_member: bool,
-    /// The server on whose word the join is withdrawn, although our own state has its user.
-    #[serde(default)]
-    pub(super) denied_by: Option<ServerName>,
     room_version: u8,
     /// The signed join and the signed create event, as JSON.
     join: String,
@@ -57,7 +54,6 @@ impl SavedJoin {
             until: Stage::Resident,
             is_until_open: false,
             stands_in_for_member: false,
-            denied_by: None,
             room_version: join.version().number(),
             join: join.to_json(),
             create: create.to_json(),

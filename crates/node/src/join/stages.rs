@@ -15,7 +15,7 @@ use super::newcomer::holders_of;
 use super::{
     Join, JoinError, JoinRequest, JoinStatus, Joins, SavedJoin, Stage, VerifiedJoin, Withdrawal,
 };
-use super::{denial, membership, newcomer, residency, unwitnessed, upkeep, whole_state};
+use super::{membership, newcomer, refusals, residency, unwitnessed, upkeep, whole_state};
 use crate::member::{Beginning, Member, Seed, remove_whole_state, seed_while_there};
 use crate::{JobError, errors};
 
@@ -216,11 +216,11 @@ pub(super) async fn carry_on(joins: Arc<Joins>, plain: Arc<dyn PlainJoins>, join
                     let loss = unwitnessed::watch_for_loss(parts, &join, &verified);
                     tokio::join!(
                         loss,
-                        unwitnessed::watch_for_removal(&parts.client, &join, &verified)
+                        unwitnessed::watch_for_denials(&parts.client, &join, &verified)
                     );
                 }
             };
-            let denial = denial::watch_as_member(parts, &joins.members, &join, &verified.join);
+            let denial = refusals::watch_as_member(parts, &joins.members, &join, &verified.join);
             tokio::join!(upkeep::spread(parts, &join, &verified), fraud, fate, denial);
         }
     };
@@ -248,12 +248,9 @@ pub(super) async fn carry_on(joins: Arc<Joins>, plain: Arc<dyn PlainJoins>, join
 /// Keeps a finished join's status true. After a loss, the join can be back before its room is.
 async fn watch_as_resident(joins: &Joins, join: &Join, event: &Pdu) {
     let Some(room) = joins.rooms.once_held(&join.room_id).await else { return };
-    let (client, sync) = (&joins.parts.client, &joins.residency.sync.room(&room));
-    let inquiry = denial::Inquiry { client, room: &room, sync, join, event };
     tokio::select! {
         biased;
         () = room.closed() => {}
-        () = inquiry.watch() => {}
         () = upkeep::watch_membership(&room, join, event) => {}
     }
 }

@@ -9,6 +9,9 @@ use utoipa::ToSchema;
 
 use crate::room_path;
 
+/// How an entry of `refused_by` ends if its server denies that the user is in the room.
+const DENIAL: &str = ": says that this server is not in the room";
+
 /// A join to make. The witnesses and notaries come from the server's own settings.
 #[derive(Clone, Debug, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -111,7 +114,8 @@ pub struct JoinStatus {
     #[serde(default)]
     #[schema(value_type = Vec<String>)]
     pub held_by: Vec<ServerName>,
-    /// The residents that were offered the join since and have refused it, each with its words.
+    /// The servers that refuse the join, or say that its user is not in the room, each with its words.
+    /// They may be right, and show nothing. A request that names one of them makes a new join.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub refused_by: Vec<String>,
     /// If the join rests on the whole history: how to avoid that wait.
@@ -216,6 +220,17 @@ impl JoinStatus {
             stage, entries_fetched, events_fetched, missing_keys, elapsed_ms, error, ..
         } = first;
         Self { stage, entries_fetched, events_fetched, missing_keys, elapsed_ms, error, ..self }
+    }
+
+    /// The entries of `refused_by` that deny that the user is in the room.
+    pub(super) fn denials(&self) -> impl Iterator<Item = &String> {
+        self.refused_by.iter().filter(|it| it.ends_with(DENIAL))
+    }
+
+    /// Replaces those entries.
+    pub(super) fn note_denials(&mut self, servers: &[ServerName]) {
+        self.refused_by.retain(|it| !it.ends_with(DENIAL));
+        self.refused_by.extend(servers.iter().map(|name| format!("{name}{DENIAL}")));
     }
 
     /// Whether history is still being fetched for a join through a server without certificates.

@@ -11,8 +11,8 @@ use roomstate_protocol::join::Failure;
 use roomstate_protocol::join::residency::time_for_history;
 use tokio::time::sleep;
 
-use super::denial::{ask, ask_or_offer};
 use super::parts::Parts;
+use super::refusals::{ask, ask_or_offer};
 use super::{Join, JoinStatus, SavedJoin, Stage, VerifiedJoin, Withdrawal, client};
 use crate::JobError;
 
@@ -42,8 +42,8 @@ pub(super) async fn is_joined(
     }
 }
 
-/// Withdraws the join while every resident that answers says that its user is out.
-pub(super) async fn watch_for_removal(client: &Client, join: &Join, verified: &VerifiedJoin) {
+/// Has the status name the residents that say that the join's user is out, while none says otherwise.
+pub(super) async fn watch_for_denials(client: &Client, join: &Join, verified: &VerifiedJoin) {
     let is_fetching = |it: &JoinStatus| it.stage < Stage::Resident;
     while join.status().is_some_and(|it| is_fetching(&it)) {
         sleep(Timers::DEFAULT.join.join_stall).await;
@@ -52,20 +52,18 @@ pub(super) async fn watch_for_removal(client: &Client, join: &Join, verified: &V
         for resident in verified.residents.iter().rev() {
             match ask_or_offer(client, resident, &verified.join).await {
                 Some(true) => is_in = true,
-                Some(false) => deniers.push(resident.as_str()),
+                Some(false) => deniers.push(resident.clone()),
                 None => {}
             }
             if is_in {
                 break;
             }
         }
-        let Some(status) = join.status().filter(is_fetching) else { return };
-        if is_in && status.may_be_reinstated() {
+        deniers.retain(|_| !is_in);
+        join.update(|it| it.status.note_denials(&deniers));
+        // An earlier version has withdrawn it on such a word.
+        if is_in && join.status().is_some_and(|it| is_fetching(&it) && it.may_be_reinstated()) {
             join.reinstate().await;
-        } else if !is_in && !deniers.is_empty() && status.withdrawn.is_none() {
-            let (user, deniers) = (status.user, deniers.join(", "));
-            let reason = format!("{user} is no longer in the room, by the word of {deniers}");
-            join.withdraw(Withdrawal::Removed, reason).await;
         }
     }
 }

@@ -47,7 +47,8 @@ pub(super) async fn spread(parts: &Parts, join: &Join, verified: &VerifiedJoin) 
     }
 }
 
-async fn report(join: &Join, held_by: Vec<ServerName>, refused_by: Vec<String>) {
+async fn report(join: &Join, held_by: Vec<ServerName>, mut refused_by: Vec<String>) {
+    refused_by.extend(join.status().iter().flat_map(JoinStatus::denials).cloned());
     if join.status().is_some_and(|it| (&it.held_by, &it.refused_by) == (&held_by, &refused_by)) {
         return;
     }
@@ -102,23 +103,18 @@ pub(super) async fn watch_membership(room: &RoomHandle, join: &Join, event: &Pdu
 }
 
 /// Makes the join's status say whether the room has its user now.
-pub(super) async fn check_membership(
-    room: &RoomHandle,
-    join: &Join,
-    event: &Pdu,
-) -> Result<(), JobError> {
+async fn check_membership(room: &RoomHandle, join: &Join, event: &Pdu) -> Result<(), JobError> {
     let event = event.clone();
     let look = move |room: &mut LiveRoom| loss_of_membership(room, &event);
     let loss = room.run_admitted(Priority::Live, look).await.inspect_err(|error| {
         tracing::debug!(room = %join.room_id, %error, "cannot read the present");
     })?;
-    let Some(SavedJoin { status, denied_by, .. }) = join.saved() else { return Ok(()) };
-    let is_denied = denied_by.is_some();
+    let Some(status) = join.status() else { return Ok(()) };
     match loss {
-        Some((withdrawal, reason)) if is_denied || status.withdrawn != Some(withdrawal) => {
+        Some((withdrawal, reason)) if status.withdrawn != Some(withdrawal) => {
             join.withdraw(withdrawal, reason).await
         }
-        None if !is_denied && status.withdrawn.is_some() => join.reinstate().await,
+        None if status.withdrawn.is_some() => join.reinstate().await,
         _ => {}
     }
     Ok(())

@@ -16,7 +16,6 @@ use roomstate_certificate::{
 use roomstate_event::codec::DecodeError;
 use roomstate_event::{EventId, ServerName, base64};
 use roomstate_federation::{ClientError, Lane, now, now_ms, sleep_until};
-use roomstate_protocol::Random;
 use roomstate_protocol::feed::Move;
 use roomstate_protocol::feed::follower::{Action, Follower, Input};
 use roomstate_protocol::feed::wire::{
@@ -24,6 +23,7 @@ use roomstate_protocol::feed::wire::{
 };
 use roomstate_protocol::join::Referral;
 use roomstate_protocol::witness::Age;
+use roomstate_protocol::{Random, Time};
 use roomstate_store::Database;
 use tokio::sync::mpsc;
 use tokio::time::sleep;
@@ -510,6 +510,13 @@ fn try_move(
     }
     if view.progress.ending.is_some() || !view.recency.try_move(now.time, age, how, &TIMERS) {
         return None;
+    }
+    for signature in signatures.iter().filter(|_| knows_the_time) {
+        let age = clocks.age_of(signature, now).longest();
+        if age <= now.since(Time::ZERO) {
+            let heard_at = view.heard.entry(signature.server.as_str().into()).or_default();
+            *heard_at = (now.time - age).max(*heard_at);
+        }
     }
     if !knows_the_time {
         view.recency.doubt_age();

@@ -46,9 +46,9 @@ use parking_lot::{Mutex, RwLock};
 use roomstate_certificate::{Link, Policy, RoomRef};
 use roomstate_event::{EventId, Pdu, RoomId, ServerName};
 use roomstate_federation::{Client, now};
-use roomstate_protocol::Timers;
 use roomstate_protocol::feed::{BanHolders, Recency};
 use roomstate_protocol::witness::Age;
+use roomstate_protocol::{Time, Timers};
 use roomstate_store::{Cause, Database};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
@@ -66,7 +66,7 @@ use self::whole_state::WholeState;
 pub(crate) use self::whole_state::{Seed, remove_whole_state, seed_while_there};
 use crate::author::retries::{Refusals, Turns};
 use crate::keys::RoomKeys;
-use crate::rooms::{Context, member_erasures};
+use crate::rooms::{Context, Heard, member_erasures};
 use crate::witness::{Convictions, WitnessClient};
 
 const TIMERS: Timers = Timers::DEFAULT;
@@ -161,6 +161,8 @@ struct View {
     progress: Progress,
     recency: Recency,
     ban_holders: BanHolders,
+    /// By witness, when it last found that our heads lacked nothing.
+    heard: BTreeMap<ServerName, Time>,
     /// Our events that the witnesses may not have yet, ancestors first.
     outbox: Vec<Outgoing>,
 }
@@ -173,8 +175,12 @@ pub struct MemberStatus {
     pub feeder: Option<ServerName>,
     /// How long ago its witnesses last found that its heads lacked nothing, if that is known.
     pub age_ms: Option<u64>,
-    /// Whether it may lack recent events.
+    /// Whether it may lack recent events: its witnesses have not confirmed its heads lately, or those
+    /// leave some out.
     pub stale: bool,
+    /// When each witness last found that its heads lacked nothing. An answer has this beside the status.
+    #[serde(skip)]
+    pub heard: Vec<Heard>,
     /// Whether it can send nothing, because no resident has proven any heads lately.
     pub read_only: bool,
     /// Whether its witnesses have said that it is no longer in the room.
@@ -335,7 +341,13 @@ impl Members {
         let signatures = progress.signatures();
         let age = self.services.witnesses.clocks().age(&signatures, policy.threshold(), now());
         let ban_holders = progress.restore_ban_holders(policy);
-        View { progress, recency: Recency::restored(now().time, age), ban_holders, outbox }
+        View {
+            progress,
+            recency: Recency::restored(now().time, age),
+            ban_holders,
+            heard: BTreeMap::new(),
+            outbox,
+        }
     }
 
     fn policy(&self) -> Option<Policy> {
@@ -349,7 +361,13 @@ impl Members {
 
 impl View {
     fn new(progress: Progress, recency: Recency, outbox: Vec<Outgoing>) -> Self {
-        Self { progress, recency, ban_holders: BanHolders::default(), outbox }
+        Self {
+            progress,
+            recency,
+            ban_holders: BanHolders::default(),
+            heard: BTreeMap::new(),
+            outbox,
+        }
     }
 }
 
@@ -499,6 +517,10 @@ impl Member {
             ),
             (!removed && stale, "The witnesses have not confirmed this server's view lately."),
             (
+                !removed && view.progress.unmerged > 0,
+                "The room has events that nobody has merged yet.",
+            ),
+            (
                 !removed && contacts.lacks_witnesses,
                 "Too few of this server's witnesses have a user in the room, so it gets no feed. \
                  Name others, or join with `until: resident`.",
@@ -508,7 +530,8 @@ impl Member {
         MemberStatus {
             feeder: contacts.feeder.clone(),
             age_ms: view.recency.age(now).longest().as_millis().try_into().ok(),
-            stale,
+            stale: stale || view.progress.unmerged > 0,
+            heard: view.heard.iter().map(|(name, at)| Heard::new(name.clone(), *at)).collect(),
             read_only: read_only || removed,
             removed,
             has_gap: view.progress.gaps.iter().any(Option::is_some),

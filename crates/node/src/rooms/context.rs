@@ -12,7 +12,7 @@ use roomstate_protocol::allowance::Allowance;
 use roomstate_protocol::budget::{Account, Budget, Cost};
 use roomstate_store::{Cause, Folder, Loss, Losses, PartialRooms, RoomFiles, Store};
 
-use super::Priority;
+use super::{Hearings, Priority};
 use crate::keys::KeyStore;
 use crate::metrics::Metrics;
 use crate::{JobError, Records, Settings, Stop, identity};
@@ -56,6 +56,8 @@ pub struct Context {
     /// These tell at which address a server was met.
     client: Client,
     proxies: Proxies,
+    /// Whom each room has heard.
+    pub hearings: Hearings,
     /// What `/metrics` reports.
     pub metrics: Metrics,
     /// To stop the server, or to wait for that.
@@ -111,6 +113,7 @@ impl Context {
             parked: OnceLock::new(),
             keys,
             allowance,
+            hearings: Hearings::default(),
             metrics,
             stop,
         };

@@ -7,7 +7,8 @@ use roomstate_protocol::witness::{Dag, RecentParents, present};
 use roomstate_room::{Position, Room};
 use roomstate_store::Database;
 
-use super::{Completeness, LiveRoom};
+use super::LiveRoom;
+use super::stuck::may_sign_fresh_time;
 use crate::JobError;
 
 struct Positions<'a>(&'a Room<Database>);
@@ -33,7 +34,7 @@ pub(super) fn note_arrivals(room: &mut LiveRoom) {
 pub(crate) fn freshness_of(room: &mut LiveRoom, heads: &[Position]) -> Result<Freshness, JobError> {
     note_arrivals(room);
     let own = OwnView::of(room)?;
-    if !Completeness::of(room)?.is_complete {
+    if !may_sign_fresh_time(room)? {
         return Ok(Freshness::UNKNOWN);
     }
     let (own, present_ms) =

@@ -4,17 +4,19 @@
 //! sits behind a [`RoomHandle`], which queues jobs for it and borrows a thread only while there
 //! are some. An idle room costs no thread, and a busy one holds up nobody else.
 
+mod claim;
 mod commits;
-mod completeness;
 mod context;
 mod freshness;
 mod handle;
+mod hearings;
 mod known_residents;
 mod levels;
 mod live;
 pub mod member_erasures;
 mod membership;
 mod own_events;
+mod own_place;
 mod preload;
 mod present;
 
@@ -24,6 +26,7 @@ mod resuming;
 mod scrubbing;
 mod slots;
 mod standing;
+mod stuck;
 pub mod unread_events;
 mod warming;
 
@@ -39,32 +42,35 @@ use roomstate_room::{Answer, MemoryLog, Room};
 use roomstate_store::Loss;
 use tokio::sync::mpsc;
 
+pub(crate) use self::claim::whom_to_ask;
+pub use self::claim::{Claim, Heard};
 pub use self::commits::{Commit, Commits};
-pub use self::completeness::{Completeness, remaining_without_us, require_not_left_behind};
-pub(crate) use self::completeness::{
-    excuse_refusals, has_finding, has_had_user, has_lost_its_place, has_other_resident, is_cut_off,
-    is_denial, is_followed_through, note_denial, note_finding, require_no_waiting_removal,
-};
 pub use self::context::Context;
 pub(crate) use self::context::ParkedEvents;
 pub(crate) use self::freshness::{freshness_of, freshness_of_feed};
 pub use self::handle::RoomHandle;
+pub use self::hearings::Hearings;
 pub(crate) use self::known_residents::KnownResidents;
 pub(crate) use self::levels::{Levels, creators};
 pub use self::live::LiveRoom;
 pub use self::live::door::{
-    Delivery, Gaps, add_join_contact, has_unmet_servers, note_all_servers_met, note_history_given,
-    note_history_refused, note_unmet_servers, role_as_source,
+    Delivery, Gaps, add_join_contact, has_unmet_servers, note_all_servers_met, note_unmet_servers,
+    role_as_source,
 };
 pub(crate) use self::live::door::{
     Preparation, add_sponsor, close_way_in, entrant, is_in_room, is_join, is_removed_behind_gap,
     join_contacts, keep_assumed_joins, ways_in,
 };
-pub(crate) use self::live::doubts::{Finding, MAX_NAMED};
+pub(crate) use self::live::untaken::MAX_NAMED;
 pub use self::membership::{membership_in, membership_of};
 pub(crate) use self::own_events::{excuse_own_events, was_stored_here};
+pub(crate) use self::own_place::{
+    has_had_user, has_lost_its_place, is_out, require_no_waiting_removal,
+};
+pub use self::own_place::{remaining_without_us, require_not_left_behind};
 pub use self::preload::{preload, preload_residents};
 pub use self::present::{Access, Draft, Joiner, Present, StateReset, UndoneEntry};
+pub use self::stuck::{is_stuck, require_not_stuck};
 
 pub(crate) use self::redactions::{precede_first_loss, reach_now, reach_under};
 pub(crate) use self::removal_note::RemovalNote;
@@ -167,6 +173,7 @@ impl Rooms {
         room.iter().for_each(RoomHandle::close);
         let Context { room_files, partial_rooms, records, .. } = &*self.context;
         KnownResidents::forget(records, room_id)?;
+        self.context.hearings.forget(room_id);
         records.transact(|it| crate::rooms::unread_events::forget(it, room_id))?;
         own_events::forget_own_events(&self.context, room_id)?;
         let deleted = room_files.delete(room_id).and_then(|()| partial_rooms.remove(room_id));

@@ -12,7 +12,7 @@ use roomstate_protocol::sync::wire::MAX_HEADS;
 use roomstate_room::{Effect, Membership, Position, SERVER_ACL};
 use serde::{Deserialize, Serialize};
 
-use super::completeness::{MAX_SERVERS, other_servers};
+use super::own_place::{MAX_SERVERS, other_servers};
 use super::{Context, LiveRoom};
 use crate::JobError;
 

@@ -61,8 +61,6 @@ pub struct Summary {
     pub waiting: usize,
     /// Those of them that only wait for their turn, as a costly merge or in their sender's budget.
     pub postponed: usize,
-    /// How many of our users seem to have been removed behind a gap.
-    pub waiting_removals: usize,
     /// How many events have got their content after their redacted copy.
     pub made_whole: usize,
     /// How many large merges have been worked out beside the room since it was read.

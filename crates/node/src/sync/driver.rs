@@ -214,6 +214,7 @@ impl Driver {
         }
         if need == Need::Loss {
             excuse_own_events(self.syncing.context(), self.sync.room.room_id());
+            self.syncing.context().hearings.forget(self.sync.room.room_id());
             self.recall_after_loss().await;
         }
     }

@@ -28,10 +28,7 @@ use super::{Syncing, TIMERS};
 use crate::intake::{self, SCREENING_TIME, weight_of};
 use crate::keys::Verified;
 use crate::pace::Pace;
-use crate::rooms::{
-    RemovalNote, close_way_in, entrant, is_denial, is_in_room, note_denial, was_stored_here,
-    ways_in,
-};
+use crate::rooms::{RemovalNote, close_way_in, entrant, is_in_room, was_stored_here, ways_in};
 use crate::{Delivery, JobError, LiveRoom, Priority, RoomHandle, errors};
 
 /// How many strangers one room fetches from at once. Each name and each address has one of these places.
@@ -109,11 +106,8 @@ pub(super) async fn try_overlooked(
         {
             sync.tell(Input::Introduced(entrant.name.clone()));
         }
-        let (mut overlooked, mut denial) = (Vec::new(), None);
+        let mut overlooked = Vec::new();
         for event in events.into_iter().filter(|it| it.is_whole()) {
-            if denial.is_none() && is_denial(room, &event)? {
-                denial = Some(event.clone());
-            }
             let may_take = match *event.origin() == *own_key.server() {
                 _ if room.position(&event.id()).is_some() || room.is_held_up(&event.id()) => false,
                 _ if note.awaited().contains(&event.id()) => true,
@@ -122,18 +116,14 @@ pub(super) async fn try_overlooked(
             };
             overlooked.extend(may_take.then_some(event));
         }
-        let has_work = !overlooked.is_empty() || denial.is_some();
-        let place = has_work.then(|| take_place(room, entrant)).flatten();
-        Ok(place.map(|entrant| (entrant, overlooked, denial)))
+        let place = (!overlooked.is_empty()).then(|| take_place(room, entrant)).flatten();
+        Ok(place.map(|entrant| (entrant, overlooked)))
     };
-    let Some((entrant, events, denial)) = room.run_as(sender, Priority::Live, begin).await? else {
+    let Some((entrant, events)) = room.run_as(sender, Priority::Live, begin).await? else {
         return Ok(());
     };
     let attempt = Attempt::new(syncing, room.clone(), entrant);
     room.spawn(async move {
-        if let Some(event) = denial {
-            let _ = attempt.note_denial(event).await;
-        }
         let events =
             Vec::from_iter(attempt.verified(events).await.into_iter().map(Verified::into_pdu));
         if !events.is_empty() {
@@ -202,12 +192,6 @@ impl Attempt {
         let sync = self.syncing.room(&self.room);
         sync.heard_from(server, true);
         sync.tell_partners();
-    }
-
-    async fn note_denial(&self, event: Pdu) -> Result<(), JobError> {
-        let Some(event) = self.verified(vec![event]).await.pop() else { return Ok(()) };
-        let sharing = self.syncing.room(&self.room).sources();
-        self.in_room(move |room| note_denial(room, &sharing, &event.into_pdu())).await
     }
 
     async fn run(&self, ways_in: Vec<Pdu>) -> Result<(), JobError> {

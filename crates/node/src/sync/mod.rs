@@ -8,10 +8,12 @@ mod client;
 mod driver;
 mod entrants;
 mod gossip;
+mod hearing;
 mod hidden_redactions;
 mod log;
 mod missing;
 mod offer;
+mod places;
 mod pull;
 mod redactions;
 mod room;
@@ -28,7 +30,7 @@ use std::sync::{Arc, OnceLock};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use roomstate_event::{EventId, Pdu, RoomId, ServerName};
-use roomstate_federation::{Client, Keyring};
+use roomstate_federation::{Client, ClientError, Keyring};
 use roomstate_protocol::Timers;
 pub use roomstate_protocol::sync::chunk;
 pub use roomstate_protocol::sync::wire::{Heads, LogSummary};
@@ -46,8 +48,6 @@ use crate::rooms::{Context, Rooms};
 use crate::{JobError, LiveRoom, Outcomes, Priority, RoomHandle, Source};
 
 const TIMERS: Timers = Timers::DEFAULT;
-/// The number of syncs with remote servers at once, in all rooms together.
-const MAX_SYNCS: usize = 128;
 /// The number of large chunks that are packed at once. Past this, a reader is told to come back.
 const MAX_UPLOADS: usize = 64;
 
@@ -69,9 +69,7 @@ pub struct Shared {
     has_accepted_loss: AtomicBool,
     syncs: Mutex<HashMap<RoomId, Arc<RoomSync>>>,
     meshes: Mutex<Meshes>,
-    remote_syncs: Semaphore,
-    /// Replicas have places of their own, so that no remote server can keep a room from them.
-    replica_syncs: Semaphore,
+    places: places::Places,
     uploads: Semaphore,
     /// Backlogs have their own places, so that whole histories cannot take them all.
     backlogs: Semaphore,
@@ -105,6 +103,17 @@ pub trait Host: Send + Sync + 'static {
 
     /// A digest of the room's servers that speak only Matrix.
     fn followers_digest(&self, room: &mut LiveRoom) -> Result<u32, JobError>;
+
+    /// Those servers.
+    fn followers(&self, room: &mut LiveRoom) -> Result<Vec<ServerName>, JobError>;
+
+    /// The forward extremities of one of them, and whether those are all. `user` is ours, and joined.
+    fn extremities_of_follower(
+        &self,
+        room: &RoomHandle,
+        name: &ServerName,
+        user: String,
+    ) -> BoxFuture<'static, Result<(Vec<EventId>, bool), ClientError>>;
 
     /// Swaps lists of those with a resident, if its digest differs from ours.
     fn compare_followers(
@@ -158,8 +167,7 @@ impl Syncing {
             has_accepted_loss: AtomicBool::new(false),
             syncs: Mutex::default(),
             meshes: Mutex::new(Meshes::new(settings.limits.gossip_rooms)),
-            remote_syncs: Semaphore::new(MAX_SYNCS),
-            replica_syncs: Semaphore::new(MAX_SYNCS),
+            places: places::Places::default(),
             uploads: Semaphore::new(MAX_UPLOADS),
             backlogs: Semaphore::new(MAX_UPLOADS),
             readers: Mutex::default(),
@@ -182,6 +190,7 @@ impl Syncing {
             room.spawn(whole_copies::keep_fetching(syncing.clone(), sync.clone()));
             room.spawn(hidden_redactions::keep_asking(syncing.clone(), sync.clone()));
             room.spawn(redactions::keep_comparing(syncing.clone(), room.clone()));
+            room.spawn(hearing::keep_hearing(syncing.clone(), sync.clone()));
             driver::Driver::new(syncing, sync).run()
         });
     }

@@ -7,23 +7,25 @@ use std::time::Duration;
 use futures::{StreamExt, stream};
 use roomstate_event::{EventId, ServerName};
 use roomstate_federation::{ClientError, HostPort, now};
+use roomstate_protocol::Time;
+use roomstate_protocol::hearing::Reply;
 use roomstate_protocol::readiness::Outcome;
 use roomstate_protocol::sync::chunk::MAX_EVENTS;
 use roomstate_protocol::sync::pull::{Answer, Ending, Fetched, NEARBY, Pull, Step};
-use roomstate_protocol::sync::wire::{Heads, MAX_HEADS, SHARED_CONTACTS};
+use roomstate_protocol::sync::wire::{Heads, Heard, SHARED_CONTACTS};
 use roomstate_protocol::sync::{Input, Report, Request};
 use roomstate_room::Inserted;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::client::{Remote, priority};
+use super::places::Place;
 use super::room::RoomSync;
 use super::sources::{Chunk, Sources};
-use super::{Syncing, TIMERS, log, missing, offer, whole_copies};
+use super::{Syncing, TIMERS, hearing, log, missing, offer, whole_copies};
 use crate::intake::SCREENING_TIME;
 use crate::keys::Verified;
 use crate::rooms::{
-    Finding, MAX_NAMED, Preparation, RemovalNote, add_join_contact, add_sponsor, excuse_refusals,
-    has_finding, is_in_room, note_finding, role_as_source,
+    MAX_NAMED, Preparation, RemovalNote, add_join_contact, add_sponsor, is_in_room, role_as_source,
 };
 use crate::{Delivery, JobError, LiveRoom, Priority, Source};
 use roomstate_protocol::admission::Sender;
@@ -45,66 +47,67 @@ const IDS_PER_CHECK: usize = 1024;
 
 /// Compares with a server, and pulls what it has and we lack.
 pub(super) async fn sync_with(syncing: &Syncing, sync: &RoomSync, request: &Request) -> Report {
-    let places = if request.is_replica { &syncing.replica_syncs } else { &syncing.remote_syncs };
-    let _place = places.acquire().await;
-    let mut clues = Clues::default();
-    let report = compare_and_pull(syncing, sync, request, &mut clues).await;
-    let Clues { had_finding, named, building_on, beyond_goal } = clues;
-    let is_alone = || {
-        sync.residents(syncing.context().settings.replicas.len() + 1)
-            .iter()
-            .all(|it| syncing.context().is_replica(it))
+    let (name, mut clues) = (request.name.clone(), Clues::default());
+    let is_queued = |is_queued| sync.tell(Input::Queueing { name: name.clone(), is_queued });
+    let place = syncing.places.take(request, is_queued).await;
+    let asked_at = now().time;
+    let report = match &place {
+        Some(place) => compare_and_pull(syncing, sync, (request, place), &mut clues).await,
+        None => Report::new(request, Outcome::Unreachable),
     };
-    let finding = match report.outcome {
-        Outcome::Unhelpful if !named.is_empty() => Finding::Gap(named),
-        Outcome::UpToDate { .. } if !beyond_goal.is_empty() => Finding::Gap(beyond_goal),
-        Outcome::Refused if building_on.is_empty() && is_alone() => Finding::Removal(named),
-        Outcome::Refused => Finding::Refusal(building_on),
-        _ if !had_finding => return report,
-        Outcome::UpToDate { .. } | Outcome::Absent => Finding::Nothing,
-        _ => Finding::Silence,
+    let Clues { had_gap, unusable, beyond_goal, reply, passed_on } = clues;
+    let gap = match report.outcome {
+        Outcome::Unhelpful => Some(unusable).filter(|it| !it.is_empty()),
+        Outcome::UpToDate { .. } | Outcome::Absent => Some(beyond_goal),
+        _ => None,
     };
-    let name = request.name.clone();
-    let mut sources = if report.outcome == Outcome::Refused { sync.sources() } else { Vec::new() };
-    sources.retain(|it| *it != name);
-    let note = move |room: &mut LiveRoom| {
-        note_finding(room, &name, finding)?;
-        excuse_refusals(room, &sources)
-    };
-    let _ = sync.room.run_admitted(Priority::Live, note).await;
+    if let Some(ids) = gap.filter(|it| had_gap || !it.is_empty()) {
+        let note = move |room: &mut LiveRoom| room.note_gap(&name, ids);
+        let _ = sync.room.run_admitted(Priority::Live, note).await;
+    }
+    syncing.context().hearings.with(sync.room.room_id(), |hearing| {
+        hearing.note(&request.name, reply.unwrap_or(Reply::Silence), asked_at);
+        for Heard { server, age_ms } in passed_on {
+            let age = Duration::from_millis(age_ms);
+            // A time before our own start cannot be told.
+            if age <= asked_at.since(Time::ZERO) {
+                hearing.note_passed_on(&server, asked_at - age);
+            }
+        }
+    });
     report
 }
 
-/// What a sync shows about doubts, beside its outcome.
+/// What a sync shows beside its outcome.
 #[derive(Default)]
 struct Clues {
-    /// Whether the last sync has left a doubt.
-    had_finding: bool,
-    /// The events that nobody could check, or those that a refusal gives as our removal.
-    named: Vec<EventId>,
-    /// The events on which a server that refuses us builds.
-    building_on: Vec<EventId>,
+    /// Whether the last sync has left a gap.
+    had_gap: bool,
+    /// The events that nobody had a copy of that could be checked.
+    unusable: Vec<EventId>,
     /// A replica's newest forward extremities, if the pull aims at an earlier end of its log.
     beyond_goal: Vec<EventId>,
+    reply: Option<Reply>,
+    /// Whom a replica has heard, if we have all that it had.
+    passed_on: Vec<Heard>,
 }
 
 async fn compare_and_pull(
     syncing: &Syncing,
     sync: &RoomSync,
-    request: &Request,
+    (request, place): (&Request, &Place),
     clues: &mut Clues,
 ) -> Report {
     let (room, is_replica) = (&sync.room, request.is_replica);
     let leader = Remote { syncing, room, name: &request.name };
-    let (name, sources) = (request.name.clone(), sync.sources());
+    let name = request.name.clone();
     let prepare = move |room: &mut LiveRoom| {
-        excuse_refusals(room, &sources)?;
         let blank_acls = room.present().acls_without_content().unwrap_or_default();
         let newest = log::newest(room, is_replica);
-        Ok((role_as_source(room, &name)?, newest, blank_acls, has_finding(room, &name)))
+        Ok((role_as_source(room, &name)?, newest, blank_acls, room.has_gap_with(&name)))
     };
     let prepared = room.run_admitted(Priority::Live, prepare).await;
-    clues.had_finding = matches!(prepared, Ok((.., true)));
+    clues.had_gap = matches!(prepared, Ok((.., true)));
     let (newest, is_metered, blank_acls) = match prepared {
         // Its join may yet come back, and then it is to be heard.
         Ok((role, ..)) if role.is_stranger() && request.is_after_loss => {
@@ -121,10 +124,13 @@ async fn compare_and_pull(
         Err(_) => return Report::new(request, Outcome::Undecided),
     };
     let began = now();
-    let theirs = match leader.heads(newest).await {
+    let answer = leader.heads(newest).await;
+    place.note_answer(!matches!(answer, Err(ClientError::TimedOut | ClientError::Unreachable(_))));
+    let theirs = match answer {
         Ok(theirs) => theirs,
         Err(error) => {
-            return Report::new(request, after_refusal(leader, sync, request, error, clues).await);
+            clues.reply = Some(hearing::reply_in(&error));
+            return Report::new(request, after_refusal(leader, sync, request, error).await);
         }
     };
     let round_trip = Some(now().since(began.time));
@@ -132,19 +138,9 @@ async fn compare_and_pull(
     let awaited = awaits_removal.then(|| (request.name.clone(), theirs.awaited_removals.clone()));
     sync.replicas_awaiting_removal.lock().extend(awaited);
     theirs.run.iter().filter(|_| is_replica).for_each(|run| syncing.runs.note(&request.name, *run));
-    if is_replica {
-        sync.note_source_of(&request.name, theirs.has_source);
-        if theirs.has_lost && syncing.context().note_unaware(&request.name).await.is_err() {
-            return Report::new(request, Outcome::Undecided);
-        }
-    }
-    if is_replica && (theirs.is_join_denied || clues.had_finding) {
-        let (name, is_denied) = (request.name.clone(), theirs.is_join_denied);
-        let note = move |room: &mut LiveRoom| {
-            room.note_join_of_replica(name, is_denied);
-            Ok(())
-        };
-        let _ = room.run_admitted(Priority::Live, note).await;
+    if is_replica && theirs.has_lost && syncing.context().note_unaware(&request.name).await.is_err()
+    {
+        return Report::new(request, Outcome::Undecided);
     }
     take_referrals(sync, &request.name, &theirs).await;
     // An ACL must be in force before the events that follow it are here to be read.
@@ -155,6 +151,7 @@ async fn compare_and_pull(
         clues.beyond_goal.extend(theirs.heads.iter().take(MAX_NAMED));
     }
 
+    let (is_serving, heard) = (theirs.caught_up, theirs.heard.clone());
     let mut driver = Driver::new(leader, sync, request, theirs);
     driver.payer = is_metered.then(|| leader.name.into());
     let outcome = driver.run().await;
@@ -166,7 +163,10 @@ async fn compare_and_pull(
         sync.replicas_awaiting_removal.lock().remove(&request.name);
     }
     let ids = BTreeSet::from_iter(driver.insertion.iter().flat_map(|it| &it.unusable));
-    clues.named.extend(ids.into_iter().take(MAX_NAMED));
+    clues.unusable.extend(ids.into_iter().take(MAX_NAMED));
+    let has_all = matches!(outcome, Outcome::UpToDate { .. }) && clues.beyond_goal.is_empty();
+    clues.reply = Some(if has_all && is_serving { Reply::NothingNew } else { Reply::Inconclusive });
+    clues.passed_on = if has_all && is_replica { heard } else { Vec::new() };
     let (cursor, events) = (driver.pull.cursor(), driver.pull.inserted());
     if events > NEARBY {
         let took_ms = now().since(began.time).as_millis() as u64;
@@ -204,7 +204,6 @@ async fn after_refusal(
     sync: &RoomSync,
     request: &Request,
     error: ClientError,
-    Clues { named: removals, building_on, .. }: &mut Clues,
 ) -> Outcome {
     match error {
         ClientError::Refused(error) if error.status == 404 => {
@@ -215,10 +214,7 @@ async fn after_refusal(
             Outcome::Absent
         }
         ClientError::Refused(error) if error.status == 403 => {
-            let ids = error.field(crate::errors::BUILDING_ON).cloned().unwrap_or_default();
-            *building_on = serde_json::from_value(ids).unwrap_or_default();
-            building_on.truncate(MAX_HEADS);
-            building_on.shrink_to_fit();
+            let mut removals = Vec::new();
             // The refusal is not believed. If we have been removed, the event will show it.
             if error.has(crate::errors::UP_TO)
                 && let Ok(theirs) = remote.heads_as_removed().await
@@ -230,7 +226,7 @@ async fn after_refusal(
                     return outcome;
                 }
             }
-            offer::offer_ways_in(remote, removals).await;
+            offer::offer_ways_in(remote, &removals).await;
             Outcome::Refused
         }
         ClientError::Refused(error) if error.has(crate::errors::UNDECIDED) => {

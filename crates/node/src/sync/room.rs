@@ -1,6 +1,6 @@
 //! One room's sync: the handle that other parts use. `driver` carries out its decisions.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
@@ -21,8 +21,6 @@ pub struct RoomSync {
     pub(super) room: RoomHandle,
     records: Records,
     replicas: Vec<ServerName>,
-    /// Those of them that have last said that a server in the room shares with them.
-    replicas_with_source: Mutex<BTreeSet<ServerName>>,
     /// Those of them that wait for removals which they have noted and lost, with those removals.
     pub(super) replicas_awaiting_removal: Mutex<BTreeMap<ServerName, Vec<EventId>>>,
     pub(super) machine: Mutex<protocol::RoomSync>,
@@ -58,7 +56,6 @@ impl RoomSync {
             room: room.clone(),
             records: context.records.clone(),
             replicas,
-            replicas_with_source: Mutex::default(),
             replicas_awaiting_removal: Mutex::default(),
             machine: Mutex::new(machine),
             gossip: Mutex::default(),
@@ -126,24 +123,11 @@ impl RoomSync {
         self.machine.lock().is_transferring()
     }
 
-    /// The contacts that have said, when last asked, that this server is not in the room.
-    pub fn refusing(&self) -> Vec<ServerName> {
-        self.names(Contacts::refusing)
-    }
-
-    /// The contacts that shared the room when last asked, but for replicas that have no
-    /// source of their own.
+    /// The contacts that shared the room when last asked, but for replicas.
     pub(super) fn sources(&self) -> Vec<ServerName> {
-        let (mut names, with_source) =
-            (self.names(Contacts::sharing), self.replicas_with_source.lock());
-        names.retain(|name| !self.replicas.contains(name) || with_source.contains(name));
+        let mut names = self.names(Contacts::sharing);
+        names.retain(|name| !self.replicas.contains(name));
         names
-    }
-
-    pub(super) fn note_source_of(&self, replica: &ServerName, has_source: bool) {
-        let mut names = self.replicas_with_source.lock();
-        names.remove(replica);
-        names.extend(has_source.then(|| replica.clone()));
     }
 
     /// Names a server that speaks only Matrix as likely to have what events wait for.

@@ -18,8 +18,8 @@ use serde::Deserialize;
 
 use super::client::priority;
 use super::log::{self, Reader};
-use super::{Syncing, TIMERS, offer, redactions};
-use crate::errors::{BUILDING_ON, HAS_LOST, WANTS_OFFER, blocking};
+use super::{Syncing, TIMERS, hearing, offer, redactions};
+use crate::errors::{HAS_LOST, WANTS_OFFER, blocking};
 use crate::rooms::RemovalNote;
 use crate::{JobError, LiveRoom, Priority, RoomHandle};
 
@@ -133,10 +133,6 @@ async fn serve_heads(
         sync.heard_from(&request.origin, false);
     }
     let contacts = sync.residents(SHARED_CONTACTS);
-    let is_replica = |name: &_| syncing.context().is_replica(name);
-    let mut sources = if is_replica(&request.origin) { sync.sources() } else { Vec::new() };
-    // Replicas must not vouch for each other in a circle.
-    sources.retain(|name| !is_replica(name));
     let wants_offers = has_lost && room.is_whole() && !room.summary().standing.is_serving();
     let describe = move |mut reader: Reader| {
         match (as_removed, wants_offers) {
@@ -166,16 +162,14 @@ async fn serve_heads(
         let heads = if is_replica { with_wholeness(room, heads) } else { heads };
         let posted_waiting = if is_replica { room.posted_waiting()? } else { Vec::new() };
         let run = is_replica.then_some(syncing.runs.own);
-        let has_source = crate::rooms::is_followed_through(room, &sources)?;
-        let is_join_denied = is_replica && room.is_join_denied();
-        let heads = Heads { has_source, is_join_denied, run, posted_waiting, ..heads };
+        let heard = if is_replica { hearing::to_pass_on(room) } else { Vec::new() };
+        let heads = Heads { heard, run, posted_waiting, ..heads };
         let waiting = if is_replica { log::waiting_digest(room)? } else { 0 };
         let (amid_backlog, followers) =
             (room.present().is_amid_backlog(), syncing.host().followers_digest(room)?);
         Ok((Heads { amid_backlog, waiting, followers, contacts, ..heads }, has_news))
     };
     let (heads, has_news) = match read(&room, &request, Priority::Live, describe).await {
-        Err(refusal @ JobError::Forbidden(_)) => return Err(refuse(&room, &request, refusal).await),
         Err(error @ (JobError::Undecided | JobError::Removed { .. })) if wants_offers => {
             return Err(MatrixError::from(error).with(WANTS_OFFER, true));
         }
@@ -192,18 +186,6 @@ fn with_wholeness(room: &LiveRoom, heads: Heads) -> Heads {
     let has_lost = !is_whole && !heads.caught_up && losses.may_lack_some_of(room_id);
     let awaited_removals = if has_lost { RemovalNote::awaited_in(room) } else { Vec::new() };
     Heads { is_whole, has_lost, awaited_removals, ..heads }
-}
-
-/// Adds to a refusal what lets a mirror tell whether its source keeps events back.
-async fn refuse(room: &RoomHandle, request: &Signed, refusal: JobError) -> MatrixError {
-    let name = request.origin.clone();
-    let list = move |room: &mut LiveRoom| room.present().building_on_for(&name);
-    match room.run_as(request.sender(), Priority::Live, list).await {
-        Ok(ids) if !ids.is_empty() => {
-            MatrixError::from(refusal).with(BUILDING_ON, serde_json::json!(ids))
-        }
-        _ => refusal.into(),
-    }
 }
 
 #[derive(Deserialize)]

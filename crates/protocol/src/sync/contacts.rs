@@ -51,6 +51,8 @@ pub(super) struct Contact {
     pub not_before: Time,
     pub synced_at: Option<Time>,
     pub is_syncing: bool,
+    /// Since when the first request of a catching up has waited to leave.
+    pub queued_at: Option<Time>,
     heard_at: Option<Time>,
     /// When it stopped answering, if it ever did answer.
     pub lost_at: Option<Time>,
@@ -93,11 +95,6 @@ impl Contacts {
     /// The contacts that have handed events over, and shared the room when last asked.
     pub fn sharing(&self) -> Vec<ServerName> {
         self.named(|it| it.is_proven && it.is_sharing()).collect()
-    }
-
-    /// The contacts that have said, when last asked, that we are not in the room.
-    pub fn refusing(&self) -> Vec<ServerName> {
-        self.named(|it| it.outcome == Some(Outcome::Refused)).collect()
     }
 
     /// Whether they are so many, or so far apart, that an event takes a while to reach them all.
@@ -218,6 +215,7 @@ impl Contact {
             not_before: Time::ZERO,
             synced_at: None,
             is_syncing: false,
+            queued_at: None,
             heard_at: None,
             lost_at: None,
             is_urgent: false,
@@ -268,6 +266,14 @@ impl Contact {
         }
     }
 
+    /// Has it synced with at once, unless it has earned its pause by failing to deliver.
+    pub fn ask(&mut self) {
+        self.is_urgent |= !self.is_syncing;
+        if self.outcome != Some(Outcome::Unhelpful) {
+            self.not_before = Time::ZERO;
+        }
+    }
+
     /// Whether to dial it, given whether we have a gossip link with it.
     pub fn should_dial(&mut self, is_linked: bool) -> bool {
         let should_dial = self.is_partner() && !is_linked;
@@ -277,7 +283,7 @@ impl Contact {
 
     /// Forgets what syncs have shown, because the room may have lost events.
     pub fn start_over(&mut self) {
-        (self.cursor, self.outcome, self.is_syncing) = (None, None, false);
+        (self.cursor, self.outcome, self.is_syncing, self.queued_at) = (None, None, false, None);
         (self.goal, self.settled, self.not_before) = (None, None, Time::ZERO);
     }
 
@@ -385,7 +391,6 @@ mod tests {
         let mut helpers = |count| sorted(contacts.helpers(count, &"resident0".into(), &mut random));
         assert_eq!(helpers(9), "resident1 unasked");
         assert!((0..20).all(|_| helpers(1) == "resident1"));
-        assert_eq!(sorted(contacts.refusing()), "refusing");
         assert_eq!(sorted(contacts.last_heard(9)), "resident0 resident1");
     }
 

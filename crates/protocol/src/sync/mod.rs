@@ -50,6 +50,15 @@ pub enum Input {
         /// Whether it seems to have events that we lack.
         has_news: bool,
     },
+    /// The room needs this server's word that it has nothing new.
+    Ask(ServerName),
+    /// The sync with a server has to wait for one of the places that all rooms share, or waits no longer.
+    Queueing {
+        /// The server.
+        name: ServerName,
+        /// Whether it waits now.
+        is_queued: bool,
+    },
     /// The room has events that gossip will not bring to the partners.
     HaveNews,
     /// The answer to [`Action::ListJoinedServers`].

@@ -29,6 +29,9 @@ const SEARCHING_ROUNDS: u32 = 4;
 const CHOSEN_ROUNDS: u32 = 16;
 /// The number of contacts that share the fetching with a pull's leader.
 const HELPERS: usize = 3;
+/// The wait for a room's servers leaves out the time for which a request has queued, up to so many
+/// times its own length. A server that answers slowly in many rooms must not hold up a start for long.
+const MOST_QUEUEING: u32 = 6;
 
 /// The sync of one room with the other servers that hold it.
 pub struct RoomSync {
@@ -39,6 +42,8 @@ pub struct RoomSync {
     transfers: Transfers,
     /// Why the room has to catch up, and since when.
     need: Option<(Need, Time)>,
+    /// The longest that one of its first requests has waited to leave since then.
+    queued: Duration,
     /// Servers from the room's state that are yet to be tried.
     guesses: Vec<ServerName>,
     has_more_servers: bool,
@@ -72,6 +77,7 @@ impl RoomSync {
             contacts,
             transfers: Transfers::default(),
             need: None,
+            queued: Duration::ZERO,
             guesses: Vec::new(),
             has_more_servers: true,
             has_last_events: false,
@@ -99,6 +105,8 @@ impl RoomSync {
                 let contact = self.contacts.0.get_mut(&name);
                 contact.into_iter().for_each(|it| it.heard(now, has_news, &self.timers));
             }
+            Input::Ask(name) => self.ask(&name),
+            Input::Queueing { name, is_queued } => self.note_queueing(&name, is_queued),
             Input::HaveNews => self.tell_partners(),
             Input::JoinedServers { sample, is_complete } => self.take_guesses(sample, is_complete),
             Input::Synced(report) => self.record(&report),
@@ -132,7 +140,9 @@ impl RoomSync {
     /// When to call [`handle`](Self::handle) if nothing happens.
     pub fn poll_timeout(&self) -> Option<Time> {
         let wanted = self.contacts.0.values().filter(|it| !it.is_syncing && self.is_wanted(it));
-        let deadline = self.need.map(|(_, since)| since + self.timers.replicas.consult_residents);
+        let deadline = self
+            .need
+            .map(|(_, since)| since + self.timers.replicas.consult_residents + self.queued);
         // What was due and has not begun waits for the end of another sync, not for a time.
         let later = wanted.map(|it| it.not_before).chain(deadline).filter(|at| *at > self.now.time);
         later.chain(self.lease_expires_at()).chain([self.next_round]).min()
@@ -216,6 +226,29 @@ impl RoomSync {
         (*name != self.own_name).then(|| self.contacts.add(name, &self.timers, &mut self.random))
     }
 
+    fn ask(&mut self, name: &ServerName) {
+        let is_new = !self.contacts.0.contains_key(name);
+        if let Some(contact) = self.add(name) {
+            contact.is_guess |= is_new;
+            contact.ask();
+        }
+    }
+
+    fn note_queueing(&mut self, name: &ServerName, is_queued: bool) {
+        let (now, queued) = (self.now.time, self.queueing());
+        if let Some(contact) = self.contacts.0.get_mut(name) {
+            contact.queued_at = (is_queued && contact.outcome.is_none()).then_some(now);
+            self.queued = queued;
+        }
+    }
+
+    /// The part of the wait that does not count, because some server had not been asked yet.
+    fn queueing(&self) -> Duration {
+        let queued = self.contacts.0.values().filter_map(|it| it.queued_at);
+        let longest = queued.map(|at| self.now.since(at)).fold(self.queued, Duration::max);
+        longest.min(self.timers.replicas.consult_residents * MOST_QUEUEING)
+    }
+
     fn tell_partners(&mut self) {
         self.contacts.0.values_mut().for_each(|it| it.is_urgent |= it.is_partner());
     }
@@ -254,6 +287,7 @@ impl RoomSync {
         (self.need, self.has_more_servers) = (Some((need, self.now.time)), true);
         (self.transfers, self.has_last_events) = (Transfers::default(), false);
         self.are_replicas_unaware = false;
+        self.queued = Duration::ZERO;
         self.actions.clear();
         if self.depends_on_remotes() {
             self.actions.push_back(Action::ListJoinedServers);
@@ -413,6 +447,14 @@ impl RoomSync {
             || self.transfers.holder() == Some(name)
             || match self.is_in_background {
                 true => busy < BACKGROUND_SYNCS_AT_ONCE && !self.transfers.is_delivering(),
+                // A wait for the room's servers must not end with some of them unasked.
+                false
+                    if self.depends_on_remotes()
+                        && contact.outcome.is_none()
+                        && self.need.is_some_and(|it| it.0 != Need::History) =>
+                {
+                    true
+                }
                 false => busy < SYNCS_AT_ONCE || contact.is_chosen,
             }
     }
@@ -431,7 +473,7 @@ impl RoomSync {
             witnesses: (&outcomes(|it| it.is_witness), self.witness_threshold),
             has_more_remotes: self.has_more_servers,
             has_last_events: self.has_last_events,
-            waited: self.now.since(since),
+            waited: self.now.since(since).saturating_sub(self.queueing()),
         })
     }
 }

@@ -33,12 +33,9 @@ pub struct Heads {
     /// For a replica, the removals of servers that it has noted, and waits for after that loss.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub awaited_removals: Vec<EventId>,
-    /// For a replica, whether it is a mirror with which a server in the room shares.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub has_source: bool,
-    /// For a replica, whether its join is withdrawn because the room's servers deny it.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub is_join_denied: bool,
+    /// For a replica, some servers that have shown it that they had nothing which it lacks.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub heard: Vec<Heard>,
     /// For a replica, a random number that changes with each start.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub run: Option<u32>,
@@ -62,6 +59,15 @@ pub struct Heads {
     pub followers: u32,
     /// Other servers that hold the room.
     pub contacts: Vec<ServerName>,
+}
+
+/// A server that a replica has heard.
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize, Serialize)]
+pub struct Heard {
+    /// Its name.
+    pub server: ServerName,
+    /// How long ago it was asked.
+    pub age_ms: u64,
 }
 
 /// What a server says about its log, without listing it.

@@ -31,9 +31,6 @@ timers! {
     /// A server that waits for its replicas repeats an unanswered request after this long, and asks
     /// again this soon after one has failed.
     insisting: Duration = millis(750),
-    /// A posted event's wait, or another server's refusal, puts a room's present in doubt after this
-    /// long. Events are often posted a little out of order, and a join takes a moment to spread.
-    doubt: Duration = secs(5),
     /// A full list of the residents that have answered takes a new one at most this often.
     known_residents: Duration = secs(600),
 }

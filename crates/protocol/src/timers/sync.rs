@@ -64,4 +64,8 @@ timers! {
     activity_half_life: Duration = secs(60),
     /// A server's speed in its last transfer counts for this long. Then it gets another chance.
     transfer_memory: Duration = secs(150),
+    /// A room is caught up for this long after a server has shown that it has nothing which we lack.
+    hearing: Duration = secs(30),
+    /// A room is stuck once a posted event has waited this long. Events are often posted out of order.
+    posted_patience: Duration = secs(5),
 }

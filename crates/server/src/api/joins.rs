@@ -123,8 +123,8 @@ pub(super) async fn status(
     // A replica may have a later record.
     server.replicas().require_heard().await?;
     server
-        .join_of(&room_id)?
-        .status()
+        .joins
+        .status_of(&*server.join_of(&room_id)?)
         .map(Json)
         .ok_or_else(|| errors::unavailable("the join is not verified yet"))
 }

@@ -6,7 +6,7 @@ use roomstate_event::{EventId, RoomId};
 use roomstate_federation::MatrixError;
 use roomstate_node::member::MemberStatus;
 use roomstate_node::room_path;
-use roomstate_node::rooms::Completeness;
+use roomstate_node::rooms::{Claim, Heard};
 use roomstate_node::{JobError, LiveRoom, Priority, RoomHandle, errors, proving};
 use roomstate_protocol::Timers;
 use roomstate_room::Answer;
@@ -57,9 +57,13 @@ pub(super) struct Present {
     /// is 0, the room's real state may be quite different from this one.
     #[schema(required = false)]
     pub waiting: usize,
-    /// It is false if the server has reason to think that this state is not the room's present.
+    /// Whether there is evidence that this is the room's present: nothing waits, and a server that counts
+    /// has shown in the last 30 seconds that it has nothing which this one lacks, or the room has no other.
     #[schema(required = false)]
     pub caught_up: bool,
+    /// Up to eight servers that have shown that, and when. Those that count come first.
+    #[schema(required = false)]
+    pub heard: Vec<Heard>,
     /// How many forward extremities `heads` leave out. It is 0, unless resolving them all takes
     /// long. Meanwhile `heads` are the parents that a new event would get, the restrictions in force, and
     /// what earlier answers have shown.
@@ -72,14 +76,14 @@ pub(super) struct Present {
 
 impl Present {
     fn of_resident(room: &mut LiveRoom, parked: usize) -> Result<Self, JobError> {
-        let Completeness { lacking, is_complete } = Completeness::of(room)?;
-        let waiting = parked + room.waiting_len() + lacking;
-        Ok(Self { waiting, caught_up: is_complete, ..Self::default() })
+        let Claim { waiting, caught_up, heard } = Claim::of(room, parked)?;
+        Ok(Self { waiting, caught_up, heard, ..Self::default() })
     }
 
-    /// A member saves no event that it cannot resolve, and has caught up unless it is stale.
+    /// A member saves no event that it cannot resolve, and has caught up unless it is stale or removed.
     pub fn of_member(status: &MemberStatus) -> Self {
-        Self { caught_up: !status.stale, unmerged: status.unmerged, ..Self::default() }
+        let (caught_up, heard) = (!status.stale && !status.removed, status.heard.clone());
+        Self { caught_up, heard, unmerged: status.unmerged, ..Self::default() }
     }
 }
 

@@ -7,13 +7,17 @@ use std::sync::Arc;
 use axum::Json;
 use axum::body::Body;
 use axum::extract::{Path, Query, State};
+use futures::future::join_all;
 use roomstate_event::json::Raw;
 use roomstate_event::{EventId, Pdu, RoomId, RoomVersion, ServerName};
 use roomstate_federation::MatrixError;
 use roomstate_matrix::{MEMBER, Stripped, change_as_member};
 use roomstate_node::member::MemberError;
-use roomstate_node::{Draft, NewRoom, RoomHandle, Standing};
+use roomstate_node::rooms::Claim;
+use roomstate_node::{Draft, NewRoom, Priority, RoomHandle, Standing};
+use roomstate_protocol::Timers;
 use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
 use utoipa::ToSchema;
 
 use super::partial::Partial;
@@ -44,7 +48,7 @@ struct RoomSummary {
     /// Until it has been read from disk, the counts are 0.
     loaded: bool,
     standing: Standing,
-    /// Whether `standing` is `current`. Until then the server does not witness in this room.
+    /// Whether an answer about its present would say `caught_up`. False for a room that is too busy to tell.
     caught_up: bool,
     /// Events that have a state.
     resolved: usize,
@@ -149,7 +153,9 @@ pub(super) async fn list(
     partial.require(server.replicas().has_room_list() || server.replicas().all().is_empty())?;
     let parked = server.intake().parked.overview(|_| true, usize::MAX, 0).into_iter();
     let parked: HashMap<_, _> = parked.map(|room| (room.room_id, room.events)).collect();
-    let describe = |room: &RoomHandle| {
+    let describe = async |room: &RoomHandle| {
+        let parked = parked.get(room.room_id()).copied().unwrap_or(0);
+        let caught_up = parked == 0 && is_caught_up(&server, room).await;
         let roomstate_node::Summary { loaded, standing, resolved, waiting, .. } = room.summary();
         let (room_id, room_version) = (room.room_id().into(), room.version());
         let create_event_id = room.create().id();
@@ -159,17 +165,32 @@ pub(super) async fn list(
             create_event_id,
             loaded,
             standing,
-            caught_up: standing.is_caught_up(),
+            caught_up,
             resolved,
             waiting,
-            parked: parked.get(room.room_id()).copied().unwrap_or(0),
+            parked,
         }
     };
     Ok(Json(RoomList {
         may_lack_rooms: server.may_lack_rooms(),
         memberships: crate::overview::memberships(&server),
-        rooms: server.rooms().iter().map(describe).collect(),
+        rooms: join_all(server.rooms().iter().map(describe)).await,
     }))
+}
+
+/// A list of many rooms loads none, and does not wait for a busy one.
+async fn is_caught_up(server: &Server, room: &RoomHandle) -> bool {
+    let summary = room.summary();
+    if server.rooms.context().hearings.is_caught_up(room.room_id(), &summary) {
+        return true;
+    }
+    let look = async { room.run(Priority::Live, |room| Claim::of(room, 0)).await };
+    summary.loaded
+        && summary.standing.is_serving()
+        && matches!(
+            timeout(Timers::DEFAULT.answers.whole_state_patience, look).await,
+            Ok(Ok(Claim { caught_up: true, .. }))
+        )
 }
 
 /// Create a room

@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep_until};
 use super::membership::{Change, require_user_of};
 use crate::directory::Directory;
 use crate::restricted;
-use crate::rooms::{freshness_of, require_not_left_behind};
+use crate::rooms::{freshness_of, require_not_left_behind, require_not_stuck};
 use crate::witness::{Inquiry, WitnessClient};
 use crate::{Draft, JobError, Joiner, LiveRoom, Priority, RoomHandle};
 
@@ -44,6 +44,7 @@ pub async fn offer_template(
     let (handle, client) = (room.clone(), witnesses.clone());
     let make = move |room: &mut LiveRoom| {
         require_not_left_behind(room)?;
+        require_not_stuck(room)?;
         let made = match on_signed_parents(room, &query, &draft) {
             Some(made) => made,
             None => (room.present().template(joiner, draft)?, Vec::new()),

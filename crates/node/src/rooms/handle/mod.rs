@@ -19,7 +19,6 @@ use tokio::sync::{Semaphore, SemaphorePermit, oneshot, watch};
 use tokio_util::sync::CancellationToken;
 
 use super::commits::{CommitLog, Commits};
-use super::live::doubts::Doubts;
 use super::standing::{Standing, Summary};
 use super::{Context, Gaps, LiveRoom, Priority};
 use crate::JobError;
@@ -46,8 +45,6 @@ pub(super) struct Shared {
     pub has_job: Condvar,
     /// Locked by the worker for as long as it runs. Empty until loaded, and after a failure.
     pub room: Mutex<Option<LiveRoom>>,
-    /// The doubts that the room had at a failure, until it is loaded again.
-    earlier_doubts: Mutex<Option<Doubts>>,
     pub summary: watch::Sender<Summary>,
     /// When the door next has work of its own.
     pub door_due: watch::Sender<Option<Time>>,
@@ -96,7 +93,6 @@ impl RoomHandle {
             resolved: 0,
             waiting: 0,
             postponed: 0,
-            waiting_removals: 0,
             made_whole: 0,
             merges_adopted: 0,
             ancient_round: None,
@@ -119,7 +115,6 @@ impl RoomHandle {
             inbox,
             has_job: Condvar::new(),
             room: Mutex::new(None),
-            earlier_doubts: Mutex::new(None),
             summary,
             templates: Semaphore::new(MAX_TEMPLATES),
             old_state: Semaphore::new(1),

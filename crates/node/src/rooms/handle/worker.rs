@@ -59,9 +59,7 @@ fn work_at(shared: &Shared, pace: Pace) -> ControlFlow<()> {
         if !matches!(outcome, Ok(Ok(()))) {
             // The room in memory may now be ahead of the disk, or half updated, so it is read
             // again.
-            if let Some(room) = slot.take() {
-                *shared.earlier_doubts.lock() = Some(room.doubts);
-            }
+            *slot = None;
             recover(shared, outcome.ok().and_then(Result::err));
         }
     }
@@ -176,9 +174,6 @@ fn load(shared: &Shared) -> io::Result<LiveRoom> {
     )?;
     removal_note::skip_stored(&mut room);
     judge_redactions(&mut room);
-    if let Some(earlier) = shared.earlier_doubts.lock().take() {
-        room.doubts.inherit(earlier);
-    }
     Ok(room)
 }
 

@@ -1,9 +1,9 @@
 //! A room as a job sees it.
 
 pub(super) mod door;
-pub(super) mod doubts;
 mod epochs;
 mod shown;
+pub(super) mod untaken;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -17,9 +17,9 @@ use roomstate_room::{Position, Room, StateId};
 use roomstate_store::{Cause, Database, Loss};
 
 use self::door::Door;
-use self::doubts::Doubts;
 use self::epochs::Epochs;
 use self::shown::Shown;
+use self::untaken::Untaken;
 use super::present::{self, Present, PresentMemory};
 use super::slots::Slots;
 use super::{Context, Gaps, Source, Standing, Summary};
@@ -32,7 +32,7 @@ pub struct LiveRoom {
     pub(super) room: Room<Database>,
     standing: Standing,
     pub(super) door: Door,
-    pub(super) doubts: Doubts,
+    pub(super) untaken: Untaken,
     present: PresentMemory,
     shown: Shown,
     epochs: Epochs,
@@ -56,7 +56,7 @@ impl LiveRoom {
     ) -> io::Result<Self> {
         Ok(Self {
             door: Door::load(&mut room, &context)?,
-            doubts: Doubts::load(&mut room)?,
+            untaken: Untaken::load(&mut room)?,
             present: PresentMemory::load(&mut room, &context.settings.name),
             epochs: Epochs::load(&mut room, &context)?,
             shown: Shown::after_load(&room),
@@ -255,7 +255,6 @@ impl LiveRoom {
             resolved,
             waiting,
             postponed: self.postponed().len(),
-            waiting_removals: door::count_waiting_removals(self),
             made_whole: self.made_whole(0).len(),
             merges_adopted: self.door.merges_adopted,
             ancient_round: self.present.ancient_round(),

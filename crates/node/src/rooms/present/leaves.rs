@@ -153,7 +153,7 @@ mod tests {
     use roomstate_protocol::parents::NEAR;
 
     use super::*;
-    use crate::rooms::live::doubts::tests::NoGaps;
+    use crate::rooms::live::untaken::tests::NoGaps;
     use crate::rooms::{Context, Rooms};
     use crate::{LiveRoom, Priority, Settings, Standing};
 

@@ -53,10 +53,7 @@ use self::turn::Turn;
 pub(crate) use self::unmet::note_unmet_servers_in;
 pub use self::unmet::{has_unmet_servers, note_all_servers_met, note_unmet_servers};
 use self::waiting_removals::WaitingRemovals;
-pub(crate) use self::waiting_removals::{
-    count_waiting_removals, dismiss_waiting_removals, is_removed_behind_gap,
-};
-pub use self::waiting_removals::{note_history_given, note_history_refused};
+pub(crate) use self::waiting_removals::{dismiss_waiting_removals, is_removed_behind_gap};
 use crate::JobError;
 use crate::keys::Verified;
 use crate::rooms::own_events::note_if_lost;

@@ -1,0 +1,83 @@
+//! Whom each room has heard. It is kept beside the rooms, so that it outlasts one being read again.
+
+use std::collections::HashMap;
+
+use parking_lot::Mutex;
+use roomstate_event::{RoomId, ServerName};
+use roomstate_federation::now;
+use roomstate_protocol::hearing::{Facts, Hearing, Reply};
+use roomstate_protocol::{Time, Timers};
+
+use super::Summary;
+
+/// What all rooms know of their other servers, since the start.
+#[derive(Default)]
+pub struct Hearings(Mutex<HashMap<RoomId, Entry>>);
+
+#[derive(Default)]
+struct Entry {
+    hearing: Hearing,
+    /// How many events had resolved when the facts were read, unless they are known to be outdated.
+    read_at: Option<usize>,
+    /// Whether too few of the witnesses that held the room have answered since the start.
+    awaits_witnesses: bool,
+}
+
+impl Hearings {
+    /// Records a server's reply to a request that left at `asked_at`. [`Reply::NothingNew`] says that
+    /// it had nothing then which the room lacks now.
+    pub fn note(&self, room_id: &RoomId, server: &ServerName, reply: Reply, asked_at: Time) {
+        self.with(room_id, |it| it.note(server, reply, asked_at));
+    }
+
+    /// Whether a room is caught up, as far as that can be told without a job. False if it has
+    /// changed since it was last [looked at](super::Claim::of).
+    pub fn is_caught_up(&self, room_id: &RoomId, summary: &Summary) -> bool {
+        let is_still = |it: &Entry| {
+            it.read_at == Some(summary.resolved)
+                && it.hearing.is_caught_up(now().time, &Timers::DEFAULT)
+        };
+        summary.standing.is_serving()
+            && summary.waiting == 0
+            && self.0.lock().get(room_id).is_some_and(is_still)
+    }
+
+    /// The servers that said, when last asked, that this one is not in the room.
+    pub fn refusing(&self, room_id: &RoomId) -> Vec<ServerName> {
+        let rooms = self.0.lock();
+        rooms.get(room_id).iter().flat_map(|it| it.hearing.refusing().cloned()).collect()
+    }
+
+    /// Forgets all that was heard in a room, because it has lost events or is gone.
+    pub(crate) fn forget(&self, room_id: &RoomId) {
+        self.0.lock().remove(room_id);
+    }
+
+    pub(crate) fn with<T>(&self, room_id: &RoomId, work: impl FnOnce(&mut Hearing) -> T) -> T {
+        self.entry(room_id, |it| work(&mut it.hearing))
+    }
+
+    /// Stores the facts of a room with so many resolved events, and returns all that is known of it.
+    pub(super) fn update(&self, room_id: &RoomId, facts: Facts, resolved: usize) -> Hearing {
+        self.entry(room_id, |it| {
+            (it.hearing.facts, it.read_at) = (facts, Some(resolved));
+            it.hearing.clone()
+        })
+    }
+
+    pub(super) fn outdate(&self, room_id: &RoomId) {
+        self.entry(room_id, |it| it.read_at = None);
+    }
+
+    pub(super) fn awaits_witnesses(&self, room_id: &RoomId) -> bool {
+        self.entry(room_id, |it| it.awaits_witnesses)
+    }
+
+    pub(super) fn set_awaits_witnesses(&self, room_id: &RoomId, awaits: bool) {
+        self.entry(room_id, |it| it.awaits_witnesses = awaits);
+    }
+
+    fn entry<T>(&self, room_id: &RoomId, work: impl FnOnce(&mut Entry) -> T) -> T {
+        work(self.0.lock().entry(room_id.clone()).or_default())
+    }
+}

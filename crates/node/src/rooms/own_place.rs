@@ -1,0 +1,80 @@
+//! Whether this server still has a place in a room, by the events that it holds.
+
+use roomstate_event::ServerName;
+use roomstate_federation::HostPort;
+
+use super::live::door::is_removed_behind_gap;
+use super::{LiveRoom, Present};
+use crate::JobError;
+
+/// How many of a room's other servers are named.
+pub(super) const MAX_SERVERS: usize = 32;
+
+/// Whether this server or one of its replicas has ever had a user in the room.
+pub(crate) fn has_had_user(room: &mut LiveRoom) -> bool {
+    let context = room.context.clone();
+    let mut names = context.settings.replicas.iter().chain([&context.settings.name]);
+    names.any(|name| room.present().has_had_user(name))
+}
+
+/// Whether this server hears nothing more of the room, because it has left or been removed.
+pub(crate) fn is_out(room: &mut LiveRoom) -> Result<bool, JobError> {
+    Ok(has_lost_its_place(room)? || is_removed_behind_gap(room)?)
+}
+
+/// Refuses our users' events while their removal waits for an ancestor. Nobody else would take them.
+pub(crate) fn require_no_waiting_removal(room: &mut LiveRoom) -> Result<(), JobError> {
+    match is_removed_behind_gap(room)? {
+        true => Err(JobError::unavailable(
+            "an event that removes this server from that room waits for its ancestors: \
+             join again with `via`",
+        )),
+        false => Ok(()),
+    }
+}
+
+/// Whether this server and all its replicas have been removed from the room, and so hear nothing
+/// more of it.
+pub(crate) fn has_lost_its_place(room: &mut LiveRoom) -> Result<bool, JobError> {
+    let context = room.context.clone();
+    let names = || context.settings.replicas.iter().chain([&context.settings.name]);
+    let is_in = |present: &mut Present, name| {
+        present.check_acl(name).is_ok() && present.is_in_room(name).unwrap_or(false)
+    };
+    Ok(names().any(|name| room.has_heard_of(name))
+        && !names().any(|name| is_in(&mut room.present(), name))
+        && has_had_user(room))
+}
+
+/// Some of the servers with which the room has gone on, if this one has lost its place. What is added
+/// to our copy then reaches nobody, and that copy lacks later bans. If nobody has stayed, it is the room.
+pub fn remaining_without_us(room: &mut LiveRoom) -> Result<Vec<ServerName>, JobError> {
+    match room.require_serving().is_ok() && is_out(room)? {
+        true => other_servers(room),
+        false => Ok(Vec::new()),
+    }
+}
+
+/// Refuses to place another server's join, knock or leave in a room that goes on without us.
+pub fn require_not_left_behind(room: &mut LiveRoom) -> Result<(), JobError> {
+    match room.require_serving().is_ok() && is_out(room)? && !other_servers(room)?.is_empty() {
+        true => Err(JobError::HasLeft),
+        false => Ok(()),
+    }
+}
+
+/// Some of the other servers that are in the room.
+pub(super) fn other_servers(room: &mut LiveRoom) -> Result<Vec<ServerName>, JobError> {
+    let (state, mut names) = (room.present().state()?, Vec::new());
+    for name in room.joined_servers(state) {
+        if names.len() < MAX_SERVERS
+            && name != room.context.settings.name
+            && HostPort::parse(&name).is_some()
+            && room.present().check_acl(&name).is_ok()
+            && room.present().is_in_room(&name)?
+        {
+            names.push(name);
+        }
+    }
+    Ok(names)
+}

@@ -1,0 +1,161 @@
+//! Asking the servers whose word makes a room caught up, before that word gets too old.
+//!
+//! A roomstate server is asked by an ordinary sync. One that speaks only Matrix is asked here.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use rand::seq::IndexedRandom;
+use roomstate_event::{EventId, ServerName};
+use roomstate_federation::{ClientError, now};
+use roomstate_protocol::hearing::{Hearing, MAX_ASKED, Reply};
+use roomstate_protocol::sync::Input;
+use roomstate_protocol::sync::wire::Heard;
+use tokio::time::sleep;
+use tokio_util::task::AbortOnDropHandle;
+
+use super::room::RoomSync;
+use super::{Syncing, TIMERS};
+use crate::rooms::{MAX_NAMED, whom_to_ask};
+use crate::{JobError, LiveRoom, Priority};
+
+/// How many residents, and how many followers, are drawn as worth asking.
+const DRAWN: usize = 4;
+
+/// By follower that the operator chose, the events on which it built and that the room lacked at the
+/// last look.
+#[derive(Default)]
+struct Lacked(BTreeMap<ServerName, Vec<EventId>>);
+
+/// Whom to ask now.
+#[derive(Default)]
+struct Questions {
+    residents: Vec<ServerName>,
+    followers: Vec<ServerName>,
+    /// A joined user of ours, without which a follower tells us nothing.
+    user: Option<String>,
+}
+
+pub(super) async fn keep_hearing(syncing: Syncing, sync: Arc<RoomSync>) {
+    let (mut summary, mut asking) = (sync.room.watch(), BTreeMap::<_, AbortOnDropHandle<_>>::new());
+    while summary.wait_for(|it| it.standing.is_serving()).await.is_ok() {
+        let (host, residents) = (syncing.clone(), sync.residents(DRAWN));
+        let choose = move |room: &mut LiveRoom| choose(&host, room, residents);
+        let questions = sync.room.run(Priority::Live, choose).await.unwrap_or_default();
+        questions.residents.into_iter().for_each(|name| sync.tell(Input::Ask(name)));
+        asking.retain(|_, task| !task.is_finished());
+        for name in questions.followers {
+            if let Some(user) = questions.user.clone().filter(|_| asking.len() < MAX_ASKED) {
+                let ask = ask_follower(syncing.clone(), sync.clone(), name.clone(), user);
+                asking.entry(name).or_insert_with(|| AbortOnDropHandle::new(tokio::spawn(ask)));
+            }
+        }
+        sleep(Hearing::pace(&TIMERS)).await;
+    }
+}
+
+/// Whom this server has heard, for a replica that asks what it has.
+pub(super) fn to_pass_on(room: &LiveRoom) -> Vec<Heard> {
+    let now = now().time;
+    let heard = room.context.hearings.with(room.room_id(), |it| it.heard(now, &TIMERS));
+    let heard = heard.into_iter().take(MAX_NAMED);
+    // Rounding must not make a time younger each time that it is passed on.
+    let age_ms = |at| now.since(at).as_millis() as u64 + 1;
+    heard.map(|(server, at)| Heard { server, age_ms: age_ms(at) }).collect()
+}
+
+/// What it means if a roomstate server does not say what it has.
+pub(super) fn reply_in(error: &ClientError) -> Reply {
+    match error {
+        ClientError::Refused(error) if error.status == 403 => Reply::Refused,
+        // A server that speaks only Matrix does not know the endpoint, and says so by another code.
+        ClientError::Refused(error) if error.errcode == "M_NOT_FOUND" => Reply::NotHeld,
+        _ => Reply::Silence,
+    }
+}
+
+fn choose(
+    syncing: &Syncing,
+    room: &mut LiveRoom,
+    residents: Vec<ServerName>,
+) -> Result<Questions, JobError> {
+    let all_followers = syncing.host().followers(room)?;
+    let chosen = Vec::from_iter(all_followers.iter().filter(|it| room.choice_of(it).is_chosen()));
+    chosen.iter().try_for_each(|name| look_for_gap(room, name))?;
+    let drawn = all_followers.choose_multiple(&mut rand::rng(), DRAWN).chain(chosen);
+    let known =
+        drawn.map(|name| (name.clone(), true)).chain(residents.into_iter().map(|it| (it, false)));
+    let names = whom_to_ask(room, &Vec::from_iter(known))?.into_iter();
+    let (followers, residents) = names.partition::<Vec<_>, _>(|it| all_followers.contains(it));
+    let user = if followers.is_empty() { None } else { joined_user(room)? };
+    Ok(Questions { residents, followers, user })
+}
+
+/// A follower has built on events that we cannot take, if the same ones still wait at the next look.
+fn look_for_gap(room: &mut LiveRoom, name: &ServerName) -> Result<(), JobError> {
+    let mut earlier = room.slot::<Lacked>().0.0.remove(name).unwrap_or_default();
+    earlier.retain(|id| room.position(id).is_none() && !room.is_held_up(id));
+    earlier.truncate(MAX_NAMED);
+    let is_theirs = |id: &EventId| room.is_waiting_from(id, name) && !room.is_held_up(id);
+    let lacked = match earlier.is_empty() {
+        true => Vec::from_iter(room.waiting().filter(is_theirs).take(MAX_NAMED)),
+        false => room.note_gap(name, earlier.clone()).map(|()| earlier)?,
+    };
+    room.slot::<Lacked>().0.0.insert(name.clone(), lacked);
+    Ok(())
+}
+
+fn joined_user(room: &mut LiveRoom) -> Result<Option<String>, JobError> {
+    let (context, state) = (room.context.clone(), room.present().state()?);
+    let join = room.joins_of(state, &context.settings.name).pop();
+    Ok(join.and_then(|id| room.position(&id)).map(|it| room.sender_at(it).into()))
+}
+
+async fn ask_follower(syncing: Syncing, sync: Arc<RoomSync>, name: ServerName, user: String) {
+    let asked_at = now().time;
+    let reply = match syncing.host().extremities_of_follower(&sync.room, &name, user).await {
+        Ok((ids, are_all)) => match take_extremities(&syncing, &sync, &name, ids).await {
+            Ok(true) if are_all => Reply::NothingNew,
+            _ => Reply::Inconclusive,
+        },
+        Err(ClientError::Refused(error)) if error.status == 403 => Reply::Refused,
+        Err(_) => Reply::Silence,
+    };
+    syncing.context().hearings.note(sync.room.room_id(), &name, reply, asked_at);
+}
+
+/// Fetches those of a follower's forward extremities that the room lacks, and says whether it has all now.
+async fn take_extremities(
+    syncing: &Syncing,
+    sync: &RoomSync,
+    name: &ServerName,
+    ids: Vec<EventId>,
+) -> Result<bool, JobError> {
+    let keep_lacking = |mut ids: Vec<EventId>| {
+        sync.room.run(Priority::Live, move |room| {
+            ids.retain(|id| room.position(id).is_none());
+            Ok(ids)
+        })
+    };
+    let mut lacking = keep_lacking(ids).await?;
+    if !lacking.is_empty() {
+        syncing.host().fetch_and_save_from_matrix(&sync.room, name, lacking.clone()).await;
+        sync.ask_for_ancestors(name);
+        sync.tell_partners();
+        lacking = keep_lacking(lacking).await?;
+    }
+    let (name, has_all) = (name.clone(), lacking.is_empty());
+    let note = move |room: &mut LiveRoom| {
+        if has_all && room.has_gap_with(&name) {
+            room.note_gap(&name, Vec::new())?;
+        }
+        if room.choice_of(&name).is_chosen() {
+            let lacked = room.slot::<Lacked>().0.0.entry(name).or_default();
+            lacked.retain(|_| !has_all);
+            lacking.retain(|id| !lacked.contains(id));
+            lacked.extend(lacking);
+        }
+        Ok(has_all)
+    };
+    sync.room.run(Priority::Live, note).await
+}
