@@ -95,6 +95,20 @@ fn is_caught_up(node: &Node, room_id: &str) -> Option<bool> {
     present(node, room_id).json["caught_up"].as_bool()
 }
 
+/// The status of a server's only room.
+fn status(node: &Node) -> Value {
+    node.get("/_roomstate/v1/status").json["rooms"][0].take()
+}
+
+pub fn is_stuck(node: &Node) -> bool {
+    status(node)["detail"]["stuck"] == true
+}
+
+fn offers_a_join(node: &Node, room_id: &str) -> bool {
+    let server = Stranger::serving(Router::new());
+    server.make_join(node, room_id, &format!("@new:{}", server.name)).is_ok()
+}
+
 #[test]
 fn a_gap_that_the_contact_has_built_on_is_admitted_until_the_operator_accepts_it() {
     let (mut host, mut node) = (Node::new().started(), Node::new().started());
@@ -104,15 +118,18 @@ fn a_gap_that_the_contact_has_built_on_is_admitted_until_the_operator_accepts_it
     drop(Visitor::joining(&host, &room_id));
     assert_eq!(say(&host, &room_id).status, 200);
     node.start();
-    eventually(|| is_caught_up(&node, &room_id) == Some(false));
+    eventually(|| is_stuck(&node));
     host.kill();
     restart(&mut node);
     node.wait_until_ready();
     let answer = present(&node, &room_id).json;
     assert!(answer["caught_up"] == false && answer["waiting"].as_u64() > Some(0), "{answer}");
+    assert!(is_stuck(&node) && !offers_a_join(&node, &room_id));
     assert_eq!(say(&node, &room_id).status, 200);
     accept_loss(&node);
-    assert_eq!(is_caught_up(&node, &room_id), Some(true));
+    assert!(!is_stuck(&node) && offers_a_join(&node, &room_id));
+    let answer = present(&node, &room_id).json;
+    assert_eq!((&answer["waiting"], &answer["caught_up"]), (&json!(0), &json!(false)));
 }
 
 #[test]
@@ -148,27 +165,30 @@ fn a_witness_signs_no_fresh_time_while_an_event_waits_that_was_posted_to_its_rep
         panic!()
     };
     contact.save(&[child]);
-    eventually(|| is_caught_up(witness, room_id) == Some(false));
-    let newcomer = cast.newcomer(&[&witness.name], 1);
-    assert_eq!(cast.join(&newcomer, &[&contact.name], "verified")["stale"], true);
+    eventually(|| is_stuck(witness));
+    let (newcomer, behind) =
+        (cast.newcomer(&[&witness.name], 1), cast.hermit(cast.room.events.len(), None));
+    assert_eq!(cast.join(&newcomer, &[&behind.name], "verified")["stale"], true);
     assert_eq!(is_caught_up(&newcomer, room_id), Some(false));
     contact.save(&[parent]);
-    eventually(|| [witness, &newcomer].iter().all(|it| is_caught_up(it, room_id) == Some(true)));
+    eventually(|| !is_stuck(witness) && is_caught_up(&newcomer, room_id) == Some(true));
 }
 
 #[test]
-fn a_posted_event_that_lacks_its_key_puts_a_server_and_its_replica_in_doubt() {
+fn a_posted_event_that_lacks_its_key_gets_a_server_and_its_replica_stuck() {
     let nodes = Node::replicas();
     let room_id = create(&nodes[0], "public");
     let (visitor, levels) = (Visitor::joining(&nodes[0], &room_id), levels(&nodes[0], &room_id));
     let unpublished = roomstate_event::SigningKey::from_seed(&visitor.server.name, "b", [2; 32]);
     let event = visitor.event(visitor.join.id(), levels, |_| ()).unsigned_copy().sign(&unpublished);
     nodes[0].save(&[event]);
-    eventually(|| nodes.iter().all(|node| is_caught_up(node, &room_id) == Some(false)));
+    eventually(|| {
+        nodes.iter().all(|node| is_stuck(node) && is_caught_up(node, &room_id) == Some(false))
+    });
 }
 
 #[test]
-fn a_member_s_waiting_event_puts_neither_a_server_nor_its_replica_in_doubt() {
+fn a_member_s_waiting_event_gets_neither_a_server_nor_its_replica_stuck() {
     let nodes = Node::replicas();
     let room_id = create(&nodes[0], "public");
     let visitor = Visitor::joining(&nodes[0], &room_id);
@@ -177,9 +197,8 @@ fn a_member_s_waiting_event_puts_neither_a_server_nor_its_replica_in_doubt() {
     let request = visitor.server.client.put(&nodes[0].name, "/_matrix/federation/v1/send/1");
     visitor.server.ask(request.json(&pdus)).unwrap();
     assert_eq!(nodes[1].state_at(&orphan).status, 409);
-    throughout_the_wait(|| {
-        nodes.iter().for_each(|node| assert_eq!(is_caught_up(node, &room_id), Some(true)));
-    });
+    throughout_the_wait(|| assert!(!nodes.iter().any(is_stuck)));
+    assert!(nodes.iter().all(|node| offers_a_join(node, &room_id)));
 }
 
 #[test]
@@ -311,13 +330,13 @@ fn a_server_that_only_its_own_refused_events_keep_in_the_room_is_in_doubt() {
     set_membership(&scene, 0, [&other; 2], "join");
     scene.split(&[]);
     eventually(|| is_caught_up(&scene.residents[0], &scene.room_id) == Some(false));
-    assert_eq!(is_caught_up(&scene.residents[1], &scene.room_id), Some(true));
+    assert!(!is_stuck(&scene.residents[1]));
     assert!(!scene.sketch(0).room.heads().contains(&closing));
 }
 
 #[test]
 fn a_member_raises_no_doubt_by_giving_the_kick_of_one_user_as_our_removal() {
-    let scene = Scene::new(1);
+    let scene = Scene::new(2);
     let (node, guest) = (&scene.residents[0], scene.residents[0].user("guest"));
     set_membership(&scene, 0, [&guest; 2], "join");
     let kick = scene.set_membership(0, &guest, "leave");
@@ -336,6 +355,7 @@ fn a_member_raises_no_doubt_by_giving_the_kick_of_one_user_as_our_removal() {
     member.send_join(node, &join, true).unwrap();
     member.get(node, &scene.remote_path(&format!("heads?newest={kick}"))).unwrap();
     eventually(|| first_asked.try_recv().is_ok());
+    eventually(|| says(&scene, 0, true));
     throughout_the_wait(|| assert_eq!(is_caught_up(node, &scene.room_id), Some(true)));
 }
 
@@ -484,7 +504,7 @@ fn a_mirror_follows_the_server_that_joined_through_it_or_says_that_it_cannot() {
     let _visitor = Visitor::joining(&node, room_id);
     let sent = say(&node, room_id);
     eventually(|| has(mirror, room_id, &sent));
-    assert_eq!(is_caught_up(mirror, room_id), Some(true));
+    eventually(|| is_caught_up(mirror, room_id) == Some(true));
 
     // A server without a user could now read what it must not.
     cast.set_state("m.room.history_visibility", json!({"history_visibility": "joined"}));
@@ -521,7 +541,7 @@ fn a_mirror_stays_in_doubt_when_the_server_that_refused_it_goes_down() {
         throughout_the_wait(|| assert_eq!(is_caught_up(&mirror, &room_id), Some(false)));
     }
     accept_loss(&mirror);
-    eventually(|| is_caught_up(&mirror, &room_id) == Some(true));
+    assert_eq!(is_caught_up(&mirror, &room_id), Some(false));
 }
 
 /// The second server has not joined through a mirror, and so refuses both. The first refuses one.
@@ -544,8 +564,9 @@ fn a_refusal_puts_mirrors_in_doubt_only_once_no_server_of_the_room_shares_with_t
     eventually(|| is_caught_up(&mirrors[0], room_id) == Some(false));
 }
 
+/// A mirror that has a source looks for no other, so it asks the refuser only once that has called.
 #[test]
-fn a_mirror_with_a_source_forgets_a_refusal_without_events_once_its_server_is_gone() {
+fn a_mirror_with_a_source_shows_a_member_s_refusal_until_its_server_is_gone() {
     let cast = Cast::new(room_of(20), 1, &[]);
     let (mirror, room_id) = (&cast.honest[0], &cast.room.manifest.room_id);
     let source = cast.newcomer(&[], 0);
@@ -555,11 +576,14 @@ fn a_mirror_with_a_source_forgets_a_refusal_without_events_once_its_server_is_go
         Stranger::serving(Router::new().route("/_roomstate/v1/rooms/{room_id}/heads", refuse));
     let its_join = refuser.make_join(mirror, room_id, &format!("@it:{}", refuser.name)).unwrap();
     refuser.send_join(mirror, &its_join, true).unwrap();
-    eventually(|| is_caught_up(mirror, room_id) == Some(false));
+    refuser.get(mirror, &room_path(room_id, &format!("heads?newest={}", its_join.id()))).unwrap();
+    let name = refuser.name.clone();
+    let is_refused = || status(mirror)["refused_by"].to_string().contains(&name);
+    eventually(is_refused);
     let sent = say(&source, room_id);
-    eventually(|| crate::replicating::has(mirror, room_id, &sent));
+    eventually(|| has(mirror, room_id, &sent) && is_caught_up(mirror, room_id) == Some(true));
     drop(refuser);
-    eventually(|| is_caught_up(mirror, room_id) == Some(true));
+    eventually(|| !is_refused() && is_caught_up(mirror, room_id) == Some(true));
 }
 
 #[test]
@@ -568,6 +592,9 @@ fn the_refusal_of_a_contact_without_a_user_puts_a_resident_in_doubt() {
     let (contact, room_id) = (&cast.rogues[0], &cast.room.manifest.room_id);
     let node = cast.newcomer(&[], 0);
     cast.join(&node, &[&contact.name], "resident");
+    let other = cast.newcomer(&[], 0);
+    join(&other, room_id, &node);
+    eventually(|| is_caught_up(&node, room_id) == Some(true));
     contact.on("heads", async |_| MatrixError::forbidden("not in this room").into_response());
     eventually(|| is_caught_up(&node, room_id) == Some(false));
     contact.script.start_over();

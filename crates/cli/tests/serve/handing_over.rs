@@ -87,9 +87,10 @@ fn it_does_not_call_its_present_complete_without_what_its_replica_has_named_sinc
     cast.honest[0].start();
     cast.honest[0].wait_until_ready();
     let present = || cast.honest[0].get(&cast.path("state")).json;
-    assert_eq!(present()["caught_up"], false);
+    assert!(present()["caught_up"] == false && present()["waiting"] == 1);
+    assert!(crate::converging::is_stuck(&cast.honest[0]));
     give.send_replace(true);
-    eventually(|| present()["caught_up"] == true);
+    eventually(|| present()["waiting"] == 0 && !crate::converging::is_stuck(&cast.honest[0]));
     assert_eq!(cast.honest[0].state_at(&later).status, 200);
 }
 

@@ -1,4 +1,4 @@
-//! A server whose join has lost out of its sight learns of that, and one liar cannot make it think so.
+//! A server whose join has lost out of its sight shows who refuses it, and no liar has a join withdrawn.
 
 use std::fs;
 use std::future::pending;
@@ -22,6 +22,13 @@ use crate::strangers::Stranger;
 
 fn withdrawn(node: &Node, room_id: &str) -> Value {
     node.get(&room_path(room_id, "join")).json["withdrawn"].take()
+}
+
+/// Whether the join names a server as refusing it. That withdraws nothing.
+pub fn is_refused_by(node: &Node, room_id: &str, server: &str) -> bool {
+    let status = node.get(&room_path(room_id, "join")).json;
+    assert!(status["withdrawn"].is_null(), "{}", status["error"]);
+    status["refused_by"].to_string().contains(&format!("{server}: "))
 }
 
 fn is_caught_up(node: &Node, room_id: &str) -> bool {
@@ -61,13 +68,13 @@ fn joins_through_a_banned_contact(meanwhile: impl FnOnce(&mut Node, &str), then:
     network.split([]);
 
     for node in [&first, &second] {
-        eventually(|| withdrawn(node, &room_id) == "resolved_away");
-        eventually(|| !is_caught_up(node, &room_id));
+        eventually(|| is_refused_by(node, &room_id, &home.name));
+        assert!(!is_caught_up(node, &room_id));
     }
     restart(&mut first);
     first.wait_until_ready();
     throughout_the_wait(|| {
-        assert_eq!(withdrawn(&first, &room_id), "resolved_away");
+        assert!(is_refused_by(&first, &room_id, &home.name));
         assert!(!is_caught_up(&first, &room_id));
     });
     let request = json!({"user": first.user("ada"), "via": [home.name]});
@@ -75,17 +82,17 @@ fn joins_through_a_banned_contact(meanwhile: impl FnOnce(&mut Node, &str), then:
 }
 
 #[test]
-fn a_join_that_only_a_banned_contact_took_is_withdrawn() {
+fn a_join_that_only_a_banned_contact_took_is_shown_as_refused() {
     joins_through_a_banned_contact(|_, _| (), |_| ());
 }
 
 #[test]
-fn a_join_that_only_a_vanished_contact_took_is_withdrawn() {
+fn a_join_that_only_a_vanished_contact_took_is_shown_as_refused() {
     joins_through_a_banned_contact(|_, _| (), Node::kill);
 }
 
 #[test]
-fn a_join_whose_parents_only_a_vanished_contact_had_is_withdrawn() {
+fn a_join_whose_parents_only_a_vanished_contact_had_is_shown_as_refused() {
     joins_through_a_banned_contact(|contact, room_id| _ = say(contact, room_id), Node::kill);
 }
 
@@ -108,7 +115,7 @@ fn two_lose_together(nodes: Vec<Node>) {
     eventually(|| has(&nodes[1], &room_id, &sent));
     contact.kill();
     network.split([]);
-    eventually(|| withdrawn(&nodes[0], &room_id) == "resolved_away");
+    eventually(|| is_refused_by(&nodes[0], &room_id, &home.name));
     eventually(|| nodes.iter().all(|node| !is_caught_up(node, &room_id)));
 }
 
@@ -141,16 +148,21 @@ fn second_join_loses(before: fn(&Scene), meanwhile: fn(&Scene), then: fn(&mut No
     assert_eq!((&status["stage"], &status["withdrawn"]), (&json!("resident"), &Value::Null));
     then(&mut scene.residents[1]);
     scene.split(&[]);
-    eventually(|| withdrawn(&scene.residents[2], &scene.room_id).is_string());
+    let (late, room_id) = (&scene.residents[2], &scene.room_id);
+    eventually(|| {
+        let status = late.get(&room_path(room_id, "join")).json;
+        (status["withdrawn"].is_string() || status["refused_by"].is_array())
+            && !is_caught_up(late, room_id)
+    });
 }
 
 #[test]
-fn a_second_join_that_has_lost_to_a_far_closing_is_withdrawn() {
+fn a_second_join_that_has_lost_to_a_far_closing_does_not_pass_for_sound() {
     second_join_loses(|_| (), |scene| _ = scene.set_join_rule("invite"), |_| ());
 }
 
 #[test]
-fn an_invited_join_that_has_lost_to_a_far_ban_is_withdrawn() {
+fn an_invited_join_that_has_lost_to_a_far_ban_does_not_pass_for_sound() {
     let ban_and_invite = |scene: &Scene| {
         scene.set_membership(0, &scene.admin(2), "ban");
         scene.set_membership(1, &scene.admin(2), "invite");
@@ -164,7 +176,7 @@ fn deny(rogue: &Rogue) {
 }
 
 #[test]
-fn one_contact_s_denial_withdraws_a_join_only_while_no_other_vouches_for_it() {
+fn a_contact_s_denial_withdraws_no_join_whether_or_not_another_vouches_for_it() {
     let cast = Cast::new(room_of(20), 0, &[None, None]);
     let ([liar, honest], room_id) =
         ([0, 1].map(|it| &cast.rogues[it]), &cast.room.manifest.room_id);
@@ -173,13 +185,13 @@ fn one_contact_s_denial_withdraws_a_join_only_while_no_other_vouches_for_it() {
     // Only then is it a contact of the room.
     eventually(|| [liar, honest].iter().all(|it| !it.script.asked("heads").is_empty()));
     deny(liar);
-    eventually(|| !honest.script.asked("joined").is_empty());
+    eventually(|| is_refused_by(&node, room_id, &liar.name));
     throughout_the_wait(|| assert!(withdrawn(&node, room_id).is_null()));
 
-    honest.on("joined", async |_| not_now());
-    eventually(|| withdrawn(&node, room_id) == "resolved_away");
+    ["joined", "heads"].into_iter().for_each(|it| honest.on(it, async |_| not_now()));
+    throughout_the_wait(|| assert!(is_refused_by(&node, room_id, &liar.name)));
     [liar, honest].iter().for_each(|it| it.script.start_over());
-    eventually(|| withdrawn(&node, room_id).is_null() && is_caught_up(&node, room_id));
+    eventually(|| !is_refused_by(&node, room_id, &liar.name));
 }
 
 #[test]
@@ -237,14 +249,15 @@ fn two_come_after_a_liar(level: u32) -> (Stranger, [Node; 2], String) {
 }
 
 #[test]
-fn an_older_server_without_power_is_believed_only_while_no_other_shares_the_room() {
-    let (_liar, [first, mut second], room_id) = two_come_after_a_liar(0);
+fn an_older_server_s_denial_without_power_changes_nothing_while_another_is_heard() {
+    let (liar, [first, mut second], room_id) = two_come_after_a_liar(0);
     let stands = |node| withdrawn(node, &room_id).is_null() && is_caught_up(node, &room_id);
+    eventually(|| stands(&first));
     for _ in 0..2 {
         throughout_the_wait(|| assert!(stands(&first)));
     }
     second.kill();
-    eventually(|| withdrawn(&first, &room_id) == "resolved_away");
+    eventually(|| is_refused_by(&first, &room_id, &liar.name) && !is_caught_up(&first, &room_id));
     second.launch();
     second.wait_until_ready();
     eventually(|| stands(&first) && stands(&second));
@@ -253,7 +266,8 @@ fn an_older_server_without_power_is_believed_only_while_no_other_shares_the_room
 #[test]
 fn a_moderator_s_denial_ends_with_its_ban() {
     let (liar, [first, second], room_id) = two_come_after_a_liar(50);
-    eventually(|| withdrawn(&first, &room_id) == "resolved_away");
+    eventually(|| is_refused_by(&first, &room_id, &liar.name));
+    assert!(!is_caught_up(&first, &room_id));
     set_membership(&second, &room_id, &format!("@cy:{}", liar.name), "ban");
     eventually(|| withdrawn(&first, &room_id).is_null() && is_caught_up(&first, &room_id));
 }
@@ -262,14 +276,16 @@ fn a_moderator_s_denial_ends_with_its_ban() {
 fn one_replica_is_denied(meanwhile: fn(&mut [Node], &str)) {
     let cast = Cast::new(room_of(20), 0, &[None]);
     let (contact, room_id) = (&cast.rogues[0], &cast.room.manifest.room_id);
-    let mut nodes = start(federation(2, &cast.room.servers.keys(), |_, _| true));
+    let nodes = federation(2, &cast.room.servers.keys(), |_, _| true).into_iter();
+    let mut nodes =
+        start(nodes.map(|it| it.with("--witness", &contact.name).with("--threshold", "1")));
     cast.join(&nodes[0], &[&contact.name], "resident");
     eventually(|| is_caught_up(&nodes[1], room_id));
     deny(contact);
-    eventually(|| withdrawn(&nodes[0], room_id) == "resolved_away");
+    eventually(|| is_refused_by(&nodes[0], room_id, &contact.name));
     meanwhile(&mut nodes, room_id);
     contact.script.start_over();
-    eventually(|| withdrawn(&nodes[0], room_id).is_null());
+    eventually(|| !is_refused_by(&nodes[0], room_id, &contact.name));
     eventually(|| nodes.iter().all(|it| is_caught_up(it, room_id)));
 }
 
@@ -306,7 +322,7 @@ fn a_member_s_join_that_the_witnesses_refuse_is_withdrawn_although_two_others_ho
 }
 
 #[test]
-fn a_join_whose_holder_is_silent_and_that_the_others_refuse_is_withdrawn_during_the_fetch() {
+fn a_join_whose_holder_is_silent_and_that_the_others_refuse_says_so_during_the_fetch() {
     let cast = Cast::new(room_of(20), 0, &[]);
     let [holder, other] = [(); 2].map(|()| cast.hermit(cast.room.events.len(), None));
     for endpoint in ["log", "packed", "joined"] {
@@ -316,5 +332,5 @@ fn a_join_whose_holder_is_silent_and_that_the_others_refuse_is_withdrawn_during_
     other.on("join", async |_| MatrixError::forbidden("closed").into_response());
     let node = cast.newcomer(&[], 0);
     cast.join(&node, &[&holder.name, &other.name], "verified");
-    eventually(|| withdrawn(&node, &cast.room.manifest.room_id) == "removed");
+    eventually(|| is_refused_by(&node, &cast.room.manifest.room_id, &other.name));
 }

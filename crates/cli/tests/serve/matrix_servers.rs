@@ -17,6 +17,7 @@ use crate::catching_up::{accept_loss, wipe};
 use crate::federating::through;
 use crate::harness::{Node, eventually, room_path};
 use crate::joining::last_status;
+use crate::lost_joins::is_refused_by;
 use crate::scene::{Player, Scene, Sketch};
 use crate::sending::patiently;
 use crate::strangers::Stranger;
@@ -44,6 +45,8 @@ struct Store {
     greetings: usize,
     /// The code with which it refuses history, and how often it has.
     refusal: Option<(&'static str, usize)>,
+    /// The parents of its templates, if it gives any.
+    extremities: Option<Vec<EventId>>,
 }
 
 fn transaction<'a>(events: impl IntoIterator<Item = &'a Pdu>) -> Value {
@@ -53,6 +56,17 @@ fn transaction<'a>(events: impl IntoIterator<Item = &'a Pdu>) -> Value {
 
 async fn event(State(store): State<Shared>, Path(id): Path<EventId>) -> Json<Value> {
     Json(transaction(store.lock().unwrap().events.iter().filter(|it| it.id() == id)))
+}
+
+async fn make_leave(State(store): State<Shared>) -> (StatusCode, Json<Value>) {
+    let store = store.lock().unwrap();
+    match (store.refusal, &store.extremities) {
+        (Some((errcode, _)), _) => (StatusCode::FORBIDDEN, Json(json!({"errcode": errcode}))),
+        (None, Some(ids)) => {
+            (StatusCode::OK, Json(json!({"room_version": "12", "event": {"prev_events": ids}})))
+        }
+        (None, None) => (StatusCode::SERVICE_UNAVAILABLE, Json(json!({}))),
+    }
 }
 
 async fn backfill(
@@ -98,6 +112,7 @@ impl Homeserver {
         let routes = Router::new()
             .route("/_matrix/federation/v1/event/{id}", get(event))
             .route("/_matrix/federation/v1/backfill/{room}", get(backfill))
+            .route("/_matrix/federation/v1/make_leave/{room}/{user}", get(make_leave))
             .route("/_matrix/federation/v1/send/{id}", put(receive))
             .with_state(shared.clone());
         let server = Stranger::serving(routes);
@@ -613,7 +628,7 @@ fn a_kick_behind_a_gap_counts_until_a_new_join() {
     let old = scene.residents[1].get(&scene.path("join")).json["event_id"].take();
     let join = patiently(|| scene.residents[1].in_room(&scene.room_id, "join", join.clone()));
     assert_ne!(last_status(&join)["event_id"], old);
-    eventually(|| try_to_say(&scene) == 200 && is_caught_up(&scene));
+    eventually(|| try_to_say(&scene) == 200);
 }
 
 #[test]
@@ -621,13 +636,13 @@ fn a_kick_behind_a_gap_can_be_dismissed() {
     let scene = kick_behind_a_gap(false);
     assert_eq!(try_to_say(&scene), 503);
     accept_loss(&scene.residents[1]);
-    assert_eq!((try_to_say(&scene), is_caught_up(&scene)), (200, true));
+    assert_eq!((try_to_say(&scene), is_caught_up(&scene)), (200, false));
 }
 
 #[test]
 fn a_kick_behind_a_gap_stops_nothing_if_its_sender_has_no_power_now() {
     let scene = kick_behind_a_gap(true);
-    assert_eq!((try_to_say(&scene), is_caught_up(&scene)), (200, true));
+    assert_eq!((try_to_say(&scene), is_caught_up(&scene)), (200, false));
 }
 
 #[test]
@@ -646,7 +661,7 @@ fn a_kick_behind_a_gap_stops_no_server_that_has_another_user() {
     sketch.set_membership(&home.player, parent, &guest, "ban");
     home.push(&scene.residents[0], &sketch.take_unsent()[1..]);
     scene.say(0);
-    assert_eq!(scene.residents[0].get(&scene.path("state")).json["caught_up"], true);
+    assert!(!crate::converging::is_stuck(&scene.residents[0]));
 }
 
 #[test]
@@ -707,27 +722,15 @@ fn wait_for_two_refusals(home: &Homeserver) {
 }
 
 #[test]
-fn a_moderator_s_refusal_of_a_gap_counts_until_it_answers() {
-    let (mut scene, home) = refusal_behind_a_gap(50, "M_FORBIDDEN", false);
-    eventually(|| scene.residents[1].get(&scene.path("join")).json["withdrawn"] == "removed");
-    assert_eq!((try_to_say(&scene), is_caught_up(&scene)), (503, false));
-    scene.residents[1].kill();
-    home.shared.lock().unwrap().refusal = Some(("M_UNKNOWN", 0));
-    scene.residents[1].start();
-    assert_eq!((try_to_say(&scene), is_caught_up(&scene)), (503, false));
-    home.shared.lock().unwrap().refusal = None;
-    eventually(|| try_to_say(&scene) == 200 && is_caught_up(&scene));
-}
-
-#[test]
-fn a_moderator_s_refusal_of_a_gap_ends_when_its_own_leave_comes() {
+fn a_refusal_of_a_gap_is_shown_until_the_server_answers() {
     let (scene, home) = refusal_behind_a_gap(50, "M_FORBIDDEN", false);
-    eventually(|| !is_caught_up(&scene));
-    let (mut sketch, Player { user, .. }) = (scene.sketch(1), &home.player);
-    let parent = sketch.messages(&home.player, sketch.head(), 1);
-    sketch.set_membership(&home.player, parent, user, "leave");
-    home.push(&scene.residents[1], &sketch.take_unsent()[1..]);
-    eventually(|| try_to_say(&scene) == 200 && is_caught_up(&scene));
+    let (node, name) = (&scene.residents[1], &home.player.server.name);
+    eventually(|| is_refused_by(node, &scene.room_id, name));
+    assert!(!is_caught_up(&scene));
+    let mut store = home.shared.lock().unwrap();
+    (store.refusal, store.extremities) = (None, Some(scene.sketch(1).room.heads()));
+    drop(store);
+    eventually(|| !is_refused_by(node, &scene.room_id, name));
 }
 
 #[test]
@@ -744,23 +747,36 @@ fn a_kick_behind_a_gap_outlasts_the_refusal_that_came_before_it() {
 }
 
 #[test]
-fn a_moderator_s_refusal_of_a_gap_can_be_dismissed() {
-    let (scene, home) = refusal_behind_a_gap(50, "M_FORBIDDEN", false);
-    eventually(|| !is_caught_up(&scene));
-    accept_loss(&scene.residents[1]);
-    wait_for_two_refusals(&home);
-    assert_eq!((try_to_say(&scene), is_caught_up(&scene)), (200, true));
+fn a_refusal_of_a_gap_stops_nothing_whether_its_server_has_power_or_is_joining_or_gone() {
+    let joining = "ORG.MATRIX.MSC3895_UNABLE_DUE_TO_PARTIAL_STATE";
+    for (level, errcode, leaves) in [
+        (0, "M_FORBIDDEN", false),
+        (50, "M_FORBIDDEN", false),
+        (50, joining, false),
+        (50, "M_FORBIDDEN", true),
+    ] {
+        let (scene, _home) = refusal_behind_a_gap(level, errcode, leaves);
+        assert_eq!((try_to_say(&scene), is_caught_up(&scene)), (200, false), "{level} {errcode}");
+        assert!(!crate::converging::is_stuck(&scene.residents[1]));
+    }
 }
 
 #[test]
-fn a_refusal_of_a_gap_stops_nothing_if_its_server_is_powerless_or_joining_or_gone() {
-    let joining = "ORG.MATRIX.MSC3895_UNABLE_DUE_TO_PARTIAL_STATE";
-    for (level, errcode, leaves) in
-        [(0, "M_FORBIDDEN", false), (50, joining, false), (50, "M_FORBIDDEN", true)]
-    {
-        let (scene, _home) = refusal_behind_a_gap(level, errcode, leaves);
-        assert_eq!((try_to_say(&scene), is_caught_up(&scene)), (200, true), "{level} {errcode}");
-    }
+fn a_room_beside_a_matrix_server_is_caught_up_only_with_all_that_this_builds_on() {
+    let (home, node) = (Homeserver::new(), Node::new().started());
+    let mut sketch = home.join_new_room(&node);
+    let join = sketch.take_unsent();
+    let unsent = home.write_messages(&mut sketch, 3, 0);
+    home.push(&node, &join);
+    wait_for(&node, &join[0]);
+    let present = || node.get(&room_path(join[0].room_id(), "state")).json;
+    assert_eq!(present()["caught_up"], false);
+
+    home.hold(&unsent);
+    home.shared.lock().unwrap().extremities = Some(vec![unsent[2].id()]);
+    eventually(|| present()["caught_up"] == true);
+    assert_eq!(present()["heads"], json!([unsent[2].id()]));
+    assert_eq!(present()["heard"][0]["server"], json!(home.player.server.name));
 }
 
 #[test]

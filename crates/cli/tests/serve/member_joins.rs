@@ -374,17 +374,19 @@ fn a_repeated_join_gets_a_retry_hint_while_no_resident_says_that_the_user_is_in(
 }
 
 #[test]
-fn a_join_is_withdrawn_during_the_fetch_while_the_residents_say_that_its_user_is_out() {
+fn a_join_is_shown_as_refused_during_the_fetch_while_the_residents_say_that_its_user_is_out() {
     let cast = Cast::new(room_of(20), 0, &[None]);
     let (mut node, _) = amid_the_fetch(&cast);
     cast.rogues[0].on("joined", async |_| "false".into_response());
-    eventually(|| node.get(&cast.path("join")).json["withdrawn"] == "removed");
+    let room_id = &cast.room.manifest.room_id;
+    eventually(|| crate::lost_joins::is_refused_by(&node, room_id, &cast.rogues[0].name));
 
     node.kill();
     cast.rogues[0].script.start_over();
     node.start();
     eventually(|| node.get(&cast.path("join")).json["stage"] == "resident");
-    assert!(node.get(&cast.path("join")).json["withdrawn"].is_null());
+    let status = node.get(&cast.path("join")).json;
+    assert!(status["withdrawn"].is_null() && status["refused_by"].is_null());
 }
 
 #[test]

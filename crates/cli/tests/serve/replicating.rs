@@ -123,7 +123,10 @@ fn a_restarted_room_gives_no_present_until_its_other_servers_have_answered_or_ha
     eventually(|| node.get("/ready").status == 200 || say(&node, &shared).status == 200);
     assert!(began.elapsed() >= Timers::DEFAULT.replicas.consult_residents);
     let sent = say(&node, &shared);
+    assert!(!is_caught_up(&node, &shared));
+    assert_eq!(node.get(&room_path(&shared, "state")).json["caught_up"], false);
     other.start();
+    eventually(|| is_caught_up(&node, &shared));
     eventually(|| has(&other, &shared, &sent));
 }
 

@@ -103,7 +103,11 @@ pub(super) async fn watch_membership(room: &RoomHandle, join: &Join, event: &Pdu
 }
 
 /// Makes the join's status say whether the room has its user now.
-async fn check_membership(room: &RoomHandle, join: &Join, event: &Pdu) -> Result<(), JobError> {
+pub(super) async fn check_membership(
+    room: &RoomHandle,
+    join: &Join,
+    event: &Pdu,
+) -> Result<(), JobError> {
     let event = event.clone();
     let look = move |room: &mut LiveRoom| loss_of_membership(room, &event);
     let loss = room.run_admitted(Priority::Live, look).await.inspect_err(|error| {

@@ -104,8 +104,8 @@ fn read(
             let mut relation = relation_to(room, &name)?;
             relation.speaks_only_matrix = known.iter().any(|it| it.1 && it.0 == name);
             let has_fallen_out = relation.is_denied || refusing.contains(&name);
-            relation.may_set_acl =
-                relation.is_joined && has_fallen_out && may_set_acl(room, &name)?;
+            relation.has_power =
+                relation.is_joined && has_fallen_out && has_power(room, &name, relation.is_denied)?;
             facts.servers.insert(name, relation);
         }
     }
@@ -136,11 +136,14 @@ fn few_joined_servers(room: &mut LiveRoom) -> Result<Option<Vec<ServerName>>, Jo
     Ok(names.clone())
 }
 
-fn may_set_acl(room: &mut LiveRoom, server: &str) -> Result<bool, JobError> {
+/// Whoever has denied a server may set ACLs, so a user who may not cannot have banned that one.
+fn has_power(room: &mut LiveRoom, server: &str, is_denied: bool) -> Result<bool, JobError> {
     let (state, create) = (room.present().state()?, room.event_at(Position::FIRST)?);
     let levels = room.present().settings("m.room.power_levels")?;
     let levels = Levels { levels: levels.last(), create: &create };
     let entries = room.memberships_of(state, server).into_iter();
     let joins = entries.filter(|&it| room.membership_at(it) == Some(Membership::Join));
-    Ok(joins.filter_map(|it| room.key_at(it)).any(|(_, user)| levels.lets_set(user, SERVER_ACL)))
+    let has_power =
+        |user| levels.lets_set(user, SERVER_ACL) || !is_denied && levels.lets_ban(user, "");
+    Ok(joins.filter_map(|it| room.key_at(it)).any(|(_, user)| has_power(user)))
 }

@@ -56,8 +56,8 @@ pub struct Relation {
     pub is_mirror: bool,
     /// The ACL denies it.
     pub is_denied: bool,
-    /// One of its joined users may set the ACL, and so could have shut us out.
-    pub may_set_acl: bool,
+    /// It could have shut us out: one of its joined users may set the ACL or, unless it is denied, ban.
+    pub has_power: bool,
     /// It speaks only Matrix, so no round of syncing ever asks it.
     pub speaks_only_matrix: bool,
 }
@@ -195,7 +195,7 @@ impl Hearing {
         record.says(Reply::Refused)
             && self.facts.has_user
             && relation.is_in_room()
-            && (relation.is_chosen() || relation.may_set_acl)
+            && (relation.is_chosen() || relation.has_power)
     }
 
     fn age_of_evidence(&self, now: Time, timers: &Timers) -> Duration {
@@ -235,7 +235,7 @@ impl Hearing {
                 reply == Reply::NotHeld && now.since(at) < timers.sync.hearing
             });
             (relation.is_joined || relation.is_witness && relation.is_mirror)
-                && (!relation.is_denied || relation.may_set_acl)
+                && (!relation.is_denied || relation.has_power)
                 && !has_no_copy
         };
         self.facts.lists_all

@@ -7,7 +7,7 @@ fn at(seconds: u64) -> Time {
 }
 
 /// One word for each server, which is also its name. Its letters say what it is: `j` joined, `m` a
-/// mirror, `w` a witness, `r` a replica, `c` a contact, `d` denied, `a` may set the ACL, `s` a Synapse.
+/// mirror, `w` a witness, `r` a replica, `c` a contact, `d` denied, `a` has power, `s` a Synapse.
 /// Its signs are its replies at second 100: `+` nothing new, `x` a refusal, `-` not held, `~`
 /// inconclusive, `.` silence. The word `…` stands for more servers.
 fn room(servers: &str) -> Hearing {
@@ -23,7 +23,7 @@ fn room(servers: &str) -> Hearing {
             is_joined: has('j'),
             is_mirror: has('m'),
             is_denied: has('d'),
-            may_set_acl: has('a'),
+            has_power: has('a'),
             speaks_only_matrix: has('s'),
         };
         hearing.facts.servers.insert(word.into(), relation);
