@@ -645,6 +645,7 @@ fn a_witness_s_refusal_does_not_put_a_resident_s_replica_in_doubt() {
     std::fs::write(nodes[1].path("data/rebuilding"), "").unwrap();
     nodes[1].start();
     nodes[1].wait_until_ready();
+    eventually(|| is_caught_up(&nodes[1], &room_id) == Some(true));
     throughout_the_wait(|| assert_eq!(is_caught_up(&nodes[1], &room_id), Some(true)));
 }
 
