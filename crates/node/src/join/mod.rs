@@ -316,7 +316,10 @@ impl Joins {
                 self.take_up(plain, saved);
             }
             (Err(_), Ok(saved)) => self.take_up(plain, saved),
-            _ => {}
+            _ => return Ok(()),
+        }
+        if let Ok(join) = self.get(&room_id) {
+            self.parts.stop.spawn(stages::restore_contacts(self.clone(), join));
         }
         Ok(())
     }

@@ -250,6 +250,19 @@ pub(super) async fn carry_on(joins: Arc<Joins>, plain: Arc<dyn PlainJoins>, join
     join.ended.run_until_cancelled(join_all(parts)).await;
 }
 
+/// A room that a replica has handed back does not know which contacts the operator chose for its join.
+pub(super) async fn restore_contacts(joins: Arc<Joins>, join: Arc<Join>) {
+    let Some(saved) = join.saved().filter(|it| it.status.stage == Stage::Resident) else { return };
+    let restore = async {
+        let room = joins.rooms.once_held(&join.room_id).await;
+        drop(room.watch().wait_for(|it| it.standing.is_serving()).await);
+        for name in &saved.contacts {
+            let _ = joins.residency.sync.room(&room).add_contact(name, None).await;
+        }
+    };
+    join.ended.run_until_cancelled(restore).await;
+}
+
 /// Keeps a finished join's status true. After a loss, the join can be back before its room is.
 async fn watch_as_resident(joins: &Joins, join: &Join, event: &Pdu) {
     let room = joins.rooms.once_held(&join.room_id).await;

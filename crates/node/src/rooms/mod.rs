@@ -4,6 +4,7 @@
 //! sits behind a [`RoomHandle`], which queues jobs for it and borrows a thread only while there
 //! are some. An idle room costs no thread, and a busy one holds up nobody else.
 
+mod banned;
 mod claim;
 mod commits;
 mod context;
@@ -42,6 +43,7 @@ use roomstate_room::{Answer, MemoryLog, Room};
 use roomstate_store::Loss;
 use tokio::sync::{mpsc, watch};
 
+pub(crate) use self::banned::banned_users;
 pub(crate) use self::claim::whom_to_ask;
 pub use self::claim::{Claim, Heard};
 pub use self::commits::{Commit, Commits};

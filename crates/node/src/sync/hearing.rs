@@ -39,7 +39,7 @@ struct Questions {
 pub(super) async fn keep_hearing(syncing: Syncing, sync: Arc<RoomSync>) {
     let (mut summary, mut asking) = (sync.room.watch(), BTreeMap::<_, AbortOnDropHandle<_>>::new());
     while summary.wait_for(|it| it.standing.is_serving()).await.is_ok() {
-        let (host, residents) = (syncing.clone(), sync.residents(DRAWN));
+        let (host, residents) = (syncing.clone(), sync.sources());
         let choose = move |room: &mut LiveRoom| choose(&host, room, residents);
         let questions = sync.room.run(Priority::Live, choose).await.unwrap_or_default();
         questions.residents.into_iter().for_each(|name| sync.tell(Input::Ask(name)));
@@ -79,12 +79,14 @@ fn choose(
     room: &mut LiveRoom,
     residents: Vec<ServerName>,
 ) -> Result<Questions, JobError> {
-    let all_followers = syncing.host().followers(room)?;
+    let mut all_followers = syncing.host().followers(room)?;
+    // A resident may have been taken for a follower.
+    all_followers.retain(|name| !residents.contains(name));
+    let residents = residents.choose_multiple(&mut rand::rng(), DRAWN).cloned();
     let chosen = Vec::from_iter(all_followers.iter().filter(|it| room.choice_of(it).is_chosen()));
     chosen.iter().try_for_each(|name| look_for_gap(room, name))?;
     let drawn = all_followers.choose_multiple(&mut rand::rng(), DRAWN).chain(chosen);
-    let known =
-        drawn.map(|name| (name.clone(), true)).chain(residents.into_iter().map(|it| (it, false)));
+    let known = drawn.map(|name| (name.clone(), true)).chain(residents.map(|it| (it, false)));
     let names = whom_to_ask(room, &Vec::from_iter(known))?.into_iter();
     let (followers, residents) = names.partition::<Vec<_>, _>(|it| all_followers.contains(it));
     let user = if followers.is_empty() { None } else { joined_user(room)? };
