@@ -256,7 +256,10 @@ pub(super) async fn restore_contacts(joins: Arc<Joins>, join: Arc<Join>) {
     let restore = async {
         let room = joins.rooms.once_held(&join.room_id).await;
         drop(room.watch().wait_for(|it| it.standing.is_serving()).await);
-        for name in &saved.contacts {
+        // Anybody can get a name into a list of contacts, so each must have taken the join.
+        let has_taken =
+            |name: &&_| **name == saved.status.sender || saved.status.held_by.contains(name);
+        for name in saved.contacts.iter().filter(has_taken) {
             let _ = joins.residency.sync.room(&room).add_contact(name, None).await;
         }
     };
