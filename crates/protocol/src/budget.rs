@@ -38,6 +38,7 @@ pub struct Rates {
 }
 
 /// The accounts of all senders, by name and by address.
+#[derive(Debug)]
 pub struct Budget {
     rates: Rates,
     burst: Duration,

@@ -142,8 +142,6 @@ fn start_tasks(server: &Arc<Server>) {
     rooms.for_each_room(keep_resuming);
     rooms.for_each_room(crate::assumed::load);
     let author = server.author().clone();
-    rooms.for_each_room(move |room| author.clone().keep_merging_ancient_branches(room));
-    let author = server.author().clone();
     rooms.for_each_room(move |room| author.clone().keep_merging_far_branches(room));
     let author = server.author().clone();
     rooms.for_each_room(move |room| author.clone().keep_merging_crowds(room));

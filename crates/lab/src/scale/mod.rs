@@ -157,8 +157,7 @@ fn timers_without(mechanism: Option<Mechanism>) -> &'static Timers {
         Some(Mechanism::DeferredMerges) => with!(
             merge_quiet_period: ZERO..=ZERO,
             merge_overdue: ZERO,
-            feed_merge_overdue: ZERO,
-            foreign_merge: ZERO
+            feed_merge_overdue: ZERO
         ),
     }
 }

@@ -80,13 +80,7 @@ impl Resident {
         if events.get(event).sides == super::room::BOTH_SIDES {
             self.merged_at.get_or_insert(now.time);
         }
-        let known_merges = self.large_merges.len();
-        let cost = self.resolve(events, &events.get(event).parents);
-        // Its own merges were worked out when it chose their parents, so this one is another server's.
-        if self.large_merges.len() > known_merges {
-            self.parents.expect_merge(now.time);
-        }
-        cost
+        self.resolve(events, &events.get(event).parents)
     }
 
     /// What it costs to resolve the states after these events.

@@ -189,10 +189,6 @@ impl Graph for Room<'_> {
         self.event(event).timestamp
     }
 
-    fn is_ancient(&mut self, _: Position, _: Position) -> bool {
-        false
-    }
-
     fn replay(&mut self, _: &[Position], _: &Ancestors, candidates: &[Position]) -> Vec<Position> {
         candidates.to_vec()
     }

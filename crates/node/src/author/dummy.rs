@@ -1,10 +1,9 @@
 //! Dummy events, which merge far branches where no user's event does.
 //!
-//! Synapse sends them too, when a room has too many forward extremities. Here they have three uses.
-//! Merging an ancient branch costs every server about as much as the whole room, so no user's event
-//! does that. And in a large room, feeds and templates leave all far branches to events, and users'
-//! events leave the other side of a partition, so that it can be merged beside the room.
-//! Last, a feed has only so many heads, and its feeder may leave far branches out. In a quiet room
+//! Synapse sends them too, when a room has too many forward extremities. Here they have two uses.
+//! In a large room, users' events, feeds and templates leave far branches to them, so that nobody
+//! waits for the merge (rule 7 of `docs/protocol/present-state.md`).
+//! And a feed has only so many heads, and its feeder may leave far branches out. In a quiet room
 //! nothing else would merge those. They also go before a restriction that would undo others at a later merge.
 
 use std::time::Duration;
@@ -13,7 +12,6 @@ use rand::Rng;
 use roomstate_event::{EventId, MAX_PREV_EVENTS, SigningKey};
 use roomstate_federation::now;
 use roomstate_protocol::Timers;
-use roomstate_protocol::merges::ancient_merge_delay;
 use roomstate_room::{Effect, Position};
 use tokio::time::{sleep, timeout};
 
@@ -59,26 +57,23 @@ impl Author {
         let (Some(parents), is_heal) = room.run_admitted(Priority::Live, choose).await? else {
             return Ok(());
         };
-        // Others' merges go first, and must not keep ours from its turn for ever.
-        let deadline = now().time + Timers::DEFAULT.parents.longest_deferral;
         loop {
             let (parents, key) = (parents.clone(), self.key.clone());
             let merge = move |room: &mut LiveRoom| {
-                if is_overtaken(room, is_heal)? {
+                if is_overtaken(room, &parents, is_heal)? {
                     return Ok(());
-                } else if now().time < deadline {
-                    require_turn(room, &parents, &key)?;
                 }
+                room.require_merged(&parents, key.server().into())?;
                 let senders = room.present().dummy_senders()?;
                 let unsigned = room.present().draft_dummy(senders, parents)?;
                 sign_and_admit(room, unsigned, &key).map(drop)
             };
             let mut summary = room.watch();
-            let adopted = summary.borrow().merges_adopted;
+            let turns_taken = summary.borrow().turns_taken;
             match room.run_admitted(Priority::Live, merge).await {
                 Err(JobError::Overloaded { retry_after, .. }) => {
-                    let next_merge = summary.wait_for(|it| it.merges_adopted != adopted);
-                    let _ = timeout(retry_after, next_merge).await;
+                    let next_turn = summary.wait_for(|it| it.turns_taken != turns_taken);
+                    let _ = timeout(retry_after, next_turn).await;
                 }
                 outcome => return outcome,
             }
@@ -145,50 +140,6 @@ impl Author {
         }
     }
 
-    /// Merges a room's ancient branches after a random delay. It begins again whenever a costly
-    /// merge resolves, since that may be another resident's.
-    pub async fn keep_merging_ancient_branches(self, room: RoomHandle) {
-        let longest = Duration::from_secs(self.rooms.context().settings.limits.ancient_merge_s);
-        let mut summary = room.watch();
-        while let Ok(round) =
-            summary.wait_for(|it| it.ancient_round.is_some()).await.map(|it| it.ancient_round)
-        {
-            let delay = ancient_merge_delay(longest, &mut rand::rng());
-            if timeout(delay, summary.wait_for(|it| it.ancient_round != round)).await.is_err()
-                && let Err(error) = self.merge_ancient_branches(&room, round).await
-            {
-                tracing::info!(room = %room.room_id(), %error, "cannot merge ancient branches");
-                sleep(longest).await;
-            }
-        }
-    }
-
-    async fn merge_ancient_branches(
-        &self,
-        room: &RoomHandle,
-        round: Option<u64>,
-    ) -> Result<(), JobError> {
-        room.keys().certify_own_key().await.map_err(uncertified)?;
-        let choose = |room: &mut LiveRoom| {
-            Ok((room.present().dummy_senders()?, room.present().parents_for_ancient_merge()?))
-        };
-        let (senders, parents) = room.run(Priority::Bulk, choose).await?;
-        while !senders.is_empty() && room.summary().ancient_round == round {
-            let (senders, parents, key) = (senders.clone(), parents.clone(), self.key.clone());
-            let merge = move |room: &mut LiveRoom| {
-                room.require_merged(&parents, key.server().into())?;
-                let unsigned = room.present().draft_dummy(senders, parents)?;
-                let event = sign_and_admit(room, unsigned, &key)?;
-                room.present().hold_back(&event, Duration::ZERO);
-                Ok(())
-            };
-            match room.run(Priority::Bulk, merge).await {
-                Err(JobError::Overloaded { retry_after, .. }) => sleep(retry_after).await,
-                outcome => return outcome,
-            }
-        }
-        Ok(())
-    }
 }
 
 /// Returns whether another dummy event may follow. None follows the merge of a distant state: each waits
@@ -243,26 +194,14 @@ async fn until_quiet(room: &RoomHandle) {
     }
 }
 
-/// Whether another resident's merge has made ours unnecessary, or most likely will. If every resident
-/// sent the merge that it had once chosen, each of those would make more of them wait and choose one.
-fn is_overtaken(room: &mut LiveRoom, is_heal: bool) -> Result<bool, JobError> {
+/// Whether another resident's merge has made ours unnecessary. If every resident sent the merge that it
+/// had once chosen, each of those would make more of them wait and choose one.
+fn is_overtaken(room: &mut LiveRoom, parents: &[EventId], is_heal: bool) -> Result<bool, JobError> {
     let mut present = room.present();
-    Ok(match is_heal {
-        true => !present.has_other_side(),
-        false => present.awaits_foreign_merge() && present.restrictions()?.is_empty(),
-    })
-}
-
-/// Refuses with a retry hint until other servers' large merges are done, and then ours is.
-fn require_turn(
-    room: &mut LiveRoom,
-    parents: &[EventId],
-    key: &SigningKey,
-) -> Result<(), JobError> {
-    match room.present().awaits_foreign_merge() {
-        true => Err(JobError::overloaded("another server's merge goes first")),
-        false => room.require_merged(parents, key.server().into()),
+    if is_heal {
+        return Ok(!present.has_other_side());
     }
+    parents.iter().try_fold(true, |are_merged, id| Ok(are_merged && present.has_merged(id)?))
 }
 
 async fn note_sender(room: &RoomHandle, has_sender: bool) {

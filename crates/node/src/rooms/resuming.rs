@@ -1,9 +1,9 @@
-//! The task that resumes a room's postponed events, and works out their merges beside the room.
+//! The task that works on the queue behind a room's door.
 
 use roomstate_federation::{now, sleep_until};
 use roomstate_protocol::Timers;
 
-use super::live::door::{Begun, resume_all};
+use super::live::door::work_on_queue;
 use super::{Priority, RoomHandle};
 
 /// Gives postponed events their turns and lets waiting ones expire, behind all live jobs.
@@ -14,18 +14,11 @@ pub async fn keep_resuming(room: RoomHandle) {
         tokio::select! {
             biased;
             _ = due.changed() => {}
-            () = sleep_until(time) => match room.run_admitted(Priority::Backlog, resume_all).await {
-                Ok(begun) => begun.into_iter().for_each(|it| room.spawn(finish(room.clone(), it))),
-                Err(_) => sleep_until(Some(now().time + Timers::DEFAULT.retry_hint)).await,
+            () = sleep_until(time) => {
+                if room.run_admitted(Priority::Backlog, work_on_queue).await.is_err() {
+                    sleep_until(Some(now().time + Timers::DEFAULT.retry_hint)).await;
+                }
             }
         }
-    }
-}
-
-async fn finish(room: RoomHandle, merge: Begun) {
-    let (mut adoption, mut priority) = (merge.work_out(room.room_id()).await, Priority::Live);
-    // After a failure the room is read from disk again, and its lanes are free.
-    while let Ok(Some(rest)) = room.run_admitted(priority, |room| adoption.go_on(room)).await {
-        (adoption, priority) = (rest, Priority::Backlog);
     }
 }

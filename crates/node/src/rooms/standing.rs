@@ -59,16 +59,14 @@ pub struct Summary {
     pub resolved: usize,
     /// Events that wait for ancestors.
     pub waiting: usize,
-    /// Those of them that only wait for their turn, as a costly merge or in their sender's budget.
+    /// Those of them that only wait for their turn, in the room's queue.
     pub postponed: usize,
     /// How many of our users seem to have been removed behind a gap.
     pub waiting_removals: usize,
     /// How many events have got their content after their redacted copy.
     pub made_whole: usize,
-    /// How many large merges have been worked out beside the room since it was read.
-    pub merges_adopted: u64,
-    /// While it has ancient branches to merge, a number that changes with each costly merge.
-    pub ancient_round: Option<u64>,
+    /// How many far states the room's queue has worked out since it was read.
+    pub turns_taken: u64,
     /// Whether a feed or a template has left a merge to a dummy event.
     pub wants_dummy_event: bool,
     /// Whether a feed has lately had too few heads for all forward extremities.

@@ -22,7 +22,7 @@ use super::{Syncing, TIMERS, log, missing, offer, whole_copies};
 use crate::intake::SCREENING_TIME;
 use crate::keys::Verified;
 use crate::rooms::{
-    Finding, MAX_NAMED, Preparation, RemovalNote, add_join_contact, add_sponsor, excuse_refusals,
+    Finding, MAX_NAMED, RemovalNote, add_join_contact, excuse_refusals,
     has_finding, is_in_room, note_finding, role_as_source,
 };
 use crate::{Delivery, JobError, LiveRoom, Priority, Source};
@@ -419,9 +419,8 @@ impl<'a> Driver<'a> {
 
     async fn compare(&self, lists_all: bool) -> Result<Answer, StepError> {
         let heads = self.theirs.heads.clone();
-        let (theirs, leader) = (self.theirs.log, self.leader.name.into());
+        let theirs = self.theirs.log;
         let compare = move |room: &mut LiveRoom| {
-            add_sponsor(room, &leader, &heads);
             // Postponed events are not in our log yet, so its digest says nothing of what we lack.
             let is_comparable = room.postponed().is_empty() || room.require_serving().is_err();
             Ok((
@@ -444,12 +443,8 @@ impl<'a> Driver<'a> {
     }
 
     async fn lacking(&self, ids: Vec<EventId>) -> Result<Vec<EventId>, JobError> {
-        let (priority, leader) = (priority(ids.len()), self.leader.name.into());
-        let filter = move |room: &mut LiveRoom| {
-            add_sponsor(room, &leader, &ids);
-            Ok(keep_lacking(room, ids))
-        };
-        self.sync.room.run(priority, filter).await
+        let priority = priority(ids.len());
+        self.sync.room.run(priority, move |room| Ok(keep_lacking(room, ids))).await
     }
 
     async fn request_transfer(&self) -> Result<Answer, JobError> {
@@ -542,16 +537,16 @@ impl<'a> Driver<'a> {
                 let slice = room.slice(slice);
                 insertion.insert_for(room, slice).map(|absent| (insertion, absent))
             };
-            let merges_adopted = room.summary().merges_adopted;
+            let turns_taken = room.summary().turns_taken;
             (insertion, absent) = room.run(priority, job).await?;
             // The lease must not run out because our own room is slow.
-            if insertion.inserted > before || insertion.preparation.is_some() {
+            if insertion.inserted > before || insertion.awaits_turn {
                 self.keeps_transfer(insertion.inserted - before);
             }
-            if insertion.preparation == Some(Preparation::Merging) {
+            if insertion.awaits_turn {
                 let mut summary = room.watch();
-                let adopted = summary.wait_for(|it| it.merges_adopted != merges_adopted);
-                let _ = tokio::time::timeout(TIMERS.retry_hint, adopted).await;
+                let turn = summary.wait_for(|it| it.turns_taken != turns_taken);
+                let _ = tokio::time::timeout(TIMERS.retry_hint, turn).await;
             }
             match (absent, by_id.checked_sub(1)) {
                 (None, _) => {}
@@ -678,8 +673,8 @@ struct Insertion {
     inserted: usize,
     /// The `origin_server_ts` of the last event that was new to the room.
     last_timestamp: Option<i64>,
-    /// What the next event still needed when the last slice ended.
-    preparation: Option<Preparation>,
+    /// Whether the last slice ended at an event that needs a turn in the room's queue.
+    awaits_turn: bool,
 }
 
 impl Insertion {
@@ -691,7 +686,7 @@ impl Insertion {
             unusable: HashSet::new(),
             inserted: 0,
             last_timestamp: None,
-            preparation: None,
+            awaits_turn: false,
         }
     }
 
@@ -709,7 +704,7 @@ impl Insertion {
         slice: Duration,
     ) -> Result<Option<EventId>, JobError> {
         let began = now().time;
-        self.preparation = None;
+        self.awaits_turn = false;
         while let Some(event) = self.events.pop_front() {
             let (id, timestamp, before) = (event.id(), event.origin_server_ts(), room.len());
             match self.delivery.first_unknown(room, &event) {
@@ -718,9 +713,9 @@ impl Insertion {
                     self.events.push_front(event);
                     return Ok(Some(absent));
                 }
-                None if let Some(left) = self.delivery.prepare(room, &event)? => {
+                None if self.delivery.must_wait_for(room, &event)? => {
                     self.events.push_front(event);
-                    self.preparation = Some(left);
+                    self.awaits_turn = true;
                     break;
                 }
                 None => match self.delivery.admit(room, event)? {

@@ -9,7 +9,7 @@ use roomstate_event::{EventId, MAX_PREV_EVENTS, SigningKey};
 use roomstate_federation::{ClientAddress, now, now_ms};
 use roomstate_protocol::admission::Sender;
 use roomstate_protocol::witness::{
-    COSTLY_FEED_MERGE, FeedMerges, Load, MAX_QUESTION_HEADS, Question, WitnessReply,
+    Load, MAX_QUESTION_HEADS, Question, WitnessReply,
 };
 use roomstate_protocol::{Backoff, Timers};
 use roomstate_room::Position;
@@ -21,9 +21,6 @@ use crate::rooms::{freshness_of, freshness_of_feed};
 use crate::{JobError, LiveRoom, Priority, RoomHandle};
 
 const MAX_WAITING_QUESTIONS: usize = 2048;
-/// Heads further back than this many events can make the conflict most of the room. Anybody may
-/// ask, so only one such question is taken at a time, last in the queue, and with a rest after it.
-const ANCIENT_EVENTS: usize = 200_000;
 /// Of how many of the newest events a witness counts those that the asked events lack.
 const BEHIND_WINDOW: usize = 1024;
 const SIGNATURES_KEPT: usize = 16;
@@ -54,7 +51,6 @@ pub struct Observation {
 enum Outcome {
     Observed(Observation),
     Unresolved,
-    Ancient,
 }
 
 impl Witness {
@@ -162,14 +158,19 @@ impl Witness {
         }
         let (mut changes, at, timers) = (room.watch(), Arc::new(at), Timers::DEFAULT);
         let waiting = async {
-            let mut priority = if is_for_feed { Priority::Feed } else { Priority::Join };
+            let priority = if is_for_feed { Priority::Feed } else { Priority::Join };
             let mut pauses = Backoff::new(&timers.witness.witness_looks);
             loop {
                 let (at, asker) = (at.clone(), payer.clone());
-                let job = move |room: &mut LiveRoom| match is_for_feed {
-                    _ if awaits_merge(room, &at, asker) => Ok(Outcome::Unresolved),
-                    true => try_to_observe_for_feed(room, &at, priority),
-                    false => try_to_observe(room, &at, priority),
+                let job = move |room: &mut LiveRoom| {
+                    if is_for_feed {
+                        // The feeder may have no user who can send dummy events.
+                        room.present().note_feed();
+                    }
+                    match awaits_merge(room, &at, asker) {
+                        true => Ok(Outcome::Unresolved),
+                        false => try_to_observe(room, &at),
+                    }
                 };
                 let outcome = match payer.clone() {
                     Some(payer) => room.run_as(payer, priority, job).await,
@@ -182,7 +183,6 @@ impl Witness {
                         let (changed, ()) = tokio::join!(changes.changed(), sleep(pause));
                         changed.map_err(JobError::unavailable)?;
                     }
-                    Outcome::Ancient => priority = self.take_ancient_turn()?,
                 }
             }
         };
@@ -190,55 +190,18 @@ impl Witness {
         outcome.map_err(|_| JobError::unavailable("those events are not resolved here"))?
     }
 
-    fn take_ancient_turn(&self) -> Result<Priority, JobError> {
-        let taken = self.0.load.lock().take_ancient_question(now().time, &Timers::DEFAULT);
-        taken.map(|()| Priority::Bulk).map_err(|retry_after| {
-            let reason = "merges that reach so far back are over their budget".into();
-            JobError::Overloaded { reason, retry_after }
-        })
-    }
 }
 
-/// Whether the state after these heads has yet to be worked out beside the room.
+/// Whether the state after these heads has yet to have its turn in the room's queue.
 fn awaits_merge(room: &mut LiveRoom, at: &At, asker: Option<Sender>) -> bool {
     let asker = asker.unwrap_or_else(|| room.context.settings.name.as_str().into());
     matches!(at, At::Heads(heads) if matches!(room.require_merged(heads, asker), Err(JobError::Overloaded { .. })))
 }
 
-fn try_to_observe_for_feed(
-    room: &mut LiveRoom,
-    at: &At,
-    priority: Priority,
-) -> Result<Outcome, JobError> {
-    // The feeder may have no user who can send dummy events.
-    room.present().note_feed();
-    let began = now().time;
-    let is_large = matches!(at, At::Heads(heads) if heads.iter().all(|id| room.position(id).is_some())
-        && !room.is_costly(heads)?
-        && room.is_merge_above(heads, COSTLY_FEED_MERGE)?);
-    if !is_large {
-        return try_to_observe(room, at, priority);
-    }
-    if let Some(retry_after) = room.slot::<FeedMerges>().0.wait(began, &Timers::DEFAULT) {
-        let reason = "large merges for feeds are over their budget".into();
-        return Err(JobError::Overloaded { reason, retry_after });
-    }
-    let outcome = try_to_observe(room, at, priority);
-    room.slot::<FeedMerges>().0.charge(began, now().since(began));
-    outcome
-}
-
-fn try_to_observe(room: &mut LiveRoom, at: &At, priority: Priority) -> Result<Outcome, JobError> {
+fn try_to_observe(room: &mut LiveRoom, at: &At) -> Result<Outcome, JobError> {
     room.require_may_witness()?;
     let positions: Option<Vec<_>> = at.events().iter().map(|id| room.position(id)).collect();
     let Some(positions) = positions else { return Ok(Outcome::Unresolved) };
-    // A new event on an ancient parent has a new position, and costs just as much.
-    let is_ancient = matches!(at, At::Heads(_))
-        && (positions.iter().any(|&position| position + ANCIENT_EVENTS < room.end())
-            || room.is_costly(at.events())?);
-    if is_ancient && priority != Priority::Bulk {
-        return Ok(Outcome::Ancient);
-    }
     Ok(Outcome::Observed(Observation {
         statement: room.statement(at)?,
         freshness: match at {

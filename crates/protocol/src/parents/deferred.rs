@@ -1,4 +1,4 @@
-//! Far branches, and when to merge them.
+//! Far branches, and when to merge them (rule 6).
 //!
 //! Every server must replay every merge. If each new event merged all forward extremities, then for
 //! some seconds after a heal each would be a large merge of a new shape, and they would come faster
@@ -21,10 +21,6 @@ pub(super) enum Reason {
     OtherSide,
     /// It lags, and is merged together with others that do.
     Lagging,
-    /// Merging it would cost as much as the whole room. Anybody can make such a branch, and every
-    /// server would merge it at the same time, each in a shape of its own. So no user's event does,
-    /// unless a restriction is at stake. One resident's dummy event does.
-    Ancient,
 }
 
 /// The forward extremities that are left for later.
@@ -39,8 +35,6 @@ pub(super) struct Deferred {
     lagging_since: Option<Time>,
     /// Until when a backlog is expected, or when the last one ended.
     backlog_until: Time,
-    /// Until when another server's merge is expected to resolve.
-    foreign_merge_until: Time,
     /// When somebody last merged a far branch, or was given the parents to do so.
     merged_at: Time,
     /// This server's own quiet period.
@@ -56,7 +50,6 @@ impl Deferred {
             other_side_from: None,
             lagging_since: None,
             backlog_until: Time::ZERO,
-            foreign_merge_until: Time::ZERO,
             merged_at: Time::ZERO,
             quiet_period: random.random_range(timers.parents.merge_quiet_period.clone()),
             random,
@@ -67,7 +60,6 @@ impl Deferred {
         match reason {
             Reason::Lagging => _ = self.lagging_since.get_or_insert(now),
             Reason::OtherSide => oldest = oldest.min(self.other_side_from.unwrap_or(oldest)),
-            Reason::Ancient => {}
         }
         self.tips.insert(tip, (reason, oldest));
     }
@@ -76,13 +68,8 @@ impl Deferred {
         self.tips.contains_key(&tip)
     }
 
-    /// Whether a tip is left for later because it brings much, or costs much.
-    pub fn is_large(&self, tip: Position) -> bool {
-        self.tips.get(&tip).is_some_and(|(reason, _)| *reason != Reason::Lagging)
-    }
-
-    pub fn is_ancient(&self, tip: Position) -> bool {
-        self.tips.get(&tip).is_some_and(|(reason, _)| *reason == Reason::Ancient)
+    pub fn is_other_side(&self, tip: Position) -> bool {
+        self.tips.get(&tip).is_some_and(|(reason, _)| *reason == Reason::OtherSide)
     }
 
     pub fn is_empty(&self) -> bool {
@@ -91,10 +78,6 @@ impl Deferred {
 
     pub fn has_other_side(&self) -> bool {
         self.because(Reason::OtherSide).next().is_some()
-    }
-
-    pub fn has_ancient(&self) -> bool {
-        self.because(Reason::Ancient).next().is_some()
     }
 
     /// The tips that are deferred for this reason, oldest first.
@@ -136,27 +119,6 @@ impl Deferred {
             self.random.random_range(self.timers.parents.merge_quiet_period.clone());
     }
 
-    pub fn expect_merge(&mut self, now: Time) {
-        self.foreign_merge_until = now + self.timers.parents.foreign_merge;
-    }
-
-    pub fn awaits_foreign_merge(&self, now: Time) -> bool {
-        now < self.foreign_merge_until
-    }
-
-    /// Whether another server's large merge is being worked out, or was within a quiet period.
-    pub fn expects_merge(&self, now: Time) -> bool {
-        self.foreign_merge_until > Time::ZERO && now < self.foreign_merge_until + self.quiet_period
-    }
-
-    /// Whether a backlog is arriving, or has just done so and another server's large merge is being
-    /// worked out. Anybody can send one such merge after another, so they do not count for long.
-    pub fn is_healing(&self, now: Time) -> bool {
-        let merging_until =
-            self.foreign_merge_until.min(self.backlog_until + self.timers.parents.longest_deferral);
-        now < self.backlog_until.max(merging_until)
-    }
-
     pub fn note_backlog(&mut self, now: Time, more: bool) {
         self.backlog_until = if more { now + self.timers.parents.backlog_silence } else { now };
     }
@@ -165,34 +127,25 @@ impl Deferred {
         now < self.backlog_until
     }
 
-    /// The tips that a merge takes in now, oldest first.
-    pub fn mergeable(&self) -> impl Iterator<Item = Position> {
-        self.mergeable_with_details().map(|(tip, _)| tip)
-    }
-
     /// When new events should begin to merge the far branches.
     ///
     /// Each kind has a deadline of its own. Anybody can keep up a supply of old lagging branches,
     /// and by their age every ban in a backlog would be overdue as soon as it arrived.
     pub fn due_at(&self, arrivals: &Arrivals, restrictions: &[Position]) -> Option<Time> {
-        let tips = |is_other_side: bool| {
-            let tips = self.mergeable_with_details();
-            let tips = tips
-                .filter(move |(_, (reason, _))| (*reason == Reason::OtherSide) == is_other_side);
-            arrivals_of(arrivals, tips.map(|(tip, (_, oldest))| (oldest, tip)))
+        let tips = |wanted: Reason| {
+            let tips = self.tips.iter().filter(move |(_, (reason, _))| *reason == wanted);
+            arrivals_of(arrivals, tips.map(|(&tip, &(_, oldest))| (oldest, tip)))
         };
-        let busy_until = self.backlog_until.max(self.foreign_merge_until);
-        let after_lull = |newest: Time| {
-            (newest.max(self.backlog_until).max(self.merged_at) + self.quiet_period).max(busy_until)
-        };
+        let after_lull =
+            |newest: Time| newest.max(self.backlog_until).max(self.merged_at) + self.quiet_period;
         let deadline =
             |oldest: Time| oldest + self.timers.parents.longest_deferral + self.quiet_period;
 
-        let other_side = tips(true).map(|(oldest, _)| oldest.max(busy_until).min(deadline(oldest)));
+        let other_side = tips(Reason::OtherSide).map(|(oldest, _)| oldest.max(self.backlog_until).min(deadline(oldest)));
         let restrictions = arrivals_of(arrivals, restrictions.iter().map(|&it| (it, it)));
         let restricting =
             restrictions.map(|(oldest, newest)| after_lull(newest).min(deadline(oldest)));
-        let lagging = tips(false).map(|(oldest, newest)| {
+        let lagging = tips(Reason::Lagging).map(|(oldest, newest)| {
             after_lull(newest).min(deadline(oldest).max(self.series_pause() + self.quiet_period))
         });
         [other_side, restricting, lagging].into_iter().flatten().min()
@@ -207,13 +160,8 @@ impl Deferred {
         let Some(since) = self.lagging_since.filter(|_| !longest.is_zero()) else {
             return Time::ZERO;
         };
-        let after_merges = self.merged_at.min(since + longest).max(self.foreign_merge_until);
+        let after_merges = self.merged_at.min(since + longest);
         after_merges.max(self.backlog_until.min(since + 2 * longest))
-    }
-
-    fn mergeable_with_details(&self) -> impl Iterator<Item = (Position, (Reason, Position))> {
-        let tips = self.tips.iter().map(|(tip, details)| (*tip, *details));
-        tips.filter(|(_, (reason, _))| *reason != Reason::Ancient)
     }
 }
 

@@ -35,15 +35,12 @@ impl Parents {
     }
 
     /// The forward extremities that `heads` leave out and that could be heads too, oldest first. Half a
-    /// backlog cannot, nor anything whose merge costs as much as the whole room.
+    /// backlog cannot.
     pub fn left_out(&self, now: Time, room: &impl Graph, heads: &[Position]) -> Vec<Position> {
-        let must_wait = |tip| match self.is_amid_backlog(now) {
-            true => self.deferred.is_large(tip),
-            false => self.deferred.is_ancient(tip),
-        };
+        let must_wait = |tip| self.is_amid_backlog(now) && self.deferred.is_other_side(tip);
         let mut tips = room.forward_extremities();
         tips.retain(|&tip| {
-            !heads.contains(&tip) && !must_wait(tip) && !self.held_back.contains(tip)
+            !heads.contains(&tip) && !must_wait(tip) && !self.merge_budget.excludes(tip)
         });
         tips
     }

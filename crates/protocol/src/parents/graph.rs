@@ -22,10 +22,6 @@ pub trait Graph {
     /// An event's `origin_server_ts`.
     fn timestamp(&self, event: Position) -> i64;
 
-    /// Whether the state after an event is so far from that after `present` that merging the two costs
-    /// as much as the room.
-    fn is_ancient(&mut self, event: Position, present: Position) -> bool;
-
     /// Replays `candidates` over the state after `parents`, in Matrix's power order, and returns
     /// those that pass. `merged` holds the parents and their ancestors.
     fn replay(

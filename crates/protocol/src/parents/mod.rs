@@ -1,30 +1,22 @@
 //! Which events a server builds on, so that no fork and no flood can undo a ban.
 //!
-//! [`Parents`] keeps a room's *chosen parents*. Three rules govern them:
-//!
-//! 1. A new choice may drop only events that arrived lately, and never a ban, a kick, an ACL, a join
-//!    rule or power levels. Within that limit the heaviest branch leads, and far branches wait.
-//! 2. Events of those five kinds that the parents lack are replayed over the parents' state. Those
-//!    that pass are the *restrictions*, and are in force although they are not merged.
-//! 3. Free slots go to restrictions, then to our own last event, then to origins in turn.
-//!
-//! A user's event also descends from our own earlier events, wherever the choice has left those.
-//! The parents of a new event, of a member's feed and of a join template are all made from that
-//! choice. `docs/protocol/present-state.md` has the reasons.
+//! [`Parents`] keeps a room's *chosen parents*. The parents of a new event, of a member's feed and of
+//! a join template are all made from that choice. The numbers in this module are those of the rules
+//! in `docs/protocol/present-state.md`.
 
 mod arrivals;
 mod comparison;
 mod deferred;
 mod feeds;
 mod graph;
-mod held_back;
+mod merge_budget;
 pub mod model;
 mod order;
 mod templates;
 #[cfg(test)]
 mod tests;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use roomstate_event::{MAX_PREV_EVENTS, server_of};
@@ -35,10 +27,11 @@ use self::comparison::{Branch, Comparison, Reach, Tips};
 use self::deferred::{Deferred, Reason};
 use self::feeds::LastHeads;
 pub use self::graph::{Ancestors, Effect, Graph, Position};
-use self::held_back::HeldBack;
+use self::merge_budget::MergeBudget;
 use self::order::{origins_in_turn, senders_in_turn};
 pub use self::templates::Joiner;
 use self::templates::Templates;
+use crate::admission::Sender;
 use crate::{Now, Random, Time, Timers};
 
 /// The most parents that are chosen. A new event has four more slots, so a restriction finds one
@@ -48,8 +41,6 @@ pub const MAX_CHOSEN: usize = 16;
 const BUSY: usize = 4;
 /// So many of our own events go before restrictions: a user's last, and a dummy event made beside it.
 const FIRST_OWN: usize = 2;
-/// A backlog that brings fewer events a second is not waited for. Overloaded machines have taken in 400.
-const HEALING_RATE: u128 = 256;
 
 /// One room's chosen parents on one server.
 #[derive(Debug)]
@@ -66,18 +57,14 @@ pub struct Parents {
     changes: u64,
     /// The events that could be restrictions, and are not merged.
     restricting: Vec<Position>,
-    /// When each of those arrived, if that was in this run.
-    restricting_since: BTreeMap<Position, Time>,
+    /// The events before this position were here when the server started.
+    first_of_run: Position,
     last_restricting: Option<Position>,
     /// Our own last events, newest first, without those that another of them cites.
     own: VecDeque<Position>,
     /// Whether a merge of part of the present backlog could wait no longer.
     has_merged_amid_backlog: bool,
-    /// When a backlog was last announced, by both clocks.
-    backlog_announced: Option<Now>,
-    held_back: HeldBack,
-    /// How many costly merges have been held back in this run.
-    costly_merges: u64,
+    merge_budget: MergeBudget,
     has_dummy_events: bool,
     wants_dummy_event: bool,
     arrivals: Arrivals,
@@ -92,8 +79,6 @@ enum Far<'a> {
     None,
     /// Our own events, and then these.
     Own(&'a [Position]),
-    /// Our own events, restrictions, and the other side of a partition.
-    Urgent,
     All,
 }
 
@@ -137,13 +122,11 @@ impl Parents {
             observed: room.end(),
             changes: 0,
             restricting,
-            restricting_since: BTreeMap::new(),
+            first_of_run: room.end(),
             last_restricting: None,
             own,
             has_merged_amid_backlog: false,
-            backlog_announced: None,
-            held_back: HeldBack::default(),
-            costly_merges: 0,
+            merge_budget: MergeBudget::new(timers),
             has_dummy_events: false,
             wants_dummy_event: false,
             arrivals: Arrivals::new(now, room.end()),
@@ -156,7 +139,7 @@ impl Parents {
     /// Takes note of the events that have arrived. All methods that take the room do this first.
     pub fn observe(&mut self, now: Time, room: &impl Graph) {
         self.arrivals.settle(now, self.timers.parents.settling);
-        if self.held_back.release(now) {
+        if self.merge_budget.end_if_calm(now) {
             self.last_choice = None;
         }
         if self.observed == room.end() {
@@ -168,7 +151,6 @@ impl Parents {
             self.changes += u64::from(matches!(effect, Effect::Restricts | Effect::SetsState));
             if effect == Effect::Restricts {
                 self.restricting.push(event);
-                self.restricting_since.insert(event, now);
                 self.last_restricting = Some(event);
                 self.templates.note_restriction();
             }
@@ -177,7 +159,7 @@ impl Parents {
                 self.own.push_front(event);
                 self.own.truncate(MAX_CHOSEN);
             } else {
-                self.held_back.note(room, &self.merged, event);
+                self.merge_budget.note(room, &self.merged, event);
             }
         }
     }
@@ -249,9 +231,9 @@ impl Parents {
         self.chosen.len() >= BUSY
     }
 
-    /// Whether the last choice left a far branch or a costly merge for later.
+    /// Whether the last choice left a far branch for later, or an event is excluded.
     pub fn has_deferred(&self) -> bool {
-        !self.deferred.is_empty() || !self.held_back.is_empty()
+        !self.deferred.is_empty() || !self.merge_budget.is_empty()
     }
 
     /// Whether the last choice left the other side of a partition for later.
@@ -290,7 +272,7 @@ impl Parents {
         let mut is_crowded = false;
         for event in extremities {
             if !self.merged.contains(event) && !self.deferred.contains(event) {
-                is_crowded |= !self.defer_if_far(now, room, &comparison, event, [branch, choice]);
+                is_crowded |= !self.defer_if_far(now, &comparison, event, [branch, choice]);
             }
         }
         self.last_choice = Some(Choice {
@@ -303,18 +285,16 @@ impl Parents {
         });
     }
 
-    /// The forward extremities, oldest first. Those that are held back give way to the parents that are
-    /// not. An old parent stays hidden, since the merge above it is what takes it in.
+    /// The forward extremities, oldest first. Those that are excluded give way to their parents that
+    /// are not (rule 13).
     fn extremities(&self, room: &impl Graph) -> Vec<Position> {
         let mut extremities = room.forward_extremities();
-        if self.held_back.is_empty() {
+        if self.merge_budget.is_empty() {
             return extremities;
         }
-        extremities.retain(|&event| !self.held_back.contains(event));
-        let counts = |&(event, was_held_back): &(Position, bool)| {
-            (was_held_back || event + NEAR > room.end()) && room.effect(event) != Effect::Rejected
-        };
-        extremities.extend(self.held_back.uncovered().filter(counts).map(|(event, _)| event));
+        extremities.retain(|&event| !self.merge_budget.excludes(event));
+        let is_accepted = |&event: &Position| room.effect(event) != Effect::Rejected;
+        extremities.extend(self.merge_budget.stand_ins().filter(is_accepted));
         extremities.sort_unstable();
         extremities.dedup();
         extremities
@@ -328,7 +308,7 @@ impl Parents {
     fn could_merge(&self, event: Position) -> bool {
         !self.merged.contains(event)
             && !self.deferred.contains(event)
-            && !self.held_back.contains(event)
+            && !self.merge_budget.excludes(event)
     }
 
     /// The candidates for free slots: restrictions, our own last event, and then the others.
@@ -396,9 +376,8 @@ impl Parents {
         }
         self.chosen = comparison.events(choice);
         self.merged.add(&self.chosen, |event| room.prev_events(event));
-        self.held_back.forget_merged(room, &self.merged);
+        self.merge_budget.forget_merged(room, &self.merged);
         self.restricting.retain(|&event| !self.merged.contains(event));
-        self.restricting_since.retain(|&event, _| !self.merged.contains(event));
         is_far
     }
 
@@ -406,17 +385,14 @@ impl Parents {
     fn defer_if_far(
         &mut self,
         now: Time,
-        room: &mut impl Graph,
         comparison: &Comparison,
         event: Position,
         [branch, choice]: [Tips; 2],
     ) -> bool {
         let Some(tip) = comparison.tip(event) else { return false };
-        let present = self.chosen.last().copied().unwrap_or(event);
         let reason = match comparison.branch(tip, branch) {
             Branch::Near => return false,
             Branch::OtherSide => Reason::OtherSide,
-            Branch::Lagging if room.is_ancient(event, present) => Reason::Ancient,
             Branch::Lagging => Reason::Lagging,
         };
         let oldest = comparison.oldest_added(tip, choice).unwrap_or(event);
@@ -428,17 +404,16 @@ impl Parents {
 /// The parents of new events.
 impl Parents {
     /// The `prev_events` for a new event of one of our users. It merges far branches when that is
-    /// due. The other side of a large room's partition takes a second to merge, so that is left to
-    /// a dummy event, for which nobody waits, unless a restriction can wait no longer.
+    /// due. A large room leaves that to a dummy event, unless a restriction can wait no longer (rule 7).
     ///
     /// Our own events never wait. One that was concurrent with an acknowledged one could undo it.
     pub fn for_event(&mut self, now: Time, room: &mut impl Graph) -> Vec<Position> {
         self.choose(now, room);
         if self.has_overdue_restriction(now, room) {
-            return self.for_due_merge(now, room);
+            return self.for_merge(now, room);
         } else if self.is_merge_due(now, room, Duration::ZERO) {
-            if !(self.has_dummy_events && self.has_other_side()) {
-                return self.for_due_merge(now, room);
+            if !self.has_dummy_events {
+                return self.for_merge(now, room);
             }
             self.wants_dummy_event = true;
         }
@@ -448,33 +423,18 @@ impl Parents {
     /// The same if no merge were due. Asking for these puts none off.
     pub fn without_due_merge(&mut self, now: Time, room: &mut impl Graph) -> Vec<Position> {
         self.choose(now, room);
-        let brings_much = self.unmerged_own().any(|event| self.deferred.is_large(event));
+        let brings_much = self.unmerged_own().any(|event| self.deferred.is_other_side(event));
         self.has_merged_amid_backlog |= brings_much && self.is_amid_backlog(now);
         let far = if self.unmerged_own().next().is_some() { Far::Own(&[]) } else { Far::None };
         self.extend(room, MAX_PREV_EVENTS, far)
     }
 
-    /// The `prev_events` for a user's restriction. It merges overdue ones even amid a heal, since it
-    /// could undo them by taking their sender's power.
-    pub fn for_restriction(&mut self, now: Time, room: &mut impl Graph) -> Vec<Position> {
-        self.choose(now, room);
-        match self.is_overdue(now, &self.restrictions(room)) {
-            true => self.for_due_merge(now, room),
-            false => self.for_event(now, room),
-        }
-    }
-
-    /// The `prev_events` for a new event that merges the far branches, whether or not that is due.
-    pub fn for_merge(&mut self, now: Time, room: &mut impl Graph) -> Vec<Position> {
-        self.merge(now, room, Far::All)
-    }
-
     /// The forward extremities that are worth merging out of turn, oldest first. Half a backlog is not,
     /// since its rest would still lack all that is ours.
     pub fn mergeable(&self, now: Time, room: &impl Graph) -> Vec<Position> {
-        let is_backlog = |tip| self.is_amid_backlog(now) && self.deferred.is_large(tip);
+        let is_backlog = |tip| self.is_amid_backlog(now) && self.deferred.is_other_side(tip);
         let mut tips = room.forward_extremities();
-        tips.retain(|&tip| !is_backlog(tip) && !self.held_back.contains(tip));
+        tips.retain(|&tip| !is_backlog(tip) && !self.merge_budget.excludes(tip));
         tips
     }
 
@@ -491,14 +451,8 @@ impl Parents {
         self.extend(room, MAX_PREV_EVENTS, Far::Own(&tips))
     }
 
-    /// While other servers' large merges are waiting to be worked out, ours leaves the lagging
-    /// branches out. They would make it one more large merge, and the queue would never empty.
-    fn for_due_merge(&mut self, now: Time, room: &mut impl Graph) -> Vec<Position> {
-        let far = if self.deferred.expects_merge(now) { Far::Urgent } else { Far::All };
-        self.merge(now, room, far)
-    }
-
-    fn merge(&mut self, now: Time, room: &mut impl Graph, far: Far) -> Vec<Position> {
+    /// The `prev_events` for a new event that merges the far branches, whether or not that is due.
+    pub fn for_merge(&mut self, now: Time, room: &mut impl Graph) -> Vec<Position> {
         self.choose(now, room);
         self.has_merged_amid_backlog = self.is_amid_backlog(now);
         // One merge is enough for lagging branches. But these parents may never be used, and a
@@ -506,7 +460,7 @@ impl Parents {
         if self.restrictions(room).is_empty() {
             self.deferred.note_merge(now);
         }
-        self.extend(room, MAX_PREV_EVENTS, far)
+        self.extend(room, MAX_PREV_EVENTS, Far::All)
     }
 
     /// Says whether this server sends a dummy event when one is [wanted](Self::wants_dummy_event).
@@ -533,21 +487,7 @@ impl Parents {
             self.has_merged_amid_backlog = true;
             self.choose_anew(now, room);
         }
-        self.is_merge_due(now, room, Duration::ZERO).then(|| self.for_due_merge(now, room))
-    }
-
-    /// The `prev_events` for a dummy event that merges ancient branches.
-    pub fn for_ancient_merge(&mut self, now: Time, room: &mut impl Graph) -> Vec<Position> {
-        self.choose(now, room);
-        let ancient =
-            origins_in_turn(room, &Vec::from_iter(self.deferred.because(Reason::Ancient)));
-        let comparison = self.compare(room, &ancient);
-        comparison.events(comparison.fill(comparison.fewest_parents(), &ancient, MAX_PREV_EVENTS))
-    }
-
-    /// If the last choice left an ancient branch: how many costly merges have been held back.
-    pub fn ancient_round(&self) -> Option<u64> {
-        self.deferred.has_ancient().then_some(self.costly_merges)
+        self.is_merge_due(now, room, Duration::ZERO).then(|| self.for_merge(now, room))
     }
 
     /// The heads of a member's feed, which leave one slot for the member's own last event. They
@@ -580,59 +520,43 @@ impl Parents {
     /// before they are merged, oldest first. The other side of a partition comes with its merge.
     pub fn unmerged(&self, room: &impl Graph, heads: &[Position]) -> Vec<Position> {
         let mut tips = room.forward_extremities();
-        tips.retain(|&tip| !self.deferred.is_large(tip) && !self.held_back.is_merge(tip));
+        tips.retain(|&tip| !self.deferred.is_other_side(tip) && !self.merge_budget.is_unpaid(tip));
         tips.retain(|tip| !heads.contains(tip));
         tips
     }
 
-    /// Keeps new events off costly merges, for which other servers may have had no turn yet, and off
-    /// all that descends from them. It must be called before the next choice.
-    pub fn hold_back(&mut self, now: Time, room: &impl Graph, merges: &[Position]) {
-        self.hold_back_for(now, room, merges, self.timers.parents.costly_deferral);
-    }
-
-    /// Does that for `at_least` so long, if that is longer than usual. With zero, it ends early if
-    /// costly merges are few and no more come, as after a heal: all have had time for those by then.
-    pub fn hold_back_for(
+    /// Charges `origin` for its event that has just arrived, and that counts as `weight` far ones. Even
+    /// with zero, an [excluded](Self::excludes) event pays for its ancestors (rules 13 and 14).
+    pub fn charge_merge_budget(
         &mut self,
         now: Time,
         room: &impl Graph,
-        merges: &[Position],
-        at_least: Duration,
+        event: Position,
+        origin: &Sender,
+        weight: u32,
     ) {
         self.observe(now, room);
-        self.costly_merges += merges.len() as u64;
-        let unmerged = merges.iter().copied().filter(|&merge| !self.merged.contains(merge));
-        let until = now + self.timers.parents.costly_deferral.max(at_least);
-        for merge in unmerged.clone() {
-            self.held_back.insert(merge, until);
-            let for_all = self.timers.parents.turn_for_costly_merge * self.held_back.len() as u32;
-            self.held_back.expect_work(if at_least.is_zero() { now + for_all } else { until });
+        if !is_own(room, event, &self.own_name) {
+            self.merge_budget.charge(now, (room, &self.merged), event, origin, weight);
         }
-        self.held_back.retrace(room, &self.merged, unmerged.min().unwrap_or(room.end()));
-        // Our dummy event for an ancient branch is held back too. Its parents stand in for it.
-        let stand_ins = |&event: &Position| match room.effect(event) {
-            Effect::Message if self.held_back.is_merge(event) => room.prev_events(event).collect(),
-            _ => vec![event],
-        };
-        let own = self.own.iter().flat_map(stand_ins);
-        self.own = own.filter(|&it| is_own(room, it, &self.own_name)).take(MAX_CHOSEN).collect();
     }
 
-    /// The merges that are [held back](Self::hold_back), which must be so after a restart too.
-    pub fn held_back(&self) -> Vec<Position> {
-        self.held_back.merges().collect()
+    /// Whether new events keep off an event, since it is or descends from a far one that is unpaid.
+    pub fn excludes(&mut self, now: Time, room: &impl Graph, event: Position) -> bool {
+        if !self.merge_budget.is_empty() {
+            self.observe(now, room);
+        }
+        self.merge_budget.excludes(event)
     }
 
-    /// Says that another server's large merge has arrived, and is not resolved yet. It most likely
-    /// takes in the far branches, so ours can wait.
-    pub fn expect_merge(&mut self, now: Time) {
-        self.deferred.expect_merge(now);
+    /// The far events that are unpaid, which must [stay so](Self::restore_unpaid) after a restart.
+    pub fn unpaid(&self) -> Vec<Position> {
+        self.merge_budget.unpaid().collect()
     }
 
-    /// Whether such a merge is still [expected](Self::expect_merge).
-    pub fn awaits_foreign_merge(&self, now: Time) -> bool {
-        self.deferred.awaits_foreign_merge(now)
+    /// Goes on from the far events that were unpaid in an earlier run.
+    pub fn restore_unpaid(&mut self, now: Time, room: &impl Graph, events: &[Position]) {
+        self.merge_budget.exclude(now, (room, &self.merged), events.iter().map(|&it| (it, 1)));
     }
 
     /// Says that many events are about to arrive at once.
@@ -640,7 +564,6 @@ impl Parents {
         if !self.is_amid_backlog(now.time) {
             self.keep_pre_heal_parents(now, room);
         }
-        self.backlog_announced = Some(now);
         self.note_backlog(now.time, true);
     }
 
@@ -659,57 +582,19 @@ impl Parents {
         let restrictions = self.restrictions(room);
         let due_at = self.deferred.due_at(&self.arrivals, &restrictions);
         due_at.is_some_and(|due_at| now >= due_at + since)
-            && !self.is_healing(now, room, &restrictions)
     }
 
-    /// Whether a large room is still taking in a backlog with these restrictions, or another
-    /// server's merge of it. No merge is due then, and new events stay on our side.
-    ///
-    /// Otherwise each resident would merge the part that it has so far, and working out all those
-    /// merges would keep the backlog from ever ending. Anybody can claim to have one, so it counts only
-    /// while events do come in bulk, and with restrictions in force, which only moderators can make.
-    fn is_healing(&self, now: Time, room: &impl Graph, restrictions: &[Position]) -> bool {
-        if !(self.has_dummy_events && self.deferred.is_healing(now)) {
-            return false;
-        }
-        let with_age =
-            |event: &Position| Some((*event, now.since(*self.restricting_since.get(event)?)));
-        let Some((first, span)) = restrictions.iter().min().and_then(with_age) else {
-            return false;
-        };
-        let brought = self.made_before(now - span, room, restrictions);
-        let pause = brought.iter().max().and_then(with_age);
-        brought.len() > MAX_PREV_EVENTS
-            && pause.is_some_and(|(_, pause)| pause < self.timers.parents.longest_deferral)
-            && span < self.timers.parents.longest_heal
-            && 1000 * (room.end() - first) as u128 >= HEALING_RATE * span.as_millis()
-    }
-
-    /// The `events` that can be part of a backlog which was arriving at `time`. If later ones counted,
-    /// any member could make a heal out of its own flood and the bans with which a moderator answers.
-    fn made_before(&self, time: Time, room: &impl Graph, events: &[Position]) -> Vec<Position> {
-        let Some(clocks) = self.backlog_announced else { return Vec::new() };
-        let [after, before] =
-            [time.since(clocks.time), clocks.since(time)].map(|it| it.as_millis() as i64);
-        let unix_ms = clocks.unix_ms + after - before;
-        events.iter().copied().filter(|&event| room.timestamp(event) <= unix_ms).collect()
-    }
-
+    /// Whether a restriction must be merged now, whatever else is going on (rule 8).
     fn has_overdue_restriction(&self, now: Time, room: &mut impl Graph) -> bool {
-        let restrictions = self.restrictions(room);
-        self.is_overdue(now, &restrictions) && !self.is_healing(now, room, &restrictions)
-    }
-
-    fn is_overdue(&self, now: Time, restrictions: &[Position]) -> bool {
         let longest = self.timers.parents.longest_unmerged_restriction;
-        restrictions.iter().min().is_some_and(|&oldest| {
+        self.restrictions(room).into_iter().min().is_some_and(|oldest| {
             self.is_from_earlier_run(oldest) || now.since(self.arrivals.of(oldest)) >= longest
         })
     }
 
     /// Whether an unmerged restriction was here at the start, and so may have waited for any time.
     fn is_from_earlier_run(&self, restriction: Position) -> bool {
-        !self.restricting_since.contains_key(&restriction)
+        restriction < self.first_of_run
     }
 
     /// The last choice, with further events in the slots that it leaves free.
@@ -730,7 +615,7 @@ impl Parents {
         let candidates = [&far[..], &near].concat();
         let comparison = match taken {
             Far::None | Far::Own(_) => self.compare_near(room, &self.chosen, &candidates),
-            Far::Urgent | Far::All => self.compare(room, &candidates),
+            Far::All => self.compare(room, &candidates),
         };
         near.retain(|&event| comparison.is_near(event, comparison.parents));
         let kept = if merges { comparison.fewest_parents() } else { comparison.parents };
@@ -759,9 +644,7 @@ impl Parents {
             let after_own = far.len().min(FIRST_OWN);
             far.splice(after_own..after_own, senders_in_turn(room, restrictions.to_vec()));
             far.extend(self.deferred.because(Reason::OtherSide).take(1));
-        }
-        if taken == Far::All {
-            let lagging = origins_in_turn(room, &Vec::from_iter(self.deferred.mergeable()));
+            let lagging = origins_in_turn(room, &Vec::from_iter(self.deferred.because(Reason::Lagging)));
             far.extend(lagging.into_iter().take(MAX_PREV_EVENTS));
         }
         // Each further parent on our own branch would take the place of a far one.

@@ -22,8 +22,6 @@ pub struct ModelEvent {
 pub struct Model {
     events: Vec<ModelEvent>,
     extremities: BTreeSet<Position>,
-    /// The events whose states count as ancient.
-    pub ancient: BTreeSet<Position>,
     /// The events that restrict, but fail in the replay. All others are in force.
     pub overruled: BTreeSet<Position>,
 }
@@ -40,7 +38,7 @@ impl Default for Model {
     fn default() -> Self {
         let events = vec![ModelEvent::message(&[])];
         let extremities = BTreeSet::from([Position::FIRST]);
-        Self { events, extremities, ancient: BTreeSet::new(), overruled: BTreeSet::new() }
+        Self { events, extremities, overruled: BTreeSet::new() }
     }
 }
 
@@ -83,10 +81,6 @@ impl Graph for Model {
 
     fn timestamp(&self, event: Position) -> i64 {
         self.events[event.index()].timestamp
-    }
-
-    fn is_ancient(&mut self, event: Position, _: Position) -> bool {
-        self.ancient.contains(&event)
     }
 
     fn replay(&mut self, _: &[Position], _: &Ancestors, candidates: &[Position]) -> Vec<Position> {

@@ -103,7 +103,7 @@ impl Parents {
         }
         self.choose_shared(now.time, room);
         if self.must_merge(now.time, room, joiner, Duration::ZERO) {
-            return self.for_due_merge(now.time, room);
+            return self.for_merge(now.time, room);
         }
         let shared = self.extend(room, MAX_PREV_EVENTS, Far::None);
         self.deal_out(now.time, room, &shared).unwrap_or(shared)

@@ -15,13 +15,11 @@ timers! {
     /// About how long the merge of a partition's two sides takes in a large room. A request that
     /// needs it is told to come back then.
     large_merge: Duration = millis(300),
-    /// The origin of a large merge waits at least this long for its next one.
-    shortest_merge_rest: Duration = secs(1),
     /// How long a reader of a whole state keeps its only place while others want one.
     large_reply_stay: Duration = secs(600),
-    /// When a server's events are held up behind a postponed one, that one is looked at again this
-    /// much later. Held-up events come in bursts, which then share one look.
-    sponsoring: Duration = millis(100),
+    /// A deliverer that has left no event waiting for this long has gone. Far events that it has stacked
+    /// up without an acknowledgement are then dropped as they wake.
+    deliverer_gone: Duration = secs(8),
     /// A job stops taking in events after this long, so that joins get their turn.
     delivery_slice: Duration = millis(10),
     /// A server that was found to be in a room may deliver for this long without another look,

@@ -32,20 +32,17 @@ timers! {
     merge_overdue: Duration = secs(3),
     /// Templates must descend from a ban within 30 seconds, even if no dummy event has merged it.
     longest_unmerged_restriction: Duration = secs(29),
-    /// A large room leaves an unfinished backlog with many restrictions unmerged until it is this old.
-    longest_heal: Duration = secs(120),
     /// Feeds leave lagging branches to events for this long. A feed's merge is no event, so no other
     /// feeder would see it and stand back, and members get those branches' events anyway.
     feed_merge_overdue: Duration = secs(30),
     /// A witness lets heads leave a forward extremity out for this long. By then every honest feeder
     /// has merged it, or has it among its heads.
     longest_left_out: Duration = secs(45),
-    /// While another server's large merge is being worked out, ours waits this long for it.
-    foreign_merge: Duration = secs(2),
-    /// New events keep off a remote server's costly merge for this long.
-    costly_deferral: Duration = secs(600),
-    /// That ends sooner, once none has come for this long for each that is held back.
-    turn_for_costly_merge: Duration = secs(60),
+    /// After a burst, new events build on one far event of each origin in this time.
+    far_event_interval: Duration = secs(5),
+    /// Those that an origin has made beyond that are built on once no further one has come for this
+    /// long. Residents fetch them from each other, so by then all have had time for all of them.
+    far_events_ended: Duration = secs(60),
     /// A backlog of which nothing has come for this long has stalled, and is not waited for.
     backlog_silence: Duration = secs(6),
     /// Other residents may still be fetching their backlog for this long after we have ours.

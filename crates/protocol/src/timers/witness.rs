@@ -23,8 +23,6 @@ timers! {
     /// Events that gossip has not brought within this time are pulled from the server that the
     /// asker names.
     witness_pull: Duration = millis(300),
-    /// After a question that costs a large merge, a witness takes no other such for this long.
-    rest_after_ancient_question: Duration = secs(20),
     /// An answer of the local API waits this long for witnesses' signatures.
     vouching: Duration = secs(1),
     /// A newcomer waits this long before it has disagreements disputed. By then the slower witnesses

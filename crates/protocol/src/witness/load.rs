@@ -1,7 +1,6 @@
-//! How much a witness is asked, and how often it takes a question that costs a large merge.
+//! How much a witness is asked.
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
 use crate::{Time, Timers};
 
@@ -13,8 +12,6 @@ const QUESTIONS_IN_DEMAND: usize = 48;
 pub struct Load {
     /// When the last few newcomers' questions came, the newest first.
     asked: VecDeque<Time>,
-    /// When the next question about ancient events may be taken.
-    next_ancient: Time,
 }
 
 impl Load {
@@ -30,14 +27,6 @@ impl Load {
         oldest.is_some_and(|&at| now.since(at) < timers.witness.witness_demand)
     }
 
-    /// Takes on a question about ancient events, or returns how long its asker has to wait.
-    pub fn take_ancient_question(&mut self, now: Time, timers: &Timers) -> Result<(), Duration> {
-        if now < self.next_ancient {
-            return Err(self.next_ancient.since(now));
-        }
-        self.next_ancient = now + timers.witness.rest_after_ancient_question;
-        Ok(())
-    }
 }
 
 #[cfg(test)]
@@ -57,13 +46,4 @@ mod tests {
         assert!(!load.is_in_demand(Time::ZERO + TIMERS.witness.witness_demand, TIMERS));
     }
 
-    #[test]
-    fn a_refused_ancient_question_does_not_prolong_the_rest() {
-        let (mut load, rest) = (Load::default(), TIMERS.witness.rest_after_ancient_question);
-        let mut ask_after = |time| load.take_ancient_question(Time::ZERO + time, TIMERS);
-        assert_eq!(ask_after(Duration::ZERO), Ok(()));
-        assert_eq!(ask_after(rest / 2), Err(rest / 2));
-        assert_eq!(ask_after(rest), Ok(()));
-        assert_eq!(ask_after(rest), Err(rest));
-    }
 }

@@ -2,7 +2,6 @@
 
 mod disagreement;
 mod disputes;
-mod feed_merges;
 mod freshness;
 mod load;
 mod recent_parents;
@@ -10,7 +9,6 @@ mod wire;
 
 pub use self::disagreement::accusations;
 pub use self::disputes::{Declined, DisputeBudget};
-pub use self::feed_merges::{COSTLY_FEED_MERGE, FeedMerges};
 pub use self::freshness::{Age, Clocks};
 pub use self::load::Load;
 pub use self::recent_parents::{Dag, RecentParents, present};

@@ -4,15 +4,15 @@
 //! conflict. A room can postpone such events, so that its owner decides when each is worked out.
 //! They wait in the log like any other, and get the same answer whenever that is.
 
+use std::collections::VecDeque;
+
 use roomstate_event::{EventId, Pdu};
 use roomstate_resolve::{Edges, Event, StateId};
 
-use crate::{Inserted, Log, Position, Room, RoomError};
+use crate::{Inserted, Log, Room, RoomError};
 
 /// A merge is large if it compares more entries and counts than this. It then takes about 20 ms.
 const LARGE_MERGE: usize = 16_384;
-/// Only counting so many takes a few milliseconds.
-const MOST_MEASURED: usize = 1 << 19;
 
 #[derive(Debug, Default)]
 pub struct Ancient {
@@ -26,6 +26,15 @@ pub struct Ancient {
     pub postpones_woken: bool,
     /// Waiting events that lack nothing, oldest first.
     pub postponed: Vec<EventId>,
+    /// Those that the room's owner has yet to be told of.
+    unseen: VecDeque<EventId>,
+}
+
+impl Ancient {
+    pub fn postpone(&mut self, id: EventId) {
+        self.postponed.push(id);
+        self.unseen.push_back(id);
+    }
 }
 
 impl<L: Log> Room<L> {
@@ -52,6 +61,12 @@ impl<L: Log> Room<L> {
         &self.dag.ancient.postponed
     }
 
+    /// Names each postponed event once, oldest first.
+    pub fn next_postponed(&mut self) -> Option<EventId> {
+        let super::Dag { ancient, waiting, .. } = &mut self.dag;
+        std::iter::from_fn(|| ancient.unseen.pop_front()).find(|id| waiting.blocker_of(id) == Some(*id))
+    }
+
     /// Resolves a postponed event, and all that then can be. Any other event is left as it is.
     pub fn resume(&mut self, id: &EventId) -> Result<(), RoomError> {
         let index = self.postponed().iter().position(|postponed| postponed == id);
@@ -62,13 +77,6 @@ impl<L: Log> Room<L> {
         self.resolve(&pdu, &edges)?;
         self.log.remove(place)?;
         self.wake(*id)
-    }
-
-    /// Whether the states after two events differ so far in size that merging them is costly.
-    pub fn are_far_apart(&mut self, events: [Position; 2]) -> Result<bool, RoomError> {
-        let Some(limit) = self.ancient_limit() else { return Ok(false) };
-        let [one, other] = events.map(|position| self.entries_at(position.event()));
-        Ok(one?.0.abs_diff(other?.0) >= limit)
     }
 
     /// Whether building on these resolved events is costly: their states are far apart in size,
@@ -97,7 +105,7 @@ impl<L: Log> Room<L> {
     }
 
     /// The least distance that makes a merge large.
-    pub fn least_distance(&self) -> u64 {
+    fn least_distance(&self) -> u64 {
         self.dag.ancient.limit.unwrap_or(u64::MAX).min(LARGE_MERGE as u64 / 2)
     }
 
@@ -106,20 +114,7 @@ impl<L: Log> Room<L> {
         self.dag.history.state_events() as u64
     }
 
-    /// About how many events a merge of these resolved ones puts in conflict. Sizes do not tell, since
-    /// two states of one size may share nothing. If finding out is costly too, it is all of them.
-    pub fn conflict_between(&mut self, parents: &[EventId]) -> Result<u64, RoomError> {
-        let (prev, all) = (self.all_resolved(parents)?, self.state_events());
-        if !self.is_merge(parents) {
-            return Ok(0);
-        }
-        let work = self.dag.history.merge_work_within(&prev, LARGE_MERGE, MOST_MEASURED);
-        // An event mostly differs both as an entry and in the closure.
-        Ok(work.filter(|it| *it <= MOST_MEASURED).map_or(all, |it| all.min(it as u64 / 2)))
-    }
-
-    /// Whether merging these resolved events is worth [detaching](Self::detach_merge). It no longer
-    /// is once the result has been adopted.
+    /// Whether merging these resolved events takes long. It no longer does once the result is at hand.
     pub fn is_large_merge(&mut self, parents: &[EventId]) -> Result<bool, RoomError> {
         let prev = self.all_resolved(parents)?.into();
         self.is_large(&Edges { prev, ..Edges::default() })
@@ -134,14 +129,6 @@ impl<L: Log> Room<L> {
     /// Whether the state after these resolved events is at hand, with nothing left to merge.
     pub fn has_resolved(&self, parents: &[EventId]) -> Result<bool, RoomError> {
         Ok(self.dag.history.has_resolved(&self.all_resolved(parents)?))
-    }
-
-    /// Whether these resolved events have more than one state after them.
-    pub fn is_merge(&self, parents: &[EventId]) -> bool {
-        let history = &self.dag.history;
-        let mut states =
-            parents.iter().filter_map(|id| history.find(id)).map(|it| history.after(it));
-        states.next().is_some_and(|first| states.any(|other| other != first))
     }
 
     /// Whether the event waits, directly or through other waiting events, for one that is postponed.

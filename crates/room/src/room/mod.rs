@@ -249,7 +249,7 @@ impl Dag {
 
     pub fn postpone(&mut self, id: EventId, place: u64) {
         self.waiting.postpone(&id, place);
-        self.ancient.postponed.push(id);
+        self.ancient.postpone(id);
     }
 
     /// Fills in the columns of the newest event.

@@ -44,10 +44,7 @@ impl Draft {
 impl Present<'_> {
     /// The unsigned event for a draft, or 403 if it is not allowed.
     pub fn draft(&mut self, draft: Draft) -> Result<Pdu, JobError> {
-        let parents = match draft.restricts() {
-            true => self.derive(|parents, graph| parents.for_restriction(now().time, graph))?,
-            false => self.parents_for_event()?,
-        };
+        let parents = self.parents_for_event()?;
         let is_ours = server_of(&draft.sender) == Some(&self.context.settings.name);
         let lacks_something =
             self.has_deferred() || parents.len() > self.memory.parents.chosen().len();
@@ -90,11 +87,6 @@ impl Present<'_> {
         parents.sort_by_key(|id| [&chosen, &own, &restrictions].map(|it| !it.contains(id)));
         parents.truncate(MAX_PREV_EVENTS - 1);
         parents.push(entry);
-        if self.room.is_costly(&parents)? {
-            return Err(JobError::unavailable(
-                "that user's membership is on a branch that is not merged yet",
-            ));
-        }
         self.draft_on(parents, draft)
     }
 

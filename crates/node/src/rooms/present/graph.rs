@@ -123,10 +123,6 @@ impl Graph for RoomGraph<'_> {
         self.room.timestamp_at(event)
     }
 
-    fn is_ancient(&mut self, event: Position, present: Position) -> bool {
-        self.room.are_far_apart([event, present]).unwrap_or(false)
-    }
-
     fn replay(
         &mut self,
         parents: &[Position],

@@ -18,15 +18,14 @@ mod revived_joins;
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
-use std::time::Duration;
 
 use rand::SeedableRng;
 use roomstate_event::{EventId, Pdu, ServerName};
 use roomstate_federation::now;
+use roomstate_protocol::admission::Sender;
 use roomstate_protocol::feed::wire::MAX_CITED_HEADS;
 pub use roomstate_protocol::parents::Joiner;
 use roomstate_protocol::parents::{Ancestors, NEAR, Parents, Position};
-use roomstate_protocol::witness::COSTLY_FEED_MERGE;
 use roomstate_protocol::{Random, Time, Timers};
 use roomstate_room::{Restrictions, Room, StateId};
 use roomstate_store::Database;
@@ -44,7 +43,10 @@ const TIMERS: &Timers = &Timers::DEFAULT;
 /// The table for the chosen parents and the last state resets.
 const TABLE: &str = "present";
 const PARENTS_KEY: &str = "parents";
-const HELD_BACK_KEY: &str = "held back";
+const UNPAID_KEY: &str = "held back";
+/// A feed's heads are costly for its witnesses if merging them compares more entries than this. It
+/// then takes about a millisecond, and as much again to hash the result.
+const COSTLY_FEED_MERGE: usize = 512;
 /// How far back a feed looks for unmerged events.
 const UNMERGED_WINDOW: usize = 1 << 16;
 
@@ -70,6 +72,7 @@ pub(super) struct PresentMemory {
     view: Option<View>,
     /// When the parents were last stored, and how many events the room had then.
     stored: Option<(Time, Position)>,
+    stored_unpaid: Vec<Position>,
     /// How often a new view has differed from the last in more than joins.
     revisions: u64,
     /// [`Room::acls_made_whole`] when the view's ACLs were read.
@@ -112,14 +115,10 @@ impl PresentMemory {
         self.crowded_feed_at.is_some()
     }
 
-    pub(super) fn ancient_round(&self) -> Option<u64> {
-        self.parents.ancient_round()
-    }
-
     /// Goes on from the parents that the room has stored. Parents that cannot be read count as
     /// none: the database reports its own failures.
     pub(super) fn load(room: &mut Room<Database>, own_name: &ServerName) -> Self {
-        let [stored, held_back] = [PARENTS_KEY, HELD_BACK_KEY].map(|key| {
+        let [stored, unpaid] = [PARENTS_KEY, UNPAID_KEY].map(|key| {
             let ids: Vec<EventId> = read(room, TABLE, key).unwrap_or_default();
             Vec::from_iter(ids.iter().filter_map(|id| room.position(id)))
         });
@@ -127,7 +126,7 @@ impl PresentMemory {
         let mut graph = RoomGraph { room, last_replay: &mut last_replay };
         let random = Random::from_rng(&mut rand::rng());
         let mut parents = Parents::new(now, &graph, stored, own_name, TIMERS, random);
-        parents.hold_back(now, &graph, &held_back);
+        parents.restore_unpaid(now, &graph, &unpaid);
         let view = (!parents.chosen().is_empty()).then(|| View::of(now, &parents, &mut graph).ok());
         Self {
             memberships: leaves::Memberships::load(room, parents.merged()),
@@ -138,6 +137,7 @@ impl PresentMemory {
             crowded_feed_at: None,
             wide_heads: Vec::new(),
             stored: None,
+            stored_unpaid: unpaid,
             revisions: 0,
             acls_made_whole: 0,
             past_users: HashMap::new(),
@@ -239,11 +239,6 @@ impl Present<'_> {
         self.memory.lacks_dummy_sender = !has_sender;
     }
 
-    /// The `prev_events` for a dummy event that merges ancient branches.
-    pub fn parents_for_ancient_merge(&mut self) -> Result<Vec<EventId>, JobError> {
-        self.derive(|parents, graph| parents.for_ancient_merge(now().time, graph))
-    }
-
     /// The heads of a member's feed, and whether they leave events out only to spare the witnesses a
     /// costly merge.
     pub fn parents_for_feed(&mut self) -> Result<(Vec<EventId>, bool), JobError> {
@@ -314,26 +309,16 @@ impl Present<'_> {
         self.memory.parents.note_join(now().time);
     }
 
-    /// Keeps new events off a costly merge and its descendants for a while, and `at_least` so long,
-    /// since other servers may have had no turn for it yet.
-    pub fn hold_back(&mut self, merge: &Pdu, at_least: Duration) {
-        if let Some(event) =
-            self.room.position(&merge.id()).filter(|_| merge.prev_events().len() > 1)
-        {
-            let (parents, graph) = self.parts();
-            parents.hold_back_for(now().time, &graph, &[event], at_least);
-            self.memory.stored = None;
-        }
+    /// Charges `origin` for its event that has just resolved, and that counts as `weight` far ones.
+    pub(super) fn charge_merge_budget(&mut self, event: Position, origin: &Sender, weight: u32) {
+        let (parents, graph) = self.parts();
+        parents.charge_merge_budget(now().time, &graph, event, origin, weight);
     }
 
-    /// Says that another server's large merge is about to be worked out.
-    pub fn expect_merge(&mut self) {
-        self.memory.parents.expect_merge(now().time);
-    }
-
-    /// Whether such a merge is being worked out, or was a moment ago.
-    pub fn awaits_foreign_merge(&self) -> bool {
-        self.memory.parents.awaits_foreign_merge(now().time)
+    /// Whether new events keep off an event, because of the merge budget.
+    pub(super) fn is_excluded(&mut self, event: Position) -> bool {
+        let (parents, graph) = self.parts();
+        parents.excludes(now().time, &graph, event)
     }
 
     /// Says that many events are about to come at once.
@@ -374,6 +359,7 @@ impl Present<'_> {
     pub(super) fn prepare_commit(&mut self) -> Result<(), JobError> {
         let (now, is_serving, stored) =
             (now().time, self.standing.is_serving(), self.memory.stored);
+        self.store_unpaid()?;
         let (parents, graph) = self.parts();
         parents.observe(now, &graph);
         let is_amid_backlog = parents.is_amid_backlog(now);
@@ -390,10 +376,19 @@ impl Present<'_> {
         Ok(())
     }
 
+    /// Stores the unpaid far events with the events, so that no restart has us build on them.
+    fn store_unpaid(&mut self) -> Result<(), JobError> {
+        let unpaid = self.memory.parents.unpaid();
+        if unpaid != self.memory.stored_unpaid {
+            let ids = self.ids(&unpaid);
+            write(self.room, TABLE, UNPAID_KEY, &ids)?;
+            self.memory.stored_unpaid = unpaid;
+        }
+        Ok(())
+    }
+
     fn store_parents(&mut self) -> Result<(), JobError> {
         self.memory.stored = Some((now().time, self.room.end()));
-        let held_back = self.ids(&self.memory.parents.held_back());
-        write(self.room, TABLE, HELD_BACK_KEY, &held_back)?;
         let parents = self.ids(self.memory.parents.chosen());
         write(self.room, TABLE, PARENTS_KEY, &parents)
     }

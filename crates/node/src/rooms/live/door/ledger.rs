@@ -151,14 +151,6 @@ impl Ledger {
         work
     }
 
-    /// Notes the work of an event whose ancestors have come. A restart measures it again.
-    pub fn note_measured(&mut self, id: EventId, work: u64) {
-        if let Some((entry, _)) = self.entries.get_mut(&id) {
-            (entry.work, entry.is_unmeasured) = (work, false);
-            self.costly.insert(id);
-        }
-    }
-
     /// Takes an event off the list of those [that a server has left](Self::left_by_outsider).
     pub fn unlist(&mut self, server: &ServerName, id: EventId) {
         self.from_outsiders.remove(&(server.clone(), Some(id)));

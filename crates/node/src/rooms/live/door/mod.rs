@@ -5,20 +5,17 @@
 //! This module gathers the facts for those rules, and charges what each event costs.
 #![expect(clippy::disallowed_methods, reason = "only the door inserts and resumes events")]
 
-mod beside;
 mod dropped;
 mod fetched_joins;
 mod late_joins;
 mod ledger;
-mod postponed;
+mod queue;
 mod roles;
-mod sponsors;
-mod turn;
 mod unmet;
 mod waiting_removals;
 mod work;
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap};
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -28,13 +25,11 @@ use roomstate_federation::now;
 use roomstate_protocol::admission::{
     self, Candidate, OwnMembership, Refusal, Role, Sender, Source,
 };
-use roomstate_protocol::budget::Cost;
-use roomstate_protocol::merges::{HiddenWork, Lane, MergeLanes, Need};
+use roomstate_protocol::budget::{Account, Cost};
 use roomstate_protocol::{Time, Timers};
 use roomstate_room::{Inserted, Room};
 use roomstate_store::Database;
 
-pub(crate) use self::beside::Begun;
 use self::dropped::Dropped;
 use self::fetched_joins::FetchedJoins;
 pub(crate) use self::fetched_joins::keep_assumed_joins;
@@ -42,14 +37,11 @@ use self::late_joins::Came;
 pub(crate) use self::late_joins::is_join;
 pub use self::ledger::Gaps;
 use self::ledger::{Entry, Ledger};
-pub(crate) use self::postponed::resume_all;
-use self::postponed::resume_new;
+pub(crate) use self::queue::work_on_queue;
+use self::queue::{Queue, needs_turn};
 use self::roles::Roles;
 pub use self::roles::{add_join_contact, role_as_source};
 pub(crate) use self::roles::{close_way_in, entrant, is_in_room, join_contacts, ways_in};
-use self::sponsors::Sponsors;
-pub(crate) use self::sponsors::add_sponsor;
-use self::turn::Turn;
 pub(crate) use self::unmet::note_unmet_servers_in;
 pub use self::unmet::{has_unmet_servers, note_all_servers_met, note_unmet_servers};
 use self::waiting_removals::WaitingRemovals;
@@ -68,19 +60,14 @@ const TIMERS: Timers = Timers::DEFAULT;
 pub(crate) struct Door {
     ledger: Ledger,
     fetched_joins: FetchedJoins,
-    lanes: MergeLanes,
-    hidden_work: HiddenWork,
-    /// The parents that were found to be large merges, for as long as events are postponed.
-    large_merges: HashSet<Vec<EventId>>,
-    /// How many merges have been worked out beside the room.
-    pub merges_adopted: u64,
+    queue: Queue,
+    /// How many far states the queue has worked out.
+    pub turns_taken: u64,
+    /// When each deliverer last left an event waiting, if that was lately.
+    deliverers: HashMap<Account, Time>,
     roles: Roles,
-    sponsors: Sponsors,
     waiting_removals: WaitingRemovals,
-    /// The room's first so many postponed events have been found to need their turn.
-    queued: usize,
-    turns: HashMap<EventId, Turn>,
-    /// When a postponed event may next get its turn, or a waiting one expires.
+    /// When the queue next has work, or a waiting event expires.
     pub due: Option<Time>,
     /// The time that all deliveries together have taken.
     pub time_spent: Duration,
@@ -90,20 +77,15 @@ impl Door {
     pub fn load(room: &mut Room<Database>, context: &Arc<Context>) -> io::Result<Self> {
         room.postpone_ancient(context.settings.limits.ancient_entries);
         let ledger = Ledger::load(room, context.clone())?;
-        let queued = room.postponed().len();
-        let due = if queued > 0 { Some(now().time) } else { ledger.expiry() };
+        let due = if room.postponed().is_empty() { ledger.expiry() } else { Some(now().time) };
         Ok(Self {
             ledger,
             fetched_joins: FetchedJoins::load(room)?,
-            lanes: MergeLanes::default(),
-            hidden_work: HiddenWork::default(),
-            large_merges: HashSet::new(),
-            merges_adopted: 0,
+            queue: Queue::default(),
+            turns_taken: 0,
+            deliverers: HashMap::new(),
             roles: Roles::load(room)?,
-            sponsors: Sponsors::default(),
             waiting_removals: WaitingRemovals::load(room)?,
-            queued,
-            turns: HashMap::new(),
             due,
             time_spent: Duration::ZERO,
         })
@@ -151,15 +133,6 @@ pub struct Delivery {
     has_withheld: bool,
 }
 
-/// What an event needs before it can be admitted without keeping the room for long.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Preparation {
-    /// More slices of hashing, since it begins a long branch.
-    Hashing,
-    /// A large merge beside the room. It is worth looking again once any merge has been adopted.
-    Merging,
-}
-
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Kind {
     AnyOrder,
@@ -171,14 +144,14 @@ enum Kind {
 }
 
 impl Delivery {
-    /// Events in any order. One that lacks ancestors, or is a costly merge, waits in the room.
+    /// Events in any order. One that lacks ancestors, or needs a turn, waits in the room.
     pub fn new(source: Source) -> Self {
         let (kind, dropped) = (Kind::AnyOrder, Dropped::default());
         Self { source, kind, dropped, bytes_stored: 0, has_put_off: false, has_withheld: false }
     }
 
-    /// Events that come after their ancestors. A large or costly merge waits in the room if we have
-    /// fetched it, and is otherwise refused with a retry hint until it has had its turn.
+    /// Events that come after their ancestors. One that needs a turn in the queue waits in the room
+    /// if we have fetched it, and is otherwise refused with a retry hint until it has had that.
     pub fn in_order(source: Source) -> Self {
         Self { kind: Kind::InOrder, ..Self::new(source) }
     }
@@ -224,12 +197,7 @@ impl Delivery {
             Err(error @ JobError::Storage(_)) => return Err(error),
             outcome => outcome,
         };
-        resume_new(room, began, &self.source)?;
-        if let Some(sender) = self.sender().filter(|_| outcome.is_ok())
-            && room.blocker_of(&id).is_some_and(|blocker| blocker != id)
-        {
-            add_sponsor(room, sender, &[id]);
-        }
+        queue::resume_new(room, began, self.source == Source::Operator)?;
         if self.source == Source::Operator && matches!(outcome, Ok(Inserted::Waiting)) {
             room.note_posted(id)?;
         }
@@ -241,31 +209,25 @@ impl Delivery {
         Ok(outcome)
     }
 
-    /// Goes on with what `event` needs before it is admitted, and says what is left of that.
+    /// Whether `event` needs a turn in the queue before it is admitted, which is then asked for.
     ///
-    /// A room that is catching up does not postpone a large merge and go on, as others do. Its pull
-    /// waits for the merge, so that the pull's end still means that all has resolved.
-    pub(crate) fn prepare(
-        &self,
-        room: &mut LiveRoom,
-        event: &Pdu,
-    ) -> Result<Option<Preparation>, JobError> {
-        let (began, parents) = (now().time, event.prev_events());
-        if let Some(payer) = self.sender().filter(|_| room.standing() == Standing::Behind)
-            && needs_merge_beside(room, event)?
-        {
-            beside::ask(room, parents, event.origin(), payer, Need::Awaited)?;
-            return Ok(Some(Preparation::Merging));
-        }
-        if parents.iter().any(|id| room.position(id).is_none()) || room.is_costly(parents)? {
-            return Ok(None);
-        }
-        let is_prepared = beside::prepare_for_a_slice(room, parents);
-        if self.role(room)?.is_metered() {
+    /// A pull waits for that, since all that follows would have to wait in the room otherwise.
+    pub(crate) fn must_wait_for(&self, room: &mut LiveRoom, event: &Pdu) -> Result<bool, JobError> {
+        let began = now().time;
+        let role = self.role(room)?;
+        // An event that fails against its `auth_events` never costs a merge.
+        let must_wait = is_next(room, event)
+            && (event.prev_events().len() < 2 || self.decide(room, role, event)?.is_ok())
+            && needs_turn(room, event.prev_events())?;
+        if let Some(sender) = self.sender().filter(|_| role.is_metered()) {
             let cost = Cost { time: now().since(began), bytes: 0 };
             room.context.budget.lock().charge_event(now().time, &self.source, event.origin(), cost);
+            must_wait.then(|| room.context.check_budget(sender)).transpose()?;
         }
-        Ok((!is_prepared).then_some(Preparation::Hashing))
+        if must_wait {
+            queue::ask_ahead(room, event, &self.source);
+        }
+        Ok(must_wait)
     }
 
     /// The remote server that delivers, unless it is the operator.
@@ -562,13 +524,16 @@ impl Delivery {
                 }
                 inserted
             }
-            _ if self.source.sender().is_some() && needs_merge_beside(room, event)? => {
+            _ if self.source.sender().is_some()
+                && is_next(room, event)
+                && needs_turn(room, event.prev_events())? =>
+            {
                 room.door.ledger.remove(&mut room.room, &id)?;
                 room.room.insert_postponed(event)?
             }
             _ => match self.late_join_in_history(room, role, event) {
                 Some(entry) => ledger::insert_waiting(room, event, entry, Entitlement::Saved)?,
-                None => resolve_now(room, event)?,
+                None => self.resolve_now(room, event)?,
             },
         };
         if !was_whole || role == Role::Trusted {
@@ -589,29 +554,17 @@ impl Delivery {
         entry: Entry,
     ) -> Result<Inserted, JobError> {
         let is_complete = cited(event).all(|id| room.position(id).is_some());
-        if is_complete && room.is_awaited(&event.id()) && !room.is_waiting(&event.id()) {
-            room.door.hidden_work.renew(&room.context.account_of(&entry.sender));
-        }
-        let is_costly = is_complete && room.is_costly(event.prev_events())?;
         let may_queue =
             matches!(self.kind, Kind::AnyOrder | Kind::Ancestors | Kind::Tried | Kind::Parked)
                 || matches!(self.source, Source::Fetched(_));
-        let is_queued = may_queue && (is_costly || needs_merge_beside(room, event)?);
-        if is_complete && !is_queued {
-            if !may_queue {
-                room.require_merged(event.prev_events(), entry.sender.clone())?;
+        if is_complete && !may_queue {
+            room.require_merged(event.prev_events(), entry.sender.clone())?;
+        }
+        if is_complete && !(may_queue && needs_turn(room, event.prev_events())?) {
+            if entry.must_be_accepted {
+                check_against_own_past(room, event)?;
             }
-            let retry_after = ancient_rest(room, event, is_costly);
-            if !retry_after.is_zero() {
-                let reason = "merges with ancient parents take turns".into();
-                return Err(JobError::Overloaded { reason, retry_after });
-            }
-            return in_merge_budget(room, event, (&entry.sender, Need::Event), is_costly, |room| {
-                if entry.must_be_accepted {
-                    check_against_own_past(room, event)?;
-                }
-                resolve_now(room, event)
-            });
+            return self.resolve_now(room, event);
         }
         let claim = match role {
             _ if self.kind == Kind::Parked => Entitlement::Saved,
@@ -620,6 +573,7 @@ impl Delivery {
             _ => Entitlement::Member,
         };
         let entry = self.admit_work(room, event, entry)?;
+        work::note_delivery(room, &entry.sender);
         ledger::insert_waiting(room, event, entry, claim)
     }
 
@@ -651,59 +605,26 @@ impl Delivery {
         entry.is_acknowledged &= !self.has_withheld;
         Ok(entry)
     }
-}
 
-/// Inserts an event whatever it costs, and at nobody's expense if it has to wait.
-fn resolve_now(room: &mut LiveRoom, event: &Pdu) -> Result<Inserted, JobError> {
-    let (id, mut inserted) = (event.id(), room.room.insert(event)?);
-    room.door.ledger.remove(&mut room.room, &id)?;
-    if room.is_waiting(&id) && room.postponed().contains(&id) {
-        room.room.resume(&id)?;
-        room.door.queued = room.door.queued.saturating_sub(1);
-        inserted = Inserted::Resolved;
+    /// Inserts an event whatever it costs, and at nobody's expense if it has to wait.
+    fn resolve_now(&self, room: &mut LiveRoom, event: &Pdu) -> Result<Inserted, JobError> {
+        let (id, mut inserted) = (event.id(), room.room.insert(event)?);
+        room.door.ledger.remove(&mut room.room, &id)?;
+        if room.blocker_of(&id) == Some(id) {
+            room.room.resume(&id)?;
+            inserted = Inserted::Resolved;
+        }
+        if let Some(sender) = self.sender().filter(|_| inserted == Inserted::Resolved) {
+            queue::note_resolved(room, event, Some(sender))?;
+        }
+        Ok(inserted)
     }
-    Ok(inserted)
 }
 
-fn needs_merge_beside(room: &mut LiveRoom, event: &Pdu) -> Result<bool, JobError> {
+/// Whether an event has yet to resolve, and lacks nothing for that.
+fn is_next(room: &LiveRoom, event: &Pdu) -> bool {
     let is_resolved = |id: &EventId| room.position(id).is_some();
-    let is_next = cited(event).all(is_resolved) && !is_resolved(&event.id());
-    Ok(is_next && beside::is_needed(room, event.prev_events())?)
-}
-
-/// How long an event on one ancient parent has to wait. A merge has had its turn beside the room.
-fn ancient_rest(room: &LiveRoom, event: &Pdu, is_costly: bool) -> Duration {
-    let merges_beside = room.standing() != Standing::Joining;
-    match is_costly && !(merges_beside && room.is_merge(event.prev_events())) {
-        true => room.door.lanes.rest(now().time, Lane::Ancient, Need::Event, event.origin()),
-        false => Duration::ZERO,
-    }
-}
-
-/// Runs the work that resolves an event, and charges the merge budget if the event is costly. New
-/// events are kept off it then, and also if its maker has made too many large merges.
-fn in_merge_budget<T>(
-    room: &mut LiveRoom,
-    event: &Pdu,
-    (payer, need): (&Sender, Need),
-    is_costly: bool,
-    work: impl FnOnce(&mut LiveRoom) -> Result<T, JobError>,
-) -> Result<T, JobError> {
-    let excess = beside::excess(room, event, payer)?;
-    let (began, outcome) = (now().time, work(room));
-    if is_costly {
-        room.door.lanes.charge(
-            now().time,
-            Lane::Ancient,
-            (need, event.origin()),
-            now().since(began),
-            &TIMERS,
-        );
-    }
-    if is_costly || !excess.is_zero() {
-        room.present().hold_back(event, excess);
-    }
-    outcome
+    cited(event).all(is_resolved) && !is_resolved(&event.id())
 }
 
 /// Refuses an event that the state before it would reject.

@@ -3,17 +3,14 @@
 //! An event can be measured once its ancestors have resolved. A hostile server can send those last, when
 //! the parents have grown old. What is acknowledged is never dropped, so an event that lacks an ancestor
 //! is acknowledged only while its deliverer has room for the worst. Further ones wait without an
-//! acknowledgement. If those turn out to be too much work they are dropped, and fetched again from
-//! whoever still has them.
-
-use std::time::Duration;
+//! acknowledgement. If those turn out to be far when their deliverer has gone, they are dropped, and
+//! fetched again from whoever still has them.
 
 use roomstate_event::Pdu;
 use roomstate_federation::now;
 use roomstate_protocol::admission::{Sender, Source};
-use roomstate_protocol::budget::Account;
 
-use super::{Entry, TIMERS, cited};
+use super::{Entry, TIMERS, cited, needs_turn};
 use crate::{JobError, LiveRoom};
 
 /// Getting one old state ready takes about as long as merging one in so many of the room's state events.
@@ -35,14 +32,7 @@ pub(super) fn measure(room: &mut LiveRoom, event: &Pdu) -> Result<(u64, bool), J
         let distance = if parents.len() > 1 { room.distance_from_present(parents)? } else { 0 };
         return Ok((distance, true));
     }
-    let is_large = room.is_costly(parents)? || super::beside::is_needed(room, parents)?;
-    Ok((if is_large { of_large_merge(room, event)? } else { 0 }, false))
-}
-
-fn of_large_merge(room: &mut LiveRoom, event: &Pdu) -> Result<u64, JobError> {
-    let parents = event.prev_events();
-    let distance = room.distance_from_present(parents)?.max(room.least_distance());
-    Ok(distance.max(room.conflict_between(parents)?))
+    Ok((if needs_turn(room, parents)? { room.state_events() } else { 0 }, false))
 }
 
 /// What an event counts for that cannot be measured yet.
@@ -73,31 +63,19 @@ pub(super) fn may_acknowledge(
     Ok(work.has_room(source) || room.gaps.clone().are_assumed(room)?)
 }
 
-/// Whether an event may have its turn, now that its ancestors have come. A large merge is counted.
-pub(super) fn admit_woken(
-    room: &mut LiveRoom,
-    event: &Pdu,
-    entry: &Entry,
-    is_large: bool,
-) -> Result<bool, JobError> {
-    let Some(deliverer) = hidden_by(room, entry) else { return Ok(true) };
-    let has_room = room.door.hidden_work.has_room(now().time, &deliverer, &TIMERS);
-    if has_room && is_large {
-        let work = of_large_merge(room, event)?;
-        room.door.ledger.note_measured(event.id(), work);
-        room.door.hidden_work.add(now().time, deliverer, work);
-    }
-    Ok(has_room)
-}
-
-/// Counts the time that any other event has taken in its turn.
-pub(super) fn charge_woken(room: &mut LiveRoom, entry: &Entry, took: Duration) {
-    if let Some(deliverer) = hidden_by(room, entry) {
-        room.door.hidden_work.add_time(now().time, deliverer, took);
+/// Says that a server has just left an event waiting.
+pub(super) fn note_delivery(room: &mut LiveRoom, sender: &Sender) {
+    let (account, deliverers) = (room.context.account_of(sender), &mut room.door.deliverers);
+    if deliverers.insert(account, now().time).is_none() {
+        deliverers.retain(|_, at| now().since(*at) < TIMERS.admission.deliverer_gone);
     }
 }
 
-/// The deliverer of an event whose work no limit has counted yet.
-fn hidden_by(room: &LiveRoom, entry: &Entry) -> Option<Account> {
-    (entry.is_unmeasured && !entry.is_acknowledged).then(|| room.context.account_of(&entry.sender))
+/// Whether an event that turns out to be far is dropped, since no limit has counted its work and its
+/// deliverer has gone. A second of sending could otherwise leave hours of work.
+pub(super) fn is_abandoned(room: &LiveRoom, entry: &Entry) -> bool {
+    let last = room.door.deliverers.get(&room.context.account_of(&entry.sender));
+    entry.is_unmeasured
+        && !entry.is_acknowledged
+        && last.is_none_or(|&at| now().since(at) >= TIMERS.admission.deliverer_gone)
 }

@@ -1,0 +1,160 @@
+//! How many far events one origin can make us build on (rules 13 to 15).
+//!
+//! Whoever builds on an event makes every other server work out all its ancestors first. A hostile
+//! member can give each resident other far events, and would so cut the residents off from each other.
+//! So each origin has a budget of them. What it makes beyond that is *excluded* from `prev_events`,
+//! with all descendants, since anybody can sign one of those under another name.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use super::graph::{Ancestors, Graph, Position};
+use crate::admission::Sender;
+use crate::budget::{Budget, Cost, RELAY_DIVISOR, Rates};
+use crate::{Time, Timers};
+
+/// How many far events one origin may make at once.
+const BURST: u32 = 8;
+/// How many far events are remembered to be paid for.
+const MOST_REMEMBERED: usize = 64;
+
+/// The accounts of one room's origins, and the events that they could not pay for.
+#[derive(Debug)]
+pub(super) struct MergeBudget {
+    timers: &'static Timers,
+    accounts: Budget,
+    /// The last far events that were paid for, the newest first.
+    paid: VecDeque<Position>,
+    /// The far events that were not, and how many each counts as.
+    unpaid: BTreeMap<Position, u32>,
+    /// Those and their descendants.
+    excluded: BTreeSet<Position>,
+    /// The unmerged parents of those, which stand in for them. Otherwise anybody could hide any event.
+    stand_ins: BTreeSet<Position>,
+    /// When the last far event was left unpaid, unless all have been forgiven since.
+    overdrawn_at: Option<Time>,
+}
+
+impl MergeBudget {
+    pub fn new(timers: &'static Timers) -> Self {
+        let rates = Rates { cpu_percent: 100, bytes_per_second: 0 };
+        let accounts = Budget::new(rates, BURST * timers.parents.far_event_interval);
+        let (paid, unpaid, excluded, stand_ins) = Default::default();
+        Self { timers, accounts, paid, unpaid, excluded, stand_ins, overdrawn_at: None }
+    }
+
+    /// Takes note of an event, after all its ancestors.
+    pub fn note(&mut self, room: &impl Graph, merged: &Ancestors, event: Position) {
+        if self.unpaid.is_empty() || merged.contains(event) {
+            return;
+        }
+        if self.unpaid.contains_key(&event) || room.prev_events(event).any(|it| self.excludes(it)) {
+            let stands_in = |it: &Position| !merged.contains(*it) && !self.excluded.contains(it);
+            self.stand_ins.extend(room.prev_events(event).filter(stands_in));
+            self.excluded.insert(event);
+        }
+    }
+
+    /// Charges `origin` for an event that counts as `weight` far ones, and for the unpaid ones below it.
+    pub fn charge(
+        &mut self,
+        now: Time,
+        (room, merged): (&impl Graph, &Ancestors),
+        event: Position,
+        origin: &Sender,
+        weight: u32,
+    ) {
+        // The joins from one template are one merge.
+        let parents = |event| BTreeSet::from_iter(room.prev_events(event));
+        let is_free = weight == 0 || self.paid.iter().any(|&it| parents(it) == parents(event));
+        // One merge alone never overdraws, however much it changes.
+        let weight = if is_free { 0 } else { weight.min(BURST / 2) };
+        let may_pay = self.accounts.wait(now, origin).is_none();
+        let below = if may_pay { self.unpaid_below(room, event) } else { Vec::new() };
+        // An honest server must be able to pay for the bursts of several hostile ones (rule 14).
+        let parts = RELAY_DIVISOR * weight + below.iter().map(|it| self.unpaid[it]).sum::<u32>();
+        let time = self.timers.parents.far_event_interval * parts / RELAY_DIVISOR;
+        self.accounts.charge(now, origin, Cost { time, bytes: 0 });
+        if self.accounts.wait(now, origin).is_none() {
+            if weight > 0 {
+                self.paid.push_front(event);
+                self.paid.truncate(MOST_REMEMBERED);
+            }
+            self.forgive(room, merged, |it| below.contains(&it));
+        } else if weight > 0 {
+            self.exclude(now, (room, merged), [(event, weight)]);
+        }
+    }
+
+    /// Leaves far events unpaid, each with how many it counts as.
+    pub fn exclude(
+        &mut self,
+        now: Time,
+        (room, merged): (&impl Graph, &Ancestors),
+        events: impl IntoIterator<Item = (Position, u32)>,
+    ) {
+        let mut first = room.end();
+        for (event, weight) in events.into_iter().filter(|(it, _)| !merged.contains(*it)) {
+            self.unpaid.insert(event, weight);
+            (first, self.overdrawn_at) = (first.min(event), Some(now));
+        }
+        first.until(room.end()).for_each(|event| self.note(room, merged, event));
+    }
+
+    /// Begins anew once no origin has overdrawn for a while (rule 15), and says whether it has.
+    pub fn end_if_calm(&mut self, now: Time) -> bool {
+        let calm = self.timers.parents.far_events_ended;
+        let is_calm = self.overdrawn_at.is_some_and(|at| now.since(at) >= calm);
+        if is_calm {
+            *self = Self::new(self.timers);
+        }
+        is_calm
+    }
+
+    /// Lets go of the far events that we have built on after all, as we do for a restriction.
+    pub fn forget_merged(&mut self, room: &impl Graph, merged: &Ancestors) {
+        self.stand_ins.retain(|&event| !merged.contains(event));
+        self.forgive(room, merged, |event| merged.contains(event));
+    }
+
+    pub fn excludes(&self, event: Position) -> bool {
+        self.excluded.contains(&event)
+    }
+
+    pub fn is_unpaid(&self, event: Position) -> bool {
+        self.unpaid.contains_key(&event)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.unpaid.is_empty()
+    }
+
+    pub fn unpaid(&self) -> impl Iterator<Item = Position> {
+        self.unpaid.keys().copied()
+    }
+
+    pub fn stand_ins(&self) -> impl Iterator<Item = Position> {
+        self.stand_ins.iter().copied().filter(|&event| !self.excludes(event))
+    }
+
+    /// The unpaid ancestors of an event, or at least more of them than anybody can pay for.
+    fn unpaid_below(&self, room: &impl Graph, event: Position) -> Vec<Position> {
+        let excluded_parents = |event| room.prev_events(event).filter(|&it| self.excludes(it));
+        let (mut unvisited, mut found) = (BTreeSet::from_iter(excluded_parents(event)), Vec::new());
+        while found.len() <= (BURST * RELAY_DIVISOR) as usize
+            && let Some(ancestor) = unvisited.pop_last()
+        {
+            found.extend(self.is_unpaid(ancestor).then_some(ancestor));
+            unvisited.extend(excluded_parents(ancestor));
+        }
+        found
+    }
+
+    fn forgive(&mut self, room: &impl Graph, merged: &Ancestors, is: impl Fn(Position) -> bool) {
+        if self.unpaid.extract_if(.., |&event, _| is(event)).count() > 0 {
+            self.excluded.clear();
+            self.stand_ins.clear();
+            let first = self.unpaid().next().unwrap_or(room.end());
+            first.until(room.end()).for_each(|event| self.note(room, merged, event));
+        }
+    }
+}
