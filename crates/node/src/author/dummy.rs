@@ -6,11 +6,8 @@
 //! And a feed has only so many heads, and its feeder may leave far branches out. In a quiet room
 //! nothing else would merge those. They also go before a restriction that would undo others at a later merge.
 
-use std::time::Duration;
-
 use rand::Rng;
 use roomstate_event::{EventId, MAX_PREV_EVENTS, SigningKey};
-use roomstate_federation::now;
 use roomstate_protocol::Timers;
 use roomstate_room::{Effect, Position};
 use tokio::time::{sleep, timeout};
@@ -139,7 +136,6 @@ impl Author {
             merges = so_far;
         }
     }
-
 }
 
 /// Returns whether another dummy event may follow. None follows the merge of a distant state: each waits

@@ -57,8 +57,8 @@ pub use self::live::door::{
     note_history_refused, note_unmet_servers, role_as_source,
 };
 pub(crate) use self::live::door::{
-    close_way_in, entrant, is_in_room, is_join, is_removed_behind_gap,
-    join_contacts, keep_assumed_joins, ways_in,
+    close_way_in, entrant, is_in_room, is_join, is_removed_behind_gap, join_contacts,
+    keep_assumed_joins, ways_in,
 };
 pub(crate) use self::live::doubts::{Finding, MAX_NAMED};
 pub use self::membership::{membership_in, membership_of};

@@ -22,8 +22,8 @@ use super::{Syncing, TIMERS, log, missing, offer, whole_copies};
 use crate::intake::SCREENING_TIME;
 use crate::keys::Verified;
 use crate::rooms::{
-    Finding, MAX_NAMED, RemovalNote, add_join_contact, excuse_refusals,
-    has_finding, is_in_room, note_finding, role_as_source,
+    Finding, MAX_NAMED, RemovalNote, add_join_contact, excuse_refusals, has_finding, is_in_room,
+    note_finding, role_as_source,
 };
 use crate::{Delivery, JobError, LiveRoom, Priority, Source};
 use roomstate_protocol::admission::Sender;

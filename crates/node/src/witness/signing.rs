@@ -8,9 +8,7 @@ use roomstate_certificate::{At, Freshness, MAX_SEALS, SealsSignature, Signed, St
 use roomstate_event::{EventId, MAX_PREV_EVENTS, SigningKey};
 use roomstate_federation::{ClientAddress, now, now_ms};
 use roomstate_protocol::admission::Sender;
-use roomstate_protocol::witness::{
-    Load, MAX_QUESTION_HEADS, Question, WitnessReply,
-};
+use roomstate_protocol::witness::{Load, MAX_QUESTION_HEADS, Question, WitnessReply};
 use roomstate_protocol::{Backoff, Timers};
 use roomstate_room::Position;
 use tokio::sync::Semaphore;
@@ -189,7 +187,6 @@ impl Witness {
         let outcome = timeout(timers.witness.witness_patience, waiting).await;
         outcome.map_err(|_| JobError::unavailable("those events are not resolved here"))?
     }
-
 }
 
 /// Whether the state after these heads has yet to have its turn in the room's queue.

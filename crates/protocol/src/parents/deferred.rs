@@ -141,7 +141,8 @@ impl Deferred {
         let deadline =
             |oldest: Time| oldest + self.timers.parents.longest_deferral + self.quiet_period;
 
-        let other_side = tips(Reason::OtherSide).map(|(oldest, _)| oldest.max(self.backlog_until).min(deadline(oldest)));
+        let other_side = tips(Reason::OtherSide)
+            .map(|(oldest, _)| oldest.max(self.backlog_until).min(deadline(oldest)));
         let restrictions = arrivals_of(arrivals, restrictions.iter().map(|&it| (it, it)));
         let restricting =
             restrictions.map(|(oldest, newest)| after_lull(newest).min(deadline(oldest)));

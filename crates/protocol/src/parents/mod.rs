@@ -644,7 +644,8 @@ impl Parents {
             let after_own = far.len().min(FIRST_OWN);
             far.splice(after_own..after_own, senders_in_turn(room, restrictions.to_vec()));
             far.extend(self.deferred.because(Reason::OtherSide).take(1));
-            let lagging = origins_in_turn(room, &Vec::from_iter(self.deferred.because(Reason::Lagging)));
+            let lagging =
+                origins_in_turn(room, &Vec::from_iter(self.deferred.because(Reason::Lagging)));
             far.extend(lagging.into_iter().take(MAX_PREV_EVENTS));
         }
         // Each further parent on our own branch would take the place of a far one.

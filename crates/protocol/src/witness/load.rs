@@ -26,7 +26,6 @@ impl Load {
         let oldest = self.asked.get(QUESTIONS_IN_DEMAND - 1);
         oldest.is_some_and(|&at| now.since(at) < timers.witness.witness_demand)
     }
-
 }
 
 #[cfg(test)]
@@ -45,5 +44,4 @@ mod tests {
         assert!(load.is_in_demand(Time::ZERO, TIMERS));
         assert!(!load.is_in_demand(Time::ZERO + TIMERS.witness.witness_demand, TIMERS));
     }
-
 }

@@ -64,7 +64,8 @@ impl<L: Log> Room<L> {
     /// Names each postponed event once, oldest first.
     pub fn next_postponed(&mut self) -> Option<EventId> {
         let super::Dag { ancient, waiting, .. } = &mut self.dag;
-        std::iter::from_fn(|| ancient.unseen.pop_front()).find(|id| waiting.blocker_of(id) == Some(*id))
+        std::iter::from_fn(|| ancient.unseen.pop_front())
+            .find(|id| waiting.blocker_of(id) == Some(*id))
     }
 
     /// Resolves a postponed event, and all that then can be. Any other event is left as it is.

@@ -31,7 +31,7 @@ pub enum Effect {
 }
 
 /// The outcome of replaying unmerged events over a state.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Restrictions {
     passed: Vec<Position>,
     /// Where the replayed state differs from the one that it started from.
@@ -161,10 +161,30 @@ impl<L: Log> Room<L> {
         replayed
     }
 
-    /// Makes restrictions of events that have failed in the replay, and that the resolution upholds.
-    pub fn uphold(&self, restrictions: &mut Restrictions, events: &[Position]) {
-        let upheld = Restrictions { passed: events.into(), ..Restrictions::default() };
-        restrictions.add(&self.dag.history, upheld);
+    /// The outcome of a replay, with the failed events that the resolution has `upheld`, and without the
+    /// passed ones that it has `undone`.
+    pub fn corrected(
+        &self,
+        replayed: &Restrictions,
+        upheld: &[Position],
+        undone: &[Position],
+    ) -> Restrictions {
+        let (mut corrected, undone) = (replayed.clone(), HashSet::<_>::from_iter(undone));
+        corrected.passed.retain(|it| !undone.contains(it));
+        corrected.entries.retain(|_, it| !undone.contains(&Position::of(*it)));
+        let upheld = Restrictions { passed: upheld.into(), ..Restrictions::default() };
+        corrected.add(&self.dag.history, upheld);
+        corrected
+    }
+
+    /// Whether two states have the same entry under the type and state key of the event at a position.
+    pub fn agree_on_key_of(&mut self, states: [StateId; 2], position: Position) -> bool {
+        let key = self.dag.history.key_at(position.event());
+        let [one, other] = states.map(|state| {
+            let state = self.snapshot(state);
+            key.and_then(|key| self.dag.history.get(state, key))
+        });
+        one == other
     }
 
     /// The position of the restriction that has taken the place of the state event at `position`.

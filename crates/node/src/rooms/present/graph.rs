@@ -3,16 +3,22 @@
 use std::collections::HashSet;
 use std::sync::Arc;
 
+use roomstate_federation::now;
+use roomstate_protocol::Time;
 use roomstate_protocol::parents::{Ancestors, Effect, Graph, Parents, Position};
 use roomstate_room::{Restrictions, Room, RoomError, StateId};
 use roomstate_store::Database;
 
-/// More forward extremities than this are not resolved only to check a replay.
-const MAX_RESOLVED_EXTREMITIES: usize = 64;
+/// A merge of more forward extremities than this is never taken to be cheap.
+const MAX_CHEAP_EXTREMITIES: usize = 64;
+/// Resolving all forward extremities to check a replay takes one part in so many of the time.
+const CHECKING_DIVISOR: u32 = 10;
 
 pub(super) struct RoomGraph<'a> {
     pub room: &'a mut Room<Database>,
     pub last_replay: &'a mut LastReplay,
+    /// Whether many events are arriving, so that the forward extremities change all the time.
+    pub is_catching_up: bool,
 }
 
 /// The parents and the candidates of the last replay, and its outcome.
@@ -20,10 +26,21 @@ pub(super) struct RoomGraph<'a> {
 pub(super) struct LastReplay {
     parents: Vec<Position>,
     candidates: Vec<Position>,
+    replayed: Restrictions,
+    /// What the current state has made of that.
+    correction: Correction,
     restrictions: Arc<Restrictions>,
-    /// The candidates that have failed in it, and those of them that the current state has had.
-    failed: Vec<Position>,
+    /// The room's end when the current state was last asked, and when it may next be.
+    checked: (Position, Time),
+}
+
+/// Where the resolution of all forward extremities disagrees with a replay.
+#[derive(Clone, Default, PartialEq)]
+struct Correction {
+    /// The candidates that have failed, and are entries of the current state.
     upheld: Vec<Position>,
+    /// Those that have passed, although the current state keeps the entry that they would replace.
+    undone: Vec<Position>,
 }
 
 impl RoomGraph<'_> {
@@ -46,55 +63,61 @@ impl RoomGraph<'_> {
         if candidates.is_empty() {
             return Ok(Arc::default());
         }
-        if self.last_replay.parents != parents || self.last_replay.candidates != candidates {
+        let is_new = self.last_replay.candidates != candidates;
+        if is_new || self.last_replay.parents != parents {
             let state = self.state_after(parents)?;
-            let mut restrictions = self.room.replay(state, candidates, |it| merged.contains(it));
-            self.check_failures(candidates, &restrictions)?;
             let last = &mut *self.last_replay;
-            self.room.uphold(&mut restrictions, &last.upheld);
+            last.replayed = self.room.replay(state, candidates, |it| merged.contains(it));
             (last.parents, last.candidates) = (parents.to_vec(), candidates.to_vec());
-            last.restrictions = Arc::new(restrictions);
+            let Correction { mut upheld, mut undone } = last.correction.clone();
+            upheld.retain(|it| candidates.binary_search(it).is_ok());
+            // A new candidate can give an earlier one its effect back.
+            undone.retain(|_| !is_new);
+            self.apply(Correction { upheld, undone });
+        }
+        if self.is_check_due(is_new)? {
+            self.check_against_current_state()?;
+        } else if self.is_catching_up && !self.last_replay.correction.undone.is_empty() {
+            self.apply(Correction { undone: Vec::new(), ..self.last_replay.correction.clone() });
+            self.last_replay.checked.0 = Position::FIRST;
         }
         Ok(self.last_replay.restrictions.clone())
     }
 
-    /// A replay is no resolution, and can fail a ban that the merge upholds. So the current state has
-    /// the last word: at once if that is cheap, and otherwise as soon as somebody has asked for it.
-    fn check_failures(
-        &mut self,
-        candidates: &[Position],
-        replayed: &Restrictions,
-    ) -> Result<(), RoomError> {
-        let passed = HashSet::<_>::from_iter(replayed.events());
-        let failed = Vec::from_iter(candidates.iter().copied().filter(|it| !passed.contains(it)));
-        // A candidate that passes can make the resolution uphold one that has failed before.
-        if failed == self.last_replay.failed && candidates == self.last_replay.candidates {
-            return Ok(());
+    /// A ban that fails in the replay is checked at once if that is cheap, and all else in good time.
+    fn is_check_due(&mut self, has_new_candidates: bool) -> Result<bool, RoomError> {
+        let LastReplay { candidates, replayed, checked: (end, next), .. } = &*self.last_replay;
+        let has_news = has_new_candidates || *end != self.room.end();
+        if has_news && !self.is_catching_up && now().time >= *next {
+            return Ok(true);
         }
-        self.last_replay.upheld.retain(|it| failed.contains(it));
-        self.last_replay.failed = failed;
-        let heads = self.room.heads();
-        if !self.last_replay.failed.is_empty()
-            && heads.len() <= MAX_RESOLVED_EXTREMITIES
-            && !self.room.is_large_merge(&heads)?
-        {
-            let current = self.room.state_after(&heads)?;
-            self.uphold_entries_of(current);
+        let is_urgent = has_new_candidates && replayed.events().len() < candidates.len();
+        let heads = if is_urgent { self.room.heads() } else { return Ok(false) };
+        Ok(heads.len() <= MAX_CHEAP_EXTREMITIES && !self.room.is_large_merge(&heads)?)
+    }
+
+    /// A replay is no resolution, so the state of all forward extremities has the last word (rule 17).
+    pub fn check_against_current_state(&mut self) -> Result<(), RoomError> {
+        let (began, parents) = (now().time, self.last_replay.parents.clone());
+        let states = [self.state_after(&parents)?, self.room.state_after(&self.room.heads())?];
+        let (room, last) = (&mut *self.room, &mut *self.last_replay);
+        let passed = HashSet::<_>::from_iter(last.replayed.events());
+        let (mut undone, mut upheld): (Vec<_>, Vec<_>) =
+            last.candidates.iter().partition(|it| passed.contains(it));
+        upheld.retain(|&it| room.is_entry_of(states[1], it));
+        undone.retain(|&it| room.agree_on_key_of(states, it));
+        last.checked = (room.end(), began + CHECKING_DIVISOR * now().since(began));
+        let correction = Correction { upheld, undone };
+        if correction != last.correction {
+            self.apply(correction);
         }
         Ok(())
     }
 
-    /// Takes the word of the `current` state on the candidates that have failed. Returns whether that
-    /// changes the restrictions.
-    pub fn uphold_entries_of(&mut self, current: StateId) -> bool {
-        let last = &mut *self.last_replay;
-        let mut upheld = last.failed.clone();
-        upheld.retain(|&it| self.room.is_entry_of(current, it));
-        let is_news = upheld != last.upheld;
-        if is_news {
-            (last.upheld, last.parents) = (upheld, Vec::new());
-        }
-        is_news
+    fn apply(&mut self, correction: Correction) {
+        let (last, Correction { upheld, undone }) = (&mut *self.last_replay, &correction);
+        last.restrictions = Arc::new(self.room.corrected(&last.replayed, upheld, undone));
+        last.correction = correction;
     }
 }
 

@@ -54,7 +54,8 @@ impl Present<'_> {
     }
 
     /// Reports a reset that only the resolution of all forward extremities has so far, because it
-    /// comes from a branch that is not merged, and obeys the restrictions that only it upholds. Call it once that resolution is at hand.
+    /// comes from a branch that is not merged, and lets it correct the restrictions.
+    /// Call it once that resolution is at hand.
     pub fn note_current_state(&mut self) -> Result<(), JobError> {
         self.renew_view()?;
         let (view, room) = self.view()?;
@@ -67,12 +68,10 @@ impl Present<'_> {
         let states = [view.state, room.state_after(&room.heads())?];
         let change = room.losses(states, [&|it| view.merged.contains(it), &|_| true]);
         let (parents, mut graph) = self.parts();
-        if graph.uphold_entries_of(states[1]) {
-            let restrictions = graph.restrictions_of(parents)?;
-            let view = self.memory.view.take();
-            self.memory.view =
-                view.map(|it| View { restrictions, acls: None, last_access: None, ..it });
-            self.memory.revisions += 1;
+        if !parents.unmerged_restricting().is_empty() {
+            graph.restrictions_of(parents)?;
+            graph.check_against_current_state()?;
+            self.renew_view()?;
         }
         self.report_reset(&change.reset, &extremities)
     }

@@ -123,7 +123,7 @@ impl PresentMemory {
             Vec::from_iter(ids.iter().filter_map(|id| room.position(id)))
         });
         let (now, mut last_replay) = (now().time, LastReplay::default());
-        let mut graph = RoomGraph { room, last_replay: &mut last_replay };
+        let mut graph = RoomGraph { room, last_replay: &mut last_replay, is_catching_up: true };
         let random = Random::from_rng(&mut rand::rng());
         let mut parents = Parents::new(now, &graph, stored, own_name, TIMERS, random);
         parents.restore_unpaid(now, &graph, &unpaid);
@@ -414,7 +414,8 @@ impl Present<'_> {
         if !self.standing.is_serving() {
             parents.note_catching_up(now().time);
         }
-        (parents, RoomGraph { room: self.room, last_replay })
+        let is_catching_up = !self.standing.is_serving() || parents.is_amid_backlog(now().time);
+        (parents, RoomGraph { room: self.room, last_replay, is_catching_up })
     }
 
     /// The view that permissions rest on. It has every restriction that the room holds. In a busy
@@ -444,7 +445,14 @@ impl Present<'_> {
         let (parents, mut graph) = self.parts();
         parents.choose(now, &mut graph);
         match old {
-            Some(old) if old.parents == parents.chosen() && old.checked.1 == parents.changes() => {
+            Some(mut old)
+                if old.parents == parents.chosen() && old.checked.1 == parents.changes() =>
+            {
+                let restrictions = graph.restrictions_of(parents)?;
+                if restrictions.events() != old.restrictions.events() {
+                    old = View { restrictions, acls: None, last_access: None, ..old };
+                    self.memory.revisions += 1;
+                }
                 self.memory.view = Some(View { checked: (now, old.checked.1), is_past, ..old });
             }
             old => {

@@ -185,7 +185,8 @@ pub(crate) fn work_on_queue(room: &mut LiveRoom) -> Result<(), JobError> {
         }
         // A merge cannot be sliced, so the room's other jobs get as long afterwards (rule 11).
         let overrun = now().since(began).saturating_sub(slice);
-        room.door.queue.rests_until = now().time + overrun * u32::from(room.standing().is_serving());
+        room.door.queue.rests_until =
+            now().time + overrun * u32::from(room.standing().is_serving());
     }
     let queue = &room.door.queue;
     room.door.wake_at(queue.jobs.current().map(|_| queue.rests_until));

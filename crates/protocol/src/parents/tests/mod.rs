@@ -10,6 +10,8 @@ use super::*;
 use crate::Now;
 use crate::timers::parents::ParentTimers;
 
+mod merge_budget;
+
 const TIMERS: &Timers = &Timers::DEFAULT;
 const WIDE: Joiner = Joiner::Verifying { is_wide: true };
 /// The last of the events that every test begins with.
@@ -40,8 +42,10 @@ impl Server {
 
     fn restart(&mut self) {
         let (stored, random) = (self.parents.chosen().to_vec(), Random::seed_from_u64(0));
+        let unpaid = self.parents.unpaid();
         self.parents =
             Parents::new(self.now.time, &self.room, stored, "own.example", TIMERS, random);
+        self.parents.restore_unpaid(self.now.time, &self.room, &unpaid);
     }
 
     fn push(&mut self, parents: &[Position], sender: &str, effect: Effect) -> Position {
@@ -348,6 +352,14 @@ fn a_slow_backlog_full_of_bans_is_not_merged_anew_by_every_event() {
     }
 }
 
+/// The parents of a user's event, or of the dummy event to which that leaves a merge.
+fn event_or_dummy(it: &mut Server) -> Vec<Position> {
+    let parents = it.for_event();
+    let is_wanted = it.parents.wants_dummy_event();
+    let dummy = is_wanted.then(|| it.parents.for_dummy_event(it.now.time, &mut it.room));
+    dummy.flatten().unwrap_or(parents)
+}
+
 /// A backlog that a large room takes in.
 struct Backlog {
     /// For how long events come.
@@ -358,71 +370,68 @@ struct Backlog {
 }
 
 impl Backlog {
-    /// The seconds in which an event first merges it, and in which a template does. Until then
-    /// they stay on our side, and all its bans are in force.
-    fn merged_at(&self, before: impl Fn(&mut Server)) -> [Option<u64>; 2] {
-        let event_or_dummy = |it: &mut Server| {
-            let parents = it.for_event();
-            let is_wanted = it.parents.wants_dummy_event();
-            let dummy = is_wanted.then(|| it.parents.for_dummy_event(it.now.time, &mut it.room));
-            dummy.flatten().unwrap_or(parents)
+    /// The seconds in which an event first merges it, and in which a template does, which must be within
+    /// the promised time. Until then they stay on our side, and all its bans are in force.
+    fn merged_at(&self, before: impl Fn(&mut Server)) -> [u64; 2] {
+        [event_or_dummy, |it: &mut Server| it.for_template(WIDE)]
+            .map(|parents_of| self.first_merged_by(parents_of, &before))
+    }
+
+    fn first_merged_by(
+        &self,
+        parents_of: fn(&mut Server) -> Vec<Position>,
+        before: impl Fn(&mut Server),
+    ) -> u64 {
+        let mut server = Server::new(1);
+        server.parents.use_dummy_events(true);
+        let ours = server.room.chain(&[TIP], 5000);
+        server.choose();
+        before(&mut server);
+        server.wait(TIMERS.parents.settling);
+        let mut tip = TIP;
+        let merges = |&second: &u64| {
+            if second < self.seconds || self.is_claimed_for_ever {
+                server.parents.expect_backlog(server.now, &mut server.room);
+            } else if second == self.seconds {
+                server.parents.note_backlog(server.now.time, false);
+            }
+            if second < self.seconds {
+                tip = server.room.chain(&[tip], 2000);
+                for _ in 0..self.bans_a_second {
+                    tip = server.push_old_ban(tip);
+                }
+            }
+            let parents = parents_of(&mut server);
+            let bans = self.bans_a_second * self.seconds.min(second + 1) as usize;
+            assert_eq!(server.parents.restrictions(&mut server.room).len(), bans, "{second} s");
+            assert!(server.ancestors(&parents).contains(ours), "{second} s: {parents:?}");
+            server.push(&parents, OWN, Effect::Joins);
+            server.wait(Duration::from_secs(1));
+            parents.contains(&tip)
         };
-        [event_or_dummy, |it: &mut Server| it.for_template(WIDE)].map(|parents_of| {
-            let mut server = Server::new(1);
-            server.parents.use_dummy_events(true);
-            let ours = server.room.chain(&[TIP], 5000);
-            server.choose();
-            before(&mut server);
-            server.wait(TIMERS.parents.settling);
-            let mut tip = TIP;
-            let merges = |&second: &u64| {
-                if second < self.seconds || self.is_claimed_for_ever {
-                    server.parents.expect_backlog(server.now, &mut server.room);
-                } else if second == self.seconds {
-                    server.parents.note_backlog(server.now.time, false);
-                }
-                if second < self.seconds {
-                    tip = server.room.chain(&[tip], 2000);
-                    for _ in 0..self.bans_a_second {
-                        tip = server.push_old_ban(tip);
-                    }
-                }
-                let parents = parents_of(&mut server);
-                let bans = self.bans_a_second * self.seconds.min(second + 1) as usize;
-                assert_eq!(server.parents.restrictions(&mut server.room).len(), bans, "{second} s");
-                assert!(server.ancestors(&parents).contains(ours), "{second} s: {parents:?}");
-                server.push(&parents, OWN, Effect::Joins);
-                server.wait(Duration::from_secs(1));
-                parents.contains(&tip)
-            };
-            (0..=120).find(merges)
-        })
+        (0..PROMISE.as_secs()).find(merges).expect("the backlog is merged in time")
     }
 }
 
 #[test]
-fn a_large_room_does_not_merge_half_of_a_slow_backlog_with_bans() {
+fn a_large_room_merges_a_backlog_when_it_ends_or_else_before_its_bans_are_overdue() {
     let backlog = |seconds| Backlog { seconds, bans_a_second: 5, is_claimed_for_ever: false };
-    assert_eq!(backlog(17).merged_at(|_| ()), [17, 29].map(Some));
-    assert_eq!(backlog(27).merged_at(|_| ()), [27, 29].map(Some));
-    assert_eq!(backlog(50).merged_at(|_| ()), [50, 50].map(Some));
-}
-
-#[test]
-fn all_parents_stay_on_our_side_amid_a_slow_backlog_and_have_its_bans_once_it_ends() {
-    let (mut server, ours, tip) = amid_a_slow_backlog();
-    assert_eq!(server.all_parents(), [[ours]; 4]);
-    server.parents.note_backlog(server.now.time, false);
-    for parents in &server.all_parents()[1..] {
-        assert!(server.ancestors(parents).contains(tip), "{parents:?}");
+    assert_eq!(backlog(17).merged_at(|_| ()), [17, 29]);
+    for seconds in [27, 50] {
+        let [event, template] = backlog(seconds).merged_at(|_| ());
+        assert!((18..=24).contains(&event) && template == 29, "{event} {template}");
     }
 }
 
 #[test]
-fn a_restriction_descends_from_the_bans_of_a_slow_backlog_all_the_same() {
-    let (mut server, _, tip) = amid_a_slow_backlog();
-    let parents = server.parents.for_restriction(server.now.time, &mut server.room);
-    assert!(server.ancestors(&parents).contains(tip), "{parents:?}");
+fn amid_a_slow_backlog_events_and_templates_have_its_bans_in_time() {
+    let (mut server, ours, tip) = amid_a_slow_backlog();
+    for parents in &server.all_parents()[1..] {
+        assert!(
+            [ours, tip].iter().all(|&it| server.ancestors(parents).contains(it)),
+            "{parents:?}"
+        );
+    }
 }
 
 /// A server that has held the first bans of a backlog for as long as promised, its own tip, and the backlog's.
@@ -438,7 +447,6 @@ fn amid_a_slow_backlog() -> (Server, Position, Position) {
         tip = server.room.chain(&[tip], 2000);
         (0..5).for_each(|_| tip = server.push_old_ban(tip));
         server.for_feed();
-        assert!(!server.parents.wants_dummy_event());
         server.wait(Duration::from_secs(1));
     }
     (server, ours, tip)
@@ -472,24 +480,19 @@ fn old_bans_that_are_not_in_force_do_not_have_half_of_a_backlog_merged() {
     let backdated_bans = |server: &mut Server| {
         for _ in 0..30 {
             let ban = server.push(&[Position::new(5)], "@demoted:hostile", Effect::Restricts);
-            server.room.ancient.extend([ban]);
             server.room.overruled.extend([ban]);
         }
         server.choose();
-        server.wait(TIMERS.parents.longest_heal);
+        server.wait(4 * PROMISE);
     };
-    let backlog = Backlog { seconds: 50, bans_a_second: 5, is_claimed_for_ever: false };
-    assert_eq!(backlog.merged_at(backdated_bans), [50, 50].map(Some));
+    let backlog = Backlog { seconds: 17, bans_a_second: 5, is_claimed_for_ever: false };
+    assert_eq!(backlog.merged_at(backdated_bans), [17, 29]);
 }
 
 #[test]
 fn a_server_that_claims_to_have_more_keeps_no_backlog_s_bans_unmerged() {
     let backlog = Backlog { seconds: 10, bans_a_second: 21, is_claimed_for_ever: true };
-    let merged_at = backlog.merged_at(|_| ());
-    assert!(
-        merged_at.iter().all(|it| it.is_some_and(|at| at < PROMISE.as_secs())),
-        "{merged_at:?}"
-    );
+    assert!(backlog.merged_at(|_| ()).iter().all(|&at| at < PROMISE.as_secs()));
 }
 
 #[test]
@@ -510,12 +513,15 @@ fn a_user_s_event_leaves_a_large_room_s_other_side_to_a_dummy_event_until_a_ban_
 }
 
 #[test]
-fn a_backlog_is_not_waited_for_without_end_nor_without_bans() {
-    let backlog =
-        |bans_a_second| Backlog { seconds: 130, bans_a_second, is_claimed_for_ever: true };
-    assert_eq!(backlog(21).merged_at(|_| ()), [120, 120].map(Some));
-    let [event, _] = backlog(0).merged_at(|_| ());
-    assert!(event.is_some_and(|at| at < PROMISE.as_secs()), "{event:?}");
+fn an_endless_backlog_is_merged_in_time() {
+    let backlog = Backlog { seconds: 130, bans_a_second: 21, is_claimed_for_ever: true };
+    assert!(backlog.merged_at(|_| ()).iter().all(|&at| at < PROMISE.as_secs()));
+}
+
+#[test]
+fn a_dummy_event_merges_an_endless_backlog_without_bans_in_time() {
+    let backlog = Backlog { seconds: 130, bans_a_second: 0, is_claimed_for_ever: true };
+    assert!(backlog.first_merged_by(event_or_dummy, |_| ()) < PROMISE.as_secs());
 }
 
 /// Each merge of half a backlog is work for every resident, so there must be few.
@@ -608,19 +614,16 @@ fn one_template_merges_a_lagging_branch_but_all_do_if_it_has_a_ban() {
 }
 
 #[test]
-fn no_user_s_event_merges_an_ancient_branch_unless_a_restriction_is_on_it() {
+fn a_large_room_leaves_branches_on_ancient_parents_to_one_dummy_event() {
     let mut server = Server::new(1);
+    server.parents.use_dummy_events(true);
     let main = server.room.chain(&[TIP], 5000);
     let [message, ban] =
         [Effect::Message, Effect::Restricts].map(|it| server.push(&[Position::new(5)], HONEST, it));
-    server.room.ancient.extend([message, ban]);
-    assert_eq!(server.for_event(), [main]);
+    assert_eq!(event_or_dummy(&mut server), [main]);
     server.wait(*TIMERS.parents.merge_quiet_period.end());
-    assert_eq!(server.for_event(), [main, ban]);
-    server.wait(TIMERS.parents.costly_deferral);
-    assert_eq!(server.for_event(), [main, ban]);
-    let dummy = server.parents.for_ancient_merge(server.now.time, &mut server.room);
-    assert_eq!((dummy, server.parents.ancient_round()), (vec![main, message, ban], Some(0)));
+    assert_eq!(server.for_event(), [main]);
+    assert_eq!(event_or_dummy(&mut server), [main, message, ban]);
 }
 
 #[test]
@@ -634,27 +637,6 @@ fn old_lagging_branches_do_not_make_a_backlog_s_first_ban_overdue() {
     server.parents.expect_backlog(server.now, &mut server.room);
     server.push(&[Position::new(5)], HONEST, Effect::Restricts);
     assert_eq!(server.for_event(), [main]);
-}
-
-#[test]
-fn while_other_servers_merges_are_waiting_ours_takes_a_ban_but_no_lagging_branch() {
-    let mut server = Server::new(1);
-    let main = server.room.chain(&[TIP], 5000);
-    server.push(&[TIP], HONEST, Effect::Message);
-    let wait_amid_merges = |server: &mut Server, time: Duration| {
-        for _ in 0..time.as_secs() {
-            server.parents.expect_merge(server.now.time);
-            server.wait(Duration::from_secs(1));
-        }
-    };
-    assert_eq!(server.for_event(), [main]);
-    wait_amid_merges(&mut server, 2 * TIMERS.parents.longest_merge_series);
-    assert_eq!(server.for_event(), [main]);
-
-    let ban = server.push(&[Position::new(5)], HONEST, Effect::Restricts);
-    assert_eq!(server.for_event(), [main]);
-    wait_amid_merges(&mut server, PROMISE);
-    assert_eq!(server.for_event(), [main, ban]);
 }
 
 #[test]
@@ -791,102 +773,6 @@ fn members_see_a_lagging_branch_before_its_merge_but_not_the_other_side_of_a_par
     assert_eq!(server.parents.unmerged(&server.room, &[ours]), [lagging]);
     let merge = server.parents.for_merge(server.now.time, &mut server.room);
     assert_eq!(merge, [ours, theirs, lagging]);
-}
-
-#[test]
-fn a_merge_that_is_held_back_does_not_hide_its_recent_parents() {
-    let mut server = Server::new(1);
-    let recent = server.room.chain(&[TIP], 1);
-    let merge = server.room.chain(&[recent, Position::new(5)], 1);
-    server.parents.hold_back(server.now.time, &server.room, &[merge]);
-    server.wait(PROMISE);
-    assert_eq!(server.all_parents(), [[recent]; 4]);
-}
-
-#[test]
-fn a_merge_that_is_held_back_does_not_bring_a_rejected_parent_into_the_choice() {
-    let mut server = Server::new(1);
-    let rejected = server.push(&[TIP], HONEST, Effect::Rejected);
-    let merge = server.room.chain(&[rejected, Position::new(5)], 1);
-    server.parents.hold_back(server.now.time, &server.room, &[merge]);
-    assert_eq!(server.all_parents(), [[TIP]; 4]);
-}
-
-/// A costly merge on `parent`, which is held back from now on.
-fn costly_merge(server: &mut Server, parent: Position) -> Position {
-    let merge = server.room.chain(&[parent, Position::new(5)], 1);
-    server.parents.hold_back(server.now.time, &server.room, &[merge]);
-    merge
-}
-
-#[test]
-fn nobody_builds_on_a_descendant_of_a_costly_merge_and_it_hides_no_event() {
-    let mut server = Server::new(1);
-    let merge = costly_merge(&mut server, TIP);
-    let child = server.push(&[merge], "@eve:other.example", Effect::Joins);
-    let honest = server.push(&[TIP], HONEST, Effect::Message);
-    server.room.chain(&[child, honest], 3);
-    server.wait(PROMISE);
-    assert_eq!(server.all_parents(), [[honest]; 4]);
-
-    let held_back = server.parents.held_back();
-    server.restart();
-    server.parents.hold_back(server.now.time, &server.room, &held_back);
-    assert_eq!(server.all_parents(), [[honest]; 4]);
-}
-
-/// A Synapse builds on every merge, and a hostile member can keep giving it new ones.
-#[test]
-fn a_descendant_is_merged_once_its_own_costly_ancestors_have_had_their_time() {
-    let mut server = Server::new(1);
-    let first = costly_merge(&mut server, TIP);
-    let between = server.room.chain(&[first], 3);
-    server.wait(TIMERS.parents.costly_deferral / 2);
-    let second = costly_merge(&mut server, between);
-    let last = server.room.chain(&[second], 2 * NEAR);
-    assert_eq!(server.all_parents(), [[TIP]; 4]);
-    server.wait(TIMERS.parents.costly_deferral / 2);
-    server.assert_all_descend_from(between);
-    assert!(!server.ancestors(server.parents.chosen()).contains(second));
-    server.wait(TIMERS.parents.costly_deferral / 2);
-    server.choose();
-    server.wait(PROMISE);
-    server.assert_all_descend_from(last);
-}
-
-/// For how many seconds the first of some costly merges, which come half a minute apart, is held back.
-fn seconds_held_back(merges: u64, excess: Duration) -> Option<u64> {
-    let mut server = Server::new(1);
-    (0..3600).find(|second| {
-        if second % 30 == 0 && second / 30 < merges {
-            let merge = server.room.chain(&[TIP, Position::new(5)], 1);
-            server.parents.hold_back_for(server.now.time, &server.room, &[merge], excess);
-        }
-        let heads = server.for_feed();
-        server.wait(Duration::from_secs(1));
-        heads.contains(&(TIP + 1))
-    })
-}
-
-#[test]
-fn the_one_costly_merge_of_a_heal_is_built_on_after_a_minute_but_a_supply_is_not() {
-    let held = [1, 2, 100].map(|merges| seconds_held_back(merges, Duration::ZERO));
-    assert_eq!(held, [60, 150, 600].map(Some));
-    assert_eq!(seconds_held_back(1, Duration::from_secs(1)), Some(600));
-}
-
-#[test]
-fn a_ban_on_top_of_a_costly_merge_is_merged_in_time_and_frees_what_follows() {
-    let mut server = Server::new(1);
-    let merge = costly_merge(&mut server, TIP);
-    let ban = server.push(&[merge], HONEST, Effect::Restricts);
-    let after = server.push(&[ban], HONEST, Effect::Message);
-    server.assert_all_descend_from(ban);
-    let parents = server.for_event();
-    server.push(&parents, OWN, Effect::Message);
-    server.choose();
-    server.push(&[TIP], HONEST, Effect::Message);
-    server.assert_all_descend_from(after);
 }
 
 #[test]
