@@ -1,5 +1,7 @@
 //! Strangers that try to use up what all others need: a room's time, and room for keys and events.
 
+use std::collections::HashSet;
+
 use axum::routing::get;
 use axum::{Json, Router};
 use roomstate_event::{EventId, Pdu, RoomVersion, SigningKey, Template, base64, sign_json};
@@ -97,11 +99,7 @@ fn merges_with_ancient_parents_take_turns_and_get_the_right_answer() {
     let merge = eve.message(vec![head, eve.join.id()]);
     send(&eve.stranger, &node, std::slice::from_ref(&merge)).unwrap();
     eventually(|| node.state_at(&merge).json["status"] == "accepted");
-    assert_eq!(add_member(&node, 31).prev_events(), [head]);
-    node.kill();
-    node.start();
-    node.wait_until_ready();
-    assert!(!add_member(&node, 32).prev_events().contains(&merge.id()));
+    assert_eq!(add_member(&node, 31).prev_events(), [merge.id()]);
 }
 
 /// A room in which a thousand users have joined since the member did, and its newest event.
@@ -169,9 +167,9 @@ fn each_postponed_parent_of_an_event_gets_its_turn_as_the_event_moves_on_to_it()
     eventually(|| node.state_at(&top).status == 200);
 }
 
-/// Has a member leave `events` postponed behind a debt of ten minutes, so that only another member,
-/// which builds on the last of them, can get any resolved. Returns the node and those events.
-fn built_on_despite_a_debt(events: fn(&Member, &[Pdu], EventId) -> Vec<Pdu>) -> (Node, Vec<Pdu>) {
+/// Has a member leave `events` waiting and run up a debt of ten minutes. Another member builds on the
+/// last of them, and must not wait for that debt.
+fn built_on_despite_a_debt(events: fn(&Member, &[Pdu], EventId) -> Vec<Pdu>) {
     let mut node = Node::new().with("--set", "limits.ancient_entries=20").started();
     let (room_id, mut eve, head) = room_with_an_ancient_member(&node);
     let (ancient, honest) = (export(&node, &room_id).split_off(10), Member::of(&node, &room_id));
@@ -197,23 +195,20 @@ fn built_on_despite_a_debt(events: fn(&Member, &[Pdu], EventId) -> Vec<Pdu>) -> 
     node.wait_until_ready();
     send(&eve.stranger, &node, &debt).unwrap();
     send(&honest.stranger, &node, std::slice::from_ref(&eve.join)).unwrap();
-    assert_eq!(node.state_at(&events[0]).status, 503);
 
     let built = honest.message(vec![events[events.len() - 1].id()]);
     send(&honest.stranger, &node, std::slice::from_ref(&built)).unwrap();
     eventually(|| node.state_at(&built).status == 200);
     assert!(send(&eve.stranger, &node, &[eve.message(vec![head])]).is_err());
-    (node, events)
 }
 
 #[test]
-fn decoys_that_wait_for_a_debt_are_passed_by_an_event_that_another_waits_for() {
-    let (node, events) = built_on_despite_a_debt(|eve, ancient, head| {
+fn a_debtor_s_decoys_do_not_hold_up_an_event_that_another_builds_on() {
+    built_on_despite_a_debt(|eve, ancient, head| {
         let mut events = Vec::from_iter(ancient[..400].iter().map(|it| eve.message(vec![it.id()])));
         events.push(eve.message(vec![events[399].id(), head]));
         events
     });
-    assert!(events[..399].iter().all(|decoy| node.state_at(decoy).status == 503));
 }
 
 #[test]
@@ -272,42 +267,88 @@ fn a_large_fork_that_the_resolution_discards_does_not_make_the_present_ancient()
     }
 }
 
-/// Otherwise one resident's turn for the merge would force it on all others at once.
-#[test]
-fn an_ancient_merge_that_a_replica_passes_on_is_held_back_there_too() {
-    let mut nodes = Node::replicas().map(|it| it.with("--set", "limits.ancient_entries=20"));
+/// A line of merges with an ancient parent, each with a plain child.
+pub fn ancient_merges(eve: &Member, mut last: EventId, count: usize) -> Vec<Pdu> {
+    let next = |number| {
+        let ancient = (number % 2 == 0).then(|| eve.join.id());
+        let event = eve.message([last].into_iter().chain(ancient).collect());
+        last = event.id();
+        event
+    };
+    (0..2 * count).map(next).collect()
+}
+
+/// Sends events until the room has resolved them all.
+pub fn send_until_resolved(from: &Stranger, node: &Node, events: &[Pdu]) {
+    events.chunks(50).for_each(|part| eventually(|| send(from, node, part).is_ok()));
+    eventually(|| node.state_at(&events[events.len() - 1]).status == 200);
+}
+
+/// Whether a new message of the node's user descends from an event.
+pub fn builds_on(node: &Node, room_id: &str, user: &str, event: EventId) -> bool {
+    let request = json!({"sender": node.user(user), "type": "m.room.message", "content": {}});
+    let said = node.in_room(room_id, "send", request).json["event_id"].take();
+    let mut ancestors = HashSet::from([serde_json::from_value::<EventId>(said).unwrap()]);
+    for event in export(node, room_id).iter().rev() {
+        if ancestors.contains(&event.id()) {
+            ancestors.extend(event.prev_events());
+        }
+    }
+    ancestors.contains(&event)
+}
+
+/// Two replicas with a user each, in a room with an ancient member. Returns its newest event too.
+fn replicas_with_an_ancient_member() -> ([Node; 2], String, Member, EventId) {
+    let mut nodes = Node::replicas()
+        .map(|it| it.with("--set", "limits.ancient_entries=20").with("--set", "copies=0"));
     for node in &mut nodes {
         node.kill();
         node.start();
     }
     nodes.iter().for_each(Node::wait_until_ready);
     let [first, second] = &nodes;
-    let (room_id, eve, head) = room_with_an_ancient_member(first);
-    let merge = eve.message(vec![head, eve.join.id()]);
-    send(&eve.stranger, first, std::slice::from_ref(&merge)).unwrap();
-    eventually(|| second.state_at(&merge).json["status"] == "accepted");
-    assert_eq!(metric(second, "postponed_events_total"), 1);
-
-    let request = json!({"user_id": second.user("late"), "membership": "join"});
+    let (room_id, eve, _) = room_with_an_ancient_member(first);
+    eventually(|| crate::federating::resolved(second) == crate::federating::resolved(first));
+    let request = json!({"user_id": second.user("bob"), "membership": "join"});
     assert_eq!(second.in_room(&room_id, "membership", request).status, 200);
-    assert_eq!(export(second, &room_id).pop().unwrap().prev_events(), [head]);
-    second.assert_resolves(&export(second, &room_id));
+    let head = export(second, &room_id).pop().unwrap();
+    eventually(|| first.state_at(&head).status == 200);
+    (nodes, room_id, eve, head.id())
+}
+
+/// Otherwise one resident's turns for the merges would force them on all others at once.
+#[test]
+fn a_supply_of_ancient_merges_that_a_replica_passes_on_is_not_built_on_there_either() {
+    let ([first, second], room_id, eve, head) = replicas_with_an_ancient_member();
+    let events = ancient_merges(&eve, head, 60);
+    send_until_resolved(&eve.stranger, &first, &events);
+    eventually(|| second.state_at(&events[119]).status == 200);
+    assert!(!builds_on(&second, &room_id, "bob", events[119].id()));
+    second.assert_resolves(&export(&second, &room_id));
+}
+
+/// The resident that was down catches up with the merges, where the other took them as they came.
+#[test]
+fn a_restarted_resident_builds_on_the_same_merges_as_the_others_and_they_on_its_events() {
+    for (count, is_built_on) in [(1, true), (60, false)] {
+        let ([first, mut second], room_id, eve, head) = replicas_with_an_ancient_member();
+        second.kill();
+        let events = ancient_merges(&eve, head, count);
+        send_until_resolved(&eve.stranger, &first, &events);
+        second.start();
+        second.wait_until_ready();
+        let top = events[events.len() - 1].id();
+        assert_eq!(builds_on(&second, &room_id, "bob", top), is_built_on);
+        let said = export(&second, &room_id).pop().unwrap();
+        eventually(|| first.state_at(&said).status == 200);
+        assert!(builds_on(&first, &room_id, "ada", said.id()));
+        assert_eq!(builds_on(&first, &room_id, "ada", top), is_built_on);
+    }
 }
 
 #[test]
-fn a_resident_that_is_catching_up_merges_beside_the_room_and_serves_only_afterwards() {
-    let mut nodes = Node::replicas().map(|it| {
-        let it = it.with("--set", "limits.ancient_entries=20").with("--set", "copies=0");
-        it.with("--set", "log.level=debug")
-    });
-    for node in &mut nodes {
-        node.kill();
-        node.start();
-    }
-    nodes.iter().for_each(Node::wait_until_ready);
-    let [first, second] = &mut nodes;
-    let (room_id, eve, head) = room_with_an_ancient_member(first);
-    eventually(|| crate::federating::resolved(second) == crate::federating::resolved(first));
+fn a_resident_that_is_catching_up_serves_only_after_an_ancient_merge() {
+    let ([first, mut second], room_id, eve, head) = replicas_with_an_ancient_member();
     second.kill();
     let merge = eve.message(vec![head, eve.join.id()]);
     let child = eve.message(vec![merge.id()]);
@@ -316,10 +357,7 @@ fn a_resident_that_is_catching_up_merges_beside_the_room_and_serves_only_afterwa
     second.start();
     second.wait_until_ready();
     assert_eq!(second.state_at(&child).json["status"], "accepted");
-    assert!(
-        std::fs::read_to_string(second.path("log")).unwrap().contains("merged beside the room")
-    );
-    second.assert_resolves(&export(second, &room_id));
+    second.assert_resolves(&export(&second, &room_id));
 }
 
 #[test]
@@ -343,20 +381,16 @@ fn in_a_large_room_a_dummy_event_merges_a_far_branch_and_no_template_does() {
 }
 
 #[test]
-fn a_dummy_event_merges_an_ancient_branch_and_no_user_builds_on_it_at_once() {
-    let node = Node::new().with("--set", "limits.ancient_entries=20");
-    let node = node.with("--set", "limits.ancient_merge_s=1").started();
-    let (room_id, eve, head) = room_with_an_ancient_member(&node);
+fn a_dummy_event_merges_an_ancient_branch_and_the_next_event_builds_on_it() {
+    let node = Node::new().with("--set", "limits.ancient_entries=20").started();
+    let (room_id, eve, _) = room_with_an_ancient_member(&node);
     let ancient = eve.message(vec![eve.join.id()]);
-    send(&eve.stranger, &node, std::slice::from_ref(&ancient)).unwrap();
-    let last = || export(&node, &room_id).pop().unwrap();
-    eventually(|| last().event_type() == "org.matrix.dummy_event");
-    assert_eq!(last().prev_events(), [head, ancient.id()]);
-
-    let request = json!({"user_id": node.user("late"), "membership": "join"});
-    assert_eq!(node.in_room(&room_id, "membership", request).status, 200);
-    assert_eq!(last().prev_events(), [head]);
-    node.assert_resolves(&export(&node, &room_id));
+    send_until_resolved(&eve.stranger, &node, std::slice::from_ref(&ancient));
+    eventually(|| builds_on(&node, &room_id, "ada", ancient.id()));
+    let events = export(&node, &room_id);
+    let merge = events.iter().find(|it| it.prev_events().contains(&ancient.id())).unwrap();
+    assert_eq!(merge.event_type(), "org.matrix.dummy_event");
+    node.assert_resolves(&events);
 }
 
 #[test]

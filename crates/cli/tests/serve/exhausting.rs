@@ -14,7 +14,9 @@ use roomstate_node::sync::chunk::Packer;
 use roomstate_protocol::keys::RetiredKey;
 use serde_json::json;
 
-use crate::abusing::{Member, export, room_with_an_ancient_member, send};
+use crate::abusing::{
+    ancient_merges, builds_on, export, room_with_an_ancient_member, send, send_until_resolved,
+};
 use crate::admitting::holds;
 use crate::attacker::Attacker;
 use crate::federating::metric;
@@ -23,38 +25,23 @@ use crate::replicating::say;
 use crate::rogue::{Cast, room_of};
 use crate::strangers::Stranger;
 
-/// A line of merges with an ancient parent, each with a plain child.
-fn ancient_merges(eve: &Member, mut last: EventId, count: usize) -> Vec<Pdu> {
-    let next = |number| {
-        let ancient = (number % 2 == 0).then(|| eve.join.id());
-        let event = eve.message([last].into_iter().chain(ancient).collect());
-        last = event.id();
-        event
-    };
-    (0..2 * count).map(next).collect()
-}
-
 #[test]
-fn no_event_builds_on_the_child_of_an_ancient_merge() {
+fn no_event_builds_on_the_child_of_a_supply_of_ancient_merges() {
     let mut node = Node::new().with("--set", "limits.ancient_entries=20").started();
-    let (room_id, eve, mut head) = room_with_an_ancient_member(&node);
-    let events = ancient_merges(&eve, head, 1);
-    send(&eve.stranger, &node, &events).unwrap();
-    eventually(|| node.state_at(&events[1]).status == 200);
+    let (room_id, eve, head) = room_with_an_ancient_member(&node);
+    let events = ancient_merges(&eve, head, 60);
+    send_until_resolved(&eve.stranger, &node, &events);
     for _ in 0..2 {
-        assert_eq!(say(&node, &room_id).status, 200);
-        let said = export(&node, &room_id).pop().unwrap();
-        assert_eq!(said.prev_events(), [head]);
-        head = said.id();
+        assert!(!builds_on(&node, &room_id, "ada", events[60].id()));
         node.kill();
         node.start();
         node.wait_until_ready();
     }
 }
 
-/// A Synapse builds on every merge, and its events are held back with it.
+/// A Synapse builds on every merge, and its events are excluded with those.
 #[test]
-fn what_a_moderator_builds_on_an_ancient_merge_is_shown_and_its_ban_is_built_on() {
+fn what_a_moderator_builds_on_a_supply_of_merges_is_shown_and_its_ban_is_built_on() {
     let node = Node::new().with("--set", "limits.ancient_entries=20").started();
     let (room_id, eve, _) = room_with_an_ancient_member(&node);
     let moderator = Attacker::new(&room_id);
@@ -78,9 +65,10 @@ fn what_a_moderator_builds_on_an_ancient_merge_is_shown_and_its_ban_is_built_on(
     };
     let is_built_on = |event: &Pdu| has(event, &format!("&at={}", id_in(say(&node, &room_id))));
 
-    let merge = eve.message(vec![levels, eve.join.id()]);
-    let topic = set("m.room.topic", "", &merge, &[]);
-    moderator.send_all(&node, &[merge, topic.clone()]);
+    let merges = ancient_merges(&eve, levels, 60);
+    send_until_resolved(&eve.stranger, &node, &merges);
+    let topic = set("m.room.topic", "", &merges[119], &[]);
+    moderator.send_all(&node, std::slice::from_ref(&topic));
     eventually(|| has(&topic, ""));
     assert!(!is_built_on(&topic));
     let ban = set("m.room.member", eve.join.sender(), &topic, &[eve.join.id()]);
@@ -235,18 +223,22 @@ fn merges_are_parked_only_up_to_the_limit() {
 
 #[test]
 fn fetched_merges_whose_far_parent_comes_last_go_on_only_while_somebody_has_them() {
-    let node = Node::new().with("--set", "limits.ancient_entries=20").started();
+    let mut node = Node::new().with("--set", "limits.ancient_entries=20").started();
     let (_, member, join, far) = room_with_a_far_parent(&node);
     let merges = merges_with(&far, &member, &join, 2200);
     let bait = member.message(&[merges[2199].id()], &join, 0);
-    let missing = || node.state_at(&bait).json["missing"].take();
+    let missing = |node: &Node| node.state_at(&bait).json["missing"].take();
     member.offer_ancestors(&merges);
     member.send_all(&node, std::slice::from_ref(&bait));
-    eventually(|| missing() == json!([far.id()]));
+    eventually(|| missing(&node) == json!([far.id()]));
 
+    // After a restart, every deliverer has gone.
     member.offer_ancestors(&[]);
-    member.send_all(&node, &[far]);
-    eventually(|| holds(&node, &bait) || missing()[0].is_string());
+    node.kill();
+    node.start();
+    node.wait_until_ready();
+    node.save(&[far]);
+    eventually(|| holds(&node, &bait) || missing(&node)[0].is_string());
     assert!(!holds(&node, &bait));
     member.offer_ancestors(&merges);
     eventually(|| holds(&node, &bait));

@@ -234,3 +234,21 @@ fn a_member_gives_no_certificate_that_rests_on_two_witnesses_with_one_key() {
         crate::members::assert_verifies(&member, &witnesses, &answer.json);
     }
 }
+
+#[test]
+fn a_kick_on_a_far_branch_that_the_resolution_undoes_shuts_nobody_out() {
+    let scene = Scene::new(1);
+    let [moderator, guest] = [(); 2].map(|()| scene.add_player());
+    scene.set_power(0, json!({&moderator.user: 50}));
+    let mut sketch = scene.sketch(0);
+    let fork = sketch.head();
+    let last = sketch.messages(&guest, fork, 2 * NEAR);
+    sketch.set_membership(&guest, last, &guest.user, "join");
+    scene.deliver(0, &mut sketch);
+    sketch.set_membership(&moderator, fork, &guest.user, "leave");
+    scene.deliver(0, &mut sketch);
+
+    eventually(|| scene.shows(0, &guest, last));
+    assert_eq!(scene.detail(0)["restrictions"], json!([]));
+    assert_eq!(scene.membership(0, &guest.user), "join");
+}

@@ -36,6 +36,9 @@ pub(super) struct Queue {
     /// When the last of those ended.
     worked_at: Option<Time>,
     rests_until: Time,
+    /// Far events that wait until the room has caught up. No remote server may prolong that, and the
+    /// pull asks for those that the room needs.
+    after_catching_up: Vec<EventId>,
 }
 
 #[derive(Clone)]
@@ -143,7 +146,7 @@ pub(super) fn resume_new(
     began: Time,
     is_operator: bool,
 ) -> Result<(), JobError> {
-    while let Some(id) = room.room.next_postponed() {
+    while let Some(id) = next_to_look_at(room) {
         let entry = room.door.ledger.get(&id).cloned();
         if is_operator && entry.is_none() {
             room.room.resume(&id)?;
@@ -152,14 +155,26 @@ pub(super) fn resume_new(
         let (event, entry) = (room.held(&id)?, entry.as_ref());
         let has_time = entry.is_none() || now().since(began) < TIMERS.admission.delivery_slice;
         let resume = |room: &mut LiveRoom| resume(room, &event, entry, false);
-        if !(has_time && charged(room, source_of(entry), event.origin(), resume)?) {
-            let origin = origin_of(room, &event, entry.map(|it| &it.sender));
-            room.door.queue.jobs.push(Line::Origin(Account::scarcest(&origin)), Job::Event(id));
-            room.door.wake_at(Some(now().time));
-            room.context.metrics.postponed_events.inc();
+        if has_time && charged(room, source_of(entry), event.origin(), resume)? {
+            continue;
         }
+        let origin = origin_of(room, &event, entry.map(|it| &it.sender));
+        room.door.queue.jobs.push(Line::Origin(Account::scarcest(&origin)), Job::Event(id));
+        room.context.metrics.postponed_events.inc();
+        room.door.wake_at(Some(now().time));
     }
     Ok(())
+}
+
+fn next_to_look_at(room: &mut LiveRoom) -> Option<EventId> {
+    while room.standing() != Standing::Behind
+        && let Some(id) = room.door.queue.after_catching_up.pop()
+    {
+        if room.blocker_of(&id) == Some(id) {
+            return Some(id);
+        }
+    }
+    room.room.next_postponed()
 }
 
 /// Lets waiting events expire, and works on the queue for one slice of time.
@@ -189,7 +204,8 @@ pub(crate) fn work_on_queue(room: &mut LiveRoom) -> Result<(), JobError> {
             now().time + overrun * u32::from(room.standing().is_serving());
     }
     let queue = &room.door.queue;
-    room.door.wake_at(queue.jobs.current().map(|_| queue.rests_until));
+    let next_look = queue.after_catching_up.first().map(|_| now().time + TIMERS.retry_hint);
+    room.door.wake_at(queue.jobs.current().map(|_| queue.rests_until).or(next_look));
     Ok(())
 }
 
@@ -201,8 +217,11 @@ fn step(room: &mut LiveRoom, job: Job) -> Result<bool, JobError> {
         }
         Job::Event(id) if room.blocker_of(&id) == Some(id) => {
             let (event, entry) = (room.held(&id)?, room.door.ledger.get(&id).cloned());
-            let resume = |room: &mut LiveRoom| resume(room, &event, entry.as_ref(), true);
-            charged(room, source_of(entry.as_ref()), event.origin(), resume)
+            let has_turn = entry.is_none() || room.standing() != Standing::Behind;
+            let resume = |room: &mut LiveRoom| resume(room, &event, entry.as_ref(), has_turn);
+            let is_done = charged(room, source_of(entry.as_ref()), event.origin(), resume)?;
+            room.door.queue.after_catching_up.extend((!is_done && !has_turn).then_some(id));
+            Ok(is_done || !has_turn)
         }
         Job::Event(_) => Ok(true),
     }
