@@ -75,10 +75,10 @@ pub struct Parents {
 
 /// Which far branches new parents take in.
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Far<'a> {
+enum Far {
     None,
-    /// Our own events, and then these.
-    Own(&'a [Position]),
+    /// Our own events.
+    Own,
     All,
 }
 
@@ -417,38 +417,10 @@ impl Parents {
             }
             self.wants_dummy_event = true;
         }
-        self.without_due_merge(now, room)
-    }
-
-    /// The same if no merge were due. Asking for these puts none off.
-    pub fn without_due_merge(&mut self, now: Time, room: &mut impl Graph) -> Vec<Position> {
-        self.choose(now, room);
         let brings_much = self.unmerged_own().any(|event| self.deferred.is_other_side(event));
         self.has_merged_amid_backlog |= brings_much && self.is_amid_backlog(now);
-        let far = if self.unmerged_own().next().is_some() { Far::Own(&[]) } else { Far::None };
+        let far = if self.unmerged_own().next().is_some() { Far::Own } else { Far::None };
         self.extend(room, MAX_PREV_EVENTS, far)
-    }
-
-    /// The forward extremities that are worth merging out of turn, oldest first. Half a backlog is not,
-    /// since its rest would still lack all that is ours.
-    pub fn mergeable(&self, now: Time, room: &impl Graph) -> Vec<Position> {
-        let is_backlog = |tip| self.is_amid_backlog(now) && self.deferred.is_other_side(tip);
-        let mut tips = room.forward_extremities();
-        tips.retain(|&tip| !is_backlog(tip) && !self.merge_budget.excludes(tip));
-        tips
-    }
-
-    /// The `prev_events` for an event that merges as many of those `tips` as fit, however far they are.
-    pub fn for_merge_of(
-        &mut self,
-        now: Time,
-        room: &mut impl Graph,
-        tips: &[Position],
-    ) -> Vec<Position> {
-        self.choose(now, room);
-        let mut tips = origins_in_turn(room, tips);
-        tips.truncate(MAX_PREV_EVENTS + MAX_CHOSEN);
-        self.extend(room, MAX_PREV_EVENTS, Far::Own(&tips))
     }
 
     /// The `prev_events` for a new event that merges the far branches, whether or not that is due.
@@ -614,7 +586,7 @@ impl Parents {
         let mut near = self.in_order(room, restrictions, &waiting);
         let candidates = [&far[..], &near].concat();
         let comparison = match taken {
-            Far::None | Far::Own(_) => self.compare_near(room, &self.chosen, &candidates),
+            Far::None | Far::Own => self.compare_near(room, &self.chosen, &candidates),
             Far::All => self.compare(room, &candidates),
         };
         near.retain(|&event| comparison.is_near(event, comparison.parents));
@@ -638,9 +610,7 @@ impl Parents {
         }
         let could_be_dropped = |&it: &_| it >= self.arrivals.settled || !self.merged.contains(it);
         let mut far = Vec::from_iter(self.own.iter().copied().filter(could_be_dropped));
-        if let Far::Own(further) = taken {
-            far.extend(further);
-        } else {
+        if taken == Far::All {
             let after_own = far.len().min(FIRST_OWN);
             far.splice(after_own..after_own, senders_in_turn(room, restrictions.to_vec()));
             far.extend(self.deferred.because(Reason::OtherSide).take(1));
