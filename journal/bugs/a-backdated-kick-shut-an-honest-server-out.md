@@ -5,7 +5,7 @@ But its server got no more events from the closed room.
 
 **Found by.** A reader of `revived_joins.rs`. The test then showed it.
 
-**Cause.** A kick that descends from a join and has not replaced it was taken to have given way without failing, so the join counted as [revived](../../docs/protocol/present-state.md#joins-that-a-reset-brings-back). Its sender's power was not looked at.
+**Cause.** A kick that descends from a join and has not replaced it was taken to have given way without failing, so the join counted as [revived](../../docs/protocol/access.md#joins-that-a-reset-brings-back). Its sender's power was not looked at.
 
 **Fix.** Such a kick does not count if it is *overruled*: its sender has lost the power by an event that does not descend from it. A backdated one always is. `present/overruled.rs` takes the newest such event
 in the lines of the present power levels and of the sender's membership, and judges the kick under it. That only takes removals away, so it shuts nobody out.

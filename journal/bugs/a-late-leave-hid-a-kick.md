@@ -6,7 +6,7 @@ That user's server read new messages.
 **Found by.** A tester of the fix for [a leave that a waiting message undoes](a-waiting-message-undoes-a-leave.md).
 
 **Cause.** The kick and the leave had both replaced the newer join. So the kick was not in the line of the user's entry, and a kick that has replaced the user's last join was taken to have failed otherwise.
-With no removal, the second user's join was not [revived](../../docs/protocol/present-state.md#joins-that-a-reset-brings-back).
+With no removal, the second user's join was not [revived](../../docs/protocol/access.md#joins-that-a-reset-brings-back).
 
 **Fix.** Such a kick counts if its user is not joined, and it passes in the present state. Without that check a demoted moderator could backdate one, to shut an honest server out.
 

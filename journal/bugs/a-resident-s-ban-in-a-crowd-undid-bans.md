@@ -12,4 +12,4 @@ Stopping sooner [lost bans](a-large-crowd-was-not-merged-at-all.md).
 
 **Test.** `crowds::a_resident_s_user_who_takes_a_moderator_s_power_in_a_crowd_undoes_no_ban`.
 
-**Cost.** Such an event waits for one merge for every 19 extremities, so a moderator can still make its ban wait for 64. Banning a moderator who is flooding takes 1.3 to 2.3 seconds in place of 0.04. The limit is now 256, and a larger crowd can [still lift those bans](a-moderator-s-ban-still-undoes-its-bans-on-some-forks.md), as any later event on an old parent can: that is [a state reset](../../docs/protocol/present-state.md#state-resets).
+**Cost.** Such an event waits for one merge for every 19 extremities, so a moderator can still make its ban wait for 64. Banning a moderator who is flooding takes 1.3 to 2.3 seconds in place of 0.04. The limit is now 256, and a larger crowd can [still lift those bans](a-moderator-s-ban-still-undoes-its-bans-on-some-forks.md), as any later event on an old parent can: that is [a state reset](../../docs/protocol/access.md#state-resets).

@@ -7,7 +7,7 @@ leave with a withheld message from before it, which was acknowledged. The modera
 
 **Cause.** This is a state reset that Matrix's resolution prescribes. An acknowledged event is kept, so a server can choose when it happens. [Only joins are judged again](a-waiting-join-outlasts-a-ban.md) when they wake.
 
-**Fix.** The state stays as the resolution has it, and the join gives no rights. `present/revived_joins.rs` finds [such a join](../../docs/protocol/present-state.md#joins-that-a-reset-brings-back) from the log alone: a kick or ban of its server descends from it,
+**Fix.** The state stays as the resolution has it, and the join gives no rights. `present/revived_joins.rs` finds [such a join](../../docs/protocol/access.md#joins-that-a-reset-brings-back) from the log alone: a kick or ban of its server descends from it,
 and its user was not joined then. `is_in_room` does not count it, a stranger can build no membership on it, and whatever ends it later is no removal to read up to. It does not matter who has delivered the event that causes the reset, or when.
 
 These were weighed and dropped:

@@ -5,7 +5,7 @@ When A closed the room once more, B got no more events, although every server sh
 
 **Found by.** A tester of the fix for [a leave that a waiting message undoes](a-waiting-message-undoes-a-leave.md), which had caused it.
 
-**Cause.** A server's removals were ignored only while the room was public. So a [revived join](../../docs/protocol/present-state.md#joins-that-a-reset-brings-back) lost its rights again when the room was closed, however long it had been in plain sight.
+**Cause.** A server's removals were ignored only while the room was public. So a [revived join](../../docs/protocol/access.md#joins-that-a-reset-brings-back) lost its rights again when the room was closed, however long it had been in plain sight.
 
 **Fix.** A join is not revived if the newest rule that has replaced a public one descends from the removal, and the user is joined in the state after that rule. The user could have joined just before it anyway.
 That the room has been public is not enough, since whoever closed it may not have seen that user.

@@ -8,7 +8,7 @@
 
 **Found by.** A tester of the fix for [a leave that a waiting message undoes](a-waiting-message-undoes-a-leave.md). All three are older than that fix.
 
-**Cause.** The state is what Matrix's resolution prescribes. The rule for [revived joins](../../docs/protocol/present-state.md#joins-that-a-reset-brings-back) covers none of them: in the first case the ban has failed,
+**Cause.** The state is what Matrix's resolution prescribes. The rule for [revived joins](../../docs/protocol/access.md#joins-that-a-reset-brings-back) covers none of them: in the first case the ban has failed,
 in the second the join is new, and in the third the ban does not descend from the join.
 
 **Fix.** None. One was written for each case, and the scenario of each held. It was undone, because it shut out honest servers. The user shows as joined in each case, and can be banned.

@@ -187,7 +187,7 @@ pub struct Limits {
     pub history_check_mib: usize,
     /// A parent is ancient if its state lacks this many entries. Events on those take turns.
     pub ancient_entries: u64,
-    /// Within this time, some resident merges a branch that is on an ancient parent.
+    /// It has no effect: a branch on an ancient parent is merged like any other that lags.
     pub ancient_merge_s: u64,
     /// How long an acknowledgement may wait for its copies.
     pub copy_timeout_ms: u64,

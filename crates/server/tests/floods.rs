@@ -48,7 +48,12 @@ fn made_up() -> EventId {
 }
 
 impl Resident {
+    /// Its room counts as large from a thousand events on.
     async fn new() -> Self {
+        Self::with_ancient_entries(1000).await
+    }
+
+    async fn with_ancient_entries(ancient_entries: u64) -> Self {
         let (folder, mut keys) = (tempfile::tempdir().unwrap(), Keys::default());
         for server in [HOSTILE, HONEST, RELAY] {
             keys.insert(server, "ed25519:1", key(server).verifying_key());
@@ -57,7 +62,7 @@ impl Resident {
         std::fs::write(&pinned, keys.to_json()).unwrap();
         let mut settings =
             Settings { name: OWN.into(), data, keys: Some(pinned), ..Settings::default() };
-        settings.limits.ancient_entries = 1000;
+        settings.limits.ancient_entries = ancient_entries;
         let server = Server::open(settings).unwrap();
         roomstate_server::start(&server, roomstate_server::federation_routes(&server)).unwrap();
         let new = NewRoom {
@@ -177,7 +182,8 @@ async fn a_long_backlog_with_bans_stops_no_message_and_no_join() {
 
 #[tokio::test]
 async fn looking_for_an_earlier_try_does_not_use_up_a_merge_that_is_due() {
-    let resident = Resident::new().await;
+    // Only in a small room does a user's event merge.
+    let resident = Resident::with_ancient_entries(Settings::default().limits.ancient_entries).await;
     let choose = |room: &mut LiveRoom| room.present().parents();
     let fork = resident.room.run(Priority::Live, choose).await.unwrap()[0];
     let mut tip = fork;

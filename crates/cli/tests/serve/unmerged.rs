@@ -243,12 +243,12 @@ fn a_kick_on_a_far_branch_that_the_resolution_undoes_shuts_nobody_out() {
     let mut sketch = scene.sketch(0);
     let fork = sketch.head();
     let last = sketch.messages(&guest, fork, 2 * NEAR);
-    sketch.set_membership(&guest, last, &guest.user, "join");
+    let join = sketch.set_membership(&guest, last, &guest.user, "join");
     scene.deliver(0, &mut sketch);
     sketch.set_membership(&moderator, fork, &guest.user, "leave");
     scene.deliver(0, &mut sketch);
 
-    eventually(|| scene.shows(0, &guest, last));
+    eventually(|| scene.shows(0, &guest, join));
     assert_eq!(scene.detail(0)["restrictions"], json!([]));
-    assert_eq!(scene.membership(0, &guest.user), "join");
+    assert_eq!(scene.membership(0, &guest.user), json!(join));
 }

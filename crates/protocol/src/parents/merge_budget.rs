@@ -9,11 +9,14 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use super::graph::{Ancestors, Graph, Position};
 use crate::admission::Sender;
-use crate::budget::{Budget, Cost, RELAY_DIVISOR, Rates};
+use crate::budget::{Budget, Cost, Rates};
 use crate::{Time, Timers};
 
 /// How many far events one origin may make at once.
 const BURST: u32 = 8;
+/// It may build on so many times as many of others, since an honest server has built on the bursts
+/// that several hostile ones have given it.
+const BUILDING_FACTOR: u32 = 4;
 /// How many far events are remembered to be paid for.
 const MOST_REMEMBERED: usize = 64;
 
@@ -21,7 +24,9 @@ const MOST_REMEMBERED: usize = 64;
 #[derive(Debug)]
 pub(super) struct MergeBudget {
     timers: &'static Timers,
-    accounts: Budget,
+    /// What origins have made, and which unpaid far events they have built on.
+    made: Budget,
+    built_on: Budget,
     /// The last far events that were paid for, the newest first.
     paid: VecDeque<Position>,
     /// The far events that were not, and how many each counts as.
@@ -36,10 +41,12 @@ pub(super) struct MergeBudget {
 
 impl MergeBudget {
     pub fn new(timers: &'static Timers) -> Self {
-        let rates = Rates { cpu_percent: 100, bytes_per_second: 0 };
-        let accounts = Budget::new(rates, BURST * timers.parents.far_event_interval);
+        let [made, built_on] = [1, BUILDING_FACTOR].map(|factor| {
+            let rates = Rates { cpu_percent: 100 * factor, bytes_per_second: 0 };
+            Budget::new(rates, BURST * timers.parents.far_event_interval)
+        });
         let (paid, unpaid, excluded, stand_ins) = Default::default();
-        Self { timers, accounts, paid, unpaid, excluded, stand_ins, overdrawn_at: None }
+        Self { timers, made, built_on, paid, unpaid, excluded, stand_ins, overdrawn_at: None }
     }
 
     /// Takes note of an event, after all its ancestors.
@@ -63,24 +70,29 @@ impl MergeBudget {
         origin: &Sender,
         weight: u32,
     ) {
-        // The joins from one template are one merge.
-        let parents = |event| BTreeSet::from_iter(room.prev_events(event));
-        let is_free = weight == 0 || self.paid.iter().any(|&it| parents(it) == parents(event));
-        // One merge alone never overdraws, however much it changes.
-        let weight = if is_free { 0 } else { weight.min(BURST / 2) };
-        let may_pay = self.accounts.wait(now, origin).is_none();
-        let below = if may_pay { self.unpaid_below(room, event) } else { Vec::new() };
-        // An honest server must be able to pay for the bursts of several hostile ones (rule 14).
-        let parts = RELAY_DIVISOR * weight + below.iter().map(|it| self.unpaid[it]).sum::<u32>();
-        let time = self.timers.parents.far_event_interval * parts / RELAY_DIVISOR;
-        self.accounts.charge(now, origin, Cost { time, bytes: 0 });
-        if self.accounts.wait(now, origin).is_none() {
-            if weight > 0 {
-                self.paid.push_front(event);
-                self.paid.truncate(MOST_REMEMBERED);
+        let interval = self.timers.parents.far_event_interval;
+        let pay = |accounts: &mut Budget, count: u32| {
+            accounts.charge(now, origin, Cost { time: interval * count, bytes: 0 });
+            accounts.wait(now, origin).is_none()
+        };
+        // Rule 14. An origin that cannot pay is charged all the same, or it could try each resident in turn.
+        let may_pay = [&self.made, &self.built_on].iter().all(|it| it.wait(now, origin).is_none());
+        if self.excludes(event) && may_pay {
+            let below = self.unpaid_below(room, event);
+            if pay(&mut self.built_on, below.iter().map(|it| self.unpaid[it]).sum()) {
+                self.forgive(room, merged, |it| below.contains(&it));
             }
-            self.forgive(room, merged, |it| below.contains(&it));
-        } else if weight > 0 {
+        }
+        // Rule 13. The joins from one template are one merge, and one merge alone never overdraws.
+        let parents = |event| BTreeSet::from_iter(room.prev_events(event));
+        if weight == 0 || self.paid.iter().any(|&it| parents(it) == parents(event)) {
+            return;
+        }
+        let weight = weight.min(BURST / 2);
+        if pay(&mut self.made, weight) {
+            self.paid.push_front(event);
+            self.paid.truncate(MOST_REMEMBERED);
+        } else {
             self.exclude(now, (room, merged), [(event, weight)]);
         }
     }
@@ -140,7 +152,7 @@ impl MergeBudget {
     fn unpaid_below(&self, room: &impl Graph, event: Position) -> Vec<Position> {
         let excluded_parents = |event| room.prev_events(event).filter(|&it| self.excludes(it));
         let (mut unvisited, mut found) = (BTreeSet::from_iter(excluded_parents(event)), Vec::new());
-        while found.len() <= (BURST * RELAY_DIVISOR) as usize
+        while found.len() <= (BURST * BUILDING_FACTOR) as usize
             && let Some(ancestor) = unvisited.pop_last()
         {
             found.extend(self.is_unpaid(ancestor).then_some(ancestor));

@@ -34,7 +34,7 @@ use self::templates::Templates;
 use crate::admission::Sender;
 use crate::{Now, Random, Time, Timers};
 
-/// The most parents that are chosen. A new event has four more slots, so a restriction finds one
+/// The most parents that are chosen (rule 1). A new event has four more slots, so a restriction finds one
 /// even when a flood has filled all of these for good.
 pub const MAX_CHOSEN: usize = 16;
 /// This many parents show that events are made faster than they spread.
@@ -311,7 +311,7 @@ impl Parents {
             && !self.merge_budget.excludes(event)
     }
 
-    /// The candidates for free slots: restrictions, our own last event, and then the others.
+    /// The candidates for free slots: restrictions, our own last event, and then the others (rule 3).
     fn in_order(
         &self,
         room: &impl Graph,
@@ -338,7 +338,7 @@ impl Parents {
         Comparison::new(room, parents, candidates, self.arrivals.settled, Reach::Near(&self.merged))
     }
 
-    /// The branch to be on, and the new choice. That is the heaviest branch if the move drops
+    /// The branch to be on, and the new choice (rule 2). That is the heaviest branch if the move drops
     /// nothing that is binding, and otherwise our own. Half a backlog is not moved to, unless we
     /// have had to merge it: otherwise its bans would stay due, and every event would merge again.
     fn pick(
@@ -406,7 +406,7 @@ impl Parents {
     /// The `prev_events` for a new event of one of our users. It merges far branches when that is
     /// due. A large room leaves that to a dummy event, unless a restriction can wait no longer (rule 7).
     ///
-    /// Our own events never wait. One that was concurrent with an acknowledged one could undo it.
+    /// Our own events never wait (rule 4). One that was concurrent with an acknowledged one could undo it.
     pub fn for_event(&mut self, now: Time, room: &mut impl Graph) -> Vec<Position> {
         self.choose(now, room);
         if self.has_overdue_restriction(now, room) {
@@ -481,7 +481,7 @@ impl Parents {
         self.extend(room, MAX_PREV_EVENTS - 1, if merges { Far::All } else { Far::None })
     }
 
-    /// Whether the last choice left a far branch that even a feed should have merged by now. In a quiet
+    /// Whether the last choice left a far branch that even a feed should have merged by now (rule 9). In a quiet
     /// room no event does, and until then a witness cannot tell a member that its feed lacks the branch.
     pub fn has_overdue_branch(&self, now: Time, room: &mut impl Graph) -> bool {
         !self.deferred.is_empty()

@@ -1,4 +1,4 @@
-//! The parents of join templates.
+//! The parents of join templates (rules 19 to 21).
 //!
 //! A newcomer needs its contact and several witnesses to hold the parents of its join. Among a
 //! thousand residents, the newest events are still on their way to some of those. So a template is

@@ -1,7 +1,8 @@
 //! What the events that a state has not merged would take away.
 //!
 //! Nothing here changes a verdict, a state or a seal. It lets a server obey a ban from the moment
-//! that it holds it, without paying for the merge of the branch that the ban is on.
+//! that it holds it, without paying for the merge of the branch that the ban is on. These are
+//! rules 16 to 18 of `docs/protocol/present-state.md`.
 
 use hashbrown::{HashMap, HashSet};
 use roomstate_event::Pdu;

@@ -73,7 +73,7 @@ impl Present<'_> {
         Ok(last.filter(lets_in).map(|event| event.id()))
     }
 
-    /// The event on the usual parents and its sender's `entry`. If the slots are full, that takes the
+    /// The event on the usual parents and its sender's `entry` (rule 5). If the slots are full, that takes the
     /// place of a parent that is neither chosen, nor ours, nor a restriction.
     fn draft_on_entry(
         &mut self,

@@ -1,7 +1,8 @@
 //! A room's present: what new events build on, who may act now, and who may read what.
 //!
 //! [`roomstate_protocol::parents`] chooses the parents. This module runs it on a real room, stores
-//! its choice, and answers from the resulting state. `docs/protocol/present-state.md` has the rules.
+//! its choice, and answers from the resulting state. `docs/protocol/present-state.md` and
+//! `docs/protocol/access.md` have the rules.
 
 mod access;
 mod acl;
