@@ -7,7 +7,7 @@
 //! nothing else would merge those.
 
 use rand::Rng;
-use roomstate_event::{EventId, MAX_PREV_EVENTS, SigningKey};
+use roomstate_event::{EventId, MAX_PREV_EVENTS};
 use roomstate_protocol::Timers;
 use tokio::time::{sleep, timeout};
 
