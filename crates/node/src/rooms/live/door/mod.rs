@@ -15,7 +15,7 @@ mod unmet;
 mod waiting_removals;
 mod work;
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -25,7 +25,7 @@ use roomstate_federation::now;
 use roomstate_protocol::admission::{
     self, Candidate, OwnMembership, Refusal, Role, Sender, Source,
 };
-use roomstate_protocol::budget::{Account, Cost};
+use roomstate_protocol::budget::Cost;
 use roomstate_protocol::{Time, Timers};
 use roomstate_room::{Inserted, Room};
 use roomstate_store::Database;
@@ -63,8 +63,6 @@ pub(crate) struct Door {
     queue: Queue,
     /// How many far states the queue has worked out.
     pub turns_taken: u64,
-    /// When each deliverer last left an event waiting, if that was lately.
-    deliverers: HashMap<Account, Time>,
     roles: Roles,
     waiting_removals: WaitingRemovals,
     /// When the queue next has work, or a waiting event expires.
@@ -83,7 +81,6 @@ impl Door {
             fetched_joins: FetchedJoins::load(room)?,
             queue: Queue::default(),
             turns_taken: 0,
-            deliverers: HashMap::new(),
             roles: Roles::load(room)?,
             waiting_removals: WaitingRemovals::load(room)?,
             due,
@@ -573,7 +570,7 @@ impl Delivery {
             _ => Entitlement::Member,
         };
         let entry = self.admit_work(room, event, entry)?;
-        work::note_delivery(room, &entry.sender);
+        queue::note_delivery(room, &entry.sender);
         ledger::insert_waiting(room, event, entry, claim)
     }
 

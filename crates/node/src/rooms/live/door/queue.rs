@@ -5,7 +5,7 @@
 //! here waits for a budget, since an honest server may have built on any of it. The numbers are
 //! those of the rules in `docs/protocol/present-state.md`.
 
-use std::collections::VecDeque;
+use std::collections::{HashMap, VecDeque};
 
 use roomstate_event::{EventId, Pdu};
 use roomstate_federation::now;
@@ -14,7 +14,7 @@ use roomstate_protocol::admission::{OwnMembership, Sender, Source};
 use roomstate_protocol::budget::{Account, Cost};
 use roomstate_protocol::merges::{Line, MergeQueue};
 
-use super::{Entry, TIMERS, check_against_own_past, fetched_joins, late_joins, work};
+use super::{Entry, TIMERS, check_against_own_past, fetched_joins, late_joins};
 use crate::{JobError, LiveRoom, Standing};
 
 /// A state is slow to hash if that takes more trie leaves than this, which is about 50 ms.
@@ -36,6 +36,8 @@ pub(super) struct Queue {
     /// When the last of those ended.
     worked_at: Option<Time>,
     rests_until: Time,
+    /// When each deliverer last left an event waiting, if that was lately.
+    deliverers: HashMap<Account, Time>,
     /// Far events that wait until the room has caught up. No remote server may prolong that, and the
     /// pull asks for those that the room needs.
     after_catching_up: Vec<EventId>,
@@ -263,7 +265,7 @@ fn resume(
         is_cited(room, id) && entry.is_none_or(|it| !it.must_be_accepted || it.is_acknowledged);
     let mut is_dropped = entry.map_or(Ok(false), |it| is_unwanted(room, event, it, is_cited))?;
     if !is_dropped && (has_turn && room.door.queue.leaves.is_some() || needs_turn(room, parents)?) {
-        is_dropped = entry.is_some_and(|it| work::is_abandoned(room, it));
+        is_dropped = entry.is_some_and(|it| is_abandoned(room, it));
         if !(is_dropped || has_turn && work_out(room, parents)?) {
             return Ok(false);
         }
@@ -300,6 +302,23 @@ fn is_unwanted(
     Ok(is_too_late
         || !is_cited
             && (is_from_stranger || matches!(room.check_against_auth_events(event), Some(Err(_)))))
+}
+
+/// Says that a server has just left an event waiting.
+pub(super) fn note_delivery(room: &mut LiveRoom, sender: &Sender) {
+    let (account, deliverers) = (room.context.account_of(sender), &mut room.door.queue.deliverers);
+    if deliverers.insert(account, now().time).is_none() {
+        deliverers.retain(|_, at| now().since(*at) < TIMERS.admission.deliverer_gone);
+    }
+}
+
+/// Whether an event that turns out to be far is dropped, since no limit has counted its work and its
+/// deliverer has gone. A second of sending could otherwise leave hours of work.
+fn is_abandoned(room: &LiveRoom, entry: &Entry) -> bool {
+    let last = room.door.queue.deliverers.get(&room.context.account_of(&entry.sender));
+    entry.is_unmeasured
+        && !entry.is_acknowledged
+        && last.is_none_or(|&at| now().since(at) >= TIMERS.admission.deliverer_gone)
 }
 
 /// Whether a waiting or a parked event cites this one. Until the parked ones are read, one may.

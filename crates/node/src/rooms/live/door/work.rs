@@ -7,10 +7,10 @@
 //! fetched again from whoever still has them.
 
 use roomstate_event::Pdu;
-use roomstate_federation::now;
 use roomstate_protocol::admission::{Sender, Source};
 
-use super::{Entry, TIMERS, cited, needs_turn};
+use super::cited;
+use super::queue::needs_turn;
 use crate::{JobError, LiveRoom};
 
 /// Getting one old state ready takes about as long as merging one in so many of the room's state events.
@@ -61,21 +61,4 @@ pub(super) fn may_acknowledge(
     let work = room.door.ledger.unmeasured_work(sender);
     // Above a gap that the operator has bridged, every event waits for good.
     Ok(work.has_room(source) || room.gaps.clone().are_assumed(room)?)
-}
-
-/// Says that a server has just left an event waiting.
-pub(super) fn note_delivery(room: &mut LiveRoom, sender: &Sender) {
-    let (account, deliverers) = (room.context.account_of(sender), &mut room.door.deliverers);
-    if deliverers.insert(account, now().time).is_none() {
-        deliverers.retain(|_, at| now().since(*at) < TIMERS.admission.deliverer_gone);
-    }
-}
-
-/// Whether an event that turns out to be far is dropped, since no limit has counted its work and its
-/// deliverer has gone. A second of sending could otherwise leave hours of work.
-pub(super) fn is_abandoned(room: &LiveRoom, entry: &Entry) -> bool {
-    let last = room.door.deliverers.get(&room.context.account_of(&entry.sender));
-    entry.is_unmeasured
-        && !entry.is_acknowledged
-        && last.is_none_or(|&at| now().since(at) >= TIMERS.admission.deliverer_gone)
 }
