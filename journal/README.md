@@ -121,11 +121,13 @@ These are in the order in which they happened.
 
 - [interop.md](interop.md): sharing rooms with a real Synapse, and what it did that surprised us.
 - [ruma-on-the-wire.md](ruma-on-the-wire.md): ruma's types for Matrix's requests, and the three places where they do not fit.
+- [slow-servers.md](slow-servers.md): timeouts that let in what Synapse lets in, and remembering delegations.
 - [synapse-module.md](synapse-module.md): making forks cheap and joins verified inside an unmodified Synapse.
 - [race.md](race.md): timing joins against Synapse fairly.
 - [assumed.md](assumed.md): answers across a gap, and the one place where they leaked into real ones.
 - [real-rooms.md](real-rooms.md): reading dumps and Synapse's database, with thousands of gaps.
 - [audit.md](audit.md): finding every state reset and every wrong stored state.
+- [cannot-tell.md](cannot-tell.md): what `audit` and the inspector may claim.
 - [explaining.md](explaining.md): explaining a merge, and what counts as a state reset.
 - [diff.md](diff.md): finding where two servers part, and which is wrong.
 - [inspector.md](inspector.md): browsing two million events without holding up a join, and procedures that did not work.
