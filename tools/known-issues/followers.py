@@ -1,12 +1,13 @@
-"""A ban that a joining Matrix server has ignored is not sent again while the resident's users go on talking."""
+"""A ban that a joining Matrix server has ignored is sent again although the resident's users go on talking."""
 import json
 import time
 
 from lib.federation import Server
 from lib.hostile import Hostile
-from lib.scenarios import CONTROL, require, run, set_up, within
+from lib.scenarios import CONTROL, must_hold, require, run, set_up, within
 
 
+@must_hold
 def server_banned_while_it_joins_is_told_in_a_busy_room():
     """Its only user is banned before it has stored the room. Then there are four messages a second. In the control there are none."""
     def answer(path, request):

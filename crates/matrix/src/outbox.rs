@@ -8,7 +8,7 @@ use std::sync::{Arc, Weak};
 use parking_lot::Mutex;
 use roomstate_event::json::Raw;
 use roomstate_event::{EventId, RoomId, ServerName, base64, server_of};
-use roomstate_federation::{ClientError, now};
+use roomstate_federation::{ClientError, now, sleep_until};
 use roomstate_node::{JobError, LiveRoom, Priority, RoomHandle};
 use roomstate_protocol::{Backoff, Time, Timers};
 use roomstate_room::Position;
@@ -119,8 +119,8 @@ struct Sender {
 struct Joining {
     /// Until when that may be the reason, unless the follower has named an event.
     until: Option<Time>,
-    /// Its place in the log before the first events that it has passed over.
-    ignored_after: Option<EventId>,
+    /// Its place in the log before the first events that it has passed over, and when we go back there.
+    ignored_after: Option<(EventId, Time)>,
     /// How often we have gone back to such a place.
     repeats: u32,
 }
@@ -128,24 +128,21 @@ struct Joining {
 impl Joining {
     fn note(&mut self, after: EventId, is_ignored: bool) {
         self.until.take_if(|until| !is_ignored || now().time >= *until);
-        self.ignored_after = self.ignored_after.or(self.until.map(|_| after));
+        let first_pause = Timers::DEFAULT.matrix.outbox_retry.start();
+        let due = now().time + first_pause.saturating_mul(1 << self.repeats.min(6));
+        self.ignored_after = self.ignored_after.or(self.until.map(|_| (after, due)));
     }
 
-    /// After a pause, goes back to what was ignored. It never ends if there is nothing.
-    async fn repeat(&mut self) -> TransactionOutcome {
-        let Some(after) = self.ignored_after else { return std::future::pending().await };
-        if self.until.is_some() {
-            sleep(
-                Timers::DEFAULT
-                    .matrix
-                    .outbox_retry
-                    .start()
-                    .saturating_mul(1 << self.repeats.min(6)),
-            )
-            .await;
-        }
-        (self.ignored_after, self.repeats) = (None, self.repeats + 1);
-        TransactionOutcome::DeliveredUpTo(after)
+    /// When to go back to what was ignored. Later events do not put that off.
+    fn repeat_at(&self) -> Option<Time> {
+        self.ignored_after.map(|(_, due)| if self.until.is_some() { due } else { Time::ZERO })
+    }
+
+    /// Goes back, if that is due.
+    fn repeat(&mut self) -> Option<TransactionOutcome> {
+        self.repeat_at().filter(|due| *due <= now().time)?;
+        self.repeats += 1;
+        self.ignored_after.take().map(|(after, _)| TransactionOutcome::DeliveredUpTo(after))
     }
 }
 
@@ -181,6 +178,9 @@ impl Sender {
         loop {
             let _ = summary.wait_for(|it| it.standing.is_serving()).await;
             self.wake.mark_unchanged();
+            if !matches!(progress, TransactionOutcome::RunsRoomstate) {
+                progress = self.joining.repeat().unwrap_or(progress);
+            }
             let (matrix, name) = (self.matrix.clone(), self.name.clone());
             let goes_back = self.joining.ignored_after.is_some();
             let look = move |room: &mut LiveRoom| next(&matrix, room, &name, progress, goes_back);
@@ -201,7 +201,7 @@ impl Sender {
                     };
                     tokio::select! {
                         biased;
-                        back = self.joining.repeat() => progress = back,
+                        () = sleep_until(self.joining.repeat_at()) => {}
                         _ = self.wake.changed() => {}
                         () = other_events => {}
                     }

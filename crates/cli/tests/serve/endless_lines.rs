@@ -111,3 +111,17 @@ fn a_member_that_is_slow_and_keeps_naming_itself_keeps_no_other_from_being_asked
         scene.residents[0].state_at(&message).status == 200
     });
 }
+
+#[test]
+fn members_that_fill_the_list_of_holders_keep_no_other_from_being_asked() {
+    let scene = Scene::new(1);
+    let (_honest, message, line) = push_end_of_line(&scene, 2);
+    let withheld = std::mem::take(&mut *line.lock());
+    let _hostile = Vec::from_iter((0..8).map(|_| {
+        let (player, _, line) = push_end_of_line(&scene, 2);
+        line.lock().clear();
+        player
+    }));
+    *line.lock() = withheld;
+    eventually(|| scene.residents[0].state_at(&message).status == 200);
+}

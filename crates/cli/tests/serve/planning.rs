@@ -341,6 +341,28 @@ fn a_late_retry_of_a_message_undoes_no_ban() {
     assert_eq!(entry_of_bob(&node, &room_id), ban);
 }
 
+#[test]
+fn a_late_retry_of_a_message_or_a_join_gets_through_after_any_number_of_joins() {
+    let (replica, mut node) =
+        SlowReplica::of(Node::new().with("--set", "limits.ancient_entries=20"));
+    let (room_id, _) = moderated_room(&node);
+    let late = [
+        message(&node.user("alice"), "late"),
+        membership(&node.user("bob"), &node.user("bob"), "join"),
+    ];
+    late.iter().for_each(|event| replica.interrupt(&mut node, &room_id, event));
+    let scene = Scene::around(node, &room_id);
+    let (mut player, mut sketch) = (scene.add_player(), scene.sketch(0));
+    for number in 0..1200 {
+        player.user = format!("@{number}:{}", player.server.name);
+        sketch.set_membership(&player, sketch.head(), &player.user, "join");
+    }
+    scene.deliver(0, &mut sketch);
+    for event in &late {
+        event_id(&send(&scene.residents[0], &room_id, event));
+    }
+}
+
 fn membership(sender: &str, user: &str, membership: &str) -> Value {
     json!({"sender": sender, "type": "m.room.member", "state_key": user, "content": {"membership": membership}, "txn_id": membership})
 }

@@ -313,9 +313,13 @@ fn a_transaction_id_holds_although_a_repair_has_lost_its_row() {
 }
 
 fn send_once(scene: &Scene, txn_id: &str) -> String {
+    id_in(&try_to_send(scene, txn_id), "event_id")
+}
+
+fn try_to_send(scene: &Scene, txn_id: &str) -> crate::harness::Reply {
     let node = &scene.residents[1];
     let event = json!({"sender": scene.admin(1), "type": "m.room.message", "content": {}, "txn_id": txn_id});
-    id_in(&patiently(|| node.in_room(&scene.room_id, "send", event.clone())), "event_id")
+    patiently(|| node.in_room(&scene.room_id, "send", event.clone()))
 }
 
 /// Has the second resident lose its folder with its key, and join again.
@@ -336,10 +340,8 @@ fn a_transaction_id_holds_although_the_signing_key_has_gone_with_the_disk() {
     assert_eq!(send_once(&scene, "a"), first);
 }
 
-/// A known issue: see journal/bugs/a-retry-doubled-after-a-lost-signing-key.md.
 #[test]
-#[should_panic = "the retry has made a second event"]
-fn a_transaction_id_holds_although_its_key_is_newer_than_the_folder() {
+fn a_retry_under_a_key_that_is_newer_than_the_folder_names_its_event_and_makes_no_other() {
     let mut scene = Scene::new(2);
     let [data, old] = ["data", "old"].map(|name| scene.residents[1].path(name));
     scene.residents[1].kill();
@@ -352,7 +354,11 @@ fn a_transaction_id_holds_although_its_key_is_newer_than_the_folder() {
     fs::remove_dir_all(&data).and_then(|()| fs::rename(&old, &data)).unwrap();
     scene.residents[1].start();
     scene.converge();
-    assert_eq!(send_once(&scene, "a"), first, "the retry has made a second event");
+    let before = scene.sketch(1).room.len();
+    let retry = try_to_send(&scene, "a");
+    assert_eq!((retry.status, &retry.json["event_id"]), (409, &json!(first)));
+    assert_eq!(scene.sketch(1).room.len(), before, "the retry has made a second event");
+    assert_ne!(send_once(&scene, "b"), first);
 }
 
 #[test]

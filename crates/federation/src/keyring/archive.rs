@@ -1,17 +1,23 @@
 //! The documents that keys came in, and how much room strangers may take up with them.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
-use roomstate_event::{Keys, ServerName};
-use roomstate_protocol::keys::MAX_PUBLISHED_BYTES;
+use roomstate_event::{Keys, ServerName, VerifyingKey};
+use roomstate_protocol::keys::{ListedKey, MAX_DOCUMENT_BYTES, MAX_PUBLISHED_BYTES};
 use roomstate_protocol::{Now, Time};
 
 use super::{KeyDocument, Keyring};
 
-const MAX_DOCUMENTS_PER_SERVER: usize = 32;
+/// The JSON of one server's documents. Each lists all earlier keys, so that allows for about 100 changes.
+const MAX_BYTES_PER_SERVER: usize = 32 * MAX_DOCUMENT_BYTES;
+/// A signature is checked against each key under its ID.
+const MAX_KEYS_PER_ID: usize = 32;
+/// The specification's cap on `valid_until_ts`, which lets a server revoke a key that a thief has published.
+const MAX_VALIDITY: Duration = Duration::from_secs(7 * 24 * 60 * 60);
 const DEFAULT_MAX_SPARE_BYTES: usize = 32 << 20;
 
 pub(super) struct Archive {
@@ -35,6 +41,8 @@ struct Held {
 pub(super) struct Filed {
     pub name: String,
     pub document: KeyDocument,
+    /// When it came or was read from disk, or when its own server last gave it.
+    confirmed: Time,
     /// With our signature as its notary. Every new resident of a room asks for the same keys.
     pub countersigned: Arc<OnceLock<Option<KeyDocument>>>,
 }
@@ -104,7 +112,7 @@ impl Keyring {
         let later = archive.by_server.range::<str, _>((Bound::Excluded(after), Bound::Unbounded));
         for (_, held) in later {
             documents.extend(held.documents.iter().map(Filed::as_saved));
-            bytes += held.documents.iter().map(|it| it.document.json().len()).sum::<usize>();
+            bytes += held.json_bytes();
             if bytes >= enough_bytes {
                 break;
             }
@@ -218,10 +226,43 @@ impl Archive {
         listed.any(|it| it.retired && it.id == key_id)
     }
 
+    /// The keys with this ID that a valid document lets sign requests, the newest first.
+    pub fn request_keys(&self, server: &str, key_id: &str, now: Now) -> Vec<VerifyingKey> {
+        let fresh = self.believed(server).filter(|it| now.time.since(it.confirmed) < MAX_VALIDITY);
+        let now_ms = self.time_at(server, now);
+        fresh.rev().filter_map(|it| it.document.request_key(key_id, now_ms)).collect()
+    }
+
+    /// The keys with these IDs that had gone out of use by this time: their server has retired them before it, or has
+    /// let them expire and published others. A document that has merely expired may have a successor.
+    pub fn expired_keys(&self, server: &str, ids: &BTreeSet<&str>, unix_ms: i64) -> Keys {
+        let documents = || self.believed(server).map(|filed| &filed.document);
+        let newest = documents().map(KeyDocument::valid_until_ms).max();
+        // The latest retirement counts, or else the latest validity.
+        let mut ends = BTreeMap::new();
+        for listed in documents().flat_map(KeyDocument::keys).filter(|it| ids.contains(&*it.id)) {
+            let end = (listed.retired, listed.valid_until_ms);
+            let (_, known) =
+                ends.entry((&listed.id, listed.key.as_bytes())).or_insert((listed, end));
+            *known = end.max(*known);
+        }
+        let mut expired = Keys::default();
+        for (listed, (is_retired, end_ms)) in ends.into_values() {
+            if end_ms < unix_ms && (is_retired || Some(end_ms) < newest) {
+                expired.insert(server, &listed.id, listed.key);
+            }
+        }
+        expired
+    }
+
     /// Stores a document. One that `was_saved` before is never refused for lack of room: an event
     /// may need it.
-    pub fn put(&mut self, name: &str, document: &KeyDocument, was_saved: bool) -> Put {
+    pub fn put(&mut self, name: &str, document: &KeyDocument, was_saved: bool, now: Time) -> Put {
         let server = document.server();
+        if Source::in_name(name) == Source::Direct {
+            let held = self.by_server.get_mut(server).into_iter().flat_map(|it| &mut it.documents);
+            held.filter(|it| it.name == name).for_each(|it| it.confirmed = now);
+        }
         let older = self.of(server).iter().find(|it| it.name == name).map(|it| &it.document);
         if older.is_some_and(|older| older.valid_until_ms() >= document.valid_until_ms()) {
             return Put::NothingNew;
@@ -234,7 +275,10 @@ impl Archive {
         let is_kept_out = document.weight() > MAX_PUBLISHED_BYTES && self.is_crowded();
         let limit = if is_kept_out { 0 } else { self.max_spare_bytes };
         let is_full = bytes > limit.max(self.spare_bytes) && !was_saved;
-        if is_full || older.is_none() && self.of(server).len() >= MAX_DOCUMENTS_PER_SERVER {
+        if is_full
+            || older.is_none()
+                && !self.by_server.get(server).is_none_or(|it| it.has_room_for(document))
+        {
             tracing::warn!(server, "no room for another key document");
             return Put::Full;
         }
@@ -242,7 +286,12 @@ impl Archive {
         let held = self.by_server.entry(server.into()).or_default();
         held.documents.retain(|filed| filed.name != name);
         let (name, document) = (name.to_owned(), document.clone());
-        held.documents.push(Filed { name, document, countersigned: Arc::default() });
+        held.documents.push(Filed {
+            name,
+            document,
+            confirmed: now,
+            countersigned: Arc::default(),
+        });
         held.arrival = self.arrivals;
         Put::Stored
     }
@@ -290,6 +339,22 @@ impl Filed {
 }
 
 impl Held {
+    fn has_room_for(&self, document: &KeyDocument) -> bool {
+        let mut known = Keys::default();
+        for listed in self.documents.iter().flat_map(|filed| filed.document.keys()) {
+            known.insert("", &listed.id, listed.key);
+        }
+        let fits = |it: &ListedKey| {
+            known.contains("", &it.id, &it.key) || known.with_id("", &it.id).len() < MAX_KEYS_PER_ID
+        };
+        self.json_bytes() + document.json().len() <= MAX_BYTES_PER_SERVER
+            && document.keys().iter().all(fits)
+    }
+
+    fn json_bytes(&self) -> usize {
+        self.documents.iter().map(|filed| filed.document.json().len()).sum()
+    }
+
     fn bytes(&self) -> usize {
         self.documents.iter().map(|filed| filed.document.weight()).sum()
     }
@@ -317,19 +382,89 @@ mod tests {
         );
     }
 
-    /// A known issue.
     #[test]
-    #[should_panic = "a new key is refused"]
     fn a_server_may_change_its_key_many_times() {
         let (mut archive, mut retired) = (Archive::default(), Vec::new());
-        for number in 0..40 {
+        for number in 0..100 {
             let own = SigningKey::from_seed("a.example", &format!("k{number}"), [number; 32]);
             let document = KeyDocument::publishing(&own, &retired, 1).unwrap();
-            let put = archive.put(&Source::Direct.name_for(&document), &document, false);
+            let put =
+                archive.put(&Source::Direct.name_for(&document), &document, false, Time::ZERO);
             assert!(matches!(put, Put::Stored), "a new key is refused");
             let (id, key) = (own.key_id().into(), own.verifying_key());
             retired.push(RetiredKey { id, key, expired_ms: 1 });
         }
+    }
+
+    fn key(id: &str, seed: u8) -> SigningKey {
+        SigningKey::from_seed("a.example", id, [seed; 32])
+    }
+
+    fn is_filed(archive: &mut Archive, document: Option<KeyDocument>, now: Time) -> bool {
+        let document = document.unwrap();
+        matches!(
+            archive.put(&Source::Direct.name_for(&document), &document, false, now),
+            Put::Stored
+        )
+    }
+
+    #[test]
+    fn one_server_has_only_so_many_keys_under_one_id_and_so_many_bytes() {
+        let mut archive = Archive::default();
+        let mut file = |key, old: &[_]| {
+            is_filed(&mut archive, KeyDocument::publishing(&key, old, 1), Time::ZERO)
+        };
+        assert_eq!((0..40).filter(|&seed| file(key("a", seed), &[])).count(), MAX_KEYS_PER_ID);
+        let retired = |id| RetiredKey {
+            id: format!("ed25519:{id}"),
+            key: key("a", 1).verifying_key(),
+            expired_ms: 1,
+        };
+        let retired = Vec::from_iter((0..150).map(retired));
+        assert!((0..100).filter(|it| file(key(&format!("b{it}"), 1), &retired)).count() < 100);
+        assert!(archive.by_server["a.example"].json_bytes() <= MAX_BYTES_PER_SERVER);
+    }
+
+    #[test]
+    fn a_document_signs_requests_for_seven_days_after_its_server_last_gave_it() {
+        let (mut archive, key) = (Archive::default(), key("a", 1));
+        let lasting = || KeyDocument::publishing(&key, &[], 1 << 50);
+        let counts = |archive: &Archive, time| {
+            !archive.request_keys("a.example", key.key_id(), Now { time, unix_ms: 0 }).is_empty()
+        };
+        is_filed(&mut archive, lasting(), Time::ZERO);
+        let [within, after] = [MAX_VALIDITY / 2, MAX_VALIDITY].map(|it| Time::ZERO + it);
+        assert!(counts(&archive, within) && !counts(&archive, after));
+        is_filed(&mut archive, lasting(), after);
+        assert!(counts(&archive, after));
+    }
+
+    #[test]
+    fn a_key_has_expired_once_it_is_retired_or_has_run_out_beside_a_successor() {
+        let (mut archive, [retired, dropped, current]) =
+            (Archive::default(), ["r", "d", "c"].map(|id| key(id, 1)));
+        let old = RetiredKey {
+            id: retired.key_id().into(),
+            key: retired.verifying_key(),
+            expired_ms: 100,
+        };
+        for (key, old, until) in
+            [(&retired, &[][..], 500), (&dropped, &[], 200), (&current, &[old], 900)]
+        {
+            is_filed(&mut archive, KeyDocument::publishing(key, old, until), Time::ZERO);
+        }
+        let ids = ["ed25519:r", "ed25519:d", "ed25519:c"].into();
+        let expired = |at| {
+            Vec::from_iter(
+                archive.expired_keys("a.example", &ids, at).iter().map(|it| it.1.to_owned()),
+            )
+        };
+        assert!(expired(100).is_empty());
+        assert_eq!(expired(101), [retired.key_id()]);
+        assert_eq!(
+            BTreeSet::from_iter(expired(1000)),
+            [dropped, retired].map(|it| it.key_id().into()).into()
+        );
     }
 
     #[tokio::test]
@@ -360,7 +495,7 @@ mod tests {
             let retired = |id| RetiredKey { id: format!("ed25519:{id}"), key, expired_ms: 1 };
             let retired = Vec::from_iter((0..old_keys).map(retired));
             let document = KeyDocument::publishing(&own, &retired, 1).unwrap();
-            matches!(archive.put("name", &document, false), Put::Stored)
+            matches!(archive.put("name", &document, false, Time::ZERO), Put::Stored)
         };
         let keys = 150 * (0..400).filter(|&server| is_stored(server, 150)).count();
         assert!((1..DEFAULT_MAX_SPARE_BYTES / 1024).contains(&keys), "{keys}");

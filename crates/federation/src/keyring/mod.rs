@@ -19,7 +19,7 @@ use std::sync::{Arc, OnceLock};
 
 use futures::FutureExt;
 use parking_lot::{MappedRwLockReadGuard, Mutex, RwLock, RwLockReadGuard};
-use roomstate_event::{Keys, ServerName, SigningKey, VerifyingKey};
+use roomstate_event::{Keys, Pdu, ServerName, SigningKey, VerifyingKey};
 use roomstate_protocol::keys::{Appointment, KeyDocument, ListedKey};
 use tokio::sync::watch;
 
@@ -154,6 +154,12 @@ impl Keyring {
         current
     }
 
+    /// The keys that a `signer` of an event may have used, and had given up by the event's timestamp.
+    pub fn expired_keys(&self, signer: &str, event: &Pdu) -> Keys {
+        let ids = event.signatures().filter(|it| it.server == signer).map(|it| it.key_id).collect();
+        self.0.archive.lock().expired_keys(signer, &ids, event.origin_server_ts())
+    }
+
     /// The keys under which these witnesses' statements count: none that may have been stolen.
     pub fn witness_keys<'a>(&self, witnesses: impl IntoIterator<Item = &'a str>) -> Keys {
         let mut keys = Keys::default();
@@ -247,8 +253,7 @@ impl Keyring {
         let mut keys =
             Vec::from_iter(self.0.pinned_for_requests.read().with_id(server, key_id).copied());
         let archive = self.0.archive.lock();
-        let (documents, now_ms) = (archive.believed(server).rev(), archive.time_at(server, now()));
-        for key in documents.filter_map(|filed| filed.document.request_key(key_id, now_ms)) {
+        for key in archive.request_keys(server, key_id, now()) {
             if !keys.contains(&key) {
                 keys.push(key);
             }
@@ -318,7 +323,7 @@ impl Keyring {
             return false;
         }
         let mut archive = self.0.archive.lock();
-        match archive.put(&name, &document, was_saved) {
+        match archive.put(&name, &document, was_saved, now().time) {
             Put::Stored if was_saved => {}
             Put::Stored => (self.0.save)(&name, document.json()),
             Put::NothingNew => return true,

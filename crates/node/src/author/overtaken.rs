@@ -6,7 +6,9 @@
 //!
 //! The event can also replace a later restriction under its own key, on whichever parents it is made.
 
-use roomstate_event::Pdu;
+use std::collections::BTreeSet;
+
+use roomstate_event::{EventId, Pdu};
 use roomstate_room::{Position, check_with};
 
 use super::draft_of;
@@ -108,14 +110,19 @@ fn fork_resets(
     if accepted_after(room, last_parent).filter(|&it| room.key_at(it).is_some()).nth(1).is_none() {
         return Ok(false);
     }
-    let mut parents = [&room.present().parents()?[..], planned.prev_events()].concat();
-    parents.sort_unstable();
-    parents.dedup();
-    if room.is_costly(&parents)? {
-        return Ok(true);
+    // A parent that is still to be merged changes the state with or without the event.
+    let mut heads = room.present().parents()?;
+    for parent in planned.prev_events() {
+        if !room.present().has_merged(parent)? {
+            heads.push(*parent);
+        }
     }
-    let (present, merged) = (room.present().state()?, room.state_after(&parents)?);
-    let Some(keys) = room.differing_keys([present, merged], MAX_CHECKED) else { return Ok(true) };
+    let mut state_after = |more: &[EventId]| {
+        let parents = BTreeSet::from_iter(heads.iter().chain(more).copied());
+        room.state_after(&Vec::from_iter(parents))
+    };
+    let (present, merged) = (state_after(&[])?, state_after(planned.prev_events())?);
+    let keys = room.differing_keys([present, merged], usize::MAX).unwrap_or_default();
     Ok(keys.iter().any(|(event_type, state_key)| {
         let entry = room.get(present, event_type, state_key);
         entry.and_then(|id| room.position(&id)).is_some_and(|it| it > last_parent)

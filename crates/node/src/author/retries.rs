@@ -11,11 +11,12 @@
 use std::collections::{HashMap, VecDeque};
 use std::sync::{Arc, Weak};
 
+use axum::http::StatusCode;
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use parking_lot::Mutex;
 use roomstate_event::{EventError, EventId, Pdu, RoomId, json, server_of};
-use roomstate_federation::now;
+use roomstate_federation::{MatrixError, now};
 use roomstate_protocol::parents::Position;
 use roomstate_protocol::{Time, Timers};
 use roomstate_store::transactions::{FIELD, SEARCHED, TABLE};
@@ -100,7 +101,8 @@ pub(crate) fn request_of(room_id: &RoomId, draft: &Draft) -> Option<Digest> {
     state_key.is_none().then(|| digest(&([room_id.as_str(), sender, event_type], content)))
 }
 
-/// The event that a transaction has made, if the room has it.
+/// The event that a transaction has made, if the room has it. One under a key that we do not have is either
+/// ours or a notary's forgery. So it is neither acknowledged nor doubled, and the request gets 409.
 pub(super) fn event_of(
     room: &mut LiveRoom,
     transaction: Option<Transaction>,
@@ -109,9 +111,23 @@ pub(super) fn event_of(
         list_returned_events(room)?;
     }
     let event = listed_event(room, transaction)?.map(|id| room.event(&id)).transpose()?.flatten();
-    // An earlier version listed forged events too.
     let Some(event) = event else { return Ok(None) };
-    Ok(is_ours(room, &event, &mut None)?.then_some(event))
+    if is_ours(room, &event, &mut None)? {
+        return Ok(Some(event));
+    }
+    // An earlier version listed events without any signature in our name too.
+    match Transaction::signed_in(&event, &room.context.settings.name) {
+        Some(_) => Err(in_doubt(event.id()).into()),
+        None => Ok(None),
+    }
+}
+
+fn in_doubt(event: EventId) -> MatrixError {
+    let message = format!(
+        "the event {event} carries that txn_id under a key that this server does not have, and may have lost. \
+         If it is not the event that you want, send again with a new txn_id"
+    );
+    MatrixError::new(StatusCode::CONFLICT, "M_UNKNOWN", message).with("event_id", event.to_string())
 }
 
 fn listed_event(
@@ -187,9 +203,14 @@ fn list_returned_events(room: &mut LiveRoom) -> Result<(), JobError> {
     for position in searched.unwrap_or_default().until(room.end()) {
         if server_of(room.sender_at(position)) == Some(&room.context.settings.name) {
             let event = room.event_at(position)?;
-            let transaction = Transaction::of(&event);
-            let is_news = listed_event(room, transaction)? != Some(event.id());
-            if transaction.is_some() && is_news && is_ours(room, &event, &mut first_signed)? {
+            let transaction = Transaction::signed_in(&event, &room.context.settings.name)
+                .or_else(|| Transaction::of(&event).filter(|_| is_signed_by_us(room, &event)));
+            // An event in doubt never takes the place of another.
+            let is_news = match listed_event(room, transaction)? {
+                None => true,
+                Some(listed) => listed != event.id() && is_ours(room, &event, &mut first_signed)?,
+            };
+            if is_news {
                 note(room, transaction, event.id())?;
             }
         }

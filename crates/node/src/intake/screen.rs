@@ -129,6 +129,13 @@ impl Intake {
             return Ok(Screened::Refused(error));
         }
         let awaits = match (keys.verify(&event), room) {
+            // Like Synapse, we drop it. It is still fetched if another event or resident has built on it.
+            (Ok(event), _)
+                if self.is_pushed_by_remote(source) && keys.is_under_expired_key(&event) =>
+            {
+                let reason = "the event's signing key had expired before its origin_server_ts";
+                return Ok(Screened::Refused(JobError::forbidden(reason)));
+            }
             (Ok(event), Some(room)) => return Ok(Screened::Ready(room, event)),
             (Ok(_), None) => Awaits::Room(event.room_id().into()),
             (Err(Unverified::Lacking(key)), _) => Awaits::Key(key),
@@ -140,6 +147,10 @@ impl Intake {
             },
         };
         Ok(Screened::Park(ParkedEvent { event, awaits }))
+    }
+
+    fn is_pushed_by_remote(&self, source: &Source) -> bool {
+        matches!(source, Source::Pushed(_)) && self.remote_server(source).is_some()
     }
 
     /// Charges for an event that takes more checks than most, before any is made. It refuses with a

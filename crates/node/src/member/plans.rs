@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 
 use futures::future::try_join_all;
 use roomstate_certificate::At;
-use roomstate_event::Pdu;
+use roomstate_event::{EventId, Pdu};
 use roomstate_protocol::feed::wire::MAX_HEADS;
 use tokio::sync::MutexGuard;
 
@@ -186,15 +186,22 @@ impl Member {
 
     /// The fork of any other event undoes a ban, if its moderator has been demoted since.
     async fn require_no_reset(&self, event: &Pdu) -> Result<(), MemberError> {
-        let current = self.current().await?;
-        let mut merged = BTreeSet::from_iter(event.prev_events().iter().copied());
-        // Witnesses merge only so many. Otherwise the state must not have changed at all.
-        if let At::Heads(heads) = &current.finding.at
-            && merged.len() + heads.len() <= MAX_HEADS
-        {
-            merged.extend(heads.iter());
+        let (heads, parents) = (self.current().await?.finding.at, event.prev_events());
+        let merged = BTreeSet::from_iter(heads.events().iter().chain(parents).copied());
+        if merged.len() > MAX_HEADS {
+            // Witnesses merge only so many, but nothing is undone if the state has not changed at all.
+            let before = self.state_at(&At::heads(parents.iter().copied())).await?;
+            return require_alike(&before, &self.state_at(&heads).await?).map_err(|_| {
+                MemberError::unanswered(
+                    "that txn_id's event waits until the room has fewer forward extremities",
+                )
+            });
         }
-        require_alike(&self.state_at(&At::heads(merged)).await?, &current)
+        // A parent that is still to be merged changes the state with or without the event.
+        let old = self.ancestors_among(parents, heads.events()).await?;
+        let is_tip = |id: &&EventId| !old.contains(id) || heads.events().contains(id);
+        let without = self.state_at(&At::heads(merged.iter().filter(is_tip).copied())).await?;
+        require_alike(&self.state_at(&At::heads(merged)).await?, &without)
     }
 }
 

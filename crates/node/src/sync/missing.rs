@@ -3,7 +3,7 @@
 //! Pulling brings all that a roomstate server has accepted. This is for the rest: ancestors that
 //! only a Matrix server has, that are themselves waiting elsewhere, or that we once dropped.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -45,15 +45,31 @@ pub(super) async fn keep_fetching_ancestors(syncing: Syncing, sync: Arc<RoomSync
             sync.residents(1).into_iter().map(Holder::Roomstate).collect()
         }
     };
-    let matrix_server = |pause| async move {
-        let is_named = timeout(pause, holders.added.notified()).await.is_ok();
-        let names = holders.names.lock();
-        // A server that keeps having itself named gets only every other turn.
-        let named = names.front().filter(|_| is_named);
-        let other = names.iter().filter(|&it| Some(it) != named).choose(&mut rand::rng());
-        named.into_iter().chain(other).cloned().map(Holder::Matrix).collect()
+    let matrix_server = |pause| {
+        let sync = &sync;
+        async move {
+            let is_named = timeout(pause, holders.added.notified()).await.is_ok();
+            let mut names = Vec::from_iter(holders.names.lock().iter().cloned());
+            // A server that keeps having itself named gets only every other turn.
+            let named = names.first().filter(|_| is_named).cloned();
+            if names.len() == MAX_HOLDERS {
+                names.extend(deliverers(sync).await);
+            }
+            let others = names.into_iter().filter(|it| Some(it) != named.as_ref());
+            let other = others.choose(&mut rand::rng());
+            named.into_iter().chain(other).map(Holder::Matrix).collect()
+        }
     };
     join(keep_asking(&syncing, &sync, resident), keep_asking(&syncing, &sync, matrix_server)).await;
+}
+
+/// The servers whose events wait. Other names can push one off the list of holders, but not off this one.
+async fn deliverers(sync: &RoomSync) -> BTreeSet<ServerName> {
+    let list = |room: &mut LiveRoom| {
+        let sources = room.missing_by_source().into_keys().flatten();
+        Ok(sources.map(|[deliverer, _]| deliverer.clone()).collect())
+    };
+    sync.room.run(Priority::Live, list).await.unwrap_or_default()
 }
 
 /// `next` gives the servers to ask, after this pause at most. One that brings something new, or is slow

@@ -38,6 +38,8 @@ pub struct ListedKey {
     pub key: VerifyingKey,
     /// A retired key still counts for events, but not for requests.
     pub retired: bool,
+    /// The last timestamp of an event that it may have signed, as far as this document tells.
+    pub valid_until_ms: i64,
 }
 
 /// A key that a server no longer signs with. It stays published, for the events that it signed.
@@ -223,6 +225,7 @@ impl KeyDocument {
         #[derive(Deserialize)]
         struct Entry {
             key: String,
+            expired_ts: Option<json::Raw>,
         }
 
         let shape = json::from_str::<Shape>(&json).ok()?;
@@ -230,7 +233,9 @@ impl KeyDocument {
         let retired = shape.old_verify_keys.into_iter().map(|entry| (entry, true));
         let keys = current.chain(retired).filter_map(|((id, entry), retired)| {
             let key = VerifyingKey::from_base64(&entry.key)?;
-            id.starts_with("ed25519:").then_some(ListedKey { id, key, retired })
+            let expiry = entry.expired_ts.filter(|_| retired).and_then(|it| it.get().parse().ok());
+            let valid_until_ms = expiry.unwrap_or(shape.valid_until_ts);
+            id.starts_with("ed25519:").then_some(ListedKey { id, key, retired, valid_until_ms })
         });
         Some(Self(Arc::new(Parsed {
             keys: keys.collect(),

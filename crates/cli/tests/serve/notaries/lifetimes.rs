@@ -4,6 +4,7 @@ use std::fs;
 use std::time::Duration;
 
 use roomstate_event::SigningKey;
+use roomstate_federation::{KeyDocument, RetiredKey, escape, now_ms};
 use roomstate_lab::loopback::{Fate, Network};
 use serde_json::json;
 
@@ -116,4 +117,51 @@ fn a_newcomer_gets_its_own_key_signed_if_its_contact_is_cut_off_from_the_notary(
     let request = json!({"via": [nodes[1].name], "until": "verified"});
     let status = crate::joining::last_status(&nodes[2].in_room(&room_id, "join", request));
     assert_eq!(status["sender"], nodes[1].name, "{status}");
+}
+
+#[test]
+fn an_event_under_a_retired_key_is_dropped_until_another_builds_on_it() {
+    let (nodes, server) = (nodes(2), Scripted::new());
+    let (room_id, old) =
+        (room_of(&nodes, None), SigningKey::from_seed(&server.name, "old", [7; 32]));
+    let expired_ms = now_ms() - 30 * 86_400_000;
+    let retired = [RetiredKey { id: old.key_id().into(), key: old.verifying_key(), expired_ms }];
+    let document = KeyDocument::publishing(&server.key(0), &retired, now_ms() + 86_400_000);
+    server.script.lock().unwrap().shown.insert(EVERYBODY.into(), document.unwrap());
+    let joined = server.join(&nodes[0], &room_id, "bo", [0, 0]);
+    let late = message_after(&joined, &joined, "late").sign(&old);
+    let with_both = message_after(&joined, &joined, "both").sign(&old).sign(&server.key(0));
+    eventually(|| server.stranger.ask(server.push(&nodes[0], &[&late, &with_both])).is_ok());
+    assert_agree(&nodes, &room_id, &[with_both]);
+    assert!(nodes.iter().all(|node| node.state_at(&late).status == 404));
+
+    let child = message_after(&joined, &late, "child").sign(&server.key(0));
+    server.script.lock().unwrap().ancestors = vec![late.clone()];
+    eventually(|| server.stranger.ask(server.push(&nodes[0], &[&child])).is_ok());
+    assert_agree(&nodes, &room_id, &[late, child]);
+}
+
+#[test]
+fn a_join_is_taken_although_its_server_has_changed_its_key_since() {
+    let (nodes, server) = (nodes(1), Scripted::honest());
+    let room_id = room_of(&nodes, None);
+    let join = server.template(&nodes[0], &room_id, "bo", 0).sign(&server.key(0));
+    let new = SigningKey::from_seed(&server.name, "new", [7; 32]);
+    let retired = [RetiredKey {
+        id: KEY_ID.into(),
+        key: server.key(0).verifying_key(),
+        expired_ms: now_ms(),
+    }];
+    let document = KeyDocument::publishing(&new, &retired, now_ms() + 86_400_000);
+    server.script.lock().unwrap().shown.insert(EVERYBODY.into(), document.unwrap());
+    let path = format!("/_roomstate/v1/rooms/{}/join", escape(&room_id));
+    let offer = |key| {
+        let client = server.stranger.as_another(key);
+        server.stranger.refusal(client.put(&nodes[0].name, path.clone()).bytes(join.to_json()))
+    };
+    let forged = SigningKey::from_seed(&server.name, "new", [8; 32]);
+    eventually(|| offer(forged.clone()).is_some_and(|it| it.contains("403")));
+    assert_eq!(nodes[0].state_at(&join).status, 404);
+    eventually(|| offer(new.clone()).is_none());
+    assert_agree(&nodes, &room_id, std::slice::from_ref(&join));
 }

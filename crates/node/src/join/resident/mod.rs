@@ -105,8 +105,13 @@ async fn serve_join(
     }
     let room = resident.directory.room(&room_id)?;
     let join = Pdu::parse(body, room.version()).map_err(MatrixError::bad_json)?;
-    if !join.signatures().any(|it| (it.server, it.key_id) == (origin, key_id)) {
-        return Err(MatrixError::forbidden("the join is not signed with the request's key"));
+    // A server that has changed its key since still offers the same join.
+    if !join.signatures().any(|it| (it.server, it.key_id) == (origin, key_id))
+        && !request.is_signed()
+    {
+        return Err(MatrixError::forbidden(
+            "neither the join nor the request is signed with the request's key",
+        ));
     }
     let join =
         restricted::countersign((&resident.directory, resident.client.signing_key()), &room, join)

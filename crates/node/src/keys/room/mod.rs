@@ -62,6 +62,24 @@ impl RoomKeys {
         self.judge(event, false, &keys)
     }
 
+    /// Whether a signer of a verified event has signed it only with keys that had expired at its timestamp.
+    /// Servers learn of that at different times, so it must never decide whether an event counts.
+    pub(crate) fn is_under_expired_key(&self, event: &Pdu) -> bool {
+        event.required_signers().any(|signer| {
+            let expired = self.store.keyring().expired_keys(&signer, event);
+            if event.verify_signer(&signer, &expired).is_err() {
+                return false;
+            }
+            let mut valid = Keys::default();
+            for (server, key_id, key) in self.with_keys(|keys| keys.only_of([&signer])).iter() {
+                if !expired.contains(server, key_id, key) {
+                    valid.insert(server, key_id, *key);
+                }
+            }
+            event.verify_signer(&signer, &valid).is_err()
+        })
+    }
+
     /// Checks many events, in under half the time of checking each. It blocks.
     pub fn verify_all(&self, events: &[Pdu]) -> Vec<Result<Verified, Unverified>> {
         let keys =
