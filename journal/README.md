@@ -98,6 +98,8 @@ Both sides of a trade-off were built and measured for [the store](store.md), [st
 - [asking-strangers.md](asking-strangers.md): why a room asks only servers that it knows to belong.
 - [charging-every-request.md](charging-every-request.md): a budget that no handler can forget, and how it was turned against honest servers.
 - [present-state.md](present-state.md): why no fork or flood undoes a ban.
+- [renewing-bans.md](renewing-bans.md): why whoever removes a moderator sends its bans again, and why merging first could not work.
+- [expired-keys.md](expired-keys.md): dropping events under expired keys without splitting a room, and retries under a lost key.
 - [hostile-server.md](hostile-server.md): an attacker that draws its moves from a seed, and what it found.
 - [second-attack.md](second-attack.md): what an attacker found by hand after that, and why a heal no longer refuses events.
 
