@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, join, ready};
+use parking_lot::Mutex;
 use rand::seq::{IteratorRandom, SliceRandom};
 use roomstate_event::{EventId, ServerName};
 use roomstate_protocol::Backoff;
@@ -45,25 +46,34 @@ pub(super) async fn keep_fetching_ancestors(syncing: Syncing, sync: Arc<RoomSync
             sync.residents(1).into_iter().map(Holder::Roomstate).collect()
         }
     };
+    let last_displaced = Mutex::new(None);
     let matrix_server = |pause| {
-        let sync = &sync;
+        let (sync, last_displaced) = (&sync, &last_displaced);
         async move {
             let is_named = timeout(pause, holders.added.notified()).await.is_ok();
-            let mut names = Vec::from_iter(holders.names.lock().iter().cloned());
-            // A server that keeps having itself named gets only every other turn.
-            let named = names.first().filter(|_| is_named).cloned();
+            let names = holders.names.lock().clone();
+            // Those that other names have pushed off the list take turns, while their events wait.
+            let mut displaced = BTreeSet::new();
             if names.len() == MAX_HOLDERS {
-                names.extend(deliverers(sync).await);
+                displaced = deliverers(sync).await;
+                displaced.retain(|it| !names.contains(it));
             }
-            let others = names.into_iter().filter(|it| Some(it) != named.as_ref());
-            let other = others.choose(&mut rand::rng());
-            named.into_iter().chain(other).map(Holder::Matrix).collect()
+            let mut last = last_displaced.lock();
+            *last = displaced
+                .iter()
+                .find(|&it| Some(it) > last.as_ref())
+                .or(displaced.first())
+                .cloned();
+            // A server that keeps having itself named gets only every other turn.
+            let named = names.front().filter(|_| is_named);
+            let other = names.iter().filter(|&it| Some(it) != named).choose(&mut rand::rng());
+            named.into_iter().chain(other).chain(&*last).cloned().map(Holder::Matrix).collect()
         }
     };
     join(keep_asking(&syncing, &sync, resident), keep_asking(&syncing, &sync, matrix_server)).await;
 }
 
-/// The servers whose events wait. Other names can push one off the list of holders, but not off this one.
+/// The servers that have delivered the events which wait.
 async fn deliverers(sync: &RoomSync) -> BTreeSet<ServerName> {
     let list = |room: &mut LiveRoom| {
         let sources = room.missing_by_source().into_keys().flatten();
