@@ -207,3 +207,16 @@ fn a_user_who_may_kick_and_not_ban_is_told_that_the_bans_stay_at_risk() {
     let reply = patiently(|| node.in_room(room_id, "membership", kick.clone()));
     assert_eq!(reply.json["renewed"], json!({"sent": 0, "refused": 1, "unfinished": false}));
 }
+
+#[test]
+fn an_entry_that_cannot_be_sent_again_holds_up_no_other() {
+    let room = Moderated::with_bans(&[BANNED]);
+    let (scene, mut sketch) = (&room.scene, room.scene.sketch(0));
+    // Synapse could not store an event with such labels, so we make none.
+    let acl = json!({"allow": ["*"], "org.matrix.labels": 5});
+    sketch.write(&room.moderator, &[sketch.head()], ("m.room.server_acl", Some("")), acl);
+    scene.deliver(0, &mut sketch);
+    let reply = room.send(room.removal("ban"));
+    assert_eq!(reply.json["renewed"], json!({"sent": 1, "refused": 1, "unfinished": false}));
+    assert_eq!(banner(scene, 0, BANNED), Some(scene.admin(0)));
+}

@@ -185,7 +185,7 @@ impl Author {
         }
     }
 
-    /// Sends state events in one commit, and returns how many of them the rules have refused.
+    /// Sends state events in one commit, and returns how many of them can never be sent.
     pub(crate) async fn send_all(
         &self,
         room: &RoomHandle,
@@ -198,7 +198,9 @@ impl Author {
             for draft in drafts {
                 match save_once(room, draft, None, &key) {
                     Ok(event) => last = Some(event),
-                    Err(JobError::Forbidden(_)) => refused += 1,
+                    Err(JobError::Forbidden(_) | JobError::Malformed(_) | JobError::Invalid(_)) => {
+                        refused += 1
+                    }
                     Err(error) => return Err(error),
                 }
             }

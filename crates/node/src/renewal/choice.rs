@@ -6,13 +6,12 @@ use roomstate_certificate::At;
 use roomstate_event::{Pdu, json};
 use roomstate_room::SERVER_ACL;
 
-use super::view::{Key, RoomView, State};
+use super::view::{Key, LEVELS, RoomView, State};
 use crate::author::draft_of;
 use crate::rooms::{Levels, membership_of};
 use crate::{Draft, JobError};
 
 pub(super) const MEMBER: &str = "m.room.member";
-pub(super) const LEVELS: &str = "m.room.power_levels";
 /// The entries other than bans that keep somebody out.
 pub(super) const SETTINGS: [&str; 2] = [SERVER_ACL, "m.room.join_rules"];
 /// A longer reason is left out, so that a moderator cannot make its bans costly to renew.
@@ -41,7 +40,9 @@ impl Removal {
             return Ok(None);
         }
         let levels_before = entries.into_iter().find(|it| it.event_type() == LEVELS);
-        Ok(Some(Self { event, create: view.create().clone(), before, levels_before }))
+        let removal = Self { event, create: view.create().clone(), before, levels_before };
+        let levels = Levels { levels: removal.levels_before.as_ref(), create: &removal.create };
+        Ok(removal.removed_user().is_none_or(|user| levels.lets_restrict(user)).then_some(removal))
     }
 
     /// The user who is banned or kicked.

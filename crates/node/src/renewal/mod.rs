@@ -23,8 +23,8 @@ use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 use utoipa::ToSchema;
 
-use self::choice::{LEVELS, MEMBER, Removal, SETTINGS, key_of, renewal_of, was_dropped};
-use self::view::{Key, RoomView, Snapshot};
+use self::choice::{MEMBER, Removal, SETTINGS, key_of, renewal_of, was_dropped};
+use self::view::{Key, LEVELS, RoomView, Snapshot};
 use crate::author::draft_of;
 use crate::author::retries::{Digest, Turns, digest};
 use crate::directory::Directory;

@@ -6,10 +6,11 @@ use roomstate_event::{EventId, Pdu};
 use roomstate_protocol::feed::wire::MAX_CHUNKS;
 use serde::{Deserialize, Serialize};
 
-use super::choice::LEVELS;
 use crate::member::{Member, MemberError};
 use crate::rooms::banned_users;
 use crate::{Author, Draft, JobError, LiveRoom, Priority, RoomHandle};
+
+pub(super) const LEVELS: &str = "m.room.power_levels";
 
 /// A type and a state key.
 pub(super) type Key = (String, String);
@@ -125,7 +126,7 @@ impl RoomView {
         }
     }
 
-    /// Returns how many of the drafts the rules have refused.
+    /// Returns how many of the drafts can never be sent.
     pub async fn send_all(&self, drafts: Vec<Draft>) -> Result<usize, JobError> {
         match self {
             Self::Resident(room, author) => author.send_all(room, drafts).await,
@@ -134,7 +135,7 @@ impl RoomView {
                 for draft in drafts {
                     member.until_outbox_has_room().await?;
                     match member.send(draft, None).await {
-                        Err(MemberError::Forbidden(_)) => refused += 1,
+                        Err(MemberError::Forbidden(_) | MemberError::Invalid(_)) => refused += 1,
                         sent => drop(sent?),
                     }
                 }
