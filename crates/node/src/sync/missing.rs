@@ -3,12 +3,13 @@
 //! Pulling brings all that a roomstate server has accepted. This is for the rest: ancestors that
 //! only a Matrix server has, that are themselves waiting elsewhere, or that we once dropped.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, join, ready};
+use parking_lot::Mutex;
 use rand::seq::{IteratorRandom, SliceRandom};
 use roomstate_event::{EventId, ServerName};
 use roomstate_protocol::Backoff;
@@ -45,15 +46,40 @@ pub(super) async fn keep_fetching_ancestors(syncing: Syncing, sync: Arc<RoomSync
             sync.residents(1).into_iter().map(Holder::Roomstate).collect()
         }
     };
-    let matrix_server = |pause| async move {
-        let is_named = timeout(pause, holders.added.notified()).await.is_ok();
-        let names = holders.names.lock();
-        // A server that keeps having itself named gets only every other turn.
-        let named = names.front().filter(|_| is_named);
-        let other = names.iter().filter(|&it| Some(it) != named).choose(&mut rand::rng());
-        named.into_iter().chain(other).cloned().map(Holder::Matrix).collect()
+    let last_displaced = Mutex::new(None);
+    let matrix_server = |pause| {
+        let (sync, last_displaced) = (&sync, &last_displaced);
+        async move {
+            let is_named = timeout(pause, holders.added.notified()).await.is_ok();
+            let names = holders.names.lock().clone();
+            // Those that other names have pushed off the list take turns, while their events wait.
+            let mut displaced = BTreeSet::new();
+            if names.len() == MAX_HOLDERS {
+                displaced = deliverers(sync).await;
+                displaced.retain(|it| !names.contains(it));
+            }
+            let mut last = last_displaced.lock();
+            *last = displaced
+                .iter()
+                .find(|&it| Some(it) > last.as_ref())
+                .or(displaced.first())
+                .cloned();
+            // A server that keeps having itself named gets only every other turn.
+            let named = names.front().filter(|_| is_named);
+            let other = names.iter().filter(|&it| Some(it) != named).choose(&mut rand::rng());
+            named.into_iter().chain(other).chain(&*last).cloned().map(Holder::Matrix).collect()
+        }
     };
     join(keep_asking(&syncing, &sync, resident), keep_asking(&syncing, &sync, matrix_server)).await;
+}
+
+/// The servers that have delivered the events which wait.
+async fn deliverers(sync: &RoomSync) -> BTreeSet<ServerName> {
+    let list = |room: &mut LiveRoom| {
+        let sources = room.missing_by_source().into_keys().flatten();
+        Ok(sources.map(|[deliverer, _]| deliverer.clone()).collect())
+    };
+    sync.room.run(Priority::Live, list).await.unwrap_or_default()
 }
 
 /// `next` gives the servers to ask, after this pause at most. One that brings something new, or is slow
