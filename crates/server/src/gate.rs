@@ -13,10 +13,13 @@ use axum::middleware::Next;
 use axum::response::Response;
 use roomstate_event::RoomId;
 use roomstate_federation::MatrixError;
+use roomstate_node::member::Member;
 use roomstate_node::{RoomHandle, errors};
+use roomstate_protocol::Timers;
 
 use crate::Server;
 
+const CATCHING_UP: &str = "this server is catching up with the room";
 const ROOM: &str = "/_roomstate/v1/rooms/{room_id}";
 
 /// The routes below [`ROOM`] by which a room catches up, and lets others do so. Their 404 says only
@@ -34,16 +37,13 @@ const HANDING_OVER: [&str; 10] = [
     "/keys",
 ];
 
-/// The routes below [`ROOM`] that answer a part of their requests. Those are about a given event, whose
-/// state never changes, and whose certificate has only redacted copies. Or they are the operator's means
-/// of repair. Each refuses the present and all
-/// content itself.
-const PARTLY_OPEN: [&str; 13] = [
-    "",
+/// The routes below [`ROOM`] by which the operator looks into a loss, or repairs it.
+const REPAIRS: [&str; 5] = ["", "/undelete", "/join", "/export", "/peers"];
+
+/// The routes below [`ROOM`] that can be asked about a given event, whose state never changes, and whose
+/// certificate has only redacted copies. Each refuses the present and all content itself.
+const AT_AN_EVENT: [&str; 8] = [
     "/history",
-    "/undelete",
-    "/join",
-    "/export",
     "/state",
     "/state/{event_id}",
     "/state_ids",
@@ -51,7 +51,6 @@ const PARTLY_OPEN: [&str; 13] = [
     "/entries",
     "/events/{event_id}",
     "/seals",
-    "/peers",
 ];
 
 /// Answers 503 in place of the route while its room is gated, and in place of its 404 while a loss
@@ -72,11 +71,17 @@ pub(crate) async fn guard(
     let mut parameters = path.iter().flatten();
     let room_id = parameters.find(|(name, _)| *name == "room_id").map(|(_, id)| RoomId::from(id));
     let gated = || gated_room(&server, room_id.as_ref()?);
-    if let Some(room) = gated().filter(|_| !is_among(&PARTLY_OPEN)) {
+    if let Some(room) = gated().filter(|_| !is_among(&REPAIRS) && !is_among(&AT_AN_EVENT)) {
         room.wait_briefly_until_serving().await;
         if gated().is_some() {
-            return Err(errors::unavailable("this server is catching up with the room"));
+            return Err(errors::unavailable(CATCHING_UP));
         }
+    }
+    if let Some(member) = restored_member(&server, room_id.as_ref()).filter(|_| !is_among(&REPAIRS))
+    {
+        let patience = Timers::DEFAULT.replicas.catching_up_patience;
+        let confirmed = tokio::time::timeout(patience, member.until_up_to_date()).await;
+        confirmed.map_err(|_| errors::unavailable(CATCHING_UP))?;
     }
     let response = next.run(request).await;
     match response.status() == StatusCode::NOT_FOUND && may_have_lost(&server, room_id.as_ref()) {
@@ -91,6 +96,12 @@ pub(crate) async fn guard(
 fn gated_room(server: &Server, room_id: &RoomId) -> Option<RoomHandle> {
     let room = server.rooms.get(room_id).filter(|room| is_gated(server, room))?;
     server.members.in_charge(room_id).is_none().then_some(room)
+}
+
+/// After a loss, a membership has to hear its witnesses again.
+fn restored_member(server: &Server, room_id: Option<&RoomId>) -> Option<Member> {
+    let member = server.members.in_charge(room_id?)?;
+    server.losses().outstanding().iter().any(|it| it.room_id.is_none()).then_some(member)
 }
 
 /// A room that cannot be read has a refusal of its own.

@@ -16,8 +16,7 @@ use tokio::task::JoinSet;
 use super::room::{RoomSync, newest_loss};
 use super::{Syncing, gossip, pull};
 use crate::rooms::{
-    KnownResidents, excuse_own_events, has_had_user, join_contacts, known_residents, note_resident,
-    renew_residents,
+    KnownResidents, excuse_own_events, has_had_user, join_contacts, note_resident, renew_residents,
 };
 use crate::{JobError, LiveRoom, Priority, Standing};
 
@@ -192,13 +191,14 @@ impl Driver {
             };
             let _ = self.sync.room.run_admitted(Priority::Live, fall_behind).await;
         }
-        let read = |room: &mut LiveRoom| known_residents(room).cloned();
+        let read = |room: &mut LiveRoom| room.known_residents().cloned();
         // A list that cannot be read must not pass for an empty one.
         let unread = |_| Residents { version: 1, is_cut: true, ..Residents::default() };
         let residents = self.sync.room.run_admitted(Priority::Live, read).await;
         self.known.residents = residents.unwrap_or_else(unread);
         if need == Need::Loss {
             excuse_own_events(self.syncing.context(), self.sync.room.room_id());
+            self.syncing.context().hearings.forget(self.sync.room.room_id());
             self.recall_after_loss().await;
         }
     }

@@ -1,7 +1,8 @@
 //! What the events that a state has not merged would take away.
 //!
 //! Nothing here changes a verdict, a state or a seal. It lets a server obey a ban from the moment
-//! that it holds it, without paying for the merge of the branch that the ban is on.
+//! that it holds it, without paying for the merge of the branch that the ban is on. These are
+//! rules 16 to 18 of `docs/protocol/present-state.md`.
 
 use hashbrown::{HashMap, HashSet};
 use roomstate_event::Pdu;
@@ -31,7 +32,7 @@ pub enum Effect {
 }
 
 /// The outcome of replaying unmerged events over a state.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Restrictions {
     passed: Vec<Position>,
     /// Where the replayed state differs from the one that it started from.
@@ -161,10 +162,30 @@ impl<L: Log> Room<L> {
         replayed
     }
 
-    /// Makes restrictions of events that have failed in the replay, and that the resolution upholds.
-    pub fn uphold(&self, restrictions: &mut Restrictions, events: &[Position]) {
-        let upheld = Restrictions { passed: events.into(), ..Restrictions::default() };
-        restrictions.add(&self.dag.history, upheld);
+    /// The outcome of a replay, with the failed events that the resolution has `upheld`, and without the
+    /// passed ones that it has `undone`.
+    pub fn corrected(
+        &self,
+        replayed: &Restrictions,
+        upheld: &[Position],
+        undone: &[Position],
+    ) -> Restrictions {
+        let (mut corrected, undone) = (replayed.clone(), HashSet::<_>::from_iter(undone));
+        corrected.passed.retain(|it| !undone.contains(it));
+        corrected.entries.retain(|_, it| !undone.contains(&Position::of(*it)));
+        let upheld = Restrictions { passed: upheld.into(), ..Restrictions::default() };
+        corrected.add(&self.dag.history, upheld);
+        corrected
+    }
+
+    /// Whether two states have the same entry under the type and state key of the event at a position.
+    pub fn agree_on_key_of(&mut self, states: [StateId; 2], position: Position) -> bool {
+        let key = self.dag.history.key_at(position.event());
+        let [one, other] = states.map(|state| {
+            let state = self.snapshot(state);
+            key.and_then(|key| self.dag.history.get(state, key))
+        });
+        one == other
     }
 
     /// The position of the restriction that has taken the place of the state event at `position`.

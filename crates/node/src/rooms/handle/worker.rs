@@ -13,7 +13,7 @@ use roomstate_store::{is_damage, is_unreadable, list_event_ids};
 use super::{Job, Reply, Shared};
 use crate::pace::Pace;
 use crate::rooms::own_events::expect_own_events;
-use crate::rooms::{LiveRoom, Standing, Summary, known_residents::note_departures};
+use crate::rooms::{LiveRoom, Standing, Summary, noting_residents::note_departures};
 
 /// How long a finished job may be kept waiting so that later ones can share its fsync.
 const GROUPING: RangeInclusive<Duration> = Duration::from_millis(2)..=Duration::from_millis(20);
@@ -59,9 +59,7 @@ fn work_at(shared: &Shared, pace: Pace) -> ControlFlow<()> {
         if !matches!(outcome, Ok(Ok(()))) {
             // The room in memory may now be ahead of the disk, or half updated, so it is read
             // again.
-            if let Some(room) = slot.take() {
-                *shared.earlier_doubts.lock() = Some(room.doubts);
-            }
+            *slot = None;
             recover(shared, outcome.ok().and_then(Result::err));
         }
     }
@@ -176,9 +174,6 @@ fn load(shared: &Shared) -> io::Result<LiveRoom> {
         shared.gaps.clone(),
     )?;
     judge_redactions(&mut room);
-    if let Some(earlier) = shared.earlier_doubts.lock().take() {
-        room.doubts.inherit(earlier);
-    }
     Ok(room)
 }
 

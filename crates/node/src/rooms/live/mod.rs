@@ -1,9 +1,9 @@
 //! A room as a job sees it.
 
 pub(super) mod door;
-pub(super) mod doubts;
 mod epochs;
 mod shown;
+pub(super) mod untaken;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -13,16 +13,17 @@ use std::time::Duration;
 
 use roomstate_event::{EventId, Pdu, ServerName};
 use roomstate_protocol::Timers;
+use roomstate_protocol::residents::Residents;
 use roomstate_room::{Position, Room, StateId};
 use roomstate_store::{Cause, Database, Loss};
 
 use self::door::Door;
-use self::doubts::Doubts;
 use self::epochs::Epochs;
 use self::shown::Shown;
+use self::untaken::Untaken;
 use super::present::{self, Present, PresentMemory};
 use super::slots::Slots;
-use super::{Context, Gaps, Source, Standing, Summary};
+use super::{Context, Gaps, Source, Standing, Summary, known_residents};
 use crate::JobError;
 
 /// It has one empty row from a room's import until that room has first caught up.
@@ -35,7 +36,7 @@ pub struct LiveRoom {
     pub(super) room: Room<Database>,
     standing: Standing,
     pub(super) door: Door,
-    pub(super) doubts: Doubts,
+    pub(super) untaken: Untaken,
     present: PresentMemory,
     shown: Shown,
     epochs: Epochs,
@@ -44,6 +45,8 @@ pub struct LiveRoom {
     pub(super) deliveries: Vec<(Range<Position>, Source)>,
     /// How long the last commit took.
     pub(super) commit_time: Duration,
+    /// The known residents, once they have been read.
+    residents: Option<Residents>,
     slots: Slots,
     gaps: Arc<dyn Gaps>,
     /// What all rooms share.
@@ -59,7 +62,7 @@ impl LiveRoom {
     ) -> io::Result<Self> {
         Ok(Self {
             door: Door::load(&mut room, &context)?,
-            doubts: Doubts::load(&mut room)?,
+            untaken: Untaken::load(&mut room)?,
             present: PresentMemory::load(&mut room, &context.settings.name),
             epochs: Epochs::load(&mut room, &context)?,
             shown: Shown::after_load(&room),
@@ -68,6 +71,7 @@ impl LiveRoom {
             incarnation: rand::random(),
             deliveries: Vec::new(),
             commit_time: Duration::ZERO,
+            residents: None,
             slots: Slots::default(),
             gaps,
             context,
@@ -133,6 +137,28 @@ impl LiveRoom {
     /// Whether the room has ever had all its history here.
     pub(crate) fn is_whole(&self) -> bool {
         !self.context.partial_rooms.contains(self.room.room_id())
+    }
+
+    /// The servers that the folder or its notes know as the room's residents.
+    pub(crate) fn known_residents(&mut self) -> Result<&Residents, JobError> {
+        if self.residents.is_none() {
+            self.residents = Some(known_residents::read(&self.context, self.room.room_id())?);
+        }
+        Ok(self.residents.get_or_insert_default())
+    }
+
+    /// Changes those, and stores them if that has changed anything.
+    pub(super) fn change_known_residents(
+        &mut self,
+        change: impl FnOnce(&mut Residents),
+    ) -> Result<(), JobError> {
+        let mut residents = self.known_residents()?.clone();
+        change(&mut residents);
+        if Some(&residents) != self.residents.as_ref() {
+            known_residents::write(&self.context, self.room.room_id(), &residents)?;
+            self.residents = Some(residents);
+        }
+        Ok(())
     }
 
     /// Whether the room's own file has lost something, and not yet recovered.
@@ -206,7 +232,7 @@ impl LiveRoom {
             && context.settings.replica_names().is_empty()
             && self.names_only(&context.settings.name)
             && self.waiting().next().is_none()
-            && !super::known_residents::known_residents(self)?.is_known())
+            && !self.known_residents()?.is_known())
     }
 
     /// The error for an unknown event: 404, or a retry hint if the event may be one that this
@@ -262,10 +288,8 @@ impl LiveRoom {
             resolved,
             waiting,
             postponed: self.postponed().len(),
-            waiting_removals: door::count_waiting_removals(self),
             made_whole: self.made_whole(0).len(),
-            merges_adopted: self.door.merges_adopted,
-            ancient_round: self.present.ancient_round(),
+            turns_taken: self.door.turns_taken,
             wants_dummy_event: self.present.wants_dummy_event(),
             has_crowded_feed: self.present.has_crowded_feed(),
             needs_scrub: self.room.log().needs_scrub(),
