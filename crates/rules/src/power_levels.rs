@@ -92,6 +92,10 @@ impl PowerLevels {
         }
     }
 
+    pub(crate) fn users(&self) -> impl Iterator<Item = Key> {
+        self.users.names.iter().copied()
+    }
+
     pub(crate) fn lists(&self, user: Key) -> bool {
         self.users.get(user).is_some()
     }

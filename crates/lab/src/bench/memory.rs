@@ -73,7 +73,8 @@ fn measure_apart(harbor: &Harbor, database: &Path) -> Result<Footprint> {
     Ok(serde_json::from_slice(&output.stdout)?)
 }
 
-fn take_in(harbor: &Harbor, database: Database) -> Result<Room<Database>> {
+/// Takes the room into a database, and checks every signature.
+pub fn take_in(harbor: &Harbor, database: Database) -> Result<Room<Database>> {
     let check = |line: &String| -> Result<Pdu> {
         let event = harbor.parse(line)?;
         event.verify(&harbor.keys)?;

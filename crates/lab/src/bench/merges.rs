@@ -7,15 +7,16 @@ use std::collections::HashSet;
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
-use roomstate_event::{EventId, Pdu, Template};
-use roomstate_room::{Algorithm, Room};
+use anyhow::{Context, Result};
+use roomstate_event::{EventId, Pdu};
+use roomstate_room::Algorithm;
 use roomstate_store::FileLog;
 use roomstate_testkit::generate::{Recipe, Shape, generate};
 
 use super::harbor::Harbor;
-use super::report::{Report, Target, quantile, timed};
+use super::report::{Report, Target, quantile};
 use super::rooms::{begin, fill, hash_is_right, resolved, state_events};
+use super::stage::Stage;
 use crate::peers::Merge;
 
 const SMALL_FORKS: usize = 2000;
@@ -27,22 +28,23 @@ pub fn run(harbor: &Harbor, python: Option<&Path>, report: &mut Report) -> Resul
     let (events, manifest) = (harbor.events()?, &harbor.manifest);
     let partition =
         manifest.partition.as_ref().context("this suite needs a room with a partition")?;
-    let mut large = Stage::new(&events[partition.common.clone()])?;
+    let common = &events[partition.common.clone()];
+    let mut large = stage_of(common)?;
     let sixtieth = manifest.state_events as f64 / 2e6 / 60.0;
     let small =
         generate(&Recipe::new(Shape::Harbor, manifest.room_version, sixtieth, manifest.seed))?;
-    small_forks(&mut large, &mut Stage::new(&small.events)?, python, report)?;
+    small_forks((&mut large, common), &mut stage_of(&small.events)?, python, report)?;
 
-    large.events = &events[..partition.heal.start];
-    fill(&mut large.room, &large.events[partition.common.end..])?;
+    let events = &events[..partition.heal.start];
+    fill(&mut large.room, &events[partition.common.end..])?;
     let sides = partition.sides.each_ref().map(|side| large.speak(&side.heads));
     let [left, right] = sides;
-    heal(&mut large, [left?.0, right?.0], python, report)
+    heal((&mut large, events), [left?.0, right?.0], python, report)
 }
 
-fn small_forks<'a>(
-    large: &mut Stage<'a>,
-    small: &mut Stage<'a>,
+fn small_forks(
+    (large, events): (&mut Stage<FileLog>, &[Pdu]),
+    small: &mut Stage<FileLog>,
     python: Option<&Path>,
     report: &mut Report,
 ) -> Result<()> {
@@ -74,7 +76,7 @@ fn small_forks<'a>(
         [ours, in_small],
         Target::AtMost(2.0),
     );
-    let (_, synapse) = large.ask_peers("fork of 2", fork, merge, python, report)?;
+    let (_, synapse) = ask_peers((large, events), "fork of 2", fork, merge, python, report)?;
     if let Some(synapse) = synapse {
         report.ratio("fork of 2: Synapse against ours", [synapse, ours], Target::AtLeast(10_000.0));
     }
@@ -82,7 +84,7 @@ fn small_forks<'a>(
 }
 
 fn heal(
-    stage: &mut Stage,
+    (stage, events): (&mut Stage<FileLog>, &[Pdu]),
     sides: [EventId; 2],
     python: Option<&Path>,
     report: &mut Report,
@@ -120,7 +122,7 @@ fn heal(
         .map(|r| r.state_hash);
     report.check("heal: the repeated merge has the state of a cold one", hashes[0] == hashes[1]);
 
-    let (ruma, synapse) = stage.ask_peers("heal", sides, merge, python, report)?;
+    let (ruma, synapse) = ask_peers((stage, events), "heal", sides, merge, python, report)?;
     report.ratio("heal: ruma against ours, cold", [ruma, cold], Target::AtLeast(10.0));
     if let Some(synapse) = synapse {
         report.ratio("heal: Synapse against ours, cold", [synapse, cold], Target::AtLeast(30.0));
@@ -128,95 +130,43 @@ fn heal(
     Ok(())
 }
 
-/// A generated room, to which the benchmark adds events of its own.
-struct Stage<'a> {
-    room: Room<FileLog>,
-    events: &'a [Pdu],
-    added: Vec<Pdu>,
+fn stage_of(events: &[Pdu]) -> Result<Stage<FileLog>> {
+    let mut room = begin(events)?;
+    fill(&mut room, events)?;
+    Ok(Stage::new(room, events[0].clone()))
 }
 
-impl<'a> Stage<'a> {
-    fn new(events: &'a [Pdu]) -> Result<Self> {
-        let mut room = begin(events)?;
-        fill(&mut room, events)?;
-        Ok(Self { room, events, added: Vec::new() })
-    }
+/// Has ruma, and Synapse if it is there, resolve the parents of `merge`. Returns their times.
+fn ask_peers(
+    (stage, events): (&mut Stage<FileLog>, &[Pdu]),
+    name: &str,
+    parents: [EventId; 2],
+    merge: EventId,
+    python: Option<&Path>,
+    report: &mut Report,
+) -> Result<(Duration, Option<Duration>)> {
+    let room = &mut stage.room;
+    report.check(
+        &format!("{name}: the state hash is that of the entries"),
+        hash_is_right(room, &merge)?,
+    );
+    let mut state_after =
+        |parents: &[EventId]| room.state_after(parents).map(|state| state_events(room, state));
+    let states = [state_after(&parents[..1])?, state_after(&parents[1..])?];
+    let ours = room.state_before(&merge)?;
+    let ours = HashSet::from_iter(state_events(room, ours));
 
-    /// A new user joins.
-    fn join(&mut self, parents: &[EventId]) -> Result<EventId> {
-        let user = format!("@guest{}:{}", self.added.len(), self.events[0].origin());
-        let template = Template {
-            sender: user.clone(),
-            event_type: "m.room.member".into(),
-            state_key: Some(user),
-            content: r#"{"membership":"join"}"#.into(),
-            ..Template::default()
-        };
-        Ok(self.add(template, parents)?.0)
-    }
-
-    /// The creator sends a message. Returns how long inserting it took.
-    fn speak(&mut self, parents: &[EventId]) -> Result<(EventId, Duration)> {
-        let template = Template {
-            sender: self.events[0].sender().into(),
-            event_type: "m.room.message".into(),
-            content: r#"{"body":"ahoy","msgtype":"m.text"}"#.into(),
-            ..Template::default()
-        };
-        self.add(template, parents)
-    }
-
-    fn add(&mut self, mut template: Template, parents: &[EventId]) -> Result<(EventId, Duration)> {
-        template.room_id = self.room.room_id().into();
-        template.prev_events = parents.to_vec();
-        template.origin_server_ts = 2_000_000_000_000 + self.added.len() as i64;
-        // Asking for the state after all parents would do the merge before the clock starts.
-        let state = self.room.state_after(&parents[..1])?;
-        template.auth_events =
-            self.room.auth_events_for(state, &template.build(self.room.version())?);
-        let event = template.build(self.room.version())?;
-        let (id, mut time) = (event.id(), Duration::ZERO);
-        timed(&mut time, || self.room.insert(&event))?;
-        ensure!(
-            resolved(&mut self.room, &id)?.verdict.is_ok(),
-            "the benchmark's event {id} was rejected"
-        );
-        self.added.push(event);
-        Ok((id, time))
-    }
-
-    /// Has ruma, and Synapse if it is there, resolve the parents of `merge`. Returns their times.
-    fn ask_peers(
-        &mut self,
-        name: &str,
-        parents: [EventId; 2],
-        merge: EventId,
-        python: Option<&Path>,
-        report: &mut Report,
-    ) -> Result<(Duration, Option<Duration>)> {
-        let room = &mut self.room;
-        report.check(
-            &format!("{name}: the state hash is that of the entries"),
-            hash_is_right(room, &merge)?,
-        );
-        let mut state_after =
-            |parents: &[EventId]| room.state_after(parents).map(|state| state_events(room, state));
-        let states = [state_after(&parents[..1])?, state_after(&parents[1..])?];
-        let ours = room.state_before(&merge)?;
-        let ours = HashSet::from_iter(state_events(room, ours));
-
-        let merge = Merge::new(self.events.iter().chain(&self.added), &states);
-        let ruma = merge.ruma()?;
-        let synapse = python.map(|python| merge.synapse(python)).transpose()?;
-        for (peer, answer) in [("ruma", Some(&ruma)), ("Synapse", synapse.as_ref())] {
-            if let Some(answer) = answer {
-                report.time(
-                    &format!("{name}: {peer}, without auth difference or hashes"),
-                    answer.elapsed,
-                );
-                report.check(&format!("{name}: {peer} gives the same state"), answer.state == ours);
-            }
+    let merge = Merge::new(events.iter().chain(&stage.added), &states);
+    let ruma = merge.ruma()?;
+    let synapse = python.map(|python| merge.synapse(python)).transpose()?;
+    for (peer, answer) in [("ruma", Some(&ruma)), ("Synapse", synapse.as_ref())] {
+        if let Some(answer) = answer {
+            report.time(
+                &format!("{name}: {peer}, without auth difference or hashes"),
+                answer.elapsed,
+            );
+            report.check(&format!("{name}: {peer} gives the same state"), answer.state == ours);
         }
-        Ok((ruma.elapsed, synapse.map(|answer| answer.elapsed)))
     }
+    Ok((ruma.elapsed, synapse.map(|answer| answer.elapsed)))
 }

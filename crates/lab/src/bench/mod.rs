@@ -11,6 +11,7 @@ mod explaining;
 mod harbor;
 mod intake;
 mod joining;
+mod large_merges;
 mod members;
 mod memory;
 mod merges;
@@ -20,6 +21,7 @@ mod report;
 mod rooms;
 mod server;
 mod serving;
+mod stage;
 mod workload;
 
 use std::path::PathBuf;
@@ -52,6 +54,9 @@ pub struct Args {
     /// Use the room that `generate` wrote to this folder as #open-harbor.
     #[arg(long, value_name = "FOLDER")]
     pub room: Option<PathBuf>,
+    /// Where the large-merges suite keeps that room's database, to take it in only once.
+    #[arg(long, value_name = "FILE", requires = "room")]
+    pub database: Option<PathBuf>,
     /// A Python that has `matrix-synapse` installed. Without it, Synapse is not timed.
     #[arg(long)]
     pub python: Option<PathBuf>,
@@ -80,6 +85,10 @@ pub struct Args {
 pub enum Suite {
     /// A small fork and a healing partition, beside ruma and Synapse.
     Merges,
+    /// Ancient parents, 10,000 forward extremities, and the worst merge that a member can force.
+    LargeMerges,
+    /// Loading a room in which each member has invited the next.
+    InviteChain,
     /// Taking in the whole room on one core, beside its signatures alone.
     Intake,
     /// Memory and disk for the whole room, and restoring it.
@@ -133,6 +142,13 @@ pub fn run(args: Args) -> Result<ExitCode> {
         report.begin(&format!("{suite:?}").to_lowercase());
         match suite {
             Suite::Merges => merges::run(&harbor()?, args.python.as_deref(), &mut report)?,
+            Suite::LargeMerges => {
+                let database = args.database.clone().unwrap_or(scratch.path().join("room.db"));
+                large_merges::run(&harbor()?, &database, args.seed, &mut report)?
+            }
+            Suite::InviteChain => {
+                large_merges::run_invite_chain(args.scale, args.seed, &mut report)?
+            }
             Suite::Intake => intake::run(&harbor()?, &mut report)?,
             Suite::Memory => memory::run(&harbor()?, &mut report)?,
             Suite::Certificates => certificates::run(&harbor()?, &mut report)?,

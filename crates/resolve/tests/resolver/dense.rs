@@ -1,5 +1,7 @@
 //! The dense merge against the generic one and the reference, and when each is chosen.
 
+use std::collections::HashMap;
+
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
@@ -142,6 +144,51 @@ fn backdated_events_take_their_place_in_the_order() {
     }
 }
 
+/// So many events are put in order in several batches, and the backdated ones after all others.
+#[test]
+fn a_long_history_with_backdated_events_is_ordered_as_by_the_generic_merge() {
+    let (mut script, mut random) = (Script::new(RoomVersion::V12), ChaCha8Rng::seed_from_u64(1));
+    let mut twins = Twins::new(&script.fixture.pdus[0]);
+    script.fixture.pdus.iter().for_each(|pdu| twins.add(pdu));
+    let mut last = HashMap::new();
+    let settings = [2, 3].map(|number| script.fixture.pdus[number].id());
+    for number in 0..60_000 {
+        let user = format!("@{}:b.test", random.random_range(0..20_000));
+        let origin_server_ts =
+            if number % 5 == 0 { random.random_range(0..=number) } else { number } / 3;
+        let auth_events = settings.iter().chain(last.get(&user)).copied().collect();
+        let join =
+            Template { auth_events, origin_server_ts, ..membership(&script, &user, &user, "join") };
+        let join = join.build(RoomVersion::V12).unwrap();
+        twins.add(&join);
+        script.head = join.id();
+        last.insert(user, join.id());
+    }
+    assert!(twins.merge(&[3, 60_003].map(Event::from_index), "").len() > 10_000);
+}
+
+/// Each server merges one stray event with a head of its own, so most merges start from the last.
+#[test]
+fn merges_that_differ_little_from_the_last() {
+    seeds(21).for_each(|seed| {
+        let pdus = match seed % 3 {
+            0 => partition::room(seed, 40, 60),
+            1 => hostile::long_room(seed, hostile::version_of(seed), 6).pdus,
+            _ => {
+                let recipe = Recipe::new(Shape::Harbor, hostile::version_of(seed), 0.0003, seed);
+                generate(&recipe).unwrap().events
+            }
+        };
+        let mut twins = Twins::new(&pdus[0]);
+        for (number, pdu) in pdus.iter().enumerate() {
+            twins.add(pdu);
+            for old in [number.min(5), number / 2] {
+                twins.merge(&[old, number].map(Event::from_index), &format!("seed {seed}"));
+            }
+        }
+    });
+}
+
 /// Every other state lacks a long auth chain, so the tour gives way to passes.
 #[test]
 fn very_many_parents_that_take_turns_at_having_a_long_auth_chain() {
@@ -219,15 +266,4 @@ fn a_small_room_builds_no_columns() {
     let joins: Vec<EventId> = (0..100).map(|it| script.join(&format!("@{it}:b.test"))).collect();
     script.add(script.message(&[joins[0], joins[99]]));
     assert_eq!(room_of(&script.fixture.pdus).history().dense_merges(), 0);
-}
-
-#[test]
-fn columns_that_were_prepared_in_steps_give_the_same_result() {
-    let mut script = Script::new(RoomVersion::V11);
-    let fork = script.join(BOB);
-    script.add(membership(&script, ALICE, BOB, "ban"));
-    while !script.fixture.room.prepare_merges() {}
-    script.fixture.room.set_algorithm(Algorithm::Dense);
-    script.add(script.message(&[fork, script.head]));
-    assert_agrees(&mut script.fixture.room, &script.fixture.pdus, "prepared");
 }

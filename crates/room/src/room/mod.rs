@@ -139,12 +139,6 @@ impl<L: Log> Room<L> {
         self.dag.history.set_algorithm(algorithm);
     }
 
-    /// Does a few milliseconds of what the first large merge would have to do, and says whether
-    /// nothing is left. No answer depends on it.
-    pub fn prepare_merges(&mut self) -> bool {
-        self.dag.history.prepare_merges()
-    }
-
     /// The events and states as the resolver numbers them, for looking into its work. Reading an
     /// old state takes `&mut`; events must come in through [`Self::insert`] alone.
     pub fn history(&mut self) -> &mut History {

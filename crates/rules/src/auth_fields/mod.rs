@@ -211,6 +211,14 @@ impl AuthFields {
             || self.power_levels().is_some_and(|levels| !levels.is_well_formed)
     }
 
+    /// The users to whom power levels or a create event give a power of their own. All other users
+    /// have the same power.
+    pub fn users_with_power(&self) -> impl Iterator<Item = Key> {
+        let listed = self.power_levels().into_iter().flat_map(PowerLevels::users);
+        let creators = self.create().into_iter().flat_map(Create::creators);
+        listed.chain(creators)
+    }
+
     pub(crate) fn create(&self) -> Option<&Create> {
         match self.detail()? {
             Detail::Create(create) => Some(create),

@@ -36,6 +36,18 @@ impl Bits {
         self.insert_if(number, true);
     }
 
+    /// Like [`Self::has`], for a number that may be beyond the bound.
+    #[inline(always)]
+    pub fn has_if_within(&self, number: u32) -> bool {
+        (number as usize / 64) < self.0.len() && self.has(number)
+    }
+
+    /// Like [`Self::insert`], and raises the bound if it must.
+    pub fn insert_growing(&mut self, number: u32) {
+        self.0.resize(self.0.len().max(number as usize / 64 + 1), 0);
+        self.insert(number);
+    }
+
     /// It does not branch on the condition.
     #[inline(always)]
     pub fn insert_if(&mut self, number: u32, condition: bool) {

@@ -2,20 +2,19 @@
 
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
-use std::hash::BuildHasher;
 
-use foldhash::fast::RandomState;
-use hashbrown::{HashMap, HashTable};
-use roomstate_rules::{AuthFields, Key, Power, check, sender_power};
+use hashbrown::HashMap;
+use roomstate_rules::{AuthFields, Power};
 use smallvec::SmallVec;
 
 use super::bits::Bits;
 use super::event;
+use super::indexing::Indexer;
 use crate::World;
 use crate::history::History;
 
 /// The columns, by event number. Only accepted state events have anything in them.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub struct Columns {
     pub citations: Vec<Citations>,
     pub keys: Vec<u32>,
@@ -23,12 +22,12 @@ pub struct Columns {
     pub key_bound: usize,
     pub codes: Vec<Code>,
     pub power_events: Bits,
+    /// In the order of their events.
+    pub dependencies: Vec<Dependency>,
     /// In the order of timestamp and ID, which breaks the ties of both of Matrix's orderings.
     pub by_time: Vec<u32>,
     /// The first is empty, and is that of every event that is in no closure.
     pub contexts: Vec<Context>,
-    context_ids: HashTable<u32>,
-    hasher: RandomState,
     /// The power levels, ancestors first. The first stands for none.
     pub levels: Vec<Levels>,
     pub levels_ids: HashMap<u32, u32>,
@@ -36,9 +35,9 @@ pub struct Columns {
     pub powers: BTreeMap<Power, u32>,
     /// A member event of each [class](Code::class). The rules cannot tell it from the others.
     pub models: [Option<AuthFields>; 8],
-    create: Option<AuthFields>,
     /// Whether an event that a homeserver has vouched for breaks what the passes rely on.
     pub is_irregular: bool,
+    pub indexer: Indexer,
 }
 
 /// An event's `auth_events`.
@@ -61,6 +60,14 @@ pub struct Context {
     pub power: u32,
 }
 
+/// An event cites or may read a key that is neither its own nor a setting.
+#[derive(Debug)]
+pub struct Dependency {
+    pub event: u32,
+    /// Its own key, and that one.
+    pub keys: [u32; 2],
+}
+
 /// An `m.room.power_levels` event.
 #[derive(Debug, Default)]
 pub struct Levels {
@@ -68,9 +75,7 @@ pub struct Levels {
     pub parent: u32,
     /// How many there are on its mainline, itself included.
     pub depth: u32,
-    /// Whether it passes against its `auth_events`. One that a homeserver vouched for may not.
-    pub passes_as_cited: bool,
-    is_unreadable: bool,
+    pub is_unreadable: bool,
 }
 
 /// | Bits | |
@@ -79,6 +84,7 @@ pub struct Levels {
 /// | 3 to 5 | the class of the event with its key that it cites, or 0 |
 /// | 6 to 8 | the join rule that it cites |
 /// | 9 | whether it is [solo](AuthFields::is_solo) |
+/// | 10 | if not: whether it cites all other keys that it may read, and passes against what it cites |
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Code(pub u16);
 
@@ -87,6 +93,7 @@ impl Code {
     pub const OWN_CLASS_SHIFT: u16 = 3;
     pub const JOIN_RULE_SHIFT: u16 = 6;
     pub const SOLO: u16 = 1 << 9;
+    pub const PASSES_AS_CITED: u16 = 1 << 10;
     /// The class of a state event that gives no membership.
     pub const OTHER: u16 = 7;
 
@@ -100,6 +107,10 @@ impl Code {
 impl Citations {
     const FIRST: u32 = 1 << 31;
 
+    pub fn new(own: u32, context: u32, is_first_in_context: bool) -> Self {
+        Self { own, context: if is_first_in_context { context | Self::FIRST } else { context } }
+    }
+
     #[inline(always)]
     pub fn context(self) -> usize {
         (self.context & !Self::FIRST) as usize
@@ -109,28 +120,6 @@ impl Citations {
     #[inline(always)]
     pub fn is_first_in_context(self) -> bool {
         self.context & Self::FIRST != 0
-    }
-}
-
-impl Default for Columns {
-    fn default() -> Self {
-        Self {
-            citations: Vec::new(),
-            keys: Vec::new(),
-            key_bound: 0,
-            codes: Vec::new(),
-            power_events: Bits::default(),
-            by_time: Vec::new(),
-            contexts: vec![Context::default()],
-            context_ids: HashTable::new(),
-            hasher: RandomState::default(),
-            levels: vec![Levels::default()],
-            levels_ids: HashMap::new(),
-            powers: BTreeMap::new(),
-            models: Default::default(),
-            create: None,
-            is_irregular: false,
-        }
     }
 }
 
@@ -147,38 +136,7 @@ impl Columns {
             + size_of_val(&self.codes[..])
             + size_of_val(&self.by_time[..])
             + size_of_val(&self.contexts[..])
-    }
-
-    /// Takes in the history's events below `end`.
-    pub fn extend(&mut self, history: &History, end: usize) {
-        if end <= self.len() {
-            return;
-        }
-        // Doubling would waste tens of megabytes in a large room.
-        if self.keys.capacity() < end {
-            let more = history.len() + history.len() / 16 - self.len();
-            self.citations.reserve_exact(more);
-            self.keys.reserve_exact(more);
-            self.codes.reserve_exact(more);
-            self.by_time.reserve_exact(more);
-        }
-        self.power_events.resize(end);
-        let mut new = Vec::with_capacity(end - self.len());
-        for number in self.len() as u32..end as u32 {
-            let key = history.key_at(event(number));
-            let (citations, key, code) = match key {
-                Some(key) if history.verdict(event(number)).is_ok() => {
-                    new.push((history.timestamp_of(event(number)), number));
-                    self.describe(history, number, key)
-                }
-                _ => (Citations { own: number, context: 0 }, 0, Code::default()),
-            };
-            self.citations.push(citations);
-            self.keys.push(key);
-            self.key_bound = self.key_bound.max(key as usize + 1);
-            self.codes.push(code);
-        }
-        self.insert_by_time(history, new);
+            + size_of_val(&self.dependencies[..])
     }
 
     /// The `auth_events` of an event.
@@ -189,96 +147,44 @@ impl Columns {
         Some(citations.own).filter(|&own| own != number).into_iter().chain(others)
     }
 
-    fn describe(&mut self, history: &History, number: u32, key: Key) -> (Citations, u32, Code) {
-        let fields = history.auth_fields_at(event(number));
-        let auth = history.auth_of(event(number)).iter().map(|it| it.index() as u32);
-        let mut cited: SmallVec<[u32; 4]> = SmallVec::new();
-        let mut own = None;
-        for it in auth {
-            self.is_irregular |= self.codes[it as usize].class() == 0;
-            match self.keys[it as usize] == key.index() as u32 && own.is_none() {
-                true => own = Some(it),
-                false => cited.push(it),
-            }
+    /// The events that have one of these keys, and perhaps some that are in no state.
+    pub fn with_keys(&self, keys: &Bits) -> Bits {
+        let mut events = Bits::new(self.len());
+        for (word, own_keys) in events.words_mut().iter_mut().zip(self.keys.chunks(64)) {
+            *word =
+                own_keys.iter().rev().fold(0, |word, &key| word << 1 | u64::from(keys.has(key)));
         }
-        cited.sort_by_key(|&it| self.keys[it as usize]);
-        let find = |key: Key| {
-            let has_key = |it: &u32| self.keys[*it as usize] == key.index() as u32;
-            own.into_iter().chain(cited.iter().copied()).find(has_key)
-        };
-        let mut read = |key| find(key).map(|it| history.auth_fields_at(event(it)));
-
-        let levels = find(Key::POWER_LEVELS).and_then(|it| self.levels_ids.get(&it));
-        let levels = levels.copied().unwrap_or(0);
-        let class = fields.membership().map_or(Code::OTHER, |it| it as u16 + 1);
-        let is_solo = self.create.as_ref().is_some_and(|create| fields.is_solo(create))
-            && find(Key::CREATE).is_some()
-            && !self.levels[levels as usize].is_unreadable;
-        let join_rule = AuthFields::join_rule_number(read(Key::JOIN_RULES).as_ref());
-        let code = class
-            | own.map_or(0, |it| self.codes[it as usize].class()) << Code::OWN_CLASS_SHIFT
-            | u16::from(join_rule) << Code::JOIN_RULE_SHIFT
-            | if is_solo { Code::SOLO } else { 0 };
-        let (power, next) = (sender_power(history.version, &fields, &mut read), self.powers.len());
-        let power = *self.powers.entry(power).or_insert(next as u32);
-
-        if key == Key::POWER_LEVELS {
-            self.levels_ids.insert(number, self.levels.len() as u32);
-            self.levels.push(Levels {
-                parent: levels,
-                depth: self.levels[levels as usize].depth + 1,
-                passes_as_cited: check(history.version, &fields, &mut read).is_ok(),
-                is_unreadable: fields.has_unreadable_levels(),
-            });
-        }
-        self.power_events.insert_if(number, fields.is_power_event());
-        if key == Key::CREATE {
-            self.is_irregular |= self.create.replace(fields).is_some();
-        } else if class != Code::OTHER && !fields.redeems_invite() {
-            self.models[usize::from(class)].get_or_insert(fields);
-        }
-        let context = self.intern(Context { cited, levels, power });
-        (Citations { own: own.unwrap_or(number), context }, key.index() as u32, Code(code))
-    }
-
-    fn intern(&mut self, context: Context) -> u32 {
-        let Self { contexts, context_ids, hasher, .. } = self;
-        let hash = hasher.hash_one(&context);
-        if let Some(&known) = context_ids.find(hash, |&id| contexts[id as usize] == context) {
-            return known;
-        }
-        let id = contexts.len() as u32;
-        contexts.push(context);
-        context_ids.insert_unique(hash, id, |&id| hasher.hash_one(&contexts[id as usize]));
-        id | Citations::FIRST
-    }
-
-    /// Merges from the end, so that no event moves twice however many new ones are backdated.
-    fn insert_by_time(&mut self, history: &History, mut new: Vec<(i64, u32)>) {
-        new.sort_by(|&a, &b| compare_times(history, a, b));
-        let order = &mut self.by_time;
-        let mut end = order.len();
-        order.resize(end + new.len(), 0);
-        for (earlier, &timed) in new.iter().enumerate().rev() {
-            let is_before = |&old: &u32| {
-                compare_times(history, (history.timestamp_of(event(old)), old), timed).is_lt()
-            };
-            let mut reach = 1;
-            while reach <= end && !is_before(&order[end - reach]) {
-                reach *= 2;
-            }
-            let start = end.saturating_sub(reach - 1);
-            let place = start + order[start..end - reach / 2].partition_point(is_before);
-            order.copy_within(place..end, place + earlier + 1);
-            order[place + earlier] = timed.1;
-            end = place;
-        }
+        events
     }
 }
 
-/// Orders events, each given with its timestamp, by that and then by ID.
-#[inline]
-pub fn compare_times(history: &History, a: (i64, u32), b: (i64, u32)) -> Ordering {
-    let id = |number| history.id(event(number));
-    a.0.cmp(&b.0).then_with(|| id(a.1).cmp(&id(b.1)))
+/// An event with its timestamp.
+#[derive(Clone, Copy)]
+pub struct Timed {
+    pub timestamp: i64,
+    pub event: u32,
+}
+
+impl Timed {
+    #[inline]
+    pub fn of(history: &History, number: u32) -> Self {
+        Self { timestamp: history.timestamp_of(event(number)), event: number }
+    }
+
+    /// By timestamp, and then by ID.
+    #[inline]
+    pub fn is_before(self, history: &History, other: Self) -> bool {
+        match self.timestamp.cmp(&other.timestamp) {
+            Ordering::Equal => history.id(event(self.event)) < history.id(event(other.event)),
+            order => order.is_lt(),
+        }
+    }
+
+    /// Into that order.
+    pub fn sort(history: &History, events: &mut [Self]) {
+        events.sort_unstable_by_key(|it| it.timestamp);
+        for tied in events.chunk_by_mut(|a, b| a.timestamp == b.timestamp) {
+            tied.sort_by_cached_key(|it| history.id(event(it.event)));
+        }
+    }
 }

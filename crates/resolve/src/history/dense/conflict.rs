@@ -55,6 +55,20 @@ impl Conflict {
         Self::new(columns, entries, closures, below_conflicted)
     }
 
+    /// The events that have another part in `other`.
+    pub fn difference(&self, other: &Self) -> Bits {
+        (self.unconflicted.clone() ^ &other.unconflicted)
+            | &(self.full.clone() ^ &other.full)
+            | &(self.power.clone() ^ &other.power)
+    }
+
+    /// The conflict as far as these events go.
+    pub fn within(&self, events: &Bits) -> Self {
+        let [unconflicted, full, power] =
+            [&self.unconflicted, &self.full, &self.power].map(|set| set.clone() & events);
+        Self { unconflicted, full, power }
+    }
+
     /// Only v2.1 gives `below_conflicted`, the closure of the conflicted state set.
     fn new(
         columns: &Columns,

@@ -6,7 +6,8 @@
 //! 1. [`keyframes`] gives each parent's entries, and [`chains`] their closures. For very many
 //!    parents, a [`tour`] does both.
 //! 2. [`conflict`] makes the full conflicted set of them.
-//! 3. [`order`] sorts it, and [`replay`] checks each event in turn.
+//! 3. [`order`] sorts it, and [`replay`] checks each event in turn. If a recent merge met nearly the
+//!    same conflict, [`delta`] has them take only a small part of it.
 //! 4. [`writing`] makes the result a state of the history.
 //!
 //! All of them read the [`columns`], which a room builds only once it needs them.
@@ -15,6 +16,8 @@ mod bits;
 mod chains;
 mod columns;
 mod conflict;
+mod delta;
+mod indexing;
 mod keyframes;
 mod order;
 mod replay;
@@ -33,12 +36,10 @@ use crate::Event;
 
 /// More parents than this are toured. With the conflicted set, these fill four passes.
 const MOST_PARENTS_PASSED: usize = 4 * chains::LANES - 1;
-/// How many of the last results the next one may be written as a change to.
-const RECENT_RESULTS: usize = 8;
+/// How many of the last merges the next one may start from.
+const RECENT_RESULTS: usize = 4;
 /// Two conflicts are nearly the same if one event in so many is not in both.
-const EVENTS_FOR_EACH_NEW: usize = 8;
-/// How many events [`History::prepare_merges`] takes in at a time.
-const EVENTS_FOR_A_STEP: usize = 1 << 15;
+const EVENTS_FOR_EACH_NEW: usize = 16;
 
 /// What dense merges keep between them. Until the first, that is nothing.
 #[derive(Debug, Default)]
@@ -58,7 +59,7 @@ struct Merged {
     resolved: State,
     /// The parents that it was likely to be near.
     parents: Vec<StateId>,
-    full: Bits,
+    conflict: Conflict,
     conflict_size: usize,
     /// How many merges before it have met nearly the same conflict.
     repeats: usize,
@@ -71,40 +72,18 @@ struct State {
 }
 
 impl History {
-    /// Does a few milliseconds of what the first large merge would have to do, and says whether
-    /// nothing is left. That takes 26 bytes for each event. No result depends on it.
-    pub fn prepare_merges(&mut self) -> bool {
-        let end = self.len().min(self.dense.events() + EVENTS_FOR_A_STEP);
-        self.with_columns(end, |history, workspace, _| {
-            if let Some(last) = end.checked_sub(1) {
-                workspace.keyframes.entries(history, history.after(Event::from_index(last)));
-            }
-        });
-        end == self.len()
-    }
-
     /// The resolution of two or more distinct states, which are in order. There is none in a room
     /// with auth chains that the rules would not allow.
     pub(super) fn dense_merge(&mut self, parents: &[StateId]) -> Option<Snapshot> {
-        self.with_columns(self.len(), |history, workspace, columns| {
-            (!columns.is_irregular).then(|| workspace.merge(history, columns, parents))
-        })
-    }
-
-    /// Lets `work` read columns that have the events below `end`.
-    fn with_columns<T>(
-        &mut self,
-        end: usize,
-        work: impl FnOnce(&mut Self, &mut Workspace, &Columns) -> T,
-    ) -> T {
         let mut workspace = self.dense.0.take().unwrap_or_default();
-        let columns = workspace.columns.clone();
-        if read(&columns).len() < end {
-            columns.write().expect(UNPOISONED).extend(self, end);
+        let shared = workspace.columns.clone();
+        if read(&shared).len() < self.len() {
+            shared.write().expect(UNPOISONED).catch_up(self);
         }
-        let outcome = work(self, &mut workspace, &read(&columns));
+        let columns = read(&shared);
+        let resolved = (!columns.is_irregular).then(|| workspace.merge(self, &columns, parents));
         self.dense.0 = Some(workspace);
-        outcome
+        resolved
     }
 }
 
@@ -123,7 +102,7 @@ impl Dense {
     /// Roughly how much memory it takes.
     pub fn bytes(&self) -> usize {
         self.0.as_ref().map_or(0, |it| {
-            let recent = it.recent.iter().map(|it| it.resolved.entries.bytes() + it.full.bytes());
+            let recent = it.recent.iter().map(|it| 4 * it.resolved.entries.bytes());
             read(&it.columns).bytes() + it.keyframes.bytes() + recent.sum::<usize>()
         })
     }
@@ -151,20 +130,26 @@ impl Dense {
 impl Workspace {
     fn merge(&mut self, history: &mut History, columns: &Columns, parents: &[StateId]) -> Snapshot {
         let (conflict, parents) = self.conflict(history, columns, parents);
-        let entries = replay::resolve(history, columns, &conflict);
+        let conflict_size = conflict.full.count();
+        let distances =
+            self.recent.iter().map(|it| (conflict.difference(&it.conflict).count(), it));
+        let similar = distances
+            .min_by_key(|&(distance, _)| distance)
+            .filter(|(distance, _)| distance * EVENTS_FOR_EACH_NEW < conflict_size)
+            .map(|(_, merged)| merged);
+        let entries = similar.and_then(|it| {
+            delta::resolve(history, columns, &conflict, (&it.conflict, &it.resolved.entries))
+        });
+        let entries = entries.unwrap_or_else(|| replay::resolve(history, columns, &conflict));
         let bases = parents.iter().rev().chain(self.recent.iter().map(|it| &it.resolved));
         let nearest = bases.min_by_key(|base| (entries.clone() ^ &base.entries).count());
         let resolved = write(history, columns, nearest.unwrap_or(&State::default()), &entries);
 
-        let conflict_size = conflict.full.count();
-        let is_similar = |it: &&Merged| {
-            (conflict.full.clone() ^ &it.full).count() * EVENTS_FOR_EACH_NEW < conflict_size
-        };
         let merged = Merged {
-            repeats: self.recent.iter().find(is_similar).map_or(0, |it| it.repeats + 1),
+            repeats: similar.map_or(0, |it| it.repeats + 1),
             resolved: State { id: resolved.id, entries },
             parents: parents.iter().map(|it| it.id).collect(),
-            full: conflict.full,
+            conflict,
             conflict_size,
         };
         history.dense_merges += 1;

@@ -4,12 +4,12 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
 use super::bits::Bits;
-use super::columns::{Columns, Context, compare_times};
-use super::event;
+use super::columns::{Columns, Context, Timed};
 use crate::history::History;
 
 /// Sorting an event costs about as much as passing over so many that are in order.
 const PASSED_FOR_EACH_SORTED: usize = 64;
+const BATCH: usize = 512;
 const NOBODY: u32 = u32::MAX;
 
 impl Columns {
@@ -36,6 +36,7 @@ impl Columns {
     }
 
     /// The events of `set` by their rank, which is below `ranks`, then by timestamp, then by ID.
+    #[inline(never)]
     fn sorted(
         &self,
         history: &History,
@@ -43,41 +44,33 @@ impl Columns {
         ranks: usize,
         rank_of: impl Fn(&Context) -> u32,
     ) -> Vec<u32> {
-        let events = self.in_time_order(history, set);
-        let rank_of = |&it: &u32| rank_of(&self.contexts[self.citations[it as usize].context()]);
-        let event_ranks = Vec::from_iter(events.iter().map(rank_of));
-        // Neighbours in time mostly have the same rank, so they are counted and moved in runs.
-        let runs = || event_ranks.chunk_by(|a, b| a == b).map(|run| (run[0] as usize, run.len()));
-        let mut places = vec![0; ranks + 1];
-        runs().for_each(|(rank, len)| places[rank + 1] += len);
-        (1..ranks).for_each(|rank| places[rank] += places[rank - 1]);
-        let (mut sorted, mut rest) = (vec![0; events.len()], &events[..]);
-        for (rank, len) in runs() {
-            let run;
-            (run, rest) = rest.split_at(len);
-            sorted[places[rank]..][..len].copy_from_slice(run);
-            places[rank] += len;
-        }
-        sorted
-    }
-
-    #[inline(never)]
-    fn in_time_order(&self, history: &History, set: &Bits) -> Vec<u32> {
+        let context_ranks = Vec::from_iter(self.contexts.iter().map(rank_of));
+        let rank_of = |event: u32| context_ranks[self.citations[event as usize].context()] as usize;
         let count = set.count();
         if count * PASSED_FOR_EACH_SORTED < self.by_time.len() {
-            let timed = set.to_vec().into_iter().map(|it| (history.timestamp_of(event(it)), it));
-            let mut timed = Vec::from_iter(timed);
-            timed.sort_by(|&a, &b| compare_times(history, a, b));
-            return timed.into_iter().map(|(_, event)| event).collect();
+            let mut events =
+                Vec::from_iter(set.to_vec().into_iter().map(|it| Timed::of(history, it)));
+            Timed::sort(history, &mut events);
+            events.sort_by_cached_key(|it| rank_of(it.event));
+            return events.into_iter().map(|it| it.event).collect();
         }
-        // Each event is written, and stays only if it is in the set. That takes no branch.
-        let mut events = vec![0; count + 1];
-        let len = self.by_time.iter().fold(0, |len, &event| {
-            events[len] = event;
-            len + usize::from(set.has(event))
-        });
-        events.truncate(len);
-        events
+        let (mut places, mut sorted) = (vec![0; ranks + 1], vec![0; count]);
+        set.for_each(|event| places[rank_of(event) + 1] += 1);
+        (1..ranks).for_each(|rank| places[rank] += places[rank - 1]);
+        let mut members = [0; BATCH + 1];
+        for events in self.by_time.chunks(BATCH) {
+            // Each event is written, and stays only if it is in the set. That takes no branch.
+            let len = events.iter().fold(0, |len, &event| {
+                members[len] = event;
+                len + usize::from(set.has(event))
+            });
+            for &event in &members[..len] {
+                let place = &mut places[rank_of(event)];
+                sorted[*place] = event;
+                *place += 1;
+            }
+        }
+        sorted
     }
 
     /// Kahn's algorithm, which always takes the first of `order` that cites none that is left.

@@ -166,13 +166,14 @@ impl<'a> Replay<'a> {
             len + usize::from(queued.code.0 & Code::SOLO == 0)
         });
         touch(batch, |it| self.state[it.key as usize].0);
+        let context = |it: u32| &columns.contexts[columns.citations[it as usize].context()];
         touch(&others[..len], |&it| {
             history.events.row(event(it)).touch() ^ columns.citations[it as usize].own
         });
+        touch(&others[..len], |&it| self.get(history.sender_at(event(it))).0 ^ context(it).levels);
         touch(&others[..len], |&it| {
-            self.get(history.sender_at(event(it))).0
-                ^ columns.contexts[columns.citations[it as usize].context()].levels
-                ^ u32::from(history.auth_fields_at(event(it)).membership().is_some())
+            let last = context(it).cited.last().map_or(0, |&it| it as usize);
+            columns.keys[last] ^ u32::from(columns.codes[last].0)
         });
     }
 
@@ -193,9 +194,9 @@ impl<'a> Replay<'a> {
     }
 
     #[inline(never)]
-    fn judge(&mut self, Queued { event, key, code }: Queued) {
+    fn judge(&mut self, queued @ Queued { event, key, code }: Queued) {
         let key = Key::from_index(key as usize);
-        let passes = key == Key::POWER_LEVELS && self.levels_pass_again(event) || self.check(event);
+        let passes = self.passes_again(queued) || self.check(event);
         if code.0 & self.settings.solo != 0 {
             self.verdicts[self.settings.case(code, self.get(key))] = Some(passes);
         }
@@ -220,14 +221,18 @@ impl<'a> Replay<'a> {
         check(history.version, &history.auth_fields_at(event(number)), &mut read).is_ok()
     }
 
-    /// Whether power levels meet just what they cite, and have passed against that. Checking them
-    /// would compare every user that they list.
-    fn levels_pass_again(&self, number: u32) -> bool {
-        let is_as_cited = |&key: &Key| {
-            self.get(key) == Entry::NONE || self.get(key).is_like(self.cited(number, key))
+    /// Whether an event meets nothing but the like of what it cites, against which it has passed.
+    /// Checking power levels would compare every user that they list.
+    fn passes_again(&self, Queued { event, code, .. }: Queued) -> bool {
+        let is_met = |cited: u32| {
+            let entry = self.state[self.columns.keys[cited as usize] as usize];
+            entry == Entry::NONE || entry.is_like(self.entry_of(cited))
         };
-        self.columns.levels[self.columns.levels_ids[&number] as usize].passes_as_cited
-            && self.history.auth_fields_at(event(number)).auth_keys().iter().all(is_as_cited)
+        let key = self.columns.keys[event as usize] as usize;
+        let cites_own = self.columns.citations[event as usize].own != event;
+        code.0 & Code::PASSES_AS_CITED != 0
+            && (cites_own || self.state[key] == Entry::NONE)
+            && self.columns.cited_by(event).all(is_met)
     }
 
     /// The one among an event's `auth_events` that has `key`.

@@ -21,7 +21,8 @@ impl<L: Log> Room<L> {
         let Some(start) = old_start else { return Ok(commitments.work(history, state)) };
         let changes = history.changes_between([start, state], usize::MAX).unwrap_or(0);
         // A change alters a leaf of each trie.
-        Ok(2 * COST_OF_UNFOLDING * changes + MOST_CHANGES.min(history.len()))
+        let work = 2 * COST_OF_UNFOLDING * changes + MOST_CHANGES;
+        Ok(work.min(history.len() + history.names().len()))
     }
 
     /// Does a few milliseconds of that hashing, and says whether none is left. No answer depends
