@@ -99,6 +99,8 @@ Both sides of a trade-off were built and measured for [the store](store.md), [st
 - [asking-strangers.md](asking-strangers.md): why a room asks only servers that it knows to belong.
 - [charging-every-request.md](charging-every-request.md): a budget that no handler can forget, and how it was turned against honest servers.
 - [present-state.md](present-state.md): why no fork or flood undoes a ban.
+- [renewing-bans.md](renewing-bans.md): why whoever removes a moderator sends its bans again, and why merging first could not work.
+- [expired-keys.md](expired-keys.md): dropping events under expired keys without splitting a room, and retries under a lost key.
 - [hostile-server.md](hostile-server.md): an attacker that draws its moves from a seed, and what it found.
 - [second-attack.md](second-attack.md): what an attacker found by hand after that, and why a heal no longer refuses events.
 
@@ -114,17 +116,20 @@ These are in the order in which they happened.
 - [collapse-with-attackers.md](collapse-with-attackers.md): how the full storm collapsed once it had attackers.
 - [full-size.md](full-size.md): 4,000 simulated servers in one process, and three more collapses that they showed.
 - [merges-beside-the-room.md](merges-beside-the-room.md): moving large merges to another thread, and why that was not enough.
+- [merge-budget.md](merge-budget.md): one queue for far events, and why a server still leaves some out of its parents.
 - [heal-in-slices.md](heal-in-slices.md): what ended the collapse, and the seconds in which every resident stood still.
 
 ## Synapse and real rooms
 
 - [interop.md](interop.md): sharing rooms with a real Synapse, and what it did that surprised us.
 - [ruma-on-the-wire.md](ruma-on-the-wire.md): ruma's types for Matrix's requests, and the three places where they do not fit.
+- [slow-servers.md](slow-servers.md): timeouts that let in what Synapse lets in, and remembering delegations.
 - [synapse-module.md](synapse-module.md): making forks cheap and joins verified inside an unmodified Synapse.
 - [race.md](race.md): timing joins against Synapse fairly.
 - [assumed.md](assumed.md): answers across a gap, and the one place where they leaked into real ones.
 - [real-rooms.md](real-rooms.md): reading dumps and Synapse's database, with thousands of gaps.
 - [audit.md](audit.md): finding every state reset and every wrong stored state.
+- [cannot-tell.md](cannot-tell.md): what `audit` and the inspector may claim.
 - [explaining.md](explaining.md): explaining a merge, and what counts as a state reset.
 - [diff.md](diff.md): finding where two servers part, and which is wrong.
 - [inspector.md](inspector.md): browsing two million events without holding up a join, and procedures that did not work.

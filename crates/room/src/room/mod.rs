@@ -4,6 +4,7 @@ mod ancient;
 mod checkpoints;
 pub(crate) mod copying;
 pub(crate) mod evasion;
+mod members;
 pub(crate) mod proving;
 pub(crate) mod queries;
 mod recent;
@@ -251,7 +252,7 @@ impl Dag {
 
     pub fn postpone(&mut self, id: EventId, place: u64) {
         self.waiting.postpone(&id, place);
-        self.ancient.postponed.push(id);
+        self.ancient.postpone(id);
     }
 
     /// Fills in the columns of the newest event.
