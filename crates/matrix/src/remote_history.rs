@@ -106,7 +106,9 @@ impl RemoteHistory<'_> {
     async fn missing_events(&self, ids: &[EventId]) -> Result<Vec<Pdu>, ClientError> {
         let (holder, ids) = (self.holder.clone(), ids.to_vec());
         let ends = move |room: &mut LiveRoom| {
-            Ok((room.present().building_on_for(&holder)?, waiter_known_to(room, &holder, &ids)))
+            let may_know = room.present().is_in_room(&holder)?;
+            let ours = if may_know { room.present().parents()? } else { Vec::new() };
+            Ok((ours, waiter_known_to(room, &holder, &ids)))
         };
         let (ours, Some(child)) = self.room.run(Priority::Live, ends).await? else {
             return Ok(Vec::new());

@@ -8,7 +8,6 @@ use std::collections::HashSet;
 use roomstate_event::{EventId, Pdu, ServerName, json, server_of};
 use roomstate_federation::now_ms;
 use roomstate_protocol::parents::{Effect, Position};
-use roomstate_protocol::sync::wire::MAX_HEADS;
 use roomstate_room::{Membership, Room, SERVER_ACL, StateId};
 use roomstate_store::Database;
 
@@ -324,18 +323,6 @@ impl Present<'_> {
     /// Whether anybody who joins gets the whole history.
     pub fn is_open_to_mirrors(&mut self) -> Result<bool, JobError> {
         Ok(self.is_public()? && !self.was_ever_hidden()?)
-    }
-
-    /// The events on which we build, for a mirror that may not read from us, so that it can tell
-    /// whether it misses any. It is told only where it could learn as much by joining.
-    pub fn building_on_for(&mut self, server: &str) -> Result<Vec<EventId>, JobError> {
-        if self.has_had_user(server)
-            || self.check_acl(server).is_err()
-            || !self.is_open_to_mirrors()?
-        {
-            return Ok(Vec::new());
-        }
-        Ok(self.parents()?.into_iter().chain(self.restrictions()?).take(MAX_HEADS).collect())
     }
 
     /// Refuses a server unless it may read the whole room.
