@@ -15,6 +15,7 @@ use futures::stream::FuturesUnordered;
 use roomstate_event::{EventId, RoomId, ServerName, server_of};
 use roomstate_federation::{HostPort, MatrixError, Signed};
 use roomstate_node::room_path;
+use roomstate_node::rooms::idle;
 use roomstate_node::sync::{self};
 use roomstate_node::{Commit, JobError, LiveRoom, Priority, RoomHandle, Source, errors};
 use roomstate_protocol::Timers;
@@ -213,7 +214,8 @@ pub(super) async fn swap(
 /// are to hear that we are back.
 pub(super) async fn resume(matrix: &Matrix) -> BTreeSet<ServerName> {
     let (mut gateways, mut others) = (BTreeSet::new(), BTreeSet::new());
-    for room in matrix.rooms.all() {
+    // A room with followers is never idle.
+    for room in matrix.rooms.all().into_iter().filter(|it| !it.is_idle()) {
         let list = |room: &mut LiveRoom| {
             let followers = roster(room)?.followers.clone().into_iter();
             let mut is_allowed = |name: &ServerName| room.present().check_acl(name).is_ok();
@@ -239,7 +241,7 @@ pub(super) async fn resume(matrix: &Matrix) -> BTreeSet<ServerName> {
 /// Wakes the senders for our own events, and adds the servers whose events followers bring.
 pub(super) async fn keep_watching(matrix: Matrix, room: RoomHandle) {
     let mut commits = room.commits();
-    while let Some(Commit { positions, source, .. }) = commits.next().await {
+    while let Some(Commit { positions, source, .. }) = idle(commits.next()).await {
         match source {
             Some(Source::Operator) | None => matrix.outbox.wake_senders(&room),
             Some(Source::Pushed(from) | Source::Gossiped(from) | Source::Fetched(from))

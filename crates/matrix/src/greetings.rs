@@ -9,7 +9,7 @@ use futures::future::join_all;
 use futures::{StreamExt, stream};
 use roomstate_event::ServerName;
 use roomstate_federation::{HostPort, now};
-use roomstate_node::rooms::{has_unmet_servers, note_all_servers_met, note_unmet_servers};
+use roomstate_node::rooms::{has_unmet_servers, idle, note_all_servers_met, note_unmet_servers};
 use roomstate_node::{Commit, JobError, LiveRoom, Priority, RoomHandle, Source};
 use roomstate_protocol::{Backoff, Time, Timers};
 use tokio::time::{sleep, timeout};
@@ -83,7 +83,7 @@ async fn keep_greeting(matrix: Matrix, room: RoomHandle) {
         let news = async { while commits.next().await.is_some_and(|it| !is_news(it)) {} };
         match retries.values().map(|(_, next_try)| *next_try).min() {
             Some(next_try) => drop(timeout(next_try.since(now().time), news).await),
-            None => news.await,
+            None => idle(news).await,
         }
         sleep(*TIMERS.matrix.greeting_retry.start()).await;
         while commits.try_next().is_some() {}

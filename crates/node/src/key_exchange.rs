@@ -15,7 +15,7 @@ use roomstate_store::{Loss, Losses};
 
 use crate::directory::Directory;
 use crate::keys::{DocumentPage, DocumentQuery, KeyStore, MissingKey};
-use crate::rooms::Rooms;
+use crate::rooms::{Rooms, idle_if};
 use crate::sync::Syncing;
 use crate::{JobError, Priority, RoomHandle};
 
@@ -158,7 +158,7 @@ pub async fn seek_lost_keys(losses: Losses, room: RoomHandle) {
         let (pause, is_done) = (backoff.fail(&mut rand::rng()), wanted.is_empty() && loss <= last);
         tokio::select! {
             biased;
-            Ok(()) = losses.changed() => backoff.reset(),
+            Ok(()) = idle_if(is_done, losses.changed()) => backoff.reset(),
             () = tokio::time::sleep(pause), if !is_done => {}
             else => return,
         }

@@ -81,6 +81,8 @@ metrics! {
     pub known_losses: Gauge,
     /// Rooms held.
     pub rooms: Gauge,
+    /// Rooms that are in memory.
+    pub loaded_rooms: Gauge,
     /// Events with a state.
     pub resolved_events: Gauge,
     /// Events that lack ancestors.

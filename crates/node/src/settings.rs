@@ -157,6 +157,10 @@ pub struct Limits {
     pub proxies: Vec<String>,
     /// Rooms that the server holds.
     pub rooms: usize,
+    /// A server with no more rooms than this keeps them all in memory. Any other unloads the idle ones.
+    pub rooms_kept_loaded: usize,
+    /// A room is idle when it has not been used for this long, and has nothing left to do.
+    pub idle_room_ms: u64,
     /// Rooms that get a gossip mesh, with connections of its own. The others only compare and pull.
     pub gossip_rooms: usize,
     /// The members that this server feeds in each room. It refers others to other residents.
@@ -443,6 +447,8 @@ impl Default for Limits {
             requests_per_address: 256,
             proxies: Vec::new(),
             rooms: 10_000,
+            rooms_kept_loaded: 64,
+            idle_room_ms: 10_000,
             gossip_rooms: 128,
             members: 100,
             timeline_events: 50_000,

@@ -285,12 +285,12 @@ impl Server {
         Ok(was_deleted)
     }
 
-    /// Whether every room is loaded and caught up, but for those that are still being joined.
+    /// Whether every room is caught up, but for those that are still being joined.
     pub fn is_ready(&self) -> bool {
         let is_ready = |room: &RoomHandle| match room.summary() {
             // It cannot be read, which is a known loss of that room alone.
             _ if room.is_closed() => true,
-            summary if summary.standing.is_serving() => summary.loaded,
+            summary if summary.standing.is_serving() => summary.loaded || room.has_been_idle(),
             summary => summary.standing == Standing::Joining,
         };
         // The rooms come first, because loading one can bring a loss to light.

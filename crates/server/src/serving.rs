@@ -4,21 +4,18 @@ use std::sync::Arc;
 
 use anyhow::{Context as _, Result};
 use axum::Router;
-use futures::{StreamExt, stream};
 use roomstate_federation::{Identity, Listener, Proxies};
 use roomstate_node::intake::keep_evicting;
 use roomstate_node::join::resident::Resident;
 use roomstate_node::key_exchange::{complete_documents, prepare_for_join, seek_lost_keys};
 use roomstate_node::rooms::{
-    keep_removing_damaged_copies, keep_resuming, keep_scrubbing, keep_warming_up,
+    keep_loading, keep_removing_damaged_copies, keep_resuming, keep_scrubbing, keep_warming_up,
 };
-use roomstate_node::{Priority, RoomHandle, Settings};
+use roomstate_node::Settings;
 use roomstate_protocol::budget::NAMES_PER_ADDRESS;
 
 use crate::sync_host::SyncHost;
 use crate::{AppState, Server, api, http};
-
-const ROOMS_LOADED_AT_ONCE: usize = 4;
 
 /// What answers requests.
 #[derive(Clone)]
@@ -120,7 +117,7 @@ pub fn start(server: &Arc<Server>, federation: Router<AppState>) -> Result<Route
 
 fn start_tasks(server: &Arc<Server>) {
     let (rooms, intake, keys) = (&server.rooms, server.intake(), server.keys());
-    server.spawn(load_all(server.rooms()));
+    server.spawn(keep_loading(rooms.clone()));
 
     server.spawn(intake.clone().keep_releasing());
     server.spawn(intake.clone().keep_erasing_parked());
@@ -156,12 +153,6 @@ fn start_tasks(server: &Arc<Server>) {
     rooms.for_each_room(move |room| keep_scrubbing(room, records.clone()));
     let context = rooms.context().clone();
     rooms.for_each_room(move |room| keep_removing_damaged_copies(room, context.clone()));
-}
-
-/// Reads rooms from disk, which any job does. A thousand rooms must not be a thousand threads.
-async fn load_all(rooms: Vec<RoomHandle>) {
-    let load = async |room: RoomHandle| drop(room.run_admitted(Priority::Bulk, |_| Ok(())).await);
-    stream::iter(rooms).for_each_concurrent(ROOMS_LOADED_AT_ONCE, load).await;
 }
 
 fn tls_identity(settings: &Settings) -> Result<Identity> {

@@ -20,7 +20,7 @@ impl Intake {
             tokio::time::sleep(Timers::DEFAULT.disk.scrub_delay).await;
             let mut needs_scrub = false;
             for (room_id, events) in self.parked.unerased() {
-                if let Some(room) = self.rooms.get(&room_id).filter(|it| it.summary().loaded) {
+                if let Some(room) = self.rooms.get(&room_id).filter(|it| it.summary().loaded || it.is_idle()) {
                     needs_scrub |= self.erase_parked(&room, events).await.unwrap_or(false);
                 }
             }

@@ -6,7 +6,7 @@ use tokio::time::sleep;
 
 use super::{Join, SavedJoin};
 use crate::member::Member;
-use crate::rooms::Rooms;
+use crate::rooms::{Rooms, idle};
 use crate::{JobError, LiveRoom, Priority, Records, RoomHandle, errors};
 
 /// Follows the redactions in a member's timeline, for as long as the join quotes any words.
@@ -30,10 +30,10 @@ pub(super) async fn follow_member(join: &Join, member: &Member, records: &Record
 
 /// The same for the join's room, whenever that is held.
 pub(super) async fn follow_room(join: &Join, rooms: &Rooms) {
-    loop {
+    while erasable(join).is_some() {
         let room = rooms.once_held(&join.room_id).await;
         tokio::select! {
-            () = follow(join, &room, &rooms.context().records) => return,
+            () = room.whenever_loaded(|| follow(join, &room, &rooms.context().records)) => {}
             () = room.closed() => {}
         }
     }
@@ -48,7 +48,7 @@ async fn follow(join: &Join, room: &RoomHandle, records: &Records) {
         };
         if let Ok(redacted) = room.run_admitted(Priority::Live, find).await {
             erase(join, &redacted, records).await;
-            let _ = summary.changed().await;
+            let _ = idle(summary.changed()).await;
         }
         sleep(Timers::DEFAULT.disk.scrub_delay).await;
     }

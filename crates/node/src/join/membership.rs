@@ -63,7 +63,7 @@ pub(super) async fn look_after(member: &Member, join: &Join, rooms: &Rooms) {
     };
     let hand_over = async {
         loop {
-            let room = rooms.once_held(&join.room_id).await;
+            let room = rooms.once_held(&join.room_id).await.held();
             let is_same = room.create().id() == member.create().id();
             tokio::select! {
                 () = member.hand_over_to(&room), if is_same => return,

@@ -157,7 +157,7 @@ impl Replicas {
         self.0.rooms.for_each_room(move |room| {
             let (replicas, mut summary) = (replicas.clone(), room.watch());
             async move {
-                while !replicas.all().is_empty() && summary.changed().await.is_ok() {
+                while !replicas.all().is_empty() && crate::rooms::idle(summary.changed()).await.is_ok() {
                     replicas.note_disk_change();
                 }
             }

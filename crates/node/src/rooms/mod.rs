@@ -2,13 +2,15 @@
 //!
 //! A [`Room`] is single-threaded and may be busy for seconds. So each one
 //! sits behind a [`RoomHandle`], which queues jobs for it and borrows a thread only while there
-//! are some. An idle room costs no thread, and a busy one holds up nobody else.
+//! are some. An idle room costs no thread, and a busy one holds up nobody else. On a server with many
+//! rooms, an idle one is unloaded too.
 
 mod commits;
 mod completeness;
 mod context;
 mod freshness;
 mod handle;
+mod idle_note;
 mod known_residents;
 mod levels;
 mod live;
@@ -24,6 +26,7 @@ mod resuming;
 mod scrubbing;
 mod slots;
 mod standing;
+mod unloading;
 pub mod unread_events;
 mod warming;
 
@@ -48,7 +51,11 @@ pub(crate) use self::completeness::{
 pub use self::context::Context;
 pub(crate) use self::context::ParkedEvents;
 pub(crate) use self::freshness::{freshness_of, freshness_of_feed};
-pub use self::handle::RoomHandle;
+use self::handle::{OpenRooms, Urgency};
+pub use self::handle::{RoomHandle, idle, idle_if};
+pub(crate) use self::idle_note::IdleNote;
+pub use self::unloading::keep_loading;
+pub(crate) use self::unloading::keep_unloading;
 pub(crate) use self::known_residents::KnownResidents;
 pub(crate) use self::levels::{Levels, creators};
 pub use self::live::LiveRoom;
@@ -80,15 +87,15 @@ pub struct Rooms {
     context: Arc<Context>,
     gaps: Arc<dyn Gaps>,
     registry: Arc<RwLock<Registry>>,
+    open_rooms: Arc<OpenRooms>,
     /// Held while a room is added, so that the slow part does not hold up look-ups.
     adding: Arc<Mutex<()>>,
 }
 
 #[derive(Default)]
 struct Registry {
+    /// These are unheld.
     handles: BTreeMap<RoomId, RoomHandle>,
-    /// Each is sent every room that is added. The limit on rooms bounds these channels.
-    listeners: Vec<mpsc::UnboundedSender<RoomHandle>>,
     additions: watch::Sender<()>,
 }
 
@@ -99,20 +106,34 @@ impl Rooms {
         gaps: Arc<dyn Gaps>,
         is_joining: impl Fn(&str) -> bool,
     ) -> anyhow::Result<Self> {
-        let rooms = Self { context, gaps, registry: Arc::default(), adding: Arc::default() };
-        for create in rooms.context.room_files.find()? {
+        let (registry, adding) = Default::default();
+        let rooms = Self { context, gaps, registry, open_rooms: Arc::new(OpenRooms::new()), adding };
+        let creates = rooms.context.room_files.find()?;
+        let mut notes = match creates.len() > rooms.context.settings.limits.rooms_kept_loaded {
+            true => IdleNote::read_all(&rooms.context)?,
+            false => Default::default(),
+        };
+        for create in creates {
             let room_id = RoomId::from(create.room_id());
             if is_joining(&room_id) {
                 rooms.context.partial_rooms.add(&room_id)?;
             }
             let standing = Standing::after_restart(&rooms.context, &room_id);
-            rooms.insert(create, standing);
+            let is_intact = standing == Standing::Consulting && rooms.context.losses.unreadable(&room_id).is_none();
+            let note = notes.remove(&room_id).filter(|_| is_intact);
+            let is_alone = note.as_ref().is_some_and(|it| it.sync.servers.is_empty());
+            rooms.insert(create, if is_alone { Standing::Current } else { standing }, note);
         }
         Ok(rooms)
     }
 
-    /// The room, if it is held.
+    /// The room, if it is held. It is not unloaded while the result is kept.
     pub fn get(&self, room_id: &RoomId) -> Option<RoomHandle> {
+        self.registry.read().handles.get(room_id).map(RoomHandle::held)
+    }
+
+    /// Like [`get`](Self::get), but the result is [unheld](RoomHandle::unheld).
+    pub(crate) fn get_unheld(&self, room_id: &RoomId) -> Option<RoomHandle> {
         self.registry.read().handles.get(room_id).cloned()
     }
 
@@ -121,14 +142,9 @@ impl Rooms {
         &self.context
     }
 
-    /// Every room that is held now, and then each room that is added.
-    /// [`RoomHandle::closed`] tells of a room's removal.
-    pub fn subscribe(&self) -> mpsc::UnboundedReceiver<RoomHandle> {
-        let (listener, rooms) = mpsc::unbounded_channel();
-        let mut registry = self.registry.write();
-        registry.handles.values().for_each(|room| drop(listener.send(room.clone())));
-        registry.listeners.push(listener);
-        rooms
+    /// Every room that is idle now, and then each room that is unloaded.
+    pub(crate) fn unloadings(&self) -> mpsc::UnboundedReceiver<RoomHandle> {
+        self.open_rooms.unloadings(self.all().into_iter().filter(RoomHandle::is_idle).collect())
     }
 
     /// Changes whenever a room is added.
@@ -136,27 +152,28 @@ impl Rooms {
         self.registry.read().additions.subscribe()
     }
 
-    /// Waits until a room is held, and is not [closed](RoomHandle::closed).
+    /// Waits until a room is held, and is not [closed](RoomHandle::closed). The result is
+    /// [unheld](RoomHandle::unheld).
     pub(crate) async fn once_held(&self, room_id: &RoomId) -> RoomHandle {
         let mut additions = self.additions();
         loop {
-            if let Some(room) = self.get(room_id).filter(|it| !it.is_closed()) {
+            if let Some(room) = self.get_unheld(room_id).filter(|it| !it.is_closed()) {
                 return room;
             }
             let _ = additions.changed().await;
         }
     }
 
-    /// Runs a task for every room, present and future, until that room is
-    /// [closed](RoomHandle::closed).
+    /// [Spawns](RoomHandle::spawn) a task for every room that is loaded, now and whenever one is. Its handle
+    /// is [unheld](RoomHandle::unheld). Unless it ends or is [`idle`], the room is never unloaded.
     pub fn for_each_room<F>(&self, mut task: impl FnMut(RoomHandle) -> F + Send + 'static)
     where
         F: Future<Output = ()> + Send + 'static,
     {
-        let mut rooms = self.subscribe();
+        let mut rooms = self.open_rooms.openings();
         self.context().stop.spawn(async move {
-            while let Some(room) = rooms.recv().await {
-                room.clone().spawn(task(room));
+            while let Some((room, tasks)) = rooms.recv().await {
+                room.spawn_until(tasks, task(room.unheld()));
             }
         });
     }
@@ -172,6 +189,7 @@ impl Rooms {
         KnownResidents::forget(records, room_id)?;
         records.transact(|it| crate::rooms::unread_events::forget(it, room_id))?;
         own_events::forget_own_events(&self.context, room_id)?;
+        IdleNote::forget(&self.context, room_id)?;
         let deleted = room_files.delete(room_id).and_then(|()| partial_rooms.remove(room_id));
         deleted.map_err(|error| self.fail(room_id, &error))?;
         tracing::info!(room = room_id.as_str(), "deleted a room");
@@ -211,9 +229,20 @@ impl Rooms {
         self.registry.read().handles.len()
     }
 
-    /// Every room, in the order of their IDs.
+    /// How many of them are loaded, or about to be.
+    pub fn count_loaded(&self) -> usize {
+        self.open_rooms.count()
+    }
+
+    /// Whether there are so many rooms that the idle ones are unloaded.
+    fn unloads(&self) -> bool {
+        self.count() > self.context.settings.limits.rooms_kept_loaded
+    }
+
+    /// Every room, in the order of their IDs. None is unloaded while its handle is kept, so a loop that
+    /// runs a job in each must drop them as it goes.
     pub fn all(&self) -> Vec<RoomHandle> {
-        self.registry.read().handles.values().cloned().collect()
+        self.registry.read().handles.values().map(RoomHandle::held).collect()
     }
 
     /// The room with this create event's room ID, added durably if it is new. It is whole unless it
@@ -268,6 +297,12 @@ impl Rooms {
                 "this server holds as many rooms as it is allowed to: limits.rooms is {most_rooms}"
             )));
         }
+        // A replica's room may have to wait for a place, but not for the descriptors that list it.
+        let is_for_replica = most_rooms == usize::MAX;
+        match is_for_replica {
+            true => self.open_rooms.require_descriptors(&self.context)?,
+            false => self.open_rooms.require_place(&self.context, Urgency::Request)?,
+        }
         let (Context { room_files, partial_rooms, losses, .. }, room_id) =
             (&*self.context, &create.room_id().into());
         // The mark comes first, so that no crash leaves an empty room that passes for whole.
@@ -278,7 +313,11 @@ impl Rooms {
             .and_then(|()| room_files.add(&create))
             .map_err(|error| self.fail(room_id, &error))?;
         tracing::info!(room = create.room_id(), "holding a new room");
-        Ok(self.insert(create, standing))
+        let room = self.insert(create, standing, None);
+        if !is_for_replica || self.open_rooms.require_place(&self.context, Urgency::Background).is_ok() {
+            room.open();
+        }
+        Ok(room)
     }
 
     /// Stops the server after a failed write.
@@ -287,13 +326,13 @@ impl Rooms {
         JobError::unavailable("the server is stopping")
     }
 
-    fn insert(&self, create: Pdu, standing: Standing) -> RoomHandle {
-        let handle = RoomHandle::new(self.context.clone(), self.gaps.clone(), create, standing);
+    fn insert(&self, create: Pdu, standing: Standing, note: Option<IdleNote>) -> RoomHandle {
+        let parts = (self.context.clone(), self.gaps.clone(), self.open_rooms.clone());
+        let handle = RoomHandle::new(parts, create, standing, note);
         let mut registry = self.registry.write();
         registry.handles.insert(handle.room_id().into(), handle.clone());
-        registry.listeners.retain(|listener| listener.send(handle.clone()).is_ok());
         registry.additions.send_replace(());
-        handle
+        handle.held()
     }
 }
 

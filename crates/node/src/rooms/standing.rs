@@ -51,7 +51,7 @@ impl Standing {
 /// A room as of its last commit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Summary {
-    /// Whether it has been read from disk. Until then the counts are 0.
+    /// Whether it is in memory. The counts are 0 until it first is, unless it was idle at the start.
     pub loaded: bool,
     /// Whether it is caught up.
     pub standing: Standing,

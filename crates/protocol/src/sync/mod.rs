@@ -6,6 +6,7 @@
 
 pub mod chunk;
 mod contacts;
+pub mod idle_rooms;
 mod meshes;
 pub mod pull;
 mod readers;

@@ -10,6 +10,8 @@ timers! {
 
     /// A room syncs with a partner and one other contact this often, to find what gossip dropped.
     sync_round: Duration = millis(1500),
+    /// A remote server is asked about all idle rooms this often, so their evidence outlasts a few lost answers.
+    idle_round: Duration = secs(5),
     /// A short request that has had no answer for this long has failed.
     sync_request: Duration = secs(5),
     /// Two syncs with one server are at least this far apart, however often it says that it has news.

@@ -133,7 +133,7 @@ pub(super) async fn appoint_notary(
         server.keys().appoint(&choice.keys(server.keys()).await?, choice.room_id).await?;
     let lines = Vec::from_iter(appointments.iter().map(Appointment::to_json));
     let mut rooms = Vec::new();
-    for room in server.rooms().iter().filter(|room| room.keys().has_notaries()) {
+    for room in server.rooms().into_iter().filter(|room| room.keys().has_notaries()) {
         let room = loaded(&server, room.room_id()).await?;
         if server.key_exchange.offer(&room, &lines).await? > 0 {
             rooms.push(room.room_id().into());
@@ -205,9 +205,7 @@ async fn loaded(
     room_id: &RoomId,
 ) -> Result<roomstate_node::RoomHandle, MatrixError> {
     let room = server.room(room_id)?;
-    if !room.summary().loaded {
-        room.run(Priority::Live, |_| Ok(())).await?;
-    }
+    room.load().await?;
     Ok(room)
 }
 

@@ -87,6 +87,7 @@ pub(super) async fn metrics(State(server): State<Arc<Server>>) -> impl IntoRespo
     let metrics = server.metrics();
     let rooms: Vec<_> = server.rooms().iter().map(RoomHandle::summary).collect();
     metrics.rooms.set(rooms.len() as i64);
+    metrics.loaded_rooms.set(server.rooms.count_loaded() as i64);
     metrics.resolved_events.set(rooms.iter().map(|room| room.resolved as i64).sum());
     metrics.waiting_events.set(rooms.iter().map(|room| room.waiting as i64).sum());
     metrics.parked_events.set(server.intake().parked.count() as i64);

@@ -1,5 +1,8 @@
 //! The way to a room from any task.
 
+mod holds;
+mod open_rooms;
+mod phase;
 mod worker;
 
 use std::sync::Arc;
@@ -18,10 +21,15 @@ use roomstate_store::PartialRooms;
 use tokio::sync::{Semaphore, SemaphorePermit, oneshot, watch};
 use tokio_util::sync::CancellationToken;
 
+pub use self::holds::{idle, idle_if};
+use self::holds::{Hold, Holds};
+pub(super) use self::open_rooms::{OpenRooms, Urgency};
+use self::phase::{Phase, Unloading};
+use super::live::LastingMemory;
 use super::commits::{CommitLog, Commits};
 use super::live::doubts::Doubts;
 use super::standing::{Standing, Summary};
-use super::{Context, Gaps, LiveRoom, Priority};
+use super::{Context, Gaps, IdleNote, LiveRoom, Priority};
 use crate::JobError;
 use crate::keys::RoomKeys;
 use crate::pace::Pace;
@@ -31,9 +39,10 @@ use crate::pace::Pace;
 const MAX_TEMPLATES: usize = 128;
 const MAX_RECALL_JOBS: usize = 8;
 
-/// A room that the server holds. Cheap to clone.
+/// A room that the server holds. Cheap to clone. Unless it is [unheld](Self::unheld), it keeps the room
+/// from being unloaded.
 #[derive(Clone)]
-pub struct RoomHandle(Arc<Shared>);
+pub struct RoomHandle(Arc<Shared>, Option<Arc<Hold>>);
 
 pub(super) struct Shared {
     pub context: Arc<Context>,
@@ -45,7 +54,12 @@ pub(super) struct Shared {
     /// Wakes a worker that lingers.
     pub has_job: Condvar,
     /// Locked by the worker for as long as it runs. Empty until loaded, and after a failure.
-    pub room: Mutex<Option<LiveRoom>>,
+    pub room: Mutex<Option<Box<LiveRoom>>>,
+    open_rooms: Arc<OpenRooms>,
+    phase: Mutex<Phase>,
+    holds: Arc<Holds>,
+    unloading: Mutex<Option<Unloading>>,
+    lasting: Mutex<Lasting>,
     /// The doubts that the room had at a failure, until it is loaded again.
     earlier_doubts: Mutex<Option<Doubts>>,
     pub summary: watch::Sender<Summary>,
@@ -67,6 +81,15 @@ impl Shared {
     }
 }
 
+/// What an unloading leaves for the next load.
+struct Lasting {
+    /// How many events the room had.
+    events: Option<usize>,
+    /// As in its last [`IdleNote`].
+    recovered: Option<u64>,
+    memory: Option<LastingMemory>,
+}
+
 pub(super) struct Inbox {
     pub queue: Queue<Job>,
     pub has_worker: bool,
@@ -76,6 +99,8 @@ pub(super) struct Job {
     pub queued_at: Instant,
     /// Where in the code it comes from, for the log.
     pub name: &'static str,
+    /// Who pays if the room has to be loaded again for it.
+    pub sender: Option<Sender>,
     pub work: Box<dyn FnOnce(&mut LiveRoom) -> Reply + Send>,
 }
 
@@ -83,21 +108,22 @@ pub(super) struct Job {
 pub(super) type Reply = Box<dyn FnOnce() + Send>;
 
 impl RoomHandle {
+    /// An unheld handle of a room that is idle if it has a `note`, and otherwise due.
     pub(super) fn new(
-        context: Arc<Context>,
-        gaps: Arc<dyn Gaps>,
+        (context, gaps, open_rooms): (Arc<Context>, Arc<dyn Gaps>, Arc<OpenRooms>),
         create: Pdu,
         standing: Standing,
+        note: Option<IdleNote>,
     ) -> Self {
         let inbox = Mutex::new(Inbox { queue: Queue::new(&Timers::DEFAULT), has_worker: false });
         let summary = Summary {
             loaded: false,
             standing,
-            resolved: 0,
+            resolved: note.as_ref().map_or(0, |it| it.resolved),
             waiting: 0,
             postponed: 0,
             waiting_removals: 0,
-            made_whole: 0,
+            made_whole: note.as_ref().map_or(0, |it| it.made_whole),
             merges_adopted: 0,
             ancient_round: None,
             wants_dummy_event: false,
@@ -106,7 +132,13 @@ impl RoomHandle {
             is_warming_up: false,
         };
         let summary = watch::Sender::new(summary);
-        Self(Arc::new(Shared {
+        let events = note.as_ref().map(|it| it.resolved);
+        let shared = Arc::new(Shared {
+            open_rooms,
+            phase: Mutex::new(note.map_or(Phase::Due, |it| Phase::Idle(Arc::new(it)))),
+            holds: Arc::default(),
+            unloading: Mutex::default(),
+            lasting: Mutex::new(Lasting { events, recovered: events.map(|_| 0), memory: None }),
             room_id: create.room_id().into(),
             gaps,
             closed: context.stop.child_token(),
@@ -124,7 +156,12 @@ impl RoomHandle {
             templates: Semaphore::new(MAX_TEMPLATES),
             old_state: Semaphore::new(1),
             is_in_background: AtomicBool::new(false),
-        }))
+        });
+        let room = Self(shared, None);
+        if events.is_none() {
+            room.0.open_rooms.add_due(&room);
+        }
+        room
     }
 
     /// The create event, which identifies the room.
@@ -149,6 +186,9 @@ impl RoomHandle {
 
     /// The room as of its last commit. It never waits for the room.
     pub fn summary(&self) -> Summary {
+        if !self.0.summary.borrow().loaded {
+            self.notice_losses();
+        }
         *self.0.summary.borrow()
     }
 
@@ -196,7 +236,12 @@ impl RoomHandle {
     /// Gives a room that is catching up a moment to finish, before a client's request is refused.
     pub async fn wait_briefly_until_serving(&self) {
         let (mut summary, patience) = (self.watch(), Timers::DEFAULT.replicas.catching_up_patience);
-        let serving = summary.wait_for(|it| it.standing.is_serving());
+        let serving = async {
+            if !self.summary().standing.is_serving() {
+                let _ = self.load().await;
+            }
+            drop(summary.wait_for(|it| it.standing.is_serving()).await);
+        };
         let _ = tokio::time::timeout(patience, serving).await;
     }
 
@@ -229,17 +274,17 @@ impl RoomHandle {
         Arc::ptr_eq(&self.0, &other.0)
     }
 
-    /// Runs a task until it ends or the room is [closed](Self::closed).
-    pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
-        tokio::spawn(self.0.closed.clone().run_until_cancelled_owned(task));
-    }
-
     /// Ends the room's tasks, refuses all further jobs, and blocks until its file is closed.
     pub(super) fn close(&self) {
-        self.0.is_removed.store(true, Ordering::Release);
-        self.0.closed.cancel();
+        self.remove();
         self.0.has_job.notify_one();
         *self.0.room.lock() = None;
+    }
+
+    fn remove(&self) {
+        self.0.is_removed.store(true, Ordering::Release);
+        self.0.closed.cancel();
+        self.end_tasks(&mut self.0.phase.lock(), Phase::Due);
     }
 
     /// Runs a job with the room to itself, or refuses with 429 if too many wait at that priority.
@@ -366,6 +411,8 @@ impl RoomHandle {
         job: impl FnOnce(&mut LiveRoom) -> Result<T, JobError> + Send + 'static,
     ) -> Result<T, JobError> {
         let sender = sender.filter(|it| !self.0.context.is_replica(&it.name));
+        let hold = self.0.holds.take();
+        self.open_for_job().await?;
         let ticket = Ticket { priority, weight, sender: sender.clone(), arrived: now().time };
         let (answer, receiver) = oneshot::channel();
         let name = std::any::type_name_of_val(&job);
@@ -383,24 +430,27 @@ impl RoomHandle {
             }
             Box::new(move || drop(answer.send(result)))
         });
-        self.enqueue(ticket, Job { queued_at: Instant::now(), name, work });
+        let job = Job { queued_at: Instant::now(), name, sender: ticket.sender.clone(), work };
+        self.enqueue(ticket, job, hold);
         receiver
             .await
             .map_err(|_| JobError::unavailable("the room is being recovered or closed"))?
     }
 
     /// This is not generic, so that the code which starts a worker is not compiled for every job.
-    fn enqueue(&self, ticket: Ticket, job: Job) {
+    /// The queue takes over from the `hold`, since a room is unloaded only when that is empty.
+    fn enqueue(&self, ticket: Ticket, job: Job, hold: Hold) {
         let had_worker = {
             let mut inbox = self.0.inbox.lock();
             inbox.queue.push(ticket, job);
+            drop(hold);
             std::mem::replace(&mut inbox.has_worker, true)
         };
         if had_worker {
             self.0.has_job.notify_one();
         } else {
-            let shared = self.0.clone();
-            crate::blocking::spawn(move || worker::work(&shared));
+            let room = self.unheld();
+            crate::blocking::spawn(move || worker::work(&room));
         }
     }
 }

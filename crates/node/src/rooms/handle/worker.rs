@@ -3,14 +3,15 @@
 use std::io;
 use std::ops::{ControlFlow, RangeInclusive};
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use roomstate_federation::now;
+use roomstate_protocol::budget::Cost;
 use roomstate_room::{FalseTop, RoomError};
-use roomstate_store::{is_damage, is_unreadable, list_event_ids};
+use roomstate_store::{Cause, is_damage, is_unreadable, list_event_ids};
 
-use super::{Job, Reply, Shared};
+use super::open_rooms::has_spare_descriptors;
+use super::{Job, Reply, RoomHandle, Shared};
 use crate::pace::Pace;
 use crate::rooms::own_events::expect_own_events;
 use crate::rooms::{LiveRoom, Standing, Summary, removal_note};
@@ -29,28 +30,33 @@ const SLOW: Duration = Duration::from_millis(100);
 const LINGERING: Duration = Duration::from_secs(1);
 
 /// Runs jobs until the queue is empty.
-pub(super) fn work(shared: &Shared) {
+pub(super) fn work(handle: &RoomHandle) {
     loop {
-        let pace = shared.pace();
-        if pace.run(|| work_at(shared, pace)).is_break() {
+        let pace = handle.pace();
+        if pace.run(|| work_at(handle, pace)).is_break() {
             return;
         }
     }
 }
 
 /// Breaks when the queue is empty, and continues if the room's pace has changed.
-fn work_at(shared: &Shared, pace: Pace) -> ControlFlow<()> {
+fn work_at(handle: &RoomHandle, pace: Pace) -> ControlFlow<()> {
+    let shared = &*handle.0;
     let mut slot = shared.room.lock();
     while shared.pace() == pace {
         let_joins_gather(shared);
-        let Some(first) = next_or_retire(shared) else { return ControlFlow::Break(()) };
-        if shared.context.stop.failure().is_some() || shared.is_removed.load(Ordering::Acquire) {
+        let Some(first) = next_or_retire(shared) else {
+            handle.finish_unloading(&mut slot);
+            return ControlFlow::Break(());
+        };
+        if shared.context.stop.failure().is_some() || !handle.is_open() {
             continue;
         }
+        let is_loading = slot.is_none();
         let run = || {
             let room = match &mut *slot {
                 Some(room) => room,
-                empty => empty.insert(load(shared)?),
+                empty => empty.insert(Box::new(load_for(shared, &first)?)),
             };
             run_group(shared, room, first)
         };
@@ -62,7 +68,13 @@ fn work_at(shared: &Shared, pace: Pace) -> ControlFlow<()> {
             if let Some(room) = slot.take() {
                 *shared.earlier_doubts.lock() = Some(room.doubts);
             }
-            recover(shared, outcome.ok().and_then(Result::err));
+            match outcome.ok().and_then(Result::err) {
+                Some(error) if is_loading && lacks_descriptors(shared, &error) => {
+                    tracing::warn!(room = shared.room_id.as_str(), %error, "cannot open a room yet");
+                    handle.put_off_loading();
+                }
+                error => recover(handle, error),
+            }
         }
     }
     ControlFlow::Continue(())
@@ -98,6 +110,7 @@ fn run_group(shared: &Shared, room: &mut LiveRoom, first: Job) -> io::Result<()>
     let mut replies: Vec<Reply> = Vec::new();
     let mut next = Some(first);
     while let Some(job) = next.take() {
+        *shared.unloading.lock() = None;
         let start = Instant::now();
         let conflicts = room.conflicts_met();
         replies.push((job.work)(room));
@@ -141,10 +154,29 @@ fn run_group(shared: &Shared, room: &mut LiveRoom, first: Job) -> io::Result<()>
     shared.summary.send_if_modified(|old| std::mem::replace(old, summary) != summary);
     shared.door_due.send_if_modified(|due| std::mem::replace(due, room.door.due) != *due);
     let deliveries = std::mem::take(&mut room.deliveries);
-    shared.commits.send_if_modified(|log| log.extend(room.incarnation(), room.end(), deliveries));
+    if shared.commits.send_if_modified(|log| log.extend(room.incarnation(), room.end(), deliveries)) {
+        shared.note_use();
+    }
     replies.into_iter().for_each(|reply| reply());
     crate::rooms::freshness::note_arrivals(room);
     Ok(())
+}
+
+/// A remote server pays for a room that is loaded again for its sake, or it could keep us loading.
+fn load_for(shared: &Shared, job: &Job) -> io::Result<LiveRoom> {
+    let (began, was_idle) = (now().time, shared.lasting.lock().events.is_some());
+    let room = load(shared)?;
+    if let Some(sender) = job.sender.as_ref().filter(|_| was_idle) {
+        shared.context.charge(sender, Cost { time: now().since(began), bytes: 0 });
+    }
+    Ok(room)
+}
+
+/// SQLite does not say why it cannot open a file.
+fn lacks_descriptors(shared: &Shared, error: &io::Error) -> bool {
+    const TOO_MANY_OPEN_FILES: [i32; 2] = [23, 24];
+    error.raw_os_error().is_some_and(|code| TOO_MANY_OPEN_FILES.contains(&code))
+        || !is_damage(error) && !is_unreadable(error) && !has_spare_descriptors(&shared.context)
 }
 
 fn load(shared: &Shared) -> io::Result<LiveRoom> {
@@ -158,7 +190,20 @@ fn load(shared: &Shared) -> io::Result<LiveRoom> {
         shared.summary.send_modify(|summary| summary.standing = standing);
     }
     expect_own_events(&shared.context, room_id).map_err(io::Error::other)?;
-    if shared.context.losses.outstanding().iter().any(|it| it.room_id.as_deref() == Some(room_id)) {
+    let (events, recovered) = {
+        let mut lasting = shared.lasting.lock();
+        (lasting.events.take(), lasting.recovered.unwrap_or(0))
+    };
+    let has_lost = || {
+        let losses = shared.context.losses.outstanding_in(room_id);
+        losses.iter().any(|it| it.room_id.is_some() && it.serial > recovered)
+    };
+    if events.is_some_and(|it| it > room.len()) && !has_lost() {
+        let detail = "the room's file has fewer events than when it was unloaded".to_owned();
+        shared.context.losses.record(Some(room_id), Cause::OldDisk, detail)?;
+    }
+    let memory = shared.lasting.lock().memory.take().filter(|_| !has_lost());
+    if has_lost() {
         fall_behind(shared);
     }
     // This is done before the room counts as loaded, and not in the first client's time.
@@ -167,12 +212,16 @@ fn load(shared: &Shared) -> io::Result<LiveRoom> {
         error => io::Error::other(error),
     })?;
     let took_ms = start.elapsed().as_millis() as u64;
-    tracing::info!(room = room_id.as_str(), events = room.len(), took_ms, "loaded");
+    match events {
+        None => tracing::info!(room = room_id.as_str(), events = room.len(), took_ms, "loaded"),
+        Some(_) => tracing::debug!(room = room_id.as_str(), took_ms, "loaded again"),
+    }
     let mut room = LiveRoom::new(
         room,
         shared.summary.borrow().standing,
         shared.context.clone(),
         shared.gaps.clone(),
+        memory.unwrap_or_default(),
     )?;
     removal_note::skip_stored(&mut room);
     judge_redactions(&mut room);
@@ -194,8 +243,8 @@ fn judge_redactions(room: &mut LiveRoom) {
 
 /// Sets a damaged file aside, closes a room that cannot be read, or stops the server after any other
 /// storage error. `None` stands for a panic.
-fn recover(shared: &Shared, error: Option<io::Error>) {
-    let room = &shared.room_id;
+fn recover(handle: &RoomHandle, error: Option<io::Error>) {
+    let (shared, room) = (&*handle.0, handle.room_id());
     let result = match error {
         Some(error) if is_damage(&error) => {
             fall_behind(shared);
@@ -203,8 +252,7 @@ fn recover(shared: &Shared, error: Option<io::Error>) {
         }
         Some(error) if is_unreadable(&error) => {
             fall_behind(shared);
-            shared.is_removed.store(true, Ordering::Release);
-            shared.closed.cancel();
+            handle.remove();
             Ok(())
         }
         Some(error) => Err(error),

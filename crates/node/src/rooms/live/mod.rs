@@ -42,9 +42,18 @@ pub struct LiveRoom {
     /// How long the last commit took.
     pub(super) commit_time: Duration,
     slots: Slots,
+    lasting_slots: Slots,
     gaps: Arc<dyn Gaps>,
     /// What all rooms share.
     pub context: Arc<Context>,
+}
+
+/// What a room keeps in memory while it is unloaded.
+#[derive(Default)]
+pub(super) struct LastingMemory {
+    /// The timeline's epoch goes on, or a few hundred unloadings would void every token.
+    epoch: Option<u32>,
+    slots: Slots,
 }
 
 impl LiveRoom {
@@ -53,12 +62,13 @@ impl LiveRoom {
         standing: Standing,
         context: Arc<Context>,
         gaps: Arc<dyn Gaps>,
+        memory: LastingMemory,
     ) -> io::Result<Self> {
         Ok(Self {
             door: Door::load(&mut room, &context)?,
             doubts: Doubts::load(&mut room)?,
             present: PresentMemory::load(&mut room, &context.settings.name),
-            epochs: Epochs::load(&mut room, &context)?,
+            epochs: Epochs::load(&mut room, &context, memory.epoch)?,
             shown: Shown::after_load(&room),
             room,
             standing,
@@ -66,9 +76,15 @@ impl LiveRoom {
             deliveries: Vec::new(),
             commit_time: Duration::ZERO,
             slots: Slots::default(),
+            lasting_slots: memory.slots,
             gaps,
             context,
         })
+    }
+
+    /// Closes the room's file, whose last commit has all that was written.
+    pub(super) fn close(self) -> LastingMemory {
+        LastingMemory { epoch: Some(self.epochs.present), slots: self.lasting_slots }
     }
 
     /// How long a long job should run at a time, if `usual` is enough on a fast disk. Each slice
@@ -81,6 +97,12 @@ impl LiveRoom {
     /// It starts as `T::default()`, and does so again whenever the room is read from disk again.
     pub fn slot<T: Default + Send + 'static>(&mut self) -> (&mut T, &mut Room<Database>) {
         (self.slots.get(), &mut self.room)
+    }
+
+    /// Like [`slot`](Self::slot), for what must outlast an unloading, as a limit on others must. It
+    /// cannot hold a [`StateId`].
+    pub fn lasting_slot<T: Default + Send + 'static>(&mut self) -> &mut T {
+        self.lasting_slots.get()
     }
 
     /// Like [`slot`](Self::slot), for work that needs the whole `LiveRoom`. The slot holds a

@@ -1,0 +1,62 @@
+//! What is known of a room while it is unloaded.
+//!
+//! It is also kept in `server.db`, so that a start need not open the room. A stored note counts only
+//! while the room's file is as it was then, so nothing has to be withdrawn before the room is written to.
+
+use std::collections::HashMap;
+
+use roomstate_event::RoomId;
+use roomstate_protocol::sync::idle_rooms::IdleRoom;
+use roomstate_store::FileStamp;
+use serde::{Deserialize, Serialize};
+
+use super::Context;
+use crate::JobError;
+
+const TABLE: &str = "idle rooms";
+
+/// A room that had nothing left to do when it was unloaded.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct IdleNote {
+    /// As in its [`Summary`](super::Summary).
+    pub resolved: usize,
+    /// Likewise.
+    pub made_whole: usize,
+    /// The serial number of the newest outstanding loss that it had recovered from, or 0.
+    #[serde(skip)]
+    pub recovered: u64,
+    pub sync: IdleRoom,
+}
+
+impl IdleNote {
+    /// The notes that still hold. It blocks.
+    pub(super) fn read_all(context: &Context) -> Result<HashMap<RoomId, Self>, JobError> {
+        let mut notes = HashMap::new();
+        let read = |room_id: &[u8], json: &[u8]| {
+            let room_id = RoomId::from(&*String::from_utf8_lossy(room_id));
+            if let Ok((stamp, note)) = serde_json::from_slice(json)
+                && FileStamp::of(&context.folder.room_file(&room_id)) == Some(stamp)
+            {
+                notes.insert(room_id, note);
+            }
+        };
+        context.records.transact(|records| records.each(TABLE, read))?;
+        Ok(notes)
+    }
+
+    /// Stores the note of a room whose file has just been closed. That is durable with the next
+    /// transaction. A replica stores none: it has to hear the others in every room at each start.
+    pub(super) fn store(&self, context: &Context, room_id: &RoomId) {
+        if self.sync.heads_for_replicas.is_none()
+            && let Some(stamp) = FileStamp::of(&context.folder.room_file(room_id))
+            && let Ok(json) = serde_json::to_vec(&(stamp, self))
+        {
+            context.records.put_soon(TABLE, room_id.as_bytes(), &json);
+        }
+    }
+
+    /// Deletes a room's row. It blocks.
+    pub(super) fn forget(context: &Context, room_id: &RoomId) -> Result<(), JobError> {
+        context.records.transact(|records| records.delete(TABLE, room_id.as_bytes()))
+    }
+}

@@ -1,0 +1,1 @@
+//! What we say that we have of a room.
