@@ -5,6 +5,7 @@
 //! are some. An idle room costs no thread, and a busy one holds up nobody else. On a server with many
 //! rooms, an idle one is unloaded too.
 
+mod banned;
 mod commits;
 mod completeness;
 mod context;
@@ -42,6 +43,7 @@ use roomstate_room::{Answer, MemoryLog, Room};
 use roomstate_store::Loss;
 use tokio::sync::{mpsc, watch};
 
+pub(crate) use self::banned::banned_users;
 pub use self::commits::{Commit, Commits};
 pub use self::completeness::{Completeness, remaining_without_us, require_not_left_behind};
 pub(crate) use self::completeness::{
