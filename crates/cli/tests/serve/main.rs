@@ -26,6 +26,7 @@ mod feeding;
 mod handing_back;
 mod handing_over;
 mod harness;
+mod idle_rooms;
 mod inviting;
 mod joining;
 mod keeping;

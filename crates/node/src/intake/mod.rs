@@ -161,7 +161,7 @@ impl Intake {
         let intake = self.clone();
         // The work goes on to its end even if the client hangs up.
         tokio::spawn(async move {
-            let screened = intake.screen_with_keys(&source, priority, &events).await?;
+            let screened = intake.screen(&source, priority, events.clone()).await?;
             if source == Source::Operator && priority == Priority::Live && events.len() > 1 {
                 intake.let_others_catch_up().await;
             }

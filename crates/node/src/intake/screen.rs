@@ -22,31 +22,6 @@ pub(super) enum Screened {
 }
 
 impl Intake {
-    /// Like [`screen`](Self::screen). A room's keys are in its file, so one that has been idle since the
-    /// start is loaded before an event of it counts as lacking a key.
-    pub(super) async fn screen_with_keys(
-        self: &Arc<Self>,
-        source: &Source,
-        priority: Priority,
-        events: &[Incoming],
-    ) -> Result<(Vec<Screened>, bool), JobError> {
-        let (screened, opened) = self.screen(source, priority, events.to_vec()).await?;
-        let mut has_loaded = false;
-        for screened in &screened {
-            if let Screened::Park(ParkedEvent { event, awaits: Awaits::Key(_) }) = screened
-                && let Some(room) = self.rooms.get(&event.room_id().into())
-                && room.has_been_idle()
-            {
-                room.load().await?;
-                has_loaded |= room.keys().verify(event).is_ok();
-            }
-        }
-        match has_loaded {
-            true => Ok((self.screen(source, priority, events.to_vec()).await?.0, opened)),
-            false => Ok((screened, opened)),
-        }
-    }
-
     /// Screens each event, after starting the rooms whose create events are among them. Also says
     /// whether it started any.
     pub(super) async fn screen(

@@ -15,6 +15,12 @@ use crate::JobError;
 
 const TABLE: &str = "idle rooms";
 
+/// A room with more key documents than this is loaded at each start.
+const MAX_BYTES: usize = 128 << 10;
+
+/// A note, and the room's key documents, which are needed before any job.
+pub(super) type Stored = (IdleNote, Vec<String>);
+
 /// A room that had nothing left to do when it was unloaded.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct IdleNote {
@@ -30,14 +36,14 @@ pub(crate) struct IdleNote {
 
 impl IdleNote {
     /// The notes that still hold. It blocks.
-    pub(super) fn read_all(context: &Context) -> Result<HashMap<RoomId, Self>, JobError> {
+    pub(super) fn read_all(context: &Context) -> Result<HashMap<RoomId, Stored>, JobError> {
         let mut notes = HashMap::new();
         let read = |room_id: &[u8], json: &[u8]| {
             let room_id = RoomId::from(&*String::from_utf8_lossy(room_id));
-            if let Ok((stamp, note)) = serde_json::from_slice(json)
+            if let Ok((stamp, note, keys)) = serde_json::from_slice(json)
                 && FileStamp::of(&context.folder.room_file(&room_id)) == Some(stamp)
             {
-                notes.insert(room_id, note);
+                notes.insert(room_id, (note, keys));
             }
         };
         context.records.transact(|records| records.each(TABLE, read))?;
@@ -46,10 +52,11 @@ impl IdleNote {
 
     /// Stores the note of a room whose file has just been closed. That is durable with the next
     /// transaction. A replica stores none: it has to hear the others in every room at each start.
-    pub(super) fn store(&self, context: &Context, room_id: &RoomId) {
+    pub(super) fn store(&self, context: &Context, room_id: &RoomId, keys: &[String]) {
         if self.sync.heads_for_replicas.is_none()
             && let Some(stamp) = FileStamp::of(&context.folder.room_file(room_id))
-            && let Ok(json) = serde_json::to_vec(&(stamp, self))
+            && let Ok(json) = serde_json::to_vec(&(stamp, self, keys))
+            && json.len() <= MAX_BYTES
         {
             context.records.put_soon(TABLE, room_id.as_bytes(), &json);
         }

@@ -111,7 +111,7 @@ impl Rooms {
         let (registry, adding) = Default::default();
         let rooms = Self { context, gaps, registry, open_rooms: Arc::new(OpenRooms::new()), adding };
         let creates = rooms.context.room_files.find()?;
-        let mut notes = match creates.len() > rooms.context.settings.limits.rooms_kept_loaded {
+        let mut notes = match creates.len() > rooms.kept_loaded() {
             true => IdleNote::read_all(&rooms.context)?,
             false => Default::default(),
         };
@@ -123,7 +123,7 @@ impl Rooms {
             let standing = Standing::after_restart(&rooms.context, &room_id);
             let is_intact = standing == Standing::Consulting && rooms.context.losses.unreadable(&room_id).is_none();
             let note = notes.remove(&room_id).filter(|_| is_intact);
-            let is_alone = note.as_ref().is_some_and(|it| it.sync.servers.is_empty());
+            let is_alone = note.as_ref().is_some_and(|it| it.0.sync.servers.is_empty());
             rooms.insert(create, if is_alone { Standing::Current } else { standing }, note);
         }
         Ok(rooms)
@@ -238,7 +238,11 @@ impl Rooms {
 
     /// Whether there are so many rooms that the idle ones are unloaded.
     fn unloads(&self) -> bool {
-        self.count() > self.context.settings.limits.rooms_kept_loaded
+        self.count() > self.kept_loaded()
+    }
+
+    fn kept_loaded(&self) -> usize {
+        self.open_rooms.affordable(self.context.settings.limits.rooms_kept_loaded)
     }
 
     /// Every room, in the order of their IDs. None is unloaded while its handle is kept, so a loop that
@@ -328,7 +332,7 @@ impl Rooms {
         JobError::unavailable("the server is stopping")
     }
 
-    fn insert(&self, create: Pdu, standing: Standing, note: Option<IdleNote>) -> RoomHandle {
+    fn insert(&self, create: Pdu, standing: Standing, note: Option<idle_note::Stored>) -> RoomHandle {
         let parts = (self.context.clone(), self.gaps.clone(), self.open_rooms.clone());
         let handle = RoomHandle::new(parts, create, standing, note);
         let mut registry = self.registry.write();

@@ -63,7 +63,7 @@ where
             let _ = additions.changed().await;
         }
         sleep(usual / HASTE).await;
-        let patience = if rooms.open_rooms.are_crowded(CROWDED) { usual / HASTE } else { usual };
+        let patience = if rooms.count_loaded() > rooms.open_rooms.affordable(CROWDED) { usual / HASTE } else { usual };
         let unload = async |room: RoomHandle| {
             let summary = room.summary();
             // A large room takes too long to load.

@@ -32,6 +32,8 @@ pub(super) struct Shared {
     pub names_notaries: bool,
     /// `None` if the room names no notaries, or if the operator does not believe them.
     notarised: Option<RwLock<NotarisedKeys>>,
+    /// Saved documents that have yet to be read into `notarised`.
+    unread: Mutex<Vec<String>>,
     missing: Mutex<MissingKeys>,
     /// Whether no notary answered when they were last asked.
     pub is_out_of_reach: AtomicBool,
@@ -44,6 +46,7 @@ impl Shared {
             create_id: create.id(),
             names_notaries: notarised.is_some(),
             notarised: notarised.filter(|_| is_believed).map(RwLock::new),
+            unread: Mutex::default(),
             missing: Mutex::default(),
             is_out_of_reach: AtomicBool::new(false),
         }
@@ -53,7 +56,7 @@ impl Shared {
 impl RoomKeys {
     /// Whether the room's events need keys that its notaries have signed.
     pub fn has_notaries(&self) -> bool {
-        self.notarised().is_some()
+        self.shared.as_ref().is_some_and(|it| it.notarised.is_some())
     }
 
     /// Checks an event under the keys that are known now.
@@ -261,11 +264,24 @@ impl RoomKeys {
     /// Reads what [`save`](Self::save) has written.
     pub(crate) fn load(&self, database: &mut Database) -> io::Result<()> {
         let Some(notarised) = self.notarised() else { return Ok(()) };
-        let mut saved = Vec::new();
-        database.each(TABLE, |_, json| saved.push(String::from_utf8_lossy(json).into_owned()))?;
+        let saved = Self::saved_in(database)?;
         notarised.write().restore(saved);
         self.store.0.notarised.send_replace(());
         Ok(())
+    }
+
+    /// The documents in a room's file.
+    pub(crate) fn saved_in(database: &mut Database) -> io::Result<Vec<String>> {
+        let mut saved = Vec::new();
+        database.each(TABLE, |_, json| saved.push(String::from_utf8_lossy(json).into_owned()))?;
+        Ok(saved)
+    }
+
+    /// Takes the [documents](Self::saved_in) of a room that stays unloaded. They are read at their first use.
+    pub(crate) fn load_later(&self, saved: Vec<String>) {
+        if let Some(shared) = &self.shared {
+            *shared.unread.lock() = saved;
+        }
     }
 
     /// Keeps all of a server's documents for good, whether a stored event needs them or not.
@@ -294,7 +310,12 @@ impl RoomKeys {
     }
 
     pub(super) fn notarised(&self) -> Option<&RwLock<NotarisedKeys>> {
-        self.shared.as_ref()?.notarised.as_ref()
+        let shared = self.shared.as_ref()?;
+        let (notarised, mut unread) = (shared.notarised.as_ref()?, shared.unread.lock());
+        if !unread.is_empty() {
+            notarised.write().restore(std::mem::take(&mut unread));
+        }
+        Some(notarised)
     }
 
     pub(super) fn with_keys<T>(&self, read: impl FnOnce(&Keys) -> T) -> T {

@@ -25,11 +25,12 @@ pub use self::holds::{idle, idle_if};
 use self::holds::{Hold, Holds};
 pub(super) use self::open_rooms::{OpenRooms, Urgency};
 use self::phase::{Phase, Unloading};
+use super::idle_note::Stored;
 use super::live::LastingMemory;
 use super::commits::{CommitLog, Commits};
 use super::live::doubts::Doubts;
 use super::standing::{Standing, Summary};
-use super::{Context, Gaps, IdleNote, LiveRoom, Priority};
+use super::{Context, Gaps, LiveRoom, Priority};
 use crate::JobError;
 use crate::keys::RoomKeys;
 use crate::pace::Pace;
@@ -85,7 +86,7 @@ impl Shared {
 struct Lasting {
     /// How many events the room had.
     events: Option<usize>,
-    /// As in its last [`IdleNote`].
+    /// As in its last [`IdleNote`](super::IdleNote).
     recovered: Option<u64>,
     memory: Option<LastingMemory>,
 }
@@ -108,13 +109,15 @@ pub(super) struct Job {
 pub(super) type Reply = Box<dyn FnOnce() + Send>;
 
 impl RoomHandle {
-    /// An unheld handle of a room that is idle if it has a `note`, and otherwise due.
+    /// An unheld handle of a room that is idle if its note is `stored`, and otherwise due.
     pub(super) fn new(
         (context, gaps, open_rooms): (Arc<Context>, Arc<dyn Gaps>, Arc<OpenRooms>),
         create: Pdu,
         standing: Standing,
-        note: Option<IdleNote>,
+        stored: Option<Stored>,
     ) -> Self {
+        let (keys, (note, documents)) = (context.keys.room(&create), stored.unzip());
+        documents.into_iter().for_each(|it| keys.load_later(it));
         let inbox = Mutex::new(Inbox { queue: Queue::new(&Timers::DEFAULT), has_worker: false });
         let summary = Summary {
             loaded: false,
@@ -145,7 +148,7 @@ impl RoomHandle {
             is_removed: AtomicBool::new(false),
             commits: watch::Sender::default(),
             door_due: watch::Sender::default(),
-            keys: context.keys.room(&create),
+            keys,
             context,
             create,
             inbox,

@@ -61,9 +61,9 @@ impl OpenRooms {
         self.state.lock().open.values().filter_map(|it| unheld(&it.0)).collect()
     }
 
-    /// Whether rooms should be unloaded early.
-    pub fn are_crowded(&self, usual: usize) -> bool {
-        self.count() > usual.min(self.most / 2)
+    /// So many open rooms, or fewer if that would not leave half the places free.
+    pub fn affordable(&self, rooms: usize) -> usize {
+        rooms.min(self.most / 2)
     }
 
     /// Refuses unless another room can open now.

@@ -18,6 +18,7 @@ use super::{RoomHandle, Shared};
 use crate::rooms::commits::CommitLog;
 use crate::rooms::{IdleNote, LiveRoom, Priority, Standing};
 use crate::JobError;
+use crate::keys::RoomKeys;
 
 pub(super) enum Phase {
     /// It is loaded, or about to be, and its tasks run until the token is cancelled.
@@ -31,6 +32,7 @@ pub(super) enum Phase {
 /// The finding that a room is idle.
 pub(super) struct Unloading {
     note: IdleNote,
+    keys: Vec<String>,
     /// The room's holds at that time.
     calm: u64,
 }
@@ -145,10 +147,13 @@ impl RoomHandle {
         let shared = self.0.clone();
         let look = move |room: &mut LiveRoom| {
             let Some(calm) = shared.holds.calm() else { return Ok(()) };
-            match describe(room) {
-                Ok(Some(note)) => *shared.unloading.lock() = Some(Unloading { note, calm }),
-                _ => shared.note_use(),
-            }
+            let Ok(Some(note)) = describe(room) else {
+                shared.note_use();
+                return Ok(());
+            };
+            shared.keys.save(room.log_mut())?;
+            let keys = RoomKeys::saved_in(room.log_mut())?;
+            *shared.unloading.lock() = Some(Unloading { note, keys, calm });
             Ok(())
         };
         let _ = self.run_admitted(Priority::Bulk, look).await;
@@ -209,7 +214,7 @@ impl RoomHandle {
 
     /// For the worker, when it has run out of jobs: carries out an unloading that still stands.
     pub(super) fn finish_unloading(&self, slot: &mut Option<Box<LiveRoom>>) {
-        let Some(Unloading { note, calm }) = self.0.unloading.lock().take() else { return };
+        let Some(Unloading { note, keys, calm }) = self.0.unloading.lock().take() else { return };
         let (mut phase, note) = (self.0.phase.lock(), Arc::new(note));
         let Some(room) = slot.take_if(|_| self.0.holds.calm() == Some(calm)) else { return };
         {
@@ -220,7 +225,7 @@ impl RoomHandle {
         drop(phase);
         let memory = room.close();
         self.0.lasting.lock().memory = Some(memory);
-        note.store(&self.0.context, self.room_id());
+        note.store(&self.0.context, self.room_id(), &keys);
         self.0.open_rooms.tell_of_unloading(self);
         tracing::debug!(room = self.room_id().as_str(), "unloaded");
     }

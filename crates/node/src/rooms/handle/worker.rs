@@ -68,6 +68,7 @@ fn work_at(handle: &RoomHandle, pace: Pace) -> ControlFlow<()> {
             if let Some(room) = slot.take() {
                 *shared.earlier_doubts.lock() = Some(room.doubts);
             }
+            *shared.unloading.lock() = None;
             match outcome.ok().and_then(Result::err) {
                 Some(error) if is_loading && lacks_descriptors(shared, &error) => {
                     tracing::warn!(room = shared.room_id.as_str(), %error, "cannot open a room yet");
