@@ -12,7 +12,7 @@ use axum::extract::{Path, State};
 use futures::{StreamExt, stream};
 use roomstate_event::{EventId, RoomId, ServerName, server_of};
 use roomstate_federation::{ClientError, HostPort, MatrixError, Signed, now, sleep_until};
-use roomstate_node::rooms::{Commits, has_unmet_servers};
+use roomstate_node::rooms::{Commits, has_unmet_servers, idle_if};
 use roomstate_node::{Commit, JobError, LiveRoom, Priority, RoomHandle, Source, room_path};
 use roomstate_protocol::{Backoff, Time, Timers};
 use roomstate_room::{Effect, Position};
@@ -84,7 +84,7 @@ pub(super) async fn keep_meeting(matrix: Matrix, room: RoomHandle) {
             tokio::select! {
                 biased;
                 commit = commits.next() => new.extend(commit),
-                () = sleep_until(next_round) => {}
+                () = idle_if(next_round.is_none(), sleep_until(next_round)) => {}
             }
         }
     }

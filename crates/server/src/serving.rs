@@ -5,13 +5,13 @@ use std::sync::Arc;
 use anyhow::{Context as _, Result};
 use axum::Router;
 use roomstate_federation::{Identity, Listener, Proxies};
+use roomstate_node::Settings;
 use roomstate_node::intake::keep_evicting;
 use roomstate_node::join::resident::Resident;
 use roomstate_node::key_exchange::{complete_documents, prepare_for_join, seek_lost_keys};
 use roomstate_node::rooms::{
     keep_loading, keep_removing_damaged_copies, keep_resuming, keep_scrubbing, keep_warming_up,
 };
-use roomstate_node::Settings;
 use roomstate_protocol::budget::NAMES_PER_ADDRESS;
 
 use crate::sync_host::SyncHost;

@@ -2,12 +2,15 @@
 
 use std::fs;
 
+use axum::Router;
+use roomstate_protocol::sync::idle_rooms::Tag;
 use serde_json::{Value, json};
 
-use crate::catching_up::{accept_loss, losses, present};
+use crate::catching_up::{accept_loss, losses, paired, present, wipe, with_key_outside};
 use crate::harness::{Node, Reply, eventually, room_path};
 use crate::replicating::{has, join, restart};
 use crate::scene::Scene;
+use crate::strangers::Stranger;
 
 /// A server that unloads every room as soon as it can.
 fn unloading(node: Node) -> Node {
@@ -101,8 +104,12 @@ fn a_start_loads_no_idle_room_and_each_has_its_keys_and_tokens() {
     let sent = say(&node, &room_id);
     assert_eq!(sent.status, 200, "{}", sent.json);
     until_unloaded([&node]);
-    let page = node.get(&room_path(&room_id, &format!("timeline?from={}", token.as_str().unwrap())));
-    assert_eq!((page.json["events"].as_array().unwrap().len(), &page.json["limited"]), (1, &json!(false)));
+    let page =
+        node.get(&room_path(&room_id, &format!("timeline?from={}", token.as_str().unwrap())));
+    assert_eq!(
+        (page.json["events"].as_array().unwrap().len(), &page.json["limited"]),
+        (1, &json!(false))
+    );
 }
 
 #[test]
@@ -113,9 +120,17 @@ fn a_file_that_changes_while_its_room_is_unloaded_is_a_known_loss() {
         until_unloaded([&node]);
         let old = fs::read(node.room_file()).unwrap();
         say(&node, &room_id);
-        if is_running { until_unloaded([&node]) } else { stop(&mut node) }
+        if is_running {
+            until_unloaded([&node])
+        } else {
+            stop(&mut node)
+        }
         fs::write(node.room_file(), old).unwrap();
-        if is_running { assert_eq!(present(&node, &room_id).status, 503) } else { node.start() }
+        if is_running {
+            assert_eq!(present(&node, &room_id).status, 503)
+        } else {
+            node.start()
+        }
         eventually(|| losses(&node)[0]["room_id"] == *room_id);
         assert_eq!(say(&node, &room_id).status, 503);
         accept_loss(&node);
@@ -149,7 +164,7 @@ fn an_idle_room_gets_what_was_sent_while_it_was_cut_off() {
     scene.split(&[0]);
     scene.say(0);
     until_unloaded(&scene.residents);
-    scene.network.heal();
+    scene.split(&[]);
     eventually(|| events(&scene.residents[1], &scene.room_id) == before + 1);
     until_unloaded(&scene.residents);
 }
@@ -189,32 +204,34 @@ fn an_idle_room_is_caught_up_by_the_exchange_alone_and_not_without_it() {
 fn a_stranger_is_told_nothing_of_an_idle_room_even_if_it_knows_its_heads() {
     let scene = two_residents();
     let (node, player) = (&scene.residents[0], scene.add_player());
-    let heads = |asker: &crate::strangers::Stranger| {
-        asker.ask(asker.client.get(&node.name, scene.remote_path("heads")))
-    };
+    let stranger = Stranger::serving(Router::new());
+    let heads =
+        |asker: &Stranger| asker.ask(asker.client.get(&node.name, scene.remote_path("heads")));
     let known = serde_json::from_value(heads(&player.server).unwrap()).unwrap();
-    let tag = roomstate_protocol::sync::idle_rooms::Tag::of(&known);
+    let tag = Tag::of(&known);
     let question = json!({"list": "A".repeat(22), "add": [[scene.room_id, tag]]});
-    let ask = |asker: &crate::strangers::Stranger| {
-        asker.ask(asker.client.post(&node.name, "/_roomstate/v1/idle_rooms").json(&question)).unwrap()
+    let ask = |asker: &Stranger| {
+        asker
+            .ask(asker.client.post(&node.name, "/_roomstate/v1/idle_rooms").json(&question))
+            .unwrap()
     };
     for _ in ["loaded", "unloaded"] {
         assert_eq!(ask(&player.server), json!({}));
-        assert_eq!(ask(&scene.passer_by), json!({"rooms": {&scene.room_id: "changed"}}));
-        assert!(heads(&scene.passer_by).is_err());
+        assert_eq!(ask(&stranger), json!({"rooms": {&scene.room_id: "changed"}}));
+        assert!(heads(&stranger).is_err());
         until_unloaded([node]);
     }
 }
 
 #[test]
 fn a_replica_is_refilled_with_all_rooms_although_they_are_idle() {
-    let [mut node, replica] = crate::catching_up::paired(Node::new(), Node::new())
-        .map(|it| unloading(crate::catching_up::with_key_outside(it)).started());
+    let [mut node, replica] =
+        paired(Node::new(), Node::new()).map(|it| unloading(with_key_outside(it)).started());
     node.wait_until_ready();
     let rooms = Vec::from_iter((0..5).map(|_| create(&node)));
     assert!(rooms.iter().all(|it| say(&node, it).status == 200));
     until_unloaded([&node, &replica]);
-    crate::catching_up::wipe(&mut node);
+    wipe(&mut node);
     node.start();
     node.wait_until_ready();
     assert!(rooms.iter().all(|it| events(&node, it) == events(&replica, it)));

@@ -11,6 +11,7 @@ mod explaining;
 mod harbor;
 mod intake;
 mod joining;
+mod many_rooms;
 mod members;
 mod memory;
 mod merges;
@@ -94,6 +95,8 @@ pub enum Suite {
     Past,
     /// Real members and their feeder: following the room, a heal, and witnesses that fail.
     Members,
+    /// Two real residents of 10,000 rooms, a few of them busy, and one of those servers with the whole room.
+    Rooms,
     /// Two servers against one, behind HAProxy.
     Balancer,
     /// Unusual shapes of history, beside an ordinary room.
@@ -143,6 +146,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
             Suite::Cost => cost::run(&harbor()?, args.seed, &mut report)?,
             Suite::Past => past::run(&harbor()?, args.seed, &mut report)?,
             Suite::Members => members::run(&harbor()?, args.seed, &args.settings, &mut report)?,
+            Suite::Rooms => many_rooms::run(&harbor()?, args.scale, args.seed, &mut report)?,
             Suite::Balancer => balancer::run(args.scale, args.seed, &mut report)?,
             Suite::Cliffs => cliffs::run(args.scale, args.seed, &mut report)?,
             Suite::Orders => orders::run(&harbor()?.events()?, args.seed, &mut report)?,

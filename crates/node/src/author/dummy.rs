@@ -17,6 +17,7 @@ use roomstate_protocol::merges::ancient_merge_delay;
 use tokio::time::{sleep, timeout};
 
 use super::{Author, sign_and_admit, uncertified};
+use crate::rooms::idle;
 use crate::{JobError, LiveRoom, Priority, RoomHandle};
 
 impl Author {
@@ -24,7 +25,7 @@ impl Author {
     /// merge for themselves for a while.
     pub async fn keep_merging_far_branches(self, room: RoomHandle) {
         let mut summary = room.watch();
-        while summary.wait_for(|it| it.wants_dummy_event).await.is_ok() {
+        while idle(summary.wait_for(|it| it.wants_dummy_event)).await.is_ok() {
             let Err(error) = self.merge_far_branches(&room).await else { continue };
             tracing::info!(room = %room.room_id(), %error, "cannot merge far branches");
             note_sender(&room, false).await;
@@ -72,7 +73,7 @@ impl Author {
     /// stand back.
     pub async fn keep_merging_crowds(self, room: RoomHandle) {
         let mut summary = room.watch();
-        while summary.wait_for(|it| it.has_crowded_feed).await.is_ok() {
+        while idle(summary.wait_for(|it| it.has_crowded_feed)).await.is_ok() {
             let longest = rand::rng().random_range(Timers::DEFAULT.parents.crowded_feed);
             let _ = timeout(longest, until_quiet(&room)).await;
             if let Err(error) = self.merge_crowd(&room).await {
@@ -116,7 +117,7 @@ impl Author {
         let longest = Duration::from_secs(self.rooms.context().settings.limits.ancient_merge_s);
         let mut summary = room.watch();
         while let Ok(round) =
-            summary.wait_for(|it| it.ancient_round.is_some()).await.map(|it| it.ancient_round)
+            idle(summary.wait_for(|it| it.ancient_round.is_some())).await.map(|it| it.ancient_round)
         {
             let delay = ancient_merge_delay(longest, &mut rand::rng());
             if timeout(delay, summary.wait_for(|it| it.ancient_round != round)).await.is_err()

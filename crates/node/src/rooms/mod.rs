@@ -6,11 +6,12 @@
 //! rooms, an idle one is unloaded too.
 
 mod banned;
+mod claim;
 mod commits;
-mod completeness;
 mod context;
 mod freshness;
 mod handle;
+mod hearings;
 mod idle_note;
 mod known_residents;
 mod levels;
@@ -18,6 +19,7 @@ mod live;
 pub mod member_erasures;
 mod membership;
 mod own_events;
+mod own_place;
 mod preload;
 mod present;
 
@@ -27,6 +29,7 @@ mod resuming;
 mod scrubbing;
 mod slots;
 mod standing;
+mod stuck;
 mod unloading;
 pub mod unread_events;
 mod warming;
@@ -44,36 +47,39 @@ use roomstate_store::Loss;
 use tokio::sync::{mpsc, watch};
 
 pub(crate) use self::banned::banned_users;
+pub(crate) use self::claim::whom_to_ask;
+pub use self::claim::{Claim, Heard};
 pub use self::commits::{Commit, Commits};
-pub use self::completeness::{Completeness, remaining_without_us, require_not_left_behind};
-pub(crate) use self::completeness::{
-    excuse_refusals, has_finding, has_had_user, has_lost_its_place, has_other_resident, is_cut_off,
-    is_denial, is_followed_through, note_denial, note_finding, require_no_waiting_removal,
-};
 pub use self::context::Context;
 pub(crate) use self::context::ParkedEvents;
 pub(crate) use self::freshness::{freshness_of, freshness_of_feed};
 use self::handle::{OpenRooms, Urgency};
 pub use self::handle::{RoomHandle, idle, idle_if};
+pub use self::hearings::Hearings;
 pub(crate) use self::idle_note::IdleNote;
-pub use self::unloading::keep_loading;
-pub(crate) use self::unloading::keep_unloading;
 pub(crate) use self::known_residents::KnownResidents;
 pub(crate) use self::levels::{Levels, creators};
 pub use self::live::LiveRoom;
 pub use self::live::door::{
-    Delivery, Gaps, add_join_contact, has_unmet_servers, note_all_servers_met, note_history_given,
-    note_history_refused, note_unmet_servers, role_as_source,
+    Delivery, Gaps, add_join_contact, has_unmet_servers, note_all_servers_met, note_unmet_servers,
+    role_as_source,
 };
 pub(crate) use self::live::door::{
     Preparation, add_sponsor, close_way_in, entrant, is_in_room, is_join, is_removed_behind_gap,
     join_contacts, keep_assumed_joins, ways_in,
 };
-pub(crate) use self::live::doubts::{Finding, MAX_NAMED};
+pub(crate) use self::live::untaken::MAX_NAMED;
 pub use self::membership::{membership_in, membership_of};
 pub(crate) use self::own_events::{excuse_own_events, was_stored_here};
+pub(crate) use self::own_place::{
+    has_had_user, has_lost_its_place, is_out, require_no_waiting_removal,
+};
+pub use self::own_place::{remaining_without_us, require_not_left_behind};
 pub use self::preload::{preload, preload_residents};
 pub use self::present::{Access, Draft, Joiner, Present, StateReset, UndoneEntry};
+pub use self::stuck::{is_stuck, require_not_stuck};
+pub use self::unloading::keep_loading;
+pub(crate) use self::unloading::keep_unloading;
 
 pub(crate) use self::redactions::{precede_first_loss, reach_now, reach_under};
 pub(crate) use self::removal_note::RemovalNote;
@@ -109,7 +115,8 @@ impl Rooms {
         is_joining: impl Fn(&str) -> bool,
     ) -> anyhow::Result<Self> {
         let (registry, adding) = Default::default();
-        let rooms = Self { context, gaps, registry, open_rooms: Arc::new(OpenRooms::new()), adding };
+        let rooms =
+            Self { context, gaps, registry, open_rooms: Arc::new(OpenRooms::new()), adding };
         let creates = rooms.context.room_files.find()?;
         let mut notes = match creates.len() > rooms.kept_loaded() {
             true => IdleNote::read_all(&rooms.context)?,
@@ -121,7 +128,8 @@ impl Rooms {
                 rooms.context.partial_rooms.add(&room_id)?;
             }
             let standing = Standing::after_restart(&rooms.context, &room_id);
-            let is_intact = standing == Standing::Consulting && rooms.context.losses.unreadable(&room_id).is_none();
+            let is_intact = standing == Standing::Consulting
+                && rooms.context.losses.unreadable(&room_id).is_none();
             let note = notes.remove(&room_id).filter(|_| is_intact);
             let is_alone = note.as_ref().is_some_and(|it| it.0.sync.servers.is_empty());
             rooms.insert(create, if is_alone { Standing::Current } else { standing }, note);
@@ -189,6 +197,7 @@ impl Rooms {
         room.iter().for_each(RoomHandle::close);
         let Context { room_files, partial_rooms, records, .. } = &*self.context;
         KnownResidents::forget(records, room_id)?;
+        self.context.hearings.forget(room_id);
         records.transact(|it| crate::rooms::unread_events::forget(it, room_id))?;
         own_events::forget_own_events(&self.context, room_id)?;
         IdleNote::forget(&self.context, room_id)?;
@@ -320,7 +329,9 @@ impl Rooms {
             .map_err(|error| self.fail(room_id, &error))?;
         tracing::info!(room = create.room_id(), "holding a new room");
         let room = self.insert(create, standing, None);
-        if !is_for_replica || self.open_rooms.require_place(&self.context, Urgency::Background).is_ok() {
+        if !is_for_replica
+            || self.open_rooms.require_place(&self.context, Urgency::Background).is_ok()
+        {
             room.open();
         }
         Ok(room)
@@ -332,7 +343,12 @@ impl Rooms {
         JobError::unavailable("the server is stopping")
     }
 
-    fn insert(&self, create: Pdu, standing: Standing, note: Option<idle_note::Stored>) -> RoomHandle {
+    fn insert(
+        &self,
+        create: Pdu,
+        standing: Standing,
+        note: Option<idle_note::Stored>,
+    ) -> RoomHandle {
         let parts = (self.context.clone(), self.gaps.clone(), self.open_rooms.clone());
         let handle = RoomHandle::new(parts, create, standing, note);
         let mut registry = self.registry.write();

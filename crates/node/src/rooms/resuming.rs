@@ -4,7 +4,7 @@ use roomstate_federation::{now, sleep_until};
 use roomstate_protocol::Timers;
 
 use super::live::door::{Begun, resume_all};
-use super::{Priority, RoomHandle};
+use super::{Priority, RoomHandle, idle_if};
 
 /// Gives postponed events their turns and lets waiting ones expire, behind all live jobs.
 pub async fn keep_resuming(room: RoomHandle) {
@@ -13,7 +13,7 @@ pub async fn keep_resuming(room: RoomHandle) {
         let time = *due.borrow_and_update();
         tokio::select! {
             biased;
-            _ = due.changed() => {}
+            _ = idle_if(time.is_none(), due.changed()) => {}
             () = sleep_until(time) => match room.run_admitted(Priority::Backlog, resume_all).await {
                 Ok(begun) => begun.into_iter().for_each(|it| room.spawn(finish(room.clone(), it))),
                 Err(_) => sleep_until(Some(now().time + Timers::DEFAULT.retry_hint)).await,

@@ -35,7 +35,8 @@ pub async fn keep_removing_damaged_copies(room: RoomHandle, context: Arc<Context
     };
     while summary.wait_for(|summary| summary.loaded).await.is_ok() {
         losses.mark_unchanged();
-        let (has_copy, has_redacted) = room.run_admitted(Priority::Bulk, remove).await.unwrap_or((true, true));
+        let (has_copy, has_redacted) =
+            room.run_admitted(Priority::Bulk, remove).await.unwrap_or((true, true));
         let news = async {
             tokio::select! {
                 _ = losses.changed() => {}

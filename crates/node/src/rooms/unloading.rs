@@ -54,7 +54,11 @@ pub async fn keep_loading(rooms: Rooms) {
 /// Unloads each room that has not been used for a while, and that `describe` finds idle.
 pub(crate) async fn keep_unloading<D>(rooms: Rooms, describe: D)
 where
-    D: Fn(&RoomHandle, &mut LiveRoom) -> Result<Option<IdleNote>, JobError> + Clone + Send + Sync + 'static,
+    D: Fn(&RoomHandle, &mut LiveRoom) -> Result<Option<IdleNote>, JobError>
+        + Clone
+        + Send
+        + Sync
+        + 'static,
 {
     let usual = Duration::from_millis(rooms.context().settings.limits.idle_room_ms);
     let mut additions = rooms.additions();
@@ -63,11 +67,16 @@ where
             let _ = additions.changed().await;
         }
         sleep(usual / HASTE).await;
-        let patience = if rooms.count_loaded() > rooms.open_rooms.affordable(CROWDED) { usual / HASTE } else { usual };
+        let patience = if rooms.count_loaded() > rooms.open_rooms.affordable(CROWDED) {
+            usual / HASTE
+        } else {
+            usual
+        };
         let unload = async |room: RoomHandle| {
             let summary = room.summary();
             // A large room takes too long to load.
-            let may_be_idle = summary.loaded && summary.standing.is_serving() && !summary.is_large();
+            let may_be_idle =
+                summary.loaded && summary.standing.is_serving() && !summary.is_large();
             if may_be_idle && summary.waiting == 0 && room.unused_for() >= Some(patience) {
                 let (describe, handle) = (describe.clone(), room.clone());
                 room.unload(move |room| describe(&handle, room)).await;

@@ -8,10 +8,14 @@ mod client;
 mod driver;
 mod entrants;
 mod gossip;
+mod heads;
+mod hearing;
 mod hidden_redactions;
+mod idle_rooms;
 mod log;
 mod missing;
 mod offer;
+mod places;
 mod pull;
 mod redactions;
 mod room;
@@ -28,7 +32,7 @@ use std::sync::{Arc, OnceLock};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use roomstate_event::{EventId, Pdu, RoomId, ServerName};
-use roomstate_federation::{Client, Keyring};
+use roomstate_federation::{Client, ClientError, Keyring};
 use roomstate_protocol::Timers;
 pub use roomstate_protocol::sync::chunk;
 pub use roomstate_protocol::sync::wire::{Heads, LogSummary};
@@ -42,12 +46,10 @@ pub use self::gossip::resolved;
 pub use self::missing::{missing_to_ask, waiter_known_to};
 pub use self::room::RoomSync;
 use self::runs::Runs;
-use crate::rooms::{Context, Rooms};
+use crate::rooms::{Context, Rooms, idle, keep_unloading};
 use crate::{JobError, LiveRoom, Outcomes, Priority, RoomHandle, Source};
 
 const TIMERS: Timers = Timers::DEFAULT;
-/// The number of syncs with remote servers at once, in all rooms together.
-const MAX_SYNCS: usize = 128;
 /// The number of large chunks that are packed at once. Past this, a reader is told to come back.
 const MAX_UPLOADS: usize = 64;
 
@@ -69,9 +71,8 @@ pub struct Shared {
     has_accepted_loss: AtomicBool,
     syncs: Mutex<HashMap<RoomId, Arc<RoomSync>>>,
     meshes: Mutex<Meshes>,
-    remote_syncs: Semaphore,
-    /// Replicas have places of their own, so that no remote server can keep a room from them.
-    replica_syncs: Semaphore,
+    idle_lists: idle_rooms::Lists,
+    places: places::Places,
     uploads: Semaphore,
     /// Backlogs have their own places, so that whole histories cannot take them all.
     backlogs: Semaphore,
@@ -105,6 +106,17 @@ pub trait Host: Send + Sync + 'static {
 
     /// A digest of the room's servers that speak only Matrix.
     fn followers_digest(&self, room: &mut LiveRoom) -> Result<u32, JobError>;
+
+    /// Those servers.
+    fn followers(&self, room: &mut LiveRoom) -> Result<Vec<ServerName>, JobError>;
+
+    /// The forward extremities of one of them, and whether those are all. `user` is ours, and joined.
+    fn extremities_of_follower(
+        &self,
+        room: &RoomHandle,
+        name: &ServerName,
+        user: String,
+    ) -> BoxFuture<'static, Result<(Vec<EventId>, bool), ClientError>>;
 
     /// Swaps lists of those with a resident, if its digest differs from ours.
     fn compare_followers(
@@ -158,8 +170,8 @@ impl Syncing {
             has_accepted_loss: AtomicBool::new(false),
             syncs: Mutex::default(),
             meshes: Mutex::new(Meshes::new(settings.limits.gossip_rooms)),
-            remote_syncs: Semaphore::new(MAX_SYNCS),
-            replica_syncs: Semaphore::new(MAX_SYNCS),
+            places: places::Places::default(),
+            idle_lists: Default::default(),
             uploads: Semaphore::new(MAX_UPLOADS),
             backlogs: Semaphore::new(MAX_UPLOADS),
             readers: Mutex::default(),
@@ -178,12 +190,20 @@ impl Syncing {
         self.rooms.for_each_room(move |room| {
             let (syncing, sync) = (syncing.clone(), syncing.room(&room));
             room.spawn(gossip::keep_publishing(syncing.clone(), sync.clone()));
-            room.spawn(missing::keep_fetching_ancestors(syncing.clone(), sync.clone()));
-            room.spawn(whole_copies::keep_fetching(syncing.clone(), sync.clone()));
+            // Waiting events and redacted copies keep a room loaded by themselves.
+            room.spawn(idle(missing::keep_fetching_ancestors(syncing.clone(), sync.clone())));
+            room.spawn(idle(whole_copies::keep_fetching(syncing.clone(), sync.clone())));
             room.spawn(hidden_redactions::keep_asking(syncing.clone(), sync.clone()));
             room.spawn(redactions::keep_comparing(syncing.clone(), room.clone()));
+            room.spawn(idle(hearing::keep_hearing(syncing.clone(), sync.clone())));
             driver::Driver::new(syncing, sync).run()
         });
+        let (syncing, stop) = (self.clone(), &self.context().stop);
+        stop.spawn(idle_rooms::keep_asking(self.clone(), self.rooms.unloadings()));
+        let describe = move |handle: &RoomHandle, room: &mut LiveRoom| {
+            idle_rooms::describe(&syncing, handle, room)
+        };
+        stop.spawn(keep_unloading(self.rooms.clone(), describe));
     }
 
     /// A room's sync. Every held room compares and pulls by itself, so a newcomer only has to hold
@@ -223,10 +243,13 @@ impl Syncing {
         self.syncs.lock().values().for_each(|sync| sync.wake.notify_one());
     }
 
-    fn forget(&self, sync: &RoomSync) {
+    /// Ends a room's mesh. A sync that `is_at_rest` is kept for the room's next load.
+    fn leave(&self, sync: &RoomSync, is_at_rest: bool) {
         let mut syncs = self.syncs.lock();
         if syncs.get(sync.room.room_id()).is_some_and(|it| it.room.is_same(&sync.room)) {
-            syncs.remove(sync.room.room_id());
+            if !is_at_rest || sync.room.is_closed() {
+                syncs.remove(sync.room.room_id());
+            }
             self.meshes.lock().remove(sync.room.room_id());
         }
         *sync.gossip.lock() = None;

@@ -219,12 +219,12 @@ fn try_to_observe_for_feed(
     if !is_large {
         return try_to_observe(room, at, priority);
     }
-    if let Some(retry_after) = room.slot::<FeedMerges>().0.wait(began, &Timers::DEFAULT) {
+    if let Some(retry_after) = room.lasting_slot::<FeedMerges>().wait(began, &Timers::DEFAULT) {
         let reason = "large merges for feeds are over their budget".into();
         return Err(JobError::Overloaded { reason, retry_after });
     }
     let outcome = try_to_observe(room, at, priority);
-    room.slot::<FeedMerges>().0.charge(began, now().since(began));
+    room.lasting_slot::<FeedMerges>().charge(began, now().since(began));
     outcome
 }
 

@@ -45,12 +45,16 @@ pub(super) struct Contact {
     pub cursor: Option<Cursor>,
     pub goal: Option<Arc<Heads>>,
     pub outcome: Option<Outcome>,
+    /// The answer with which that sync began.
+    answer: Option<Arc<Heads>>,
     /// The last outcome that left nothing to fetch, since the room began to catch up.
     settled: Option<Outcome>,
     backoff: Backoff,
     pub not_before: Time,
     pub synced_at: Option<Time>,
     pub is_syncing: bool,
+    /// Since when the first request of a catching up has waited to leave.
+    pub queued_at: Option<Time>,
     heard_at: Option<Time>,
     /// When it stopped answering, if it ever did answer.
     pub lost_at: Option<Time>,
@@ -64,7 +68,34 @@ pub(super) struct Contact {
     round_trip: Option<Duration>,
 }
 
+/// Where the syncing with a contact stands.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Progress {
+    /// We hold all that it had when it gave this answer.
+    UpToDate(Arc<Heads>),
+    /// It has not answered, or does not hold the room.
+    Silent,
+    /// It says that we are not in the room.
+    Refused,
+    /// There is more to do.
+    Unfinished,
+}
+
 impl Contacts {
+    /// Where the syncing with each contact stands.
+    pub fn progress(&self) -> Vec<(ServerName, Progress)> {
+        let progress = |it: &Contact| match (it.outcome, &it.answer) {
+            _ if it.is_syncing => Progress::Unfinished,
+            (Some(Outcome::UpToDate { .. }), Some(answer)) if !it.is_urgent => {
+                Progress::UpToDate(answer.clone())
+            }
+            (None | Some(Outcome::Absent | Outcome::Unreachable), _) => Progress::Silent,
+            (Some(Outcome::Refused), _) => Progress::Refused,
+            _ => Progress::Unfinished,
+        };
+        self.0.iter().map(|(name, it)| (name.clone(), progress(it))).collect()
+    }
+
     /// Some contacts that shared the room when they were last asked.
     pub(super) fn answering(&self, count: usize, random: &mut impl Rng) -> Vec<ServerName> {
         self.named(Contact::is_sharing).choose_multiple(random, count)
@@ -93,11 +124,6 @@ impl Contacts {
     /// The contacts that have handed events over, and shared the room when last asked.
     pub fn sharing(&self) -> Vec<ServerName> {
         self.named(|it| it.is_proven && it.is_sharing()).collect()
-    }
-
-    /// The contacts that have said, when last asked, that we are not in the room.
-    pub fn refusing(&self) -> Vec<ServerName> {
-        self.named(|it| it.outcome == Some(Outcome::Refused)).collect()
     }
 
     /// Whether they are so many, or so far apart, that an event takes a while to reach them all.
@@ -213,11 +239,13 @@ impl Contact {
             cursor: None,
             goal: None,
             outcome: None,
+            answer: None,
             settled: None,
             backoff: Backoff::new(&timers.retry),
             not_before: Time::ZERO,
             synced_at: None,
             is_syncing: false,
+            queued_at: None,
             heard_at: None,
             lost_at: None,
             is_urgent: false,
@@ -247,6 +275,7 @@ impl Contact {
         self.is_proven |=
             report.was_far_ahead || matches!(report.outcome, Outcome::UpToDate { .. });
         (self.cursor, self.outcome) = (report.cursor, Some(report.outcome));
+        self.answer.clone_from(&report.answer);
         // After a cut the goal may be of any age, and says nothing of what was acknowledged meanwhile.
         let is_over = report.outcome.has_nothing_more() || report.outcome == Outcome::Unreachable;
         self.goal = report.goal.clone().filter(|_| !is_over);
@@ -268,6 +297,14 @@ impl Contact {
         }
     }
 
+    /// Has it synced with at once, unless it has earned its pause by failing to deliver.
+    pub fn ask(&mut self) {
+        self.is_urgent |= !self.is_syncing;
+        if self.outcome != Some(Outcome::Unhelpful) {
+            self.not_before = Time::ZERO;
+        }
+    }
+
     /// Whether to dial it, given whether we have a gossip link with it.
     pub fn should_dial(&mut self, is_linked: bool) -> bool {
         let should_dial = self.is_partner() && !is_linked;
@@ -277,7 +314,7 @@ impl Contact {
 
     /// Forgets what syncs have shown, because the room may have lost events.
     pub fn start_over(&mut self) {
-        (self.cursor, self.outcome, self.is_syncing) = (None, None, false);
+        (self.cursor, self.outcome, self.is_syncing, self.queued_at) = (None, None, false, None);
         (self.goal, self.settled, self.not_before) = (None, None, Time::ZERO);
     }
 
@@ -332,6 +369,7 @@ mod tests {
             let (name, round_trip) = (ServerName::from(name), Some(Duration::from_millis(millis)));
             contacts.add(&name, TIMERS, random);
             let report = Report {
+                answer: None,
                 name,
                 outcome,
                 cursor: None,
@@ -385,7 +423,6 @@ mod tests {
         let mut helpers = |count| sorted(contacts.helpers(count, &"resident0".into(), &mut random));
         assert_eq!(helpers(9), "resident1 unasked");
         assert!((0..20).all(|_| helpers(1) == "resident1"));
-        assert_eq!(sorted(contacts.refusing()), "refusing");
         assert_eq!(sorted(contacts.last_heard(9)), "resident0 resident1");
     }
 

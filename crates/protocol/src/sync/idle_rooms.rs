@@ -34,6 +34,9 @@ pub struct IdleRoom {
     /// The servers that may hold the room, all of which may read it. Each has the tag of an answer
     /// in which it had nothing that we lack, unless it did not hold the room or was silent.
     pub servers: Vec<(ServerName, Option<Tag>)>,
+    /// Other servers that may read it, and are not asked since they are not in it.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub onlookers: Vec<ServerName>,
 }
 
 /// An answer with its tag.
@@ -98,7 +101,8 @@ impl Tag {
         let mut hash = Sha256::new();
         hash.update((answer.log.length as u64).to_le_bytes());
         let flags = [answer.has_more_heads, answer.amid_backlog].map(u32::from);
-        for number in [answer.log.digest, answer.waiting, answer.followers].into_iter().chain(flags) {
+        for number in [answer.log.digest, answer.waiting, answer.followers].into_iter().chain(flags)
+        {
             hash.update(number.to_le_bytes());
         }
         ids.iter().for_each(|id| hash.update(id.as_bytes()));
@@ -116,9 +120,15 @@ impl Tag {
 }
 
 impl IdleRoom {
-    /// Whether a server is listed, and if so its tag.
-    pub fn server(&self, name: &ServerName) -> Option<Option<Tag>> {
-        self.servers.iter().find(|it| it.0 == *name).map(|it| it.1)
+    /// Whether a server was found to be allowed to read the room.
+    pub fn is_reader(&self, name: &ServerName) -> bool {
+        self.servers.iter().any(|it| it.0 == *name) || self.onlookers.contains(name)
+    }
+
+    /// Whether a server was up to date with the room, or is never synced with.
+    pub fn is_settled_with(&self, name: &ServerName) -> bool {
+        self.servers.iter().any(|it| it.0 == *name && it.1.is_some())
+            || self.onlookers.contains(name)
     }
 }
 
@@ -204,7 +214,10 @@ impl TryFrom<String> for Tag {
     type Error = &'static str;
 
     fn try_from(text: String) -> Result<Self, Self::Error> {
-        base64::decode_array(&text).map(u128::from_le_bytes).map(Self).ok_or("not 16 bytes in base64")
+        base64::decode_array(&text)
+            .map(u128::from_le_bytes)
+            .map(Self)
+            .ok_or("not 16 bytes in base64")
     }
 }
 
@@ -281,8 +294,12 @@ mod tests {
         let same: [fn(&mut Heads); 3] =
             [|it| it.heads.reverse(), |it| it.log.epoch = 1, |it| it.run = Some(1)];
         assert!(same.into_iter().all(|it| tag_after(it) == Tag::of(&answer)));
-        let other: [fn(&mut Heads); 4] =
-            [|it| it.heads.truncate(1), |it| it.log.length = 1, |it| it.waiting = 1, |it| it.followers = 1];
+        let other: [fn(&mut Heads); 4] = [
+            |it| it.heads.truncate(1),
+            |it| it.log.length = 1,
+            |it| it.waiting = 1,
+            |it| it.followers = 1,
+        ];
         assert!(other.into_iter().all(|it| tag_after(it) != Tag::of(&answer)));
     }
 }

@@ -22,7 +22,7 @@ use std::time::Duration;
 
 use roomstate_event::ServerName;
 
-pub use self::contacts::Contacts;
+pub use self::contacts::{Contacts, Progress};
 pub use self::meshes::Meshes;
 pub use self::readers::Readers;
 pub use self::room::RoomSync;
@@ -50,6 +50,15 @@ pub enum Input {
         name: ServerName,
         /// Whether it seems to have events that we lack.
         has_news: bool,
+    },
+    /// The room needs this server's word that it has nothing new.
+    Ask(ServerName),
+    /// The sync with a server has to wait for one of the places that all rooms share, or waits no longer.
+    Queueing {
+        /// The server.
+        name: ServerName,
+        /// Whether it waits now.
+        is_queued: bool,
     },
     /// The room has events that gossip will not bring to the partners.
     HaveNews,
@@ -127,6 +136,8 @@ pub struct Report {
     /// For a replica that has to hand over: an answer whose log has all that the replica held when
     /// we first asked, but for waiting events that we have taken.
     pub goal: Option<Arc<Heads>>,
+    /// The answer that the sync has aimed at.
+    pub answer: Option<Arc<Heads>>,
     /// How long its first answer took.
     pub round_trip: Option<Duration>,
     /// Whether it has brought more events than gossip would have dropped.
@@ -162,6 +173,7 @@ impl Report {
             outcome,
             cursor: request.cursor,
             goal: request.goal.clone(),
+            answer: None,
             round_trip: None,
             was_far_ahead: false,
             is_linked: false,

@@ -21,14 +21,13 @@ use roomstate_store::PartialRooms;
 use tokio::sync::{Semaphore, SemaphorePermit, oneshot, watch};
 use tokio_util::sync::CancellationToken;
 
-pub use self::holds::{idle, idle_if};
 use self::holds::{Hold, Holds};
+pub use self::holds::{idle, idle_if};
 pub(super) use self::open_rooms::{OpenRooms, Urgency};
 use self::phase::{Phase, Unloading};
+use super::commits::{CommitLog, Commits};
 use super::idle_note::Stored;
 use super::live::LastingMemory;
-use super::commits::{CommitLog, Commits};
-use super::live::doubts::Doubts;
 use super::standing::{Standing, Summary};
 use super::{Context, Gaps, LiveRoom, Priority};
 use crate::JobError;
@@ -61,8 +60,6 @@ pub(super) struct Shared {
     holds: Arc<Holds>,
     unloading: Mutex<Option<Unloading>>,
     lasting: Mutex<Lasting>,
-    /// The doubts that the room had at a failure, until it is loaded again.
-    earlier_doubts: Mutex<Option<Doubts>>,
     pub summary: watch::Sender<Summary>,
     /// When the door next has work of its own.
     pub door_due: watch::Sender<Option<Time>>,
@@ -125,7 +122,6 @@ impl RoomHandle {
             resolved: note.as_ref().map_or(0, |it| it.resolved),
             waiting: 0,
             postponed: 0,
-            waiting_removals: 0,
             made_whole: note.as_ref().map_or(0, |it| it.made_whole),
             merges_adopted: 0,
             ancient_round: None,
@@ -154,7 +150,6 @@ impl RoomHandle {
             inbox,
             has_job: Condvar::new(),
             room: Mutex::new(None),
-            earlier_doubts: Mutex::new(None),
             summary,
             templates: Semaphore::new(MAX_TEMPLATES),
             old_state: Semaphore::new(1),

@@ -69,7 +69,11 @@ impl OpenRooms {
     /// Refuses unless another room can open now.
     pub fn require_place(&self, context: &Context, urgency: Urgency) -> Result<(), JobError> {
         let most = if urgency == Urgency::Request { self.most } else { self.most / 4 * 3 };
-        if self.count() < most { self.require_descriptors(context) } else { Err(too_few_descriptors()) }
+        if self.count() < most {
+            self.require_descriptors(context)
+        } else {
+            Err(too_few_descriptors())
+        }
     }
 
     /// Refuses unless a room's files can be made now.
@@ -123,7 +127,9 @@ impl OpenRooms {
 }
 
 fn too_few_descriptors() -> JobError {
-    JobError::overloaded("this server has too few file descriptors to open another room: raise its limit on open files")
+    JobError::overloaded(
+        "this server has too few file descriptors to open another room: raise its limit on open files",
+    )
 }
 
 fn unheld(room: &Weak<Shared>) -> Option<RoomHandle> {

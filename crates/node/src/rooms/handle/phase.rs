@@ -15,10 +15,10 @@ use tokio_util::sync::CancellationToken;
 use super::holds::idle;
 use super::open_rooms::Urgency;
 use super::{RoomHandle, Shared};
-use crate::rooms::commits::CommitLog;
-use crate::rooms::{IdleNote, LiveRoom, Priority, Standing};
 use crate::JobError;
 use crate::keys::RoomKeys;
+use crate::rooms::commits::CommitLog;
+use crate::rooms::{IdleNote, LiveRoom, Priority, Standing};
 
 pub(super) enum Phase {
     /// It is loaded, or about to be, and its tasks run until the token is cancelled.
@@ -202,7 +202,9 @@ impl RoomHandle {
         let newest = context.losses.outstanding_in(room_id).iter().map(|it| it.serial).max();
         let Some(newest) = newest else { return };
         let mut phase = self.0.phase.lock();
-        if matches!(*phase, Phase::Open { .. }) || lasting.lock().recovered.is_none_or(|it| it >= newest) {
+        if matches!(*phase, Phase::Open { .. })
+            || lasting.lock().recovered.is_none_or(|it| it >= newest)
+        {
             return;
         }
         let standing = Standing::after_restart(context, room_id);

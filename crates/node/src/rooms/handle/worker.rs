@@ -65,9 +65,7 @@ fn work_at(handle: &RoomHandle, pace: Pace) -> ControlFlow<()> {
         if !matches!(outcome, Ok(Ok(()))) {
             // The room in memory may now be ahead of the disk, or half updated, so it is read
             // again.
-            if let Some(room) = slot.take() {
-                *shared.earlier_doubts.lock() = Some(room.doubts);
-            }
+            *slot = None;
             *shared.unloading.lock() = None;
             match outcome.ok().and_then(Result::err) {
                 Some(error) if is_loading && lacks_descriptors(shared, &error) => {
@@ -155,7 +153,8 @@ fn run_group(shared: &Shared, room: &mut LiveRoom, first: Job) -> io::Result<()>
     shared.summary.send_if_modified(|old| std::mem::replace(old, summary) != summary);
     shared.door_due.send_if_modified(|due| std::mem::replace(due, room.door.due) != *due);
     let deliveries = std::mem::take(&mut room.deliveries);
-    if shared.commits.send_if_modified(|log| log.extend(room.incarnation(), room.end(), deliveries)) {
+    if shared.commits.send_if_modified(|log| log.extend(room.incarnation(), room.end(), deliveries))
+    {
         shared.note_use();
     }
     replies.into_iter().for_each(|reply| reply());
@@ -226,9 +225,6 @@ fn load(shared: &Shared) -> io::Result<LiveRoom> {
     )?;
     removal_note::skip_stored(&mut room);
     judge_redactions(&mut room);
-    if let Some(earlier) = shared.earlier_doubts.lock().take() {
-        room.doubts.inherit(earlier);
-    }
     Ok(room)
 }
 

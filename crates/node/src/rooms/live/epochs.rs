@@ -32,11 +32,18 @@ struct Epoch {
 
 impl Epochs {
     /// A room that was only unloaded goes on in its `earlier` epoch.
-    pub fn load(room: &mut Room<Database>, context: &Context, earlier: Option<u32>) -> io::Result<Self> {
+    pub fn load(
+        room: &mut Room<Database>,
+        context: &Context,
+        earlier: Option<u32>,
+    ) -> io::Result<Self> {
         let json = room.log_mut().get(TABLE, KEY)?;
         let stored: Vec<Epoch> =
             json.and_then(|json| serde_json::from_slice(&json).ok()).unwrap_or_default();
-        let mut epochs = Self { all: stored.clone(), present: earlier.unwrap_or_else(|| rand::random::<u32>().max(1)) };
+        let mut epochs = Self {
+            all: stored.clone(),
+            present: earlier.unwrap_or_else(|| rand::random::<u32>().max(1)),
+        };
         // Damage may also take a whole copy from the middle of the log.
         let losses = context.losses.outstanding_in(room.room_id());
         if earlier.is_none() && losses.iter().any(|it| it.room_id.is_some()) {

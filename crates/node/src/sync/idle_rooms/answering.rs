@@ -11,7 +11,9 @@ use roomstate_federation::{MatrixError, Signed, now};
 use roomstate_protocol::Time;
 use roomstate_protocol::admission::Sender;
 use roomstate_protocol::budget::Cost;
-use roomstate_protocol::sync::idle_rooms::{Answer, Difference, IdleRoom, List, MAX_CHANGES, Question, Tag, Tagged};
+use roomstate_protocol::sync::idle_rooms::{
+    Answer, Difference, IdleRoom, List, MAX_CHANGES, Question, Tag, Tagged,
+};
 use roomstate_protocol::sync::wire::Heads;
 use tokio::time::timeout;
 
@@ -61,8 +63,10 @@ impl Lists {
         }
         let unvouched = list.rooms().len() - vouched;
         lists.insert(name, Kept { list, unvouched, asked_at: now });
-        while unvouched > 0 && lists.values().map(|it| it.unvouched).sum::<usize>() > MAX_UNVOUCHED {
-            let greediest = lists.iter().max_by_key(|(name, it)| (it.unvouched, *name)).map(|it| it.0.clone());
+        while unvouched > 0 && lists.values().map(|it| it.unvouched).sum::<usize>() > MAX_UNVOUCHED
+        {
+            let greediest =
+                lists.iter().max_by_key(|(name, it)| (it.unvouched, *name)).map(|it| it.0.clone());
             greediest.map(|name| lists.remove(&name));
         }
     }
@@ -92,11 +96,14 @@ pub(in crate::sync) async fn serve(
     if question.add.len() + question.remove.len() > MAX_CHANGES
         || question.add.iter().any(|it| it.0.len() > MAX_ROOM_ID_BYTES)
     {
-        return Err(MatrixError::invalid_param(format!("name at most {MAX_CHANGES} rooms, by valid IDs")));
+        return Err(MatrixError::invalid_param(format!(
+            "name at most {MAX_CHANGES} rooms, by valid IDs"
+        )));
     }
     syncing.context().check_budget(&asker)?;
     // While one question has the list, any other finds it lost.
-    let mut list = syncing.idle_lists.0.lock().remove(&asker.name).map(|it| it.list).unwrap_or_default();
+    let mut list =
+        syncing.idle_lists.0.lock().remove(&asker.name).map(|it| it.list).unwrap_or_default();
     let (host, payer) = (syncing.clone(), asker.clone());
     let look = move || {
         let began = now().time;
@@ -121,16 +128,20 @@ pub(in crate::sync) fn heads_of(
     asker: &ServerName,
     newest: Option<EventId>,
 ) -> Option<Heads> {
-    let note = room.idle_note().filter(|it| it.sync.server(asker).flatten().is_some())?;
+    let note = room.idle_note().filter(|it| it.sync.is_settled_with(asker))?;
     let heads = &noted_answer(syncing, &note.sync, asker)?.heads;
     let has_news = newest.is_some_and(|id| !heads.heads.contains(&id));
     (!has_news).then(|| renewed(syncing, room, heads.clone()))
 }
 
 /// What an idle room would answer, if the asker was found to be allowed to read it.
-fn noted_answer<'a>(syncing: &Syncing, room: &'a IdleRoom, asker: &ServerName) -> Option<&'a Tagged> {
-    room.server(asker)?;
+fn noted_answer<'a>(
+    syncing: &Syncing,
+    room: &'a IdleRoom,
+    asker: &ServerName,
+) -> Option<&'a Tagged> {
     match syncing.context().is_replica(asker) {
+        _ if !room.is_reader(asker) => None,
         true => room.heads_for_replicas.as_deref(),
         false => Some(&room.heads),
     }
@@ -147,7 +158,11 @@ fn look_through(syncing: &Syncing, asker: &ServerName, list: &List) -> Findings 
             (None, Some(_)) | (Some(_), None) => findings.note(room_id, Difference::Changed),
             (Some(room), Some(expected)) => match room.idle_note() {
                 Some(note) => match noted_answer(syncing, &note.sync, asker) {
-                    Some(ours) => findings.compare(room_id, expected, (ours.tag, room.summary().standing.is_serving())),
+                    Some(ours) => findings.compare(
+                        room_id,
+                        expected,
+                        (ours.tag, room.summary().standing.is_serving()),
+                    ),
                     None => findings.note(room_id, Difference::Changed),
                 },
                 None => {
@@ -177,7 +192,8 @@ async fn ask_loaded_rooms(syncing: &Syncing, asker: &Sender, findings: &mut Find
             (room, expected, found)
         }
     };
-    let mut answers = stream::iter(std::mem::take(&mut findings.loaded)).map(ask).buffer_unordered(ROOMS_AT_ONCE);
+    let mut answers =
+        stream::iter(std::mem::take(&mut findings.loaded)).map(ask).buffer_unordered(ROOMS_AT_ONCE);
     let gather = async {
         while let Some((room, expected, found)) = answers.next().await {
             match found {

@@ -55,8 +55,11 @@ enum Round {
 }
 
 /// Hands each room that is unloaded to the tasks of its servers.
-pub(in crate::sync) async fn keep_asking(syncing: Syncing) {
-    let (mut rooms, mut tasks) = (syncing.rooms.unloadings(), JoinSet::new());
+pub(in crate::sync) async fn keep_asking(
+    syncing: Syncing,
+    mut rooms: mpsc::UnboundedReceiver<RoomHandle>,
+) {
+    let mut tasks = JoinSet::new();
     let mut askers = BTreeMap::<ServerName, mpsc::UnboundedSender<Entry>>::new();
     let (places, mut batch) = (Arc::new(Semaphore::new(SERVERS_AT_ONCE)), Vec::new());
     while rooms.recv_many(&mut batch, usize::MAX).await > 0 {
@@ -85,7 +88,8 @@ pub(in crate::sync) async fn keep_asking(syncing: Syncing) {
 fn entries_of(room: RoomHandle) -> Vec<(ServerName, Entry)> {
     let Some(note) = room.idle_note() else { return Vec::new() };
     let consulting = (room.summary().standing == Standing::Consulting).then(Arc::default);
-    let entry = |tag| Entry { room: room.clone(), note: note.clone(), tag, consulting: consulting.clone() };
+    let entry =
+        |tag| Entry { room: room.clone(), note: note.clone(), tag, consulting: consulting.clone() };
     note.sync.servers.iter().map(|(name, tag)| (name.clone(), entry(*tag))).collect()
 }
 
@@ -147,7 +151,8 @@ impl Asker {
         while let Ok(entry) = self.new.try_recv() {
             self.entries.insert(entry.room.room_id().clone(), entry);
         }
-        self.entries.retain(|_, it| it.room.idle_note().is_some_and(|note| Arc::ptr_eq(&note, &it.note)));
+        self.entries
+            .retain(|_, it| it.room.idle_note().is_some_and(|note| Arc::ptr_eq(&note, &it.note)));
     }
 
     /// Asks until the server has the whole list, and has answered for it.
@@ -188,14 +193,18 @@ impl Asker {
         let (asked_at, rooms) = (now().time, self.list.rooms().len() + question.add.len());
         self.began.get_or_insert(asked_at);
         let request = self.syncing.client.post(&self.name, PATH).json(question);
-        let request = request.timeout(TIMERS.sync.sync_request).max_response_bytes((rooms + 1) * ANSWER_BYTES_PER_ROOM);
+        let request = request
+            .timeout(TIMERS.sync.sync_request)
+            .max_response_bytes((rooms + 1) * ANSWER_BYTES_PER_ROOM);
         (asked_at, async { request.send().await?.json().await }.await)
     }
 
     /// Acts on an answer, which says nothing of the rooms that the server has yet to be told.
     fn take(&mut self, answer: &Answer, asked_at: Time) {
         let (list, hearings) = (&self.list, &self.syncing.context().hearings);
-        for (room_id, entry) in self.entries.iter_mut().filter(|(id, it)| list.get(id) == Some(it.tag)) {
+        for (room_id, entry) in
+            self.entries.iter_mut().filter(|(id, it)| list.get(id) == Some(it.tag))
+        {
             let reply = match answer.rooms.get(room_id) {
                 None if entry.tag.is_some() => Reply::NothingNew,
                 None => Reply::NotHeld,

@@ -1,17 +1,18 @@
 //! Finding out whether a room's sync has anything left to do, and what it needs while the room is unloaded.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use roomstate_event::ServerName;
 use roomstate_federation::HostPort;
+use roomstate_protocol::sync::Progress;
 use roomstate_protocol::sync::idle_rooms::{IdleRoom, MAX_SERVERS, Tag, Tagged};
-use roomstate_protocol::sync::{Progress, wire::SHARED_CONTACTS};
+use roomstate_protocol::sync::wire::{Heads, SHARED_CONTACTS};
 
 use crate::rooms::{Claim, IdleNote, join_contacts, role_as_source};
+use crate::sync::Syncing;
 use crate::sync::heads::heads_for;
 use crate::sync::log::Reader;
 use crate::sync::room::newest_loss;
-use crate::sync::Syncing;
 use crate::{JobError, LiveRoom, RoomHandle};
 
 /// The room's note, unless it has to stay loaded.
@@ -25,56 +26,71 @@ pub(in crate::sync) fn describe(
     if !room.is_whole()
         || room.require_serving().is_err()
         || !sync.has_recovered(recovered)
+        || room.redacted().len() > 0
         || Claim::of(room, 0)?.waiting > 0
     {
         return Ok(None);
     }
-    let contacts = sync.machine.lock().contacts().progress();
-    let Some(servers) = servers_to_ask(room, contacts)? else { return Ok(None) };
     let mut answer = |is_replica| {
         let reader = Reader { room, name: "", is_replica, removed_by: None };
         heads_for(syncing, reader, sync.residents(SHARED_CONTACTS)).map(Tagged::from)
     };
     let has_replicas = !context.settings.replica_names().is_empty();
     let heads_for_replicas = has_replicas.then(|| answer(true)).transpose()?.map(Box::new);
-    let heads = answer(false)?;
-    if heads.heads.has_more_heads || heads.heads.amid_backlog {
+    let (heads, (servers, onlookers)) = (answer(false)?, Default::default());
+    let mut idle = IdleRoom { heads, heads_for_replicas, servers, onlookers };
+    let contacts = sync.machine.lock().contacts().progress();
+    if idle.heads.heads.has_more_heads
+        || idle.heads.heads.amid_backlog
+        || !list_servers(room, contacts, &mut idle)?
+    {
         return Ok(None);
     }
-    let sync = IdleRoom { heads, heads_for_replicas, servers };
-    Ok(Some(IdleNote { resolved: room.len(), made_whole: room.made_whole(0).len(), recovered, sync }))
+    Ok(Some(IdleNote {
+        resolved: room.len(),
+        made_whole: room.made_whole(0).len(),
+        recovered,
+        sync: idle,
+    }))
 }
 
-/// All servers that a loaded room would ask sooner or later, unless one has to be synced with first.
-fn servers_to_ask(
+/// Lists all servers that a loaded room would ask sooner or later. False if one has to be synced with first.
+fn list_servers(
     room: &mut LiveRoom,
     contacts: Vec<(ServerName, Progress)>,
-) -> Result<Option<Vec<(ServerName, Option<Tag>)>>, JobError> {
-    let (context, state, heads) = (room.context.clone(), room.present().state()?, room.heads());
-    let mut others = BTreeSet::from_iter(join_contacts(room).map(|it| it.0.clone()));
+    idle: &mut IdleRoom,
+) -> Result<bool, JobError> {
+    let (context, state) = (room.context.clone(), room.present().state()?);
+    let own_name = &context.settings.name;
+    let has_user = room.has_joined_member(state, own_name);
     // A server that only holds a room need not tell anybody of its copy.
-    if room.has_joined_member(state, &context.settings.name) {
-        others.extend(room.joined_servers(state));
+    let joined = if has_user { room.joined_servers(state) } else { Vec::new() };
+    let names = join_contacts(room).map(|it| it.0.clone()).chain(joined);
+    let names = names.filter(|name| name != own_name && HostPort::parse(name).is_some());
+    let all = BTreeMap::from_iter(names.map(|name| (name, Progress::Silent)).chain(contacts));
+    if all.len() > MAX_SERVERS {
+        return Ok(false);
     }
-    others.retain(|name| *name != context.settings.name && HostPort::parse(name).is_some());
-    contacts.iter().for_each(|(name, _)| _ = others.remove(name));
-    if others.len() + contacts.len() > MAX_SERVERS {
-        return Ok(None);
-    }
-    let mut servers = Vec::new();
-    for (name, progress) in contacts.into_iter().chain(others.into_iter().map(|it| (it, Progress::Silent))) {
-        let tag = match progress {
-            // It may need us to offer it what it lacks.
-            Progress::UpToDate(theirs) if heads.iter().all(|id| theirs.heads.heads.contains(id)) => Some(theirs.tag),
-            Progress::UpToDate(_) | Progress::Unfinished => return Ok(None),
-            Progress::Silent => None,
-        };
-        // One that may not read the room must not be told of it, so only a loaded room can ask it.
-        if room.present().require_full_access(&name).is_ok() {
-            servers.push((name, tag));
-        } else if !role_as_source(room, &name)?.is_stranger() {
-            return Ok(None);
+    // Only an event can end such a refusal, and that loads the room.
+    let is_refusal_final =
+        !has_user && (idle.heads_for_replicas.is_some() || room.present().has_had_user(own_name));
+    for (name, progress) in all {
+        let is_in =
+            |theirs: &Heads| idle.heads.heads.heads.iter().all(|id| theirs.heads.contains(id));
+        let may_read = room.present().require_full_access(&name).is_ok();
+        let is_asked = !role_as_source(room, &name)?.is_stranger()
+            && !(progress == Progress::Refused && is_refusal_final);
+        match progress {
+            _ if !is_asked => idle.onlookers.extend(may_read.then_some(name)),
+            // One that may not read the room must not be told of it.
+            _ if !may_read => return Ok(false),
+            // One that lacks some of our events may need us to offer them.
+            Progress::UpToDate(theirs) if is_in(&theirs) => {
+                idle.servers.push((name, Some(Tag::of(&theirs))))
+            }
+            Progress::Silent => idle.servers.push((name, None)),
+            _ => return Ok(false),
         }
     }
-    Ok(Some(servers))
+    Ok(true)
 }
