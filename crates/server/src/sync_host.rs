@@ -62,6 +62,10 @@ impl Host for SyncHost {
         roomstate_matrix::follower_names(room)
     }
 
+    fn is_follower(&self, room: &RoomHandle, name: &ServerName) -> bool {
+        self.0.upgrade().is_some_and(|server| server.matrix.is_follower(room, name))
+    }
+
     fn extremities_of_follower(
         &self,
         room: &RoomHandle,

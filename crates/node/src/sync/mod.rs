@@ -110,6 +110,9 @@ pub trait Host: Send + Sync + 'static {
     /// Those servers.
     fn followers(&self, room: &mut LiveRoom) -> Result<Vec<ServerName>, JobError>;
 
+    /// Whether a server is one of them.
+    fn is_follower(&self, room: &RoomHandle, name: &ServerName) -> bool;
+
     /// The forward extremities of one of them, and whether those are all. `user` is ours, and joined.
     fn extremities_of_follower(
         &self,

@@ -65,6 +65,11 @@ pub(super) async fn sync_with(syncing: &Syncing, sync: &RoomSync, request: &Requ
         let note = move |room: &mut LiveRoom| room.note_gap(&name, ids);
         let _ = sync.room.run_admitted(Priority::Live, note).await;
     }
+    // How a server that speaks only Matrix, or its proxy, refuses our endpoints means nothing.
+    let has_answered = matches!(reply, Some(Reply::NothingNew | Reply::Inconclusive));
+    if !has_answered && syncing.host().is_follower(&sync.room, &request.name) {
+        return report;
+    }
     syncing.context().hearings.with(sync.room.room_id(), |hearing| {
         hearing.note(&request.name, reply.unwrap_or(Reply::Silence), asked_at);
         for Heard { server, age_ms } in passed_on {
