@@ -22,6 +22,7 @@ const MAY_BE_ZERO: &[&str] = &[
     "threads",
     "witnesses.threshold",
     "limits.connections_per_address",
+    "limits.rooms_kept_loaded",
     "limits.requests_per_address",
     "limits.rooms",
     "limits.gossip_rooms",
