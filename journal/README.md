@@ -99,6 +99,8 @@ Both sides of a trade-off were built and measured for [the store](store.md), [st
 - [asking-strangers.md](asking-strangers.md): why a room asks only servers that it knows to belong.
 - [charging-every-request.md](charging-every-request.md): a budget that no handler can forget, and how it was turned against honest servers.
 - [present-state.md](present-state.md): why no fork or flood undoes a ban.
+- [renewing-bans.md](renewing-bans.md): why whoever removes a moderator sends its bans again, and why merging first could not work.
+- [expired-keys.md](expired-keys.md): dropping events under expired keys without splitting a room, and retries under a lost key.
 - [hostile-server.md](hostile-server.md): an attacker that draws its moves from a seed, and what it found.
 - [second-attack.md](second-attack.md): what an attacker found by hand after that, and why a heal no longer refuses events.
 
@@ -114,6 +116,7 @@ These are in the order in which they happened.
 - [collapse-with-attackers.md](collapse-with-attackers.md): how the full storm collapsed once it had attackers.
 - [full-size.md](full-size.md): 4,000 simulated servers in one process, and three more collapses that they showed.
 - [merges-beside-the-room.md](merges-beside-the-room.md): moving large merges to another thread, and why that was not enough.
+- [merge-budget.md](merge-budget.md): one queue for far events, and why a server still leaves some out of its parents.
 - [heal-in-slices.md](heal-in-slices.md): what ended the collapse, and the seconds in which every resident stood still.
 
 ## Synapse and real rooms

@@ -85,7 +85,8 @@ async fn keep_greeting(matrix: Matrix, room: RoomHandle) {
             Some(next_try) => drop(timeout(next_try.since(now().time), news).await),
             None => idle(news).await,
         }
-        sleep(*TIMERS.matrix.greeting_retry.start()).await;
+        let pauses = if unmet.is_some() { &TIMERS.matrix.greeting_retry } else { &TIMERS.retry };
+        sleep(*pauses.start()).await;
         while commits.try_next().is_some() {}
     }
 }

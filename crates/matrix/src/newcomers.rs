@@ -70,9 +70,15 @@ pub(super) async fn keep_meeting(matrix: Matrix, room: RoomHandle) {
         };
         let planned = room.run_admitted(Priority::Feed, plan).await;
         let (round, next_round) = planned.inspect(|_| new.clear()).unwrap_or_default();
+        // The pause keeps the room loaded, so without newcomers it only spares a busy room some jobs.
+        let pause = if next_round.is_some() {
+            TIMERS.matrix.newcomers_round
+        } else {
+            *TIMERS.retry.start()
+        };
         let work = async {
             meet(&matrix, &room, round).await;
-            sleep(TIMERS.matrix.newcomers_round).await;
+            sleep(pause).await;
         };
         // The room soon forgets who has delivered what, so we listen all the while.
         tokio::select! {

@@ -766,9 +766,10 @@ fn a_room_beside_a_matrix_server_is_caught_up_only_with_all_that_this_builds_on(
     let (home, node) = (Homeserver::new(), Node::new().started());
     let mut sketch = home.join_new_room(&node);
     let join = sketch.take_unsent();
-    let unsent = home.write_messages(&mut sketch, 3, 0);
     home.push(&node, &join);
     wait_for(&node, &join[0]);
+    home.push(&node, &home.write_messages(&mut sketch, 1, 0));
+    let unsent = home.write_messages(&mut sketch, 3, 0);
     let present = || node.get(&room_path(join[0].room_id(), "state")).json;
     assert_eq!(present()["caught_up"], false);
 

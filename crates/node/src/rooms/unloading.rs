@@ -14,9 +14,12 @@ use crate::JobError;
 /// A thousand rooms must not be a thousand threads.
 const ROOMS_AT_ONCE: usize = 32;
 /// With more open rooms than this, one is idle after a part of the usual time.
-const CROWDED: usize = 200;
+const CROWDED: usize = 128;
 /// That part. The open rooms are also looked through so often in the usual time.
-const HASTE: u32 = 20;
+const HASTE: u32 = 40;
+/// With twice as many open rooms, only one more is loaded in this time, so that unloading keeps up. The
+/// allocator would keep the memory of a peak for good.
+const CROWDED_PAUSE: Duration = Duration::from_millis(2);
 
 /// Loads the rooms that are due: after a start, after a loss, and when another server has news.
 pub async fn keep_loading(rooms: Rooms) {
@@ -40,6 +43,9 @@ pub async fn keep_loading(rooms: Rooms) {
             let room = room.held();
             room.open();
             loading.spawn(async move { drop(room.load().await) });
+            if open_rooms.count() > 2 * CROWDED {
+                sleep(CROWDED_PAUSE).await;
+            }
         }
         tokio::select! {
             biased;
@@ -74,10 +80,14 @@ where
         };
         let unload = async |room: RoomHandle| {
             let summary = room.summary();
-            // A large room takes too long to load.
+            // A large room takes too long to load, and the budgets for far merges are in memory alone.
             let may_be_idle =
                 summary.loaded && summary.standing.is_serving() && !summary.is_large();
-            if may_be_idle && summary.waiting == 0 && room.unused_for() >= Some(patience) {
+            if may_be_idle
+                && summary.waiting == 0
+                && summary.turns_taken == 0
+                && room.unused_for() >= Some(patience)
+            {
                 let (describe, handle) = (describe.clone(), room.clone());
                 room.unload(move |room| describe(&handle, room)).await;
             }

@@ -1,4 +1,4 @@
-//! The parents of join templates.
+//! The parents of join templates (rules 19 to 21).
 //!
 //! A newcomer needs its contact and several witnesses to hold the parents of its join. Among a
 //! thousand residents, the newest events are still on their way to some of those. So a template is
@@ -103,7 +103,7 @@ impl Parents {
         }
         self.choose_shared(now.time, room);
         if self.must_merge(now.time, room, joiner, Duration::ZERO) {
-            return self.for_due_merge(now.time, room);
+            return self.for_merge(now.time, room);
         }
         let shared = self.extend(room, MAX_PREV_EVENTS, Far::None);
         self.deal_out(now.time, room, &shared).unwrap_or(shared)

@@ -20,6 +20,8 @@ use crate::{RoomHandle, Standing};
 
 /// How many servers are asked at once.
 const SERVERS_AT_ONCE: usize = 256;
+/// With more servers than this, rounds get longer. Connections are kept to about so many.
+const SERVERS_AT_FULL_PACE: usize = 100;
 /// An answer has at most a room ID and a word for each room.
 const ANSWER_BYTES_PER_ROOM: usize = 2048;
 
@@ -37,6 +39,7 @@ struct Entry {
 struct Asker {
     syncing: Syncing,
     name: ServerName,
+    /// All askers share these.
     places: Arc<Semaphore>,
     new: mpsc::UnboundedReceiver<Entry>,
     entries: BTreeMap<RoomId, Entry>,
@@ -133,7 +136,10 @@ impl Asker {
 
     /// A long pause ends early when a room turns out to have synced with the server.
     async fn rest(&mut self, pause: Duration) {
-        let least = pause.min(TIMERS.sync.idle_round);
+        let slowdown = Arc::strong_count(&self.places).div_ceil(SERVERS_AT_FULL_PACE) as u32;
+        let is_consulting = self.entries.values().any(|it| it.consulting.is_some());
+        let slowdown = if is_consulting { 1 } else { slowdown };
+        let (least, pause) = (pause.min(TIMERS.sync.idle_round) * slowdown, pause * slowdown);
         sleep(least).await;
         let resident = async {
             while let Some(entry) = self.new.recv().await {
