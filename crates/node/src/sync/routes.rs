@@ -271,10 +271,15 @@ async fn serve_gossip(
     Path(room_id): Path<RoomId>,
     request: Signed,
 ) -> Result<Response, MatrixError> {
-    let room = syncing.held(&room_id, &request.origin)?;
+    let room = syncing.held(&room_id, &request.origin)?.unheld();
+    let no_mesh = || MatrixError::not_found("no mesh for this room");
+    // Each load dials the partners, so two residents would load the room for each other in turn.
+    if room.is_idle() {
+        return Err(no_mesh());
+    }
     let mesh = syncing.room(&room).mesh().map(|mesh| (mesh.permit(&request.origin), mesh));
     read(&room, &request, Priority::Live, |it| it.room.present().require_gossip_access(it.name))
         .await?;
-    let (permit, mesh) = mesh.ok_or(MatrixError::not_found("no mesh for this room"))?;
+    let (permit, mesh) = mesh.ok_or_else(no_mesh)?;
     Ok(mesh.accept(permit, request.upgrade))
 }

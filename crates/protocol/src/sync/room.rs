@@ -249,8 +249,19 @@ impl RoomSync {
         longest.min(self.timers.replicas.consult_residents * MOST_QUEUEING)
     }
 
+    /// A room that has just been loaded may have none yet, and then tells some other contacts.
     fn tell_partners(&mut self) {
-        self.contacts.0.values_mut().for_each(|it| it.is_urgent |= it.is_partner());
+        let has_partner = self.contacts.0.values().any(Contact::is_partner);
+        let is_told = |it: &&mut Contact| match has_partner {
+            true => it.is_partner(),
+            false => it.is_sharing() || it.is_syncing && it.outcome.is_none() && !it.is_guess,
+        };
+        self.contacts
+            .0
+            .values_mut()
+            .filter(is_told)
+            .take(PARTNERS)
+            .for_each(|it| it.is_urgent = true);
     }
 
     /// Whether only the room's other servers can tell that it has caught up.
