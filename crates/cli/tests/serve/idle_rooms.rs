@@ -99,6 +99,8 @@ fn a_start_loads_no_idle_room_and_each_has_its_keys_and_tokens() {
     node.wait_until_ready();
     assert_eq!((jobs(&node), events(&node, &room_id)), (0, events(&notary, &room_id)));
 
+    assert_eq!(node.get("/_roomstate/v1/rooms").json["rooms"][0]["caught_up"], true);
+
     // Its own key is certified by a document in the room's file.
     notary.kill();
     let sent = say(&node, &room_id);

@@ -69,7 +69,8 @@ impl Hearings {
         self.entry(room_id, |it| it.read_at = None);
     }
 
-    pub(crate) fn awaits_witnesses(&self, room_id: &RoomId) -> bool {
+    /// Whether too few of the witnesses that held a room have answered since the start.
+    pub fn awaits_witnesses(&self, room_id: &RoomId) -> bool {
         self.entry(room_id, |it| it.awaits_witnesses)
     }
 

@@ -5,7 +5,8 @@
 
 use std::collections::HashMap;
 
-use roomstate_event::RoomId;
+use roomstate_event::{RoomId, ServerName};
+use roomstate_protocol::hearing::Facts;
 use roomstate_protocol::sync::idle_rooms::IdleRoom;
 use roomstate_store::FileStamp;
 use serde::{Deserialize, Serialize};
@@ -34,15 +35,30 @@ pub(crate) struct IdleNote {
     pub sync: IdleRoom,
 }
 
+/// A stored note.
+#[derive(Serialize, Deserialize)]
+struct Row<Note> {
+    stamp: FileStamp,
+    /// Those of the settings, which the facts depend on.
+    witnesses: Vec<ServerName>,
+    facts: Facts,
+    note: Note,
+    keys: Vec<String>,
+}
+
 impl IdleNote {
-    /// The notes that still hold. It blocks.
+    /// The notes that still hold. What their rooms' states say goes to the hearings. It blocks.
     pub(super) fn read_all(context: &Context) -> Result<HashMap<RoomId, Stored>, JobError> {
         let mut notes = HashMap::new();
         let read = |room_id: &[u8], json: &[u8]| {
             let room_id = RoomId::from(&*String::from_utf8_lossy(room_id));
-            if let Ok((stamp, note, keys)) = serde_json::from_slice(json)
+            if let Ok(Row::<Self> { stamp, witnesses, facts, note, keys }) =
+                serde_json::from_slice(json)
+                && witnesses == context.settings.witnesses.servers
+                && context.settings.replica_names().is_empty()
                 && FileStamp::of(&context.folder.room_file(&room_id)) == Some(stamp)
             {
+                context.hearings.update(&room_id, facts, note.resolved);
                 notes.insert(room_id, (note, keys));
             }
         };
@@ -52,10 +68,12 @@ impl IdleNote {
 
     /// Stores the note of a room whose file has just been closed. That is durable with the next
     /// transaction. A replica stores none: it has to hear the others in every room at each start.
-    pub(super) fn store(&self, context: &Context, room_id: &RoomId, keys: &[String]) {
+    pub(super) fn store(&self, context: &Context, room_id: &RoomId, keys: Vec<String>) {
         if self.sync.heads_for_replicas.is_none()
             && let Some(stamp) = FileStamp::of(&context.folder.room_file(room_id))
-            && let Ok(json) = serde_json::to_vec(&(stamp, self, keys))
+            && let facts = context.hearings.with(room_id, |it| it.facts.clone())
+            && let witnesses = context.settings.witnesses.servers.clone()
+            && let Ok(json) = serde_json::to_vec(&Row { stamp, witnesses, facts, note: self, keys })
             && json.len() <= MAX_BYTES
         {
             context.records.put_soon(TABLE, room_id.as_bytes(), &json);

@@ -18,13 +18,13 @@ mod levels;
 mod live;
 pub mod member_erasures;
 mod membership;
+mod noting_residents;
 mod own_events;
 mod own_place;
 mod preload;
 mod present;
 
 mod redactions;
-mod removal_note;
 mod resuming;
 mod scrubbing;
 mod slots;
@@ -70,6 +70,7 @@ pub(crate) use self::live::door::{
 };
 pub(crate) use self::live::untaken::MAX_NAMED;
 pub use self::membership::{membership_in, membership_of};
+pub(crate) use self::noting_residents::{is_resident, note_resident, renew_residents};
 pub(crate) use self::own_events::{excuse_own_events, was_stored_here};
 pub(crate) use self::own_place::{
     has_had_user, has_lost_its_place, is_out, require_no_waiting_removal,
@@ -82,7 +83,6 @@ pub use self::unloading::keep_loading;
 pub(crate) use self::unloading::keep_unloading;
 
 pub(crate) use self::redactions::{precede_first_loss, reach_now, reach_under};
-pub(crate) use self::removal_note::RemovalNote;
 pub use self::resuming::keep_resuming;
 pub use self::scrubbing::{keep_removing_damaged_copies, keep_scrubbing};
 pub use self::standing::{Standing, Summary};
@@ -270,11 +270,7 @@ impl Rooms {
     /// Like [`add`](Self::add), for a room whose create event the operator has posted. After a loss
     /// that may be an old export, which has to catch up as a backup does.
     pub fn add_posted(&self, create: Pdu, standing: Standing) -> Result<(), JobError> {
-        let _posting = self.context.posting.lock();
         let (most_rooms, loss) = (self.context.settings.limits.rooms, self.context.loss_of_rooms());
-        if loss.is_none() && standing == Standing::Behind {
-            self.context.room_files.note_early(&create.room_id().into())?;
-        }
         let standing = if loss.is_some() { Standing::Behind } else { standing };
         self.keep(self.add_within(most_rooms, create, standing, true, loss)?.room_id())
     }

@@ -7,7 +7,6 @@ use roomstate_protocol::sync::wire::{Heads, MAX_HEADS};
 
 use super::log::{self, Reader};
 use super::{Syncing, hearing};
-use crate::rooms::RemovalNote;
 use crate::{JobError, LiveRoom, RoomHandle};
 
 /// The answer for a reader, which names some `contacts` to it.
@@ -40,7 +39,7 @@ pub(super) fn heads_for(
     }
     let (posted_waiting, waiting) = (room.posted_waiting()?, log::waiting_digest(room)?);
     let (heard, run) = (hearing::to_pass_on(&room.context, room.room_id()), Some(syncing.runs.own));
-    Ok(with_wholeness(room, Heads { heard, run, posted_waiting, waiting, ..heads }))
+    with_wholeness(room, Heads { heard, run, posted_waiting, waiting, ..heads })
 }
 
 /// Renews those parts of an answer that can change while the room is idle.
@@ -54,10 +53,10 @@ pub(super) fn renewed(syncing: &Syncing, room: &RoomHandle, heads: Heads) -> Hea
 }
 
 /// Adds what a replica has to know of the room's wholeness and losses here.
-fn with_wholeness(room: &LiveRoom, heads: Heads) -> Heads {
+fn with_wholeness(room: &mut LiveRoom, heads: Heads) -> Result<Heads, JobError> {
     let (losses, room_id) = (&room.context.losses, room.room_id());
     let is_whole = room.is_whole() && losses.outstanding_in(room_id).is_empty();
     let has_lost = !is_whole && !heads.caught_up && losses.may_lack_some_of(room_id);
-    let awaited_removals = if has_lost { RemovalNote::awaited_in(room) } else { Vec::new() };
-    Heads { is_whole, has_lost, awaited_removals, ..heads }
+    let residents = if has_lost { Some(room.known_residents()?.clone()) } else { None };
+    Ok(Heads { is_whole, has_lost, residents, ..heads })
 }

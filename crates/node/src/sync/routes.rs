@@ -20,6 +20,7 @@ use super::heads::heads_for;
 use super::log::Reader;
 use super::{Syncing, TIMERS, idle_rooms, offer, redactions};
 use crate::errors::{HAS_LOST, WANTS_OFFER, blocking};
+use crate::rooms::note_resident;
 use crate::{JobError, LiveRoom, Priority, RoomHandle};
 
 /// A chunk ends with the event that takes its events' bodies past this size.
@@ -139,12 +140,16 @@ async fn serve_heads(
     }
     let contacts = sync.residents(SHARED_CONTACTS);
     let wants_offers = has_lost && room.is_whole() && !room.summary().standing.is_serving();
+    let asker = request.origin.clone();
     let describe = move |reader: Reader| {
         match (as_removed, wants_offers) {
             (true, _) => {}
             // Only a refusal makes it offer its join, so a world-readable room refuses it too.
             (false, true) => reader.room.present().require_gossip_access(reader.name)?,
             (false, false) => reader.room.present().require_full_access(reader.name)?,
+        }
+        if reader.removed_by.is_none() {
+            note_resident(reader.room, &asker)?;
         }
         let newest = newest.filter(|_| reader.removed_by.is_none());
         let has_news = newest.map(|id| reader.room.position(&id).is_none());
@@ -256,7 +261,16 @@ async fn serve_packed(
     };
     let place = places.map(|places| places.try_acquire()).transpose();
     let _place = place.map_err(|_| JobError::overloaded("too many transfers"))?;
-    let copy = move |mut reader: Reader| reader.events(&ids, FULL_CHUNK_BYTES);
+    let copy = move |mut reader: Reader| {
+        // A room that is catching up hands over only to those that may be waiting for it.
+        if let Err(gated) = reader.room.require_redactions()
+            && !reader.is_replica
+            && !reader.room.known_residents()?.names.iter().any(|it| *it == *reader.name)
+        {
+            return Err(gated);
+        }
+        reader.events(&ids, FULL_CHUNK_BYTES)
+    };
     let events = read(&room, &request, priority, copy).await?;
     let pack = move || {
         let mut packer = Packer::default();

@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use roomstate_event::ServerName;
+use serde::{Deserialize, Serialize};
 
 use crate::{Time, Timers};
 
@@ -25,7 +26,7 @@ pub struct Hearing {
 }
 
 /// What a room's own state says.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Facts {
     /// Whether it gives a present at all, which it does not while a loss is open.
     pub is_serving: bool,
@@ -42,7 +43,7 @@ pub struct Facts {
 }
 
 /// What another server is to us in a room.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Relation {
     /// It is one of our replicas.
     pub is_replica: bool,

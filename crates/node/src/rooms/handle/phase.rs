@@ -227,7 +227,7 @@ impl RoomHandle {
         drop(phase);
         let memory = room.close();
         self.0.lasting.lock().memory = Some(memory);
-        note.store(&self.0.context, self.room_id(), &keys);
+        note.store(&self.0.context, self.room_id(), keys);
         self.0.open_rooms.tell_of_unloading(self);
         tracing::debug!(room = self.room_id().as_str(), "unloaded");
     }
