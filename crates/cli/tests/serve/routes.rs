@@ -142,6 +142,7 @@ fn requests(subject: &Subject, key: &SigningKey) -> Vec<(String, Method, Audienc
         ("/_roomstate/v1", "records/pinned", Post(json!(null)), Others),
         ("/_roomstate/v1", "records/changed", Post(json!({})), Others),
         ("/_roomstate/v1", "rooms", get(""), Others),
+        ("/_roomstate/v1", "idle_rooms", Post(json!({"list": "A".repeat(22)})), Others),
         ("/_roomstate/v1", "copies", get(""), Others),
         ("/_roomstate/v1", "copies", PostBytes(event.to_string().into()), Others),
     ];

@@ -78,10 +78,10 @@ fn list_servers(
         let is_in =
             |theirs: &Heads| idle.heads.heads.heads.iter().all(|id| theirs.heads.contains(id));
         let may_read = room.present().require_full_access(&name).is_ok();
-        let is_asked = !role_as_source(room, &name)?.is_stranger()
-            && !(progress == Progress::Refused && is_refusal_final);
+        let is_left_alone = role_as_source(room, &name)?.is_stranger()
+            || progress == Progress::Refused && is_refusal_final;
         match progress {
-            _ if !is_asked => idle.onlookers.extend(may_read.then_some(name)),
+            _ if is_left_alone => idle.onlookers.extend(may_read.then_some(name)),
             // One that may not read the room must not be told of it.
             _ if !may_read => return Ok(false),
             // One that lacks some of our events may need us to offer them.

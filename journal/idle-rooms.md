@@ -1,0 +1,69 @@
+# Idle rooms are unloaded, and compared in one exchange
+
+**Problem.** Every room stayed in memory, with 21 tasks and up to four file descriptors. 6,000 tiny rooms took 2.3 GiB and 10 to 14 s to start.
+At 6,658 the server ran out of descriptors, exited, and never started again. Each room compared with its partners by itself, so rounds were
+stretched with the number of rooms, and a message after a restart took up to 22 s.
+
+**Decision.** A room's handle stays, and only its memory, files and tasks go. One request to each remote server covers all unloaded rooms.
+
+All figures below are from a development build, with data in memory, on 32 cores at a load of 90 to 140.
+
+## The cheap things
+
+300 rooms, created on one server and joined by another (one run each, at `3609784` in a release build and at `640fd36`):
+
+| Growth of memory | Before | After | Changes that apply |
+|---|---|---|---|
+| The creator | 148 MiB | 125 MiB | SQLite's cache no longer takes 20 pages at once |
+| The joiner | 311 MiB | 139 MiB | That, and a join's stages are freed when they end, and no join listens to all rooms |
+
+SQLite's own switch for that preallocation needs unsafe code or a compiler flag, which a crate that depends on ours would not inherit. So the
+cache is emptied and sized after the first read. Its 48 KB of lookaside memory stay, which matters little once few rooms are open.
+
+## Unloading
+
+Three designs were weighed, and only the third was built.
+
+1. **Drop the whole handle.** Least memory, but a request can hold the old handle while a new one opens the same file.
+2. **Keep the tasks, and close only the file.** No task changes, but every task begins by running a job, so a start would load every room.
+3. **Keep the handle.** Its one worker loads and closes the file, so no room is open twice, and a job during a closing simply runs after it.
+
+What is left is to know that a room has nothing to do. "No job for ten seconds" is wrong, since retries pause for minutes. So the default is the
+safe one: every task and every handle that is given out holds the room. A task lets go only inside `idle`, and takes hold again in its waker,
+before it is polled. The worker unloads only if no hold has been taken since it looked. A task that somebody forgets costs memory, and no event.
+
+A start trusts a note of each idle room for as long as the room's file has the same size, time and count of commits. Deleting the note before each
+write would have cost an fsync at every load. An unloaded room takes 6 KB, and a loaded one 370 KB.
+
+Servers with at most 64 rooms unload nothing. A loaded room has a gossip mesh and compares every 1.5 s, and they can afford that.
+
+## The exchange
+
+A digest of all shared rooms, or a tree of them, does not work: two servers' sets of idle rooms differ, and so do their rejected events.
+A feed of changes would have had to decide who may read each changed room. So the asker names the rooms, each with a hash of the last answer
+that it was up to date with, and the question is "would you still say that?". A yes then means just what an ordinary comparison would have meant.
+The other side remembers the list, and a digest of the list in each request replaces sessions and serial numbers.
+
+## Results
+
+| | Before | After |
+|---|---|---|
+| 10,000 rooms, killed straight after making them: ready | did not start | 1.5 s and 1.3 s |
+| Memory a minute later, with 46 MiB of the program's pages | | 310 MiB, then 188 MiB (see below) |
+| Descriptors, and share of a core | | 17, and 0.1% |
+| The slowest of 60 messages, just after a restart, among 1,000 shared rooms | 22 s | 0.4 s |
+
+## What went wrong
+
+- **Two residents loaded a room for each other in turn**, for ever, in three tests of four. Answering `heads` from the note had been foreseen.
+  But each load also dials the partners for gossip, and that request loaded the room. An idle room now says that it has no mesh.
+- **The first run took 310 MiB**, although 10,000 unloaded rooms take 63. glibc keeps the memory of a peak, and 440 rooms had been loaded at the kill.
+  Two tasks held each room for 2 to 6 s by pauses that were only meant to spare busy rooms. Shorter pauses, earlier unloading in a crowd and
+  paced loading gave 188 MiB together. They were not measured one by one.
+- **A room's keys are in its file**, and about twenty callers read them before any job. The first patch loaded the room in the intake alone.
+  A send would still have needed the notary again. The note now has the key documents, which are read at their first use.
+
+## Not done
+
+A room with a server that speaks only Matrix stays loaded, since each follower has a task and has to be asked room by room.
+A member of many rooms still has one stream and one question for each.
