@@ -51,7 +51,7 @@ The other side remembers the list, and a digest of the list in each request repl
 | 10,000 rooms, killed straight after making them: ready | did not start | 1.5 s and 1.3 s |
 | Memory a minute later, with 46 MiB of the program's pages | | 310 MiB, then 188 MiB (see below) |
 | Descriptors, and share of a core | | 17, and 0.1% |
-| The slowest of 60 messages, just after a restart, among 1,000 shared rooms | 22 s | 0.4 s |
+| The slowest of 60 messages, just after a restart, among 1,000 shared rooms | 22 s | 0.4 s and 0.8 s, looking every 0.3 s |
 
 ## What went wrong
 

@@ -151,8 +151,8 @@ impl RoomHandle {
                 shared.note_use();
                 return Ok(());
             };
-            shared.keys.save(room.log_mut())?;
-            let keys = RoomKeys::saved_in(room.log_mut())?;
+            let file = room.log_mut();
+            let keys = shared.keys.save(file).and_then(|()| RoomKeys::saved_in(file))?;
             *shared.unloading.lock() = Some(Unloading { note, keys, calm });
             Ok(())
         };
