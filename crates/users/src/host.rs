@@ -1,0 +1,71 @@
+//! What this crate needs from the server around it.
+
+use futures::future::BoxFuture;
+use roomstate_event::{EventId, RoomId, ServerName};
+use roomstate_matrix::Invite;
+use roomstate_node::{JobError, RoomHandle};
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+use utoipa::ToSchema;
+
+/// The server fills this in, so that users get the answers that the operator gets.
+pub trait Host: Send + Sync + 'static {
+    /// A room, or why it cannot be asked.
+    fn room(&self, room_id: &RoomId) -> Result<RoomHandle, JobError>;
+
+    /// Refuses while the server may lack whole rooms.
+    fn require_room_list(&self) -> Result<(), JobError>;
+
+    /// A room's current state.
+    fn present(&self, room_id: RoomId) -> BoxFuture<'static, Result<Present, JobError>>;
+
+    /// The open invites from other servers.
+    fn invites(&self) -> BoxFuture<'static, Vec<Invite>>;
+
+    /// Changes whenever an invite from another server has come or gone.
+    fn watch_invites(&self) -> watch::Receiver<()>;
+
+    /// Whether a join of the room has begun, and this server is not its resident yet.
+    fn is_joining(&self, room_id: &RoomId) -> bool;
+}
+
+/// A room's current state.
+pub struct Present {
+    /// The room.
+    pub room: RoomHandle,
+    /// The state is the resolution of the states after these events.
+    pub heads: Vec<EventId>,
+    /// How far it can be relied on.
+    pub status: Status,
+}
+
+/// How far what a user sees of a room can be relied on.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[schema(as = RoomStatus)]
+#[serde(default)]
+pub struct Status {
+    /// False if the room may have gone on without this server. Recent messages and bans may be missing.
+    pub caught_up: bool,
+    /// How many events cannot be shown yet, for want of an ancestor or a key.
+    pub waiting: usize,
+    /// Whether the operator has made an assumption to bridge a gap in the room's history.
+    pub assumed: bool,
+    /// Why the room cannot be read at present, if it cannot.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub unavailable: Option<String>,
+    /// How this server checked the state at its join.
+    pub join: JoinBasis,
+}
+
+/// How the state at a join was verified.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(default)]
+pub struct JoinBasis {
+    /// "witnesses", "history" or "recomputed", or "none" while it is unverified.
+    pub basis: String,
+    /// What that basis assumes.
+    pub assumes: String,
+    /// The witnesses that vouched.
+    #[schema(value_type = Vec<String>)]
+    pub witnesses: Vec<ServerName>,
+}

@@ -1,0 +1,116 @@
+//! What some changes do to the index. They are worked out beside it, and enter it once they are durable.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use roomstate_event::RoomId;
+use roomstate_matrix::Invite;
+
+use super::entry::{Entry, Membership};
+use super::{Change, Memory};
+use crate::host::Status;
+use crate::mark::{Extent, Mark, OwnEntries};
+
+/// Strangers can make and withdraw invites without end, so only this many that have ended are remembered.
+const MAX_ENDED_INVITES: usize = 8192;
+
+/// The rows that one step of the stream changes. `None` deletes one.
+#[derive(Clone)]
+pub(super) struct Step {
+    pub serial: u64,
+    pub marks: BTreeMap<RoomId, Option<Mark>>,
+    pub entries: BTreeMap<(String, RoomId), Option<Entry>>,
+}
+
+impl Step {
+    pub fn of(memory: &Memory, changes: Vec<Change>) -> Self {
+        let serial = memory.clock.serial + 1;
+        let mut step = Self { serial, marks: BTreeMap::new(), entries: BTreeMap::new() };
+        changes.into_iter().for_each(|change| step.take(memory, change));
+        step
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.marks.is_empty() && self.entries.is_empty()
+    }
+
+    fn take(&mut self, memory: &Memory, change: Change) {
+        let serial = self.serial;
+        match change {
+            Change::Measured { room_id, extent, status, own } => {
+                self.set_own(memory, &room_id, own);
+                if memory.users_by_room.contains_key(&room_id)
+                    || self.entries.keys().any(|key| key.1 == room_id)
+                {
+                    self.mark(memory, room_id, (extent, status, false));
+                }
+            }
+            Change::Unavailable { room_id, reason, is_skipped } => {
+                if let Some(last) = self.last_mark(memory, &room_id) {
+                    let status = Status { caught_up: false, unavailable: Some(reason), ..last.status };
+                    self.mark(memory, room_id, (last.extent, status, is_skipped || last.is_skipped));
+                }
+            }
+            Change::Gone(room_id) => {
+                self.set_own(memory, &room_id, OwnEntries { changed: Vec::new(), are_all: true });
+                if self.last_mark(memory, &room_id).is_some() {
+                    self.marks.insert(room_id, None);
+                }
+            }
+            Change::Invites { open, joining } => self.set_invites(memory, open, &joining),
+            Change::Declined { user, room_id } => {
+                self.entry(memory, (user, room_id)).change(serial, |entry| {
+                    let held = entry.held.filter(|it| it.0 == Membership::Invite);
+                    (entry.invite, entry.declined) = (None, held.map(|it| it.1));
+                })
+            }
+        }
+    }
+
+    fn last_mark(&self, memory: &Memory, room_id: &RoomId) -> Option<Mark> {
+        let stored = || memory.latest_mark(room_id).map(|it| Mark::clone(it));
+        self.marks.get(room_id).cloned().unwrap_or_else(stored)
+    }
+
+    fn mark(&mut self, memory: &Memory, room_id: RoomId, new: (Extent, Status, bool)) {
+        let last = self.last_mark(memory, &room_id);
+        if last.is_none_or(|it| (it.extent, it.status, it.is_skipped) != new) {
+            let number = memory.latest_mark(&room_id).map_or(0, |it| it.number + 1);
+            let ((extent, status, is_skipped), serial) = (new, self.serial);
+            self.marks.insert(room_id, Some(Mark { serial, number, extent, status, is_skipped }));
+        }
+    }
+
+    fn set_own(&mut self, memory: &Memory, room_id: &RoomId, own: OwnEntries) {
+        let known = memory.users_by_room.get(room_id).filter(|_| own.are_all).into_iter().flatten();
+        let mut entries = BTreeMap::from_iter(known.map(|user| (user.clone(), None)));
+        entries.extend(own.changed);
+        for (user, own) in entries {
+            let serial = self.serial;
+            self.entry(memory, (user, room_id.clone())).set_held(own, serial);
+        }
+    }
+
+    /// An invite to a room that is being joined stays until that join shows, or the user would seem to have left.
+    fn set_invites(&mut self, memory: &Memory, open: Vec<Invite>, joining: &BTreeSet<RoomId>) {
+        let invited = memory.entries().filter(|(key, it)| it.invite.is_some() && !joining.contains(key.1));
+        let mut invites = BTreeMap::from_iter(invited.map(|((user, id), _)| ((user.into(), id.clone()), None)));
+        invites.extend(open.into_iter().map(|it| ((it.user_id.clone(), it.room_id.clone()), Some(it))));
+        for (key, invite) in invites {
+            let id = |invite: &Option<Invite>| invite.as_ref().map(|it| it.event_id);
+            if memory.entry(&key.0, &key.1).and_then(|it| id(&it.invite)) != id(&invite) {
+                let serial = self.serial;
+                self.entry(memory, key).change(serial, |entry| entry.invite = invite);
+            }
+        }
+        let mut ended = Vec::from_iter(memory.entries().filter(|it| it.1.is_ended_invite()));
+        ended.sort_unstable_by_key(|it| std::cmp::Reverse(it.1.changed));
+        for ((user, room_id), _) in ended.into_iter().skip(MAX_ENDED_INVITES) {
+            self.entries.entry((user.into(), room_id.clone())).or_insert(None);
+        }
+    }
+
+    fn entry(&mut self, memory: &Memory, key: (String, RoomId)) -> &mut Entry {
+        let stored = memory.entry(&key.0, &key.1).cloned();
+        self.entries.entry(key).or_insert(stored).get_or_insert_default()
+    }
+}

@@ -1,0 +1,234 @@
+//! One stream for all of a user's rooms.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use futures::{StreamExt, stream};
+use roomstate_event::RoomId;
+use roomstate_matrix::{Stripped, preview_for};
+use roomstate_node::{JobError, LiveRoom, Priority};
+use tokio::time::{Instant, sleep_until, timeout};
+
+use crate::Users;
+use crate::following::{Following, reason_of};
+use crate::host::Status;
+use crate::index::{Change, Index, Membership, UserRoom};
+use crate::mark::Mark;
+use crate::span::{Span, SpanOptions, own_event};
+use crate::token::StreamToken;
+
+/// How long a request waits for a room that has changed since its last mark. The rest comes with the next.
+const PATIENCE: Duration = Duration::from_secs(1);
+const ROOMS_READ_AT_ONCE: usize = 16;
+
+/// What is new for a user.
+pub struct News {
+    /// Where to go on from.
+    pub next: StreamToken,
+    /// The rooms in which something has happened.
+    pub rooms: Vec<RoomNews>,
+}
+
+/// What is new for a user in one room.
+pub struct RoomNews {
+    /// The room.
+    pub room_id: RoomId,
+    /// The user's membership now.
+    pub membership: Membership,
+    /// The events and the state. An invited user has none, and nor has a room that is unavailable.
+    pub span: Option<Arc<Span>>,
+    /// What an invited user is told about the room, ending with the invite.
+    pub preview: Vec<Stripped>,
+    /// How far the room can be relied on, if the user does not know that yet.
+    pub status: Option<Status>,
+}
+
+/// Where a user is in the stream.
+#[derive(Clone, Copy, PartialEq)]
+enum Since {
+    Start,
+    Serial(u64),
+    /// The user has a token of a stream that has been lost.
+    Unknown,
+}
+
+impl Since {
+    fn serial(self) -> Option<u64> {
+        if let Self::Serial(serial) = self { Some(serial) } else { None }
+    }
+}
+
+impl Users {
+    /// What has happened after a token in those of a user's rooms that are `wanted`. If that is nothing, it waits
+    /// until the deadline. Without a token, it gives each room as it is now.
+    pub async fn news(
+        &self,
+        user: &str,
+        (token, deadline): (Option<StreamToken>, Instant),
+        options: &SpanOptions,
+        wanted: impl Fn(&UserRoom) -> bool,
+    ) -> Result<News, JobError> {
+        self.host.require_room_list()?;
+        let following = self.following().await?;
+        let index = &following.index;
+        let mut since = token.map_or(Since::Start, |it| index.serial_of(it).map_or(Since::Unknown, Since::Serial));
+        self.settle_rooms_of(following, user, since).await;
+        let mut changes = index.watch(user);
+        loop {
+            changes.mark_unchanged();
+            let (next, mut rooms) = index.changed_since(user, since.serial().filter(|_| !options.whole_state));
+            rooms.retain(&wanted);
+            let reads = Vec::from_iter(rooms.iter().map(|it| self.read_or_skip(index, user, it, since, options)));
+            let outcomes: Vec<_> = stream::iter(reads).buffered(ROOMS_READ_AT_ONCE).collect().await;
+            let Some(rooms) = outcomes.into_iter().collect::<Result<Option<Vec<_>>, _>>()? else {
+                // The token must come after the marks that say so.
+                match Instant::now() < deadline + PATIENCE {
+                    true => continue,
+                    false => return Err(JobError::unavailable("one of the rooms cannot be read")),
+                }
+            };
+            let rooms = Vec::from_iter(rooms.into_iter().flatten());
+            if !rooms.is_empty() || since.serial().is_none() || options.whole_state {
+                return Ok(News { next, rooms });
+            }
+            since = Since::Serial(next.serial);
+            tokio::select! {
+                Ok(()) = changes.changed() => {}
+                () = sleep_until(deadline) => return Ok(News { next, rooms }),
+                () = self.rooms.context().stop.requested() => return Ok(News { next, rooms }),
+            }
+        }
+    }
+
+    /// Lets a user see what that user has just done. A first answer should have all rooms, too.
+    async fn settle_rooms_of(&self, following: &Following, user: &str, since: Since) {
+        let rooms = match since {
+            Since::Serial(_) => following.index.room_ids_of(user),
+            _ => self.rooms.all().iter().map(|it| it.room_id().clone()).collect(),
+        };
+        let _ = timeout(PATIENCE, join_all(rooms.iter().map(|it| following.settle(it)))).await;
+    }
+
+    /// A room's news, if it has any. One room that cannot be read must not hold up the others, so it is
+    /// marked as skipped, and the outcome is `None`. Whoever passes that mark gets the room anew later.
+    async fn read_or_skip(
+        &self,
+        index: &Index,
+        user: &str,
+        room: &UserRoom,
+        since: Since,
+        options: &SpanOptions,
+    ) -> Result<Option<Option<RoomNews>>, JobError> {
+        match self.read(index, user, room, since, options).await {
+            Ok(news) => Ok(Some(news)),
+            Err(error) => {
+                let (room_id, reason) = (room.room_id.clone(), reason_of(error));
+                index.save(Change::Unavailable { room_id, reason, is_skipped: true }).await?;
+                self.following().await?.look_again(&room.room_id);
+                Ok(None)
+            }
+        }
+    }
+
+    async fn read(
+        &self,
+        index: &Index,
+        user: &str,
+        room @ UserRoom { room_id, entry, mark }: &UserRoom,
+        since: Since,
+        options: &SpanOptions,
+    ) -> Result<Option<RoomNews>, JobError> {
+        let (membership, is_new) = (entry.membership(), Some(entry.changed) > since.serial());
+        let mut news = RoomNews { room_id: room_id.clone(), membership, span: None, preview: Vec::new(), status: None };
+        let earlier = match since.serial().filter(|&it| entry.was_joined_at(it)) {
+            Some(serial) => index.mark_at(room_id, serial).await?,
+            None => None,
+        };
+        let known_status = earlier.as_ref().filter(|_| !options.whole_state).map(|it| &it.status);
+        news.status = room.status().filter(|&it| known_status != Some(it)).cloned();
+        let earlier = earlier.filter(|it| !it.is_skipped);
+        let has_had_events = match since {
+            Since::Serial(serial) => entry.stays > 1 || entry.has_been_joined() && entry.joined <= serial,
+            _ => since == Since::Unknown,
+        };
+        match (membership, mark.as_ref().filter(|it| !it.is_skipped)) {
+            (Membership::Join, Some(mark)) => {
+                let handle = self.host.room(room_id)?;
+                let span = match &earlier {
+                    Some(earlier) if earlier.extent == mark.extent && !options.whole_state => None,
+                    Some(earlier) if !options.whole_state => {
+                        Some(self.spans.get(&handle, [earlier, mark], options).await?)
+                    }
+                    _ => {
+                        let extents = (earlier.as_ref().map(|it| it.extent.clone()), mark.extent.clone());
+                        let mut span = Span::read(&handle, extents, options, Some(user)).await?;
+                        span.is_limited |= earlier.is_none() && has_had_events;
+                        Some(Arc::new(span))
+                    }
+                };
+                if let Some(span) = span {
+                    news.span = Some(span.for_user(&handle, user).await?).filter(|it| !it.is_empty());
+                }
+            }
+            (Membership::Join, None) => {}
+            (Membership::Invite, mark) => news.preview = self.preview(user, room, mark).await?,
+            _ if !is_new => return Ok(None),
+            (_, Some(mark)) if entry.shown().1.is_some() => {
+                let has_news = Some(entry.left.unwrap_or_default()) > since.serial();
+                let marks = (earlier, mark.clone());
+                let mut span = self.last_span(user, room_id, marks, has_news.then_some(options)).await?;
+                span.is_limited |= span.is_whole_state && has_had_events;
+                news.span = Some(Arc::new(span).for_user(&self.host.room(room_id)?, user).await?);
+            }
+            (_, _) => {}
+        }
+        let has_news = membership != Membership::Join || news.span.is_some() || news.status.is_some();
+        Ok(has_news.then_some(news))
+    }
+
+    /// What a user who is not joined is told: with `options` the end of the last stay, and in any case the own membership.
+    async fn last_span(
+        &self,
+        user: &str,
+        room_id: &RoomId,
+        (earlier, mark): (Option<Arc<Mark>>, Arc<Mark>),
+        options: Option<&SpanOptions>,
+    ) -> Result<Span, JobError> {
+        let (room, name, latest) = (self.host.room(room_id)?, user.to_owned(), mark.clone());
+        let look = move |room: &mut LiveRoom| {
+            room.require_redactions()?;
+            latest.extent.require_fit(room)?;
+            Ok((latest.extent.seen_by(room, &name)?, own_event(room, &latest.extent, &name)?))
+        };
+        let (seen, own) = room.run_admitted(Priority::Live, look).await?;
+        let from = earlier.map(|it| it.extent.clone());
+        let given = from.as_ref().map_or(0, |it| it.end);
+        let mut span = match seen.zip(options) {
+            Some((to, options)) => Span::read(&room, (from, to), options, Some(user)).await?,
+            None => Span::empty(&mark.extent),
+        };
+        if let Some(own) = own.filter(|own| span.timeline.iter().all(|it| it.position != own.position)) {
+            span.state.retain(|it| it.pdu.state_key() != Some(user) || it.pdu.event_type() != own.pdu.event_type());
+            span.timeline.extend((own.position.index() >= given).then(|| own.clone()));
+            span.state.push(own);
+        }
+        Ok(span)
+    }
+
+    async fn preview(
+        &self,
+        user: &str,
+        UserRoom { room_id, entry, .. }: &UserRoom,
+        mark: Option<&Arc<Mark>>,
+    ) -> Result<Vec<Stripped>, JobError> {
+        match (&entry.invite, entry.held.filter(|_| mark.is_some())) {
+            (Some(invite), _) => Ok(invite.preview()),
+            (None, Some((_, invite))) => {
+                let read = move |room: &mut LiveRoom| preview_for(room, &invite);
+                self.host.room(room_id)?.run_admitted(Priority::Live, read).await
+            }
+            (None, None) => Ok(Vec::from_iter(Stripped::invite(user, user))),
+        }
+    }
+}

@@ -1,0 +1,71 @@
+//! The tokens that users hold.
+
+use std::fmt;
+use std::str::FromStr;
+
+use roomstate_node::JobError;
+
+/// How far a user has followed the stream. It outlasts a restart.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct StreamToken {
+    /// The run of the server that gave it. A restored data folder would use the same serials again.
+    pub(crate) run: u32,
+    pub(crate) serial: u64,
+}
+
+/// A place between two of a room's events.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PageToken {
+    /// After the first `position` events of a log.
+    Log {
+        /// How many events come before it.
+        position: usize,
+        /// A length that the log has had.
+        end: usize,
+        /// The log's fingerprint at that length.
+        print: u32,
+    },
+    /// Where the room ended at this point of the stream.
+    Stream(StreamToken),
+}
+
+impl fmt::Display for StreamToken {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "s{}_{:x}", self.serial, self.run)
+    }
+}
+
+impl FromStr for StreamToken {
+    type Err = JobError;
+
+    fn from_str(text: &str) -> Result<Self, JobError> {
+        let parse = || {
+            let (serial, run) = text.strip_prefix('s')?.split_once('_')?;
+            Some(Self { serial: serial.parse().ok()?, run: u32::from_str_radix(run, 16).ok()? })
+        };
+        parse().ok_or_else(|| JobError::invalid("that is no token of this server's"))
+    }
+}
+
+impl fmt::Display for PageToken {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Log { position, end, print } => write!(f, "t{position}_{end}_{print:x}"),
+            Self::Stream(token) => token.fmt(f),
+        }
+    }
+}
+
+impl FromStr for PageToken {
+    type Err = JobError;
+
+    fn from_str(text: &str) -> Result<Self, JobError> {
+        let parse = || {
+            let (position, rest) = text.strip_prefix('t')?.split_once('_')?;
+            let (end, print) = rest.split_once('_')?;
+            let print = u32::from_str_radix(print, 16).ok()?;
+            Some(Self::Log { position: position.parse().ok()?, end: end.parse().ok()?, print })
+        };
+        parse().map_or_else(|| text.parse().map(Self::Stream), Ok)
+    }
+}
