@@ -1,1 +1,64 @@
-//! x
+//! The part of Matrix's client-server API that unencrypted rooms need.
+//!
+//! This crate keeps accounts and aliases, and translates. What a user may see comes from
+//! [`roomstate_users`], and what a user does goes through the [`Host`], the same way as a request of the
+//! local API. It decides nothing between servers.
+
+mod accounts;
+mod api;
+mod events;
+mod host;
+mod limits;
+mod routes;
+mod table;
+mod transactions;
+mod wire;
+
+use std::sync::Arc;
+
+use axum::Router;
+use axum::http::Method;
+use roomstate_node::JobError;
+use roomstate_node::copied::Row;
+
+use self::api::Api;
+pub use self::api::Parts;
+pub use self::host::Host;
+pub use self::wire::allow_browsers;
+
+/// Matrix's client API. Cheap to clone.
+#[derive(Clone)]
+pub struct ClientApi(Arc<Api>);
+
+impl ClientApi {
+    /// Reads the accounts and the aliases from disk.
+    pub fn load(parts: Parts) -> Result<Self, JobError> {
+        Api::load(parts).map(|api| Self(api.into()))
+    }
+
+    /// The routes for clients.
+    pub fn routes<S: Clone + Send + Sync + 'static>(&self) -> Router<S> {
+        routes::table().into_router().with_state(self.0.clone())
+    }
+
+    /// The routes by which other servers ask about our aliases and our users' names.
+    pub fn federation_routes<S: Clone + Send + Sync + 'static>(&self) -> Router<S> {
+        routes::federation().with_state(routes::ForServers(self.0.clone()))
+    }
+
+    /// Takes up an account or an alias that a replica has handed back.
+    pub fn restore(&self, row: &Row) {
+        self.0.accounts.table.restore(row);
+        self.0.aliases.restore(row);
+    }
+
+    /// Logs every device out. An old copy of the accounts has the tokens that were revoked later.
+    pub async fn end_all_sessions(&self) -> Result<(), JobError> {
+        self.0.accounts.end_all_sessions().await
+    }
+}
+
+/// The method and the path of every route for clients.
+pub fn endpoints() -> Vec<(Method, String)> {
+    routes::table().endpoints()
+}

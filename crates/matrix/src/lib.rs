@@ -52,7 +52,7 @@ pub use self::backfill::mend_from_state;
 pub use self::followers::compare_followers;
 pub use self::gaps::{fetch_missing, fetch_with_ancestors};
 pub use self::handshake::{change_through, takers_of_leave};
-pub use self::invites::{Invite, Stripped};
+pub use self::invites::{Invite, Stripped, preview_for};
 pub use self::members::change_as_member;
 pub use self::remote_history::RemoteHistory;
 pub use self::roster::followers_digest;
@@ -151,6 +151,11 @@ impl Matrix {
     /// The open invites of this server's users.
     pub async fn invites(&self) -> Vec<Invite> {
         invites::still_open(self).await
+    }
+
+    /// Changes whenever an invite has come or gone.
+    pub fn watch_invites(&self) -> tokio::sync::watch::Receiver<()> {
+        self.invites.1.subscribe()
     }
 
     /// Takes up an invite, or the end of one, that a replica has handed back.

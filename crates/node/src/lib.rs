@@ -48,7 +48,9 @@ pub use rooms::{
     Access, Commit, Commits, Delivery, Draft, Joiner, LiveRoom, Present, Priority, RoomHandle,
     Source, Standing, Summary, preload,
 };
-pub use settings::{FederationSettings, Limits, LogSettings, Settings, WitnessSettings};
+pub use settings::{
+    ClientApiSettings, FederationSettings, Limits, LogSettings, Settings, WitnessSettings,
+};
 pub use stop::{DiskFailure, Stop};
 
 #[cfg(doctest)]

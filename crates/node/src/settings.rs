@@ -80,6 +80,8 @@ pub struct Settings {
     pub federation: FederationSettings,
     /// Whose word this server takes when it joins a room.
     pub witnesses: WitnessSettings,
+    /// The listener for Matrix clients.
+    pub client: ClientApiSettings,
     /// Bounds on queues, memory and disk.
     pub limits: Limits,
     /// What is logged, and how.
@@ -137,6 +139,37 @@ pub struct WitnessSettings {
     pub servers: Vec<ServerName>,
     /// How many of them must agree. 0 means more than half.
     pub threshold: usize,
+}
+
+/// The `[client]` table.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ClientApiSettings {
+    /// The address of Matrix's client API, in plain HTTP.
+    // With it, people use this server from Matrix clients. It is off because it serves people whom
+    // the operator need not trust, and they can have the server join rooms. Turn it on behind a proxy
+    // that adds TLS. See journal/client-api.md.
+    pub listen: Option<SocketAddr>,
+    /// Whoever knows this may make accounts. Without it nobody may.
+    pub registration_token: Option<String>,
+    /// Open connections. Each client that waits for news holds one.
+    pub connections: usize,
+    /// The events that one user may send each second. Ten times as many may come at once.
+    pub sends_per_second: u32,
+    /// The logins and registrations from one address each second. Ten times as many may come at once.
+    pub logins_per_second: u32,
+}
+
+impl Default for ClientApiSettings {
+    fn default() -> Self {
+        Self {
+            listen: None,
+            registration_token: None,
+            connections: 4096,
+            sends_per_second: 20,
+            logins_per_second: 5,
+        }
+    }
 }
 
 /// The `[limits]` table.
@@ -265,6 +298,10 @@ impl Settings {
         }
         ensure!(self.api_token.as_deref() != Some(""), "api_token is empty");
         ensure!(
+            self.client.registration_token.as_deref() != Some(""),
+            "client.registration_token is empty"
+        );
+        ensure!(
             self.api_listen.ip().is_loopback() || self.api_token.is_some(),
             "the local API would listen on {}, which is not loopback: set api_token \
              ({ENVIRONMENT_PREFIX}API_TOKEN)",
@@ -350,7 +387,7 @@ impl WitnessSettings {
 fn range_of(name: &str) -> RangeInclusive<u64> {
     let most = match name {
         "threads" => 1024,
-        "limits.connections" => 1 << 24,
+        "limits.connections" | "client.connections" => 1 << 24,
         _ if name.ends_with("_mib") => (usize::MAX as u64 >> 22).min(1 << 24),
         _ => u32::MAX.into(),
     };
@@ -403,6 +440,7 @@ impl Default for Settings {
             threads: 0,
             federation: FederationSettings::default(),
             witnesses: WitnessSettings::default(),
+            client: ClientApiSettings::default(),
             limits: Limits::default(),
             log: LogSettings::default(),
         }

@@ -184,14 +184,23 @@ fn after_event(
     }
     let start = wanted.unwrap_or(room.end().back(limit));
     let end = room.end().min(start + limit);
+    let (events, last) = (judge_between(room, start, end)?, room.id_at(end.back(1)));
+    Ok(Batch { events, next: Some(token_after(room, last, end)?), is_limited })
+}
+
+/// The events from `start` up to `end`, each with whether a user is shown it.
+pub fn judge_between(
+    room: &mut LiveRoom,
+    start: Position,
+    end: Position,
+) -> Result<Vec<SealedEvent>, JobError> {
     // A user's last message is shown only because of the leave that follows it, so all events up to
     // the present are judged.
     let (age, judged_to) =
         if room.end() - start <= RECENT { (Age::New, room.end()) } else { (Age::Old, end) };
     let mut events = judge(room, start.until(judged_to), age)?;
     events.truncate(end - start);
-    let last = room.id_at(end.back(1));
-    Ok(Batch { events, next: Some(token_after(room, last, end)?), is_limited })
+    Ok(events)
 }
 
 /// Whether the log is the one that a client has followed up to `end`.
@@ -224,7 +233,7 @@ fn with_late_content(
 }
 
 /// The fingerprint of the log up to `end`.
-fn fingerprint(room: &LiveRoom, end: Position) -> u32 {
+pub fn fingerprint(room: &LiveRoom, end: Position) -> u32 {
     let last = end.back(FINGERPRINTED).until(end);
     wire::digest(end.index() as u32, last.map(|position| room.id_at(position)))
 }

@@ -12,6 +12,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::Database;
 
+/// The accounts of the client API, each with its devices, by user ID.
+pub const ACCOUNTS: &str = "accounts";
+/// This server's room aliases.
+pub const ALIASES: &str = "aliases";
 /// The appointments of notaries that this server has made, as keys without values.
 pub const APPOINTMENTS: &str = "appointments";
 /// The keys that the operator has approved: each decision as JSON, under its hash.
@@ -33,7 +37,9 @@ pub const OWN_KEYS: &str = "own keys";
 /// The events with a transaction ID that this server has yet to acknowledge, by transaction.
 pub const PLANS: &str = "plans";
 /// All those tables.
-pub const TABLES: [&str; 10] = [
+pub const TABLES: [&str; 12] = [
+    ACCOUNTS,
+    ALIASES,
     APPOINTMENTS,
     APPROVALS,
     ASSUMPTIONS,
@@ -176,7 +182,7 @@ pub(crate) fn salvage(
     match stamp.and_then(|(stamp, _)| Row::without_value(key, stamp)) {
         Some(row) if row.is_deleted => rescued.delete(&row.table, &row.key)?,
         // Its value may have been replaced since, so a replica's copy of this version has to win.
-        Some(row) if [ASSUMPTIONS, INVITES, PLANS].contains(&&*row.table) => {
+        Some(row) if [ACCOUNTS, ALIASES, ASSUMPTIONS, INVITES, PLANS].contains(&&*row.table) => {
             let doubted = Stamp { version: row.version.saturating_sub(1), is_deleted: false };
             return rescued.put(table, key, &doubted.to_bytes());
         }

@@ -110,7 +110,8 @@ pub(crate) fn timeline_in(
         {
             continue;
         }
-        let audience = if extent.is_narrowed { Audience::of(room, &pdu)? } else { Audience::Shared };
+        let audience =
+            if extent.is_narrowed { Audience::of(room, &pdu)? } else { Audience::Shared };
         let replaced = room.replaced_at(position).map(|it| room.event_at(it)).transpose()?;
         shown.push(ShownEvent { replaced, audience, ..ShownEvent::new(room, pdu, extent.end)? });
     }

@@ -7,14 +7,14 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use roomstate_event::RoomId;
 use roomstate_node::rooms::Rooms;
-use roomstate_node::{JobError, LiveRoom, Priority, RoomHandle, Standing};
+use roomstate_node::{JobError, LiveRoom, Priority, RoomHandle, Summary};
 use roomstate_store::Cause;
 use tokio::sync::{Notify, Semaphore, watch};
 use tokio::time::sleep;
 
 use crate::host::{Host, Present};
 use crate::index::{Change, Index};
-use crate::mark::Extent;
+use crate::mark::{Extent, Mark};
 
 /// How many rooms are read from disk at once, in order to be measured.
 const LOADED_AT_ONCE: usize = 16;
@@ -34,24 +34,37 @@ pub(crate) struct Following {
     invites_may_have_ended: Arc<Notify>,
 }
 
+/// How far a room's task has come. That task knows only the room's ID, so it keeps no room loaded.
 #[derive(Default)]
 struct Progress {
     /// The version of the room that has been marked.
     marked: Option<Version>,
     /// How often the room has been looked at.
     looks: u64,
-    /// Whether a reader has failed since, so that the mark may be wrong.
+    /// Whether a reader has failed since, so that the room needs a new mark although it has not changed.
     has_failed: bool,
 }
 
 /// What changes whenever a room may need a new mark.
 #[derive(Clone, Copy, PartialEq)]
-struct Version(Standing, [usize; 3]);
+struct Version {
+    is_serving: bool,
+    resolved: usize,
+    waiting: usize,
+    made_whole: usize,
+}
 
 impl Version {
-    fn of(room: &RoomHandle) -> Self {
-        let summary = room.summary();
-        Self(summary.standing, [summary.resolved, summary.waiting, summary.made_whole])
+    fn of(room: RoomHandle) -> Self {
+        let Summary { standing, resolved, waiting, made_whole, .. } = room.summary();
+        Self { is_serving: standing.is_serving(), resolved, waiting, made_whole }
+    }
+
+    /// The version that a mark is still good for, if its room had nothing to wait for.
+    fn marked_by(Mark { extent, status, is_skipped, .. }: &Mark) -> Option<Self> {
+        let (resolved, made_whole) = (extent.end, extent.made_whole);
+        let version = Self { is_serving: true, resolved, waiting: status.waiting, made_whole };
+        (status.caught_up && !is_skipped).then_some(version)
     }
 }
 
@@ -68,82 +81,97 @@ impl Following {
             loading: Arc::new(Semaphore::new(LOADED_AT_ONCE)),
             invites_may_have_ended: Arc::default(),
         };
-        context.stop.spawn(following.clone().follow_rooms());
+        let listener = following.clone();
+        rooms.for_each_room(move |room| listener.clone().keep_noticing(room));
+        let held = rooms.all().into_iter().map(|room| room.room_id().clone());
+        held.chain(following.index.marked_rooms()).for_each(|it| following.notice(&it));
         context.stop.spawn(following.clone().follow_invites());
         Ok(following)
     }
 
-    /// Waits until a room's mark has all that the room has committed by now.
-    pub async fn settle(&self, room_id: &RoomId) {
-        let Some(room) = self.rooms.get(room_id) else { return };
-        let (mut progress, version) = (self.progress_of(room_id).subscribe(), Version::of(&room));
-        // A look that is under way may have begun before that commit.
-        let enough = progress.borrow().looks + 2;
-        tokio::select! {
-            biased;
-            _ = progress.wait_for(|it| it.marked == Some(version) || it.looks >= enough) => {}
-            () = room.closed() => {}
-        }
+    /// Says that a room may have changed, or may be gone.
+    pub fn notice(&self, room_id: &RoomId) {
+        self.progress_of(room_id).send_modify(|_| ());
     }
 
-    /// Has a room marked anew in a moment, although it has not changed.
-    pub fn look_again(&self, room_id: &RoomId) {
+    /// Waits until a room's mark has all that the room has committed by now.
+    pub async fn settle(&self, room_id: &RoomId) {
+        let Some(version) = self.version_of(room_id) else { return };
+        let mut progress = self.progress_of(room_id).subscribe();
+        if progress.borrow().marked == Some(version) {
+            return;
+        }
+        // A look that is under way may have begun before that commit.
+        let enough = progress.borrow().looks + 2;
+        self.notice(room_id);
+        let has_all = |it: &Progress| {
+            it.looks >= enough
+                || it.marked == Some(version)
+                || it.marked == self.version_of(room_id)
+        };
+        let _ = progress.wait_for(has_all).await;
+    }
+
+    /// Has a room marked anew in a moment.
+    pub fn note_failure(&self, room_id: &RoomId) {
         self.progress_of(room_id).send_modify(|progress| progress.has_failed = true);
     }
 
-    fn progress_of(&self, room_id: &RoomId) -> watch::Sender<Progress> {
-        self.progress.lock().entry(room_id.clone()).or_default().clone()
+    fn version_of(&self, room_id: &RoomId) -> Option<Version> {
+        self.rooms.get(room_id).map(Version::of)
     }
 
-    async fn follow_rooms(self) {
-        let (mut held, stop) = (self.rooms.subscribe(), &self.rooms.context().stop);
-        for room_id in self.index.marked_rooms() {
-            if self.rooms.get(&room_id).is_none() {
-                self.mark(&room_id).await;
+    fn progress_of(&self, room_id: &RoomId) -> watch::Sender<Progress> {
+        let begin = || {
+            let marked = self.index.latest_mark(room_id).and_then(|it| Version::marked_by(&it));
+            let progress = watch::Sender::new(Progress { marked, ..Progress::default() });
+            let task = self.clone().keep_marking(room_id.clone(), progress.clone());
+            self.rooms.context().stop.spawn(task);
+            progress
+        };
+        self.progress.lock().entry(room_id.clone()).or_insert_with(begin).clone()
+    }
+
+    async fn keep_noticing(self, room: RoomHandle) {
+        let mut summaries = room.watch();
+        loop {
+            self.notice(room.room_id());
+            if summaries.changed().await.is_err() {
+                return;
             }
         }
-        while let Some(room) = held.recv().await {
-            let following = self.clone();
-            stop.spawn(async move {
-                tokio::select! {
-                    () = following.follow_room(&room) => {}
-                    () = room.closed() => {}
-                }
-                if room.is_removed() {
-                    following.progress.lock().remove(room.room_id());
-                    following.mark(room.room_id()).await;
-                }
-            });
-        }
     }
 
-    async fn follow_room(&self, room: &RoomHandle) {
-        let (mut summaries, room_id, mut pause) = (room.watch(), room.room_id(), FIRST_RECHECK);
+    async fn keep_marking(self, room_id: RoomId, progress: watch::Sender<Progress>) {
+        let (mut notices, mut pause) = (progress.subscribe(), FIRST_RECHECK);
+        let mut is_due = self.rooms.get(&room_id).is_none();
         loop {
-            let (version, progress) = (Version::of(room), self.progress_of(room_id));
-            progress.send_modify(|it| it.has_failed = false);
-            let turn = if room.summary().loaded { None } else { Some(self.loading.acquire().await) };
-            self.mark(room_id).await;
-            drop(turn);
-            progress.send_modify(|it| (it.marked, it.looks) = (Some(version), it.looks + 1));
-            let is_stale = self.index.latest_mark(room_id).is_some_and(|it| !it.status.caught_up);
-            let changed = async {
-                while Version::of(room) == version && summaries.changed().await.is_ok() {}
-            };
-            let is_in_doubt = is_stale && self.index.has_joined_user(room_id);
+            let version = self.version_of(&room_id);
+            if is_due || progress.borrow().marked != version {
+                progress.send_modify(|it| it.has_failed = false);
+                Box::pin(self.mark(&room_id)).await;
+                progress.send_modify(|it| (it.marked, it.looks) = (version, it.looks + 1));
+            }
+            let is_stale = self.index.latest_mark(&room_id).is_some_and(|it| !it.status.caught_up);
+            let is_in_doubt = is_stale && self.index.has_joined_user(&room_id);
+            let changed =
+                async { drop(notices.wait_for(|it| it.marked != self.version_of(&room_id)).await) };
             let recheck = async {
-                let _ = progress.subscribe().wait_for(|it| it.has_failed || is_in_doubt).await;
+                drop(progress.subscribe().wait_for(|it| it.has_failed || is_in_doubt).await);
                 sleep(pause).await;
             };
-            tokio::select! {
-                () = changed => pause = FIRST_RECHECK,
-                () = recheck => pause = LONGEST_RECHECK.min(2 * pause),
-            }
+            (is_due, pause) = tokio::select! {
+                () = changed => (false, FIRST_RECHECK),
+                () = recheck => (true, LONGEST_RECHECK.min(2 * pause)),
+            };
         }
     }
 
     async fn mark(&self, room_id: &RoomId) {
+        let is_loaded = self.rooms.get(room_id).is_none_or(|it| it.summary().loaded);
+        let turn = if is_loaded { None } else { Some(self.loading.acquire().await) };
         let (room_id, measured) = (room_id.clone(), self.measure(room_id).await);
+        drop(turn);
         let change = measured.unwrap_or_else(|error| match self.is_gone(&room_id) {
             true => Change::Gone(room_id),
             false => Change::Unavailable { room_id, reason: reason_of(error), is_skipped: false },
@@ -158,7 +186,8 @@ impl Following {
 
     /// A room that cannot be read is not held either, but that is a known loss.
     fn is_gone(&self, room_id: &RoomId) -> bool {
-        self.rooms.get(room_id).is_none() && self.rooms.context().losses.unreadable(room_id).is_none()
+        self.rooms.get(room_id).is_none()
+            && self.rooms.context().losses.unreadable(room_id).is_none()
     }
 
     async fn measure(&self, room_id: &RoomId) -> Result<Change, JobError> {

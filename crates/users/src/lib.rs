@@ -35,7 +35,7 @@ use self::following::Following;
 pub use self::host::{Host, JoinBasis, Present, Status};
 use self::index::Change;
 pub use self::index::{Membership, UserRoom};
-pub use self::reader::{Direction, Page, Reader};
+pub use self::reader::{Direction, Page, Reader, not_in_room};
 pub use self::span::{Span, SpanOptions};
 pub use self::stream::{News, RoomNews};
 pub use self::token::{PageToken, StreamToken};
@@ -66,7 +66,11 @@ impl Users {
     }
 
     /// A user's place in one room, with all that the room has committed so far.
-    pub async fn room_of(&self, user: &str, room_id: &RoomId) -> Result<Option<UserRoom>, JobError> {
+    pub async fn room_of(
+        &self,
+        user: &str,
+        room_id: &RoomId,
+    ) -> Result<Option<UserRoom>, JobError> {
         let following = self.following().await?;
         following.settle(room_id).await;
         Ok(following.index.room_of(user, room_id))
@@ -78,6 +82,31 @@ impl Users {
         let mark = known.and_then(|it| it.mark).ok_or_else(reader::not_in_room)?;
         let index = self.following().await?.index.clone();
         Reader::open(self.host.room(room_id)?, index, mark, user).await
+    }
+
+    /// Refuses a user who has never been in a room.
+    pub async fn require_has_been_joined(
+        &self,
+        user: &str,
+        room_id: &RoomId,
+    ) -> Result<(), JobError> {
+        let has_been = |room: Option<UserRoom>| room.is_some_and(|it| it.entry.has_been_joined());
+        // Once true it stays true, so a busy room's next mark need not be waited for.
+        let is_known = has_been(self.following().await?.index.room_of(user, room_id));
+        (is_known || has_been(self.room_of(user, room_id).await?))
+            .then_some(())
+            .ok_or_else(not_in_room)
+    }
+
+    /// In how many of the rooms that are held a user has been joined.
+    pub async fn count_rooms_of(&self, user: &str) -> Result<usize, JobError> {
+        let rooms = self.following().await?.index.rooms_of(user);
+        Ok(rooms.iter().filter(|it| it.entry.has_been_joined() && it.mark.is_some()).count())
+    }
+
+    /// Whether this server holds a room.
+    pub fn holds(&self, room_id: &RoomId) -> bool {
+        self.rooms.get(room_id).is_some()
     }
 
     /// Whether a user has ever joined, knocked on or left a room that this server has held.
@@ -92,6 +121,11 @@ impl Users {
     pub async fn note_declined(&self, user: &str, room_id: &RoomId) -> Result<(), JobError> {
         let change = Change::Declined { user: user.into(), room_id: room_id.clone() };
         self.following().await?.index.save(change).await
+    }
+
+    /// Notes that the operator has deleted a room.
+    pub fn note_deleted(&self, room_id: &RoomId) {
+        self.following.get().iter().for_each(|it| it.notice(room_id));
     }
 
     async fn following(&self) -> Result<&Following, JobError> {

@@ -9,7 +9,9 @@ use roomstate_node::rooms::may_redact_others;
 use roomstate_node::{JobError, LiveRoom, Priority, RoomHandle};
 use roomstate_room::{Position, StateId};
 
-use crate::events::{EventFilter, MAX_SEARCHED, ShownEvent, entries_of_type, read_events, timeline_in};
+use crate::events::{
+    EventFilter, MAX_SEARCHED, ShownEvent, entries_of_type, read_events, timeline_in,
+};
 use crate::index::Index;
 use crate::mark::{Extent, Mark, has_log};
 use crate::token::PageToken;
@@ -41,7 +43,8 @@ pub struct Page {
     pub next: Option<PageToken>,
 }
 
-pub(crate) fn not_in_room() -> JobError {
+/// The refusal for a stranger, whether or not there is such a room.
+pub fn not_in_room() -> JobError {
     JobError::forbidden("you are not in that room")
 }
 
@@ -76,11 +79,16 @@ impl Reader {
             if direction == Direction::Backward {
                 ends.reverse();
             }
-            let place = |side: usize| tokens[side].map_or(Ok(ends[side]), |it| position_of(room, extent, it));
+            let place = |side: usize| {
+                tokens[side].map_or(Ok(ends[side]), |it| position_of(room, extent, it))
+            };
             let (start, goal) = (place(0)?, place(1)?);
             let (mut at, mut events) = (start, Vec::new());
             let remains = |at| if direction == Direction::Forward { at < goal } else { at > goal };
-            while remains(at) && events.len() < limit && at.index().abs_diff(start.index()) < MAX_SEARCHED {
+            while remains(at)
+                && events.len() < limit
+                && at.index().abs_diff(start.index()) < MAX_SEARCHED
+            {
                 let step = (limit - events.len()).max(at.index().abs_diff(start.index()));
                 let (slice, next) = match direction {
                     Direction::Forward => (at..goal.min(at + step), goal.min(at + step)),
@@ -121,7 +129,8 @@ impl Reader {
     /// One entry of the state.
     pub async fn entry(&self, event_type: &str, key: &str) -> Result<Option<ShownEvent>, JobError> {
         let (event_type, key, mut found) = (event_type.to_owned(), key.to_owned(), None);
-        let find = move |room: &mut LiveRoom, state| Vec::from_iter(room.get(state, &event_type, &key));
+        let find =
+            move |room: &mut LiveRoom, state| Vec::from_iter(room.get(state, &event_type, &key));
         self.read_state(find, |mut events| found = events.pop()).await.map(|()| found)
     }
 

@@ -69,7 +69,10 @@ impl Span {
 
     /// Whether there is nothing to tell.
     pub fn is_empty(&self) -> bool {
-        self.timeline.is_empty() && self.state.is_empty() && self.removed.is_empty() && !self.is_limited
+        self.timeline.is_empty()
+            && self.state.is_empty()
+            && self.removed.is_empty()
+            && !self.is_limited
     }
 
     /// The span up to an extent. Without `from`, the user has nothing of the room. Whatever only `user`
@@ -223,7 +226,9 @@ fn heroes(room: &mut LiveRoom, state: StateId) -> Option<Vec<String>> {
         matches!(room.membership_at(it), Some(Membership::Join | Membership::Invite))
     }));
     members.sort_unstable();
-    Some(members.into_iter().take(HEROES).filter_map(|it| Some(room.key_at(it)?.1.into())).collect())
+    Some(
+        members.into_iter().take(HEROES).filter_map(|it| Some(room.key_at(it)?.1.into())).collect(),
+    )
 }
 
 /// A user's own entry in the state of an extent, with its position.

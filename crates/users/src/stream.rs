@@ -21,6 +21,7 @@ use crate::token::StreamToken;
 /// How long a request waits for a room that has changed since its last mark. The rest comes with the next.
 const PATIENCE: Duration = Duration::from_secs(1);
 const ROOMS_READ_AT_ONCE: usize = 16;
+const MAX_FAILURES: usize = 3;
 
 /// What is new for a user.
 pub struct News {
@@ -72,18 +73,23 @@ impl Users {
         self.host.require_room_list()?;
         let following = self.following().await?;
         let index = &following.index;
-        let mut since = token.map_or(Since::Start, |it| index.serial_of(it).map_or(Since::Unknown, Since::Serial));
+        let mut since = token
+            .map_or(Since::Start, |it| index.serial_of(it).map_or(Since::Unknown, Since::Serial));
         self.settle_rooms_of(following, user, since).await;
-        let mut changes = index.watch(user);
+        let (mut changes, mut failures) = (index.watch(user), 0);
         loop {
             changes.mark_unchanged();
-            let (next, mut rooms) = index.changed_since(user, since.serial().filter(|_| !options.whole_state));
+            let (next, mut rooms) =
+                index.changed_since(user, since.serial().filter(|_| !options.whole_state));
             rooms.retain(&wanted);
-            let reads = Vec::from_iter(rooms.iter().map(|it| self.read_or_skip(index, user, it, since, options)));
+            let reads = Vec::from_iter(
+                rooms.iter().map(|it| self.read_or_skip(index, user, it, since, options)),
+            );
             let outcomes: Vec<_> = stream::iter(reads).buffered(ROOMS_READ_AT_ONCE).collect().await;
             let Some(rooms) = outcomes.into_iter().collect::<Result<Option<Vec<_>>, _>>()? else {
                 // The token must come after the marks that say so.
-                match Instant::now() < deadline + PATIENCE {
+                failures += 1;
+                match failures < MAX_FAILURES {
                     true => continue,
                     false => return Err(JobError::unavailable("one of the rooms cannot be read")),
                 }
@@ -125,7 +131,7 @@ impl Users {
             Err(error) => {
                 let (room_id, reason) = (room.room_id.clone(), reason_of(error));
                 index.save(Change::Unavailable { room_id, reason, is_skipped: true }).await?;
-                self.following().await?.look_again(&room.room_id);
+                self.following().await?.note_failure(&room.room_id);
                 Ok(None)
             }
         }
@@ -140,7 +146,13 @@ impl Users {
         options: &SpanOptions,
     ) -> Result<Option<RoomNews>, JobError> {
         let (membership, is_new) = (entry.membership(), Some(entry.changed) > since.serial());
-        let mut news = RoomNews { room_id: room_id.clone(), membership, span: None, preview: Vec::new(), status: None };
+        let mut news = RoomNews {
+            room_id: room_id.clone(),
+            membership,
+            span: None,
+            preview: Vec::new(),
+            status: None,
+        };
         let earlier = match since.serial().filter(|&it| entry.was_joined_at(it)) {
             Some(serial) => index.mark_at(room_id, serial).await?,
             None => None,
@@ -149,7 +161,9 @@ impl Users {
         news.status = room.status().filter(|&it| known_status != Some(it)).cloned();
         let earlier = earlier.filter(|it| !it.is_skipped);
         let has_had_events = match since {
-            Since::Serial(serial) => entry.stays > 1 || entry.has_been_joined() && entry.joined <= serial,
+            Since::Serial(serial) => {
+                entry.stays > 1 || entry.has_been_joined() && entry.joined <= serial
+            }
             _ => since == Since::Unknown,
         };
         match (membership, mark.as_ref().filter(|it| !it.is_skipped)) {
@@ -161,14 +175,16 @@ impl Users {
                         Some(self.spans.get(&handle, [earlier, mark], options).await?)
                     }
                     _ => {
-                        let extents = (earlier.as_ref().map(|it| it.extent.clone()), mark.extent.clone());
+                        let extents =
+                            (earlier.as_ref().map(|it| it.extent.clone()), mark.extent.clone());
                         let mut span = Span::read(&handle, extents, options, Some(user)).await?;
                         span.is_limited |= earlier.is_none() && has_had_events;
                         Some(Arc::new(span))
                     }
                 };
                 if let Some(span) = span {
-                    news.span = Some(span.for_user(&handle, user).await?).filter(|it| !it.is_empty());
+                    news.span =
+                        Some(span.for_user(&handle, user).await?).filter(|it| !it.is_empty());
                 }
             }
             (Membership::Join, None) => {}
@@ -177,13 +193,15 @@ impl Users {
             (_, Some(mark)) if entry.shown().1.is_some() => {
                 let has_news = Some(entry.left.unwrap_or_default()) > since.serial();
                 let marks = (earlier, mark.clone());
-                let mut span = self.last_span(user, room_id, marks, has_news.then_some(options)).await?;
+                let mut span =
+                    self.last_span(user, room_id, marks, has_news.then_some(options)).await?;
                 span.is_limited |= span.is_whole_state && has_had_events;
                 news.span = Some(Arc::new(span).for_user(&self.host.room(room_id)?, user).await?);
             }
             (_, _) => {}
         }
-        let has_news = membership != Membership::Join || news.span.is_some() || news.status.is_some();
+        let has_news =
+            membership != Membership::Join || news.span.is_some() || news.status.is_some();
         Ok(has_news.then_some(news))
     }
 
@@ -208,8 +226,12 @@ impl Users {
             Some((to, options)) => Span::read(&room, (from, to), options, Some(user)).await?,
             None => Span::empty(&mark.extent),
         };
-        if let Some(own) = own.filter(|own| span.timeline.iter().all(|it| it.position != own.position)) {
-            span.state.retain(|it| it.pdu.state_key() != Some(user) || it.pdu.event_type() != own.pdu.event_type());
+        if let Some(own) =
+            own.filter(|own| span.timeline.iter().all(|it| it.position != own.position))
+        {
+            span.state.retain(|it| {
+                it.pdu.state_key() != Some(user) || it.pdu.event_type() != own.pdu.event_type()
+            });
             span.timeline.extend((own.position.index() >= given).then(|| own.clone()));
             span.state.push(own);
         }

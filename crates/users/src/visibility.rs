@@ -68,7 +68,11 @@ pub(crate) fn is_narrowed_among(
 }
 
 /// The position of a user's entry in a state.
-pub(crate) fn membership_event(room: &mut LiveRoom, state: StateId, user: &str) -> Option<Position> {
+pub(crate) fn membership_event(
+    room: &mut LiveRoom,
+    state: StateId,
+    user: &str,
+) -> Option<Position> {
     room.get(state, MEMBER, user).and_then(|id| room.position(&id))
 }
 

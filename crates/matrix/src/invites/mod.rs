@@ -40,15 +40,18 @@ const MAX_PREVIEW_BYTES: usize = 8 << 10;
 /// An invite of one of this server's users that has not been answered.
 #[derive(Clone, Serialize, Deserialize, ToSchema)]
 pub struct Invite {
+    /// The room.
     #[schema(value_type = String)]
-    room_id: RoomId,
+    pub room_id: RoomId,
     #[schema(value_type = String)]
     room_version: RoomVersion,
-    user_id: String,
+    /// Who is invited.
+    pub user_id: String,
     /// Who invites. That user's server is the one to join or decline through.
     sender: String,
+    /// The invite's event.
     #[schema(value_type = String)]
-    event_id: EventId,
+    pub event_id: EventId,
     received_ts: i64,
     /// What the sender's server says about the room. None of it is verified.
     room_state: Vec<Stripped>,
@@ -88,10 +91,31 @@ pub(super) struct Countersigned {
 /// one's invite must not replace another's.
 type Key = [String; 3];
 
-/// The open invites.
-pub(crate) struct Invites(Mutex<BTreeMap<Key, Invite>>);
+/// The open invites, and the notice of a change to them.
+pub(crate) struct Invites(Mutex<BTreeMap<Key, Invite>>, pub tokio::sync::watch::Sender<()>);
+
+impl Stripped {
+    /// An invite of which nothing more is known.
+    pub fn invite(sender: &str, user: &str) -> Option<Self> {
+        let content = r#"{"membership":"invite"}"#.parse().ok()?;
+        Some(Self {
+            event_type: MEMBER.into(),
+            state_key: user.into(),
+            sender: sender.into(),
+            content,
+        })
+    }
+}
 
 impl Invite {
+    /// What its user is told about the room, ending with the invite.
+    pub fn preview(&self) -> Vec<Stripped> {
+        let mut events = self.room_state.clone();
+        events.retain(|it| it.event_type != MEMBER || it.state_key != self.user_id);
+        events.extend(Stripped::invite(&self.sender, &self.user_id));
+        events
+    }
+
     fn key(&self) -> Key {
         [self.room_id.as_str(), &self.user_id, server_of(&self.sender).unwrap_or_default()]
             .map(Into::into)
@@ -107,7 +131,10 @@ impl Invites {
     pub fn load(context: &Context) -> Result<Self, MatrixError> {
         let stored: Vec<Invite> =
             context.losses.readable_rows(INVITES).map_err(errors::unavailable)?;
-        Ok(Self(Mutex::new(stored.into_iter().map(|it| (it.key(), it)).collect())))
+        Ok(Self(
+            Mutex::new(stored.into_iter().map(|it| (it.key(), it)).collect()),
+            Default::default(),
+        ))
     }
 
     pub fn all(&self) -> Vec<Invite> {
@@ -121,6 +148,7 @@ impl Invites {
             Ok(invite) => drop(invites.insert(invite.key(), invite)),
             Err(_) => invites.retain(|key, _| key.join("\n").as_bytes() != row.key),
         }
+        self.1.send_replace(());
     }
 
     /// Adds an invite, unless its server or its address has had its share.
@@ -206,6 +234,17 @@ pub(super) async fn receive(
     Ok(Json(Countersigned { event: Raw::from(&signed) }))
 }
 
+/// What the user of an invite in a held room is told about that room, ending with the invite.
+pub fn preview_for(room: &mut LiveRoom, invite: &EventId) -> Result<Vec<Stripped>, JobError> {
+    room.require_redactions()?;
+    let (event, before) = (room.held(invite)?, room.state_before(invite)?);
+    let preview = super::membership::preview(room, before, Some(event.sender()))?;
+    let [preview, own] = [&preview[..], &[event.clone()]]
+        .map(|it| stripped(&Vec::from_iter(it.iter().map(Raw::from))));
+    let bare = || Stripped::invite(event.sender(), event.state_key()?);
+    Ok(preview.into_iter().chain(own.into_iter().next().or_else(bare)).collect())
+}
+
 /// As many of these events as there is room for.
 pub(crate) fn stripped(events: &[Raw]) -> Vec<Stripped> {
     let mut bytes_left = MAX_PREVIEW_BYTES;
@@ -230,6 +269,7 @@ async fn keep_invite(matrix: &Matrix, invite: Invite) -> Result<(), MatrixError>
     }
     let records = &matrix.rooms.context().records;
     records.run(move |it| copied::put(it, INVITES, key.as_bytes(), &json)).await?;
+    matrix.invites.1.send_replace(());
     Ok(matrix.replicas.save_records(None).await.map(drop)?)
 }
 
@@ -318,6 +358,7 @@ async fn forget(matrix: &Matrix, invites: Vec<Invite>) -> Result<(), MatrixError
             .run(move |it| copied::delete(it, INVITES, key.join("\n").as_bytes()))
             .await?;
     }
+    matrix.invites.1.send_replace(());
     // The answer to an invite cannot be taken back for want of a copy. The replicas are told until
     // they have heard, and at worst a lost disk makes the invite show again.
     let _ = matrix.replicas.save_records(None).await;

@@ -42,6 +42,16 @@ impl Author {
         new: NewRoom,
         txn_id: Option<&str>,
     ) -> Result<(RoomHandle, Vec<EventId>, usize), AuthorError> {
+        self.create_room_from(first_drafts(&new), new, txn_id).await
+    }
+
+    /// Like [`create_room`](Self::create_room), with these events after the create event.
+    pub async fn create_room_from(
+        &self,
+        drafts: Vec<Draft>,
+        new: NewRoom,
+        txn_id: Option<&str>,
+    ) -> Result<(RoomHandle, Vec<EventId>, usize), AuthorError> {
         self.require_own_user(&new.creator)?;
         let transaction = txn_id.map(|id| Transaction::named(&[&new.creator], id)).transpose()?;
         // The default notaries are those that answered, which may be others at a retry.
@@ -54,7 +64,7 @@ impl Author {
             Some(room) => room,
             None => self.add_room_once(&new, transaction).await?,
         };
-        let (key, drafts) = (self.key.clone(), first_drafts(&new));
+        let key = self.key.clone();
         let finish = async {
             let job = move |room: &mut LiveRoom| first_events(room, drafts, &key);
             let events = room.run(Priority::Live, job).await?;

@@ -35,7 +35,7 @@ pub(crate) fn digest(value: &impl Serialize) -> Digest {
 }
 
 /// The hash of a transaction ID and its scope.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub struct Transaction(Digest);
 
 impl Transaction {
@@ -44,6 +44,11 @@ impl Transaction {
             return Err(JobError::invalid(format!("a txn_id has 1 to {MAX_ID_BYTES} bytes")));
         }
         Ok(Self(digest(&(scope, txn_id))))
+    }
+
+    /// The transaction of a request to send.
+    pub fn of_request(room_id: &RoomId, draft: &Draft, txn_id: &str) -> Result<Self, JobError> {
+        Self::named(&[room_id.as_str(), &draft.sender, &draft.event_type], txn_id)
     }
 
     pub(crate) fn digest(self) -> Digest {
@@ -59,7 +64,8 @@ impl Transaction {
         unsigned.with_extra_hash(FIELD, &self.text())
     }
 
-    pub(crate) fn of(event: &Pdu) -> Option<Self> {
+    /// The transaction that an event names. Anybody can name any.
+    pub fn of(event: &Pdu) -> Option<Self> {
         let json = event.extra_hash(FIELD).or_else(|| event.extra_field(FIELD))?;
         Self::from_text(&json::string(json)?)
     }
@@ -88,8 +94,7 @@ pub(crate) fn identify(
     draft: &Draft,
     txn_id: Option<&str>,
 ) -> Result<(Option<Transaction>, Option<Digest>), JobError> {
-    let scope = [room_id.as_str(), &draft.sender, &draft.event_type];
-    let transaction = txn_id.map(|id| Transaction::named(&scope, id)).transpose()?;
+    let transaction = txn_id.map(|id| Transaction::of_request(room_id, draft, id)).transpose()?;
     Ok((transaction, txn_id.map_or_else(|| request_of(room_id, draft), |_| None)))
 }
 

@@ -66,6 +66,7 @@ pub(crate) use self::own_events::{excuse_own_events, was_stored_here};
 pub use self::preload::{preload, preload_residents};
 pub use self::present::{Access, Draft, Joiner, Present, StateReset, UndoneEntry};
 
+pub use self::redactions::may_redact_others;
 pub(crate) use self::redactions::{precede_first_loss, reach_now, reach_under};
 pub(crate) use self::removal_note::RemovalNote;
 pub use self::resuming::keep_resuming;

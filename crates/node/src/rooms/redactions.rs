@@ -7,7 +7,7 @@
 //! does the order in which it got its events mean anything, for any server can influence that.
 
 use roomstate_event::{EventId, Pdu, json};
-use roomstate_room::{MAX_EARLIER_LEVELS, Membership, Position, Reach, Room};
+use roomstate_room::{MAX_EARLIER_LEVELS, Membership, Position, Reach, Room, StateId};
 use roomstate_store::{Database, transactions};
 
 use super::levels::Levels;
@@ -137,6 +137,16 @@ pub(super) fn keep_imported_erasures(room: &mut Room<Database>) -> Result<(), Jo
         }
     }
     Ok(())
+}
+
+/// Whether a state's power levels let a user redact other users' events.
+pub fn may_redact_others(
+    room: &mut LiveRoom,
+    state: StateId,
+    user: &str,
+) -> Result<bool, JobError> {
+    let (levels, create) = (room.setting(state, POWER_LEVELS)?, room.event_at(Position::FIRST)?);
+    Ok(reach_under(levels.as_ref(), &create, user) == Reach::Anybody)
 }
 
 /// How far a redaction would reach if its sender wrote it again now, but no further than it could then.

@@ -158,6 +158,13 @@ impl<L: Log> Room<L> {
         self.dag.is_erased(event)
     }
 
+    /// The position of the first obeyed redaction that has erased this event.
+    pub fn redaction_of(&self, event: &Pdu) -> Option<Position> {
+        let obeyed = self.dag.redactions.obeyed.get(&event.id()).filter(|_| !is_kept_whole(event));
+        let mut obeyed = obeyed.into_iter().flatten();
+        obeyed.find(|it| self.dag.reaches(it, event.origin())).map(|it| Position::of(it.0))
+    }
+
     /// Whether an obeyed redaction reaches the event at a position. Unlike
     /// [`is_erased`](Self::is_erased), it holds for the events that are kept whole too.
     pub fn is_redacted_at(&self, position: Position) -> bool {
@@ -251,7 +258,11 @@ impl Dag {
 
     fn is_within_reach(&self, target: &EventId, origin: &str) -> bool {
         let mut redactions = self.redactions.obeyed.get(target).into_iter().flatten();
-        redactions.any(|&(it, reach)| reach == Reach::Anybody || self.origin_of(it) == origin)
+        redactions.any(|it| self.reaches(it, origin))
+    }
+
+    fn reaches(&self, &(redaction, reach): &(Event, Reach), origin: &str) -> bool {
+        reach == Reach::Anybody || self.origin_of(redaction) == origin
     }
 
     fn origin_of(&self, event: Event) -> &str {

@@ -14,7 +14,7 @@ use modules::Modules;
 
 /// A crate may depend only on those before it.
 const ORDER: &str = "event trie rules resolve hosted certificate wasm room explain protocol testkit \
-                     store offline federation node matrix api server sandbox cli lab";
+                     store offline federation node matrix users client api server sandbox cli lab";
 
 /// What a crate must not know, although it comes earlier.
 const KEPT_APART: &[(&str, &str)] = &[
@@ -24,7 +24,9 @@ const KEPT_APART: &[(&str, &str)] = &[
     ("federation", "room store offline testkit"),
     ("node", "offline testkit"),
     ("matrix", "store testkit"),
-    ("api", "matrix testkit"),
+    ("users", "testkit"),
+    ("client", "room store matrix testkit"),
+    ("api", "matrix users client testkit"),
     ("server", "testkit"),
 ];
 

@@ -162,7 +162,9 @@ impl Index {
     pub fn has_joined_user(&self, room_id: &RoomId) -> bool {
         let memory = self.0.memory.read();
         let users = memory.users_by_room.get(room_id).into_iter().flatten();
-        users.filter_map(|it| memory.entry(it, room_id)).any(|it| it.membership() == Membership::Join)
+        users
+            .filter_map(|it| memory.entry(it, room_id))
+            .any(|it| it.membership() == Membership::Join)
     }
 
     pub fn latest_mark(&self, room_id: &RoomId) -> Option<Arc<Mark>> {
@@ -170,10 +172,18 @@ impl Index {
     }
 
     /// A room's last mark at or before a serial, if that is still kept.
-    pub async fn mark_at(&self, room_id: &RoomId, serial: u64) -> Result<Option<Arc<Mark>>, JobError> {
-        let recent = self.0.memory.read().marks.get(room_id).and_then(|marks| {
-            marks.iter().rfind(|it| it.serial <= serial).cloned()
-        });
+    pub async fn mark_at(
+        &self,
+        room_id: &RoomId,
+        serial: u64,
+    ) -> Result<Option<Arc<Mark>>, JobError> {
+        let recent = self
+            .0
+            .memory
+            .read()
+            .marks
+            .get(room_id)
+            .and_then(|marks| marks.iter().rfind(|it| it.serial <= serial).cloned());
         if recent.is_some() {
             return Ok(recent);
         }

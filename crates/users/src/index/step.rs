@@ -46,8 +46,13 @@ impl Step {
             }
             Change::Unavailable { room_id, reason, is_skipped } => {
                 if let Some(last) = self.last_mark(memory, &room_id) {
-                    let status = Status { caught_up: false, unavailable: Some(reason), ..last.status };
-                    self.mark(memory, room_id, (last.extent, status, is_skipped || last.is_skipped));
+                    let status =
+                        Status { caught_up: false, unavailable: Some(reason), ..last.status };
+                    self.mark(
+                        memory,
+                        room_id,
+                        (last.extent, status, is_skipped || last.is_skipped),
+                    );
                 }
             }
             Change::Gone(room_id) => {
@@ -92,9 +97,13 @@ impl Step {
 
     /// An invite to a room that is being joined stays until that join shows, or the user would seem to have left.
     fn set_invites(&mut self, memory: &Memory, open: Vec<Invite>, joining: &BTreeSet<RoomId>) {
-        let invited = memory.entries().filter(|(key, it)| it.invite.is_some() && !joining.contains(key.1));
-        let mut invites = BTreeMap::from_iter(invited.map(|((user, id), _)| ((user.into(), id.clone()), None)));
-        invites.extend(open.into_iter().map(|it| ((it.user_id.clone(), it.room_id.clone()), Some(it))));
+        let invited =
+            memory.entries().filter(|(key, it)| it.invite.is_some() && !joining.contains(key.1));
+        let mut invites =
+            BTreeMap::from_iter(invited.map(|((user, id), _)| ((user.into(), id.clone()), None)));
+        invites.extend(
+            open.into_iter().map(|it| ((it.user_id.clone(), it.room_id.clone()), Some(it))),
+        );
         for (key, invite) in invites {
             let id = |invite: &Option<Invite>| invite.as_ref().map(|it| it.event_id);
             if memory.entry(&key.0, &key.1).and_then(|it| id(&it.invite)) != id(&invite) {

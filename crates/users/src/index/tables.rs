@@ -44,10 +44,13 @@ pub(super) struct Stored {
 /// Reads the tables, and begins a run.
 pub(super) fn open(records: &mut Database) -> io::Result<Stored> {
     let last: Option<Clock> = records.get(CLOCK, b"now")?.and_then(|it| read(&it));
-    let mut runs: Vec<Clock> = records.get(CLOCK, b"runs")?.and_then(|it| read(&it)).unwrap_or_default();
+    let mut runs: Vec<Clock> =
+        records.get(CLOCK, b"runs")?.and_then(|it| read(&it)).unwrap_or_default();
     let (mut marks, mut entries) = (Vec::new(), Vec::<(_, Entry)>::new());
     records.each(LATEST_MARKS, |room_id, mark| {
-        marks.extend(read(mark).map(|mark: Mark| (RoomId::from(&*String::from_utf8_lossy(room_id)), mark)));
+        marks.extend(
+            read(mark).map(|mark: Mark| (RoomId::from(&*String::from_utf8_lossy(room_id)), mark)),
+        );
     })?;
     records.each(ENTRIES, |key, entry| entries.extend(read(key).zip(read(entry))))?;
     let clock = Clock { serial: last.as_ref().map_or(0, |it| it.serial), run: rand::random() };

@@ -1,0 +1,106 @@
+//! What all handlers share.
+
+use std::sync::Arc;
+
+use roomstate_event::{RoomId, ServerName};
+use roomstate_federation::{Client, MatrixError};
+use roomstate_node::rooms::Context;
+use roomstate_node::{JobError, Replicas, copied, errors};
+use roomstate_users::{Membership, Reader, Users};
+use serde::{Deserialize, Serialize};
+
+use crate::accounts::{Accounts, Registrations};
+use crate::host::Host;
+use crate::limits::Limits;
+use crate::table::Table;
+use crate::transactions::Transactions;
+
+/// The parts of the server that the client API works through.
+pub struct Parts {
+    /// The settings and the records.
+    pub context: Arc<Context>,
+    /// They keep copies of the accounts and the aliases.
+    pub replicas: Replicas,
+    /// For questions about other servers' aliases and users.
+    pub client: Client,
+    /// What each user may see.
+    pub users: Users,
+    /// What users can do.
+    pub host: Arc<dyn Host>,
+}
+
+pub(crate) struct Api {
+    pub context: Arc<Context>,
+    pub client: Client,
+    pub users: Users,
+    pub host: Arc<dyn Host>,
+    pub accounts: Accounts,
+    pub registrations: Registrations,
+    pub aliases: Table<Alias>,
+    /// Held from finding an alias free until it is stored.
+    pub naming: tokio::sync::Mutex<()>,
+    pub limits: Limits,
+    pub transactions: Transactions,
+}
+
+/// One of this server's aliases.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Alias {
+    pub room_id: RoomId,
+    pub creator: String,
+}
+
+impl Api {
+    pub fn load(Parts { context, replicas, client, users, host }: Parts) -> Result<Self, JobError> {
+        Ok(Self {
+            accounts: Accounts::new(Table::load(copied::ACCOUNTS, &context, &replicas)?),
+            aliases: Table::load(copied::ALIASES, &context, &replicas)?,
+            registrations: Registrations::default(),
+            naming: tokio::sync::Mutex::default(),
+            limits: Limits::new(&context.settings.client),
+            transactions: Transactions::default(),
+            context,
+            client,
+            users,
+            host,
+        })
+    }
+
+    pub fn name(&self) -> &ServerName {
+        &self.context.settings.name
+    }
+
+    /// A user's way into a room.
+    pub async fn reader(&self, user: &str, room_id: &RoomId) -> Result<Reader, MatrixError> {
+        self.require_history(room_id)?;
+        Ok(self.users.reader(user, room_id).await?)
+    }
+
+    /// A user's membership. Whoever has never had one has left.
+    pub async fn membership(
+        &self,
+        user: &str,
+        room_id: &RoomId,
+    ) -> Result<Membership, MatrixError> {
+        let room = self.users.room_of(user, room_id).await?;
+        Ok(room.map_or(Membership::Leave, |it| it.membership()))
+    }
+
+    /// Refuses a user who is not joined, in the same words whether or not there is such a room.
+    pub async fn require_joined(&self, user: &str, room_id: &RoomId) -> Result<(), MatrixError> {
+        self.require_history(room_id)?;
+        match self.membership(user, room_id).await? {
+            Membership::Join => Ok(()),
+            _ => Err(roomstate_users::not_in_room().into()),
+        }
+    }
+
+    fn require_history(&self, room_id: &RoomId) -> Result<(), MatrixError> {
+        match self.host.lacks_history_of(room_id) {
+            true => Err(errors::unavailable(
+                "clients can use a room only once this server has its history. Joining the room fetches that",
+            )),
+            false => Ok(()),
+        }
+    }
+}

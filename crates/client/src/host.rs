@@ -1,0 +1,34 @@
+//! What this crate needs from the server around it.
+
+use futures::future::BoxFuture;
+use roomstate_event::{EventId, RoomId, ServerName};
+use roomstate_federation::MatrixError;
+use roomstate_node::{Draft, NewRoom};
+use roomstate_users::JoinBasis;
+
+type Outcome<T> = BoxFuture<'static, Result<T, MatrixError>>;
+
+/// The server fills this in, with the paths that its local API takes.
+pub trait Host: Send + Sync + 'static {
+    /// Refuses while the server may have lost accounts or aliases, or may have old copies of them.
+    fn require_records(&self) -> Result<(), MatrixError>;
+
+    /// Creates a room, with these events after its create event.
+    fn create_room(&self, new: NewRoom, drafts: Vec<Draft>) -> Outcome<RoomId>;
+
+    /// Sends an event, and returns once it is acknowledged.
+    fn send(&self, room_id: RoomId, draft: Draft, txn_id: Option<String>) -> Outcome<EventId>;
+
+    /// Joins a room, through one of `via` unless this server is in it. It returns once the server
+    /// is the room's resident, or has been on its way to that for some time.
+    fn join(&self, room_id: RoomId, draft: Draft, via: Vec<ServerName>) -> Outcome<JoinBasis>;
+
+    /// Leaves a room, or declines an invite.
+    fn leave(&self, room_id: RoomId, draft: Draft) -> Outcome<()>;
+
+    /// Whether this server is in a room, or is joining it, and does not hold its history.
+    fn lacks_history_of(&self, room_id: &RoomId) -> bool;
+
+    /// Whether a user has a membership in one of those rooms.
+    fn has_user_without_history(&self, user: String) -> Outcome<bool>;
+}

@@ -1,0 +1,98 @@
+//! How often a user or an address may do something.
+
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use roomstate_federation::{ClientAddress, MatrixError, now};
+use roomstate_node::ClientApiSettings;
+use roomstate_protocol::admission::Sender;
+use roomstate_protocol::budget::{Budget, Cost, Rates};
+
+/// Ten seconds' worth of logins or of sends may come at once.
+const BURST: Duration = Duration::from_secs(10);
+/// After the first wrong guesses, one is allowed in this time.
+const GUESS_INTERVAL: Duration = Duration::from_secs(6);
+const FREE_GUESSES_FROM_AN_ADDRESS: u32 = 10;
+/// More than one address may make, so that it takes several to keep a user from logging in.
+const FREE_GUESSES_AT_A_SECRET: u32 = 30;
+
+pub(crate) struct Limits {
+    /// Whatever writes, by user.
+    pub sends: Limit,
+    /// Logins and registrations, by address.
+    pub logins: Limit,
+    /// Questions that go to other servers, by address.
+    pub queries: Limit,
+    guesses_from: Limit,
+    guesses_at: Limit,
+}
+
+/// A rate for each of many names.
+pub(crate) struct Limit {
+    interval: Duration,
+    budget: Mutex<Budget>,
+    refusal: &'static str,
+}
+
+impl Limits {
+    pub fn new(settings: &ClientApiSettings) -> Self {
+        let per_second =
+            |rate: u32, refusal| Limit::new(Duration::from_secs(1) / rate, BURST, refusal);
+        let guesses = |free: u32| {
+            Limit::new(GUESS_INTERVAL, (free - 1) * GUESS_INTERVAL, "too many wrong guesses")
+        };
+        Self {
+            sends: per_second(settings.sends_per_second, "you are sending too fast"),
+            logins: per_second(settings.logins_per_second, "too many logins from your address"),
+            queries: per_second(settings.sends_per_second, "too many questions for other servers"),
+            guesses_from: guesses(FREE_GUESSES_FROM_AN_ADDRESS),
+            guesses_at: guesses(FREE_GUESSES_AT_A_SECRET),
+        }
+    }
+
+    /// Refuses after too many wrong guesses at an account's password, or at the registration token.
+    pub fn check_guess(&self, secret: &str, address: ClientAddress) -> Result<(), MatrixError> {
+        self.guesses_from
+            .check(&guesser(secret, address))
+            .and_then(|()| self.guesses_at.check(secret))
+    }
+
+    pub fn note_wrong_guess(&self, secret: &str, address: ClientAddress) {
+        self.guesses_from.charge(&guesser(secret, address), 1);
+        self.guesses_at.charge(secret, 1);
+    }
+}
+
+/// Behind a proxy that does not name its clients, one user's mistakes must not lock all others out.
+fn guesser(secret: &str, address: ClientAddress) -> String {
+    address.0.map_or_else(|| secret.into(), |it| it.to_string())
+}
+
+/// The name under which an address is limited.
+pub(crate) fn name_of(address: ClientAddress) -> String {
+    address.0.map(|it| it.to_string()).unwrap_or_default()
+}
+
+impl Limit {
+    fn new(interval: Duration, burst: Duration, refusal: &'static str) -> Self {
+        let budget = Budget::new(Rates { cpu_percent: 100, bytes_per_second: 0 }, burst).into();
+        Self { interval, budget, refusal }
+    }
+
+    /// Counts a request as so many actions, or refuses it with 429.
+    pub fn take(&self, name: &str, actions: usize) -> Result<(), MatrixError> {
+        self.check(name).map(|()| self.charge(name, actions))
+    }
+
+    fn check(&self, name: &str) -> Result<(), MatrixError> {
+        let wait = self.budget.lock().wait(now().time, &Sender::from(name));
+        wait.map_or(Ok(()), |it| {
+            Err(MatrixError::overloaded(self.refusal, it + Duration::from_millis(1)))
+        })
+    }
+
+    fn charge(&self, name: &str, actions: usize) {
+        let cost = Cost { time: self.interval.saturating_mul(actions as u32), bytes: 0 };
+        self.budget.lock().charge(now().time, &Sender::from(name), cost);
+    }
+}

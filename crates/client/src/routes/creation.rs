@@ -1,0 +1,242 @@
+//! Creating a room.
+
+use std::collections::BTreeMap;
+
+use axum::http::StatusCode;
+use roomstate_event::json::Raw;
+use roomstate_event::{RoomVersion, json};
+use roomstate_federation::MatrixError;
+use roomstate_node::{Draft, NewRoom, errors};
+use roomstate_protocol::keys::NOTARIES_FIELD;
+use ruma::RoomAliasId;
+use ruma::api::client::room::Visibility;
+use ruma::api::client::room::create_room::v3::{Request, RoomPreset};
+use serde::Deserialize;
+use serde_json::{Map, Value, json};
+
+use super::aliases;
+use super::membership::{member_draft, own_join};
+use super::sending::checked_draft;
+use crate::accounts::Session;
+use crate::api::{Alias, Api};
+use crate::events::MEMBER;
+use crate::wire::{Answer, Call, reply_json};
+
+pub(super) const DEFAULT_VERSION: RoomVersion = RoomVersion::V12;
+const MAX_INITIAL_EVENTS: usize = 100;
+/// The server holds only so many rooms, and one user must not take them all.
+const MAX_ROOMS_PER_USER: usize = 2000;
+const POWER_LEVELS: &str = "m.room.power_levels";
+
+#[derive(Deserialize)]
+struct InitialEvent {
+    r#type: String,
+    #[serde(default)]
+    state_key: String,
+    content: Raw,
+}
+
+pub(super) async fn create_room(
+    Call { api, .. }: Call,
+    Session { user, .. }: Session,
+    request: Request,
+) -> Answer {
+    let version = match &request.room_version {
+        None => DEFAULT_VERSION,
+        Some(wanted) => RoomVersion::ALL
+            .into_iter()
+            .find(|it| it.as_str() == wanted.as_str())
+            .ok_or_else(|| {
+                MatrixError::new(
+                    StatusCode::BAD_REQUEST,
+                    "M_UNSUPPORTED_ROOM_VERSION",
+                    "this server has room versions 6 to 12",
+                )
+            })?,
+    };
+    if request.initial_state.len().max(request.invite.len()) > MAX_INITIAL_EVENTS {
+        return Err(MatrixError::invalid_param(format!(
+            "`initial_state` and `invite` have at most {MAX_INITIAL_EVENTS} each"
+        )));
+    }
+    let alias = request
+        .room_alias_name
+        .as_ref()
+        .map(|it| RoomAliasId::parse(format!("#{it}:{}", api.name())));
+    let alias = alias.transpose().map_err(MatrixError::invalid_param)?;
+    let drafts = first_events(&api, &user, &request, version, alias.as_deref())?;
+    let creation_content = creation_content(&request, version)?;
+    if api.users.count_rooms_of(&user).await? >= MAX_ROOMS_PER_USER {
+        return Err(MatrixError::forbidden(format!(
+            "a user who has been in {MAX_ROOMS_PER_USER} rooms may create no more"
+        )));
+    }
+    api.limits.sends.take(&user, 1 + request.initial_state.len() + request.invite.len())?;
+    // The rest of `NewRoom` is for those who have no drafts.
+    let new = NewRoom {
+        creator: user.clone(),
+        version,
+        join_rule: String::new(),
+        name: None,
+        creation_content,
+    };
+    errors::detached(async move {
+        let naming = match &alias {
+            Some(_) => Some(api.naming.lock().await),
+            None => None,
+        };
+        let taken =
+            MatrixError::new(StatusCode::BAD_REQUEST, "M_ROOM_IN_USE", "that alias is taken");
+        alias.as_ref().map_or(Ok(()), |it| aliases::require_free(&api, it, &user, taken))?;
+        let room_id = api.host.create_room(new, drafts).await?;
+        if let Some(alias) = &alias {
+            aliases::add(&api, alias, Alias { room_id: room_id.clone(), creator: user.clone() })
+                .await?;
+        }
+        drop(naming);
+        let mut failed = Map::new();
+        for invited in &request.invite {
+            let mut content = json!({"membership": "invite"});
+            request.is_direct.then(|| content["is_direct"] = true.into());
+            let draft = member_draft(&api, [&user, invited.as_str()], content, None);
+            // An error would make the client create the room again.
+            if let Err(error) = api.host.send(room_id.clone(), draft, None).await {
+                failed.insert(invited.to_string(), error.message.into());
+            }
+        }
+        api.membership(&user, &room_id).await?;
+        let mut answer = json!({"room_id": room_id});
+        (!failed.is_empty()).then(|| answer["org.roomstate.failed_invites"] = failed.into());
+        reply_json(answer)
+    })
+    .await
+}
+
+fn preset_of(request: &Request) -> RoomPreset {
+    let by_visibility = match request.visibility {
+        Visibility::Public => RoomPreset::PublicChat,
+        _ => RoomPreset::PrivateChat,
+    };
+    request.preset.clone().unwrap_or(by_visibility)
+}
+
+/// The invited users of a trusted chat, who get the creator's power.
+fn equals_of(request: &Request) -> impl Iterator<Item = String> {
+    let is_trusted = preset_of(request) == RoomPreset::TrustedPrivateChat;
+    request.invite.iter().filter(move |_| is_trusted).map(ToString::to_string)
+}
+
+fn creation_content(
+    request: &Request,
+    version: RoomVersion,
+) -> Result<BTreeMap<String, Raw>, MatrixError> {
+    let given = request.creation_content.as_ref().map_or("{}", |it| it.json().get());
+    let given = checked_draft("", "m.room.create", None, given.as_bytes())?.content;
+    let mut content: BTreeMap<String, Raw> =
+        json::from_str(&given).map_err(MatrixError::bad_json)?;
+    // Whose keys count in a room is the operator's choice.
+    content.retain(|key, _| ![NOTARIES_FIELD, "creator"].contains(&&**key));
+    if version.privileged_creators() && equals_of(request).next().is_some() {
+        let named = content.get("additional_creators").map(|it| json::from_str(it.get()));
+        let mut creators: Vec<String> =
+            named.transpose().map_err(MatrixError::bad_json)?.unwrap_or_default();
+        creators.extend(equals_of(request));
+        content.insert(
+            "additional_creators".into(),
+            Raw::of(&creators).map_err(MatrixError::internal)?,
+        );
+    }
+    Ok(content)
+}
+
+/// The events after the create event, in the spec's order. A later one for the same entry takes the earlier one's place.
+fn first_events(
+    api: &Api,
+    user: &str,
+    request: &Request,
+    version: RoomVersion,
+    alias: Option<&RoomAliasId>,
+) -> Result<Vec<Draft>, MatrixError> {
+    let is_public = preset_of(request) == RoomPreset::PublicChat;
+    let setting = |event_type: &str, content: Value| {
+        checked_draft(user, event_type, Some(String::new()), content.to_string().as_bytes())
+    };
+    let mut events = vec![
+        own_join(api, user, None),
+        setting(POWER_LEVELS, power_levels(user, request, version))?,
+    ];
+    events.extend(
+        alias.map(|it| setting("m.room.canonical_alias", json!({"alias": it}))).transpose()?,
+    );
+    events.push(setting(
+        "m.room.join_rules",
+        json!({"join_rule": if is_public { "public" } else { "invite" }}),
+    )?);
+    events.push(setting("m.room.history_visibility", json!({"history_visibility": "shared"}))?);
+    for event in &request.initial_state {
+        let InitialEvent { r#type, state_key, content } =
+            json::from_str(event.json().get()).map_err(MatrixError::bad_json)?;
+        let draft = checked_draft(user, &r#type, Some(state_key), content.get().as_bytes())?;
+        match &*r#type {
+            MEMBER | "m.room.create" => {
+                return Err(MatrixError::invalid_param(format!(
+                    "`initial_state` cannot have {}",
+                    r#type
+                )));
+            }
+            "m.room.canonical_alias" if alias.is_some() => continue,
+            "m.room.canonical_alias" => aliases::check_canonical(api, None, &draft.content)?,
+            _ => {}
+        }
+        events.push(draft);
+    }
+    events.extend(
+        request.name.as_ref().map(|it| setting("m.room.name", json!({"name": it}))).transpose()?,
+    );
+    events.extend(
+        request
+            .topic
+            .as_ref()
+            .map(|it| setting("m.room.topic", json!({"topic": it})))
+            .transpose()?,
+    );
+    let mut distinct = Vec::<Draft>::new();
+    for event in events {
+        match distinct
+            .iter_mut()
+            .find(|it| (&it.event_type, &it.state_key) == (&event.event_type, &event.state_key))
+        {
+            Some(earlier) => *earlier = event,
+            None => distinct.push(event),
+        }
+    }
+    if let Some(given) = &request.power_level_content_override {
+        let given = checked_draft(user, POWER_LEVELS, None, given.json().get().as_bytes())?.content;
+        let levels = &mut distinct[1].content;
+        json::members(&given)
+            .for_each(|(key, value)| *levels = json::with_member(levels, &key, value));
+    }
+    Ok(distinct)
+}
+
+fn power_levels(user: &str, request: &Request, version: RoomVersion) -> Value {
+    let admins = [user.to_owned()].into_iter().chain(equals_of(request));
+    let admins = admins.filter(|_| !version.privileged_creators()).map(|it| (it, 100.into()));
+    json!({
+        "users": Map::from_iter(admins),
+        "users_default": 0,
+        "events": {
+            POWER_LEVELS: 100,
+            "m.room.history_visibility": 100,
+            "m.room.server_acl": 100,
+            "m.room.encryption": 100,
+            "m.room.tombstone": if version.privileged_creators() { 150 } else { 100 },
+        },
+        "events_default": 0,
+        "state_default": 50,
+        "ban": 50,
+        "kick": 50,
+        "redact": 50,
+        "invite": if preset_of(request) == RoomPreset::PublicChat { 50 } else { 0 },
+    })
+}

@@ -1,0 +1,73 @@
+//! Filters. A filter's ID is the filter itself in base64, so none is stored, and none can be lost.
+
+use base64::Engine;
+use base64::engine::general_purpose::URL_SAFE_NO_PAD;
+use roomstate_federation::MatrixError;
+use roomstate_users::EventFilter;
+use ruma::api::client::filter::{FilterDefinition, RoomEventFilter, create_filter, get_filter};
+use ruma::{OwnedRoomId, OwnedUserId, UserId};
+
+use crate::accounts::Session;
+use crate::wire::{Answer, Call, reply};
+
+/// Its ID has to fit in a URL.
+const MAX_FILTER_BYTES: usize = 4096;
+/// Each is tried on every event.
+const MAX_PATTERNS: usize = 128;
+
+pub(super) async fn create(
+    _: Call,
+    session: Session,
+    request: create_filter::v3::Request,
+) -> Answer {
+    require_own(&session, &request.user_id)?;
+    let json = serde_json::to_vec(&request.filter).map_err(MatrixError::internal)?;
+    if json.len() > MAX_FILTER_BYTES {
+        return Err(MatrixError::invalid_param(format!(
+            "a filter has at most {MAX_FILTER_BYTES} bytes"
+        )));
+    }
+    reply(create_filter::v3::Response::new(URL_SAFE_NO_PAD.encode(json)))
+}
+
+pub(super) async fn get(_: Call, session: Session, request: get_filter::v3::Request) -> Answer {
+    require_own(&session, &request.user_id)?;
+    let filter = with_id(&request.filter_id)
+        .ok_or_else(|| MatrixError::not_found("there is no such filter"))?;
+    reply(get_filter::v3::Response::new(filter))
+}
+
+pub(super) fn with_id(id: &str) -> Option<FilterDefinition> {
+    serde_json::from_slice(&URL_SAFE_NO_PAD.decode(id).ok()?).ok()
+}
+
+pub(super) fn require_own(session: &Session, user: &UserId) -> Result<(), MatrixError> {
+    (*user == session.user)
+        .then_some(())
+        .ok_or_else(|| MatrixError::forbidden("that is another user"))
+}
+
+/// What a filter says about types and senders.
+pub(super) fn of_events(filter: &RoomEventFilter) -> Result<EventFilter, MatrixError> {
+    if filter.types.iter().flatten().chain(&filter.not_types).count() > MAX_PATTERNS {
+        return Err(MatrixError::invalid_param(format!(
+            "a filter names at most {MAX_PATTERNS} types"
+        )));
+    }
+    let names = |users: &Vec<OwnedUserId>| Vec::from_iter(users.iter().map(ToString::to_string));
+    Ok(EventFilter {
+        types: filter.types.clone(),
+        not_types: filter.not_types.clone(),
+        senders: filter.senders.as_ref().map(names),
+        not_senders: names(&filter.not_senders),
+    })
+}
+
+pub(super) fn allows_room(
+    only: &Option<Vec<OwnedRoomId>>,
+    not: &[OwnedRoomId],
+    room_id: &str,
+) -> bool {
+    let has = |list: &[OwnedRoomId]| list.iter().any(|it| it == room_id);
+    only.as_deref().is_none_or(has) && !has(not)
+}

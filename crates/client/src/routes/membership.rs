@@ -1,0 +1,213 @@
+//! Joining, leaving, inviting, kicking and banning.
+
+use axum::http::StatusCode;
+use roomstate_event::{RoomId, ServerName, json};
+use roomstate_federation::MatrixError;
+use roomstate_node::Draft;
+use roomstate_users::Membership;
+use ruma::api::client::membership::invite_user::v3::InvitationRecipient;
+use ruma::api::client::membership::{
+    ban_user, invite_user, join_room_by_id, join_room_by_id_or_alias, kick_user, leave_room,
+    unban_user,
+};
+use ruma::{OwnedRoomId, OwnedUserId};
+use serde_json::{Value, json};
+
+use super::aliases::resolve;
+use super::sending::send_state;
+use crate::accounts::Session;
+use crate::api::Api;
+use crate::events::MEMBER;
+use crate::wire::{Answer, Call, done, reply_json};
+
+/// A join can cost this server a room's whole history, so it counts as this many sends.
+const SENDS_FOR_A_REMOTE_JOIN: usize = 20;
+
+pub(super) async fn join(
+    call: Call,
+    session: Session,
+    request: join_room_by_id_or_alias::v3::Request,
+) -> Answer {
+    let mut via = Vec::from_iter(request.via.iter().map(|it| ServerName::from(it.as_str())));
+    let room_id = match OwnedRoomId::try_from(request.room_id_or_alias) {
+        Ok(room_id) => room_id.as_str().into(),
+        Err(alias) => {
+            let address = resolve(&call, &alias).await?;
+            via = [vec![alias.server_name().as_str().into()], via, address.servers].concat();
+            address.room_id
+        }
+    };
+    join_through(&call.api, &session.user, room_id, via, request.reason).await
+}
+
+pub(super) async fn join_by_id(
+    call: Call,
+    session: Session,
+    request: join_room_by_id::v3::Request,
+) -> Answer {
+    join_through(
+        &call.api,
+        &session.user,
+        request.room_id.as_str().into(),
+        Vec::new(),
+        request.reason,
+    )
+    .await
+}
+
+async fn join_through(
+    api: &Api,
+    user: &str,
+    room_id: RoomId,
+    via: Vec<ServerName>,
+    reason: Option<String>,
+) -> Answer {
+    let known = api.users.room_of(user, &room_id).await?;
+    let basis =
+        match known.as_ref().and_then(|it| it.status()).filter(|it| it.unavailable.is_none()) {
+            Some(status) if status.caught_up => status.join.clone(),
+            _ => {
+                let cost = if api.users.holds(&room_id) { 1 } else { SENDS_FOR_A_REMOTE_JOIN };
+                api.limits.sends.take(user, cost)?;
+                api.host.join(room_id.clone(), own_join(api, user, reason), via).await?
+            }
+        };
+    api.membership(user, &room_id).await?;
+    reply_json(json!({"room_id": room_id, "org.roomstate.join": basis}))
+}
+
+/// A user's join, with the display name.
+pub(super) fn own_join(api: &Api, user: &str, reason: Option<String>) -> Draft {
+    member_draft(api, [user, user], json!({"membership": "join"}), reason)
+}
+
+/// A membership that `sender` gives to `target`. A join and an invite carry the name of a user of ours.
+pub(super) fn member_draft(
+    api: &Api,
+    [sender, target]: [&str; 2],
+    mut content: Value,
+    reason: Option<String>,
+) -> Draft {
+    let is_named = content["membership"] == "join" || content["membership"] == "invite";
+    let name = api.accounts.display_name(target).filter(|_| is_named);
+    for (field, text) in [("displayname", name), ("reason", reason)] {
+        text.into_iter().for_each(|text| content[field] = text.into());
+    }
+    Draft {
+        sender: sender.into(),
+        event_type: MEMBER.into(),
+        state_key: Some(target.into()),
+        content: content.to_string(),
+    }
+}
+
+pub(super) async fn leave(
+    Call { api, .. }: Call,
+    Session { user, .. }: Session,
+    request: leave_room::v3::Request,
+) -> Answer {
+    let room_id = RoomId::from(request.room_id.as_str());
+    let membership = api.membership(&user, &room_id).await?;
+    if matches!(membership, Membership::Leave | Membership::Ban)
+        && !api.host.lacks_history_of(&room_id)
+    {
+        // A retry finds the user gone.
+        return api
+            .users
+            .room_of(&user, &room_id)
+            .await?
+            .map_or(Err(roomstate_users::not_in_room().into()), |_| done());
+    }
+    api.limits.sends.take(&user, 1)?;
+    let draft = member_draft(&api, [&user, &user], json!({"membership": "leave"}), request.reason);
+    match api.host.leave(room_id.clone(), draft).await {
+        // An inviter that is out of reach, or that refuses, cannot keep the user invited.
+        Err(error)
+            if membership != Membership::Invite
+                || error.retry_after().is_some() && error.status != StatusCode::BAD_GATEWAY =>
+        {
+            return Err(error);
+        }
+        _ => {}
+    }
+    if api.membership(&user, &room_id).await? == Membership::Invite {
+        api.users.note_declined(&user, &room_id).await?;
+    }
+    done()
+}
+
+pub(super) async fn invite(
+    call: Call,
+    session: Session,
+    request: invite_user::v3::Request,
+) -> Answer {
+    let InvitationRecipient::UserId(recipient) = request.recipient else {
+        return Err(MatrixError::invalid_param("this server invites only by user ID"));
+    };
+    let change =
+        Change { room_id: request.room_id, target: recipient.user_id, reason: recipient.reason };
+    change.make(&call.api, &session.user, "invite", None).await
+}
+
+pub(super) async fn kick(call: Call, session: Session, request: kick_user::v3::Request) -> Answer {
+    let change =
+        Change { room_id: request.room_id, target: request.user_id, reason: request.reason };
+    change
+        .make(
+            &call.api,
+            &session.user,
+            "leave",
+            Some((&["join", "invite", "knock"], "is not in the room")),
+        )
+        .await
+}
+
+pub(super) async fn ban(call: Call, session: Session, request: ban_user::v3::Request) -> Answer {
+    let change =
+        Change { room_id: request.room_id, target: request.user_id, reason: request.reason };
+    change.make(&call.api, &session.user, "ban", None).await
+}
+
+pub(super) async fn unban(
+    call: Call,
+    session: Session,
+    request: unban_user::v3::Request,
+) -> Answer {
+    let change =
+        Change { room_id: request.room_id, target: request.user_id, reason: request.reason };
+    change.make(&call.api, &session.user, "leave", Some((&["ban"], "is not banned"))).await
+}
+
+/// A change to another user's membership.
+struct Change {
+    room_id: OwnedRoomId,
+    target: OwnedUserId,
+    reason: Option<String>,
+}
+
+impl Change {
+    /// A kick and an unban are the same event, so each is made `only_from` some memberships.
+    async fn make(
+        self,
+        api: &Api,
+        user: &str,
+        membership: &str,
+        only_from: Option<(&[&str], &str)>,
+    ) -> Answer {
+        let (room_id, target) = (RoomId::from(self.room_id.as_str()), self.target.as_str());
+        api.require_joined(user, &room_id).await?;
+        if let Some((allowed, otherwise)) = only_from {
+            let entry = api.reader(user, &room_id).await?.entry(MEMBER, target).await?;
+            let current = entry
+                .as_ref()
+                .and_then(|it| json::string(json::get(it.pdu.content(), "membership")?));
+            if !current.is_some_and(|it| allowed.contains(&&*it)) {
+                return Err(MatrixError::forbidden(format!("{target} {otherwise}")));
+            }
+        }
+        let draft =
+            member_draft(api, [user, target], json!({"membership": membership}), self.reason);
+        send_state(api, room_id, draft).await?;
+        done()
+    }
+}

@@ -1,0 +1,86 @@
+//! Display names, of our users and of other servers'.
+
+use futures::{StreamExt, stream};
+use roomstate_event::{RoomId, server_of};
+use roomstate_federation::{MatrixError, escape};
+use roomstate_users::Membership;
+use ruma::api::client::profile::{get_profile, set_display_name};
+use serde::{Deserialize, Serialize};
+
+use super::aliases::ask;
+use super::membership::own_join;
+use crate::accounts::Session;
+use crate::api::Api;
+use crate::wire::{Answer, Call, done, reply_json};
+
+pub(super) const QUERY_PATH: &str = "/_matrix/federation/v1/query/profile";
+const MAX_NAME_CHARS: usize = 256;
+const ROOMS_RENAMED_AT_ONCE: usize = 8;
+
+#[derive(Serialize, Deserialize)]
+struct Profile {
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    displayname: Option<String>,
+}
+
+#[derive(Deserialize)]
+pub(super) struct ProfileQuery {
+    user_id: String,
+    field: Option<String>,
+}
+
+pub(super) async fn get(call: Call) -> Answer {
+    let user = call.parse::<get_profile::v3::Request>()?.user_id.to_string();
+    match server_of(&user).filter(|it| *it != call.api.name().as_str()) {
+        Some(server) => reply_json(
+            ask::<Profile>(&call, server, format!("{QUERY_PATH}?user_id={}", escape(&user)))
+                .await?,
+        ),
+        None => answer(&call.api, ProfileQuery { user_id: user, field: None }),
+    }
+}
+
+/// The profile of one of our users.
+pub(super) fn answer(api: &Api, ProfileQuery { user_id, field }: ProfileQuery) -> Answer {
+    api.host.require_records()?;
+    if !api.accounts.exists(&user_id) {
+        return Err(MatrixError::not_found("there is no such user"));
+    }
+    let is_wanted = field.is_none_or(|it| it == "displayname");
+    reply_json(Profile { displayname: api.accounts.display_name(&user_id).filter(|_| is_wanted) })
+}
+
+pub(super) async fn set_display_name(
+    Call { api, .. }: Call,
+    Session { user, .. }: Session,
+    request: set_display_name::v3::Request,
+) -> Answer {
+    if request.user_id != user {
+        return Err(MatrixError::forbidden("you may set only your own name"));
+    }
+    let name = request.displayname.filter(|it| !it.is_empty());
+    if name.as_ref().is_some_and(|it| it.chars().count() > MAX_NAME_CHARS) {
+        return Err(MatrixError::invalid_param(format!(
+            "a display name has at most {MAX_NAME_CHARS} characters"
+        )));
+    }
+    let rooms = api
+        .users
+        .rooms_of(&user)
+        .await?
+        .into_iter()
+        .filter(|it| it.membership() == Membership::Join);
+    let rooms = Vec::from_iter(rooms.map(|it| it.room_id));
+    api.limits.sends.take(&user, 1 + rooms.len())?;
+    api.accounts.change(&user, |account| account.display_name = name).await?;
+    // A room that is out of reach keeps the old name, until the request is repeated.
+    let rename = |room_id| async { drop(show_name(&api, &user, room_id).await) };
+    stream::iter(rooms).for_each_concurrent(ROOMS_RENAMED_AT_ONCE, rename).await;
+    done()
+}
+
+/// Puts a joined user's display name into that user's membership.
+pub(super) async fn show_name(api: &Api, user: &str, room_id: RoomId) -> Result<(), MatrixError> {
+    api.require_joined(user, &room_id).await?;
+    api.host.send(room_id, own_join(api, user, None), None).await.map(drop)
+}

@@ -1,0 +1,193 @@
+//! A room's history, its state and its members.
+
+use axum::http::header::CONTENT_TYPE;
+use axum::response::IntoResponse;
+use roomstate_event::{RoomId, json};
+use roomstate_federation::MatrixError;
+use roomstate_node::rooms::membership_of;
+use roomstate_users::{Direction, Membership, Reader, ShownEvent};
+use ruma::api::client::config::get_room_account_data;
+use ruma::api::client::membership::{get_member_events, joined_members, joined_rooms};
+use ruma::api::client::message::get_message_events;
+use ruma::api::client::room::get_room_event;
+use ruma::api::client::state::get_state_event_for_key::v3::StateEventFormat;
+use ruma::api::client::state::{get_state_event_for_key, get_state_events};
+use serde::Serialize;
+use serde_json::json;
+
+use super::filters;
+use super::sync::{MAX_LIMIT, STATUS};
+use crate::accounts::Session;
+use crate::events::{ClientEvent, MEMBER};
+use crate::wire::{Answer, Call, reply_json};
+
+#[derive(Serialize)]
+struct Messages<'a> {
+    start: String,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    end: Option<String>,
+    chunk: Vec<ClientEvent<'a>>,
+    state: Vec<ClientEvent<'a>>,
+}
+
+pub(super) async fn joined_rooms(
+    call: Call,
+    session: Session,
+    _: joined_rooms::v3::Request,
+) -> Answer {
+    let rooms = call.api.users.rooms_of(&session.user).await?.into_iter();
+    let joined = rooms.filter(|it| it.membership() == Membership::Join).map(|it| it.room_id);
+    reply_json(json!({"joined_rooms": Vec::from_iter(joined)}))
+}
+
+/// The only account data is the status, which `/sync` gives too.
+pub(super) async fn status(
+    call: Call,
+    session: Session,
+    request: get_room_account_data::v3::Request,
+) -> Answer {
+    filters::require_own(&session, &request.user_id)?;
+    let room = call.api.users.room_of(&session.user, &request.room_id.as_str().into()).await?;
+    let status = room
+        .as_ref()
+        .and_then(|it| it.status())
+        .filter(|_| request.event_type.to_string() == STATUS);
+    reply_json(status.ok_or_else(|| MatrixError::not_found("there is no such account data"))?)
+}
+
+pub(super) async fn messages(
+    call: Call,
+    session: Session,
+    request: get_message_events::v3::Request,
+) -> Answer {
+    let reader = reader(&call, &session, &request.room_id).await?;
+    let parse = |token: &Option<String>| {
+        token.as_deref().filter(|it| !it.is_empty()).map(str::parse).transpose()
+    };
+    let direction = match request.dir {
+        ruma::api::Direction::Backward => Direction::Backward,
+        ruma::api::Direction::Forward => Direction::Forward,
+    };
+    let limit = u64::from(request.limit).clamp(1, MAX_LIMIT as u64) as usize;
+    let (tokens, filter) =
+        ([parse(&request.from)?, parse(&request.to)?], filters::of_events(&request.filter)?);
+    let page = reader.page(tokens, direction, limit, filter).await?;
+    let senders = match request.filter.lazy_load_options.is_disabled() {
+        true => Vec::new(),
+        false => reader.senders_of(&page.events).await?,
+    };
+    reply_json(Messages {
+        start: request.from.unwrap_or_else(|| page.start.to_string()),
+        end: page.next.map(|it| it.to_string()),
+        chunk: page.events.iter().map(|it| show(&call, &session, it)).collect(),
+        state: senders.iter().map(ClientEvent::new).collect(),
+    })
+}
+
+pub(super) async fn event(
+    call: Call,
+    session: Session,
+    request: get_room_event::v3::Request,
+) -> Answer {
+    let reader = reader(&call, &session, &request.room_id).await?;
+    let id = request
+        .event_id
+        .as_str()
+        .parse()
+        .map_err(|_| MatrixError::not_found("that is not the ID of any event"))?;
+    reply_json(show(&call, &session, &reader.event(id).await?))
+}
+
+pub(super) async fn entry(
+    call: Call,
+    session: Session,
+    request: get_state_event_for_key::v3::Request,
+) -> Answer {
+    let reader = reader(&call, &session, &request.room_id).await?;
+    let entry = reader.entry(&call.path[1], &request.state_key).await?;
+    let entry = entry.ok_or_else(|| MatrixError::not_found("the state has no such entry"))?;
+    match request.format {
+        StateEventFormat::Event => reply_json(ClientEvent::new(&entry)),
+        _ => reply_json(ClientEvent::new(&entry).content),
+    }
+}
+
+pub(super) async fn state(
+    call: Call,
+    session: Session,
+    request: get_state_events::v3::Request,
+) -> Answer {
+    let reader = reader(&call, &session, &request.room_id).await?;
+    list(reader, None, ["[", "]"], as_json).await
+}
+
+/// `at` is ignored. The stream brings a client whatever has changed since, so it ends with the same members.
+pub(super) async fn members(
+    call: Call,
+    session: Session,
+    request: get_member_events::v3::Request,
+) -> Answer {
+    let reader = reader(&call, &session, &request.room_id).await?;
+    let write = |event: &ShownEvent| {
+        let membership = membership_of(&event.pdu)?;
+        let is_wanted = request.membership.as_ref().map(|it| it.as_str() == membership);
+        let is_not_unwanted = request.not_membership.as_ref().map(|it| it.as_str() != membership);
+        // The spec asks for either, if both are given.
+        is_wanted.max(is_not_unwanted).unwrap_or(true).then(|| as_json(event))?
+    };
+    list(reader, Some(MEMBER), [r#"{"chunk":["#, "]}"], write).await
+}
+
+pub(super) async fn joined_members(
+    call: Call,
+    session: Session,
+    request: joined_members::v3::Request,
+) -> Answer {
+    call.api.require_joined(&session.user, &request.room_id.as_str().into()).await?;
+    let write = |ShownEvent { pdu, .. }: &ShownEvent| {
+        let user = pdu.state_key().filter(|_| membership_of(pdu).as_deref() == Some("join"))?;
+        let text = |field| json::get(pdu.content(), field).and_then(json::string);
+        let member = json!({"display_name": text("displayname"), "avatar_url": text("avatar_url")});
+        Some(format!("{}:{member}", json::quoted(user)))
+    };
+    list(
+        reader(&call, &session, &request.room_id).await?,
+        Some(MEMBER),
+        [r#"{"joined":{"#, "}}"],
+        write,
+    )
+    .await
+}
+
+/// Writes a state's entries as they are read, since there may be a million.
+async fn list(
+    reader: Reader,
+    event_type: Option<&'static str>,
+    [opening, closing]: [&str; 2],
+    write: impl Fn(&ShownEvent) -> Option<String>,
+) -> Answer {
+    let mut body = String::from(opening);
+    let append = |events: Vec<ShownEvent>| {
+        for element in events.iter().filter_map(&write) {
+            body.extend([if body.len() > opening.len() { "," } else { "" }, &element]);
+        }
+    };
+    reader.entries(event_type, append).await?;
+    Ok(([(CONTENT_TYPE, "application/json")], body + closing).into_response())
+}
+
+fn as_json(event: &ShownEvent) -> Option<String> {
+    serde_json::to_string(&ClientEvent::new(event)).ok()
+}
+
+fn show<'a>(call: &Call, session: &Session, event: &'a ShownEvent) -> ClientEvent<'a> {
+    ClientEvent::new(event).with_transaction_id(call.api.transactions.id_of(&event.pdu, session))
+}
+
+async fn reader(
+    call: &Call,
+    session: &Session,
+    room_id: &ruma::RoomId,
+) -> Result<Reader, MatrixError> {
+    call.api.reader(&session.user, &RoomId::from(room_id.as_str())).await
+}

@@ -1,0 +1,194 @@
+//! `/sync`: the users' stream in Matrix's form.
+
+use std::collections::{BTreeMap, HashSet};
+use std::time::Duration;
+
+use roomstate_event::json::Raw;
+use roomstate_event::{EventId, RoomId};
+use roomstate_federation::MatrixError;
+use roomstate_users::{EventFilter, Membership, RoomNews, ShownEvent, Span, SpanOptions, UserRoom};
+use ruma::api::client::sync::sync_events::v3::{Filter, Request};
+use serde::Serialize;
+use serde_json::{Value, json};
+use tokio::time::Instant;
+
+use super::filters;
+use crate::accounts::Session;
+use crate::api::Api;
+use crate::events::ClientEvent;
+use crate::wire::{Answer, Call, reply_json};
+
+/// The type of the room account data that says how far a room can be relied on.
+pub(super) const STATUS: &str = "org.roomstate.status";
+pub(super) const MAX_LIMIT: usize = 1000;
+const DEFAULT_LIMIT: usize = 10;
+/// Proxies commonly give up after a minute.
+const LONGEST_WAIT: Duration = Duration::from_secs(55);
+
+#[derive(Serialize)]
+struct Response<'a> {
+    next_batch: String,
+    rooms: Rooms<'a>,
+}
+
+#[derive(Default, Serialize)]
+struct Rooms<'a> {
+    join: BTreeMap<&'a RoomId, Room<'a>>,
+    invite: BTreeMap<&'a RoomId, InvitedRoom>,
+    leave: BTreeMap<&'a RoomId, Room<'a>>,
+}
+
+#[derive(Default, Serialize)]
+struct Room<'a> {
+    timeline: Timeline<'a>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    state: Option<Events<ClientEvent<'a>>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    state_after: Option<Events<ClientEvent<'a>>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    summary: Option<Value>,
+    account_data: Events<Value>,
+}
+
+#[derive(Serialize)]
+struct InvitedRoom {
+    invite_state: Events<Raw>,
+}
+
+#[derive(Default, Serialize)]
+struct Timeline<'a> {
+    events: Vec<ClientEvent<'a>>,
+    limited: bool,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    prev_batch: Option<String>,
+}
+
+#[derive(Serialize)]
+struct Events<T> {
+    events: Vec<T>,
+}
+
+impl<T> Default for Events<T> {
+    fn default() -> Self {
+        Self { events: Vec::new() }
+    }
+}
+
+/// How one request wants its rooms written.
+struct Writer<'a> {
+    api: &'a Api,
+    session: &'a Session,
+    state_filter: EventFilter,
+    use_state_after: bool,
+}
+
+pub(super) async fn sync(Call { api, .. }: Call, session: Session, request: Request) -> Answer {
+    let filter = match request.filter {
+        Some(Filter::FilterDefinition(filter)) => filter,
+        Some(Filter::FilterId(id)) => filters::with_id(&id)
+            .ok_or_else(|| MatrixError::invalid_param("there is no such filter"))?,
+        _ => Default::default(),
+    };
+    let filter = filter.room;
+    let options = SpanOptions {
+        limit: filter
+            .timeline
+            .limit
+            .map_or(DEFAULT_LIMIT, |it| u64::from(it).min(MAX_LIMIT as u64) as usize),
+        filter: filters::of_events(&filter.timeline)?,
+        lazy_members: !filter.state.lazy_load_options.is_disabled(),
+        whole_state: request.full_state,
+    };
+    let since = request.since.as_deref().filter(|it| !it.is_empty()).map(str::parse).transpose()?;
+    let deadline = Instant::now() + request.timeout.unwrap_or_default().min(LONGEST_WAIT);
+    let wanted = |room: &UserRoom| {
+        let has_left = matches!(room.membership(), Membership::Leave | Membership::Ban);
+        filters::allows_room(&filter.rooms, &filter.not_rooms, &room.room_id)
+            && (!has_left || since.is_some() || filter.include_leave)
+    };
+    let news = api.users.news(&session.user, (since, deadline), &options, wanted).await?;
+    api.accounts.require_lasts(&session)?;
+    let state_filter = filters::of_events(&filter.state)?;
+    let writer = Writer {
+        api: &api,
+        session: &session,
+        state_filter,
+        use_state_after: request.use_state_after,
+    };
+    let mut rooms = Rooms::default();
+    for news @ RoomNews { room_id, .. } in &news.rooms {
+        match news.membership {
+            Membership::Join => drop(rooms.join.insert(room_id, writer.room(news))),
+            Membership::Leave | Membership::Ban => {
+                drop(rooms.leave.insert(room_id, writer.room(news)))
+            }
+            Membership::Invite => {
+                let events = news.preview.iter().filter_map(|it| Raw::of(it).ok());
+                let events = events.filter(|it| !crate::events::is_too_deep(it.get())).collect();
+                rooms.invite.insert(room_id, InvitedRoom { invite_state: Events { events } });
+            }
+            Membership::Knock => {}
+        }
+    }
+    reply_json(Response { next_batch: news.next.to_string(), rooms })
+}
+
+impl Writer<'_> {
+    fn room<'a>(&self, news: &'a RoomNews) -> Room<'a> {
+        let status = news.status.iter().map(|status| json!({"type": STATUS, "content": status}));
+        let (mut room, mut state) =
+            (Room { account_data: Events { events: status.collect() }, ..Room::default() }, vec![]);
+        if let Some(span) = &news.span {
+            let first = if self.use_state_after { 0 } else { first_after_losers(&span.timeline) };
+            let timeline = &span.timeline[first..];
+            let show = |it: &'a ShownEvent| {
+                ClientEvent::new(it)
+                    .with_transaction_id(self.api.transactions.id_of(&it.pdu, self.session))
+            };
+            room.timeline = Timeline {
+                events: timeline.iter().map(show).collect(),
+                limited: span.is_limited || first > 0,
+                prev_batch: Some(span.token_before(first).to_string()),
+            };
+            state = self.state(span, timeline);
+            room.summary = (news.membership == Membership::Join).then(|| self.summary(span));
+        }
+        let place = if self.use_state_after { &mut room.state_after } else { &mut room.state };
+        *place = Some(Events { events: state });
+        room
+    }
+
+    /// Unless it has asked for the state after the timeline, a client takes the rest from that timeline.
+    fn state<'a>(&self, span: &'a Span, timeline: &[ShownEvent]) -> Vec<ClientEvent<'a>> {
+        let told = timeline.iter().filter(|it| it.is_in_force && !self.use_state_after);
+        let told = HashSet::<EventId>::from_iter(told.map(|it| it.pdu.id()));
+        let new = span
+            .state
+            .iter()
+            .filter(|it| self.state_filter.allows(&it.pdu) && !told.contains(&it.pdu.id()));
+        let removed = span.removed.iter().filter(|it| self.state_filter.allows(it));
+        new.map(ClientEvent::new).chain(removed.map(ClientEvent::removing)).collect()
+    }
+
+    fn summary(&self, span: &Span) -> Value {
+        let (joined, invited) = span.member_counts();
+        let mut summary =
+            json!({"m.joined_member_count": joined, "m.invited_member_count": invited});
+        if let Some(heroes) = &span.heroes {
+            summary["m.heroes"] =
+                heroes.iter().filter(|it| **it != self.session.user).take(5).cloned().collect();
+        }
+        summary
+    }
+}
+
+/// A client applies each state event of a timeline, and nothing can come after that. So the timeline
+/// has to begin after the last event that would leave the client with an entry that a merge has overruled.
+fn first_after_losers(timeline: &[ShownEvent]) -> usize {
+    let mut later = HashSet::new();
+    let is_loser = |ShownEvent { pdu, is_in_force, .. }: &ShownEvent| {
+        let key = pdu.state_key().map(|key| (pdu.event_type().to_owned(), key.to_owned()));
+        key.is_some_and(|key| later.insert(key)) && !is_in_force
+    };
+    timeline.iter().rposition(is_loser).map_or(0, |loser| loser + 1)
+}
