@@ -1,9 +1,10 @@
 //! One server: opening its data folder, and wiring its parts together.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use anyhow::{Context as _, Result};
 use axum::extract::FromRef;
+use roomstate_client::ClientApi;
 use roomstate_event::{Pdu, RoomId, SigningKey};
 use roomstate_federation::{Carrier, Client, Keyring, MatrixError};
 use roomstate_node::author::{Author, AuthorError};
@@ -20,6 +21,7 @@ use roomstate_node::write_batch::WriteBatches;
 use roomstate_node::{Draft, Records, RoomHandle, Settings, Standing, Stop};
 use roomstate_node::{errors, join, keys, proving, sync, witness};
 use roomstate_store::{Database, Folder, Losses};
+use roomstate_users::Users;
 use tokio::sync::{Semaphore, SetOnce};
 
 use crate::assumed::AssumedGaps;
@@ -53,6 +55,9 @@ pub struct Server {
     pub(crate) witness: witness::Witness,
     pub(crate) disputes: witness::Disputes,
     pub(crate) witness_client: witness::WitnessClient,
+    /// These two call back into the server, so they are made when it starts.
+    pub(crate) users: OnceLock<Users>,
+    pub(crate) client_api: OnceLock<ClientApi>,
     pub(crate) listening: SetOnce<()>,
 }
 
@@ -177,6 +182,8 @@ impl Server {
             sync,
             feeds,
             matrix,
+            users: OnceLock::new(),
+            client_api: OnceLock::new(),
             listening: SetOnce::new(),
             context,
         }))
@@ -273,6 +280,7 @@ impl Server {
         errors::blocking(move || {
             server.rooms.delete(&room_id)?;
             server.matrix.forget(&room_id);
+            server.users.get().inspect(|users| users.note_deleted(&room_id));
             server.intake.parked.remove(&server.intake.parked.of_room(&room_id))?;
             server.records().transact(|records| crate::assumed::forget(records, &room_id))?;
             server.records().transact(|records| member_erasures::forget(records, &room_id))?;
@@ -373,6 +381,10 @@ impl Server {
     /// What the data folder is known to have lost.
     pub fn losses(&self) -> &Losses {
         &self.context.losses
+    }
+
+    pub(crate) fn users(&self) -> Result<&Users, MatrixError> {
+        self.users.get().ok_or_else(|| errors::unavailable("the server is starting"))
     }
 
     pub(crate) fn folder(&self) -> &Folder {

@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use anyhow::{Context as _, Result};
 use axum::Router;
+use futures::future::OptionFuture;
 use futures::{StreamExt, stream};
+use roomstate_client::{ClientApi, allow_browsers};
 use roomstate_federation::{Identity, Listener, Proxies};
 use roomstate_node::intake::keep_evicting;
 use roomstate_node::join::resident::Resident;
@@ -14,7 +16,9 @@ use roomstate_node::rooms::{
 };
 use roomstate_node::{Priority, RoomHandle, Settings};
 use roomstate_protocol::budget::NAMES_PER_ADDRESS;
+use roomstate_users::Users;
 
+use crate::api::user_host::UserHost;
 use crate::sync_host::SyncHost;
 use crate::{AppState, Server, api, http};
 
@@ -27,6 +31,8 @@ pub struct Routers {
     pub federation: Router,
     /// The local API.
     pub local: Router,
+    /// Matrix's client API.
+    pub client: Router,
 }
 
 /// The routes that other servers reach, over TLS.
@@ -64,9 +70,9 @@ pub async fn serve(
     listening: impl FnOnce(),
 ) -> Result<()> {
     let settings = server.settings();
-    let bind = |address, tls, proxies| {
+    let bind = |address, tls, proxies, connections| {
         let limits = roomstate_federation::Limits {
-            connections: settings.limits.connections,
+            connections,
             connections_per_address: settings.limits.connections_per_address,
             requests_per_address: settings.limits.requests_per_address,
             cpu_percent_per_address: settings
@@ -79,13 +85,22 @@ pub async fn serve(
         Listener::bind(address, tls, limits).with_context(|| format!("cannot listen on {address}"))
     };
     let proxies = Proxies::parse(&settings.limits.proxies)?;
-    let mut outside = bind(settings.listen, Some(tls_identity(settings)?), proxies)?;
+    let mut outside =
+        bind(settings.listen, Some(tls_identity(settings)?), proxies, settings.limits.connections)?;
     if settings.federation.quic
         && let Err(error) = outside.add_quic()
     {
         tracing::warn!(%error, "cannot listen for QUIC; joins will come over TCP");
     }
-    let local = bind(settings.api_listen, None, Proxies::everybody())?;
+    let local = bind(settings.api_listen, None, Proxies::everybody(), settings.limits.connections)?;
+    // Plain HTTP comes through a proxy, which is usually on this machine.
+    let proxies = [&settings.limits.proxies[..], &["127.0.0.0/8".into(), "::1".into()]].concat();
+    let (proxies, connections) = (Proxies::parse(&proxies)?, settings.client.connections);
+    let for_clients =
+        settings.client.listen.map(|it| bind(it, None, proxies, connections)).transpose()?;
+    if let Some(listener) = &for_clients {
+        tracing::info!(address = %listener.local_addr()?, "serving Matrix clients");
+    }
     let (listen, api_listen) = (outside.local_addr()?, local.local_addr()?);
     tracing::info!(name = settings.name.as_str(), %listen, %api_listen, "listening");
     if settings.place_for_age_notes().is_none() && settings.replica_names().is_empty() {
@@ -97,6 +112,9 @@ pub async fn serve(
     tokio::join!(
         outside.serve(routers.federation, server.stop().requested()),
         local.serve(routers.local, server.stop().requested()),
+        OptionFuture::from(
+            for_clients.map(|it| it.serve(routers.client, server.stop().requested()))
+        ),
     );
     server.records().flush().await;
     match server.stop().failure() {
@@ -108,14 +126,30 @@ pub async fn serve(
 
 /// Sets the server to work without any socket. [`serve`] does this by itself.
 pub fn start(server: &Arc<Server>, federation: Router<AppState>) -> Result<Routers> {
+    let clients = open_for_users(server)?;
     server.members.start();
     server.joins.resume(Arc::new(server.matrix.clone()))?;
     start_tasks(server);
     let _ = server.listening.set(());
     Ok(Routers {
-        federation: http::finish(federation, server),
+        federation: http::finish(federation.merge(clients.federation_routes()), server),
+        client: http::finish(clients.routes(), server)
+            .layer(axum::middleware::from_fn(allow_browsers)),
         local: http::finish(api::routes(server), server),
     })
+}
+
+fn open_for_users(server: &Arc<Server>) -> Result<ClientApi> {
+    let host = Arc::new(UserHost(Arc::downgrade(server)));
+    let users = server.users.get_or_init(|| Users::new(server.rooms.clone(), host.clone()));
+    let clients = ClientApi::load(roomstate_client::Parts {
+        context: server.rooms.context().clone(),
+        replicas: server.replicas().clone(),
+        client: server.client().clone(),
+        users: users.clone(),
+        host,
+    })?;
+    Ok(server.client_api.get_or_init(|| clients).clone())
 }
 
 fn start_tasks(server: &Arc<Server>) {

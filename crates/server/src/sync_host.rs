@@ -176,6 +176,9 @@ impl replicas::Host for SyncHost {
 async fn restore_row(server: Arc<Server>, row: Row) -> Result<(), JobError> {
     let borrows_keys = server.rooms.context().settings.federation.borrow_keys;
     match &*row.table {
+        copied::ACCOUNTS | copied::ALIASES => {
+            server.client_api.get().iter().for_each(|it| it.restore(&row))
+        }
         copied::APPOINTMENTS => server.keys().restore_appointment(&row.key),
         copied::APPROVALS => server.keys().restore_approval(&row.value),
         copied::CONVICTIONS => server.witness.convictions().restore(&row.value),

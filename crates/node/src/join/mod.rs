@@ -60,7 +60,8 @@ use crate::member::{Member, Members};
 use crate::rooms::{Rooms, has_lost_its_place, remaining_without_us};
 use crate::{JobError, LiveRoom, Priority, RoomHandle, Standing, errors};
 
-const MAX_CONTACTS: usize = 16;
+/// How many servers a join may name.
+pub const MAX_CONTACTS: usize = 16;
 /// How many joins may be in stage 1 at once.
 const MAX_JOINS: usize = 1024;
 

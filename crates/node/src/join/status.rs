@@ -156,6 +156,9 @@ pub struct JoinStatus {
 }
 
 impl JoinStatus {
+    /// What a state assumes that this server has computed from the whole history.
+    pub const RECOMPUTED_ASSUMES: &str = "cryptography holds, and the servers' keys are theirs";
+
     /// The status of a join that `sender` has taken, and of which nothing is known yet.
     pub(super) fn unverified(join: &Pdu, sender: &str) -> Self {
         Self {
@@ -206,7 +209,7 @@ impl JoinStatus {
         self.status = if finding.accepted { "accepted" } else { "rejected" }.into();
         (self.state_hash, self.entries) = (finding.state_hash.to_string(), finding.entries);
         self.basis = "recomputed".into();
-        self.assumes = "cryptography holds, and the servers' keys are theirs".into();
+        self.assumes = Self::RECOMPUTED_ASSUMES.into();
         self.missing.clear();
     }
 

@@ -8,10 +8,12 @@ use roomstate_certificate::RoomRef;
 use roomstate_certificate::chunk::{self, Range};
 use roomstate_event::json::Raw;
 use roomstate_event::{EventId, Pdu, RoomId};
-use roomstate_federation::MatrixError;
+use roomstate_federation::{MatrixError, escape};
+use roomstate_node::keys::RoomKeys;
 use roomstate_node::member::Chunk;
 use roomstate_node::{JobError, LiveRoom, Priority, errors};
 use roomstate_room::StateId;
+use roomstate_users::{entries_of_type, read_events};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -19,6 +21,8 @@ use super::answer::{AnswerQuery, Resolved, padded_base64};
 use super::place::Place;
 use super::unresolvable::NotYetResolvable;
 use crate::Server;
+
+const ENTRIES_PER_PAGE: usize = 8192;
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -54,6 +58,9 @@ pub(super) struct Entry {
 pub(super) struct PageWishes {
     /// Where the page begins. Follow `next`, and there is no need to know.
     from: Option<String>,
+    /// Only the entries of this type, in the order of their event IDs. Such a page has no proof, and
+    /// only a resident gives it.
+    r#type: Option<String>,
     /// `true` adds each entry's event, without its signatures.
     events: Option<bool>,
     /// `true` adds the proof that the page is right and leaves nothing out.
@@ -166,6 +173,9 @@ pub(super) async fn page(
     Query(place): Query<Place>,
     Query(wishes): Query<PageWishes>,
 ) -> Result<Json<Page>, MatrixError> {
+    if wishes.r#type.is_some() {
+        return page_of_type(&server, &room_id, place, wishes).await;
+    }
     let from =
         wishes.from.as_deref().unwrap_or_default().parse().map_err(MatrixError::invalid_param)?;
     if let Some(member) = super::member::answering(&server, &room_id, &place).await? {
@@ -191,9 +201,7 @@ pub(super) async fn page(
     let (mut page, suspects) = errors::blocking(move || {
         let events = chunk::check(&proof, &subject, state_hash, range);
         let events = events.map_err(MatrixError::internal)?;
-        let is_suspect =
-            |event: &&Pdu| event.required_signers().any(|it| keys.has_contradicted_key(&it));
-        let suspects = Vec::from_iter(events.iter().filter(is_suspect).map(Pdu::id));
+        let suspects = suspects_among(&keys, &events);
         Ok::<_, MatrixError>((
             wishes.page(answer, &same_state, range, Chunk { events, proof })?,
             suspects,
@@ -202,6 +210,53 @@ pub(super) async fn page(
     .await?;
     page.contradicted_events = contradicted_among(&room, suspects).await?;
     Ok(page)
+}
+
+async fn page_of_type(
+    server: &Server,
+    room_id: &RoomId,
+    place: Place,
+    mut wishes: PageWishes,
+) -> Result<Json<Page>, MatrixError> {
+    if wishes.proof == Some(true) {
+        return Err(MatrixError::invalid_param("a page of one `type` has no proof"));
+    }
+    let after: Option<EventId> =
+        wishes.from.as_deref().map(str::parse).transpose().map_err(MatrixError::invalid_param)?;
+    let (place, event_type) =
+        (place.resolve(server, room_id).await?, wishes.r#type.take().unwrap_or_default());
+    let (room, same) =
+        (place.room.clone(), format!("{}&type={}", place.link("entries"), escape(&event_type)));
+    let list = move |room: &mut LiveRoom| {
+        let state = room.state_at(&place.at)?;
+        let mut ids = entries_of_type(room, state, &event_type);
+        ids.retain(|id| Some(*id) > after);
+        Ok((Resolved::new(room, &place)?, ids))
+    };
+    let (answer, mut ids) = room.run(Priority::Bulk, list).await?;
+    let is_last = ids.len() <= ENTRIES_PER_PAGE;
+    if !is_last {
+        ids.select_nth_unstable(ENTRIES_PER_PAGE);
+        ids.truncate(ENTRIES_PER_PAGE);
+    }
+    ids.sort_unstable();
+    let mut events = Vec::new();
+    read_events(&room, &ids, usize::MAX, |it| {
+        events.extend(it.iter().map(|it| it.pdu.unsigned_copy()))
+    })
+    .await?;
+    let suspects = suspects_among(room.keys(), &events);
+    let mut page = wishes.page(answer, &same, Range::ALL, Chunk { events, proof: Vec::new() })?;
+    let next = |last| format!("{same}&from={last}&events={}", wishes.events == Some(true));
+    page.next = ids.last().filter(|_| !is_last).map(next);
+    page.contradicted_events = contradicted_among(&room, suspects).await?;
+    Ok(page)
+}
+
+fn suspects_among(keys: &RoomKeys, events: &[Pdu]) -> Vec<EventId> {
+    let is_suspect =
+        |event: &&Pdu| event.required_signers().any(|it| keys.has_contradicted_key(&it));
+    events.iter().filter(is_suspect).map(Pdu::id).collect()
 }
 
 /// A chunk's events have no signatures, so the room's own copies are checked.

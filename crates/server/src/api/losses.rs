@@ -74,6 +74,11 @@ pub(super) async fn accept_losses(
         let keep = move || rooms.all().iter().try_for_each(|room| rooms.keep(room.room_id()));
         errors::blocking(move || Ok(keep()?)).await?;
     }
+    let has_old_records = server.may_lack_rooms()
+        || server.losses().outstanding().iter().any(|it| it.room_id.is_none());
+    if let Some(clients) = server.client_api.get().filter(|_| is_for_all && has_old_records) {
+        clients.end_all_sessions().await?;
+    }
     let accept = move || losses.accept(|loss: &Loss| is_for_all || loss.room_id == room_id);
     let accepted = errors::blocking(move || accept().map_err(errors::unavailable)).await?;
     let given_up = if is_for_all { server.replicas().give_up_awaited() } else { Vec::new() };

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use axum::Json;
 use axum::body::Body;
 use axum::extract::{Path, State};
-use roomstate_event::{RoomId, ServerName};
+use roomstate_event::{RoomId, ServerName, json};
 use roomstate_federation::MatrixError;
 use roomstate_matrix::{Change, Invite, MEMBER};
 use roomstate_node::{AuthorError, Draft};
@@ -75,27 +75,41 @@ pub(super) async fn change(
         sender,
         reason,
         displayname,
-        mut via,
+        via,
         txn_id,
         renew_bans,
     } = json_body(body).await?;
     let sender = sender.unwrap_or_else(|| user_id.clone());
-    let own_change = Change::named(&membership).filter(|_| sender == user_id);
     let fields =
         [("membership", Some(membership)), ("reason", reason), ("displayname", displayname)];
     let content: Map<_, _> =
         fields.into_iter().filter_map(|(name, it)| Some((name.into(), it?.into()))).collect();
     let content = Value::Object(content).to_string();
-    let draft =
-        Draft { sender, event_type: MEMBER.into(), state_key: Some(user_id.clone()), content };
+    let draft = Draft { sender, event_type: MEMBER.into(), state_key: Some(user_id), content };
+    change_to(&server, &room_id, draft, via, txn_id.as_deref(), renew_bans).await
+}
+
+/// Sends a membership, here or `via` another server.
+pub(super) async fn change_to(
+    server: &Arc<Server>,
+    room_id: &RoomId,
+    draft: Draft,
+    mut via: Vec<ServerName>,
+    txn_id: Option<&str>,
+    renew_bans: Option<bool>,
+) -> Result<Json<Sent>, MatrixError> {
+    let (user_id, membership) =
+        (&draft.sender, json::get(&draft.content, "membership").and_then(json::string));
+    let is_own = draft.state_key.as_ref() == Some(user_id);
+    let own_change = membership.and_then(|it| Change::named(&it)).filter(|_| is_own);
     if via.is_empty() && own_change == Some(Change::Leave) {
-        via = roomstate_matrix::takers_of_leave(&server.matrix, &room_id, &user_id).await?;
-        if !via.is_empty() && is_retry(&server, &room_id, &draft, txn_id.as_deref()).await? {
+        via = roomstate_matrix::takers_of_leave(&server.matrix, room_id, user_id).await?;
+        if !via.is_empty() && is_retry(server, room_id, &draft, txn_id).await? {
             via.clear();
         }
     }
     if via.is_empty() {
-        return send_draft(&server, &room_id, draft, txn_id.as_deref(), renew_bans).await;
+        return send_draft(server, room_id, draft, txn_id, renew_bans).await;
     }
     let change = own_change.ok_or_else(|| {
         MatrixError::invalid_param(
@@ -105,8 +119,8 @@ pub(super) async fn change(
     let (event, room_state) = roomstate_matrix::change_through(
         &server.matrix,
         &via,
-        &room_id,
-        &user_id,
+        room_id,
+        user_id,
         change,
         &draft.content,
         None,

@@ -29,6 +29,8 @@ mod state;
 mod status;
 mod timeline;
 mod unresolvable;
+pub(crate) mod user_host;
+mod users;
 
 use std::sync::Arc;
 
@@ -62,6 +64,8 @@ pub(crate) fn routes(server: &Arc<Server>) -> Router<AppState> {
         .routes(routes!(deletion::undelete_room))
         .routes(routes!(timeline::follow))
         .routes(routes!(timeline::scroll_back))
+        .routes(routes!(users::rooms))
+        .routes(routes!(users::stream))
         .routes(routes!(members::change))
         .routes(routes!(members::invites))
         .routes(routes!(state::current))

@@ -19,8 +19,8 @@ use super::Error;
 use super::place::waiting_in;
 use crate::Server;
 
-const DEFAULT_LIMIT: usize = 50;
-const MAX_LIMIT: usize = 500;
+pub(super) const DEFAULT_LIMIT: usize = 50;
+pub(super) const MAX_LIMIT: usize = 500;
 const LONGEST_WAIT: Duration = Duration::from_secs(55);
 
 #[derive(Deserialize, IntoParams)]
@@ -98,9 +98,9 @@ pub(super) async fn follow(
     State(server): State<Arc<Server>>,
     Path(room_id): Path<RoomId>,
     Query(wanted): Query<Wanted>,
-    Query(TimeoutQuery { timeout }): Query<TimeoutQuery>,
+    Query(timeout): Query<TimeoutQuery>,
 ) -> Result<Json<Events>, MatrixError> {
-    let deadline = Instant::now() + LONGEST_WAIT.min(Duration::from_millis(timeout));
+    let deadline = timeout.deadline();
     let mut from = wanted.token()?;
     loop {
         let timeline = timeline_of(&server, &room_id)?;
@@ -153,6 +153,12 @@ fn timeline_of(server: &Server, room_id: &RoomId) -> Result<Timeline, MatrixErro
         Some(member) => Timeline::Member(member),
         None => Timeline::Resident(server.room(room_id)?, server.members.get(room_id)),
     })
+}
+
+impl TimeoutQuery {
+    pub fn deadline(&self) -> Instant {
+        Instant::now() + LONGEST_WAIT.min(Duration::from_millis(self.timeout))
+    }
 }
 
 impl Wanted {

@@ -97,7 +97,8 @@ impl Testbed for Simulation {
     }
 
     fn serve(&self, server: usize, federation: Router) -> Result<()> {
-        self.network.listen(server, Routers { federation, local: Router::new() });
+        self.network
+            .listen(server, Routers { federation, local: Router::new(), client: Router::new() });
         Ok(())
     }
 

@@ -1,0 +1,246 @@
+//! What users' requests need from the server. They take the same paths as the operator's.
+
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+use futures::{FutureExt, StreamExt};
+use roomstate_event::{EventId, RoomId, ServerName, server_of};
+use roomstate_federation::{HostPort, MatrixError};
+use roomstate_matrix::{Change, Invite, MEMBER, change_through};
+use roomstate_node::join::{JoinError, JoinRequest, JoinStatus, MAX_CONTACTS, Stage};
+use roomstate_node::rooms::remaining_without_us;
+use roomstate_node::{Draft, JobError, LiveRoom, NewRoom, Priority, RoomHandle, errors};
+use roomstate_users::{JoinBasis, Present, Status};
+use tokio::sync::watch;
+
+use super::place::Place;
+use super::rooms::send_event;
+use crate::Server;
+
+/// A client's join waits this long for the room's history. After that, the room comes with a later sync.
+const PATIENCE_FOR_HISTORY: Duration = Duration::from_secs(20);
+
+type Outcome<T> = BoxFuture<'static, Result<T, MatrixError>>;
+
+pub(crate) struct UserHost(pub Weak<Server>);
+
+impl UserHost {
+    fn server(&self) -> Result<Arc<Server>, MatrixError> {
+        self.0.upgrade().ok_or_else(|| errors::unavailable("the server is stopping"))
+    }
+
+    fn with_server<T, F>(&self, work: impl FnOnce(Arc<Server>) -> F + Send + 'static) -> Outcome<T>
+    where
+        F: Future<Output = Result<T, MatrixError>> + Send,
+    {
+        let server = self.server();
+        async move { work(server?).await }.boxed()
+    }
+}
+
+impl roomstate_users::Host for UserHost {
+    fn room(&self, room_id: &RoomId) -> Result<RoomHandle, JobError> {
+        Ok(self.server()?.room(room_id)?)
+    }
+
+    fn require_room_list(&self) -> Result<(), JobError> {
+        let server = self.server()?;
+        match server.replicas().has_room_list() && !server.may_lack_rooms() {
+            true => Ok(()),
+            false => Err(JobError::unavailable(
+                "this server is catching up with its replicas, or has a known loss: see `roomstate status`",
+            )),
+        }
+    }
+
+    fn present(&self, room_id: RoomId) -> BoxFuture<'static, Result<Present, JobError>> {
+        let present = self.with_server(async move |server| present(&server, &room_id).await);
+        present.map(|outcome| Ok(outcome?)).boxed()
+    }
+
+    fn invites(&self) -> BoxFuture<'static, Vec<Invite>> {
+        let invites = self.with_server(async |server| Ok(server.matrix.invites().await));
+        invites.map(Result::unwrap_or_default).boxed()
+    }
+
+    fn watch_invites(&self) -> watch::Receiver<()> {
+        self.server().map_or_else(|_| watch::channel(()).1, |it| it.matrix.watch_invites())
+    }
+
+    fn is_joining(&self, room_id: &RoomId) -> bool {
+        self.server()
+            .is_ok_and(|it| it.joins.is_beginning(room_id) || it.joins.is_fetching(room_id))
+    }
+}
+
+impl roomstate_client::Host for UserHost {
+    fn require_records(&self) -> Result<(), MatrixError> {
+        Ok(roomstate_users::Host::require_room_list(self)?)
+    }
+
+    fn create_room(&self, mut new: NewRoom, drafts: Vec<Draft>) -> Outcome<RoomId> {
+        self.with_server(async move |server| {
+            server.keys().name_notaries(&mut new.creation_content, None).await?;
+            // Without an ID, the room of an earlier request that has failed would be taken for this one's.
+            let txn_id = format!("{:x}", rand::random::<u128>());
+            let (room, ..) = server.author().create_room_from(drafts, new, Some(&txn_id)).await?;
+            Ok(room.room_id().clone())
+        })
+    }
+
+    fn send(&self, room_id: RoomId, draft: Draft, txn_id: Option<String>) -> Outcome<EventId> {
+        self.with_server(async move |server| {
+            Ok(send_event(&server, &room_id, draft, txn_id.as_deref(), true).await?.0.id())
+        })
+    }
+
+    fn join(&self, room_id: RoomId, draft: Draft, via: Vec<ServerName>) -> Outcome<JoinBasis> {
+        // The display name follows the join, also if the client has hung up.
+        self.with_server(|server| errors::detached(join(server, room_id, draft, via)))
+    }
+
+    fn leave(&self, room_id: RoomId, draft: Draft) -> Outcome<()> {
+        self.with_server(async move |server| {
+            super::members::change_to(&server, &room_id, draft, Vec::new(), None, None)
+                .await
+                .map(drop)
+        })
+    }
+
+    fn lacks_history_of(&self, room_id: &RoomId) -> bool {
+        self.server().is_ok_and(|server| server.members.taking_part(room_id).is_some())
+            || roomstate_users::Host::is_joining(self, room_id)
+    }
+
+    fn has_user_without_history(&self, user: String) -> Outcome<bool> {
+        self.with_server(async move |server| {
+            let mut is_known =
+                server.joins.all().iter().filter_map(|it| it.status()).any(|it| it.user == user);
+            for member in server.members.all().into_iter().filter(|it| it.ending().is_none()) {
+                is_known = is_known || member.entry(MEMBER, &user).await?.is_some();
+            }
+            Ok(is_known)
+        })
+    }
+}
+
+async fn present(server: &Server, room_id: &RoomId) -> Result<Present, MatrixError> {
+    let place = Place::default().resolve(server, room_id).await?;
+    let is_assumed = |room: &mut LiveRoom| Ok(!crate::assumed::assumed_subjects(room)?.is_empty());
+    let present = place.present.unwrap_or_default();
+    let status = Status {
+        caught_up: present.caught_up && present.unmerged == 0,
+        waiting: present.waiting,
+        assumed: present.waiting > 0 && place.room.run_admitted(Priority::Live, is_assumed).await?,
+        unavailable: None,
+        join: basis_of(server, room_id),
+    };
+    Ok(Present { heads: place.at.events().into(), room: place.room, status })
+}
+
+fn basis_of(server: &Server, room_id: &RoomId) -> JoinBasis {
+    match server.joins.get(room_id).ok().and_then(|join| join.status()) {
+        Some(JoinStatus { basis, assumes, witnesses, .. }) => {
+            JoinBasis { basis, assumes, witnesses }
+        }
+        None => JoinBasis {
+            basis: "recomputed".into(),
+            assumes: JoinStatus::RECOMPUTED_ASSUMES.into(),
+            witnesses: Vec::new(),
+        },
+    }
+}
+
+async fn join(
+    server: Arc<Server>,
+    room_id: RoomId,
+    draft: Draft,
+    mut via: Vec<ServerName>,
+) -> Result<JoinBasis, MatrixError> {
+    let held = server
+        .rooms
+        .get(&room_id)
+        .filter(|it| it.is_whole() && server.members.in_charge(&room_id).is_none());
+    let remaining = match &held {
+        Some(room) => room.run(Priority::Join, remaining_without_us).await?,
+        None => Vec::new(),
+    };
+    let is_in_room = held.is_some() && remaining.is_empty();
+    via.extend(server.matrix.inviters(&room_id, &draft.sender).into_iter().chain(remaining));
+    via.extend(server_of(&room_id).map(Into::into));
+    let mut contacts = Vec::new();
+    for name in via.into_iter().filter(|it| it != server.name() && HostPort::parse(it).is_some()) {
+        contacts
+            .extend((contacts.len() < MAX_CONTACTS && !contacts.contains(&name)).then_some(name));
+    }
+    let is_made = match is_in_room {
+        true => match send_event(&server, &room_id, draft.clone(), None, false).await {
+            // Another server may be able to authorise a restricted join.
+            Err(error) if error.errcode.starts_with("M_UNABLE_TO_") && !contacts.is_empty() => {
+                false
+            }
+            sent => sent.map(|_| true)?,
+        },
+        false => join_as_newcomer(&server, &room_id, &draft, &contacts).await?,
+    };
+    if !is_made {
+        let Draft { sender, content, .. } = &draft;
+        let joining = change_through(
+            &server.matrix,
+            &contacts,
+            &room_id,
+            sender,
+            Change::Join,
+            content,
+            None,
+        );
+        server.replicas().save_copies(&[joining.await?.0.to_json().into()]).await?;
+    }
+    Ok(basis_of(&server, &room_id))
+}
+
+/// Returns false if the room is held without ever having been joined, so that its events need no verifying.
+async fn join_as_newcomer(
+    server: &Arc<Server>,
+    room_id: &RoomId,
+    draft: &Draft,
+    via: &[ServerName],
+) -> Result<bool, MatrixError> {
+    server.rooms.require_not_deleted(room_id)?;
+    let request = JoinRequest {
+        user: Some(draft.sender.clone()),
+        via: via.into(),
+        until: Some(Stage::Resident),
+    };
+    let statuses = match server.joins.join(Arc::new(server.matrix.clone()), room_id, request).await
+    {
+        Err(JoinError::Held) => return Ok(false),
+        Err(JoinError::Contacts) => {
+            return Err(MatrixError::not_found(
+                "no server is known to be in that room: join by alias, or give `via`",
+            ));
+        }
+        Err(JoinError::OtherUser { .. }) => {
+            send_event(server, room_id, draft.clone(), None, false).await?;
+            server.joins.go_on(room_id, Stage::Resident).await?.boxed()
+        }
+        statuses => statuses?.boxed(),
+    };
+    server.replicas().save_records(None).await?;
+    let (server, room_id, draft) = (server.clone(), room_id.clone(), draft.clone());
+    let finishing = errors::detached(async move {
+        let last =
+            statuses.take_until(server.stop().requested()).fold(None, async |_, it| Some(it)).await;
+        if let Some(JoinStatus { error: Some(reason), .. }) = last {
+            return Err(MatrixError::forbidden(reason));
+        }
+        // The verified join is signed before anything of the room is known, and has no display name.
+        let is_joined = server.directory.is_joined(&room_id, &draft.sender).await == Some(true);
+        if is_joined && roomstate_event::json::get(&draft.content, "displayname").is_some() {
+            let _ = send_event(&server, &room_id, draft, None, false).await;
+        }
+        Ok(())
+    });
+    tokio::time::timeout(PATIENCE_FOR_HISTORY, finishing).await.unwrap_or(Ok(())).map(|()| true)
+}
