@@ -17,13 +17,16 @@ mod wire;
 use std::sync::Arc;
 
 use axum::Router;
-use axum::http::Method;
+use axum::http::{Method, Uri};
+use axum::response::Response;
+use roomstate_federation::MatrixError;
 use roomstate_node::JobError;
 use roomstate_node::copied::Row;
 
 use self::api::Api;
 pub use self::api::Parts;
 pub use self::host::Host;
+pub use self::routes::QUERY_PATHS;
 pub use self::wire::allow_browsers;
 
 /// Matrix's client API. Cheap to clone.
@@ -41,9 +44,9 @@ impl ClientApi {
         routes::table().into_router().with_state(self.0.clone())
     }
 
-    /// The routes by which other servers ask about our aliases and our users' names.
-    pub fn federation_routes<S: Clone + Send + Sync + 'static>(&self) -> Router<S> {
-        routes::federation().with_state(routes::ForServers(self.0.clone()))
+    /// Answers another server's request to one of the [`QUERY_PATHS`].
+    pub fn answer_query(&self, uri: &Uri) -> Result<Response, MatrixError> {
+        routes::answer_query(&self.0, uri)
     }
 
     /// Takes up an account or an alias that a replica has handed back.

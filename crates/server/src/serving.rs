@@ -4,10 +4,14 @@ use std::sync::Arc;
 
 use anyhow::{Context as _, Result};
 use axum::Router;
+use axum::extract::State;
+use axum::http::Uri;
+use axum::response::Response;
+use axum::routing::get;
 use futures::future::OptionFuture;
 use futures::{StreamExt, stream};
-use roomstate_client::{ClientApi, allow_browsers};
-use roomstate_federation::{Identity, Listener, Proxies};
+use roomstate_client::{ClientApi, QUERY_PATHS, allow_browsers};
+use roomstate_federation::{Identity, Listener, MatrixError, Proxies, Signed};
 use roomstate_node::intake::keep_evicting;
 use roomstate_node::join::resident::Resident;
 use roomstate_node::key_exchange::{complete_documents, prepare_for_join, seek_lost_keys};
@@ -58,8 +62,17 @@ pub fn federation_routes(server: &Server) -> Router<AppState> {
         .merge(server.sync.routes())
         .merge(server.disputes.routes())
         .merge(resident.into_routes())
+        .merge(QUERY_PATHS.into_iter().fold(Router::new(), |it, path| it.route(path, get(query))))
         .layer(axum::middleware::from_fn_with_state(server.rooms.clone(), prepare_for_join))
         .layer(axum::middleware::from_fn(roomstate_federation::track_caller))
+}
+
+async fn query(
+    State(server): State<Arc<Server>>,
+    uri: Uri,
+    _: Signed,
+) -> Result<Response, MatrixError> {
+    server.client_api.get().ok_or_else(MatrixError::unrecognized)?.answer_query(&uri)
 }
 
 /// Serves until [`stop`](Server::stop) is requested, with `federation` as the routes for other
@@ -132,7 +145,7 @@ pub fn start(server: &Arc<Server>, federation: Router<AppState>) -> Result<Route
     start_tasks(server);
     let _ = server.listening.set(());
     Ok(Routers {
-        federation: http::finish(federation.merge(clients.federation_routes()), server),
+        federation: http::finish(federation, server),
         client: http::finish(clients.routes(), server)
             .layer(axum::middleware::from_fn(allow_browsers)),
         local: http::finish(api::routes(server), server),

@@ -35,7 +35,7 @@ pub struct Reply {
     pub json: Value,
 }
 
-fn free_address() -> String {
+pub fn free_address() -> String {
     format!("127.0.0.1:{}", roomstate_sandbox::loopback::free_port().unwrap())
 }
 
@@ -190,19 +190,7 @@ impl Node {
         headers: &[(&str, &str)],
         body: &str,
     ) -> Option<Reply> {
-        let config = ureq::Agent::config_builder().http_status_as_error(false).proxy(None);
-        let agent = config.timeout_global(Some(PATIENCE)).build().new_agent();
-        let mut request =
-            ureq::http::Request::builder().method(method).uri(format!("http://{}{path}", self.api));
-        for (name, value) in headers {
-            request = request.header(*name, *value);
-        }
-        let mut response = agent.run(request.body(body).unwrap()).ok()?;
-        let bytes = response.body_mut().with_config().read_to_vec().ok()?;
-        let json = serde_json::from_slice(&bytes).unwrap_or_default();
-        let retry_after = response.headers().contains_key("retry-after");
-        let waiting = response.headers().get("roomstate-waiting").cloned();
-        Some(Reply { status: response.status().as_u16(), retry_after, waiting, bytes, json })
+        try_request(&self.api, method, path, headers, body)
     }
 
     pub fn get(&self, path: &str) -> Reply {
@@ -282,6 +270,28 @@ impl Reply {
     pub fn ids(&self, field: &str) -> Vec<EventId> {
         serde_json::from_value(self.json[field].clone()).unwrap_or_else(|_| panic!("{}", self.json))
     }
+}
+
+pub fn try_request(
+    address: &str,
+    method: &str,
+    path: &str,
+    headers: &[(&str, &str)],
+    body: &str,
+) -> Option<Reply> {
+    let config = ureq::Agent::config_builder().http_status_as_error(false).proxy(None);
+    let agent = config.timeout_global(Some(PATIENCE)).build().new_agent();
+    let mut request =
+        ureq::http::Request::builder().method(method).uri(format!("http://{address}{path}"));
+    for (name, value) in headers {
+        request = request.header(*name, *value);
+    }
+    let mut response = agent.run(request.body(body).unwrap()).ok()?;
+    let bytes = response.body_mut().with_config().read_to_vec().ok()?;
+    let json = serde_json::from_slice(&bytes).unwrap_or_default();
+    let retry_after = response.headers().contains_key("retry-after");
+    let waiting = response.headers().get("roomstate-waiting").cloned();
+    Some(Reply { status: response.status().as_u16(), retry_after, waiting, bytes, json })
 }
 
 pub fn room_path(room_id: &str, rest: &str) -> String {

@@ -11,6 +11,7 @@ mod banning;
 mod blanking;
 mod browsing;
 mod catching_up;
+mod clients;
 mod converging;
 mod crowds;
 mod damage;

@@ -112,6 +112,8 @@ fn requests(subject: &Subject, key: &SigningKey) -> Vec<(String, Method, Audienc
     let missing = json!({"earliest_events": [], "latest_events": [last], "limit": 9});
     let matrix = [
         (V1, "version", get(""), Others),
+        (V1, "query/directory", get("?room_alias=%23room:example.org"), Others),
+        (V1, "query/profile", get("?user_id=@user:example.org"), Others),
         (V1, "make_join/{room_id}/{user_id}", get("?ver=12"), Room),
         (V1, "make_knock/{room_id}/{user_id}", get("?ver=12"), Others),
         (V1, "make_leave/{room_id}/{user_id}", get(""), Others),

@@ -12,20 +12,18 @@ mod sending;
 mod sessions;
 mod sync;
 
-use std::sync::Arc;
-
-use axum::Router;
-use axum::extract::{FromRef, Query, State};
-use axum::routing::get;
-use roomstate_federation::{Keyring, Signed};
+use axum::extract::Query;
+use axum::http::Uri;
+use roomstate_federation::MatrixError;
 use ruma::api::client::account::{get_username_availability, register};
 use ruma::api::client::alias::get_alias;
 use ruma::api::client::discovery::get_supported_versions;
 use ruma::api::client::profile::{get_display_name, get_profile};
 use ruma::api::client::session::{get_login_types, login};
+use serde::de::DeserializeOwned;
 
 use crate::api::Api;
-use crate::wire::Routes;
+use crate::wire::{Answer, Routes};
 
 pub(crate) fn table() -> Routes {
     Routes::default()
@@ -69,20 +67,16 @@ pub(crate) fn table() -> Routes {
         .for_users(reading::joined_members)
 }
 
-/// The state of the routes for other servers.
-#[derive(Clone)]
-pub(crate) struct ForServers(pub Arc<Api>);
+/// The paths at which other servers ask about our aliases and our users' names.
+pub const QUERY_PATHS: [&str; 2] = [aliases::QUERY_PATH, profiles::QUERY_PATH];
 
-impl FromRef<ForServers> for Keyring {
-    fn from_ref(state: &ForServers) -> Self {
-        state.0.context.keys.keyring().clone()
+pub(crate) fn answer_query(api: &Api, uri: &Uri) -> Answer {
+    match uri.path() {
+        aliases::QUERY_PATH => aliases::answer(api, query(uri)?),
+        _ => profiles::answer(api, query(uri)?),
     }
 }
 
-pub(crate) fn federation() -> Router<ForServers> {
-    let alias =
-        async |State(ForServers(api)), Query(query), _: Signed| aliases::answer(&api, query);
-    let profile =
-        async |State(ForServers(api)), Query(query), _: Signed| profiles::answer(&api, query);
-    Router::new().route(aliases::QUERY_PATH, get(alias)).route(profiles::QUERY_PATH, get(profile))
+fn query<T: DeserializeOwned>(uri: &Uri) -> Result<T, MatrixError> {
+    Query::try_from_uri(uri).map(|query| query.0).map_err(MatrixError::invalid_param)
 }

@@ -7,7 +7,7 @@ use std::path::Path;
 
 use super::{crates, sources_in};
 
-const CRATES_WITH_TABLES: [&str; 4] = ["store", "node", "matrix", "server"];
+const CRATES_WITH_TABLES: [&str; 6] = ["store", "node", "matrix", "users", "client", "server"];
 /// What precedes the name of a table that is written.
 const WRITES: [&str; 3] = [".put(", ".put_soon(", ".each("];
 

@@ -12,13 +12,13 @@ use super::entry::Entry;
 use crate::mark::Mark;
 
 /// The [`Clock`].
-const CLOCK: &str = "stream clock";
+const CLOCK_TABLE: &str = "stream clock";
 /// Each room's latest mark, by room ID.
-const LATEST_MARKS: &str = "stream rooms";
+const LATEST_MARKS_TABLE: &str = "stream rooms";
 /// A ring of marks for each room, by room ID and slot. Each is `serial[8]`, big-endian, and its JSON.
-const MARKS: &str = "stream marks";
+const MARKS_TABLE: &str = "stream marks";
 /// Each [`Entry`], by a JSON pair of user and room ID.
-const ENTRIES: &str = "stream users";
+const ENTRIES_TABLE: &str = "stream users";
 
 /// A user whose token is older than this many of a room's marks gets that room anew.
 const MARKS_PER_ROOM: u64 = 1024;
@@ -43,20 +43,20 @@ pub(super) struct Stored {
 
 /// Reads the tables, and begins a run.
 pub(super) fn open(records: &mut Database) -> io::Result<Stored> {
-    let last: Option<Clock> = records.get(CLOCK, b"now")?.and_then(|it| read(&it));
+    let last: Option<Clock> = records.get(CLOCK_TABLE, b"now")?.and_then(|it| read(&it));
     let mut runs: Vec<Clock> =
-        records.get(CLOCK, b"runs")?.and_then(|it| read(&it)).unwrap_or_default();
+        records.get(CLOCK_TABLE, b"runs")?.and_then(|it| read(&it)).unwrap_or_default();
     let (mut marks, mut entries) = (Vec::new(), Vec::<(_, Entry)>::new());
-    records.each(LATEST_MARKS, |room_id, mark| {
+    records.each(LATEST_MARKS_TABLE, |room_id, mark| {
         marks.extend(
             read(mark).map(|mark: Mark| (RoomId::from(&*String::from_utf8_lossy(room_id)), mark)),
         );
     })?;
-    records.each(ENTRIES, |key, entry| entries.extend(read(key).zip(read(entry))))?;
+    records.each(ENTRIES_TABLE, |key, entry| entries.extend(read(key).zip(read(entry))))?;
     let clock = Clock { serial: last.as_ref().map_or(0, |it| it.serial), run: rand::random() };
     runs.extend(last);
     runs.drain(..runs.len().saturating_sub(MAX_RUNS));
-    put(records, CLOCK, b"runs", &runs)?;
+    put(records, CLOCK_TABLE, b"runs", &runs)?;
     put_clock(records, &clock)?;
     Ok(Stored { clock, runs, marks, entries })
 }
@@ -64,20 +64,22 @@ pub(super) fn open(records: &mut Database) -> io::Result<Stored> {
 /// Empties the tables. After damage they may have rows of different ages.
 pub(super) fn clear(records: &mut Database) -> io::Result<()> {
     let mut keys = Vec::new();
-    for table in [CLOCK, LATEST_MARKS, MARKS] {
+    for table in [CLOCK_TABLE, LATEST_MARKS_TABLE, MARKS_TABLE] {
         records.each(table, |key, _| keys.push((table, key.to_vec())))?;
     }
     keys.iter().try_for_each(|(table, key)| records.delete(table, key))?;
     let mut entries = Vec::<(_, Entry)>::new();
-    records.each(ENTRIES, |key, entry| entries.extend(read(entry).map(|it| (key.to_vec(), it))))?;
+    records.each(ENTRIES_TABLE, |key, entry| {
+        entries.extend(read(entry).map(|it| (key.to_vec(), it)))
+    })?;
     for (key, Entry { has_acted, .. }) in entries {
-        put(records, ENTRIES, &key, &Entry { has_acted, ..Entry::default() })?;
+        put(records, ENTRIES_TABLE, &key, &Entry { has_acted, ..Entry::default() })?;
     }
     Ok(())
 }
 
 pub(super) fn put_clock(records: &mut Database, clock: &Clock) -> io::Result<()> {
-    put(records, CLOCK, b"now", clock)
+    put(records, CLOCK_TABLE, b"now", clock)
 }
 
 /// Stores a room's latest mark, or deletes all of its marks.
@@ -87,13 +89,13 @@ pub(super) fn put_mark(
     mark: Option<&Mark>,
 ) -> io::Result<()> {
     let Some(mark) = mark else {
-        (0..MARKS_PER_ROOM).try_for_each(|it| records.delete(MARKS, &slot(room_id, it)))?;
-        return records.delete(LATEST_MARKS, room_id.as_bytes());
+        (0..MARKS_PER_ROOM).try_for_each(|it| records.delete(MARKS_TABLE, &slot(room_id, it)))?;
+        return records.delete(LATEST_MARKS_TABLE, room_id.as_bytes());
     };
     let json = serde_json::to_vec(mark)?;
     let row = [&mark.serial.to_be_bytes()[..], &json].concat();
-    records.put(MARKS, &slot(room_id, mark.number % MARKS_PER_ROOM), &row)?;
-    records.put(LATEST_MARKS, room_id.as_bytes(), &json)
+    records.put(MARKS_TABLE, &slot(room_id, mark.number % MARKS_PER_ROOM), &row)?;
+    records.put(LATEST_MARKS_TABLE, room_id.as_bytes(), &json)
 }
 
 /// A room's last mark at or before a serial, if that is still kept.
@@ -103,7 +105,7 @@ pub(super) fn mark_at(
     serial: u64,
 ) -> io::Result<Option<Mark>> {
     let (first, end, mut best) = (slot(room_id, 0), slot(room_id, MARKS_PER_ROOM), Vec::new());
-    records.each_in(MARKS, &first[..]..&end[..], |key, row| {
+    records.each_in(MARKS_TABLE, &first[..]..&end[..], |key, row| {
         let is_early = row.first_chunk().is_some_and(|it| u64::from_be_bytes(*it) <= serial);
         if key.len() == first.len() && is_early && *row > *best {
             best = row.into();
@@ -119,8 +121,8 @@ pub(super) fn put_entry(
 ) -> io::Result<()> {
     let key = serde_json::to_vec(key)?;
     match entry {
-        Some(entry) => put(records, ENTRIES, &key, entry),
-        None => records.delete(ENTRIES, &key),
+        Some(entry) => put(records, ENTRIES_TABLE, &key, entry),
+        None => records.delete(ENTRIES_TABLE, &key),
     }
 }
 

@@ -1,0 +1,230 @@
+//! Every route of the client API, as users who are not in a room use it.
+//!
+//! The routes come from the API's own table, so a new one fails here until it is listed.
+
+use std::collections::BTreeSet;
+
+use roomstate_federation::escape;
+use serde_json::{Value, json};
+
+use super::{Person, V3, bodies, in_room, ok, server};
+use crate::harness::room_path;
+
+const SECRET: &str = "secret";
+
+/// What an outsider gets.
+#[derive(Clone, Copy, PartialEq)]
+enum Outcome {
+    /// Anything without a secret, even without a token.
+    Public,
+    /// Anything without a secret.
+    Own,
+    /// A former member may read. A stranger gets 403.
+    Past,
+    /// 403.
+    Refusal,
+}
+
+/// The method, the path, the query and the body of each request. Logging out comes last.
+fn requests(
+    room_id: &str,
+    victim: &str,
+) -> Vec<(&'static str, String, &'static str, Value, Outcome)> {
+    use Outcome::{Own, Past, Public, Refusal};
+    let (none, target) = (Value::Null, json!({"user_id": victim}));
+    let mut in_rooms = vec![
+        ("GET", "messages", "?dir=b&limit=99", none.clone(), Past),
+        (
+            "GET",
+            "messages",
+            "?dir=f&limit=99&filter=%7B%22lazy_load_members%22:true%7D",
+            none.clone(),
+            Past,
+        ),
+        ("GET", "messages", "?dir=b&from={page}", none.clone(), Past),
+        ("GET", "messages", "?dir=f&to={page}&limit=99", none.clone(), Past),
+        ("GET", "event/{event_id}", "", none.clone(), Past),
+        ("GET", "state", "", none.clone(), Past),
+        ("GET", "members", "?at={since}", none.clone(), Past),
+        ("GET", "joined_members", "", none.clone(), Refusal),
+        ("PUT", "send/{event_type}/{txn_id}", "", json!({}), Refusal),
+        ("PUT", "redact/{event_id}/{txn_id}", "", json!({}), Past),
+        ("POST", "join", "", json!({}), Refusal),
+        ("POST", "leave", "", json!({}), Past),
+    ];
+    for path in ["state/{event_type}", "state/{event_type}/", "state/{event_type}/{state_key}"] {
+        in_rooms
+            .extend([("GET", path, "", none.clone(), Past), ("PUT", path, "", json!({}), Refusal)]);
+    }
+    in_rooms.extend(
+        ["invite", "kick", "ban", "unban"].map(|path| ("POST", path, "", target.clone(), Refusal)),
+    );
+    let others = [
+        ("GET", "/login", "", none.clone(), Public),
+        ("POST", "/login", "", json!({}), Public),
+        ("POST", "/register", "", json!({}), Public),
+        ("GET", "/register/available", "?username=eve", none.clone(), Public),
+        ("GET", "/profile/{user_id}", "", none.clone(), Public),
+        ("GET", "/profile/{user_id}/displayname", "", none.clone(), Public),
+        ("PUT", "/profile/{user_id}/displayname", "", json!({"displayname": "x"}), Refusal),
+        ("GET", "/directory/room/{room_alias}", "", none.clone(), Public),
+        ("PUT", "/directory/room/{room_alias}", "", json!({"room_id": room_id}), Refusal),
+        ("DELETE", "/directory/room/{room_alias}", "", none.clone(), Refusal),
+        ("POST", "/join/{room_id_or_alias}", "", json!({}), Refusal),
+        ("POST", "/user/{user_id}/filter", "", json!({}), Refusal),
+        ("GET", "/user/{user_id}/filter/{filter_id}", "", none.clone(), Refusal),
+        (
+            "GET",
+            "/user/{user_id}/rooms/{room_id}/account_data/{event_type}",
+            "",
+            none.clone(),
+            Refusal,
+        ),
+        (
+            "GET",
+            "/sync",
+            "?filter=%7B%22room%22:%7B%22include_leave%22:true%7D%7D",
+            none.clone(),
+            Own,
+        ),
+        ("GET", "/sync", "?since={since}", none.clone(), Own),
+        ("GET", "/sync", "?since={since}&full_state=true&use_state_after=true", none.clone(), Own),
+        ("GET", "/sync", "?since=s1_0", none.clone(), Own),
+        ("GET", "/joined_rooms", "", none.clone(), Own),
+        ("GET", "/capabilities", "", none.clone(), Own),
+        ("GET", "/pushrules/", "", none.clone(), Own),
+        ("GET", "/account/whoami", "", none.clone(), Own),
+        ("POST", "/createRoom", "", json!({}), Own),
+        ("POST", "/logout", "", json!({}), Own),
+        ("POST", "/logout/all", "", json!({}), Own),
+    ];
+    let in_rooms = in_rooms
+        .into_iter()
+        .map(|it| (it.0, format!("{V3}/rooms/{{room_id}}/{}", it.1), it.2, it.3, it.4));
+    let others = others.into_iter().map(|it| (it.0, format!("{V3}{}", it.1), it.2, it.3, it.4));
+    let versions = ("GET", "/_matrix/client/versions".into(), "", none, Public);
+    [versions].into_iter().chain(in_rooms).chain(others).collect()
+}
+
+#[test]
+fn no_route_shows_a_stranger_a_leaver_or_a_banned_user_anything_new_or_lets_them_act() {
+    let node = server();
+    let [mut ada, mut stranger, mut leaver, mut banned, mut declined, late] =
+        ["ada", "stranger", "leaver", "banned", "declined", "late"]
+            .map(|it| Person::register(&node, it));
+    let invite = [&leaver.user, &banned.user, &declined.user];
+    let room_id = ada.create(json!({"room_alias_name": "home", "invite": invite}));
+    let old = ada.say(&room_id, "old");
+    [&leaver, &banned].iter().for_each(|it| drop(it.join(&room_id)));
+    [&mut stranger, &mut leaver, &mut banned, &mut declined]
+        .into_iter()
+        .for_each(|it| drop(it.sync(0)));
+    [&leaver, &declined].iter().for_each(|it| it.act(&room_id, "leave", it));
+    ada.act(&room_id, "ban", &banned);
+    ok(late.put(
+        &format!("/profile/{}/displayname", escape(&late.user)),
+        json!({"displayname": SECRET}),
+    ));
+    ada.act(&room_id, "invite", &late);
+    late.join(&room_id);
+    ok(ada
+        .put(&in_room(&room_id, &format!("redact/{}/1", escape(&old))), json!({"reason": SECRET})));
+    let hidden =
+        [ada.set(&room_id, "m.room.topic", json!({"topic": SECRET})), ada.say(&room_id, SECRET)];
+    let page = ada.sync(0)["rooms"]["join"][&room_id]["timeline"]["prev_batch"].clone();
+    let page = page.as_str().unwrap().replacen("t0_", "t999_", 1);
+    let export = || node.get(&room_path(&room_id, "export")).bytes;
+    let before = export();
+
+    let listed = requests(&room_id, &late.user);
+    let routes = roomstate_client::endpoints()
+        .into_iter()
+        .map(|(method, path)| (method.to_string(), path.replace("/r0/", "/v3/")));
+    assert_eq!(
+        BTreeSet::from_iter(routes),
+        listed.iter().map(|it| (it.0.into(), it.1.clone())).collect()
+    );
+    let (alias, nobody) = (format!("#home:{}", node.name), Person::at(&node));
+    for (who, was_joined) in
+        [(&stranger, false), (&declined, false), (&leaver, true), (&banned, true)]
+    {
+        for (method, route, query, body, outcome) in &listed {
+            let values = [
+                ("{room_id}", &*room_id),
+                ("{room_id_or_alias}", &room_id),
+                ("{room_alias}", &alias),
+                ("{user_id}", &ada.user),
+                ("{event_id}", &hidden[1]),
+                ("{event_type}", "m.room.topic"),
+                ("{state_key}", "key"),
+                ("{txn_id}", "1"),
+                ("{filter_id}", "e30"),
+                ("{since}", who.since.as_deref().unwrap()),
+                ("{page}", &page),
+            ];
+            let path = values.iter().fold(format!("{route}{query}"), |path, (name, it)| {
+                path.replace(name, &escape(it).to_string())
+            });
+            let body = if body.is_null() { String::new() } else { body.to_string() };
+            let [anonymous, reply] =
+                [&nobody, who].map(|it| it.request(method, &path, &body).unwrap());
+            let (shown, context) = (
+                String::from_utf8_lossy(&reply.bytes),
+                format!("{} {method} {route}{query}", who.user),
+            );
+            let is_leak =
+                [SECRET, &hidden[0], &hidden[1], &late.user].iter().any(|it| shown.contains(*it));
+            assert!(!is_leak && reply.status < 500, "{context}: {shown}");
+            assert!(*outcome == Outcome::Public || anonymous.status == 401, "{context}");
+            let is_retried_leave = route.ends_with("/leave") && who.user == declined.user;
+            if *outcome == Outcome::Refusal
+                || *outcome == Outcome::Past && !was_joined && !is_retried_leave
+            {
+                assert_eq!(reply.status, 403, "{context}: {shown}");
+            }
+        }
+    }
+    assert!(export() == before);
+}
+
+#[test]
+fn each_history_visibility_holds_in_the_sync_in_pages_and_for_single_events() {
+    let node = server();
+    let [ada, mut bob] = ["ada", "bob"].map(|name| Person::register(&node, name));
+    let all = ["before", "invited", "joined", "away", "back", "gone"];
+    for (visibility, visible) in [
+        ("shared", &all[..5]),
+        ("invited", &["invited", "joined", "back"]),
+        ("joined", &["joined", "back"]),
+    ] {
+        let setting = json!({"type": "m.room.history_visibility", "content": {"history_visibility": visibility}});
+        let room_id = ada.create(json!({"preset": "public_chat", "initial_state": [setting]}));
+        let steps = [
+            (&ada, "invite"),
+            (&bob, "join"),
+            (&bob, "leave"),
+            (&bob, "join"),
+            (&ada, "ban"),
+            (&ada, "unban"),
+        ];
+        let sent = Vec::from_iter(all.iter().zip(steps).map(|(body, (who, action))| {
+            let id = ada.say(&room_id, body);
+            who.act(&room_id, action, &bob);
+            id
+        }));
+        ada.set(
+            &room_id,
+            "m.room.history_visibility",
+            json!({"history_visibility": "world_readable"}),
+        );
+        assert_eq!(bodies(&bob.page_through(&room_id, "f", "")), visible, "{visibility}");
+        let single = sent
+            .iter()
+            .map(|id| bob.get(&in_room(&room_id, &format!("event/{}", escape(id)))).json);
+        assert_eq!(bodies(&Vec::from_iter(single)), visible, "{visibility}");
+        (bob.since, bob.filter) =
+            (None, Some(json!({"room": {"include_leave": true, "timeline": {"limit": 99}}})));
+        bob.sync(0);
+        assert_eq!(bodies(&bob.rooms[&room_id].timeline), visible, "{visibility}");
+    }
+}
