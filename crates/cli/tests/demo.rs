@@ -50,8 +50,12 @@ fn it_can_be_kept_running_for_its_suggestions_until_it_is_interrupted() {
     let folder = tempfile::tempdir().unwrap();
     let mut child = demo(folder.path()).arg("--keep").stdout(Stdio::piped()).spawn().unwrap();
     let lines = BufReader::new(child.stdout.take().unwrap()).lines().map(Result::unwrap);
-    let lines = lines.take_while(|line| !line.contains("Ctrl-C"));
-    let commands: Vec<_> = lines.filter(|line| line.starts_with("curl")).collect();
+    let lines = Vec::from_iter(lines.take_while(|line| !line.contains("Ctrl-C")));
+    let commands: Vec<_> = lines.iter().filter(|line| line.starts_with("curl")).collect();
+    let field = |name| lines.iter().find_map(|line| line.strip_prefix(name)).unwrap_or_default();
+    let login = serde_json::json!({"type": "m.login.password", "user": field("user "), "password": field("password ")});
+    let api = roomstate_api::Api::new(field("server "), None);
+    let logged_in = api.expect(200, "POST", "/_matrix/client/v3/login", &login.to_string());
     let has_curl = Command::new("curl").arg("--version").output().is_ok();
     let run = |line| Command::new("sh").args(["-c", line]).env("no_proxy", "*").output().unwrap();
     let outputs: Vec<_> = commands.iter().filter(|_| has_curl).map(|line| run(line)).collect();
@@ -61,6 +65,7 @@ fn it_can_be_kept_running_for_its_suggestions_until_it_is_interrupted() {
     assert_eq!(child.wait().unwrap().code(), Some(130));
     assert!(is_empty(folder.path()));
     assert_eq!(commands.len(), 4);
+    logged_in.unwrap();
     for command in commands {
         assert!(
             TcpStream::connect(command.split('/').find(|it| it.starts_with("127.")).unwrap())

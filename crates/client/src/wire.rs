@@ -139,7 +139,7 @@ impl Call {
     }
 }
 
-fn refusal_of(error: DeserializationError) -> MatrixError {
+pub(crate) fn refusal_of(error: DeserializationError) -> MatrixError {
     match error {
         DeserializationError::Json(error) if error.is_data() => MatrixError::bad_json(error),
         DeserializationError::Json(error) => {

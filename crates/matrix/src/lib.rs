@@ -155,6 +155,11 @@ impl Matrix {
         invites::still_open(self).await
     }
 
+    /// The same without asking their senders, who disown a new invite until they have saved it themselves.
+    pub async fn invites_as_received(&self) -> Vec<Invite> {
+        invites::not_seen_to_end(self).await
+    }
+
     /// Changes whenever an invite has come or gone.
     pub fn watch_invites(&self) -> tokio::sync::watch::Receiver<()> {
         self.invites.1.subscribe()

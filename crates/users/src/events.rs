@@ -3,17 +3,22 @@
 use std::collections::HashSet;
 use std::ops::Range;
 
+use futures::future::OptionFuture;
 use roomstate_event::{EventId, Pdu};
 use roomstate_matrix::MEMBER;
 use roomstate_node::timeline::judge_between;
 use roomstate_node::{JobError, LiveRoom, Priority, RoomHandle};
 use roomstate_room::{Position, StateId};
+use tokio::sync::Semaphore;
 
 use crate::mark::Extent;
 use crate::visibility::Audience;
 
 /// How many state events one job reads, so that a large state does not hold up its room.
 const EVENTS_PER_JOB: usize = 2048;
+/// A larger read takes much memory, so such reads take turns.
+const LARGE_READ_EVENTS: usize = 20_000;
+const LARGE_READS_AT_ONCE: usize = 2;
 /// How many events one request looks at in search of those that it wants.
 pub(crate) const MAX_SEARCHED: usize = 2048;
 const REDACTION: &str = "m.room.redaction";
@@ -151,6 +156,9 @@ pub async fn read_events(
     mut take: impl FnMut(Vec<ShownEvent>),
 ) -> Result<(), JobError> {
     let priority = if ids.len() > EVENTS_PER_JOB { Priority::Bulk } else { Priority::Live };
+    static LARGE_READS: Semaphore = Semaphore::const_new(LARGE_READS_AT_ONCE);
+    let is_large = ids.len() > LARGE_READ_EVENTS;
+    let _turn = OptionFuture::from(is_large.then(|| LARGE_READS.acquire())).await;
     for slice in ids.chunks(EVENTS_PER_JOB).map(Vec::from) {
         let read = move |room: &mut LiveRoom| {
             room.require_redactions()?;

@@ -206,11 +206,12 @@ impl Following {
             let open = self.host.invites().await;
             let mut joining = self.index.inviting_rooms();
             joining.retain(|room_id| self.host.is_joining(room_id));
-            let may_fail = !joining.is_empty();
+            let (may_fail, may_end) =
+                (!joining.is_empty(), !joining.is_empty() || !open.is_empty());
             let _ = self.index.save(Change::Invites { open, joining }).await;
             tokio::select! {
                 Ok(()) = changes.changed() => {}
-                () = self.invites_may_have_ended.notified() => {}
+                () = self.invites_may_have_ended.notified(), if may_end => {}
                 () = sleep(LONGEST_RECHECK), if may_fail => {}
             }
         }

@@ -107,6 +107,7 @@ fn play(args: &Args) -> Result<()> {
         );
         return Ok(());
     }
+    demo.offer_a_login()?;
     demo.suggest(&newcomer, &joined, healed.heads[0]);
     loop {
         std::thread::park();
@@ -327,6 +328,25 @@ impl Demo {
         }
         runs.sort_by_key(|(_, time)| *time);
         Ok(runs.swap_remove(CHECKS / 2))
+    }
+
+    /// Makes an account on A, for a Matrix client.
+    fn offer_a_login(&self) -> Result<()> {
+        let ((address, token), password) =
+            (&self.stage.for_clients, format!("{:x}", rand::random::<u64>()));
+        let api = roomstate_api::Api::new(address, None);
+        for (stage, status) in [("m.login.registration_token", 401), ("m.login.dummy", 200)] {
+            let auth = json!({"type": stage, "token": token, "session": password});
+            let request = json!({"username": "visitor", "password": password, "auth": auth});
+            api.expect(status, "POST", "/_matrix/client/v3/register", &request.to_string())?;
+        }
+        let (url, user, room) =
+            (api.url(), self.residents[0].user("visitor"), &self.history.manifest.room_id);
+        screen::suggest(
+            "in a Matrix client, such as nheko or Quaternion: log in on A, and join the room",
+            format!("server {url}\nuser {user}\npassword {password}\nroom {room}"),
+        );
+        Ok(())
     }
 
     fn suggest(&self, newcomer: &Resident, joined: &JoinStatus, merge: EventId) {

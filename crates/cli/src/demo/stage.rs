@@ -22,6 +22,8 @@ pub struct Stage {
     pub network: Network,
     /// This program, which is also every server.
     pub program: PathBuf,
+    /// Where the first resident serves Matrix clients, and its registration token.
+    pub for_clients: (String, String),
     folder: TempDir,
     processes: Arc<Mutex<Vec<Process>>>,
 }
@@ -43,7 +45,8 @@ impl Stage {
             std::process::exit(INTERRUPTED);
         });
         let network = Network::new(|_, _| Duration::ZERO)?;
-        Ok(Self { network, program: std::env::current_exe()?, folder, processes })
+        let for_clients = (free_name()?, format!("{:x}", rand::random::<u64>()));
+        Ok(Self { network, program: std::env::current_exe()?, for_clients, folder, processes })
     }
 
     /// A place for a file.
@@ -62,8 +65,13 @@ impl Stage {
         let start = |name: &String| {
             self.furnish(name)?;
             let others: Vec<_> = names.iter().filter(|other| *other != name).cloned().collect();
-            let settings =
+            let mut settings =
                 vec![format!("replicas={}", others.join(",")), self.network.connect(name)?];
+            if *name == names[0] {
+                let (address, token) = &self.for_clients;
+                settings.push(format!("client.listen={address}"));
+                settings.push(format!("client.registration_token={token}"));
+            }
             self.start(name, &names, settings)
         };
         names.iter().map(start).collect()

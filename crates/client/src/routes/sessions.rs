@@ -10,14 +10,22 @@ use ruma::api::client::uiaa::UserIdentifier;
 
 use crate::accounts::{Session, check_lengths, hash};
 use crate::limits::name_of;
-use crate::wire::{Answer, Call, done, id, reply};
+use crate::wire::{Answer, Call, done, id, refusal_of, reply};
 
 pub(super) async fn login_types(_: Call) -> Answer {
     use get_login_types::v3::{LoginType, Response};
     reply(Response::new(vec![LoginType::Password(Default::default())]))
 }
 
+/// Ruma panics on a login without this field.
+#[derive(serde::Deserialize)]
+struct Typed {
+    #[serde(rename = "type")]
+    _type: String,
+}
+
 pub(super) async fn log_in(call: Call) -> Answer {
+    serde_json::from_slice::<Typed>(&call.body).map_err(|error| refusal_of(error.into()))?;
     let (login::v3::Request { login_info, device_id, .. }, Call { api, address, .. }) =
         (call.parse()?, call);
     let unknown = |what| MatrixError::new(StatusCode::BAD_REQUEST, "M_UNKNOWN", what);

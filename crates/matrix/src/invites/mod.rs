@@ -314,6 +314,12 @@ pub(super) async fn still_open(matrix: &Matrix) -> Vec<Invite> {
     invites.into_iter().map(|(invite, _)| invite).filter(|it| !ended.contains(&it.key())).collect()
 }
 
+/// The invites of which our own view of their rooms does not say that they have ended.
+pub(super) async fn not_seen_to_end(matrix: &Matrix) -> Vec<Invite> {
+    let invites = standing::of_each(matrix, matrix.invites.all()).await.into_iter();
+    invites.filter(|(_, standing)| *standing != Standing::Ended).map(|(invite, _)| invite).collect()
+}
+
 /// Forgets the ended invites of the server and the address of a `new` one, which must not use up a share for good.
 async fn forget_ended(matrix: &Matrix, new: &Invite) -> Result<(), MatrixError> {
     let is_of_server = |it: &Invite| server_of(&it.sender) == server_of(&new.sender);

@@ -60,7 +60,8 @@ impl roomstate_users::Host for UserHost {
     }
 
     fn invites(&self) -> BoxFuture<'static, Vec<Invite>> {
-        let invites = self.with_server(async |server| Ok(server.matrix.invites().await));
+        let invites =
+            self.with_server(async |server| Ok(server.matrix.invites_as_received().await));
         invites.map(Result::unwrap_or_default).boxed()
     }
 
