@@ -132,7 +132,9 @@ impl Call {
 
     /// The request, as ruma reads it.
     pub fn parse<R: IncomingRequest>(&self) -> Result<R, MatrixError> {
-        let mut request = http::Request::new(&self.body[..]);
+        // matrix-nio joins and leaves without a body.
+        let mut request =
+            http::Request::new(if self.body.is_empty() { b"{}" } else { &self.body[..] });
         *request.uri_mut() = self.uri.clone();
         let path = Vec::from_iter(self.path.iter().map(String::as_str));
         R::try_from_http_request_inner(request, &path).map_err(refusal_of)

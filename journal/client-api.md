@@ -1,0 +1,44 @@
+# The client API, and one stream for all of a user's rooms
+
+No person could use the verified join, because no client could connect. A bot needed one long poll for each room.
+
+**Decision.** `users` numbers the changes of all rooms in one durable stream, and applies the history visibility. The local API and
+`client` both answer from it. Of the options below only the chosen ones were built. The others lost on argument, and have no figures.
+
+## What a sync token is
+
+| Option | Why not |
+|---|---|
+| Each room's own cursor, in the token | A cursor has about 60 bytes, so a user of 1,000 rooms would send 60 KB in a URL |
+| Those cursors, stored for each device | One message for 2,000 waiting clients would be 2,000 writes |
+| A counter in memory | Every restart would make every room `limited`, and repeat its last events |
+| **A durable counter, and a *mark* for each change of a room** | It costs one more commit to `server.db` between a send and its delivery. All rooms share that commit |
+
+A mark has the length of the room's log, its fingerprint, and the heads of the current state. So the change of the state between two tokens is the
+difference of two states, and includes whatever a merge has done. The stream begins with its first question, so a server without clients pays nothing.
+
+A restored folder would use the same numbers again. So a token names its run of the server, and counts only up to the last number that the folder knows of that run.
+
+One room that cannot be read must not hold up a user's others, and a token must not pass its events unnoticed. Such a room gets a mark that says it was skipped.
+Whoever passes that mark gets the room anew, with `limited`.
+
+## A state event that has lost
+
+A client applies `state` and then each state event of the timeline. If the last topic in the timeline has lost a merge, the client keeps the wrong one.
+
+- Leaving the loser out silently breaks "each event, or `limited`".
+- Repeating the winner fails, since clients drop an event whose ID they know.
+- Correcting it in the next answer shows a wrong state in between, and the token would have to remember it.
+- **The timeline begins after the loser, and says `limited`.** The price is that a bot which ignores `limited` misses the messages before the loser in that one answer.
+
+## Accounts
+
+A user's devices are in the account's own row. Replicas remember only 4,096 deletions, so with a row for each token an old copy could undo a logout.
+Filters are not stored at all: the ID is the filter.
+
+## What was wrong at first
+
+- **One of three new invites went missing.** The list of invites asks each sender whether its invite still stands, and a sender disowns one until
+  it has saved it itself. The stream asked at the very moment of arrival. It now goes by our own view alone.
+- **Ruma panics on a login without `type`.** The test that walks all routes found it. We check that field first.
+- Ruma refuses matrix-nio's first request to register, and its joins, which have no body.
