@@ -36,6 +36,8 @@ pub(crate) struct Api {
     pub host: Arc<dyn Host>,
     pub accounts: Accounts,
     pub registrations: Registrations,
+    /// The hashes of the registration tokens under which lost accounts may have been made.
+    pub retired_tokens: Table<()>,
     pub aliases: Table<Alias>,
     /// Held from finding an alias free until it is stored.
     pub naming: tokio::sync::Mutex<()>,
@@ -55,6 +57,7 @@ impl Api {
         Ok(Self {
             accounts: Accounts::new(Table::load(copied::ACCOUNTS, &context, &replicas)?),
             aliases: Table::load(copied::ALIASES, &context, &replicas)?,
+            retired_tokens: Table::load(copied::RETIRED_TOKENS, &context, &replicas)?,
             registrations: Registrations::default(),
             naming: tokio::sync::Mutex::default(),
             limits: Limits::new(&context.settings.client),

@@ -53,10 +53,16 @@ impl ClientApi {
     pub fn restore(&self, row: &Row) {
         self.0.accounts.table.restore(row);
         self.0.aliases.restore(row);
+        self.0.retired_tokens.restore(row);
     }
 
-    /// Logs every device out. An old copy of the accounts has the tokens that were revoked later.
-    pub async fn end_all_sessions(&self) -> Result<(), JobError> {
+    /// Prepares to go on with accounts that may be old, or too few. An old copy has the access tokens that were
+    /// revoked later, so every device is logged out. Other servers' rooms still know the lost names, and whoever
+    /// registered one would get those rooms. So the registration token is of no more use.
+    pub async fn accept_loss(&self) -> Result<(), JobError> {
+        let token =
+            self.0.context.settings.client.registration_token.as_deref().map(accounts::hash);
+        self.0.retired_tokens.write(|_| Ok(Vec::from_iter(token.map(|it| (it, Some(())))))).await?;
         self.0.accounts.end_all_sessions().await
     }
 }

@@ -36,8 +36,10 @@ pub const JOINS: &str = "joins";
 pub const OWN_KEYS: &str = "own keys";
 /// The events with a transaction ID that this server has yet to acknowledge, by transaction.
 pub const PLANS: &str = "plans";
+/// The hashes of the registration tokens that were in force when a loss was accepted.
+pub const RETIRED_TOKENS: &str = "retired tokens";
 /// All those tables.
-pub const TABLES: [&str; 12] = [
+pub const TABLES: [&str; 13] = [
     ACCOUNTS,
     ALIASES,
     APPOINTMENTS,
@@ -50,6 +52,7 @@ pub const TABLES: [&str; 12] = [
     JOINS,
     OWN_KEYS,
     PLANS,
+    RETIRED_TOKENS,
 ];
 
 /// The [`Stamp`] of each of our own rows, under its [name](Row::name).

@@ -18,7 +18,9 @@ use crate::mark::{Extent, Mark};
 
 /// How many rooms are read from disk at once, in order to be measured.
 const LOADED_AT_ONCE: usize = 16;
-/// A room that is stale or unavailable is looked at again after this long, and then ever less often.
+/// A room goes stale without changing, so this often each mark's status is compared with what has been heard.
+const HEARING_CHECK: Duration = Duration::from_secs(2);
+/// A room that is unavailable is looked at again after this long, and then ever less often.
 const FIRST_RECHECK: Duration = Duration::from_millis(500);
 const LONGEST_RECHECK: Duration = Duration::from_secs(30);
 
@@ -41,8 +43,8 @@ struct Progress {
     marked: Option<Version>,
     /// How often the room has been looked at.
     looks: u64,
-    /// Whether a reader has failed since, so that the room needs a new mark although it has not changed.
-    has_failed: bool,
+    /// Whether the room needs a new mark although it has not changed.
+    is_outdated: bool,
 }
 
 /// What changes whenever a room may need a new mark.
@@ -86,6 +88,7 @@ impl Following {
         let held = rooms.all().into_iter().map(|room| room.room_id().clone());
         held.chain(following.index.marked_rooms()).for_each(|it| following.notice(&it));
         context.stop.spawn(following.clone().follow_invites());
+        context.stop.spawn(following.clone().follow_hearings());
         Ok(following)
     }
 
@@ -113,8 +116,8 @@ impl Following {
     }
 
     /// Has a room marked anew in a moment.
-    pub fn note_failure(&self, room_id: &RoomId) {
-        self.progress_of(room_id).send_modify(|progress| progress.has_failed = true);
+    pub fn note_outdated(&self, room_id: &RoomId) {
+        self.progress_of(room_id).send_modify(|progress| progress.is_outdated = true);
     }
 
     fn version_of(&self, room_id: &RoomId) -> Option<Version> {
@@ -148,21 +151,22 @@ impl Following {
         loop {
             let version = self.version_of(&room_id);
             if is_due || progress.borrow().marked != version {
-                progress.send_modify(|it| it.has_failed = false);
+                progress.send_modify(|it| it.is_outdated = false);
                 Box::pin(self.mark(&room_id)).await;
                 progress.send_modify(|it| (it.marked, it.looks) = (version, it.looks + 1));
             }
-            let is_stale = self.index.latest_mark(&room_id).is_some_and(|it| !it.status.caught_up);
-            let is_in_doubt = is_stale && self.index.has_joined_user(&room_id);
+            let is_unavailable =
+                self.index.latest_mark(&room_id).is_some_and(|it| it.status.unavailable.is_some());
+            let is_in_doubt = is_unavailable && self.index.has_joined_user(&room_id);
             let changed =
                 async { drop(notices.wait_for(|it| it.marked != self.version_of(&room_id)).await) };
             let recheck = async {
-                drop(progress.subscribe().wait_for(|it| it.has_failed || is_in_doubt).await);
+                drop(progress.subscribe().wait_for(|it| it.is_outdated || is_in_doubt).await);
                 sleep(pause).await;
             };
             (is_due, pause) = tokio::select! {
                 () = changed => (false, FIRST_RECHECK),
-                () = recheck => (true, LONGEST_RECHECK.min(2 * pause)),
+                () = recheck => (true, if is_unavailable { LONGEST_RECHECK.min(2 * pause) } else { FIRST_RECHECK }),
             };
         }
     }
@@ -198,6 +202,22 @@ impl Following {
         };
         let (extent, own) = room.run_admitted(Priority::Live, measure).await?;
         Ok(Change::Measured { room_id: room_id.clone(), extent, status, own })
+    }
+
+    async fn follow_hearings(self) {
+        let is_outdated = |room_id: &RoomId| {
+            let (room, mark) = (self.rooms.get(room_id)?, self.index.latest_mark(room_id)?);
+            let is_caught_up = self.rooms.context().hearings.is_caught_up(room_id, &room.summary());
+            Some(is_caught_up != mark.status.caught_up && self.index.has_joined_user(room_id))
+        };
+        loop {
+            sleep(HEARING_CHECK).await;
+            let rooms = self.index.marked_rooms();
+            rooms
+                .iter()
+                .filter(|it| is_outdated(it) == Some(true))
+                .for_each(|it| self.note_outdated(it));
+        }
     }
 
     async fn follow_invites(self) {

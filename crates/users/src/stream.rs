@@ -131,7 +131,7 @@ impl Users {
             Err(error) => {
                 let (room_id, reason) = (room.room_id.clone(), reason_of(error));
                 index.save(Change::Unavailable { room_id, reason, is_skipped: true }).await?;
-                self.following().await?.note_failure(&room.room_id);
+                self.following().await?.note_outdated(&room.room_id);
                 Ok(None)
             }
         }

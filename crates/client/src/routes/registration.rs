@@ -42,13 +42,11 @@ struct Auth {
 
 pub(super) async fn register(call: Call) -> Answer {
     let Call { api, address, .. } = &call;
-    let closed = || MatrixError::forbidden("this server's operator has not opened registration");
-    let token = api.context.settings.client.registration_token.as_ref().ok_or_else(closed)?;
+    let token = token_hash(api)?;
     if call.has_query("kind=guest") {
         return Err(MatrixError::forbidden("this server has no guests"));
     }
     let mut request: Request = json::from_slice(&call.body).map_err(MatrixError::bad_json)?;
-    api.host.require_records()?;
     request.username.iter().try_for_each(|name| free_user_id(api, name).map(drop))?;
     request.password.iter().try_for_each(|it| check_lengths(it, request.device_id.as_deref()))?;
     let Auth { r#type, session, token: given } = request.auth.take().unwrap_or_default();
@@ -56,7 +54,7 @@ pub(super) async fn register(call: Call) -> Answer {
     match r#type.as_deref() {
         Some(TOKEN_STAGE) => {
             api.limits.check_guess(TOKEN_STAGE, *address)?;
-            if hash(&given) != hash(token) {
+            if hash(&given) != token {
                 api.limits.note_wrong_guess(TOKEN_STAGE, *address);
                 return challenge(&session, &[], Some("that is not the registration token"));
             }
@@ -100,13 +98,23 @@ async fn create(
 
 pub(super) async fn is_available(call: Call) -> Answer {
     let (get_username_availability::v3::Request { username, .. }, api) = (call.parse()?, &call.api);
-    if api.context.settings.client.registration_token.is_none() {
-        return Err(MatrixError::forbidden("this server's operator has not opened registration"));
-    }
-    api.host.require_records()?;
+    token_hash(api)?;
     api.limits.logins.take(&name_of(call.address), 1)?;
     unused_user_id(api, &username).await?;
     reply(get_username_availability::v3::Response::new(true))
+}
+
+/// The hash of the registration token, unless nobody may register.
+fn token_hash(api: &Api) -> Result<String, MatrixError> {
+    let closed = || MatrixError::forbidden("this server's operator has not opened registration");
+    let token = hash(api.context.settings.client.registration_token.as_ref().ok_or_else(closed)?);
+    api.host.require_records()?;
+    match api.retired_tokens.get(&token) {
+        None => Ok(token),
+        Some(()) => Err(MatrixError::forbidden(
+            "this server may have lost accounts, so its operator has to set a new registration token",
+        )),
+    }
 }
 
 /// The ID for a name that no account has.

@@ -16,7 +16,7 @@ use super::newcomer::holders_of;
 use super::{
     Join, JoinError, JoinRequest, JoinStatus, Joins, SavedJoin, Stage, VerifiedJoin, Withdrawal,
 };
-use super::{denial, membership, newcomer, residency, unwitnessed, upkeep, whole_state};
+use super::{membership, newcomer, refusals, residency, unwitnessed, upkeep, whole_state};
 use crate::member::{Beginning, Member, Seed, remove_whole_state, seed_while_there};
 use crate::{JobError, errors};
 
@@ -220,11 +220,11 @@ pub(super) async fn carry_on(joins: Arc<Joins>, plain: Arc<dyn PlainJoins>, join
                     let loss = unwitnessed::watch_for_loss(parts, &join, &verified);
                     tokio::join!(
                         loss,
-                        unwitnessed::watch_for_removal(&parts.client, &join, &verified)
+                        unwitnessed::watch_for_denials(&parts.client, &join, &verified)
                     );
                 }
             };
-            let denial = denial::watch_as_member(parts, &joins.members, &join, &verified.join);
+            let denial = refusals::watch_as_member(parts, &joins.members, &join, &verified.join);
             tokio::join!(upkeep::spread(parts, &join, &verified), fraud, fate, denial);
         }
     };
@@ -250,15 +250,28 @@ pub(super) async fn carry_on(joins: Arc<Joins>, plain: Arc<dyn PlainJoins>, join
     join.ended.run_until_cancelled(join_all(parts)).await;
 }
 
+/// A room that a replica has handed back does not know which contacts the operator chose for its join.
+pub(super) async fn restore_contacts(joins: Arc<Joins>, join: Arc<Join>) {
+    let Some(saved) = join.saved().filter(|it| it.status.stage == Stage::Resident) else { return };
+    let restore = async {
+        let room = joins.rooms.once_held(&join.room_id).await;
+        drop(room.watch().wait_for(|it| it.standing.is_serving()).await);
+        // Anybody can get a name into a list of contacts, so each must have taken the join.
+        let has_taken =
+            |name: &&_| **name == saved.status.sender || saved.status.held_by.contains(name);
+        for name in saved.contacts.iter().filter(has_taken) {
+            let _ = joins.residency.sync.room(&room).add_contact(name, None).await;
+        }
+    };
+    join.ended.run_until_cancelled(restore).await;
+}
+
 /// Keeps a finished join's status true. After a loss, the join can be back before its room is.
 async fn watch_as_resident(joins: &Joins, join: &Join, event: &Pdu) {
     let room = joins.rooms.once_held(&join.room_id).await;
-    let (client, sync) = (&joins.parts.client, &joins.residency.sync.room(&room));
-    let inquiry = denial::Inquiry { client, room: &room, sync, join, event };
     tokio::select! {
         biased;
         () = room.closed() => {}
-        () = inquiry.watch() => {}
         () = upkeep::watch_membership(&room, join, event) => {}
     }
 }

@@ -28,12 +28,14 @@ pub fn preload(
         store.records.transact(|records| keys::pin(records, keys))?;
         super::redactions::keep_imported_erasures(&mut room)?;
         super::live::door::note_unmet_servers_in(room.log_mut())?;
+        room.log_mut().put(super::live::FRESH_IMPORT_TABLE, b"", b"")?;
         Ok((create, room.into_log()))
     })
 }
 
 /// Tells a data folder of other servers that hold a room, as if its server had met them before.
 pub fn preload_residents(data: &Path, room_id: &RoomId, names: Vec<ServerName>) -> Result<()> {
-    let known = KnownResidents { answering: names, ..KnownResidents::default() };
+    let mut known = KnownResidents::default();
+    names.iter().for_each(|name| known.residents.add(name, false));
     Ok(Store::open(data, None, |_| ())?.records.transact(|it| known.store(it, room_id))?)
 }

@@ -40,6 +40,8 @@ pub(super) struct Contact {
     /// all of our contacts.
     pub is_chosen: bool,
     pub is_witness: bool,
+    /// The room has to hear it after a loss, so it is not replaced either.
+    pub is_known_resident: bool,
     /// We know it only from the room's state, which does not say whether it is a resident.
     pub is_guess: bool,
     pub cursor: Option<Cursor>,
@@ -51,6 +53,8 @@ pub(super) struct Contact {
     pub not_before: Time,
     pub synced_at: Option<Time>,
     pub is_syncing: bool,
+    /// Since when the first request of a catching up has waited to leave.
+    pub queued_at: Option<Time>,
     heard_at: Option<Time>,
     /// When it stopped answering, if it ever did answer.
     pub lost_at: Option<Time>,
@@ -95,11 +99,6 @@ impl Contacts {
         self.named(|it| it.is_proven && it.is_sharing()).collect()
     }
 
-    /// The contacts that have said, when last asked, that we are not in the room.
-    pub fn refusing(&self) -> Vec<ServerName> {
-        self.named(|it| it.outcome == Some(Outcome::Refused)).collect()
-    }
-
     /// Whether they are so many, or so far apart, that an event takes a while to reach them all.
     pub fn are_widespread(&self, timers: &Timers) -> bool {
         let known = self.named(|it| !it.is_guess).count();
@@ -135,8 +134,13 @@ impl Contacts {
     }
 
     fn least_useful(&self, random: &mut Random) -> Option<ServerName> {
-        let is_idle =
-            |it: &Contact| !it.is_replica && !it.is_chosen && !it.is_partner() && !it.is_syncing;
+        let is_idle = |it: &Contact| {
+            !it.is_replica
+                && !it.is_chosen
+                && !it.is_known_resident
+                && !it.is_partner()
+                && !it.is_syncing
+        };
         let lost = Vec::from_iter(self.named(|it| is_idle(it) && it.lost_at.is_some()));
         if lost.len() > MAX_LOST {
             return lost.into_iter().min_by_key(|name| self.0[name].lost_at);
@@ -209,6 +213,7 @@ impl Contact {
             is_replica: false,
             is_chosen: false,
             is_witness: false,
+            is_known_resident: false,
             is_guess: false,
             cursor: None,
             goal: None,
@@ -218,6 +223,7 @@ impl Contact {
             not_before: Time::ZERO,
             synced_at: None,
             is_syncing: false,
+            queued_at: None,
             heard_at: None,
             lost_at: None,
             is_urgent: false,
@@ -268,6 +274,14 @@ impl Contact {
         }
     }
 
+    /// Has it synced with at once, unless it has earned its pause by failing to deliver.
+    pub fn ask(&mut self) {
+        self.is_urgent |= !self.is_syncing;
+        if self.outcome != Some(Outcome::Unhelpful) {
+            self.not_before = Time::ZERO;
+        }
+    }
+
     /// Whether to dial it, given whether we have a gossip link with it.
     pub fn should_dial(&mut self, is_linked: bool) -> bool {
         let should_dial = self.is_partner() && !is_linked;
@@ -277,7 +291,7 @@ impl Contact {
 
     /// Forgets what syncs have shown, because the room may have lost events.
     pub fn start_over(&mut self) {
-        (self.cursor, self.outcome, self.is_syncing) = (None, None, false);
+        (self.cursor, self.outcome, self.is_syncing, self.queued_at) = (None, None, false, None);
         (self.goal, self.settled, self.not_before) = (None, None, Time::ZERO);
     }
 
@@ -385,7 +399,6 @@ mod tests {
         let mut helpers = |count| sorted(contacts.helpers(count, &"resident0".into(), &mut random));
         assert_eq!(helpers(9), "resident1 unasked");
         assert!((0..20).all(|_| helpers(1) == "resident1"));
-        assert_eq!(sorted(contacts.refusing()), "refusing");
         assert_eq!(sorted(contacts.last_heard(9)), "resident0 resident1");
     }
 

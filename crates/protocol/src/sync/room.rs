@@ -1,6 +1,6 @@
 //! Whom one room syncs with, and when.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use rand::Rng;
@@ -8,8 +8,9 @@ use roomstate_event::ServerName;
 
 use super::contacts::{Contact, Contacts, MAX_CONTACTS, MAX_UNASKED, PARTNERS};
 use super::transfer::Transfers;
-use super::{Action, Input, Report, Request};
-use crate::readiness::{self, Evidence, Need, Outcome};
+use super::{Action, Input, Lost, Report, Request};
+use crate::readiness::{self, Evidence, Need, Outcome, ResidentOutcomes};
+use crate::residents::Residents;
 use crate::{Now, Random, Time, Timers};
 
 /// The number of remote servers that a room syncs with at once. Replicas never wait for those.
@@ -29,6 +30,9 @@ const SEARCHING_ROUNDS: u32 = 4;
 const CHOSEN_ROUNDS: u32 = 16;
 /// The number of contacts that share the fetching with a pull's leader.
 const HELPERS: usize = 3;
+/// The wait for a room's servers leaves out the time for which a request has queued, up to so many
+/// times its own length. A server that answers slowly in many rooms must not hold up a start for long.
+const MOST_QUEUEING: u32 = 6;
 
 /// The sync of one room with the other servers that hold it.
 pub struct RoomSync {
@@ -39,11 +43,15 @@ pub struct RoomSync {
     transfers: Transfers,
     /// Why the room has to catch up, and since when.
     need: Option<(Need, Time)>,
+    /// The longest that one of its first requests has waited to leave since then.
+    queued: Duration,
     /// Servers from the room's state that are yet to be tried.
     guesses: Vec<ServerName>,
     has_more_servers: bool,
-    has_last_events: bool,
-    are_replicas_unaware: bool,
+    lost: Option<Lost>,
+    residents_of_replicas: BTreeMap<ServerName, Residents>,
+    /// Those two lists together.
+    residents: Residents,
     witness_threshold: usize,
     is_in_background: bool,
     rooms_held: usize,
@@ -72,10 +80,12 @@ impl RoomSync {
             contacts,
             transfers: Transfers::default(),
             need: None,
+            queued: Duration::ZERO,
             guesses: Vec::new(),
             has_more_servers: true,
-            has_last_events: false,
-            are_replicas_unaware: false,
+            lost: None,
+            residents_of_replicas: BTreeMap::new(),
+            residents: Residents::default(),
             witness_threshold: 0,
             is_in_background: false,
             rooms_held: 1,
@@ -99,12 +109,17 @@ impl RoomSync {
                 let contact = self.contacts.0.get_mut(&name);
                 contact.into_iter().for_each(|it| it.heard(now, has_news, &self.timers));
             }
+            Input::Ask(name) => self.ask(&name),
+            Input::Queueing { name, is_queued } => self.note_queueing(&name, is_queued),
             Input::HaveNews => self.tell_partners(),
             Input::JoinedServers { sample, is_complete } => self.take_guesses(sample, is_complete),
             Input::Synced(report) => self.record(&report),
             Input::CatchUp(need) => self.start_over(need),
-            Input::HasLastEvents => self.has_last_events = true,
-            Input::ReplicasAreUnaware => self.turn_to_remotes(),
+            Input::Lost(lost) => self.note_lost(lost),
+            Input::ResidentsOf(replica, residents) => {
+                self.residents_of_replicas.insert(replica, residents);
+                self.gather_residents();
+            }
             Input::CaughtUp => self.need = None,
             Input::Load { is_in_background, rooms_held } => {
                 (self.is_in_background, self.rooms_held) = (is_in_background, rooms_held);
@@ -132,7 +147,9 @@ impl RoomSync {
     /// When to call [`handle`](Self::handle) if nothing happens.
     pub fn poll_timeout(&self) -> Option<Time> {
         let wanted = self.contacts.0.values().filter(|it| !it.is_syncing && self.is_wanted(it));
-        let deadline = self.need.map(|(_, since)| since + self.timers.replicas.consult_residents);
+        let deadline = self
+            .need
+            .map(|(_, since)| since + self.timers.replicas.consult_residents + self.queued);
         // What was due and has not begun waits for the end of another sync, not for a time.
         let later = wanted.map(|it| it.not_before).chain(deadline).filter(|at| *at > self.now.time);
         later.chain(self.lease_expires_at()).chain([self.next_round]).min()
@@ -180,18 +197,15 @@ impl RoomSync {
     pub fn is_whole(&self, has_posted: bool) -> bool {
         self.shows(|it| {
             let has_all_there_is = !it.replicas.is_empty() && it.has_heard_all_replicas();
-            it.has_whole_source() || has_posted && has_all_there_is
+            it.has_whole_source(&self.timers) || has_posted && has_all_there_is
         })
     }
 
-    /// Whether the room is catching up, and holds all that a replica had at which it is whole.
-    pub fn has_whole_replica(&self) -> bool {
-        self.shows(|it| it.replicas.contains(&Some(Outcome::UpToDate { is_whole: true })))
-    }
-
-    /// Whether the room is catching up, and has waited for its other servers as it would after a loss.
-    pub fn has_given_remotes_time(&self) -> bool {
-        self.shows(|it| it.has_given_remotes_time(&self.timers))
+    /// The known residents that have yet to hand over, if only those can make a loss good.
+    pub fn awaited_residents(&self) -> Option<Vec<ServerName>> {
+        let is_awaited =
+            |it: &Contact| it.is_known_resident && !readiness::has_answered(it.evidence());
+        self.shows(|it| it.needs_residents()).then(|| self.contacts.named(is_awaited).collect())
     }
 
     /// Whether the room is catching up, and has heard enough.
@@ -216,6 +230,29 @@ impl RoomSync {
         (*name != self.own_name).then(|| self.contacts.add(name, &self.timers, &mut self.random))
     }
 
+    fn ask(&mut self, name: &ServerName) {
+        let is_new = !self.contacts.0.contains_key(name);
+        if let Some(contact) = self.add(name) {
+            contact.is_guess |= is_new;
+            contact.ask();
+        }
+    }
+
+    fn note_queueing(&mut self, name: &ServerName, is_queued: bool) {
+        let (now, queued) = (self.now.time, self.queueing());
+        if let Some(contact) = self.contacts.0.get_mut(name) {
+            contact.queued_at = (is_queued && contact.outcome.is_none()).then_some(now);
+            self.queued = queued;
+        }
+    }
+
+    /// The part of the wait that does not count, because some server had not been asked yet.
+    fn queueing(&self) -> Duration {
+        let queued = self.contacts.0.values().filter_map(|it| it.queued_at);
+        let longest = queued.map(|at| self.now.since(at)).fold(self.queued, Duration::max);
+        longest.min(self.timers.replicas.consult_residents * MOST_QUEUEING)
+    }
+
     fn tell_partners(&mut self) {
         self.contacts.0.values_mut().for_each(|it| it.is_urgent |= it.is_partner());
     }
@@ -223,17 +260,39 @@ impl RoomSync {
     /// Whether only the room's other servers can tell that it has caught up.
     fn depends_on_remotes(&self) -> bool {
         let has_replicas = self.contacts.named(|it| it.is_replica).next().is_some();
-        self.need.is_some() && (!has_replicas || self.are_replicas_unaware)
+        self.need.is_some() && (!has_replicas || self.are_replicas_unaware())
     }
 
-    /// The wait may have gone to the replicas so far, so the other servers get their time anew.
-    fn turn_to_remotes(&mut self) {
-        if let Some((Need::Loss, since)) = &mut self.need
-            && !self.are_replicas_unaware
-        {
-            (*since, self.are_replicas_unaware) = (self.now.time, true);
+    fn are_replicas_unaware(&self) -> bool {
+        self.lost.as_ref().is_some_and(|it| it.are_replicas_unaware)
+    }
+
+    fn note_lost(&mut self, lost: Option<Lost>) {
+        let depended_on_remotes = self.depends_on_remotes();
+        if lost.is_none() {
+            self.residents_of_replicas.clear();
+        }
+        self.lost = lost;
+        self.gather_residents();
+        // The wait may have gone to the replicas so far, so the other servers get their time anew.
+        if self.depends_on_remotes() && !depended_on_remotes {
+            self.need = self.need.map(|(need, _)| (need, self.now.time));
             self.actions.push_back(Action::ListJoinedServers);
         }
+    }
+
+    fn gather_residents(&mut self) {
+        let own = self.lost.as_ref().map(|it| it.residents.clone()).unwrap_or_default();
+        let mut all = own.clone();
+        self.residents_of_replicas.values().for_each(|it| all.merge(it, &own.gone));
+        all.names.remove(&self.own_name);
+        self.contacts.0.values_mut().for_each(|it| it.is_known_resident = false);
+        for name in &all.names {
+            self.add(name)
+                .into_iter()
+                .for_each(|it| (it.is_known_resident, it.is_guess) = (true, false));
+        }
+        self.residents = all;
     }
 
     fn take_guesses(&mut self, sample: Vec<ServerName>, is_complete: bool) {
@@ -252,8 +311,8 @@ impl RoomSync {
     fn start_over(&mut self, need: Need) {
         self.contacts.0.values_mut().for_each(Contact::start_over);
         (self.need, self.has_more_servers) = (Some((need, self.now.time)), true);
-        (self.transfers, self.has_last_events) = (Transfers::default(), false);
-        self.are_replicas_unaware = false;
+        self.transfers = Transfers::default();
+        self.queued = Duration::ZERO;
         self.actions.clear();
         if self.depends_on_remotes() {
             self.actions.push_back(Action::ListJoinedServers);
@@ -393,7 +452,9 @@ impl RoomSync {
         let Some(contact) = self.contacts.0.get_mut(&name) else { return };
         (contact.is_syncing, contact.is_urgent) = (true, false);
         let may_have_lost = |(need, _): (Need, _)| {
-            need == Need::Loss || need == Need::Restart && contact.is_replica
+            need == Need::Loss
+                || need == Need::Restart && contact.is_replica
+                || need == Need::History && contact.is_known_resident
         };
         self.actions.push_back(Action::SyncWith(Request {
             is_replica: contact.is_replica,
@@ -413,7 +474,15 @@ impl RoomSync {
             || self.transfers.holder() == Some(name)
             || match self.is_in_background {
                 true => busy < BACKGROUND_SYNCS_AT_ONCE && !self.transfers.is_delivering(),
-                false => busy < SYNCS_AT_ONCE || contact.is_chosen,
+                // A wait for the room's servers must not end with some of them unasked.
+                false
+                    if self.depends_on_remotes()
+                        && contact.outcome.is_none()
+                        && self.need.is_some_and(|it| it.0 != Need::History) =>
+                {
+                    true
+                }
+                false => busy < SYNCS_AT_ONCE || contact.is_chosen || contact.is_known_resident,
             }
     }
 
@@ -423,15 +492,27 @@ impl RoomSync {
         let outcomes = |wanted: fn(&Contact) -> bool| {
             Vec::from_iter(self.contacts.0.values().filter(|it| wanted(it)).map(Contact::evidence))
         };
+        let later = self.lost.as_ref().map_or(&[][..], |it| &it.later_replicas);
+        let outcomes_but = |wanted: fn(&Contact) -> bool, names: &[ServerName]| {
+            let chosen =
+                self.contacts.0.iter().filter(|(name, it)| wanted(it) && !names.contains(name));
+            Vec::from_iter(chosen.map(|(_, it)| it.evidence()))
+        };
+        let residents = ResidentOutcomes {
+            all: &outcomes(|it| it.is_known_resident),
+            believed: &outcomes_but(|it| it.is_known_resident, &self.residents.gone),
+            is_cut: self.residents.is_cut,
+        };
         question(&Evidence {
             need,
             replicas: &outcomes(|it| it.is_replica),
-            are_replicas_unaware: self.are_replicas_unaware,
+            earlier_replicas: &outcomes_but(|it| it.is_replica, later),
+            are_replicas_unaware: self.are_replicas_unaware(),
+            residents: self.residents.is_known().then_some(residents),
             remotes: &outcomes(|it| !it.is_replica),
             witnesses: (&outcomes(|it| it.is_witness), self.witness_threshold),
             has_more_remotes: self.has_more_servers,
-            has_last_events: self.has_last_events,
-            waited: self.now.since(since),
+            waited: self.now.since(since).saturating_sub(self.queueing()),
         })
     }
 }

@@ -7,6 +7,8 @@
 use roomstate_event::{EventId, ServerName};
 use serde::{Deserialize, Serialize};
 
+use crate::residents::Residents;
+
 /// The most IDs in one answer.
 pub const MAX_LISTED_IDS: usize = 32_768;
 /// The most forward extremities in [`Heads`].
@@ -30,15 +32,12 @@ pub struct Heads {
     /// For a replica, whether it may have lost some of the room, and so does not know what we had.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_lost: bool,
-    /// For a replica, the removals of servers that it has noted, and waits for after that loss.
+    /// For a replica, the servers that it knows as the room's residents, if it has such a loss.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub residents: Option<Residents>,
+    /// For a replica, some servers that have shown it that they had nothing which it lacks.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub awaited_removals: Vec<EventId>,
-    /// For a replica, whether it is a mirror with which a server in the room shares.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub has_source: bool,
-    /// For a replica, whether its join is withdrawn because the room's servers deny it.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub is_join_denied: bool,
+    pub heard: Vec<Heard>,
     /// For a replica, a random number that changes with each start.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub run: Option<u32>,
@@ -62,6 +61,15 @@ pub struct Heads {
     pub followers: u32,
     /// Other servers that hold the room.
     pub contacts: Vec<ServerName>,
+}
+
+/// A server that a replica has heard.
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize, Serialize)]
+pub struct Heard {
+    /// Its name.
+    pub server: ServerName,
+    /// How long ago it was asked.
+    pub age_ms: u64,
 }
 
 /// What a server says about its log, without listing it.

@@ -77,7 +77,7 @@ pub(super) async fn accept_losses(
     let has_old_records = server.may_lack_rooms()
         || server.losses().outstanding().iter().any(|it| it.room_id.is_none());
     if let Some(clients) = server.client_api.get().filter(|_| is_for_all && has_old_records) {
-        clients.end_all_sessions().await?;
+        clients.accept_loss().await?;
     }
     let accept = move || losses.accept(|loss: &Loss| is_for_all || loss.room_id == room_id);
     let accepted = errors::blocking(move || accept().map_err(errors::unavailable)).await?;

@@ -123,7 +123,7 @@ fn accounts_aliases_and_logouts_come_back_from_a_replica() {
 }
 
 #[test]
-fn a_backup_has_the_accounts_and_revives_no_token() {
+fn a_backup_has_the_accounts_revives_no_token_and_frees_no_name() {
     let mut node = with_clients(with_key_outside(Node::new())).started();
     let ada = Person::register(&node, "ada");
     let room_id = ada.create(json!({"room_alias_name": "home"}));
@@ -139,7 +139,11 @@ fn a_backup_has_the_accounts_and_revives_no_token() {
     accept_loss(&node);
     eventually(|| ada.get("/account/whoami").status != 503);
     ada.get("/account/whoami").assert_error(401, "M_UNKNOWN_TOKEN");
+    Person::at(&node).try_register("bob", TOKEN).assert_error(403, "M_FORBIDDEN");
+    node.kill();
+    let node = node.with("--set", "client.registration_token=a new one").started();
     node.wait_until_ready();
+    ok(Person::at(&node).try_register("bob", "a new one"));
     assert_eq!(
         Person::log_in(&node, "ada").join(&format!("#home:{}", node.name))["room_id"],
         room_id
