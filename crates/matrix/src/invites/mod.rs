@@ -250,7 +250,7 @@ pub fn preview_for(room: &mut LiveRoom, invite: &EventId) -> Result<Vec<Stripped
     room.require_redactions()?;
     let (event, before) = (room.held(invite)?, room.state_before(invite)?);
     let preview = super::membership::preview(room, before, Some(event.sender()))?;
-    let [preview, own] = [&preview[..], &[event.clone()]]
+    let [preview, own] = [&preview[..], std::slice::from_ref(&event)]
         .map(|it| stripped(&Vec::from_iter(it.iter().map(Raw::from))));
     let bare = || Stripped::invite(event.sender(), event.state_key()?);
     Ok(preview.into_iter().chain(own.into_iter().next().or_else(bare)).collect())
