@@ -16,128 +16,14 @@ mod index;
 mod mark;
 mod reader;
 mod span;
-mod stream;
 mod token;
+mod users;
 mod visibility;
 
-use std::sync::Arc;
-use std::time::Duration;
-
-use futures::future::join_all;
-use roomstate_event::RoomId;
-use roomstate_node::JobError;
-use roomstate_node::rooms::Rooms;
-use tokio::sync::OnceCell;
-use tokio::time::timeout;
-
 pub use self::events::{EventFilter, ShownEvent, entries_of_type, read_events};
-use self::following::Following;
 pub use self::host::{Host, JoinBasis, Present, Status};
-use self::index::Change;
 pub use self::index::{Membership, UserRoom};
 pub use self::reader::{Direction, Page, Reader, not_in_room};
 pub use self::span::{Span, SpanOptions};
-pub use self::stream::{News, RoomNews};
 pub use self::token::{PageToken, StreamToken};
-
-/// How long a question about all rooms waits for those that have changed since their last mark.
-const PATIENCE_FOR_ALL_ROOMS: Duration = Duration::from_secs(10);
-
-/// The rooms of a server, as its users see them. Cheap to clone.
-#[derive(Clone)]
-pub struct Users {
-    rooms: Rooms,
-    host: Arc<dyn Host>,
-    following: Arc<OnceCell<Following>>,
-    spans: Arc<span::Cache>,
-}
-
-impl Users {
-    /// It reads nothing yet.
-    pub fn new(rooms: Rooms, host: Arc<dyn Host>) -> Self {
-        Self { rooms, host, following: Arc::default(), spans: Arc::default() }
-    }
-
-    /// Every room in which a user has or has had a membership, in the order of their IDs.
-    pub async fn rooms_of(&self, user: &str) -> Result<Vec<UserRoom>, JobError> {
-        let following = self.following().await?;
-        self.settle_all(following).await?;
-        Ok(following.index.rooms_of(user))
-    }
-
-    /// A user's place in one room, with all that the room has committed so far.
-    pub async fn room_of(
-        &self,
-        user: &str,
-        room_id: &RoomId,
-    ) -> Result<Option<UserRoom>, JobError> {
-        let following = self.following().await?;
-        following.settle(room_id).await;
-        Ok(following.index.room_of(user, room_id))
-    }
-
-    /// A user's way into a room, or 403 if that user has never been in it, whether or not there is such a room.
-    pub async fn reader(&self, user: &str, room_id: &RoomId) -> Result<Reader, JobError> {
-        let known = self.room_of(user, room_id).await?.filter(|it| it.entry.has_been_joined());
-        let mark = known.and_then(|it| it.mark).ok_or_else(reader::not_in_room)?;
-        let index = self.following().await?.index.clone();
-        Reader::open(self.host.room(room_id)?, index, mark, user).await
-    }
-
-    /// Refuses a user who has never been in a room.
-    pub async fn require_has_been_joined(
-        &self,
-        user: &str,
-        room_id: &RoomId,
-    ) -> Result<(), JobError> {
-        let has_been = |room: Option<UserRoom>| room.is_some_and(|it| it.entry.has_been_joined());
-        // Once true it stays true, so a busy room's next mark need not be waited for.
-        let is_known = has_been(self.following().await?.index.room_of(user, room_id));
-        (is_known || has_been(self.room_of(user, room_id).await?))
-            .then_some(())
-            .ok_or_else(not_in_room)
-    }
-
-    /// In how many of the rooms that are held a user has been joined.
-    pub async fn count_rooms_of(&self, user: &str) -> Result<usize, JobError> {
-        let rooms = self.following().await?.index.rooms_of(user);
-        Ok(rooms.iter().filter(|it| it.entry.has_been_joined() && it.mark.is_some()).count())
-    }
-
-    /// Whether this server holds a room.
-    pub fn holds(&self, room_id: &RoomId) -> bool {
-        self.rooms.get(room_id).is_some()
-    }
-
-    /// Whether a user has ever joined, knocked on or left a room that this server has held.
-    pub async fn has_acted(&self, user: &str) -> Result<bool, JobError> {
-        let following = self.following().await?;
-        self.settle_all(following).await?;
-        Ok(following.index.rooms_of(user).iter().any(|room| room.entry.has_acted))
-    }
-
-    /// Notes that a user has declined an invite through another server. Our copy of a room that
-    /// this server has left would show the invite for ever.
-    pub async fn note_declined(&self, user: &str, room_id: &RoomId) -> Result<(), JobError> {
-        let change = Change::Declined { user: user.into(), room_id: room_id.clone() };
-        self.following().await?.index.save(change).await
-    }
-
-    /// Notes that the operator has deleted a room.
-    pub fn note_deleted(&self, room_id: &RoomId) {
-        self.following.get().iter().for_each(|it| it.notice(room_id));
-    }
-
-    async fn following(&self) -> Result<&Following, JobError> {
-        let start = || Following::start(self.rooms.clone(), self.host.clone());
-        self.following.get_or_try_init(start).await
-    }
-
-    async fn settle_all(&self, following: &Following) -> Result<(), JobError> {
-        self.host.require_room_list()?;
-        let rooms = self.rooms.all();
-        let settling = join_all(rooms.iter().map(|room| following.settle(room.room_id())));
-        let refusal = |_| JobError::unavailable("this server is still reading its rooms");
-        timeout(PATIENCE_FOR_ALL_ROOMS, settling).await.map(drop).map_err(refusal)
-    }
-}
+pub use self::users::{News, RoomNews, Users};

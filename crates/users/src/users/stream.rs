@@ -10,7 +10,7 @@ use roomstate_matrix::{Stripped, preview_for};
 use roomstate_node::{JobError, LiveRoom, Priority};
 use tokio::time::{Instant, sleep_until, timeout};
 
-use crate::Users;
+use super::Users;
 use crate::following::{Following, reason_of};
 use crate::host::Status;
 use crate::index::{Change, Index, Membership, UserRoom};
