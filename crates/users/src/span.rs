@@ -192,12 +192,15 @@ fn late_events(room: &LiveRoom, from: &Extent, to: &Extent) -> impl Iterator<Ite
     late.filter(move |it| it.index() < end)
 }
 
-/// The new entries of a state and the removed ones, unless they are too many.
+/// The new entries of a state, and the removed ones.
+type Changes = (Vec<EventId>, Vec<Pdu>);
+
+/// The changes between two extents, unless they are too many.
 fn changes(
     room: &mut LiveRoom,
     from: &Extent,
     (to, state): (&Extent, StateId),
-) -> Result<Option<(Vec<EventId>, Vec<Pdu>)>, JobError> {
+) -> Result<Option<Changes>, JobError> {
     let before = from.state(room)?;
     let Some(keys) = room.differing_keys([before, state], MAX_CHANGED_ENTRIES) else {
         return Ok(None);
