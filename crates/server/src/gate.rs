@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use axum::extract::rejection::RawPathParamsRejection;
 use axum::extract::{MatchedPath, RawPathParams, Request, State};
-use axum::http::StatusCode;
+use axum::http::{Method, StatusCode};
 use axum::middleware::Next;
 use axum::response::Response;
 use roomstate_event::RoomId;
@@ -83,8 +83,12 @@ pub(crate) async fn guard(
         let confirmed = tokio::time::timeout(patience, member.until_up_to_date()).await;
         confirmed.map_err(|_| errors::unavailable(CATCHING_UP))?;
     }
+    let request_method = request.method().clone();
     let response = next.run(request).await;
-    match response.status() == StatusCode::NOT_FOUND && may_have_lost(&server, room_id.as_ref()) {
+    // The record of a join is not in its room's file, so the room's other servers cannot give it back.
+    let is_about_join = request_method == Method::GET && is_among(&["/join", "/join/state"]);
+    let is_denial = response.status() == StatusCode::NOT_FOUND;
+    match is_denial && may_have_lost(&server, room_id.as_ref(), is_about_join) {
         true => Err(errors::unavailable(
             "this server may have lost that: see `roomstate status`, and `roomstate accept-loss`",
         )),
@@ -109,10 +113,11 @@ fn is_gated(server: &Server, room: &RoomHandle) -> bool {
     !room.is_closed() && room.summary().standing.is_gated(server.rooms.context(), room.room_id())
 }
 
-fn may_have_lost(server: &Server, room_id: Option<&RoomId>) -> bool {
+fn may_have_lost(server: &Server, room_id: Option<&RoomId>, is_about_join: bool) -> bool {
     let may_lack_rooms = !server.directory.knows_all_rooms();
     match room_id {
         Some(room_id) if server.members.get(room_id).is_some() => false,
+        Some(_) if is_about_join && may_lack_rooms => true,
         Some(room_id) => {
             server.rooms.get(room_id).map_or(may_lack_rooms, |it| is_gated(server, &it))
         }

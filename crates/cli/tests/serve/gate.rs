@@ -151,6 +151,45 @@ fn a_backup_on_a_new_machine_waits_for_every_resident_that_it_knows() {
 }
 
 #[test]
+fn a_folder_that_has_caught_up_after_a_loss_knows_the_residents_of_its_notes_from_then_on() {
+    let [mut node, stale, mut later] = [(); 3].map(|()| with_key_outside(Node::new()).started());
+    let room_id = create(&node, "public");
+    join(&stale, &room_id, &node);
+    take_snapshot(&mut node);
+    join(&later, &room_id, &node);
+    put_back(&mut node);
+    node.start();
+    node.wait_until_ready();
+    assert_eq!(node.get(&room_path(&room_id, "join")).status, 503, "it may have lost a join");
+    later.kill();
+    node.kill();
+    remove_notes(&node);
+    fs::write(node.path("data/rebuilding"), "").unwrap();
+    node.start();
+    eventually(|| awaited_residents(&node, &room_id) == json!([later.name]));
+}
+
+#[test]
+fn a_member_gives_no_content_after_a_loss_until_it_has_heard_its_witnesses() {
+    let [contact, mut witness] = [(); 2].map(|()| Node::new().started());
+    let room_id = create(&contact, "public");
+    join(&witness, &room_id, &contact);
+    let mut member = Node::new().with("--witness", &witness.name).started();
+    let request = json!({"user": member.user("ada"), "via": [contact.name], "until": "verified"});
+    assert_eq!(member.in_room(&room_id, "join", request).status, 200);
+    send(&contact, &room_id, json!({"type": "m.room.message", "content": {"body": "secret"}}));
+    let timeline = |member: &Node| member.get(&room_path(&room_id, "timeline"));
+    eventually(|| shows_secret(&timeline(&member)));
+    member.kill();
+    witness.kill();
+    fs::write(member.path("data/rebuilding"), "").unwrap();
+    member.start();
+    assert_eq!([timeline(&member).status, present(&member, &room_id).status], [503; 2]);
+    witness.start();
+    eventually(|| shows_secret(&timeline(&member)));
+}
+
+#[test]
 fn an_emptied_server_that_joins_again_waits_for_the_residents_in_its_notes() {
     let ([mut node, stale, mut informed], room_id, sent) = beside_a_stale_resident();
     wipe(&mut node);

@@ -218,7 +218,9 @@ fn a_member_gets_over_a_known_loss_once_its_witnesses_confirm_its_feed() {
     fs::remove_file(member.path("data/server.count")).unwrap();
     harbor.network.split([member.name.as_str()]);
     member.start();
-    assert_eq!(member.get(&room_path(&harbor.room, "state")).json["member"]["read_only"], true);
+    member.get(&room_path(&harbor.room, "state")).assert_error(503, "M_UNKNOWN");
+    let status = member.get("/_roomstate/v1/status").json;
+    assert_eq!(status["memberships"][0]["member"]["read_only"], true);
     member.get("/ready").assert_error(503, "M_UNKNOWN");
 
     harbor.network.split([]);

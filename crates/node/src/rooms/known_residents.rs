@@ -73,10 +73,14 @@ pub(super) fn read(context: &Context, room_id: &RoomId) -> Result<Residents, Job
     let stored = context.records.transact(|it| KnownResidents::update_in(it, room_id, |_| ()))?;
     let note = context.folder.residents_note(room_id).unwrap_or_default();
     let noted: Residents = serde_json::from_slice(&note).unwrap_or_default();
-    let mut latest = std::cmp::max_by_key(noted, stored.residents, |it| it.version);
+    let mut latest = std::cmp::max_by_key(&noted, &stored.residents, |it| it.version).clone();
     // Earlier releases kept only a changing sample.
     if !latest.is_known() && !latest.names.is_empty() {
         (latest.version, latest.is_cut) = (1, true);
+    }
+    // The next loss may take the other copy.
+    if latest != noted || latest != stored.residents {
+        write(context, room_id, &latest)?;
     }
     Ok(latest)
 }

@@ -322,6 +322,11 @@ impl RoomSync {
     fn record(&mut self, report: &Report) {
         let former = self.contacts.record(self.now, report, &self.timers, &mut self.random);
         self.actions.extend(former.map(Action::HangUp));
+        if report.outcome == (Outcome::UpToDate { is_whole: true })
+            && self.residents_of_replicas.remove(&report.name).is_some()
+        {
+            self.gather_residents();
+        }
         if self.contacts.0.get(&report.name).is_some_and(|it| self.awaits(it)) {
             let soon = self.now.time + self.timers.replicas.insisting;
             let hurry = |it: &mut Contact| it.not_before = it.not_before.min(soon);
