@@ -29,7 +29,8 @@ union of their lists, and checks each entry against its proof.
 
 ## What it costs
 
-- One event for each ban, under the remover's name. A member sends them one by one.
+- One event for each ban, under the remover's name. On a busy machine, in a development build and one run each, a resident took 0.7 s for 1,000 bans and 20 s for 20,000.
+  A member, which sends them one by one, took 43 s for 1,000. A message of its user took 31 ms meanwhile.
 - If the removal itself undoes the bans, they are lifted until their renewal, and a state reset may be reported.
 - The old merges also kept a moderator's kicks, unbans and power levels from being undone by a crowd that was already there. Those are not renewed: a kick that is sent again can lift a concurrent ban.
 - Nothing is renewed after a demotion on Synapse, or one that the moderator makes itself, and no ban that the remover's server has not seen.

@@ -9,6 +9,7 @@
 //! counts the progress: an entry that has been renewed needs no renewal.
 
 mod choice;
+mod unconfirmed;
 mod view;
 
 use std::collections::HashSet;
@@ -24,6 +25,7 @@ use tokio::time::{sleep, timeout};
 use utoipa::ToSchema;
 
 use self::choice::{MEMBER, Removal, SETTINGS, key_of, renewal_of, was_dropped};
+use self::unconfirmed::Unconfirmed;
 use self::view::{Key, LEVELS, RoomView, Snapshot};
 use crate::author::draft_of;
 use crate::author::retries::{Digest, Turns, digest};
@@ -47,6 +49,7 @@ pub struct Renewals {
     stop: Stop,
     /// One renewal works on a room at a time, so that a retry finds the first request's events.
     turns: Arc<Turns>,
+    unconfirmed: Arc<Unconfirmed>,
 }
 
 /// How far the renewal of a moderator's bans, ACL and join rules has come.
@@ -87,7 +90,15 @@ impl Renewals {
         records: Records,
         stop: Stop,
     ) -> Self {
-        Self { directory, members, author, records, stop, turns: Arc::default() }
+        Self {
+            directory,
+            members,
+            author,
+            records,
+            stop,
+            turns: Arc::default(),
+            unconfirmed: Arc::default(),
+        }
     }
 
     /// Goes on with the renewals that a restart has interrupted.
@@ -142,29 +153,39 @@ impl Renewals {
         self.records.run(move |it| it.put(TABLE, &row.id, &serde_json::to_vec(&row)?)).await
     }
 
-    /// Works on a row until it is done, or can never be. The receiver hears of that.
+    /// Sees to a row, and deletes it. The receiver hears of that.
     fn start(&self, row: Row, tally: Arc<Mutex<Renewed>>) -> oneshot::Receiver<()> {
         let (renewals, (done, until_done)) = (self.clone(), oneshot::channel());
+        let request = row.removal.is_none().then(|| digest(&(&row.room_id, &row.key, row.request)));
+        let mut has_work = request.is_none_or(|it| self.unconfirmed.begin(it));
         self.stop.spawn(async move {
-            let mut backoff = Backoff::new(&Timers::DEFAULT.retry);
-            loop {
-                let sent_before = tally.lock().sent;
-                let Err(error) = renewals.renew(&row, &tally).await else { break };
-                let (room, is_final) = (row.room_id.as_str(), error.retry_after().is_none());
-                tracing::warn!(room, %error, is_final, "cannot renew a moderator's bans");
-                if is_final {
-                    tally.lock().refused += 1;
-                    break;
-                } else if tally.lock().sent > sent_before {
-                    backoff.reset();
-                }
-                let pause = backoff.fail(&mut rand::rng());
-                sleep(pause).await;
+            while has_work {
+                renewals.renew_patiently(&row, &tally).await;
+                has_work = request.is_some_and(|it| !renewals.unconfirmed.end(it));
             }
             let _ = renewals.records.run(move |records| records.delete(TABLE, &row.id)).await;
             let _ = done.send(());
         });
         until_done
+    }
+
+    /// Tries until the renewal is done, or can never be.
+    async fn renew_patiently(&self, row: &Row, tally: &Mutex<Renewed>) {
+        let mut backoff = Backoff::new(&Timers::DEFAULT.retry);
+        loop {
+            let sent_before = tally.lock().sent;
+            let Err(error) = self.renew(row, tally).await else { return };
+            let (room, is_final) = (row.room_id.as_str(), error.retry_after().is_none());
+            tracing::warn!(room, %error, is_final, "cannot renew a moderator's bans");
+            if is_final {
+                tally.lock().refused += 1;
+                return;
+            } else if tally.lock().sent > sent_before {
+                backoff.reset();
+            }
+            let pause = backoff.fail(&mut rand::rng());
+            sleep(pause).await;
+        }
     }
 
     async fn renew(&self, row: &Row, tally: &Mutex<Renewed>) -> Result<(), JobError> {
