@@ -174,8 +174,17 @@ fn thousands_of_bans_are_renewed_once_each_across_a_crash_and_without_a_retry() 
 
 #[test]
 fn a_member_s_user_renews_more_bans_than_its_outbox_holds() {
+    renew_as_a_member(false);
+}
+
+#[test]
+fn a_member_goes_on_renewing_after_a_crash() {
+    renew_as_a_member(true);
+}
+
+fn renew_as_a_member(crashes: bool) {
     let scene = Scene::new(4);
-    let member = join_as_member(&scene);
+    let mut member = join_as_member(&scene);
     let (sender, users) =
         (member.user("new"), Vec::from_iter((0..70).map(|it| format!("@{it}:x.invalid"))));
     let room = Moderated::in_scene(scene, json!({&sender: 100}), &users);
@@ -184,7 +193,20 @@ fn a_member_s_user_renews_more_bans_than_its_outbox_holds() {
 
     let mut demotion = levels(json!({"users": {&sender: 100}}));
     demotion["sender"] = json!(sender);
-    event_id(&patiently(|| member.in_room(&scene.room_id, "send", demotion.clone())));
+    let (path, body) = (scene.path("send"), demotion.to_string());
+    let is_over =
+        || member.try_request("POST", &path, &[], &body).is_none_or(|it| it.status == 200);
+    std::thread::scope(|scope| {
+        scope.spawn(|| eventually(is_over));
+        if crashes {
+            eventually(|| banner(scene, 0, &users[0]).as_ref() == Some(&sender));
+            member.signal("KILL");
+        }
+    });
+    if crashes {
+        member.kill();
+        member.start();
+    }
     let are_renewed = || users.iter().all(|it| banner(scene, 0, it).as_ref() == Some(&sender));
     eventually(are_renewed);
     room.fork_late();
