@@ -13,10 +13,11 @@ permissions:
 jobs:
   test:
     runs-on: ubuntu-24.04
-    # Debian, and root, so that the script can install what it lacks. `--init` reaps the servers that tests kill.
+    # Debian, and root, so that the script can install what it lacks. `--init` reaps the servers that tests kill, and
+    # the scenarios need `--privileged` for their network namespaces.
     container:
       image: rust:1.95-bookworm
-      options: --init --shm-size 1g
+      options: --init --privileged --shm-size 1g
     timeout-minutes: 180
     steps:
       - uses: actions/checkout@v4
