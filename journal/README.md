@@ -137,6 +137,7 @@ These are in the order in which they happened.
 - [simulation.md](simulation.md): real servers on one thread, so that a seed replays a failure.
 - [one-lab.md](one-lab.md): one fault scenario for processes and for the simulation.
 - [second-look-at-safety.md](second-look-at-safety.md): the causes of the seeds that still failed.
+- [truthful-checks.md](truthful-checks.md): five checks that said something other than what had happened, and large merges in the simulation.
 - [fuzzing.md](fuzzing.md): thirteen fuzz targets, and what they do not cover.
 - [mutants.md](mutants.md): what each crate's own tests missed, among them seals that could all be zero.
 - [layout.md](layout.md): cutting the server into crates, and the size that was not reached.
