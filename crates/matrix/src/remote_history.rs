@@ -1,23 +1,34 @@
 //! Asking a server that speaks only Matrix for events. Their signatures are still to be checked.
 
-use roomstate_event::json::Raw;
+use roomstate_event::json::{self, Raw};
 use roomstate_event::{EventId, Pdu, ServerName};
 use roomstate_federation::{Client, ClientError, Lane, Request};
-use roomstate_node::rooms::{note_history_given, note_history_refused};
-use roomstate_node::{Priority, RoomHandle, errors};
+use roomstate_node::join::client::ask_for_template;
+use roomstate_node::sync::waiter_known_to;
+use roomstate_node::{LiveRoom, Priority, RoomHandle, errors};
 use roomstate_protocol::Timers;
+use roomstate_protocol::join::TemplateQuery;
 use ruma::OwnedRoomId;
 use ruma::api::federation::authorization::get_event_authorization;
 use ruma::api::federation::backfill::get_backfill;
-use ruma::api::federation::event::{get_event, get_room_state, get_room_state_ids};
+use ruma::api::federation::event::{
+    get_event, get_missing_events, get_room_state, get_room_state_ids,
+};
 use serde::Deserialize;
 
 use super::Matrix;
-use super::history::MAX_EVENTS;
+use super::history::{MAX_EVENTS, MissingEvents};
 use super::wire::{self, Transaction, id};
 
 const MAX_PAGE_BYTES: usize = 8 << 20;
 const MAX_STATE_BYTES: usize = 128 << 20;
+/// Synapse cites no more of its forward extremities than this.
+const MOST_PARENTS: usize = 10;
+
+#[derive(Deserialize)]
+struct Parents {
+    prev_events: Vec<EventId>,
+}
 
 #[derive(Deserialize)]
 struct State {
@@ -46,6 +57,21 @@ impl RemoteHistory<'_> {
     /// it.
     pub const MAX_ASKED: usize = 10;
 
+    /// The holder's forward extremities, and whether those are all. Matrix shows them only in a
+    /// template, so this asks for that of a joined user's leave, which is never signed.
+    pub async fn forward_extremities(
+        &self,
+        user: &str,
+    ) -> Result<(Vec<EventId>, bool), ClientError> {
+        let (subject, query) = (("leave", self.room.room_id(), user), TemplateQuery::default());
+        let template = ask_for_template(&self.matrix.client, self.holder, subject, &query).await?;
+        let Parents { mut prev_events } = json::from_str(template.event.get())
+            .map_err(|_| ClientError::BadResponse("the template is no event".into()))?;
+        let are_all = (1..MOST_PARENTS).contains(&prev_events.len());
+        prev_events.truncate(MOST_PARENTS);
+        Ok((prev_events, are_all))
+    }
+
     /// The newest hundred of these events and their ancestors.
     pub async fn backfill(&self, ids: &[EventId]) -> Result<Vec<Pdu>, ClientError> {
         if ids.is_empty() {
@@ -60,12 +86,9 @@ impl RemoteHistory<'_> {
     /// The first few of these events, with a stretch of their ancestors. Oldest come first.
     pub async fn each_with_ancestors(&self, ids: &[EventId]) -> Result<Vec<Pdu>, ClientError> {
         let ids = &ids[..ids.len().min(Self::MAX_ASKED)];
-        let page = self.backfill(ids).await;
-        if !ids.is_empty() {
-            self.note_access(&page).await;
-        }
-        let mut events = match page {
-            Err(ClientError::Refused(_)) => Vec::new(),
+        let mut events = match self.backfill(ids).await {
+            Err(ClientError::Refused(it)) if it.status == 403 => Vec::new(),
+            Err(ClientError::Refused(_)) => self.missing_events(ids).await.unwrap_or_default(),
             other => other?,
         };
         // Events that the holder has rejected, or has only as auth events, are in no such stretch.
@@ -76,6 +99,25 @@ impl RemoteHistory<'_> {
         }
         events.sort_by_key(Pdu::depth);
         Ok(events)
+    }
+
+    /// The newest events between our forward extremities and a child of one of these. Not every
+    /// server answers `backfill`, and this is the way that the spec names for a gap.
+    async fn missing_events(&self, ids: &[EventId]) -> Result<Vec<Pdu>, ClientError> {
+        let (holder, ids) = (self.holder.clone(), ids.to_vec());
+        let ends = move |room: &mut LiveRoom| {
+            Ok((room.present().building_on_for(&holder)?, waiter_known_to(room, &holder, &ids)))
+        };
+        let (ours, Some(child)) = self.room.run(Priority::Live, ends).await? else {
+            return Ok(Vec::new());
+        };
+        let ours = ours.iter().map(id).collect::<Result<_, _>>()?;
+        let mut request =
+            get_missing_events::v1::Request::new(self.room_id()?, ours, vec![id(child)?]);
+        request.limit = (MAX_EVENTS as u32).into();
+        let request = as_page(wire::prepare(&self.matrix.client, self.holder, request)?);
+        let MissingEvents { events } = request.send().await?.json().await?;
+        Ok(of_room(self.room, &events[events.len().saturating_sub(MAX_EVENTS)..]))
     }
 
     /// Asks for one event. A faulty server may return others.
@@ -109,24 +151,8 @@ impl RemoteHistory<'_> {
         self.parse_many(auth_chain).await
     }
 
-    /// A refusal may be all that we learn of our removal. A Synapse that is still joining the room
-    /// gives 403 too, with another code.
-    async fn note_access(&self, page: &Result<Vec<Pdu>, ClientError>) {
-        let note = match page {
-            Err(ClientError::Refused(it)) if it.status == 403 && it.errcode == "M_FORBIDDEN" => {
-                note_history_refused
-            }
-            Ok(_) if self.room.summary().waiting_removals > 0 => note_history_given,
-            _ => return,
-        };
-        let holder = self.holder.clone();
-        let _ = self.room.run(Priority::Live, move |room| note(room, &holder)).await;
-    }
-
     async fn page(&self, request: Request) -> Result<Vec<Pdu>, ClientError> {
-        let request =
-            request.timeout(Timers::DEFAULT.matrix.matrix_page).max_response_bytes(MAX_PAGE_BYTES);
-        let Transaction { mut pdus } = request.send().await?.json().await?;
+        let Transaction { mut pdus } = as_page(request).send().await?.json().await?;
         pdus.truncate(MAX_EVENTS);
         Ok(of_room(self.room, &pdus))
     }
@@ -143,6 +169,10 @@ impl RemoteHistory<'_> {
     fn room_id(&self) -> Result<OwnedRoomId, ClientError> {
         id(self.room.room_id())
     }
+}
+
+fn as_page(request: Request) -> Request {
+    request.timeout(Timers::DEFAULT.matrix.slowest_answer).max_response_bytes(MAX_PAGE_BYTES)
 }
 
 fn as_listing(request: Request) -> Request {

@@ -7,24 +7,24 @@ use std::time::Duration;
 use futures::{StreamExt, stream};
 use roomstate_event::{EventId, ServerName};
 use roomstate_federation::{ClientError, HostPort, now};
+use roomstate_protocol::Time;
+use roomstate_protocol::hearing::Reply;
 use roomstate_protocol::readiness::Outcome;
 use roomstate_protocol::sync::chunk::MAX_EVENTS;
 use roomstate_protocol::sync::pull::{Answer, Ending, Fetched, NEARBY, Pull, Step};
-use roomstate_protocol::sync::wire::{Heads, MAX_HEADS, SHARED_CONTACTS};
+use roomstate_protocol::sync::wire::{Heads, Heard, SHARED_CONTACTS};
 use roomstate_protocol::sync::{Input, Report, Request};
 use roomstate_room::Inserted;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::client::{Remote, priority};
+use super::places::Place;
 use super::room::RoomSync;
 use super::sources::{Chunk, Sources};
-use super::{Syncing, TIMERS, log, missing, offer, whole_copies};
+use super::{Syncing, TIMERS, hearing, log, missing, offer, whole_copies};
 use crate::intake::SCREENING_TIME;
 use crate::keys::Verified;
-use crate::rooms::{
-    Finding, MAX_NAMED, Preparation, RemovalNote, add_join_contact, add_sponsor, excuse_refusals,
-    has_finding, is_in_room, note_finding, role_as_source,
-};
+use crate::rooms::{MAX_NAMED, RemovalNote, add_join_contact, is_in_room, role_as_source};
 use crate::{Delivery, JobError, LiveRoom, Priority, Source};
 use roomstate_protocol::admission::Sender;
 use roomstate_protocol::budget::Cost;
@@ -45,66 +45,72 @@ const IDS_PER_CHECK: usize = 1024;
 
 /// Compares with a server, and pulls what it has and we lack.
 pub(super) async fn sync_with(syncing: &Syncing, sync: &RoomSync, request: &Request) -> Report {
-    let places = if request.is_replica { &syncing.replica_syncs } else { &syncing.remote_syncs };
-    let _place = places.acquire().await;
-    let mut clues = Clues::default();
-    let report = compare_and_pull(syncing, sync, request, &mut clues).await;
-    let Clues { had_finding, named, building_on, beyond_goal } = clues;
-    let is_alone = || {
-        sync.residents(syncing.context().settings.replicas.len() + 1)
-            .iter()
-            .all(|it| syncing.context().is_replica(it))
+    let (name, mut clues) = (request.name.clone(), Clues::default());
+    let is_queued = |is_queued| sync.tell(Input::Queueing { name: name.clone(), is_queued });
+    let place = syncing.places.take(request, is_queued).await;
+    let asked_at = now().time;
+    let report = match &place {
+        Some(place) => compare_and_pull(syncing, sync, (request, place), &mut clues).await,
+        None => Report::new(request, Outcome::Unreachable),
     };
-    let finding = match report.outcome {
-        Outcome::Unhelpful if !named.is_empty() => Finding::Gap(named),
-        Outcome::UpToDate { .. } if !beyond_goal.is_empty() => Finding::Gap(beyond_goal),
-        Outcome::Refused if building_on.is_empty() && is_alone() => Finding::Removal(named),
-        Outcome::Refused => Finding::Refusal(building_on),
-        _ if !had_finding => return report,
-        Outcome::UpToDate { .. } | Outcome::Absent => Finding::Nothing,
-        _ => Finding::Silence,
+    let Clues { had_gap, unusable, beyond_goal, reply, passed_on } = clues;
+    let gap = match report.outcome {
+        Outcome::Unhelpful => Some(unusable).filter(|it| !it.is_empty()),
+        Outcome::UpToDate { .. } | Outcome::Absent => Some(beyond_goal),
+        _ => None,
     };
-    let name = request.name.clone();
-    let mut sources = if report.outcome == Outcome::Refused { sync.sources() } else { Vec::new() };
-    sources.retain(|it| *it != name);
-    let note = move |room: &mut LiveRoom| {
-        note_finding(room, &name, finding)?;
-        excuse_refusals(room, &sources)
-    };
-    let _ = sync.room.run_admitted(Priority::Live, note).await;
+    if let Some(ids) = gap.filter(|it| had_gap || !it.is_empty()) {
+        let note = move |room: &mut LiveRoom| room.note_gap(&name, ids);
+        let _ = sync.room.run_admitted(Priority::Live, note).await;
+    }
+    // How a server that speaks only Matrix, or its proxy, refuses our endpoints means nothing.
+    let has_answered = matches!(reply, Some(Reply::NothingNew | Reply::Inconclusive));
+    if !has_answered && syncing.host().is_follower(&sync.room, &request.name) {
+        return report;
+    }
+    syncing.context().hearings.with(sync.room.room_id(), |hearing| {
+        hearing.note(&request.name, reply.unwrap_or(Reply::Silence), asked_at);
+        for Heard { server, age_ms } in passed_on {
+            let age = Duration::from_millis(age_ms);
+            // A time before our own start cannot be told.
+            if age <= asked_at.since(Time::ZERO) {
+                hearing.note_passed_on(&server, asked_at - age);
+            }
+        }
+    });
     report
 }
 
-/// What a sync shows about doubts, beside its outcome.
+/// What a sync shows beside its outcome.
 #[derive(Default)]
 struct Clues {
-    /// Whether the last sync has left a doubt.
-    had_finding: bool,
-    /// The events that nobody could check, or those that a refusal gives as our removal.
-    named: Vec<EventId>,
-    /// The events on which a server that refuses us builds.
-    building_on: Vec<EventId>,
+    /// Whether the last sync has left a gap.
+    had_gap: bool,
+    /// The events that nobody had a copy of that could be checked.
+    unusable: Vec<EventId>,
     /// A replica's newest forward extremities, if the pull aims at an earlier end of its log.
     beyond_goal: Vec<EventId>,
+    reply: Option<Reply>,
+    /// Whom a replica has heard, if we have all that it had.
+    passed_on: Vec<Heard>,
 }
 
 async fn compare_and_pull(
     syncing: &Syncing,
     sync: &RoomSync,
-    request: &Request,
+    (request, place): (&Request, &Place),
     clues: &mut Clues,
 ) -> Report {
     let (room, is_replica) = (&sync.room, request.is_replica);
     let leader = Remote { syncing, room, name: &request.name };
-    let (name, sources) = (request.name.clone(), sync.sources());
+    let name = request.name.clone();
     let prepare = move |room: &mut LiveRoom| {
-        excuse_refusals(room, &sources)?;
         let blank_acls = room.present().acls_without_content().unwrap_or_default();
         let newest = log::newest(room, is_replica);
-        Ok((role_as_source(room, &name)?, newest, blank_acls, has_finding(room, &name)))
+        Ok((role_as_source(room, &name)?, newest, blank_acls, room.has_gap_with(&name)))
     };
     let prepared = room.run_admitted(Priority::Live, prepare).await;
-    clues.had_finding = matches!(prepared, Ok((.., true)));
+    clues.had_gap = matches!(prepared, Ok((.., true)));
     let (newest, is_metered, blank_acls) = match prepared {
         // Its join may yet come back, and then it is to be heard.
         Ok((role, ..)) if role.is_stranger() && request.is_after_loss => {
@@ -121,10 +127,13 @@ async fn compare_and_pull(
         Err(_) => return Report::new(request, Outcome::Undecided),
     };
     let began = now();
-    let theirs = match leader.heads(newest).await {
+    let answer = leader.heads(newest).await;
+    place.note_answer(!matches!(answer, Err(ClientError::TimedOut | ClientError::Unreachable(_))));
+    let theirs = match answer {
         Ok(theirs) => theirs,
         Err(error) => {
-            return Report::new(request, after_refusal(leader, sync, request, error, clues).await);
+            clues.reply = Some(hearing::reply_in(&error));
+            return Report::new(request, after_refusal(leader, sync, request, error).await);
         }
     };
     let round_trip = Some(now().since(began.time));
@@ -132,19 +141,9 @@ async fn compare_and_pull(
     let awaited = awaits_removal.then(|| (request.name.clone(), theirs.awaited_removals.clone()));
     sync.replicas_awaiting_removal.lock().extend(awaited);
     theirs.run.iter().filter(|_| is_replica).for_each(|run| syncing.runs.note(&request.name, *run));
-    if is_replica {
-        sync.note_source_of(&request.name, theirs.has_source);
-        if theirs.has_lost && syncing.context().note_unaware(&request.name).await.is_err() {
-            return Report::new(request, Outcome::Undecided);
-        }
-    }
-    if is_replica && (theirs.is_join_denied || clues.had_finding) {
-        let (name, is_denied) = (request.name.clone(), theirs.is_join_denied);
-        let note = move |room: &mut LiveRoom| {
-            room.note_join_of_replica(name, is_denied);
-            Ok(())
-        };
-        let _ = room.run_admitted(Priority::Live, note).await;
+    if is_replica && theirs.has_lost && syncing.context().note_unaware(&request.name).await.is_err()
+    {
+        return Report::new(request, Outcome::Undecided);
     }
     take_referrals(sync, &request.name, &theirs).await;
     // An ACL must be in force before the events that follow it are here to be read.
@@ -155,6 +154,7 @@ async fn compare_and_pull(
         clues.beyond_goal.extend(theirs.heads.iter().take(MAX_NAMED));
     }
 
+    let (is_serving, heard) = (theirs.caught_up, theirs.heard.clone());
     let mut driver = Driver::new(leader, sync, request, theirs);
     driver.payer = is_metered.then(|| leader.name.into());
     let outcome = driver.run().await;
@@ -166,7 +166,10 @@ async fn compare_and_pull(
         sync.replicas_awaiting_removal.lock().remove(&request.name);
     }
     let ids = BTreeSet::from_iter(driver.insertion.iter().flat_map(|it| &it.unusable));
-    clues.named.extend(ids.into_iter().take(MAX_NAMED));
+    clues.unusable.extend(ids.into_iter().take(MAX_NAMED));
+    let has_all = matches!(outcome, Outcome::UpToDate { .. }) && clues.beyond_goal.is_empty();
+    clues.reply = Some(if has_all && is_serving { Reply::NothingNew } else { Reply::Inconclusive });
+    clues.passed_on = if has_all && is_replica { heard } else { Vec::new() };
     let (cursor, events) = (driver.pull.cursor(), driver.pull.inserted());
     if events > NEARBY {
         let took_ms = now().since(began.time).as_millis() as u64;
@@ -204,7 +207,6 @@ async fn after_refusal(
     sync: &RoomSync,
     request: &Request,
     error: ClientError,
-    Clues { named: removals, building_on, .. }: &mut Clues,
 ) -> Outcome {
     match error {
         ClientError::Refused(error) if error.status == 404 => {
@@ -215,10 +217,7 @@ async fn after_refusal(
             Outcome::Absent
         }
         ClientError::Refused(error) if error.status == 403 => {
-            let ids = error.field(crate::errors::BUILDING_ON).cloned().unwrap_or_default();
-            *building_on = serde_json::from_value(ids).unwrap_or_default();
-            building_on.truncate(MAX_HEADS);
-            building_on.shrink_to_fit();
+            let mut removals = Vec::new();
             // The refusal is not believed. If we have been removed, the event will show it.
             if error.has(crate::errors::UP_TO)
                 && let Ok(theirs) = remote.heads_as_removed().await
@@ -230,7 +229,7 @@ async fn after_refusal(
                     return outcome;
                 }
             }
-            offer::offer_ways_in(remote, removals).await;
+            offer::offer_ways_in(remote, &removals).await;
             Outcome::Refused
         }
         ClientError::Refused(error) if error.has(crate::errors::UNDECIDED) => {
@@ -419,9 +418,8 @@ impl<'a> Driver<'a> {
 
     async fn compare(&self, lists_all: bool) -> Result<Answer, StepError> {
         let heads = self.theirs.heads.clone();
-        let (theirs, leader) = (self.theirs.log, self.leader.name.into());
+        let theirs = self.theirs.log;
         let compare = move |room: &mut LiveRoom| {
-            add_sponsor(room, &leader, &heads);
             // Postponed events are not in our log yet, so its digest says nothing of what we lack.
             let is_comparable = room.postponed().is_empty() || room.require_serving().is_err();
             Ok((
@@ -444,12 +442,8 @@ impl<'a> Driver<'a> {
     }
 
     async fn lacking(&self, ids: Vec<EventId>) -> Result<Vec<EventId>, JobError> {
-        let (priority, leader) = (priority(ids.len()), self.leader.name.into());
-        let filter = move |room: &mut LiveRoom| {
-            add_sponsor(room, &leader, &ids);
-            Ok(keep_lacking(room, ids))
-        };
-        self.sync.room.run(priority, filter).await
+        let priority = priority(ids.len());
+        self.sync.room.run(priority, move |room| Ok(keep_lacking(room, ids))).await
     }
 
     async fn request_transfer(&self) -> Result<Answer, JobError> {
@@ -542,16 +536,16 @@ impl<'a> Driver<'a> {
                 let slice = room.slice(slice);
                 insertion.insert_for(room, slice).map(|absent| (insertion, absent))
             };
-            let merges_adopted = room.summary().merges_adopted;
+            let turns_taken = room.summary().turns_taken;
             (insertion, absent) = room.run(priority, job).await?;
             // The lease must not run out because our own room is slow.
-            if insertion.inserted > before || insertion.preparation.is_some() {
+            if insertion.inserted > before || insertion.awaits_turn {
                 self.keeps_transfer(insertion.inserted - before);
             }
-            if insertion.preparation == Some(Preparation::Merging) {
+            if insertion.awaits_turn {
                 let mut summary = room.watch();
-                let adopted = summary.wait_for(|it| it.merges_adopted != merges_adopted);
-                let _ = tokio::time::timeout(TIMERS.retry_hint, adopted).await;
+                let turn = summary.wait_for(|it| it.turns_taken != turns_taken);
+                let _ = tokio::time::timeout(TIMERS.retry_hint, turn).await;
             }
             match (absent, by_id.checked_sub(1)) {
                 (None, _) => {}
@@ -678,8 +672,8 @@ struct Insertion {
     inserted: usize,
     /// The `origin_server_ts` of the last event that was new to the room.
     last_timestamp: Option<i64>,
-    /// What the next event still needed when the last slice ended.
-    preparation: Option<Preparation>,
+    /// Whether the last slice ended at an event that needs a turn in the room's queue.
+    awaits_turn: bool,
 }
 
 impl Insertion {
@@ -691,7 +685,7 @@ impl Insertion {
             unusable: HashSet::new(),
             inserted: 0,
             last_timestamp: None,
-            preparation: None,
+            awaits_turn: false,
         }
     }
 
@@ -709,7 +703,7 @@ impl Insertion {
         slice: Duration,
     ) -> Result<Option<EventId>, JobError> {
         let began = now().time;
-        self.preparation = None;
+        self.awaits_turn = false;
         while let Some(event) = self.events.pop_front() {
             let (id, timestamp, before) = (event.id(), event.origin_server_ts(), room.len());
             match self.delivery.first_unknown(room, &event) {
@@ -718,9 +712,9 @@ impl Insertion {
                     self.events.push_front(event);
                     return Ok(Some(absent));
                 }
-                None if let Some(left) = self.delivery.prepare(room, &event)? => {
+                None if self.delivery.must_wait_for(room, &event)? => {
                     self.events.push_front(event);
-                    self.preparation = Some(left);
+                    self.awaits_turn = true;
                     break;
                 }
                 None => match self.delivery.admit(room, event)? {

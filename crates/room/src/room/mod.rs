@@ -4,6 +4,7 @@ mod ancient;
 mod checkpoints;
 pub(crate) mod copying;
 pub(crate) mod evasion;
+mod members;
 pub(crate) mod proving;
 pub(crate) mod queries;
 mod recent;
@@ -139,12 +140,6 @@ impl<L: Log> Room<L> {
         self.dag.history.set_algorithm(algorithm);
     }
 
-    /// Does a few milliseconds of what the first large merge would have to do, and says whether
-    /// nothing is left. No answer depends on it.
-    pub fn prepare_merges(&mut self) -> bool {
-        self.dag.history.prepare_merges()
-    }
-
     /// The events and states as the resolver numbers them, for looking into its work. Reading an
     /// old state takes `&mut`; events must come in through [`Self::insert`] alone.
     pub fn history(&mut self) -> &mut History {
@@ -257,7 +252,7 @@ impl Dag {
 
     pub fn postpone(&mut self, id: EventId, place: u64) {
         self.waiting.postpone(&id, place);
-        self.ancient.postponed.push(id);
+        self.ancient.postpone(id);
     }
 
     /// Fills in the columns of the newest event.
