@@ -42,7 +42,7 @@ The baseline has the servers of `3609784e` and the checker of `45ebc790`. It ran
 
 A share of calls depends on how often clients ask, and so on how fast a server refuses. In the new measure each call stands for its server until the next one begins, and an
 answer counts only from one second before it came. We kept the floor on calls beside it, since a floor on time alone would pass runs that fail today.
-Seed 1 of `faults` has 44 to 61% of the time, by kind of call, and the 48 simulated seeds of CI have a mean of 57 to 83%. So a tenth is a floor against runs that show nothing, and no target.
+Seed 1 of `faults` has 44 to 61% of the time, by kind of call, and the 48 simulated seeds of CI have a mean of 57 to 83%. On the old servers, 400 fresh seeds passed both floors and the check below, two of them after a further act. So a tenth is a floor against runs that show nothing, and no target.
 
 The excuse for a join that no resident has is gone. It was added for one seed, and rested on the word of the server under test.
 
@@ -56,7 +56,7 @@ Seed 7101 at `3609784e` was the first run with all faults to pass.
 
 `simulate --merges` has an attacker's merges of the whole room, restarts, and members that must see each acknowledged join within 30 seconds.
 **Its first version passed all 15 seeds on the old rules** (`edadbe75`). Its residents had no replicas, and its newcomers joined before their witnesses had, and so became residents and not members.
-With both put right, at once, it fails 10 of 12 seeds on those rules (`6466dc35`).
+With both put right, at once, it fails 10 of 12 seeds on those rules (`6466dc35`). Once nothing was held back any more (`49593ad7`), the same 12 passed.
 
 A merge's cost is charged from outside: a task reads how many conflicts the room has met, and the machine then skips its turns. A hook in the resolver would let the server's own budgets
 see the cost too, but would put a global into a pure crate. We did not build that.
@@ -65,3 +65,5 @@ see the cost too, but would put a global into a pure crate. We did not build tha
 
 CI took 35 minutes as one sequence. It now has three groups: all that compiles or downloads, then the tests beside the checks on real processes, and then the scenarios alone. Each lane of the second
 has a network namespace, since tests that restart a server on its port would otherwise race with other lanes' connections. The scenarios stay alone because a failed set-up now fails the run.
+
+Synapse's judge first ran at the lowest priority, to give way to the other lanes. At a load of 100 it then took 16 minutes, so it has eight workers instead.

@@ -50,6 +50,15 @@ fn a_server_that_comes_back_with_less_catches_up_before_it_answers() {
 }
 
 #[test]
+fn merges_of_the_whole_room_hide_no_join_from_members() {
+    let summary = simulate(1, 12, &["--merges"]);
+    assert!(summary["faults"]["ancient-merge"].as_u64().unwrap() >= 10 * 12, "{summary}");
+    assert!(summary["faults"]["kill"].as_u64().unwrap() >= 3 * 12, "{summary}");
+    // Each room has about 2,200 events to begin with.
+    assert!(summary["acknowledged"].as_u64().unwrap() >= 2300 * 12, "{summary}");
+}
+
+#[test]
 fn an_attack_replays_exactly() {
     simulate(101, 2, &["--hostile", "--twice"]);
 }
