@@ -23,6 +23,7 @@ pub mod parents;
 pub mod queue;
 pub mod readiness;
 pub mod replicas;
+pub mod residents;
 pub mod sync;
 mod time;
 pub mod timers;

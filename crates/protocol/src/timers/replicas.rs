@@ -31,6 +31,4 @@ timers! {
     /// A server that waits for its replicas repeats an unanswered request after this long, and asks
     /// again this soon after one has failed.
     insisting: Duration = millis(750),
-    /// A full list of the residents that have answered takes a new one at most this often.
-    known_residents: Duration = secs(600),
 }

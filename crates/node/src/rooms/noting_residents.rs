@@ -1,0 +1,80 @@
+//! Keeping the list of a room's [known residents](super::known_residents) true, as servers come and go.
+
+use std::collections::BTreeSet;
+
+use roomstate_event::{ServerName, server_of};
+use roomstate_protocol::residents::Residents;
+use roomstate_room::{Effect, Membership, Position, SERVER_ACL};
+
+use super::LiveRoom;
+use super::live::door::is_in_room;
+use crate::JobError;
+
+/// Whether the room itself shows that a server may hold it, and hear all that is new.
+pub(crate) fn is_resident(room: &mut LiveRoom, name: &str) -> Result<bool, JobError> {
+    // The door remembers for a moment who was in the room, so it is asked only about mirrors.
+    let is_mirror = !room.present().has_had_user(name) && is_in_room(room, name)?;
+    // That anybody may look on at a world-readable room makes nobody a resident.
+    Ok(is_mirror || room.present().require_gossip_access(name).is_ok())
+}
+
+/// Lists a server with which the room syncs. That must come before it gets any event.
+pub(crate) fn note_resident(room: &mut LiveRoom, name: &ServerName) -> Result<(), JobError> {
+    // A room that is catching up may not know yet who has been banned.
+    if !room.standing().is_serving() || room.context.is_replica(name) {
+        return Ok(());
+    }
+    let is_witness = room.context.settings.witnesses.servers.contains(name);
+    if room.known_residents()?.is_news(name, is_witness) && is_resident(room, name)? {
+        room.change_known_residents(|residents| residents.add(name, is_witness))?;
+    }
+    Ok(())
+}
+
+/// Brings the list up to date with a room that has just caught up, with the help of `sources`.
+pub(crate) fn renew_residents(room: &mut LiveRoom, sources: &[ServerName]) -> Result<(), JobError> {
+    if !room.standing().is_serving() {
+        return Ok(());
+    }
+    let names = room.known_residents()?.names.clone();
+    strike_off(room, names)?;
+    room.change_known_residents(Residents::renew)?;
+    sources.iter().try_for_each(|name| note_resident(room, name))
+}
+
+/// Strikes off the servers that the events from `start` on have put out of the room. Those events must
+/// be durable, and not yet acknowledged: after a loss, a banned server would hide its own ban.
+pub(super) fn note_departures(room: &mut LiveRoom, start: Position) -> Result<(), JobError> {
+    if !room.standing().is_serving() {
+        return Ok(());
+    }
+    let mut suspects = BTreeSet::new();
+    for event in start.until(room.end()) {
+        if room.effect_at(event) != Effect::Restricts
+            && room.membership_at(event) != Some(Membership::Leave)
+        {
+            continue;
+        }
+        let (event_type, state_key) = room.key_at(event).unwrap_or_default();
+        let (is_acl, server) =
+            (event_type == SERVER_ACL, server_of(state_key).map(ServerName::from));
+        let names = room.known_residents()?.names.iter();
+        suspects.extend(names.filter(|it| is_acl || Some(*it) == server.as_ref()).cloned());
+    }
+    strike_off(room, suspects)
+}
+
+fn strike_off(room: &mut LiveRoom, suspects: BTreeSet<ServerName>) -> Result<(), JobError> {
+    let mut gone = Vec::new();
+    for name in suspects {
+        if !is_resident(room, &name)? {
+            gone.push(name);
+        }
+    }
+    match gone.is_empty() {
+        true => Ok(()),
+        false => room.change_known_residents(|residents| {
+            gone.iter().for_each(|name| residents.remove(name))
+        }),
+    }
+}
