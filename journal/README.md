@@ -74,6 +74,7 @@ Both sides of a trade-off were built and measured for [the store](store.md), [st
 ## Member servers
 
 - [members.md](members.md): taking part in a room by checking proofs.
+- [client-api.md](client-api.md): Matrix's client API, and one stream for all of a user's rooms.
 - [sealed-and-step-frames.md](sealed-and-step-frames.md): following a room while the witnesses are down, and why that was removed.
 - [unmerged-events.md](unmerged-events.md): why timelines lost and delayed the messages of a burst.
 - [delivery-to-members.md](delivery-to-members.md): where a message waits on its way to members, and what still misses the target.
@@ -144,6 +145,7 @@ These are in the order in which they happened.
 - [simulation.md](simulation.md): real servers on one thread, so that a seed replays a failure.
 - [one-lab.md](one-lab.md): one fault scenario for processes and for the simulation.
 - [second-look-at-safety.md](second-look-at-safety.md): the causes of the seeds that still failed.
+- [truthful-checks.md](truthful-checks.md): five checks that said something other than what had happened, and large merges in the simulation.
 - [fuzzing.md](fuzzing.md): thirteen fuzz targets, and what they do not cover.
 - [mutants.md](mutants.md): what each crate's own tests missed, among them seals that could all be zero.
 - [layout.md](layout.md): cutting the server into crates, and the size that was not reached.
