@@ -68,7 +68,7 @@ async fn fetch_whole(
     let choose = move |room: &mut LiveRoom| {
         let child = waiter_known_to(room, &name, &redacted);
         let (StateReads(reads), pause) =
-            (room.slot().0, *Timers::DEFAULT.sync.whole_copies.start());
+            (room.lasting_slot(), *Timers::DEFAULT.sync.whole_copies.start());
         reads.retain(|_, (at, reading)| at.elapsed() < pause || reading.strong_count() > 0);
         let child = child.filter(|_| !reads.contains_key(&name));
         reads.extend(child.map(|_| (name, read)));
@@ -78,7 +78,7 @@ async fn fetch_whole(
     let outcome = Backfill::new(matrix, room, holder).take_from_state(child).await;
     let (name, is_vain) = (holder.clone(), !matches!(outcome, Ok(true)));
     let note = move |room: &mut LiveRoom| {
-        let StateReads(reads) = room.slot().0;
+        let StateReads(reads) = room.lasting_slot();
         reads.remove(&name);
         reads.extend(is_vain.then(|| (name, (Instant::now(), Weak::new()))));
         Ok(())

@@ -25,6 +25,7 @@ pub(crate) mod feeding;
 mod figures;
 mod load;
 pub(crate) mod lone;
+mod many_rooms;
 pub(crate) mod merging;
 pub(crate) mod nemesis;
 mod overload;
@@ -117,6 +118,9 @@ pub struct Args {
     /// Residents, half of them without replicas, come back with folders that were put back in secret.
     #[arg(long, conflicts_with_all = ["only", "long_partition", "overload", "resident", "hostile", "members"])]
     comebacks: bool,
+    /// The usual faults among many more rooms, which the servers unload between two writes.
+    #[arg(long, conflicts_with_all = ["overload", "resident", "hostile", "members", "comebacks"])]
+    many_rooms: bool,
     /// The `roomstate` program [default: the one beside this program].
     #[arg(long, value_name = "FILE")]
     binary: Option<PathBuf>,
@@ -230,7 +234,8 @@ impl Trial<'_> {
             Cast { residents: residents.into(), newcomers: newcomers.into(), liars: liars.into() };
         let ((plan, random), testbed) = (self.plan(cast)?, self.testbed(cast.all() + lone::NAMES)?);
         let setup = |server| cast.setup(server, testbed.names(), server % 2 == 1, Conduct::Forge);
-        let setups = (0..cast.all()).map(setup).collect();
+        let mut setups = Vec::from_iter((0..cast.all()).map(setup));
+        setups.iter_mut().filter(|_| self.args.many_rooms).for_each(many_rooms::adapt);
         let servers = Servers::start(&*testbed, setups, Some(&plan.rooms.keys))?;
         let dealing = match self.args.long_partition {
             true => Dealing::LongPartition,
@@ -245,6 +250,9 @@ impl Trial<'_> {
                 Supervisor::new(&clients, &testbed, servers.machines).during(overload(run)).await?;
             } else {
                 run.suffer(testbed.clone(), servers.machines, dealing).await?;
+            }
+            if self.args.many_rooms {
+                many_rooms::require_unloadings(self.folder, cast)?;
             }
             Ok(clients)
         })
@@ -284,7 +292,11 @@ impl Trial<'_> {
         let mut schedule = schedule(&rooms.rooms, length, &mut random);
         // The overload posts the main room by itself.
         schedule.retain(|due| !args.overload || due.room != MAIN);
-        let versions = RoomVersion::ALL.to_vec();
+        let versions = RoomVersion::ALL.repeat(if args.many_rooms {
+            many_rooms::ROOMS_PER_VERSION
+        } else {
+            1
+        });
         Ok((
             Plan { profile: &PROCESSES, cast, rooms, schedule, versions, length, patience },
             random,

@@ -13,7 +13,7 @@ use tokio::time::sleep;
 use super::newcomer::holders_of;
 use super::parts::Parts;
 use super::{Join, JoinStatus, SavedJoin, Stage, VerifiedJoin, Withdrawal, client};
-use crate::rooms::{is_removed_behind_gap, membership_of};
+use crate::rooms::{idle, is_removed_behind_gap, membership_of};
 use crate::witness::Convictions;
 use crate::{JobError, LiveRoom, Priority, RoomHandle};
 
@@ -96,7 +96,7 @@ pub(super) async fn watch_membership(room: &RoomHandle, join: &Join, event: &Pdu
     loop {
         let is_settled = check_membership(room, join, event).await.is_ok();
         sleep(Timers::DEFAULT.join.membership_check).await;
-        if changes.has_changed().is_err() || is_settled && changes.changed().await.is_err() {
+        if changes.has_changed().is_err() || is_settled && idle(changes.changed()).await.is_err() {
             return;
         }
     }

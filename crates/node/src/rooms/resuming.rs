@@ -4,7 +4,7 @@ use roomstate_federation::{now, sleep_until};
 use roomstate_protocol::Timers;
 
 use super::live::door::work_on_queue;
-use super::{Priority, RoomHandle};
+use super::{Priority, RoomHandle, idle_if};
 
 /// Gives postponed events their turns and lets waiting ones expire, behind all live jobs.
 pub async fn keep_resuming(room: RoomHandle) {
@@ -13,7 +13,7 @@ pub async fn keep_resuming(room: RoomHandle) {
         let time = *due.borrow_and_update();
         tokio::select! {
             biased;
-            _ = due.changed() => {}
+            _ = idle_if(time.is_none(), due.changed()) => {}
             () = sleep_until(time) => {
                 if room.run_admitted(Priority::Backlog, work_on_queue).await.is_err() {
                     sleep_until(Some(now().time + Timers::DEFAULT.retry_hint)).await;

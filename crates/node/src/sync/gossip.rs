@@ -25,6 +25,7 @@ use super::{Syncing, TIMERS};
 use crate::intake::SCREENING_TIME;
 use crate::keys::RoomKeys;
 use crate::room_path;
+use crate::rooms::idle;
 use crate::{JobError, LiveRoom, Priority, RoomHandle, Source, errors};
 
 const MAX_DOCUMENTS: usize = 32;
@@ -52,7 +53,7 @@ pub(super) async fn keep_publishing(syncing: Syncing, sync: Arc<RoomSync>) {
         Source::Pushed(sender) => !settings.is_replica(&sender.name),
         Source::Gossiped(_) | Source::Fetched(_) => false,
     };
-    while let Some(first) = commits.next().await {
+    while let Some(first) = idle(commits.next()).await {
         take_mesh_if_busy(&syncing, &sync);
         let batch = std::iter::once(first).chain(std::iter::from_fn(|| commits.try_next()));
         let batch = batch.filter(|commit| commit.source.as_ref().is_some_and(is_new));
