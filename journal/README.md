@@ -154,7 +154,7 @@ These are in the order in which they happened.
 ## Bugs
 
 Each entry says how a bug showed, who found it, what caused it, how it was fixed, which test shows it, and what the fix cost. Those that are still open are among
-the README's [known issues](../README.md#known-issues).
+[the page of limits](../docs/limits.md).
 
 - [`audit` reported no reset when a banned user undid the ban by a backdated join](bugs/a-backdated-join-hid-an-undone-ban.md).
 - [A demoted moderator's backdated kick shut an honest server out](bugs/a-backdated-kick-shut-an-honest-server-out.md).
