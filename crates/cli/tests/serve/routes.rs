@@ -124,6 +124,12 @@ fn requests(subject: &Subject, key: &SigningKey) -> Vec<(String, Method, Audienc
         (V1, "event_auth/{room_id}/{event_id}", get(""), Room),
         (V1, "state_ids/{room_id}", get(&at_last), Room),
         (V1, "state/{room_id}", get(&at_last), Room),
+        (V1, "timestamp_to_event/{room_id}", get("?dir=f&ts=0"), Room),
+        (V1, "hierarchy/{room_id}", get(""), Others),
+        (V1, "publicRooms", get(""), Others),
+        (V1, "user/devices/{user_id}", get(""), Others),
+        (V1, "user/keys/query", Post(json!({"device_keys": {}})), Others),
+        (V1, "user/keys/claim", Post(json!({"one_time_keys": {}})), Others),
         (V2, "send_join/{room_id}/{event_id}", Put(event.clone()), Others),
         (V2, "send_leave/{room_id}/{event_id}", Put(event.clone()), Others),
         (
