@@ -85,6 +85,8 @@ metrics! {
     pub disk_size_bytes: Gauge,
     /// Rooms held.
     pub rooms: Gauge,
+    /// Rooms that are in memory.
+    pub loaded_rooms: Gauge,
     /// Events with a state.
     pub resolved_events: Gauge,
     /// Events that lack ancestors.

@@ -69,11 +69,12 @@ impl Hearings {
         self.entry(room_id, |it| it.read_at = None);
     }
 
-    pub(super) fn awaits_witnesses(&self, room_id: &RoomId) -> bool {
+    /// Whether too few of the witnesses that held a room have answered since the start.
+    pub fn awaits_witnesses(&self, room_id: &RoomId) -> bool {
         self.entry(room_id, |it| it.awaits_witnesses)
     }
 
-    pub(super) fn set_awaits_witnesses(&self, room_id: &RoomId, awaits: bool) {
+    pub(crate) fn set_awaits_witnesses(&self, room_id: &RoomId, awaits: bool) {
         self.entry(room_id, |it| it.awaits_witnesses = awaits);
     }
 

@@ -8,8 +8,10 @@ mod client;
 mod driver;
 mod entrants;
 mod gossip;
+mod heads;
 mod hearing;
 mod hidden_redactions;
+mod idle_rooms;
 mod log;
 mod missing;
 mod offer;
@@ -44,7 +46,7 @@ pub use self::gossip::resolved;
 pub use self::missing::{missing_to_ask, waiter_known_to};
 pub use self::room::RoomSync;
 use self::runs::Runs;
-use crate::rooms::{Context, Rooms};
+use crate::rooms::{Context, Rooms, idle, keep_unloading};
 use crate::{JobError, LiveRoom, Outcomes, Priority, RoomHandle, Source};
 
 const TIMERS: Timers = Timers::DEFAULT;
@@ -69,6 +71,7 @@ pub struct Shared {
     has_accepted_loss: AtomicBool,
     syncs: Mutex<HashMap<RoomId, Arc<RoomSync>>>,
     meshes: Mutex<Meshes>,
+    idle_lists: idle_rooms::Lists,
     places: places::Places,
     uploads: Semaphore,
     /// Backlogs have their own places, so that whole histories cannot take them all.
@@ -171,6 +174,7 @@ impl Syncing {
             syncs: Mutex::default(),
             meshes: Mutex::new(Meshes::new(settings.limits.gossip_rooms)),
             places: places::Places::default(),
+            idle_lists: Default::default(),
             uploads: Semaphore::new(MAX_UPLOADS),
             backlogs: Semaphore::new(MAX_UPLOADS),
             readers: Mutex::default(),
@@ -189,13 +193,20 @@ impl Syncing {
         self.rooms.for_each_room(move |room| {
             let (syncing, sync) = (syncing.clone(), syncing.room(&room));
             room.spawn(gossip::keep_publishing(syncing.clone(), sync.clone()));
-            room.spawn(missing::keep_fetching_ancestors(syncing.clone(), sync.clone()));
-            room.spawn(whole_copies::keep_fetching(syncing.clone(), sync.clone()));
+            // Waiting events and redacted copies keep a room loaded by themselves.
+            room.spawn(idle(missing::keep_fetching_ancestors(syncing.clone(), sync.clone())));
+            room.spawn(idle(whole_copies::keep_fetching(syncing.clone(), sync.clone())));
             room.spawn(hidden_redactions::keep_asking(syncing.clone(), sync.clone()));
             room.spawn(redactions::keep_comparing(syncing.clone(), room.clone()));
-            room.spawn(hearing::keep_hearing(syncing.clone(), sync.clone()));
+            room.spawn(idle(hearing::keep_hearing(syncing.clone(), sync.clone())));
             driver::Driver::new(syncing, sync).run()
         });
+        let (syncing, stop) = (self.clone(), &self.context().stop);
+        stop.spawn(idle_rooms::keep_asking(self.clone(), self.rooms.unloadings()));
+        let describe = move |handle: &RoomHandle, room: &mut LiveRoom| {
+            idle_rooms::describe(&syncing, handle, room)
+        };
+        stop.spawn(keep_unloading(self.rooms.clone(), describe));
     }
 
     /// A room's sync. Every held room compares and pulls by itself, so a newcomer only has to hold
@@ -235,10 +246,13 @@ impl Syncing {
         self.syncs.lock().values().for_each(|sync| sync.wake.notify_one());
     }
 
-    fn forget(&self, sync: &RoomSync) {
+    /// Ends a room's mesh. A sync that `is_at_rest` is kept for the room's next load.
+    fn leave(&self, sync: &RoomSync, is_at_rest: bool) {
         let mut syncs = self.syncs.lock();
         if syncs.get(sync.room.room_id()).is_some_and(|it| it.room.is_same(&sync.room)) {
-            syncs.remove(sync.room.room_id());
+            if !is_at_rest || sync.room.is_closed() {
+                syncs.remove(sync.room.room_id());
+            }
             self.meshes.lock().remove(sync.room.room_id());
         }
         *sync.gossip.lock() = None;

@@ -47,6 +47,8 @@ pub(super) struct Contact {
     pub cursor: Option<Cursor>,
     pub goal: Option<Arc<Heads>>,
     pub outcome: Option<Outcome>,
+    /// The answer with which that sync began.
+    answer: Option<Arc<Heads>>,
     /// The last outcome that left nothing to fetch, since the room began to catch up.
     settled: Option<Outcome>,
     backoff: Backoff,
@@ -68,7 +70,34 @@ pub(super) struct Contact {
     round_trip: Option<Duration>,
 }
 
+/// Where the syncing with a contact stands.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Progress {
+    /// We hold all that it had when it gave this answer.
+    UpToDate(Arc<Heads>),
+    /// It has not answered, or does not hold the room.
+    Silent,
+    /// It says that we are not in the room.
+    Refused,
+    /// There is more to do.
+    Unfinished,
+}
+
 impl Contacts {
+    /// Where the syncing with each contact stands.
+    pub fn progress(&self) -> Vec<(ServerName, Progress)> {
+        let progress = |it: &Contact| match (it.outcome, &it.answer) {
+            _ if it.is_syncing => Progress::Unfinished,
+            (Some(Outcome::UpToDate { .. }), Some(answer)) if !it.is_urgent => {
+                Progress::UpToDate(answer.clone())
+            }
+            (None | Some(Outcome::Absent | Outcome::Unreachable), _) => Progress::Silent,
+            (Some(Outcome::Refused), _) => Progress::Refused,
+            _ => Progress::Unfinished,
+        };
+        self.0.iter().map(|(name, it)| (name.clone(), progress(it))).collect()
+    }
+
     /// Some contacts that shared the room when they were last asked.
     pub(super) fn answering(&self, count: usize, random: &mut impl Rng) -> Vec<ServerName> {
         self.named(Contact::is_sharing).choose_multiple(random, count)
@@ -218,6 +247,7 @@ impl Contact {
             cursor: None,
             goal: None,
             outcome: None,
+            answer: None,
             settled: None,
             backoff: Backoff::new(&timers.retry),
             not_before: Time::ZERO,
@@ -253,6 +283,7 @@ impl Contact {
         self.is_proven |=
             report.was_far_ahead || matches!(report.outcome, Outcome::UpToDate { .. });
         (self.cursor, self.outcome) = (report.cursor, Some(report.outcome));
+        self.answer.clone_from(&report.answer);
         // After a cut the goal may be of any age, and says nothing of what was acknowledged meanwhile.
         let is_over = report.outcome.has_nothing_more() || report.outcome == Outcome::Unreachable;
         self.goal = report.goal.clone().filter(|_| !is_over);
@@ -346,6 +377,7 @@ mod tests {
             let (name, round_trip) = (ServerName::from(name), Some(Duration::from_millis(millis)));
             contacts.add(&name, TIMERS, random);
             let report = Report {
+                answer: None,
                 name,
                 outcome,
                 cursor: None,

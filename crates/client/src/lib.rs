@@ -1,0 +1,73 @@
+//! The part of Matrix's client-server API that unencrypted rooms need.
+//!
+//! This crate keeps accounts and aliases, and translates. What a user may see comes from
+//! [`roomstate_users`], and what a user does goes through the [`Host`], the same way as a request of the
+//! local API. It decides nothing between servers.
+
+mod accounts;
+mod api;
+mod events;
+mod host;
+mod limits;
+mod routes;
+mod table;
+mod transactions;
+mod wire;
+
+use std::sync::Arc;
+
+use axum::Router;
+use axum::http::{Method, Uri};
+use axum::response::Response;
+use roomstate_federation::MatrixError;
+use roomstate_node::JobError;
+use roomstate_node::copied::Row;
+
+use self::api::Api;
+pub use self::api::Parts;
+pub use self::host::Host;
+pub use self::routes::QUERY_PATHS;
+pub use self::wire::allow_browsers;
+
+/// Matrix's client API. Cheap to clone.
+#[derive(Clone)]
+pub struct ClientApi(Arc<Api>);
+
+impl ClientApi {
+    /// Reads the accounts and the aliases from disk.
+    pub fn load(parts: Parts) -> Result<Self, JobError> {
+        Api::load(parts).map(|api| Self(api.into()))
+    }
+
+    /// The routes for clients.
+    pub fn routes<S: Clone + Send + Sync + 'static>(&self) -> Router<S> {
+        routes::table().into_router().with_state(self.0.clone())
+    }
+
+    /// Answers another server's request to one of the [`QUERY_PATHS`].
+    pub fn answer_query(&self, uri: &Uri) -> Result<Response, MatrixError> {
+        routes::answer_query(&self.0, uri)
+    }
+
+    /// Takes up an account or an alias that a replica has handed back.
+    pub fn restore(&self, row: &Row) {
+        self.0.accounts.table.restore(row);
+        self.0.aliases.restore(row);
+        self.0.retired_tokens.restore(row);
+    }
+
+    /// Prepares to go on with accounts that may be old, or too few. An old copy has the access tokens that were
+    /// revoked later, so every device is logged out. Other servers' rooms still know the lost names, and whoever
+    /// registered one would get those rooms. So the registration token is of no more use.
+    pub async fn accept_loss(&self) -> Result<(), JobError> {
+        let token =
+            self.0.context.settings.client.registration_token.as_deref().map(accounts::hash);
+        self.0.retired_tokens.write(|_| Ok(Vec::from_iter(token.map(|it| (it, Some(())))))).await?;
+        self.0.accounts.end_all_sessions().await
+    }
+}
+
+/// The method and the path of every route for clients.
+pub fn endpoints() -> Vec<(Method, String)> {
+    routes::table().endpoints()
+}
