@@ -3,7 +3,7 @@ import time
 
 from lib.federation import Server, in_room, require_alike, start_all
 from lib.members import Front, Links, Room
-from lib.scenarios import CONTROL, eventually, require, run, set_up, throughout, within
+from lib.scenarios import CONTROL, eventually, must_hold, require, run, set_up, throughout, within
 
 STREAMED = ("history", "log", "packed", "chunk")  # a `Front` must give these a length
 
@@ -31,6 +31,7 @@ def vanished_ban_pins_no_restarted_member():
     require(is_shown, f"after 60 s the member lacks a new message, and says stale: {room.standing(member).get('stale')}")
 
 
+@must_hold
 def lying_contact_has_no_sound_join_withdrawn():
     """B and C join through L, which has no power. The room's maker goes down, and L refuses them and denies their joins.
     They must keep those joins. In the control the maker stays."""

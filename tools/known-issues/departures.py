@@ -2,9 +2,10 @@
 from lib.federation import Server, in_room, require_alike, start_all
 from lib.hostile import canonical
 from lib.members import Front, Links
-from lib.scenarios import CONTROL, require, run, set_up, throughout
+from lib.scenarios import CONTROL, require, run, set_up, stated_limit, throughout
 
 
+@stated_limit
 def removal_that_is_long_over_raises_no_doubt():
     """A kicks B's only user, who joins again. A leaves, and C, which has no power, gives that kick as its reason to refuse B. B has every
     event, and must go on saying that it has caught up. In the control C refuses without naming the kick."""

@@ -1,7 +1,7 @@
 """A removal that comes from a Matrix server behind a gap, which that server no longer fills."""
 from lib.federation import Server, in_room, start_all
 from lib.hostile import Hostile, event_id
-from lib.scenarios import CONTROL, require, run, set_up, within
+from lib.scenarios import CONTROL, must_hold, require, run, set_up, within
 
 
 def kick_behind_a_gap(has_replica, is_promoted_in_the_gap, replica_has_user=False, guest_leaves=False):
@@ -40,21 +40,25 @@ def kick_behind_a_gap(has_replica, is_promoted_in_the_gap, replica_has_user=Fals
         require(within(20, lambda: it.state(room).json.get("caught_up") is False), f"B has no user left, and {it.name} says caught_up: true")
 
 
+@must_hold
 def replica_learns_of_a_kick_behind_a_gap():
     """B has a replica without a user, which must say so too. In the control it has none."""
     kick_behind_a_gap(not CONTROL, False)
 
 
+@must_hold
 def server_learns_of_a_kick_beside_its_replica_s():
     """B's replica has a user too, who is kicked as well. In the control B has no replica."""
     kick_behind_a_gap(not CONTROL, False, replica_has_user=not CONTROL)
 
 
+@must_hold
 def server_learns_of_a_kick_behind_a_guest_s_leave():
     """What comes is the removal of another user of the Matrix server. In the control it is a message."""
     kick_behind_a_gap(False, False, guest_leaves=not CONTROL)
 
 
+@must_hold
 def server_learns_of_a_new_moderator_s_kick_behind_a_gap():
     """The moderator's promotion is in the gap. In the control B has seen it."""
     kick_behind_a_gap(False, not CONTROL)

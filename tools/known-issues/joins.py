@@ -4,7 +4,7 @@ import time
 from lib.federation import Server, in_room, require_alike, start_all
 from lib.hostile import Hostile, event_id
 from lib.members import Links, Room
-from lib.scenarios import CONTROL, eventually, require, run, set_up
+from lib.scenarios import CONTROL, eventually, must_hold, require, run, set_up
 
 
 def member_catches_up_where_no_resident_may_send():
@@ -58,9 +58,10 @@ def member_gets_an_ancient_branch_where_no_resident_may_send():
     eventually(75, check)
 
 
+@must_hold
 def newcomers_that_have_lost_together_learn_of_it():
     """A bans C and closes the room, while two newcomers join through C. Then A and C are gone, and only E is left, which has
-    no power. The newcomers must withdraw their joins. In the control A stays."""
+    no power. The newcomers' joins must name it as refusing them. In the control A stays."""
     links, admin = Links(), Server("A")
     elder, contact, *newcomers = others = [Server(label, [admin]) for label in "ECBD"]
     links.attach(admin, *others)
@@ -86,8 +87,8 @@ def newcomers_that_have_lost_together_learn_of_it():
     links.heal()
 
     def check():
-        standing = [str(it) for it in newcomers if not it.call(in_room(room, "join")).json.get("withdrawn")]
-        require(not standing, f"the joins of {standing} stand")
+        standing = [str(it) for it in newcomers if elder.name not in str(it.call(in_room(room, "join")).json.get("refused_by"))]
+        require(not standing, f"the joins of {standing} show no refusal")
     eventually(75, check)
 
 

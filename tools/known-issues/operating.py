@@ -1,8 +1,9 @@
 """What remains after the fix for imported rooms."""
 from lib.federation import API, Server
-from lib.scenarios import CONTROL, FOLDER, eventually, execute, program, require, run, set_up
+from lib.scenarios import CONTROL, FOLDER, eventually, execute, must_hold, program, require, run, set_up
 
 
+@must_hold
 def imported_room_with_a_silent_server_is_in_doubt():
     with set_up():
         a, b = Server("A").start(), Server("B")

@@ -3,7 +3,7 @@
 
 pub(super) mod standing;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::net::IpAddr;
 
 use axum::Json;
@@ -50,6 +50,10 @@ pub struct Invite {
     #[schema(value_type = String)]
     event_id: EventId,
     received_ts: i64,
+    /// In a list, when it was last known to stand: now, if the inviter's server or a view of the room that
+    /// is caught up has just said so, and otherwise when it came. It may have ended since.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    confirmed_ts: Option<i64>,
     /// What the sender's server says about the room. None of it is verified.
     room_state: Vec<Stripped>,
     /// The IP address that it came from, if that is known. An IPv6 address stands for its /64.
@@ -210,6 +214,7 @@ pub(super) async fn receive(
         sender: event.sender().into(),
         event_id: id,
         received_ts: now_ms(),
+        confirmed_ts: None,
         room_state: stripped(&invite_room_state),
         address: request.sender().address,
     };
@@ -269,9 +274,17 @@ pub(super) async fn still_open(matrix: &Matrix) -> Vec<Invite> {
     invites.retain(|(_, standing)| *standing != Standing::Ended);
     let unsure = invites.iter().filter(|(_, standing)| may_ask && *standing != Standing::InForce);
     let unsure = unsure.map(|(invite, _)| invite.clone()).collect();
-    let ended = standing::disowned(matrix, unsure).await;
-    let ended = BTreeSet::from_iter(ended.iter().map(Invite::key));
-    invites.into_iter().map(|(invite, _)| invite).filter(|it| !ended.contains(&it.key())).collect()
+    let asked_ts = now_ms();
+    let answers = standing::ask_inviters(matrix, unsure).await;
+    let have_ended =
+        BTreeMap::from_iter(answers.iter().map(|(it, has_ended)| (it.key(), *has_ended)));
+    invites.retain(|(invite, _)| have_ended.get(&invite.key()) != Some(&true));
+    let date = async |(invite, standing): (Invite, Standing)| {
+        let stands = have_ended.contains_key(&invite.key())
+            || standing == Standing::InForce && standing::is_current(matrix, &invite.room_id).await;
+        Invite { confirmed_ts: Some(if stands { asked_ts } else { invite.received_ts }), ..invite }
+    };
+    futures::future::join_all(invites.into_iter().map(date)).await
 }
 
 /// Forgets the ended invites of the server and the address of a `new` one, which must not use up a share for good.

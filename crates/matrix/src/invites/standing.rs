@@ -12,6 +12,7 @@ use futures::future::join_all;
 use roomstate_event::{EventId, RoomId, is_user_of};
 use roomstate_federation::{MatrixError, Signed};
 use roomstate_node::member::{Member, MemberError};
+use roomstate_node::rooms::Claim;
 use roomstate_node::{JobError, LiveRoom, Priority, room_path};
 use roomstate_protocol::Timers;
 use roomstate_room::Membership;
@@ -63,8 +64,23 @@ pub(super) async fn of_each(matrix: &Matrix, invites: Vec<Invite>) -> Vec<(Invit
     invites.into_iter().zip(standings.into_iter().flatten()).collect()
 }
 
+/// Whether our own view of a room is known to be its present.
+pub(super) async fn is_current(matrix: &Matrix, room_id: &RoomId) -> bool {
+    if let Some(member) = matrix.members.taking_part(room_id) {
+        return !member.status().stale;
+    }
+    let Ok(room) = matrix.room(room_id) else { return false };
+    let look = room.run(Priority::Live, |room| Claim::of(room, 0));
+    matches!(timeout(Timers::DEFAULT.matrix.invite_check, look).await, Ok(Ok(it)) if it.caught_up)
+}
+
 /// Those of the invites of which their own servers say in time that they have ended.
 pub(super) async fn disowned(matrix: &Matrix, invites: Vec<Invite>) -> Vec<Invite> {
+    ask_inviters(matrix, invites).await.into_iter().filter(|it| it.1).map(|it| it.0).collect()
+}
+
+/// Those of the invites whose own servers answer in time, each with whether it has ended.
+pub(super) async fn ask_inviters(matrix: &Matrix, invites: Vec<Invite>) -> Vec<(Invite, bool)> {
     let mut by_inviter = BTreeMap::<_, Vec<_>>::new();
     for invite in invites {
         let [room_id, _, inviter] = invite.key();
@@ -76,7 +92,7 @@ pub(super) async fn disowned(matrix: &Matrix, invites: Vec<Invite>) -> Vec<Invit
 }
 
 /// Asks about one server's invites to one room.
-async fn ask(matrix: &Matrix, invites: Vec<Invite>) -> Vec<Invite> {
+async fn ask(matrix: &Matrix, invites: Vec<Invite>) -> Vec<(Invite, bool)> {
     let [_, _, inviter] = invites[0].key();
     let request = matrix.client.post(&inviter, room_path(&invites[0].room_id, "ended_invites"));
     let request = request.json(&Vec::from_iter(invites.iter().map(question)));
@@ -84,7 +100,7 @@ async fn ask(matrix: &Matrix, invites: Vec<Invite>) -> Vec<Invite> {
         return Vec::new();
     };
     let have_ended: Vec<bool> = response.json().await.unwrap_or_default();
-    invites.into_iter().zip(have_ended).filter(|it| it.1).map(|it| it.0).collect()
+    invites.into_iter().zip(have_ended).collect()
 }
 
 /// Tells a server for each of our invites of its users whether that has ended, or never got into the room.

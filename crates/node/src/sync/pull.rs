@@ -56,7 +56,9 @@ pub(super) async fn sync_with(syncing: &Syncing, sync: &RoomSync, request: &Requ
     let Clues { had_gap, unusable, beyond_goal, reply, passed_on } = clues;
     let gap = match report.outcome {
         Outcome::Unhelpful => Some(unusable).filter(|it| !it.is_empty()),
-        Outcome::UpToDate { .. } | Outcome::Absent => Some(beyond_goal),
+        Outcome::UpToDate { .. } => Some(beyond_goal),
+        // A server that speaks only Matrix is absent too, and its gap stays.
+        Outcome::Absent if reply == Some(Reply::NotHeld) => Some(Vec::new()),
         _ => None,
     };
     if let Some(ids) = gap.filter(|it| had_gap || !it.is_empty()) {

@@ -90,6 +90,30 @@ fn a_room_whose_other_servers_have_vanished_stops_consulting_them() {
 }
 
 #[test]
+fn the_wait_for_a_room_s_servers_counts_from_when_the_requests_have_left() {
+    for (queued, expected) in [(25, 35), (600, 70)] {
+        let mut bench = Bench::new(&[], &["us", "gone"], Some(Need::Restart));
+        let queueing = |is_queued| Input::Queueing { name: "gone".into(), is_queued };
+        bench.tell(Input::JoinedServers { sample: bench.joined.clone(), is_complete: true });
+        bench.tell(queueing(true));
+        bench.run(queued, |_| None);
+        bench.tell(queueing(false));
+        bench.run(60, |_| None);
+        let seconds = bench.seconds_to_catch_up().unwrap();
+        assert!((expected..expected + 2).contains(&seconds), "{seconds}");
+    }
+}
+
+#[test]
+fn servers_that_hang_keep_no_other_from_being_asked_after_a_start() {
+    let names = Vec::from_iter((0..30).map(|number| format!("hung{number}")));
+    let names = Vec::from_iter(names.iter().map(String::as_str));
+    let mut bench = Bench::new(&[], &names, Some(Need::Restart));
+    bench.run(1, |_| None);
+    assert_eq!(bench.asked.len(), names.len());
+}
+
+#[test]
 fn no_number_of_hostile_members_cuts_a_room_off_from_the_contact_of_its_join() {
     for hostile in [Some(RESIDENT), None] {
         let mut bench = Bench::new(&[], &[], None);
