@@ -87,6 +87,7 @@ Both sides of a trade-off were built and measured for [the store](store.md), [st
 - [spread.md](spread.md): gossip, healing a partition and refilling a disk.
 - [lost-disks-and-keys.md](lost-disks-and-keys.md): how a server notices that its disk went back, and whom it believes about a vanished server's key.
 - [replicas-and-readiness.md](replicas-and-readiness.md): why only replicas hold copies and delay readiness.
+- [caught-up-on-evidence.md](caught-up-on-evidence.md): saying whom a server has heard, in place of a list of doubts.
 - [known-losses.md](known-losses.md): counting commits outside each database, so that damage is never silent.
 - [retries.md](retries.md): transaction IDs that outlive a disk.
 - [redactions.md](redactions.md): erasing redacted content from the disk.

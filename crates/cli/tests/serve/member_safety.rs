@@ -48,6 +48,7 @@ fn a_member_s_history_links_work() {
             assert_history_verifies(&member, &harbor.room, &harbor.get(&member, &question));
         }
         eventually(|| harbor.get(&member, "state")["caught_up"] == true);
+        eventually(|| harbor.get(&member, "state")["heard"][0]["at_ms"].is_i64());
         assert_eq!(fs::read_dir(member.path("data/rooms")).unwrap().count(), 0);
     }
 }

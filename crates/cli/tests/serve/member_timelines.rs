@@ -144,6 +144,8 @@ fn a_member_says_how_many_forward_extremities_its_heads_leave_out() {
     sketch.siblings(&player, sketch.head(), 30);
     scene.deliver(1, &mut sketch);
     eventually(|| state(&scene, &member)["unmerged"] == 11);
+    let answer = state(&scene, &member);
+    assert!(answer["member"]["stale"] == true && answer["caught_up"] == false, "{answer}");
 }
 
 /// A member that has a message of the admin's, and a player who may try to redact it.

@@ -219,7 +219,11 @@ impl Clients {
             let mut reply = self.open(server, &path, Some(request)).await?;
             while let Some(line) = reply.line().await? {
                 let status = parse(&line)?;
-                if matches!(status["withdrawn"].as_str(), Some("removed" | "resolved_away")) {
+                let is_denied =
+                    status["refused_by"].as_array().is_some_and(|it| it.contains(&status["error"]));
+                if is_denied
+                    || matches!(status["withdrawn"].as_str(), Some("removed" | "resolved_away"))
+                {
                     return Err(Got::Forbidden);
                 }
                 status["error"].as_str().map_or(Ok(()), |error| Err(nonsense(error)))?;

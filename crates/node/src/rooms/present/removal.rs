@@ -116,30 +116,6 @@ impl Present<'_> {
         Ok((last.id() == join.id() || last.depth() > join.depth()).then(|| self.room.id_at(end)))
     }
 
-    /// Whether one of these events is accepted and denies this server, or they kick or ban a user of
-    /// ours and leave us without any. They need not be in force.
-    pub fn has_own_removal_among(&mut self, ids: &[EventId]) -> Result<bool, JobError> {
-        let name = &*self.context.settings.name;
-        let mut events = Vec::from_iter(ids.iter().filter_map(|id| self.room.position(id)));
-        let mut exits = self.room.memberships_among(name, events.iter().copied());
-        exits.retain(|&it| {
-            self.room.verdict_at(it).is_ok()
-                && matches!(self.room.membership_at(it), Some(Membership::Ban | Membership::Leave))
-        });
-        events.retain(|&it| self.room.effect_at(it) == Effect::Restricts);
-        for &event in &events {
-            if self.room.key_at(event) == Some((SERVER_ACL, ""))
-                && !acl::allows(self.room.event_at(event)?.content(), name)
-            {
-                return Ok(true);
-            }
-        }
-        let is_forced = exits.iter().any(|it| events.contains(it));
-        let Some(last) = exits.into_iter().max().filter(|_| is_forced) else { return Ok(false) };
-        let after = self.room.state_after(&[self.room.id_at(last)])?;
-        Ok(!self.room.has_joined_member(after, name))
-    }
-
     /// Whether an event is an ACL that denies this server, or kicks or bans a user of ours.
     pub fn would_shut_us_out(&self, event: &Pdu) -> bool {
         let name = &*self.context.settings.name;
