@@ -88,6 +88,7 @@ Both sides of a trade-off were built and measured for [the store](store.md), [st
 - [lost-disks-and-keys.md](lost-disks-and-keys.md): how a server notices that its disk went back, and whom it believes about a vanished server's key.
 - [replicas-and-readiness.md](replicas-and-readiness.md): why only replicas hold copies and delay readiness.
 - [caught-up-on-evidence.md](caught-up-on-evidence.md): saying whom a server has heard, in place of a list of doubts.
+- [no-timer-ends-a-loss.md](no-timer-ends-a-loss.md): whom a room waits for after a known loss, and how a key tells a first start from a lost machine.
 - [known-losses.md](known-losses.md): counting commits outside each database, so that damage is never silent.
 - [retries.md](retries.md): transaction IDs that outlive a disk.
 - [redactions.md](redactions.md): erasing redacted content from the disk.
@@ -143,6 +144,7 @@ These are in the order in which they happened.
 - [simulation.md](simulation.md): real servers on one thread, so that a seed replays a failure.
 - [one-lab.md](one-lab.md): one fault scenario for processes and for the simulation.
 - [second-look-at-safety.md](second-look-at-safety.md): the causes of the seeds that still failed.
+- [truthful-checks.md](truthful-checks.md): five checks that said something other than what had happened, and large merges in the simulation.
 - [fuzzing.md](fuzzing.md): thirteen fuzz targets, and what they do not cover.
 - [mutants.md](mutants.md): what each crate's own tests missed, among them seals that could all be zero.
 - [layout.md](layout.md): cutting the server into crates, and the size that was not reached.

@@ -1,23 +1,28 @@
-//! Where a room can be had again. It is kept in `server.db`, so that it outlasts the room's own file.
+//! Where a room can be had again, and whom it must hear after a loss.
+//!
+//! The list is in `server.db`, so that it outlasts the room's file and comes with a backup. It is
+//! noted outside the folder too, where it outlasts a restore. The later copy counts.
 
 use std::io;
 
 use roomstate_event::{RoomId, ServerName};
+use roomstate_protocol::residents::Residents;
 use roomstate_store::Database;
 use serde::{Deserialize, Serialize};
 
+use super::Context;
 use crate::{JobError, Records};
 
 const TABLE: &str = "known residents";
-const MAX_NAMES: usize = 16;
+const MAX_CHOSEN: usize = 16;
 
-/// The other servers that have held one room, the newest first.
+/// The other servers that have held one room.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct KnownResidents {
-    /// The join contacts that our operator has chosen.
+    /// The join contacts that our operator has chosen, the newest first.
     pub chosen: Vec<ServerName>,
-    /// Some of those that have handed the room over.
-    pub answering: Vec<ServerName>,
+    #[serde(flatten)]
+    pub residents: Residents,
 }
 
 impl KnownResidents {
@@ -28,17 +33,22 @@ impl KnownResidents {
         change: impl FnOnce(&mut Self) + Send + 'static,
     ) -> Result<Self, JobError> {
         let key = room_id.clone();
-        let update = records.run(move |records| {
-            let stored = records.get(TABLE, key.as_bytes())?.unwrap_or_default();
-            let mut known: Self = serde_json::from_slice(&stored).unwrap_or_default();
-            let before = known.clone();
-            change(&mut known);
-            if known != before {
-                known.store(records, &key)?;
-            }
-            Ok(known)
-        });
-        update.await
+        records.run(move |records| Self::update_in(records, &key, change)).await
+    }
+
+    fn update_in(
+        records: &mut Database,
+        room_id: &RoomId,
+        change: impl FnOnce(&mut Self),
+    ) -> io::Result<Self> {
+        let stored = records.get(TABLE, room_id.as_bytes())?.unwrap_or_default();
+        let mut known: Self = serde_json::from_slice(&stored).unwrap_or_default();
+        let before = known.clone();
+        change(&mut known);
+        if known != before {
+            known.store(records, room_id)?;
+        }
+        Ok(known)
     }
 
     pub fn store(&self, records: &mut Database, room_id: &RoomId) -> io::Result<()> {
@@ -50,23 +60,37 @@ impl KnownResidents {
         records.transact(|records| records.delete(TABLE, room_id.as_bytes()))
     }
 
-    /// Whether another answering server would push one out.
-    pub fn is_full(&self) -> bool {
-        self.answering.len() >= MAX_NAMES
-    }
-
     pub fn add_chosen(&mut self, name: ServerName) {
-        add(&mut self.chosen, name);
-    }
-
-    pub fn add_answering(&mut self, name: ServerName) {
-        add(&mut self.answering, name);
+        if !self.chosen.contains(&name) {
+            self.chosen.insert(0, name);
+            self.chosen.truncate(MAX_CHOSEN);
+        }
     }
 }
 
-fn add(names: &mut Vec<ServerName>, name: ServerName) {
-    if !names.contains(&name) {
-        names.insert(0, name);
-        names.truncate(MAX_NAMES);
+/// The servers that the folder or its notes know as a room's residents. It blocks.
+pub(super) fn read(context: &Context, room_id: &RoomId) -> Result<Residents, JobError> {
+    let stored = context.records.transact(|it| KnownResidents::update_in(it, room_id, |_| ()))?;
+    let note = context.folder.residents_note(room_id).unwrap_or_default();
+    let noted: Residents = serde_json::from_slice(&note).unwrap_or_default();
+    let mut latest = std::cmp::max_by_key(noted, stored.residents, |it| it.version);
+    // Earlier releases kept only a changing sample.
+    if !latest.is_known() && !latest.names.is_empty() {
+        (latest.version, latest.is_cut) = (1, true);
     }
+    Ok(latest)
+}
+
+/// Stores both copies of a room's residents. It blocks.
+pub(super) fn write(
+    context: &Context,
+    room_id: &RoomId,
+    residents: &Residents,
+) -> Result<(), JobError> {
+    let note = serde_json::to_vec(residents).map_err(JobError::internal)?;
+    if let Err(error) = context.folder.set_residents_note(room_id, &note) {
+        tracing::warn!(%error, "cannot note a room's residents in `age_notes`");
+    }
+    let store = |known: &mut KnownResidents| known.residents = residents.clone();
+    context.records.transact(|it| KnownResidents::update_in(it, room_id, store)).map(drop)
 }

@@ -1,12 +1,12 @@
 //! One room's sync: the handle that other parts use. `driver` carries out its decisions.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 use rand::SeedableRng;
-use roomstate_event::{EventId, RoomId, ServerName};
+use roomstate_event::{RoomId, ServerName};
 use roomstate_federation::{Gossip, HostPort, now};
 use roomstate_protocol::sync::{self as protocol, Contacts, Input};
 use roomstate_protocol::{Random, Timers};
@@ -21,8 +21,6 @@ pub struct RoomSync {
     pub(super) room: RoomHandle,
     records: Records,
     replicas: Vec<ServerName>,
-    /// Those of them that wait for removals which they have noted and lost, with those removals.
-    pub(super) replicas_awaiting_removal: Mutex<BTreeMap<ServerName, Vec<EventId>>>,
     pub(super) machine: Mutex<protocol::RoomSync>,
     /// Only the busiest rooms have a mesh. The others rely on comparing.
     pub(super) gossip: Mutex<Option<Gossip>>,
@@ -56,7 +54,6 @@ impl RoomSync {
             room: room.clone(),
             records: context.records.clone(),
             replicas,
-            replicas_awaiting_removal: Mutex::default(),
             machine: Mutex::new(machine),
             gossip: Mutex::default(),
             matrix_holders: MatrixHolders::default(),
@@ -151,6 +148,11 @@ impl RoomSync {
             true => self.machine.lock().awaited().collect(),
             false => self.replicas.clone(),
         }
+    }
+
+    /// The known residents that have yet to hand over this room, if only those can make a loss good.
+    pub fn awaited_residents(&self) -> Option<Vec<ServerName>> {
+        self.machine.lock().awaited_residents()
     }
 
     /// Whether the room has got back what a known loss may have cost it.

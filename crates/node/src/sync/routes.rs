@@ -20,7 +20,7 @@ use super::client::priority;
 use super::log::{self, Reader};
 use super::{Syncing, TIMERS, hearing, offer, redactions};
 use crate::errors::{HAS_LOST, WANTS_OFFER, blocking};
-use crate::rooms::RemovalNote;
+use crate::rooms::note_resident;
 use crate::{JobError, LiveRoom, Priority, RoomHandle};
 
 /// A chunk ends with the event that takes its events' bodies past this size.
@@ -134,6 +134,7 @@ async fn serve_heads(
     }
     let contacts = sync.residents(SHARED_CONTACTS);
     let wants_offers = has_lost && room.is_whole() && !room.summary().standing.is_serving();
+    let asker = request.origin.clone();
     let describe = move |mut reader: Reader| {
         match (as_removed, wants_offers) {
             (true, _) => {}
@@ -159,7 +160,8 @@ async fn serve_heads(
         if removed_by.is_some() {
             return Ok((heads, None));
         }
-        let heads = if is_replica { with_wholeness(room, heads) } else { heads };
+        note_resident(room, &asker)?;
+        let heads = if is_replica { with_wholeness(room, heads)? } else { heads };
         let posted_waiting = if is_replica { room.posted_waiting()? } else { Vec::new() };
         let run = is_replica.then_some(syncing.runs.own);
         let heard = if is_replica { hearing::to_pass_on(room) } else { Vec::new() };
@@ -180,12 +182,12 @@ async fn serve_heads(
 }
 
 /// Adds what a replica has to know of the room's wholeness and losses here.
-fn with_wholeness(room: &LiveRoom, heads: Heads) -> Heads {
+fn with_wholeness(room: &mut LiveRoom, heads: Heads) -> Result<Heads, JobError> {
     let (losses, room_id) = (&room.context.losses, room.room_id());
     let is_whole = room.is_whole() && losses.outstanding_in(room_id).is_empty();
     let has_lost = !is_whole && !heads.caught_up && losses.may_lack_some_of(room_id);
-    let awaited_removals = if has_lost { RemovalNote::awaited_in(room) } else { Vec::new() };
-    Heads { is_whole, has_lost, awaited_removals, ..heads }
+    let residents = if has_lost { Some(room.known_residents()?.clone()) } else { None };
+    Ok(Heads { is_whole, has_lost, residents, ..heads })
 }
 
 #[derive(Deserialize)]
@@ -283,7 +285,16 @@ async fn serve_packed(
     };
     let place = places.map(|places| places.try_acquire()).transpose();
     let _place = place.map_err(|_| JobError::overloaded("too many transfers"))?;
-    let copy = move |mut reader: Reader| reader.events(&ids, FULL_CHUNK_BYTES);
+    let copy = move |mut reader: Reader| {
+        // A room that is catching up hands over only to those that may be waiting for it.
+        if let Err(gated) = reader.room.require_redactions()
+            && !reader.is_replica
+            && !reader.room.known_residents()?.names.iter().any(|it| *it == *reader.name)
+        {
+            return Err(gated);
+        }
+        reader.events(&ids, FULL_CHUNK_BYTES)
+    };
     let events = read(&room, &request, priority, copy).await?;
     let pack = move || {
         let mut packer = Packer::default();

@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use roomstate_event::{EventId, Pdu, ServerName};
 use roomstate_protocol::Timers;
+use roomstate_protocol::residents::Residents;
 use roomstate_room::{Position, Room, StateId};
 use roomstate_store::{Cause, Database, Loss};
 
@@ -22,8 +23,11 @@ use self::shown::Shown;
 use self::untaken::Untaken;
 use super::present::{self, Present, PresentMemory};
 use super::slots::Slots;
-use super::{Context, Gaps, Source, Standing, Summary};
+use super::{Context, Gaps, Source, Standing, Summary, known_residents};
 use crate::JobError;
+
+/// It has one empty row from a room's import until that room has first caught up.
+pub(super) const FRESH_IMPORT_TABLE: &str = "fresh import";
 
 /// The [`Room`], to which it dereferences, and what the server keeps beside it.
 ///
@@ -41,6 +45,8 @@ pub struct LiveRoom {
     pub(super) deliveries: Vec<(Range<Position>, Source)>,
     /// How long the last commit took.
     pub(super) commit_time: Duration,
+    /// The known residents, once they have been read.
+    residents: Option<Residents>,
     slots: Slots,
     gaps: Arc<dyn Gaps>,
     /// What all rooms share.
@@ -65,6 +71,7 @@ impl LiveRoom {
             incarnation: rand::random(),
             deliveries: Vec::new(),
             commit_time: Duration::ZERO,
+            residents: None,
             slots: Slots::default(),
             gaps,
             context,
@@ -132,6 +139,28 @@ impl LiveRoom {
         !self.context.partial_rooms.contains(self.room.room_id())
     }
 
+    /// The servers that the folder or its notes know as the room's residents.
+    pub(crate) fn known_residents(&mut self) -> Result<&Residents, JobError> {
+        if self.residents.is_none() {
+            self.residents = Some(known_residents::read(&self.context, self.room.room_id())?);
+        }
+        Ok(self.residents.get_or_insert_default())
+    }
+
+    /// Changes those, and stores them if that has changed anything.
+    pub(super) fn change_known_residents(
+        &mut self,
+        change: impl FnOnce(&mut Residents),
+    ) -> Result<(), JobError> {
+        let mut residents = self.known_residents()?.clone();
+        change(&mut residents);
+        if Some(&residents) != self.residents.as_ref() {
+            known_residents::write(&self.context, self.room.room_id(), &residents)?;
+            self.residents = Some(residents);
+        }
+        Ok(())
+    }
+
     /// Whether the room's own file has lost something, and not yet recovered.
     pub(crate) fn is_damaged(&self) -> bool {
         let is_damage = |loss: &Loss| {
@@ -140,19 +169,13 @@ impl LiveRoom {
         self.context.losses.outstanding_in(self.room.room_id()).iter().any(is_damage)
     }
 
-    /// Takes a damaged room for one that has never been whole here. What is left of it may not name its
-    /// `residents`, so they become contacts, as if a replica had named them.
-    pub(crate) fn mark_partial(&mut self, residents: &[ServerName]) -> Result<(), JobError> {
+    /// Takes a damaged room for one that has never been whole here.
+    pub(crate) fn mark_partial(&mut self) -> Result<(), JobError> {
         let (context, room_id) = (self.context.clone(), self.room.room_id().clone());
         context.partial_rooms.add(&room_id).map_err(JobError::unavailable)?;
         context.partial_rooms.reconcile(&room_id, self.room.log_mut())?;
         // What is left was acknowledged, so it must not pass for something that a join has fetched.
         door::note_unmet_servers(self)?;
-        if let Some(replica) = context.settings.replica_names().pop() {
-            for name in residents {
-                door::add_join_contact(self, name.clone(), Some(replica.clone()))?;
-            }
-        }
         Ok(())
     }
 
@@ -166,6 +189,10 @@ impl LiveRoom {
                 self.present().leave_the_past();
             }
             self.standing = Standing::Current;
+            // A failure surfaces in the commit.
+            if matches!(self.room.log_mut().get(FRESH_IMPORT_TABLE, b""), Ok(Some(_))) {
+                let _ = self.room.log_mut().delete(FRESH_IMPORT_TABLE, b"");
+            }
         }
     }
 
@@ -188,18 +215,24 @@ impl LiveRoom {
         self.standing.is_serving().then_some(()).ok_or_else(present::catching_up)
     }
 
-    /// Refuses with a retry hint while a known loss may have taken redactions that another server
-    /// could give back. It guards the content of events, which does change.
+    /// Refuses with a retry hint while the room [is behind the gate](Standing::is_gated). It guards the
+    /// content of events, since the room may lack their redactions.
     pub fn require_redactions(&mut self) -> Result<(), JobError> {
-        let context = self.context.clone();
-        if self.standing.is_serving() || context.losses.outstanding_in(self.room_id()).is_empty() {
-            return Ok(());
+        match self.standing.is_gated(&self.context, self.room_id()) && !self.is_private_import()? {
+            true => Err(present::catching_up()),
+            false => Ok(()),
         }
-        let settings = &context.settings;
-        let is_alone = settings.replica_names().is_empty()
-            && self.names_only(&settings.name)
-            && self.waiting().next().is_none();
-        is_alone.then_some(()).ok_or_else(present::catching_up)
+    }
+
+    /// Whether the room is just as the operator has imported it, and no other server can have a copy.
+    /// Its content is then that of the operator's own file.
+    fn is_private_import(&mut self) -> Result<bool, JobError> {
+        let context = self.context.clone();
+        Ok(self.room.log_mut().get(FRESH_IMPORT_TABLE, b"")?.is_some()
+            && context.settings.replica_names().is_empty()
+            && self.names_only(&context.settings.name)
+            && self.waiting().next().is_none()
+            && !self.known_residents()?.is_known())
     }
 
     /// The error for an unknown event: 404, or a retry hint if the event may be one that this
