@@ -34,7 +34,10 @@ fn an_assumed_state_survives_a_crash_stays_here_and_gives_way() {
     [&node, &peer].into_iter().for_each(Node::wait_until_ready);
     node.save(&Vec::from_iter(events.iter().filter(|&event| event != topic).cloned()));
     let public = |node: &Node| {
-        ["state?inline=false", "export"].map(|it| node.get(&room_path(room, it)).bytes)
+        let mut state = node.get(&room_path(room, "state?inline=false")).json;
+        // It has the times of the last requests.
+        state["heard"].take();
+        (state, node.get(&room_path(room, "export")).bytes)
     };
     eventually(|| node.get(&room_path(room, "state")).status == 200);
     let before = public(&node);

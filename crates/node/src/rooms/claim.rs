@@ -1,7 +1,7 @@
 //! What an answer about a room's present claims. [`roomstate_protocol::hearing`] has the rule, and this
 //! reads the facts for it from the room.
 
-use roomstate_event::ServerName;
+use roomstate_event::{RoomId, ServerName};
 use roomstate_federation::now;
 use roomstate_protocol::hearing::{Facts, Hearing, MAX_ASKED, Relation};
 use roomstate_protocol::{Time, Timers};
@@ -12,7 +12,7 @@ use utoipa::ToSchema;
 use super::live::door::{is_in_room, join_contacts};
 use super::own_place::is_out;
 use super::stuck::lacking;
-use super::{Levels, LiveRoom};
+use super::{Context, Levels, LiveRoom, Summary};
 use crate::JobError;
 
 /// How many servers an answer names.
@@ -44,6 +44,14 @@ pub struct Heard {
 struct JoinedServers(Option<(StateId, Option<Vec<ServerName>>)>);
 
 impl Claim {
+    /// Whether a room is caught up, as far as that can be told without a job. False if it has
+    /// changed since it was last [looked at](Self::of).
+    pub fn still_holds(context: &Context, room_id: &RoomId, summary: &Summary) -> bool {
+        summary.standing.is_serving()
+            && summary.waiting == 0
+            && context.hearings.is_caught_up(room_id, summary.resolved)
+    }
+
     /// Of the room as it stands now, with so many of its events `parked` outside it.
     pub fn of(room: &mut LiveRoom, parked: usize) -> Result<Self, JobError> {
         let (time, timers) = (now().time, &Timers::DEFAULT);

@@ -8,8 +8,6 @@ use roomstate_federation::now;
 use roomstate_protocol::hearing::{Facts, Hearing, Reply};
 use roomstate_protocol::{Time, Timers};
 
-use super::Summary;
-
 /// What all rooms know of their other servers, since the start.
 #[derive(Default)]
 pub struct Hearings(Mutex<HashMap<RoomId, Entry>>);
@@ -30,16 +28,11 @@ impl Hearings {
         self.with(room_id, |it| it.note(server, reply, asked_at));
     }
 
-    /// Whether a room is caught up, as far as that can be told without a job. False if it has
-    /// changed since it was last [looked at](super::Claim::of).
-    pub fn is_caught_up(&self, room_id: &RoomId, summary: &Summary) -> bool {
-        let is_still = |it: &Entry| {
-            it.read_at == Some(summary.resolved)
-                && it.hearing.is_caught_up(now().time, &Timers::DEFAULT)
-        };
-        summary.standing.is_serving()
-            && summary.waiting == 0
-            && self.0.lock().get(room_id).is_some_and(is_still)
+    /// Whether a room is caught up by the facts last read, if it had so many resolved events then.
+    pub(super) fn is_caught_up(&self, room_id: &RoomId, resolved: usize) -> bool {
+        self.0.lock().get(room_id).is_some_and(|it| {
+            it.read_at == Some(resolved) && it.hearing.is_caught_up(now().time, &Timers::DEFAULT)
+        })
     }
 
     /// The servers that said, when last asked, that this one is not in the room.

@@ -189,7 +189,7 @@ pub(super) async fn list(
 /// A list of many rooms loads none, and does not wait for a busy one.
 async fn is_caught_up(server: &Server, room: &RoomHandle) -> bool {
     let summary = room.summary();
-    if server.rooms.context().hearings.is_caught_up(room.room_id(), &summary) {
+    if Claim::still_holds(server.rooms.context(), room.room_id(), &summary) {
         return true;
     }
     let look = async { room.run(Priority::Live, |room| Claim::of(room, 0)).await };
