@@ -74,6 +74,7 @@ Both sides of a trade-off were built and measured for [the store](store.md), [st
 ## Member servers
 
 - [members.md](members.md): taking part in a room by checking proofs.
+- [client-api.md](client-api.md): Matrix's client API, and one stream for all of a user's rooms.
 - [sealed-and-step-frames.md](sealed-and-step-frames.md): following a room while the witnesses are down, and why that was removed.
 - [unmerged-events.md](unmerged-events.md): why timelines lost and delayed the messages of a burst.
 - [delivery-to-members.md](delivery-to-members.md): where a message waits on its way to members, and what still misses the target.
@@ -83,6 +84,7 @@ Both sides of a trade-off were built and measured for [the store](store.md), [st
 ## Storage and replicas
 
 - [store.md](store.md): SQLite or redb, and how many files.
+- [idle-rooms.md](idle-rooms.md): unloading idle rooms without races, and comparing all of them in one exchange.
 - [server.md](server.md): rooms, acknowledgements and overload.
 - [spread.md](spread.md): gossip, healing a partition and refilling a disk.
 - [lost-disks-and-keys.md](lost-disks-and-keys.md): how a server notices that its disk went back, and whom it believes about a vanished server's key.

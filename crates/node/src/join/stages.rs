@@ -272,7 +272,7 @@ async fn watch_as_resident(joins: &Joins, join: &Join, event: &Pdu) {
     tokio::select! {
         biased;
         () = room.closed() => {}
-        () = upkeep::watch_membership(&room, join, event) => {}
+        () = room.whenever_loaded(|| upkeep::watch_membership(&room, join, event)) => {}
     }
 }
 

@@ -176,8 +176,9 @@ async fn compare_and_pull(
             "pulled"
         );
     }
+    let answer = Some(driver.theirs.clone());
     let (goal, was_far_ahead) = (driver.has_goal.then_some(driver.theirs), events > NEARBY);
-    Report { cursor, goal, round_trip, was_far_ahead, ..Report::new(request, outcome) }
+    Report { cursor, goal, answer, round_trip, was_far_ahead, ..Report::new(request, outcome) }
 }
 
 /// Takes up the contacts that a server names. A room that is being joined cannot tell yet whether

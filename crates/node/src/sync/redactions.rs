@@ -19,6 +19,7 @@ use tokio::time::sleep;
 
 use super::client::Remote;
 use super::{Syncing, TIMERS};
+use crate::rooms::idle;
 use crate::{JobError, LiveRoom, Priority, RoomHandle};
 
 /// The most redactions that one request names.
@@ -47,7 +48,7 @@ pub(super) async fn keep_comparing(syncing: Syncing, room: RoomHandle) {
     let replicas = syncing.context().settings.replica_names();
     let (mut summary, mut backoff) = (room.watch(), Backoff::new(&TIMERS.sync.replica_redactions));
     let mut is_open = !replicas.is_empty();
-    while is_open || !replicas.is_empty() && summary.changed().await.is_ok() {
+    while is_open || !replicas.is_empty() && idle(summary.changed()).await.is_ok() {
         let pause = backoff.fail(&mut rand::rng());
         sleep(pause).await;
         summary.mark_unchanged();

@@ -60,9 +60,11 @@ pub(super) async fn accept_losses(
     };
     let (losses, is_for_all) = (server.losses().clone(), room_id.is_none());
     for room in
-        server.rooms().iter().filter(|it| is_for_all || room_id.as_ref() == Some(it.room_id()))
+        server.rooms().into_iter().filter(|it| is_for_all || room_id.as_ref() == Some(it.room_id()))
     {
-        if room.summary().standing.is_caught_up() {
+        if room.is_idle() && !server.rooms.context().hearings.awaits_witnesses(room.room_id()) {
+            continue;
+        } else if room.summary().standing.is_caught_up() {
             room.run_admitted(Priority::Live, LiveRoom::dismiss_doubts).await?;
         } else if !is_for_all && !room.is_whole() && !room.is_closed() {
             room.mark_whole().await?;
@@ -73,6 +75,11 @@ pub(super) async fn accept_losses(
         let rooms = server.rooms.clone();
         let keep = move || rooms.all().iter().try_for_each(|room| rooms.keep(room.room_id()));
         errors::blocking(move || Ok(keep()?)).await?;
+    }
+    let has_old_records = server.may_lack_rooms()
+        || server.losses().outstanding().iter().any(|it| it.room_id.is_none());
+    if let Some(clients) = server.client_api.get().filter(|_| is_for_all && has_old_records) {
+        clients.accept_loss().await?;
     }
     let accept = move || losses.accept(|loss: &Loss| is_for_all || loss.room_id == room_id);
     let accepted = errors::blocking(move || accept().map_err(errors::unavailable)).await?;
