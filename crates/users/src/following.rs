@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use roomstate_event::RoomId;
+use roomstate_node::rooms::Claim;
 use roomstate_node::rooms::{Rooms, idle};
 use roomstate_node::{JobError, LiveRoom, Priority, RoomHandle, Summary};
 use roomstate_store::Cause;
@@ -207,7 +208,7 @@ impl Following {
     async fn follow_hearings(self) {
         let is_outdated = |room_id: &RoomId| {
             let (room, mark) = (self.rooms.get(room_id)?, self.index.latest_mark(room_id)?);
-            let is_caught_up = self.rooms.context().hearings.is_caught_up(room_id, &room.summary());
+            let is_caught_up = Claim::still_holds(self.rooms.context(), room_id, &room.summary());
             Some(is_caught_up != mark.status.caught_up && self.index.has_joined_user(room_id))
         };
         loop {
