@@ -41,6 +41,8 @@ pub(crate) struct Following {
 struct Progress {
     /// The version of the room that has been marked.
     marked: Option<Version>,
+    /// Whether the last look has failed, so that the index may lack memberships of the room.
+    is_unread: bool,
     /// How often the room has been looked at.
     looks: u64,
     /// Whether the room needs a new mark although it has not changed.
@@ -115,6 +117,12 @@ impl Following {
         let _ = progress.wait_for(has_all).await;
     }
 
+    /// The rooms that could not be marked when they were last looked at, as while they catch up.
+    pub fn unread_rooms(&self) -> Vec<RoomId> {
+        let progress = self.progress.lock();
+        progress.iter().filter(|it| it.1.borrow().is_unread).map(|it| it.0.clone()).collect()
+    }
+
     /// Has a room marked anew in a moment.
     pub fn note_outdated(&self, room_id: &RoomId) {
         self.progress_of(room_id).send_modify(|progress| progress.is_outdated = true);
@@ -152,7 +160,8 @@ impl Following {
             let version = self.version_of(&room_id);
             if is_due || progress.borrow().marked != version {
                 progress.send_modify(|it| it.is_outdated = false);
-                Box::pin(self.mark(&room_id)).await;
+                let is_unread = !Box::pin(self.mark(&room_id)).await;
+                progress.send_modify(|it| it.is_unread = is_unread);
                 progress.send_modify(|it| (it.marked, it.looks) = (version, it.looks + 1));
             }
             let is_unavailable =
@@ -171,7 +180,8 @@ impl Following {
         }
     }
 
-    async fn mark(&self, room_id: &RoomId) {
+    /// Returns whether the room could be read.
+    async fn mark(&self, room_id: &RoomId) -> bool {
         let is_loaded = self.rooms.get(room_id).is_none_or(|it| it.summary().loaded);
         let turn = if is_loaded { None } else { Some(self.loading.acquire().await) };
         let (room_id, measured) = (room_id.clone(), self.measure(room_id).await);
@@ -180,12 +190,14 @@ impl Following {
             true => Change::Gone(room_id),
             false => Change::Unavailable { room_id, reason: reason_of(error), is_skipped: false },
         });
+        let is_read = !matches!(change, Change::Unavailable { .. });
         let has_own = matches!(&change, Change::Measured { own, .. } if !own.changed.is_empty());
         // Only the disk can fail here, and that stops the server.
         let _ = self.index.save(change).await;
         if has_own {
             self.invites_may_have_ended.notify_one();
         }
+        is_read
     }
 
     /// A room that cannot be read is not held either, but that is a known loss.

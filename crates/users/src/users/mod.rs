@@ -7,8 +7,9 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use roomstate_event::RoomId;
-use roomstate_node::JobError;
+use roomstate_matrix::MEMBER;
 use roomstate_node::rooms::Rooms;
+use roomstate_node::{JobError, LiveRoom, Priority};
 use tokio::sync::OnceCell;
 use tokio::time::timeout;
 
@@ -41,6 +42,14 @@ impl Users {
     pub async fn rooms_of(&self, user: &str) -> Result<Vec<UserRoom>, JobError> {
         let following = self.following().await?;
         self.settle_all(following).await?;
+        for (room_id, _) in self.unread_rooms_naming(following, user).await? {
+            if following.index.room_of(user, &room_id).is_none() && !self.host.is_joining(&room_id)
+            {
+                return Err(JobError::unavailable(
+                    "this server is catching up with one of those rooms",
+                ));
+            }
+        }
         Ok(following.index.rooms_of(user))
     }
 
@@ -92,7 +101,32 @@ impl Users {
     pub async fn has_acted(&self, user: &str) -> Result<bool, JobError> {
         let following = self.following().await?;
         self.settle_all(following).await?;
-        Ok(following.index.rooms_of(user).iter().any(|room| room.entry.has_acted))
+        let in_logs = self.unread_rooms_naming(following, user).await?;
+        Ok(in_logs.iter().any(|it| it.1)
+            || following.index.rooms_of(user).iter().any(|it| it.entry.has_acted))
+    }
+
+    /// The rooms that have no present state just now, and whose logs have a membership of a user. Each comes with
+    /// whether that user has sent one.
+    async fn unread_rooms_naming(
+        &self,
+        following: &Following,
+        user: &str,
+    ) -> Result<Vec<(RoomId, bool)>, JobError> {
+        let mut found = Vec::new();
+        for room in following.unread_rooms().iter().filter_map(|it| self.rooms.get(it)) {
+            let user = user.to_owned();
+            let search = move |room: &mut LiveRoom| {
+                let events = room.positions_of(MEMBER, &user, room.all_positions()).into_iter();
+                Ok(events
+                    .filter(|&it| room.verdict_at(it).is_ok())
+                    .map(|it| room.sender_at(it) == user)
+                    .max())
+            };
+            let has_acted = room.run(Priority::Live, search).await?;
+            found.extend(has_acted.map(|it| (room.room_id().clone(), it)));
+        }
+        Ok(found)
     }
 
     /// Notes that a user has declined an invite through another server. Our copy of a room that

@@ -95,6 +95,20 @@ fn a_name_that_has_been_in_a_room_is_given_to_nobody() {
 }
 
 #[test]
+fn a_room_that_is_catching_up_keeps_its_names_and_is_left_out_of_no_list() {
+    let (mut node, other) = (server(), Node::new().started());
+    let room_id = other.create_room(json!({"creator": other.user("ada")}));
+    let join = json!({"user": node.user("bot"), "via": [other.name], "until": "resident"});
+    ok(node.in_room(&room_id, "join?stream=false", join));
+    other.signal("STOP");
+    node.kill();
+    node.launch();
+    let list = node.get(&format!("/_roomstate/v1/users/{}/rooms", escape(&node.user("bot"))));
+    assert!(list.status == 503 || list.json["rooms"][0]["room_id"] == room_id, "{}", list.json);
+    Person::at(&node).try_register("bot", TOKEN).assert_error(400, "M_USER_IN_USE");
+}
+
+#[test]
 fn accounts_aliases_and_logouts_come_back_from_a_replica() {
     let (node, replica) = (with_clients(with_key_outside(Node::new())), Node::new());
     let mut node = node.with("--replica", &replica.name).started();
