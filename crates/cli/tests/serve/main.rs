@@ -28,6 +28,7 @@ mod gate;
 mod handing_back;
 mod handing_over;
 mod harness;
+mod idle_rooms;
 mod inviting;
 mod joining;
 mod keeping;

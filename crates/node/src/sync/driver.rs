@@ -16,7 +16,8 @@ use tokio::task::JoinSet;
 use super::room::{RoomSync, newest_loss};
 use super::{Syncing, gossip, pull};
 use crate::rooms::{
-    KnownResidents, excuse_own_events, has_had_user, join_contacts, note_resident, renew_residents,
+    KnownResidents, excuse_own_events, has_had_user, idle_if, join_contacts, note_resident,
+    renew_residents,
 };
 use crate::{JobError, LiveRoom, Priority, Standing};
 
@@ -74,15 +75,15 @@ impl Driver {
             self.follow_losses();
             self.follow_wholeness().await;
             let (is_in_background, rooms_held) =
-                (sync.room.is_in_background(), self.syncing.rooms.count());
+                (sync.room.is_in_background(), self.syncing.rooms.count_loaded());
             sync.machine.lock().handle(now(), Input::Load { is_in_background, rooms_held });
             while let Some(action) = { sync.machine.lock().poll_action() } {
                 self.act(action).await;
             }
-            let timeout = sync.machine.lock().poll_timeout();
+            let (timeout, is_at_rest) = (sync.machine.lock().poll_timeout(), self.is_at_rest());
             let input = tokio::select! {
                 Some(answer) = self.tasks.join_next() => answer.ok().flatten(),
-                () = sleep_until(timeout) => Some(Input::Timeout),
+                () = idle_if(is_at_rest, sleep_until(timeout)) => Some(Input::Timeout),
                 () = sync.wake.notified() => None,
                 _ = losses.changed() => None,
                 _ = new_runs.changed(), if self.need.is_some() => None,
@@ -95,6 +96,10 @@ impl Driver {
             }
             input.into_iter().for_each(|input| sync.machine.lock().handle(now(), input));
         }
+    }
+
+    fn is_at_rest(&self) -> bool {
+        self.tasks.is_empty() && self.need.is_none()
     }
 
     async fn recall_residents(&mut self) {
@@ -121,7 +126,9 @@ impl Driver {
     /// A whole machine may have been put back. A stranger must not hold up a start, but the witnesses
     /// are the operator's choice, so the present is in doubt until enough of them have answered.
     async fn recall_witnesses(&mut self) {
-        let is_restart = self.sync.room.summary().standing == Standing::Consulting;
+        let (room, hearings) = (&self.sync.room, &self.syncing.context().hearings);
+        let is_restart = room.summary().standing == Standing::Consulting
+            || hearings.awaits_witnesses(room.room_id());
         let policy = self.syncing.context().settings.witnesses.policy().ok().flatten();
         let Some(policy) = policy.filter(|_| is_restart) else { return };
         let KnownResidents { chosen, residents } = &self.known;
@@ -363,10 +370,10 @@ impl Driver {
     }
 }
 
-/// The task ends when its room is deleted.
+/// The task ends when its room is deleted or unloaded.
 impl Drop for Driver {
     fn drop(&mut self) {
-        self.syncing.forget(&self.sync);
+        self.syncing.leave(&self.sync, self.is_at_rest());
     }
 }
 

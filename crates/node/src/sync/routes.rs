@@ -1,6 +1,5 @@
 //! The endpoints at which other roomstate servers compare with us and pull from us.
 
-use std::cmp::Reverse;
 use std::num::NonZeroUsize;
 
 use axum::extract::{FromRef, Path, Query, State};
@@ -11,14 +10,15 @@ use roomstate_event::{EventId, RoomId, ServerName};
 use roomstate_federation::{Keyring, MatrixError, Signed, now};
 use roomstate_protocol::sync::chunk::{MAX_EVENTS, Packer};
 use roomstate_protocol::sync::wire::{
-    self, Heads, MAX_HEADS, MAX_LISTED_IDS, SHARED_CONTACTS, pack_ids, unpack_ids,
+    self, Heads, MAX_LISTED_IDS, SHARED_CONTACTS, pack_ids, unpack_ids,
 };
 use roomstate_room::Position;
 use serde::Deserialize;
 
 use super::client::priority;
-use super::log::{self, Reader};
-use super::{Syncing, TIMERS, hearing, offer, redactions};
+use super::heads::heads_for;
+use super::log::Reader;
+use super::{Syncing, TIMERS, idle_rooms, offer, redactions};
 use crate::errors::{HAS_LOST, WANTS_OFFER, blocking};
 use crate::rooms::note_resident;
 use crate::{JobError, LiveRoom, Priority, RoomHandle};
@@ -39,6 +39,7 @@ impl Syncing {
     /// The endpoints by which other servers compare and pull events.
     pub fn routes<S>(&self) -> Router<S> {
         Router::new()
+            .route(idle_rooms::PATH, post(idle_rooms::serve))
             .route("/_roomstate/v1/rooms/{room_id}/heads", get(serve_heads))
             .route("/_roomstate/v1/rooms/{room_id}/extremities", get(serve_extremities))
             .route("/_roomstate/v1/rooms/{room_id}/log", get(serve_log))
@@ -126,6 +127,11 @@ async fn serve_heads(
             false => error.into(),
         }
     })?;
+    if let Some(heads) =
+        idle_rooms::heads_of(&syncing, &room, &request.origin, newest).filter(|_| !as_removed)
+    {
+        return Ok(Json(heads));
+    }
     let sync = syncing.room(&room);
     let has_lost = !syncing.context().losses.outstanding_in(&room_id).is_empty();
     if newest.is_some() && has_lost {
@@ -135,43 +141,22 @@ async fn serve_heads(
     let contacts = sync.residents(SHARED_CONTACTS);
     let wants_offers = has_lost && room.is_whole() && !room.summary().standing.is_serving();
     let asker = request.origin.clone();
-    let describe = move |mut reader: Reader| {
+    let describe = move |reader: Reader| {
         match (as_removed, wants_offers) {
             (true, _) => {}
             // Only a refusal makes it offer its join, so a world-readable room refuses it too.
             (false, true) => reader.room.present().require_gossip_access(reader.name)?,
             (false, false) => reader.room.present().require_full_access(reader.name)?,
         }
-        let (mut heads, log) = (reader.forward_extremities(), reader.log_summary());
-        let Reader { room, is_replica, removed_by, .. } = reader;
-        let has = |id: &EventId| room.position(id).is_some();
-        let (has_news, has_more_heads) = (newest.map(|id| !has(&id)), heads.len() > MAX_HEADS);
-        heads.sort_by_cached_key(|head| Reverse(room.position(head)));
-        heads.truncate(MAX_HEADS);
-        let caught_up = room.require_serving().is_ok();
-        let heads = Heads {
-            heads,
-            has_more_heads,
-            caught_up,
-            log,
-            shares_rejected: is_replica,
-            ..Heads::default()
-        };
-        if removed_by.is_some() {
-            return Ok((heads, None));
+        if reader.removed_by.is_none() {
+            note_resident(reader.room, &asker)?;
         }
-        note_resident(room, &asker)?;
-        let heads = if is_replica { with_wholeness(room, heads)? } else { heads };
-        let posted_waiting = if is_replica { room.posted_waiting()? } else { Vec::new() };
-        let run = is_replica.then_some(syncing.runs.own);
-        let heard = if is_replica { hearing::to_pass_on(room) } else { Vec::new() };
-        let heads = Heads { heard, run, posted_waiting, ..heads };
-        let waiting = if is_replica { log::waiting_digest(room)? } else { 0 };
-        let (amid_backlog, followers) =
-            (room.present().is_amid_backlog(), syncing.host().followers_digest(room)?);
-        Ok((Heads { amid_backlog, waiting, followers, contacts, ..heads }, has_news))
+        let newest = newest.filter(|_| reader.removed_by.is_none());
+        let has_news = newest.map(|id| reader.room.position(&id).is_none());
+        Ok((heads_for(&syncing, reader, contacts)?, has_news))
     };
-    let (heads, has_news) = match read(&room, &request, Priority::Live, describe).await {
+    // Comparing is no use of the room, or two residents would keep each other from unloading it.
+    let (heads, has_news) = match read(&room.unheld(), &request, Priority::Live, describe).await {
         Err(error @ (JobError::Undecided | JobError::Removed { .. })) if wants_offers => {
             return Err(MatrixError::from(error).with(WANTS_OFFER, true));
         }
@@ -179,15 +164,6 @@ async fn serve_heads(
     };
     has_news.into_iter().for_each(|has_news| sync.heard_from(&request.origin, has_news));
     Ok(Json(heads))
-}
-
-/// Adds what a replica has to know of the room's wholeness and losses here.
-fn with_wholeness(room: &mut LiveRoom, heads: Heads) -> Result<Heads, JobError> {
-    let (losses, room_id) = (&room.context.losses, room.room_id());
-    let is_whole = room.is_whole() && losses.outstanding_in(room_id).is_empty();
-    let has_lost = !is_whole && !heads.caught_up && losses.may_lack_some_of(room_id);
-    let residents = if has_lost { Some(room.known_residents()?.clone()) } else { None };
-    Ok(Heads { is_whole, has_lost, residents, ..heads })
 }
 
 #[derive(Deserialize)]
@@ -309,10 +285,15 @@ async fn serve_gossip(
     Path(room_id): Path<RoomId>,
     request: Signed,
 ) -> Result<Response, MatrixError> {
-    let room = syncing.held(&room_id, &request.origin)?;
+    let room = syncing.held(&room_id, &request.origin)?.unheld();
+    let no_mesh = || MatrixError::not_found("no mesh for this room");
+    // Each load dials the partners, so two residents would load the room for each other in turn.
+    if room.is_idle() {
+        return Err(no_mesh());
+    }
     let mesh = syncing.room(&room).mesh().map(|mesh| (mesh.permit(&request.origin), mesh));
     read(&room, &request, Priority::Live, |it| it.room.present().require_gossip_access(it.name))
         .await?;
-    let (permit, mesh) = mesh.ok_or(MatrixError::not_found("no mesh for this room"))?;
+    let (permit, mesh) = mesh.ok_or_else(no_mesh)?;
     Ok(mesh.accept(permit, request.upgrade))
 }

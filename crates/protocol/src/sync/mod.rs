@@ -6,6 +6,7 @@
 
 pub mod chunk;
 mod contacts;
+pub mod idle_rooms;
 mod meshes;
 pub mod pull;
 mod readers;
@@ -21,7 +22,7 @@ use std::time::Duration;
 
 use roomstate_event::ServerName;
 
-pub use self::contacts::Contacts;
+pub use self::contacts::{Contacts, Progress};
 pub use self::meshes::Meshes;
 pub use self::readers::Readers;
 pub use self::room::RoomSync;
@@ -148,6 +149,8 @@ pub struct Report {
     /// For a replica that has to hand over: an answer whose log has all that the replica held when
     /// we first asked, but for waiting events that we have taken.
     pub goal: Option<Arc<Heads>>,
+    /// The answer that the sync has aimed at.
+    pub answer: Option<Arc<Heads>>,
     /// How long its first answer took.
     pub round_trip: Option<Duration>,
     /// Whether it has brought more events than gossip would have dropped.
@@ -183,6 +186,7 @@ impl Report {
             outcome,
             cursor: request.cursor,
             goal: request.goal.clone(),
+            answer: None,
             round_trip: None,
             was_far_ahead: false,
             is_linked: false,
