@@ -140,8 +140,14 @@ fn audience(room: &mut LiveRoom, server: &str) -> Result<Audience, JobError> {
     }
     let state = room.present().state()?;
     let memberships = room.memberships_of(state, server);
-    let is_invited =
-        memberships.iter().any(|&it| room.membership_at(it) == Some(Membership::Invite));
+    let [is_invited, is_banned] = [Membership::Invite, Membership::Ban]
+        .map(|wanted| memberships.iter().any(|&it| room.membership_at(it) == Some(wanted)));
+    // A banned server learns nothing from after its ban, even if another of its users could join.
+    if (is_banned || (!is_invited && !room.present().removal_of(server)?.is_empty()))
+        && !room.present().is_in_room(server)?
+    {
+        return Ok(Audience::MembersOf(Vec::new()));
+    }
     let rules = room.present().settings("m.room.join_rules")?;
     let is_open = |it: &Pdu| {
         matches!(text(it, "join_rule").as_deref(), Some("public" | "knock" | "knock_restricted"))

@@ -237,8 +237,52 @@ fn ban_in_crowd(lacking: usize, having: usize) -> (bool, usize) {
 
 #[test]
 fn a_ban_outlasts_its_moderator_in_a_crowd_of_any_size() {
-    assert_eq!(ban_in_crowd(100, 5500), (true, 2));
-    assert_eq!(ban_in_crowd(6000, 0), (true, 2));
+    for (lacking, having) in [(100, 5500), (6000, 0)] {
+        let (is_banned, events) = ban_in_crowd(lacking, having);
+        assert!(is_banned && events <= 256 + 2, "{events} events");
+    }
+}
+
+/// A closed room in which a player has left a crowd behind, and a moderator of the resident then
+/// gives it this membership.
+fn removed_from_a_crowd(membership: &str) -> (Scene, Player, String) {
+    let scene = Scene::new(1);
+    let (player, resident) = (scene.add_player(), &scene.residents[0]);
+    let moderator = resident.user("moderator");
+    let change = |user: &str, membership: &str| {
+        let change = json!({"sender": moderator, "user_id": user, "membership": membership});
+        event_id(&patiently(|| resident.in_room(&scene.room_id, "membership", change.clone())))
+    };
+    change(&moderator, "join");
+    scene.set_power(0, json!({&moderator: 50}));
+    let fork = scene.set_join_rule("invite");
+    let mut sketch = scene.sketch(0);
+    sketch.siblings(&player, fork, 300);
+    scene.deliver(0, &mut sketch);
+    change(&player.user, membership);
+    (scene, player, moderator)
+}
+
+#[test]
+fn a_removed_server_reads_nothing_new_when_its_moderator_loses_power_in_a_crowd() {
+    for (membership, how) in [("ban", "demotion"), ("ban", "own demotion"), ("leave", "ban")] {
+        let (scene, player, moderator) = removed_from_a_crowd(membership);
+        let before = scene.say(0);
+        match how {
+            "demotion" => drop(scene.set_power(0, json!({}))),
+            "ban" => drop(scene.set_membership(0, &moderator, "ban")),
+            _ => {
+                let resident = &scene.residents[0];
+                let entry = resident.get(&scene.path("entry?type=m.room.power_levels&state_key="));
+                let mut content = entry.json["event"]["content"].clone();
+                content["users"] = json!({});
+                let levels = json!({"sender": moderator, "type": "m.room.power_levels", "state_key": "", "content": content});
+                event_id(&resident.in_room(&scene.room_id, "send", levels));
+            }
+        }
+        let after = (0..20).map(|_| scene.say(0)).last().unwrap();
+        assert_eq!([before, after].map(|it| scene.shows(0, &player, it)), [false; 2], "{how}");
+    }
 }
 
 #[test]

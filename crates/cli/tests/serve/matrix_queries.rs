@@ -95,6 +95,18 @@ fn a_hierarchy_shows_only_the_rooms_that_the_asker_could_enter() {
 }
 
 #[test]
+fn a_removed_server_gets_no_summary_of_a_public_room() {
+    for membership in ["ban", "leave"] {
+        let scene = Scene::new(1);
+        let (player, path) =
+            (scene.add_player(), format!("{V1}/hierarchy/{}", escape(&scene.room_id)));
+        assert!(player.server.get(&scene.residents[0], &path).is_ok());
+        scene.set_membership(0, &player.user, membership);
+        assert_eq!(player.server.get(&scene.residents[0], &path).unwrap_err(), "404 M_NOT_FOUND");
+    }
+}
+
+#[test]
 fn a_date_leads_to_the_nearest_event_and_a_malformed_id_spoils_no_backfill() {
     let scene = Scene::new(1);
     let (node, player, room) = (&scene.residents[0], scene.add_player(), escape(&scene.room_id));

@@ -1,5 +1,6 @@
 //! Events and rooms that this server makes for its own users.
 
+mod before_removal;
 mod create;
 mod dummy;
 mod overtaken;
@@ -298,6 +299,7 @@ impl Author {
             let note = move |room: &mut LiveRoom| retries::note(room, transaction, id);
             return room.run_admitted(priority, note).await.map(|()| invite);
         }
+        self.merge_before(room, &draft).await;
         match self.save(room, draft.clone(), transaction, planner).await {
             Err(refused) => {
                 let draft = memberships.authorised_join(room, draft, refused).await?;

@@ -10,7 +10,10 @@ use roomstate_protocol::feed::wire::MAX_CITED_HEADS;
 use roomstate_store::Database;
 
 use super::entries::entry_of;
+use super::sending::Made;
 use super::{Inner, Member, MemberError, View};
+use crate::Draft;
+use crate::author::retries::Transaction;
 
 impl View {
     fn has_too_many_heads(&self) -> bool {
@@ -22,6 +25,11 @@ impl View {
         let mut heads = self.progress.head_ids();
         heads.retain(|head| !self.beyond_heads().any(|it| it.prev_events().contains(head)));
         heads
+    }
+
+    fn leaves_out_a_head(&self, event: &Pdu) -> bool {
+        self.has_too_many_heads()
+            && self.uncited_heads().iter().any(|head| !event.prev_events().contains(head))
     }
 }
 
@@ -47,6 +55,31 @@ impl Member {
         let reached = self.ancestors_among(&needed, &heads).await?;
         heads.extend(needed.into_iter().filter(|id| !reached.contains(id)));
         Ok(heads)
+    }
+
+    /// Like [`make`](Self::make), but dummy events merge the heads that a restriction would leave out, if its
+    /// sender may send those. It could take a moderator's power, and so undo a kick that such a head lacks.
+    pub(super) async fn make_after_merging(
+        &self,
+        draft: &Draft,
+        mark: Option<Transaction>,
+        is_sure: bool,
+    ) -> Result<Made, MemberError> {
+        loop {
+            let event = match self.make(draft.clone(), mark, is_sure).await? {
+                Made::New(it) if draft.restricts() && self.view.borrow().leaves_out_a_head(&it) => {
+                    it
+                }
+                made => return Ok(made),
+            };
+            let merge = match self.make(Draft::dummy(draft.sender.clone()), None, true).await {
+                Err(MemberError::Forbidden(_)) => return Ok(Made::New(event)),
+                made => made?,
+            };
+            let (Made::New(merge) | Made::InForce(merge)) = merge;
+            self.require_room_in_outbox()?;
+            self.enqueue(merge, None).await?;
+        }
     }
 }
 

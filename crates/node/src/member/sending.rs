@@ -102,7 +102,7 @@ impl Member {
                 return Ok(Made::New(earlier));
             }
             let before = self.view.borrow().clone();
-            let event = match self.make(draft.clone(), transaction, is_sure).await? {
+            let event = match self.make_after_merging(&draft, transaction, is_sure).await? {
                 Made::New(event) => event,
                 in_force => return Ok(in_force),
             };

@@ -31,7 +31,6 @@ use crate::author::draft_of;
 use crate::author::retries::{Digest, Turns, digest};
 use crate::directory::Directory;
 use crate::member::Members;
-use crate::rooms::Levels;
 use crate::{Author, Draft, JobError, Records, Stop};
 
 /// The unfinished renewals, each under a random key.
@@ -126,14 +125,8 @@ impl Renewals {
         self.author.require_own_user(&draft.sender)?;
         // Sending says what is wrong with the room, or answers a former member's retry.
         let Ok(view) = self.view(room_id) else { return Ok(None) };
-        if key.0 == MEMBER {
-            let levels = view.known_levels().await?;
-            let may_restrict = |levels| {
-                Levels { levels: Some(levels), create: view.create() }.lets_restrict(&key.1)
-            };
-            if !levels.is_empty() && !levels.iter().any(may_restrict) {
-                return Ok(None);
-            }
+        if !draft.may_take_power(&view.known_levels().await?, view.create()) {
+            return Ok(None);
         }
         let (request, before) = (fingerprint(draft), view.snapshot().await?);
         let (id, room_id) = (rand::random(), room_id.clone());

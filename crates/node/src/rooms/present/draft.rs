@@ -7,6 +7,7 @@ use serde::Deserialize;
 
 use super::{Joiner, Present, held};
 use crate::JobError;
+use crate::rooms::levels::Levels;
 use crate::rooms::membership_of;
 
 const MAX_DEPTH: u64 = (1 << 53) - 1;
@@ -38,6 +39,17 @@ impl Draft {
                 .is_ok_and(|it: Content| matches!(&*it.membership, "ban" | "leave")),
             _ => false,
         }
+    }
+
+    /// Whether it may take the power of a user who has restricted others, under any of these power levels.
+    pub(crate) fn may_take_power(&self, levels: &[Pdu], create: &Pdu) -> bool {
+        let target = self.state_key.as_deref().unwrap_or_default();
+        let is_moderator = |levels| Levels { levels: Some(levels), create }.lets_restrict(target);
+        self.restricts()
+            && match &*self.event_type {
+                "m.room.member" => levels.is_empty() || levels.iter().any(is_moderator),
+                other => other == "m.room.power_levels",
+            }
     }
 }
 

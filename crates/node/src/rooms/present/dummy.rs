@@ -55,6 +55,22 @@ impl Present<'_> {
         }
     }
 
+    /// How many forward extremities the chosen parents leave out that could be merged now.
+    pub(crate) fn mergeable(&mut self) -> Result<usize, JobError> {
+        let chosen = self.parents()?;
+        let chosen = Vec::from_iter(chosen.iter().filter_map(|id| self.room.position(id)));
+        let (parents, graph) = self.parts();
+        Ok(parents.left_out(now().time, &graph, &chosen).len())
+    }
+
+    /// The `prev_events` for a dummy event that merges those, whether or not that is due.
+    pub(crate) fn parents_for_merge(&mut self) -> Result<Vec<EventId>, JobError> {
+        match self.is_amid_backlog() {
+            true => self.parents_for_event(),
+            false => self.derive(|parents, graph| parents.for_merge(now().time, graph)),
+        }
+    }
+
     /// The oldest forward extremity that `heads` leave out, if a feed should have had it by now.
     pub fn overdue_extremity(&mut self, heads: &[Position]) -> Option<Position> {
         let (parents, graph) = self.parts();
