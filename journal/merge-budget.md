@@ -42,6 +42,8 @@ A merge that is cheap here only because it is like an earlier one counts all the
 ## Wrong guesses
 
 - Making and building first shared one account, with building at a quarter of the price. A relay that had built on an attacker's supply then could not pay for a merge of its own.
+- Our own dummy events were not counted at first. But a crowd of lagging extremities, each too near to be far, makes an honest resident send five large merges a second, and the others would then
+  have excluded its events. So it keeps within the budget itself.
 - A room that is catching up was to give turns to everybody, since turns are fair. But then each hostile address prolongs the catching up, so pushed events wait until it has ended.
 
 ## What it costs

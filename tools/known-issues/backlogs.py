@@ -5,7 +5,7 @@ from urllib.parse import parse_qs, urlsplit
 
 from lib.federation import API, Server, escape, start_all
 from lib.hostile import Hostile, canonical, event_id, now_ms
-from lib.scenarios import CONTROL, SetUpFailed, require, run, set_up, within
+from lib.scenarios import CONTROL, SetUpFailed, must_hold, require, run, set_up, within
 
 
 def invented_id():
@@ -51,6 +51,7 @@ class Distant(Hostile):
             return {"origin": self.name, "origin_server_ts": now_ms(), "pdus": self.line[max(0, end - 100):end]}
 
 
+@must_hold
 def moderator_s_backlog_is_merged_in_time():
     """A moderator feeds a far branch with 14,000 messages and backdated bans, while members claim a backlog. The admin's
     messages must descend from the first ban within 30 seconds. In the control nobody claims one."""
@@ -58,11 +59,13 @@ def moderator_s_backlog_is_merged_in_time():
     flood_with_bans(moderator, moderator, lambda: 1)
 
 
+@must_hold
 def slow_clock_s_bans_are_merged_in_time():
     """The same, but the flood comes from a member without power. The moderator is honest, and its clock is a minute behind."""
     flood_with_bans(Hostile(), Hostile(), lambda: now_ms() - 60_000)
 
 
+@must_hold
 def bans_behind_a_flood_elsewhere_are_merged_in_time():
     """The same, but a member without power has flooded only the distant server of an honest moderator, whose clock is right.
     That server delivers its bans in order, and the flood below each must be fetched from it first."""

@@ -4,9 +4,10 @@ import time
 from lib.federation import Server, in_room, require_alike, start_all
 from lib.hostile import Hostile, event_id
 from lib.members import Links, Room
-from lib.scenarios import CONTROL, eventually, require, run, set_up
+from lib.scenarios import CONTROL, eventually, must_hold, require, run, set_up, stated_limit
 
 
+@stated_limit
 def member_catches_up_where_no_resident_may_send():
     """100 users join on one parent in a room where no resident's user may send messages, and it falls quiet. The member
     must come to the residents' state. In the control there are 40."""
@@ -30,6 +31,7 @@ def member_catches_up_where_no_resident_may_send():
     eventually(75, check)
 
 
+@must_hold
 def member_gets_an_ancient_branch_where_no_resident_may_send():
     """In such a room one user joins on an ancient parent. The member must come to the residents' state. In the
     control the parent lags as far, but is not ancient."""

@@ -2,9 +2,10 @@
 import time
 
 from lib.federation import Network, Server, require_alike, start_all
-from lib.scenarios import CONTROL, Background, eventually, require, run, set_up
+from lib.scenarios import CONTROL, Background, eventually, must_hold, require, run, set_up
 
 
+@must_hold
 def undone_kick_on_a_far_branch_shuts_nobody_out():
     """In the control A's side has 8 messages, and not 1,200."""
     net, servers = Network(), [Server(it) for it in "AMC"]

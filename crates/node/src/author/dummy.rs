@@ -30,6 +30,7 @@ impl Author {
 
     async fn merge_far_branches(&self, room: &RoomHandle) -> Result<(), JobError> {
         room.keys().certify_own_key().await.map_err(uncertified)?;
+        until_affordable(room).await?;
         let choose = |room: &mut LiveRoom| {
             Ok((room.present().parents_for_dummy_event()?, room.present().has_other_side()))
         };
@@ -80,6 +81,7 @@ impl Author {
         room.keys().certify_own_key().await.map_err(uncertified)?;
         let mut most = usize::MAX;
         loop {
+            until_affordable(room).await?;
             let key = self.key.clone();
             let merge = move |room: &mut LiveRoom| {
                 let Some(extremities) = room.present().crowd().filter(|it| *it <= most) else {
@@ -101,6 +103,14 @@ impl Author {
             sleep(Timers::DEFAULT.parents.dummy_event_pause).await;
         }
     }
+}
+
+async fn until_affordable(room: &RoomHandle) -> Result<(), JobError> {
+    let may_send = |room: &mut LiveRoom| Ok(room.present().may_send_dummy_event());
+    while !room.run_admitted(Priority::Live, may_send).await? {
+        sleep(Timers::DEFAULT.retry_hint).await;
+    }
+    Ok(())
 }
 
 async fn until_quiet(room: &RoomHandle) {

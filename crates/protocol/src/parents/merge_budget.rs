@@ -27,6 +27,8 @@ pub(super) struct MergeBudget {
     /// What origins have made, and which unpaid far events they have built on.
     made: Budget,
     built_on: Budget,
+    /// When our own far events will have been paid for.
+    own_paid_off_at: Time,
     /// The last far events that were paid for, the newest first.
     paid: VecDeque<Position>,
     /// The far events that were not, and how many each counts as.
@@ -45,8 +47,18 @@ impl MergeBudget {
             let rates = Rates { cpu_percent: 100 * factor, bytes_per_second: 0 };
             Budget::new(rates, BURST * timers.parents.far_event_interval)
         });
-        let (paid, unpaid, excluded, stand_ins) = Default::default();
-        Self { timers, made, built_on, paid, unpaid, excluded, stand_ins, overdrawn_at: None }
+        let (own_paid_off_at, paid, unpaid, excluded, stand_ins) = Default::default();
+        Self {
+            timers,
+            made,
+            built_on,
+            own_paid_off_at,
+            paid,
+            unpaid,
+            excluded,
+            stand_ins,
+            overdrawn_at: None,
+        }
     }
 
     /// Takes note of an event, after all its ancestors.
@@ -97,6 +109,17 @@ impl MergeBudget {
         }
     }
 
+    /// Counts a far event of our own, as the other residents do.
+    pub fn charge_own(&mut self, now: Time, weight: u32) {
+        let time = self.timers.parents.far_event_interval * weight.min(BURST / 2);
+        self.own_paid_off_at = self.own_paid_off_at.max(now) + time;
+    }
+
+    /// Whether they would build on another, however much that changes.
+    pub fn can_pay_own(&self, now: Time) -> bool {
+        self.own_paid_off_at.since(now) <= self.timers.parents.far_event_interval * (BURST / 2)
+    }
+
     /// Leaves far events unpaid, each with how many it counts as.
     pub fn exclude(
         &mut self,
@@ -117,7 +140,7 @@ impl MergeBudget {
         let calm = self.timers.parents.far_events_ended;
         let is_calm = self.overdrawn_at.is_some_and(|at| now.since(at) >= calm);
         if is_calm {
-            *self = Self::new(self.timers);
+            *self = Self { own_paid_off_at: self.own_paid_off_at, ..Self::new(self.timers) };
         }
         is_calm
     }

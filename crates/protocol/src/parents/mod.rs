@@ -508,8 +508,18 @@ impl Parents {
         weight: u32,
     ) {
         self.observe(now, room);
-        if !is_own(room, event, &self.own_name) {
-            self.merge_budget.charge(now, (room, &self.merged), event, origin, weight);
+        match is_own(room, event, &self.own_name) {
+            true => self.merge_budget.charge_own(now, weight),
+            false => self.merge_budget.charge(now, (room, &self.merged), event, origin, weight),
+        }
+    }
+
+    /// Whether a dummy event may be sent now (rule 7). Anybody can leave us branches to merge, and would
+    /// have the other residents exclude our events if we overdrew our own merge budget for those.
+    pub fn may_send_dummy_event(&mut self, now: Time, room: &mut impl Graph) -> bool {
+        self.merge_budget.can_pay_own(now) || {
+            self.choose(now, room);
+            !self.restrictions(room).is_empty()
         }
     }
 

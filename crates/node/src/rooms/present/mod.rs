@@ -207,6 +207,12 @@ impl Present<'_> {
         Ok((!parents.is_empty()).then_some(parents))
     }
 
+    /// Whether our own merge budget allows a dummy event now, or a restriction needs one.
+    pub fn may_send_dummy_event(&mut self) -> bool {
+        let (parents, mut graph) = self.parts();
+        parents.may_send_dummy_event(now().time, &mut graph)
+    }
+
     /// Says that a member depends on a feed of this room.
     pub fn note_feed(&mut self) {
         self.memory.crowded_feed_at = Some(now().time);

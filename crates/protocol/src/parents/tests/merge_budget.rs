@@ -148,3 +148,24 @@ fn a_ban_on_top_of_an_unpaid_merge_is_merged_in_time_and_frees_what_follows() {
     server.push(&[TIP], HONEST, Effect::Message);
     server.assert_all_descend_from(after);
 }
+
+#[test]
+fn our_dummy_events_stay_within_the_budget_that_others_give_us_unless_a_ban_waits() {
+    let [mut ours, mut other] = [1, 2].map(Server::new);
+    let mut last = TIP;
+    for round in 0..600 {
+        if ours.parents.may_send_dummy_event(ours.now.time, &mut ours.room) {
+            ours.deliver(&[last, OLD], OWN, 1 + round % 7);
+            last = other.deliver(&[last, OLD], HONEST, 1 + round % 7);
+            assert_eq!(other.choose(), [last]);
+        }
+        [&mut ours, &mut other].into_iter().for_each(|it| it.wait(Duration::from_millis(200)));
+    }
+    assert!(last - TIP > 6, "they go on");
+
+    let main = ours.room.chain(&[last], 5000);
+    ours.merges(main, OWN, 8);
+    assert!(!ours.parents.may_send_dummy_event(ours.now.time, &mut ours.room));
+    ours.push(&[TIP], HONEST, Effect::Restricts);
+    assert!(ours.parents.may_send_dummy_event(ours.now.time, &mut ours.room));
+}

@@ -608,8 +608,9 @@ impl Delivery {
             room.room.resume(&id)?;
             inserted = Inserted::Resolved;
         }
-        if let Some(sender) = self.sender().filter(|_| inserted == Inserted::Resolved) {
-            queue::note_resolved(room, event, Some(sender))?;
+        let is_charged = self.sender().is_some() || room.context.settings.name == *event.origin();
+        if is_charged && inserted == Inserted::Resolved {
+            queue::note_resolved(room, event, self.sender())?;
         }
         Ok(inserted)
     }

@@ -119,7 +119,7 @@ fn origin_of(room: &LiveRoom, event: &Pdu, deliverer: Option<&Sender>) -> Sender
     }
 }
 
-/// Charges a remote server's event that has just resolved to its origin's merge budget (rule 13).
+/// Charges an event that has just resolved to its origin's merge budget (rule 13).
 pub(super) fn note_resolved(
     room: &mut LiveRoom,
     event: &Pdu,
