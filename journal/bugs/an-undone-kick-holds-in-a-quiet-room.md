@@ -6,8 +6,9 @@
 
 **Cause.** By reading, an unmerged kick is replayed after the chosen parents' state, while the resolution puts it before the later join. Without a member's feed, no server of a small room sends an event only to merge.
 
-**Fix.** None has been tried. Residents could merge an overdue branch that has a restriction, as they do for a feed. Then every resident would send dummy events in rooms where none does now.
+**Fix.** The resolution of all forward extremities overrules the replay in both directions. A restriction is dropped if that state keeps the chosen parents' entry under its key.
+It is not enough that the restriction is no entry of that state: a kick that the user's own leave has replaced must still hold. Having residents merge such a branch was not built, since it needs a user who may send.
 
-**Test.** The scenario of `tools/known-issues/quiet_heals.py`, which is expected to fail.
+**Test.** `unmerged::a_kick_on_a_far_branch_that_the_resolution_undoes_shuts_nobody_out`, and the scenario of `tools/known-issues/quiet_heals.py`.
 
-**Cost.** None.
+**Cost.** While a restriction is unmerged, resolving all extremities takes up to a tenth of the room's time. Amid a backlog the replay alone decides.
