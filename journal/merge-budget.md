@@ -37,11 +37,14 @@ A merge that is cheap here only because it is like an earlier one counts all the
 | Ancient branches waited up to an hour for a lottery | They lag like any other, and a dummy event merges them |
 | A witness took one ancient question in 20 s, and gave feeds a quarter of its time | All questions about far states share one turn |
 | No merge was due during what looked like a slow heal, for two minutes | Nothing delays a ban beyond 29 s |
-| Our merges waited for other servers' | They do not. A steady supply had kept lagging branches unmerged for ever |
+| Our merges waited for other servers' | Only dummy events do, and not for a supply, which had kept lagging branches unmerged for ever |
 
 ## Wrong guesses
 
 - Making and building first shared one account, with building at a quarter of the price. A relay that had built on an attacker's supply then could not pay for a merge of its own.
+- Cheap merges seemed to make it needless to wait for other servers' merges, and `scale` passed without that. Then the storm (seed 8100) ran on a machine with a load of 200 to 290, where each resident got 0.14 of a core.
+  It collapsed: in 430 s the residents sent 125 dummy events, each of which every other had to work out, and no two ended with the same extremities. So a dummy event waits while the queue holds another origin's event.
+  The old rules were not run under that load.
 - Our own dummy events were not counted at first. But a crowd of lagging extremities, each too near to be far, makes an honest resident send five large merges a second, and the others would then
   have excluded its events. So it keeps within the budget itself.
 - A room that is catching up was to give turns to everybody, since turns are fair. But then each hostile address prolongs the catching up, so pushed events wait until it has ended.

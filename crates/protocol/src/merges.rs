@@ -45,6 +45,11 @@ impl<J> MergeQueue<J> {
         self.lines.iter().filter(move |(it, _)| it == line).flat_map(|(_, jobs)| jobs)
     }
 
+    /// The lines that have a job waiting, beginning with the one whose turn it is.
+    pub fn lines(&self) -> impl Iterator<Item = &Line> {
+        self.lines.iter().map(|(line, _)| line)
+    }
+
     /// The job whose turn it is. It keeps the turn until it is [finished](Self::finish).
     pub fn current(&self) -> Option<&J> {
         self.lines.front()?.1.front()

@@ -30,7 +30,7 @@ impl Author {
 
     async fn merge_far_branches(&self, room: &RoomHandle) -> Result<(), JobError> {
         room.keys().certify_own_key().await.map_err(uncertified)?;
-        until_affordable(room).await?;
+        until_allowed(room).await?;
         let choose = |room: &mut LiveRoom| {
             Ok((room.present().parents_for_dummy_event()?, room.present().has_other_side()))
         };
@@ -40,7 +40,7 @@ impl Author {
         loop {
             let (parents, key) = (parents.clone(), self.key.clone());
             let merge = move |room: &mut LiveRoom| {
-                if is_overtaken(room, &parents, is_heal)? {
+                if is_overtaken(room, &parents, is_heal)? || !room.may_send_dummy_event() {
                     return Ok(());
                 }
                 room.require_merged(&parents, key.server().into())?;
@@ -81,7 +81,7 @@ impl Author {
         room.keys().certify_own_key().await.map_err(uncertified)?;
         let mut most = usize::MAX;
         loop {
-            until_affordable(room).await?;
+            until_allowed(room).await?;
             let key = self.key.clone();
             let merge = move |room: &mut LiveRoom| {
                 let Some(extremities) = room.present().crowd().filter(|it| *it <= most) else {
@@ -105,8 +105,8 @@ impl Author {
     }
 }
 
-async fn until_affordable(room: &RoomHandle) -> Result<(), JobError> {
-    let may_send = |room: &mut LiveRoom| Ok(room.present().may_send_dummy_event());
+async fn until_allowed(room: &RoomHandle) -> Result<(), JobError> {
+    let may_send = |room: &mut LiveRoom| Ok(room.may_send_dummy_event());
     while !room.run_admitted(Priority::Live, may_send).await? {
         sleep(Timers::DEFAULT.retry_hint).await;
     }

@@ -514,13 +514,23 @@ impl Parents {
         }
     }
 
-    /// Whether a dummy event may be sent now (rule 7). Anybody can leave us branches to merge, and would
-    /// have the other residents exclude our events if we overdrew our own merge budget for those.
-    pub fn may_send_dummy_event(&mut self, now: Time, room: &mut impl Graph) -> bool {
-        self.merge_budget.can_pay_own(now) || {
-            self.choose(now, room);
-            !self.restrictions(room).is_empty()
-        }
+    /// Whether a dummy event may be sent now (rule 7).
+    ///
+    /// Not while the room `is_busy` with other origins' far events, which most likely merge the same. On
+    /// slow machines, each would add to the work that keeps all from seeing each other's. That does not
+    /// count while an origin has overdrawn, since anybody can supply them.
+    ///
+    /// And anybody can leave us branches to merge, and would have the other residents exclude our events
+    /// if we overdrew our own merge budget for those.
+    pub fn may_send_dummy_event(
+        &mut self,
+        now: Time,
+        room: &mut impl Graph,
+        is_busy: bool,
+    ) -> bool {
+        self.choose(now, room);
+        !(is_busy && self.merge_budget.is_empty())
+            && (self.merge_budget.can_pay_own(now) || !self.restrictions(room).is_empty())
     }
 
     /// Whether new events keep off an event, since it is or descends from a far one that is unpaid.

@@ -207,10 +207,10 @@ impl Present<'_> {
         Ok((!parents.is_empty()).then_some(parents))
     }
 
-    /// Whether our own merge budget allows a dummy event now, or a restriction needs one.
-    pub fn may_send_dummy_event(&mut self) -> bool {
+    /// Whether a dummy event may be sent now, if the room `is_busy` with others' far events or not.
+    pub(super) fn may_send_dummy_event(&mut self, is_busy: bool) -> bool {
         let (parents, mut graph) = self.parts();
-        parents.may_send_dummy_event(now().time, &mut graph)
+        parents.may_send_dummy_event(now().time, &mut graph, is_busy)
     }
 
     /// Says that a member depends on a feed of this room.

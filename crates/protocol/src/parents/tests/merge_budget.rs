@@ -154,7 +154,7 @@ fn our_dummy_events_stay_within_the_budget_that_others_give_us_unless_a_ban_wait
     let [mut ours, mut other] = [1, 2].map(Server::new);
     let mut last = TIP;
     for round in 0..600 {
-        if ours.parents.may_send_dummy_event(ours.now.time, &mut ours.room) {
+        if ours.parents.may_send_dummy_event(ours.now.time, &mut ours.room, false) {
             ours.deliver(&[last, OLD], OWN, 1 + round % 7);
             last = other.deliver(&[last, OLD], HONEST, 1 + round % 7);
             assert_eq!(other.choose(), [last]);
@@ -165,7 +165,18 @@ fn our_dummy_events_stay_within_the_budget_that_others_give_us_unless_a_ban_wait
 
     let main = ours.room.chain(&[last], 5000);
     ours.merges(main, OWN, 8);
-    assert!(!ours.parents.may_send_dummy_event(ours.now.time, &mut ours.room));
+    assert!(!ours.parents.may_send_dummy_event(ours.now.time, &mut ours.room, false));
     ours.push(&[TIP], HONEST, Effect::Restricts);
-    assert!(ours.parents.may_send_dummy_event(ours.now.time, &mut ours.room));
+    assert!(ours.parents.may_send_dummy_event(ours.now.time, &mut ours.room, false));
+}
+
+#[test]
+fn our_dummy_events_wait_for_the_far_events_of_others_but_not_for_a_supply() {
+    let mut server = Server::new(1);
+    let may_send =
+        |it: &mut Server| it.parents.may_send_dummy_event(it.now.time, &mut it.room, true);
+    let paid = server.overdraw();
+    assert!(!may_send(&mut server));
+    server.merges(paid, EVE, 1);
+    assert!(may_send(&mut server));
 }

@@ -29,8 +29,10 @@ const MOST_QUESTIONS: usize = 256;
 #[derive(Default)]
 pub(super) struct Queue {
     jobs: MergeQueue<Job>,
-    /// The leaves that the current job had to hash when it began.
-    leaves: Option<usize>,
+    /// When the current job's far state was begun, and how many leaves it had to hash then.
+    begun: Option<(Time, usize)>,
+    /// For as long again as another origin's far event has taken, the next may be on its way.
+    busy_until: Time,
     /// The parents that have had their turn, the newest first, and how many large merges each counts as.
     worked_out: VecDeque<(Vec<EventId>, u32)>,
     /// When the last of those ended.
@@ -78,6 +80,20 @@ impl LiveRoom {
         let retry_after = TIMERS.admission.large_merge;
         Err(JobError::Overloaded { reason: "large merges take turns".into(), retry_after })
     }
+
+    /// Whether a dummy event may be sent now (rule 7).
+    pub fn may_send_dummy_event(&mut self) -> bool {
+        let queue = &self.door.queue;
+        let is_busy =
+            now().time < queue.busy_until || queue.jobs.lines().any(|line| is_foreign(self, line));
+        self.present().may_send_dummy_event(is_busy)
+    }
+}
+
+/// Whether a line is that of another server's events.
+fn is_foreign(room: &LiveRoom, line: &Line) -> bool {
+    ![Line::Questions, Line::Origin(Account::Name(room.context.settings.name.clone()))]
+        .contains(line)
 }
 
 /// Whether a child of these resolved events is far, and has yet to have its turn (rule 10). A room
@@ -194,7 +210,7 @@ pub(crate) fn work_on_queue(room: &mut LiveRoom) -> Result<(), JobError> {
             let outcome = step(room, job);
             if !matches!(outcome, Ok(false)) {
                 room.door.queue.jobs.finish();
-                room.door.queue.leaves = None;
+                room.door.queue.begun = None;
             }
             room.door.wake_at(outcome.is_err().then_some(began));
             outcome?;
@@ -234,15 +250,18 @@ fn work_out(room: &mut LiveRoom, parents: &[EventId]) -> Result<bool, JobError> 
     if room.door.queue.weight_of(parents).is_some() {
         return Ok(true);
     }
-    let leaves = match room.door.queue.leaves {
-        Some(leaves) => leaves,
-        None => room.hashing_work(parents)?,
+    let (began, leaves) = match room.door.queue.begun {
+        Some(begun) => begun,
+        None => (now().time, room.hashing_work(parents)?),
     };
-    room.door.queue.leaves = Some(leaves);
+    room.door.queue.begun = Some((began, leaves));
     if !room.prepare_for_child(parents) {
         return Ok(false);
     }
     tracing::debug!(room = room.room_id().as_str(), leaves, "worked out a far state");
+    if room.door.queue.jobs.lines().next().is_some_and(|line| is_foreign(room, line)) {
+        room.door.queue.busy_until = now().time + now().since(began);
+    }
     let queue = &mut room.door.queue;
     queue.worked_out.push_front((parents.to_vec(), 1 + (leaves / LEAVES_PER_MERGE) as u32));
     queue.worked_out.truncate(MOST_REMEMBERED);
@@ -264,7 +283,7 @@ fn resume(
     let is_cited =
         is_cited(room, id) && entry.is_none_or(|it| !it.must_be_accepted || it.is_acknowledged);
     let mut is_dropped = entry.map_or(Ok(false), |it| is_unwanted(room, event, it, is_cited))?;
-    if !is_dropped && (has_turn && room.door.queue.leaves.is_some() || needs_turn(room, parents)?) {
+    if !is_dropped && (has_turn && room.door.queue.begun.is_some() || needs_turn(room, parents)?) {
         is_dropped = entry.is_some_and(|it| is_abandoned(room, it));
         if !(is_dropped || has_turn && work_out(room, parents)?) {
             return Ok(false);
