@@ -12,7 +12,7 @@ use axum::extract::{Path, State};
 use futures::{StreamExt, stream};
 use roomstate_event::{EventId, RoomId, ServerName, server_of};
 use roomstate_federation::{ClientError, HostPort, MatrixError, Signed, now, sleep_until};
-use roomstate_node::rooms::{Commits, has_unmet_servers};
+use roomstate_node::rooms::{Commits, has_unmet_servers, idle_if};
 use roomstate_node::{Commit, JobError, LiveRoom, Priority, RoomHandle, Source, room_path};
 use roomstate_protocol::{Backoff, Time, Timers};
 use roomstate_room::{Effect, Position};
@@ -70,9 +70,15 @@ pub(super) async fn keep_meeting(matrix: Matrix, room: RoomHandle) {
         };
         let planned = room.run_admitted(Priority::Feed, plan).await;
         let (round, next_round) = planned.inspect(|_| new.clear()).unwrap_or_default();
+        // The pause keeps the room loaded, so without newcomers it only spares a busy room some jobs.
+        let pause = if next_round.is_some() {
+            TIMERS.matrix.newcomers_round
+        } else {
+            *TIMERS.retry.start()
+        };
         let work = async {
             meet(&matrix, &room, round).await;
-            sleep(TIMERS.matrix.newcomers_round).await;
+            sleep(pause).await;
         };
         // The room soon forgets who has delivered what, so we listen all the while.
         tokio::select! {
@@ -84,7 +90,7 @@ pub(super) async fn keep_meeting(matrix: Matrix, room: RoomHandle) {
             tokio::select! {
                 biased;
                 commit = commits.next() => new.extend(commit),
-                () = sleep_until(next_round) => {}
+                () = idle_if(next_round.is_none(), sleep_until(next_round)) => {}
             }
         }
     }

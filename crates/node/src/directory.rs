@@ -112,7 +112,10 @@ impl Directory {
             return Err(JobError::forbidden("the room held here has another create event"));
         }
         self.intake.parked.changed.notify_one();
-        room.run_admitted(Priority::Live, |_| Ok(())).await?;
+        // A replica's room may have to wait until others have caught up, and left it a place.
+        if room.is_open() {
+            room.run_admitted(Priority::Live, |_| Ok(())).await?;
+        }
         Ok(room)
     }
 }

@@ -65,6 +65,16 @@ impl Server {
         Ok(self)
     }
 
+    /// Kills it, and gives back its folder for another [`launch`](Self::launch).
+    pub fn kill(self) -> TempDir {
+        self.folder
+    }
+
+    /// How many file descriptors it has open, where the system tells.
+    pub fn descriptors(&self) -> Option<usize> {
+        Some(fs::read_dir(format!("/proc/{}/fd", self.process.id()?)).ok()?.count())
+    }
+
     /// The processor time that it has used, where the system tells.
     pub fn busy(&self) -> Option<Duration> {
         let stat = fs::read_to_string(format!("/proc/{}/stat", self.process.id()?)).ok()?;

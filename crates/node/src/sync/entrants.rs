@@ -138,7 +138,7 @@ fn begin(room: &mut LiveRoom, server: &ServerName) -> Result<Option<Begun>, JobE
 }
 
 fn take_place(room: &mut LiveRoom, entrant: Sender) -> Option<Arc<Sender>> {
-    let (Entrants { all: others, .. }, _) = room.slot();
+    let Entrants { all: others, .. } = room.lasting_slot();
     others.retain(|it| it.strong_count() > 0);
     let is_same = |other: Arc<Sender>| {
         other.name == entrant.name || other.address.is_some() && other.address == entrant.address
@@ -266,7 +266,7 @@ impl Attempt {
         let alone = self.syncing.trials.acquire().await;
         let name = self.entrant.name.clone();
         let copy = move |room: &mut LiveRoom| {
-            let timeouts = room.slot::<Entrants>().0.timeouts.remove(&name).unwrap_or(0);
+            let timeouts = room.lasting_slot::<Entrants>().timeouts.remove(&name).unwrap_or(0);
             Ok((Trial::of(room), timeouts))
         };
         let ((mut trial, timeouts), began) = (self.in_room(copy).await?, now().time);
@@ -293,7 +293,7 @@ impl Attempt {
         let ((scratch, wanted, rejected), name) = (outcome?, self.entrant.name.clone());
         let has_timed_out = wanted.is_empty() && now().since(began) > patience;
         let close = move |room: &mut LiveRoom| {
-            let all = &mut room.slot::<Entrants>().0.timeouts;
+            let all = &mut room.lasting_slot::<Entrants>().timeouts;
             if has_timed_out && all.len() >= MAX_ENTRANTS {
                 all.clear();
             }

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use rand::seq::IndexedRandom;
-use roomstate_event::{EventId, ServerName};
+use roomstate_event::{EventId, RoomId, ServerName};
 use roomstate_federation::{ClientError, now};
 use roomstate_protocol::hearing::{Hearing, MAX_ASKED, Reply};
 use roomstate_protocol::sync::Input;
@@ -16,7 +16,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::room::RoomSync;
 use super::{Syncing, TIMERS};
-use crate::rooms::{MAX_NAMED, whom_to_ask};
+use crate::rooms::{Context, MAX_NAMED, whom_to_ask};
 use crate::{JobError, LiveRoom, Priority};
 
 /// How many residents, and how many followers, are drawn as worth asking.
@@ -55,9 +55,9 @@ pub(super) async fn keep_hearing(syncing: Syncing, sync: Arc<RoomSync>) {
 }
 
 /// Whom this server has heard, for a replica that asks what it has.
-pub(super) fn to_pass_on(room: &LiveRoom) -> Vec<Heard> {
+pub(super) fn to_pass_on(context: &Context, room_id: &RoomId) -> Vec<Heard> {
     let now = now().time;
-    let heard = room.context.hearings.with(room.room_id(), |it| it.heard(now, &TIMERS));
+    let heard = context.hearings.with(room_id, |it| it.heard(now, &TIMERS));
     let heard = heard.into_iter().take(MAX_NAMED);
     // Rounding must not make a time younger each time that it is passed on.
     let age_ms = |at| now.since(at).as_millis() as u64 + 1;

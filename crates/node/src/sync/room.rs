@@ -48,10 +48,10 @@ impl RoomSync {
         let (name, replicas) = (settings.name.clone(), settings.replica_names());
         let machine = protocol::RoomSync::new(now(), name, &replicas, Timers::DEFAULT, random);
         // A room that has only just been created has lost nothing.
-        let is_new = room.summary().standing.is_caught_up();
+        let is_new = room.summary().standing.is_caught_up() && !room.has_been_idle();
         let recovered = if is_new { newest_loss(&context.losses, room.room_id()) } else { 0 };
         Self {
-            room: room.clone(),
+            room: room.unheld(),
             records: context.records.clone(),
             replicas,
             machine: Mutex::new(machine),
@@ -163,6 +163,7 @@ impl RoomSync {
     pub(super) fn tell(&self, input: Input) {
         self.machine.lock().handle(now(), input);
         self.wake.notify_one();
+        self.room.load_soon();
     }
 
     fn names(&self, choose: impl FnOnce(&Contacts) -> Vec<ServerName>) -> Vec<ServerName> {

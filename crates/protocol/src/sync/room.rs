@@ -253,8 +253,19 @@ impl RoomSync {
         longest.min(self.timers.replicas.consult_residents * MOST_QUEUEING)
     }
 
+    /// A room that has just been loaded may have none yet, and then tells some other contacts.
     fn tell_partners(&mut self) {
-        self.contacts.0.values_mut().for_each(|it| it.is_urgent |= it.is_partner());
+        let has_partner = self.contacts.0.values().any(Contact::is_partner);
+        let is_told = |it: &&mut Contact| match has_partner {
+            true => it.is_partner(),
+            false => it.is_sharing() || it.is_syncing && it.outcome.is_none() && !it.is_guess,
+        };
+        self.contacts
+            .0
+            .values_mut()
+            .filter(is_told)
+            .take(PARTNERS)
+            .for_each(|it| it.is_urgent = true);
     }
 
     /// Whether only the room's other servers can tell that it has caught up.
@@ -322,6 +333,11 @@ impl RoomSync {
     fn record(&mut self, report: &Report) {
         let former = self.contacts.record(self.now, report, &self.timers, &mut self.random);
         self.actions.extend(former.map(Action::HangUp));
+        if report.outcome == (Outcome::UpToDate { is_whole: true })
+            && self.residents_of_replicas.remove(&report.name).is_some()
+        {
+            self.gather_residents();
+        }
         if self.contacts.0.get(&report.name).is_some_and(|it| self.awaits(it)) {
             let soon = self.now.time + self.timers.replicas.insisting;
             let hurry = |it: &mut Contact| it.not_before = it.not_before.min(soon);
