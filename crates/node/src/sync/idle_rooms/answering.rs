@@ -167,7 +167,9 @@ fn look_through(syncing: &Syncing, asker: &ServerName, list: &List) -> Findings 
                 },
                 None => {
                     findings.note(room_id, Difference::Busy);
-                    findings.loaded.extend(room.summary().loaded.then_some((room, expected)));
+                    // Only a room that waits for its turn to be loaded cannot tell.
+                    let can_tell = room.is_open() || room.is_idle();
+                    findings.loaded.extend(can_tell.then_some((room, expected)));
                 }
             },
         }
@@ -185,10 +187,7 @@ async fn ask_loaded_rooms(syncing: &Syncing, asker: &Sender, findings: &mut Find
             Ok((Tag::of(&heads), heads.caught_up))
         };
         async move {
-            let found = match room.summary().loaded {
-                true => room.run_as(asker, Priority::Live, describe).await,
-                false => Err(JobError::unavailable("the room has just been unloaded")),
-            };
+            let found = room.run_as(asker, Priority::Live, describe).await;
             (room, expected, found)
         }
     };
