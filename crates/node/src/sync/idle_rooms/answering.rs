@@ -150,6 +150,7 @@ fn noted_answer<'a>(
 /// A server that may not read a room learns only what its refusal would tell it: that the room is held.
 fn look_through(syncing: &Syncing, asker: &ServerName, list: &List) -> Findings {
     let (mut findings, knows_all_rooms) = (Findings::default(), *syncing.replicas_heard.borrow());
+    let mut due = 0;
     for (room_id, expected) in list.rooms() {
         let room = syncing.rooms.get_unheld(room_id).filter(|it| !it.is_removed());
         match (room, *expected) {
@@ -167,9 +168,11 @@ fn look_through(syncing: &Syncing, asker: &ServerName, list: &List) -> Findings 
                 },
                 None => {
                     findings.note(room_id, Difference::Busy);
-                    // Only a room that waits for its turn to be loaded cannot tell.
-                    let can_tell = room.is_open() || room.is_idle();
-                    findings.loaded.extend(can_tell.then_some((room, expected)));
+                    // Thousands of rooms may wait for their turn to be loaded, and only a few may skip it.
+                    due += usize::from(!room.is_open());
+                    if room.is_open() || due <= ROOMS_AT_ONCE {
+                        findings.loaded.push((room, expected));
+                    }
                 }
             },
         }
