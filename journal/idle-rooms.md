@@ -53,8 +53,20 @@ The other side remembers the list, and a digest of the list in each request repl
 | Descriptors, and share of a core | | 17, and 0.1% |
 | The slowest of 60 messages, just after a restart, among 1,000 shared rooms | 22 s | 0.4 s and 0.8 s, looking every 0.3 s |
 
+Two residents that share 4,501 rooms, one run. 10,000 was given up, since joining slowed from 21 to 8 rooms a second.
+
+| | The creator | The joiner |
+|---|---|---|
+| Ready after a start | 0.7 s | **2.7 s** |
+| Memory when idle, with the program's pages | 151 MiB | **229 MiB** |
+| Share of a core when idle | 0.43% | 0.40% |
+
+Both together sent 0.3 KB/s. Of 100 messages in idle rooms just after both starts, the median took 59 ms and the slowest 87 ms.
+The joiner will miss the targets at 10,000: each finished join is still read at a start, and keeps its record and a task.
+
 ## What went wrong
 
+- **Each new join copied the record of every other**, to count the unfinished ones. That was about half of the joiner's profile at 4,000 rooms.
 - **Two residents loaded a room for each other in turn**, for ever, in three tests of four. Answering `heads` from the note had been foreseen.
   But each load also dials the partners for gossip, and that request loaded the room. An idle room now says that it has no mesh.
 - **The first run took 310 MiB**, although 10,000 unloaded rooms take 63. glibc keeps the memory of a peak, and 440 rooms had been loaded at the kill.

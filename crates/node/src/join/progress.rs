@@ -56,6 +56,11 @@ impl Join {
         self.progress.borrow().clone()?.ok()
     }
 
+    /// Whether stage 1 has passed. Unlike [`saved`](Self::saved), it copies nothing.
+    pub(super) fn is_saved(&self) -> bool {
+        matches!(*self.progress.borrow(), Some(Ok(_)))
+    }
+
     /// Where the join stands, once stage 1 has passed.
     pub fn status(&self) -> Option<JoinStatus> {
         self.saved().map(|saved| saved.status)
