@@ -490,7 +490,7 @@ impl Joins {
         if !(1..=MAX_CONTACTS).contains(&request.via.len()) || !request.via.iter().all(is_contact) {
             return Err(JoinError::Contacts);
         }
-        if joins.values().filter(|join| !join.is_saved()).count() >= MAX_JOINS {
+        if joins.values().filter(|join| !join.has_passed_stage_1()).count() >= MAX_JOINS {
             return Err(JoinError::TooMany);
         }
         let lost = earlier.iter().filter_map(|join| join.status());

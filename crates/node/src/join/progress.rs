@@ -56,8 +56,8 @@ impl Join {
         self.progress.borrow().clone()?.ok()
     }
 
-    /// Whether stage 1 has passed. Unlike [`saved`](Self::saved), it copies nothing.
-    pub(super) fn is_saved(&self) -> bool {
+    /// Unlike [`saved`](Self::saved), this copies nothing.
+    pub(super) fn has_passed_stage_1(&self) -> bool {
         matches!(*self.progress.borrow(), Some(Ok(_)))
     }
 
