@@ -35,8 +35,7 @@ pub use room::resets::StateChange;
 pub use room::restrictions::{Effect, Restrictions, SERVER_ACL};
 pub use room::{Inserted, Room};
 pub use roomstate_resolve::{
-    Algorithm, Detached, DetachedState, HistoryError, RULE_SET, Resolution, StateId, Verdict,
-    begins_room,
+    Algorithm, DetachedState, HistoryError, RULE_SET, StateId, Verdict, begins_room,
 };
 pub use roomstate_rules::{Membership, Power};
 pub use roomstate_trie::{FalseTop, Hash};

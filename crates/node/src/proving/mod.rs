@@ -30,8 +30,8 @@ pub struct Proving {
     notes: Notes,
     client: Client,
     streams: Arc<Mutex<HistoryStreams<HistoryProver>>>,
-    /// A merge of all forward extremities can take hundreds of megabytes, so there is one at a time.
-    detached_merge: Arc<Semaphore>,
+    /// A merge of all forward extremities reads the whole room, so there is one at a time.
+    large_merge: Arc<Semaphore>,
     /// One chunk is packed at a time, since each thread has its own share of a busy core.
     packing: Arc<Semaphore>,
 }
@@ -43,7 +43,7 @@ impl Proving {
             notes: Notes::new(rooms, client.clone(), keyring),
             client,
             streams: Arc::new(Mutex::new(HistoryStreams::new(&Timers::DEFAULT))),
-            detached_merge: Arc::new(Semaphore::new(1)),
+            large_merge: Arc::new(Semaphore::new(1)),
             packing: Arc::new(Semaphore::new(1)),
         }
     }

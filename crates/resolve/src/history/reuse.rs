@@ -16,7 +16,6 @@ use crate::merge::Merge;
 
 /// A smaller conflict is resolved anew faster than a similar one is found.
 const SMALLEST_KEPT: usize = 32;
-const SMALLEST_LENT: usize = 4096;
 const MOST_KEPT: usize = 8;
 /// How many events all the kept merges may hold together.
 const MOST_EVENTS_KEPT: usize = 400_000;
@@ -25,7 +24,6 @@ const BYTES_PER_EVENT: usize = 150;
 /// A shift that runs out of reads loses its merge, so it gets so many more for each event of that.
 const READS_TO_SAVE_AN_EVENT: usize = 8;
 const MOST_RESULTS: usize = 1024;
-const MOST_ADOPTED: usize = 16;
 /// Pairing up old and new parents is quadratic.
 const MOST_PARENTS: usize = 20;
 
@@ -33,14 +31,12 @@ const MOST_PARENTS: usize = 20;
 pub struct Reuse {
     /// What recent sets of parents resolved to.
     results: HashMap<SmallVec<[StateId; 4]>, StateId>,
-    /// The latest results that were worked out on a copy. Small merges must not flush those.
-    adopted: Vec<(SmallVec<[StateId; 4]>, StateId)>,
     /// The most recently used last.
     kept: Vec<Kept>,
 }
 
 #[derive(Debug)]
-pub struct Kept {
+struct Kept {
     merge: Merge,
     parents: Vec<StateId>,
     resolved: StateId,
@@ -55,14 +51,6 @@ struct Shift {
     events: Vec<Event>,
 }
 
-impl Kept {
-    pub fn rename(&mut self, old: StateId, new: StateId) {
-        if self.resolved == old {
-            self.resolved = new;
-        }
-    }
-}
-
 impl Reuse {
     /// The states that the kept merges will want to read.
     pub fn states(&self) -> impl Iterator<Item = StateId> {
@@ -71,8 +59,7 @@ impl Reuse {
 
     /// What these distinct states, which are in order, resolved to lately.
     pub fn result(&self, parents: &[StateId]) -> Option<StateId> {
-        let adopted = || self.adopted.iter().find(|(known, _)| known[..] == *parents);
-        self.results.get(parents).copied().or_else(|| adopted().map(|(_, resolved)| *resolved))
+        self.results.get(parents).copied()
     }
 
     pub fn note_result(&mut self, parents: &[StateId], resolved: StateId) {
@@ -111,22 +98,6 @@ impl Reuse {
     /// Roughly how much memory the kept merges take.
     pub fn bytes(&self) -> usize {
         self.kept.iter().map(|kept| kept.merge.size() * BYTES_PER_EVENT).sum()
-    }
-
-    pub fn adopt(&mut self, parents: SmallVec<[StateId; 4]>, resolved: StateId, kept: Vec<Kept>) {
-        self.adopted.insert(0, (parents, resolved));
-        self.adopted.truncate(MOST_ADOPTED);
-        kept.into_iter().for_each(|kept| self.keep(kept));
-    }
-
-    /// Gives up the large merges that are kept.
-    pub fn lend_large(&mut self) -> Self {
-        let kept = self.kept.extract_if(.., |kept| kept.merge.size() >= SMALLEST_LENT).collect();
-        Self { kept, ..Self::default() }
-    }
-
-    pub fn into_kept(self) -> Vec<Kept> {
-        self.kept
     }
 
     fn keep(&mut self, kept: Kept) {

@@ -1,7 +1,5 @@
 //! Every state that a room has had, as changes to another, with the recent ones ready to read.
 
-use std::collections::BTreeSet;
-
 use hashbrown::{HashMap, HashSet};
 
 use super::arrays::{Array, Arrays};
@@ -140,11 +138,12 @@ impl States {
         }
     }
 
-    /// Forgets the snapshots of all but the `wanted` states, and copies their arrays.
-    pub fn take_along(&mut self, wanted: &HashSet<StateId>, arrays: &Arrays) -> Arrays {
-        self.live.retain(|state, _| wanted.contains(state));
-        let snapshots = self.live.values_mut().map(|live| &mut live.snapshot);
-        arrays.copy_of(snapshots.flat_map(|state| [&mut state.entries, &mut state.counts]))
+    /// Forgets the snapshots of all other states, and copies the arrays of this one.
+    pub fn take_along(&mut self, mut state: Snapshot, arrays: &Arrays) -> Arrays {
+        let copy = arrays.copy_of([&mut state.entries, &mut state.counts].into_iter());
+        self.live.clear();
+        self.remember(state);
+        copy
     }
 
     /// The state that was made last.
@@ -259,27 +258,6 @@ impl States {
         let ranks = self.live.keys().chain([&StateId::EMPTY]);
         let ranks = ranks.map(|state| u64::from(state.distance(target)) << 32 | u64::from(state.0));
         ranks.min().and_then(|rank| self.peek(StateId(rank as u32))).unwrap_or_default()
-    }
-
-    /// For each of the `targets`, the state that is ready to read and from which it is quickest to make:
-    /// one of the last `depth` that it was made from, or else the nearest in time.
-    pub fn starts(&self, targets: impl Iterator<Item = StateId>, depth: usize) -> HashSet<StateId> {
-        let live = BTreeSet::from_iter(self.live.keys().copied().chain([StateId::EMPTY]));
-        // Thousands of targets may share one lineage, which is then walked once.
-        let (mut starts, mut visited) = (HashSet::new(), HashSet::new());
-        for target in targets {
-            let mut lineage = std::iter::successors(Some(target), |&it| Some(self.base(it)));
-            let is_end = |state: &StateId| self.peek(*state).is_some() || !visited.insert(*state);
-            match lineage.by_ref().take(depth).find(is_end) {
-                Some(end) => starts.extend(live.get(&end)),
-                None => {
-                    let around = [live.range(..target).next_back(), live.range(target..).next()];
-                    starts
-                        .extend(around.into_iter().flatten().min_by_key(|it| it.distance(target)));
-                }
-            }
-        }
-        starts
     }
 
     /// How many changes lie on the [`route`](Self::route) to `target`, unless they are more than `limit`.

@@ -6,8 +6,9 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 use roomstate_event::{EventId, Pdu, RoomVersion, Template};
-use roomstate_resolve::{Algorithm, Event, History, Snapshot, World};
+use roomstate_resolve::{Algorithm, Event, Fork, History, Past, Snapshot, World};
 use roomstate_room::Room;
+use roomstate_rules::Key;
 use roomstate_testkit::compare::{assert_agrees, resolved, room_of, room_with};
 use roomstate_testkit::generate::{Recipe, Shape, generate};
 use roomstate_testkit::reference::{Reference, StateMap, Variant};
@@ -128,6 +129,27 @@ fn the_creator_s_first_join_is_no_precedent_for_another() {
     script.add(script.state(ALICE, JOIN_RULES, "", json!({"join_rule": "invite"})));
     script.add(script.message(&[again, bob, script.head]));
     assert_dense_agrees(&script);
+}
+
+/// Redaction has taken the level to invite, which is above Bob's, out of his power levels.
+#[test]
+fn a_copy_that_a_homeserver_vouched_for_can_fail_against_what_it_cites() {
+    let mut script = Script::new(RoomVersion::V10);
+    script.join(BOB);
+    let levels = |kick| json!({"invite": 100, "kick": kick, "users": {ALICE: 100, BOB: 50}});
+    let promotion = script.add(script.state(ALICE, POWER_LEVELS, "", levels(50)));
+    let by_bob = script.finish(script.state(BOB, POWER_LEVELS, "", levels(40))).redacted();
+    for algorithm in [Algorithm::Dense, Algorithm::Generic] {
+        let mut fork = Fork::of(script.fixture.room.history());
+        fork.history().set_algorithm(algorithm);
+        let edges = fork.find_edges(&by_bob).unwrap();
+        let parent = edges.prev[0];
+        let copy = fork.add_accepted(&by_bob, edges.auth, Past::Parents(edges.prev)).unwrap();
+        let merged = fork.state_after(&[parent, copy]);
+        let [merged] = fork.snapshots([merged]);
+        let levels = fork.get(merged, Key::POWER_LEVELS).unwrap();
+        assert_eq!(fork.id(levels), promotion, "{algorithm:?}");
+    }
 }
 
 /// The order of time is extended between merges, here with ties and with events far back in it.

@@ -10,8 +10,8 @@ mod vectors;
 use clap::ValueEnum;
 use rayon::prelude::*;
 use roomstate_event::{Pdu, RoomVersion, Template};
-use roomstate_resolve::power_order;
-use roomstate_testkit::compare::{self, assert_agrees, room_of};
+use roomstate_resolve::{Algorithm, power_order};
+use roomstate_testkit::compare::{self, assert_agrees, room_of, room_with};
 use roomstate_testkit::generate::{Recipe, Shape, generate};
 use roomstate_testkit::reference::{Reference, Variant};
 use roomstate_testkit::script::{ALICE, BOB, MEMBER, POWER_LEVELS, Script};
@@ -57,7 +57,7 @@ fn asking_whether_a_merge_is_large_recalls_no_old_state() {
 }
 
 #[test]
-fn heads_on_old_parents_are_not_kept_in_memory_and_merge_alike_beside_the_room() {
+fn heads_on_old_parents_are_not_kept_in_memory_and_merge_alike() {
     let mut script = Script::new(RoomVersion::V11);
     let joins = Vec::from_iter((0..40_000).map(|user| script.join(&format!("@{user}:b.test"))));
     let mut heads = vec![script.head];
@@ -73,10 +73,8 @@ fn heads_on_old_parents_are_not_kept_in_memory_and_merge_alike_beside_the_room()
     let events = Vec::from_iter(heads.iter().map(|id| history.find(id).unwrap()));
     assert!(events.iter().filter(|&&head| history.is_live(history.after(head))).count() < 30);
 
-    let mut plain = room_of(&script.fixture.pdus);
+    let mut plain = room_with(Algorithm::Generic, &script.fixture.pdus);
     let room = &mut script.fixture.room;
-    let resolution = room.detach_merge(&heads).unwrap().resolve();
-    room.adopt_merge(resolution);
     let (merged, expected) =
         (room.state_after(&heads).unwrap(), plain.state_after(&heads).unwrap());
     assert_eq!(room.state_hash(merged), plain.state_hash(expected));
@@ -136,9 +134,9 @@ fn put_to_the_test(seed: u64, events: &[Pdu]) {
     arrival::assert_order_is_irrelevant(seed, events, &mut room);
 }
 
-/// A merge on a copy of the history gives what the reference gives, and so do old forward extremities.
+/// Old forward extremities resolve as by the reference, and the result is remembered.
 #[test]
-fn detached_merges_and_past_forward_extremities() {
+fn past_forward_extremities() {
     seeds(100).for_each(|seed| {
         let events = hostile::room_of(seed).pdus;
         let reference = Reference::of(&events, Variant::Right);
@@ -147,10 +145,8 @@ fn detached_merges_and_past_forward_extremities() {
             growing.insert(event).unwrap();
             let heads = room.heads_among_first(growing.len());
             assert_eq!(heads, growing.heads(), "seed {seed}");
-            let resolution = room.detach_merge(&heads).unwrap().resolve();
-            room.adopt_merge(resolution);
-            assert!(!room.is_merge_above(&heads, 0).unwrap());
             let state = room.state_after(&heads).unwrap();
+            assert!(!room.is_merge_above(&heads, 0).unwrap());
             assert_eq!(compare::spelled_out(&mut room, state), reference.state_after(&heads));
         }
     });

@@ -39,7 +39,7 @@ const EVENTS_FOR_EACH_FAR_CHANGE: usize = 32;
 const SAMPLE: usize = 32;
 /// One step of making tries covers so many changes, which takes a few milliseconds.
 const CHANGES_FOR_A_STEP: usize = 256;
-/// How many states' tries may be half made: one for each lane of merges, and one for a backlog.
+/// How many states' tries may be half made.
 const MOST_UNFINISHED: usize = 3;
 
 #[derive(Debug, Default)]
@@ -162,14 +162,9 @@ impl Commitments {
         false
     }
 
-    /// The states that have been [approached](Self::approach), and whose tries are not made yet.
-    pub fn unfinished(&self) -> impl Iterator<Item = StateId> {
-        self.unfinished.iter().map(|it| it.wanted)
-    }
-
-    /// Whether `state` is one of those.
+    /// Whether `state` has been [approached](Self::approach), and its tries are not made yet.
     pub fn is_begun(&self, state: StateId) -> bool {
-        self.unfinished().any(|it| it == state)
+        self.unfinished.iter().any(|it| it.wanted == state)
     }
 
     /// In how many leaves the tries of `state` differ from those that a new event would make them
@@ -660,15 +655,14 @@ mod tests {
             let newest = room.state_before(&ours.id()).unwrap();
             room.dag.commitments.release(|state, _| state != newest);
             while steps < most_steps && !room.prepare_for_child(&[theirs.id()]) {
-                assert!(room.is_preparing_for(&[theirs.id()]).unwrap());
+                assert!(!room.dag.commitments.unfinished.is_empty());
                 // Events on the start's branch change the forest, but not the wanted state.
                 ours = join(room, &format!("later{steps}"), &[&ours]);
                 steps += 1;
             }
             assert!(steps >= most_steps.min(4), "it took only {steps} steps");
-            let fork = theirs.id();
             theirs = join(room, "theirs", &[&theirs]);
-            assert!(!room.is_preparing_for(&[fork]).unwrap());
+            assert!(room.dag.commitments.unfinished.is_empty());
             room.dag.seals[room.position(&theirs.id()).unwrap().event().index()]
         });
         assert_eq!(seals, [seals[0]; 3]);

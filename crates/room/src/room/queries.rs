@@ -1,9 +1,7 @@
 //! What a room can be asked.
 
-use roomstate_event::{EventId, MAX_PREV_EVENTS, Pdu, RoomId, RoomVersion, ServerName};
-use roomstate_resolve::{
-    Detached, DetachedState, Event, History, Resolution, Snapshot, StateId, Verdict, World,
-};
+use roomstate_event::{EventId, Pdu, RoomId, RoomVersion, ServerName};
+use roomstate_resolve::{DetachedState, Event, History, Snapshot, StateId, Verdict, World};
 use roomstate_rules::{Key, Membership, check};
 use roomstate_trie::Hash;
 
@@ -284,20 +282,6 @@ impl<L: Log> Room<L> {
         let events = self.all_resolved(ids)?;
         self.recall_states_after(&events);
         Ok(self.dag.history.merge_work(&events, limit) > limit)
-    }
-
-    /// Lets another thread resolve the states after these events, while the room goes on.
-    pub fn detach_merge(&mut self, ids: &[EventId]) -> Result<Detached, RoomError> {
-        let events = self.all_resolved(ids)?;
-        // An ancient merge is like no other, and would keep those of a heal away for seconds.
-        let lends_kept = events.len() <= MAX_PREV_EVENTS && !self.is_costly(ids)?;
-        Ok(self.dag.history.detach(&events, lends_kept))
-    }
-
-    /// Takes in the result, so that [`Self::state_after`] finds it. The room must not have been
-    /// restored since the merge was detached.
-    pub fn adopt_merge(&mut self, resolution: Resolution) {
-        self.dag.history.adopt(resolution);
     }
 
     /// A state's hash.

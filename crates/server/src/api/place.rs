@@ -199,7 +199,7 @@ impl Located {
             self.room.recall(&self.at).await?;
         }
         if self.awaits_merge {
-            server.proving.merge_beside(&self.room, self.at.events().into()).await?;
+            server.proving.merge_in_turn(&self.room, self.at.events().into()).await?;
             self.note_shown().await?;
         }
         Ok(())

@@ -41,16 +41,6 @@ impl<L: Log> Room<L> {
         commitments.approach(history, seals, next) && next == state
     }
 
-    /// Whether [`prepare_for_child`](Self::prepare_for_child) has begun for these events, or for
-    /// others that give the same state, and has not ended.
-    pub fn is_preparing_for(&mut self, parents: &[EventId]) -> Result<bool, RoomError> {
-        if self.dag.commitments.unfinished().next().is_none() || !self.has_resolved(parents)? {
-            return Ok(false);
-        }
-        let state = self.state_after(parents)?;
-        Ok(self.dag.commitments.is_begun(state))
-    }
-
     /// The commitment to the state before the event that was just added.
     pub(in crate::room) fn roots_before_new(&mut self, event: Event) -> Roots {
         let (parents, state) = (self.dag.history.edges(event).prev, self.dag.history.before(event));
