@@ -17,7 +17,6 @@ mod chains;
 mod columns;
 mod conflict;
 mod delta;
-mod indexing;
 mod keyframes;
 mod order;
 mod replay;

@@ -7,10 +7,10 @@ use hashbrown::HashTable;
 use roomstate_rules::{AuthFields, Key, check, sender_power};
 use smallvec::SmallVec;
 
-use super::bits::Bits;
-use super::columns::{Citations, Code, Columns, Context, Dependency, Levels, Timed};
-use super::event;
+use super::{Citations, Code, Columns, Context, Dependency, Levels, Timed};
 use crate::history::History;
+use crate::history::dense::bits::Bits;
+use crate::history::dense::event;
 use crate::history::prefetch::touch;
 use crate::{Event, SETTINGS};
 

@@ -1,5 +1,7 @@
 //! What a dense merge reads of each event, in 18 bytes.
 
+mod indexing;
+
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
 
@@ -7,9 +9,9 @@ use hashbrown::HashMap;
 use roomstate_rules::{AuthFields, Power};
 use smallvec::SmallVec;
 
+use self::indexing::Indexer;
 use super::bits::Bits;
 use super::event;
-use super::indexing::Indexer;
 use crate::World;
 use crate::history::History;
 
@@ -37,7 +39,7 @@ pub struct Columns {
     pub models: [Option<AuthFields>; 8],
     /// Whether an event that a homeserver has vouched for breaks what the passes rely on.
     pub is_irregular: bool,
-    pub indexer: Indexer,
+    indexer: Indexer,
 }
 
 /// An event's `auth_events`.
