@@ -22,6 +22,7 @@ const MAY_BE_ZERO: &[&str] = &[
     "threads",
     "witnesses.threshold",
     "limits.connections_per_address",
+    "limits.rooms_kept_loaded",
     "limits.requests_per_address",
     "limits.rooms",
     "limits.gossip_rooms",
@@ -80,6 +81,8 @@ pub struct Settings {
     pub federation: FederationSettings,
     /// Whose word this server takes when it joins a room.
     pub witnesses: WitnessSettings,
+    /// The listener for Matrix clients.
+    pub client: ClientApiSettings,
     /// Bounds on queues, memory and disk.
     pub limits: Limits,
     /// What is logged, and how.
@@ -139,6 +142,37 @@ pub struct WitnessSettings {
     pub threshold: usize,
 }
 
+/// The `[client]` table.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ClientApiSettings {
+    /// The address of Matrix's client API, in plain HTTP.
+    // With it, people use this server from Matrix clients. It is off because it serves people whom
+    // the operator need not trust, and they can have the server join rooms. Turn it on behind a proxy
+    // that adds TLS. See journal/client-api.md.
+    pub listen: Option<SocketAddr>,
+    /// Whoever knows this may make accounts. Without it nobody may.
+    pub registration_token: Option<String>,
+    /// Open connections. Each client that waits for news holds one.
+    pub connections: usize,
+    /// The events that one user may send each second. Ten times as many may come at once.
+    pub sends_per_second: u32,
+    /// The logins and registrations from one address each second. Ten times as many may come at once.
+    pub logins_per_second: u32,
+}
+
+impl Default for ClientApiSettings {
+    fn default() -> Self {
+        Self {
+            listen: None,
+            registration_token: None,
+            connections: 4096,
+            sends_per_second: 20,
+            logins_per_second: 5,
+        }
+    }
+}
+
 /// The `[limits]` table.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -157,6 +191,10 @@ pub struct Limits {
     pub proxies: Vec<String>,
     /// Rooms that the server holds.
     pub rooms: usize,
+    /// A server with no more rooms than this keeps them all in memory. Any other unloads the idle ones.
+    pub rooms_kept_loaded: usize,
+    /// A room is idle when it has not been used for this long, and has nothing left to do.
+    pub idle_room_ms: u64,
     /// Rooms that get a gossip mesh, with connections of its own. The others only compare and pull.
     pub gossip_rooms: usize,
     /// The members that this server feeds in each room. It refers others to other residents.
@@ -265,6 +303,10 @@ impl Settings {
         }
         ensure!(self.api_token.as_deref() != Some(""), "api_token is empty");
         ensure!(
+            self.client.registration_token.as_deref() != Some(""),
+            "client.registration_token is empty"
+        );
+        ensure!(
             self.api_token.as_deref().is_none_or(fits_in_a_header),
             "api_token cannot be sent in a header: use printable ASCII, without a space at either end"
         );
@@ -359,7 +401,7 @@ impl WitnessSettings {
 fn range_of(name: &str) -> RangeInclusive<u64> {
     let most = match name {
         "threads" => 1024,
-        "limits.connections" => 1 << 24,
+        "limits.connections" | "client.connections" => 1 << 24,
         _ if name.ends_with("_mib") => (usize::MAX as u64 >> 22).min(1 << 24),
         _ => u32::MAX.into(),
     };
@@ -412,6 +454,7 @@ impl Default for Settings {
             threads: 0,
             federation: FederationSettings::default(),
             witnesses: WitnessSettings::default(),
+            client: ClientApiSettings::default(),
             limits: Limits::default(),
             log: LogSettings::default(),
         }
@@ -452,6 +495,8 @@ impl Default for Limits {
             requests_per_address: 256,
             proxies: Vec::new(),
             rooms: 10_000,
+            rooms_kept_loaded: 64,
+            idle_room_ms: 10_000,
             gossip_rooms: 128,
             members: 100,
             timeline_events: 50_000,

@@ -4,21 +4,26 @@ use std::sync::Arc;
 
 use anyhow::{Context as _, Result};
 use axum::Router;
-use futures::{StreamExt, stream};
-use roomstate_federation::{Identity, Listener, Proxies};
+use axum::extract::State;
+use axum::http::Uri;
+use axum::response::Response;
+use axum::routing::get;
+use futures::future::OptionFuture;
+use roomstate_client::{ClientApi, QUERY_PATHS, allow_browsers};
+use roomstate_federation::{Identity, Listener, MatrixError, Proxies, Signed};
+use roomstate_node::Settings;
 use roomstate_node::intake::keep_evicting;
 use roomstate_node::join::resident::Resident;
 use roomstate_node::key_exchange::{complete_documents, prepare_for_join, seek_lost_keys};
 use roomstate_node::rooms::{
-    keep_removing_damaged_copies, keep_resuming, keep_scrubbing, keep_warming_up,
+    keep_loading, keep_removing_damaged_copies, keep_resuming, keep_scrubbing, keep_warming_up,
 };
-use roomstate_node::{Priority, RoomHandle, Settings};
 use roomstate_protocol::budget::NAMES_PER_ADDRESS;
+use roomstate_users::Users;
 
+use crate::api::user_host::UserHost;
 use crate::sync_host::SyncHost;
 use crate::{AppState, Server, api, http};
-
-const ROOMS_LOADED_AT_ONCE: usize = 4;
 
 /// What answers requests.
 #[derive(Clone)]
@@ -27,6 +32,8 @@ pub struct Routers {
     pub federation: Router,
     /// The local API.
     pub local: Router,
+    /// Matrix's client API.
+    pub client: Router,
 }
 
 /// The routes that other servers reach, over TLS.
@@ -52,8 +59,17 @@ pub fn federation_routes(server: &Server) -> Router<AppState> {
         .merge(server.sync.routes())
         .merge(server.disputes.routes())
         .merge(resident.into_routes())
+        .merge(QUERY_PATHS.into_iter().fold(Router::new(), |it, path| it.route(path, get(query))))
         .layer(axum::middleware::from_fn_with_state(server.rooms.clone(), prepare_for_join))
         .layer(axum::middleware::from_fn(roomstate_federation::track_caller))
+}
+
+async fn query(
+    State(server): State<Arc<Server>>,
+    uri: Uri,
+    _: Signed,
+) -> Result<Response, MatrixError> {
+    server.client_api.get().ok_or_else(MatrixError::unrecognized)?.answer_query(&uri)
 }
 
 /// Serves until [`stop`](Server::stop) is requested, with `federation` as the routes for other
@@ -64,9 +80,9 @@ pub async fn serve(
     listening: impl FnOnce(),
 ) -> Result<()> {
     let settings = server.settings();
-    let bind = |address, tls, proxies| {
+    let bind = |address, tls, proxies, connections| {
         let limits = roomstate_federation::Limits {
-            connections: settings.limits.connections,
+            connections,
             connections_per_address: settings.limits.connections_per_address,
             requests_per_address: settings.limits.requests_per_address,
             cpu_percent_per_address: settings
@@ -79,13 +95,22 @@ pub async fn serve(
         Listener::bind(address, tls, limits).with_context(|| format!("cannot listen on {address}"))
     };
     let proxies = Proxies::parse(&settings.limits.proxies)?;
-    let mut outside = bind(settings.listen, Some(tls_identity(settings)?), proxies)?;
+    let mut outside =
+        bind(settings.listen, Some(tls_identity(settings)?), proxies, settings.limits.connections)?;
     if settings.federation.quic
         && let Err(error) = outside.add_quic()
     {
         tracing::warn!(%error, "cannot listen for QUIC; joins will come over TCP");
     }
-    let local = bind(settings.api_listen, None, Proxies::everybody())?;
+    let local = bind(settings.api_listen, None, Proxies::everybody(), settings.limits.connections)?;
+    // Plain HTTP comes through a proxy, which is usually on this machine.
+    let proxies = [&settings.limits.proxies[..], &["127.0.0.0/8".into(), "::1".into()]].concat();
+    let (proxies, connections) = (Proxies::parse(&proxies)?, settings.client.connections);
+    let for_clients =
+        settings.client.listen.map(|it| bind(it, None, proxies, connections)).transpose()?;
+    if let Some(listener) = &for_clients {
+        tracing::info!(address = %listener.local_addr()?, "serving Matrix clients");
+    }
     let (listen, api_listen) = (outside.local_addr()?, local.local_addr()?);
     tracing::info!(name = settings.name.as_str(), %listen, %api_listen, "listening");
     if settings.place_for_age_notes().is_none() && settings.replica_names().is_empty() {
@@ -97,6 +122,9 @@ pub async fn serve(
     tokio::join!(
         outside.serve(routers.federation, server.stop().requested()),
         local.serve(routers.local, server.stop().requested()),
+        OptionFuture::from(
+            for_clients.map(|it| it.serve(routers.client, server.stop().requested()))
+        ),
     );
     server.records().flush().await;
     match server.stop().failure() {
@@ -108,19 +136,35 @@ pub async fn serve(
 
 /// Sets the server to work without any socket. [`serve`] does this by itself.
 pub fn start(server: &Arc<Server>, federation: Router<AppState>) -> Result<Routers> {
+    let clients = open_for_users(server)?;
     server.members.start();
     server.joins.resume(Arc::new(server.matrix.clone()))?;
     start_tasks(server);
     let _ = server.listening.set(());
     Ok(Routers {
         federation: http::finish(federation, server),
+        client: http::finish(clients.routes(), server)
+            .layer(axum::middleware::from_fn(allow_browsers)),
         local: http::finish(api::routes(server), server),
     })
 }
 
+fn open_for_users(server: &Arc<Server>) -> Result<ClientApi> {
+    let host = Arc::new(UserHost(Arc::downgrade(server)));
+    let users = server.users.get_or_init(|| Users::new(server.rooms.clone(), host.clone()));
+    let clients = ClientApi::load(roomstate_client::Parts {
+        context: server.rooms.context().clone(),
+        replicas: server.replicas().clone(),
+        client: server.client().clone(),
+        users: users.clone(),
+        host,
+    })?;
+    Ok(server.client_api.get_or_init(|| clients).clone())
+}
+
 fn start_tasks(server: &Arc<Server>) {
     let (rooms, intake, keys) = (&server.rooms, server.intake(), server.keys());
-    server.spawn(load_all(server.rooms()));
+    server.spawn(keep_loading(rooms.clone()));
 
     server.spawn(intake.clone().keep_releasing());
     server.spawn(intake.clone().keep_erasing_parked());
@@ -155,12 +199,6 @@ fn start_tasks(server: &Arc<Server>) {
     rooms.for_each_room(move |room| keep_scrubbing(room, records.clone()));
     let context = rooms.context().clone();
     rooms.for_each_room(move |room| keep_removing_damaged_copies(room, context.clone()));
-}
-
-/// Reads rooms from disk, which any job does. A thousand rooms must not be a thousand threads.
-async fn load_all(rooms: Vec<RoomHandle>) {
-    let load = async |room: RoomHandle| drop(room.run_admitted(Priority::Bulk, |_| Ok(())).await);
-    stream::iter(rooms).for_each_concurrent(ROOMS_LOADED_AT_ONCE, load).await;
 }
 
 fn tls_identity(settings: &Settings) -> Result<Identity> {

@@ -113,6 +113,8 @@ fn requests(subject: &Subject, key: &SigningKey) -> Vec<(String, Method, Audienc
     let missing = json!({"earliest_events": [], "latest_events": [last], "limit": 9});
     let matrix = [
         (V1, "version", get(""), Others),
+        (V1, "query/directory", get("?room_alias=%23room:example.org"), Others),
+        (V1, "query/profile", get("?user_id=@user:example.org"), Others),
         (V1, "make_join/{room_id}/{user_id}", get("?ver=12"), Room),
         (V1, "make_knock/{room_id}/{user_id}", get("?ver=12"), Others),
         (V1, "make_leave/{room_id}/{user_id}", get(""), Others),
@@ -124,6 +126,12 @@ fn requests(subject: &Subject, key: &SigningKey) -> Vec<(String, Method, Audienc
         (V1, "event_auth/{room_id}/{event_id}", get(""), Room),
         (V1, "state_ids/{room_id}", get(&at_last), Room),
         (V1, "state/{room_id}", get(&at_last), Room),
+        (V1, "timestamp_to_event/{room_id}", get("?dir=f&ts=0"), Room),
+        (V1, "hierarchy/{room_id}", get(""), Others),
+        (V1, "publicRooms", get(""), Others),
+        (V1, "user/devices/{user_id}", get(""), Others),
+        (V1, "user/keys/query", Post(json!({"device_keys": {}})), Others),
+        (V1, "user/keys/claim", Post(json!({"one_time_keys": {}})), Others),
         (V2, "send_join/{room_id}/{event_id}", Put(event.clone()), Others),
         (V2, "send_leave/{room_id}/{event_id}", Put(event.clone()), Others),
         (
@@ -142,6 +150,7 @@ fn requests(subject: &Subject, key: &SigningKey) -> Vec<(String, Method, Audienc
         ("/_roomstate/v1", "records/pinned", Post(json!(null)), Others),
         ("/_roomstate/v1", "records/changed", Post(json!({})), Others),
         ("/_roomstate/v1", "rooms", get(""), Others),
+        ("/_roomstate/v1", "idle_rooms", Post(json!({"list": "A".repeat(22)})), Others),
         ("/_roomstate/v1", "copies", get(""), Others),
         ("/_roomstate/v1", "copies", PostBytes(event.to_string().into()), Others),
     ];

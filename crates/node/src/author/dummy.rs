@@ -12,6 +12,7 @@ use roomstate_protocol::Timers;
 use tokio::time::{sleep, timeout};
 
 use super::{Author, sign_and_admit, uncertified};
+use crate::rooms::idle;
 use crate::{JobError, LiveRoom, Priority, RoomHandle};
 
 impl Author {
@@ -19,7 +20,7 @@ impl Author {
     /// merge for themselves for a while.
     pub async fn keep_merging_far_branches(self, room: RoomHandle) {
         let mut summary = room.watch();
-        while summary.wait_for(|it| it.wants_dummy_event).await.is_ok() {
+        while idle(summary.wait_for(|it| it.wants_dummy_event)).await.is_ok() {
             let Err(error) = self.merge_far_branches(&room).await else { continue };
             tracing::info!(room = %room.room_id(), %error, "cannot merge far branches");
             note_sender(&room, false).await;
@@ -64,7 +65,7 @@ impl Author {
     /// stand back.
     pub async fn keep_merging_crowds(self, room: RoomHandle) {
         let mut summary = room.watch();
-        while summary.wait_for(|it| it.has_crowded_feed).await.is_ok() {
+        while idle(summary.wait_for(|it| it.has_crowded_feed)).await.is_ok() {
             let longest = rand::rng().random_range(Timers::DEFAULT.parents.crowded_feed);
             let _ = timeout(longest, until_quiet(&room)).await;
             if let Err(error) = self.merge_crowd(&room).await {

@@ -18,7 +18,7 @@ use super::redactions::{Judged, MAX_ASKED, ask};
 use super::room::RoomSync;
 use super::whole_copies::KNOWN_RESIDENTS;
 use super::{Syncing, TIMERS};
-use crate::rooms::reach_now;
+use crate::rooms::{idle, reach_now};
 use crate::{JobError, LiveRoom, Priority};
 
 const ASKED_AT_ONCE: usize = 8;
@@ -38,7 +38,7 @@ pub(super) async fn keep_asking(syncing: Syncing, sync: Arc<RoomSync>) {
     let (mut summary, mut backoff) =
         (sync.room.watch(), Backoff::new(&TIMERS.sync.replica_redactions));
     let mut is_open = true;
-    while is_open || summary.changed().await.is_ok() {
+    while is_open || idle(summary.changed()).await.is_ok() {
         let pause = backoff.fail(&mut rand::rng());
         sleep(pause).await;
         if !summary.borrow_and_update().standing.is_serving() {
