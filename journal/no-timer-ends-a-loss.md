@@ -54,6 +54,13 @@ because a folder that was put back with its notes learns of its loss only from a
 The exception that gave content in a room without other servers was to go altogether. But an operator who imports a private room into an old folder must be able to read what the file had.
 So it stays for exactly that: a room that is still as it was imported, and for which neither its state nor the notes name another server.
 
+Two copies of the list were at first brought together only in memory. A folder that had caught up by its notes then kept its old list, and so did its next backup. Reading them now makes them alike.
+
+## What was run
+
+Six of the seven scenarios hold, and the seventh is the second case below. The four scenarios with replicas or a new machine were not run against each change alone.
+On a busy machine, 16 seeds of `simulate --comebacks`, 24 of `simulate` and seed 4102 of the promise check kept every promise. No operator was needed in the first and the last.
+
 ## What stays
 
 - An event with `copies: 0` that only unknown servers hold, or that all its holders hide. After a restore without notes, that includes a banned server which is the only known resident.
