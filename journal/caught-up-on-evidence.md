@@ -60,5 +60,7 @@ At `3609784e`, in one run each, a refuser that joined at once was asked, and one
 
 Without witnesses, each lying contact can take a join on parents that only it has, and then stall its history. Nothing tells it from an honest contact before the join is signed.
 So "two join events at most" and "any number of liars" cannot both hold, and [the first had been chosen](bugs/one-join-left-three-events.md).
-Now a further join is signed while each one so far has been welcomed by its proposer alone, refused by all others, and has a history that is false or overdue. Contacts that are merely silent still cost no third.
-The price is one signed join for each such liar, which it could bring into the room later. Three honest contacts that are cut off from each other, two of them with slow histories, would cost a third as well.
+
+`0af7feb9` tried the second. It signed a further join while each one so far had been welcomed by its proposer alone, and had a history that was false or overdue. The old test with three liars then passed, with four signed joins.
+An independent reader showed why that is worse: the number has no cap, one liar's referrals suffice, and so do honest contacts that are cut off from each other and have slow histories. A failed join costs time, and a third event breaks a promise.
+So the old test asked for something that cannot be had, and the change was undone.

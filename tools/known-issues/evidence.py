@@ -2,8 +2,24 @@
 
 import time
 
-from lib.federation import API, Network, Server, escape, in_room, require_alike, start_all
-from lib.scenarios import CONTROL, eventually, must_hold, require, run, set_up, throughout
+from lib.federation import (
+    API,
+    Network,
+    Server,
+    escape,
+    in_room,
+    require_alike,
+    start_all,
+)
+from lib.scenarios import (
+    CONTROL,
+    eventually,
+    must_hold,
+    require,
+    run,
+    set_up,
+    throughout,
+)
 from lib.synapse import Synapse
 
 

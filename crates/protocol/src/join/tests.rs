@@ -317,13 +317,9 @@ fn whatever_hostile_contacts_do_one_honest_one_gives_a_join_of_two_events_within
 }
 
 #[test]
-fn without_witnesses_no_number_of_liars_holds_up_the_history_for_3_seconds() {
-    let mut world = World::default().contact("honest", honest(150));
-    for number in 0..3 {
-        let script = Script { lies: true, ..offering(50 + number, AUTH, honest(5)) };
-        world = world.contact(&format!("hostile{number}"), script);
-    }
-    let run = world.run();
+fn without_witnesses_liars_that_cost_no_third_event_hold_up_no_history_for_3_seconds() {
+    let hostile = Script { lies: true, ..offering(50, AUTH, honest(5)) };
+    let run = World::default().contact("honest", honest(150)).contact("hostile", hostile).run();
     assert!(run.sender() == "honest" && run.ms < 3000, "{}", run.ms);
 
     let mut world = World::default().contact("honest", honest(150));
@@ -335,17 +331,14 @@ fn without_witnesses_no_number_of_liars_holds_up_the_history_for_3_seconds() {
 }
 
 #[test]
-fn one_request_signs_a_third_join_only_for_contacts_that_withhold_their_histories() {
-    let joins = |takes_the_first: bool| {
-        let mut world = World::default().contact("remote", honest(150));
-        for number in 0..3 {
-            let mut script = Script { lies: true, ..offering(50 + number, AUTH, honest(5)) };
-            script.holds.extend(takes_the_first.then_some(50));
-            world = world.contact(&format!("near{number}"), script);
-        }
-        world.run().joins.len()
-    };
-    assert_eq!([false, true].map(joins), [4, 2]);
+fn one_request_signs_two_joins_at_most() {
+    let mut world = World::default().contact("remote", honest(150));
+    for number in 0..3 {
+        let script = Script { lies: true, ..offering(50 + number, AUTH, honest(5)) };
+        world = world.contact(&format!("near{number}"), script);
+    }
+    let run = world.run();
+    assert_eq!((run.joins.len(), run.outcome.unwrap_err().maybe_saved.len()), (2, 2));
 }
 
 #[test]

@@ -3,9 +3,6 @@
 //! Each template that is signed makes a join event, and a join may leave two. The first is signed
 //! unchecked, for speed. So the second must work: the witnesses have to vouch for its parents
 //! before it is signed, and its other fields have to be those of a witness's own template.
-//!
-//! Without witnesses nothing can be checked beforehand, so both events may go to liars. A join whose
-//! history its only taker withholds is therefore followed by another.
 
 use roomstate_event::ServerName;
 
@@ -99,22 +96,7 @@ impl Newcomer {
 
     /// Whether another join event could be signed now or later.
     pub(crate) fn may_sign_another(&self) -> bool {
-        self.attempts.len() < MAX_JOIN_EVENTS || self.are_all_dead() || self.are_all_withheld()
-    }
-
-    /// Whether each join has been taken by its proposer alone, whose history is false or has not come.
-    /// A contact that is silent has not welcomed the join, so it never costs a further event.
-    fn are_all_withheld(&self) -> bool {
-        self.attempts.iter().all(|attempt| {
-            let Some(proposer) = &attempt.proposer else { return false };
-            attempt.senders.iter().all(|(name, sender)| match name == proposer {
-                true => {
-                    sender.is_checking_history()
-                        || matches!(sender.request.failure, Some(Failure::Invalid(_)))
-                }
-                false => attempt.is_turned_down_by(name) && !sender.may_have_saved,
-            })
-        })
+        self.attempts.len() < MAX_JOIN_EVENTS || self.are_all_dead()
     }
 
     /// Whether another join event may be signed now. Two events of an earlier request that no
@@ -283,7 +265,7 @@ impl Newcomer {
         };
         let timers = &self.config.timers;
         let has_waited = |attempt: &Attempt, wait| self.clock.has_reached(attempt.began + wait);
-        if !self.has_an_event_to_spare() && !self.are_all_withheld() {
+        if !self.has_an_event_to_spare() {
             return false;
         }
         let is_awaited = self.attempts.iter().any(Attempt::is_awaited);
