@@ -50,13 +50,14 @@ The excuse for a join that no resident has is gone. It was added for one seed, a
 
 We considered passing any server that says `caught_up: false` and names a key. That would also pass one whose cure does not work. So the operator runs the named command, 30 seconds
 after the faults, and the room must converge in the same two minutes as before. The judge allows that only in the room without notaries, for the key of a server that has vanished, and after an honest answer.
-Seed 7101 at `3609784e` was the first run with all faults to pass.
+Seed 7101 at `3609784e` was the first run with all faults to pass. Seed 7103 at `49593ad7`, and 7104 and 7105 at `48ff4bdc`, passed too, and there were no other such runs.
+The last also held each `caught_up: true` to its evidence. No run has needed the other repair, the acceptance of a loss that only vanished servers could make good.
 
 ## Large merges in the simulation
 
 `simulate --merges` has an attacker's merges of the whole room, restarts, and members that must see each acknowledged join within 30 seconds.
 **Its first version passed all 15 seeds on the old rules** (`edadbe75`). Its residents had no replicas, and its newcomers joined before their witnesses had, and so became residents and not members.
-With both put right, at once, it fails 10 of 12 seeds on those rules (`6466dc35`). Once nothing was held back any more (`49593ad7`), the same 12 passed.
+With both put right, at once, it fails 10 of 12 seeds on those rules (`6466dc35`). Once nothing was held back any more (`49593ad7`), the same 12 passed, and 60 fresh ones.
 
 A merge's cost is charged from outside: a task reads how many conflicts the room has met, and the machine then skips its turns. A hook in the resolver would let the server's own budgets
 see the cost too, but would put a global into a pure crate. We did not build that.
