@@ -36,13 +36,13 @@ lane() {
     has_room_for_lanes || wait_for_lanes
 }
 
-# Lets every lane end, so that one run shows all failures. Exits if any has failed.
+# Lets the named lanes end, or else all, so that one run shows all their failures. Exits if any has failed.
 wait_for_lanes() {
     local name failed=()
-    for name in "${!running_lanes[@]}"; do
-        wait "${running_lanes[$name]}" || failed+=("$name")
+    for name in ${*:-${!running_lanes[*]}}; do
+        [ -z "${running_lanes[$name]-}" ] || wait "${running_lanes[$name]}" || failed+=("$name")
+        unset "running_lanes[$name]"
     done
-    running_lanes=()
     for name in "${failed[@]}"; do
         echo "==== $name FAILED. The end of target/ci/$name.log:"
         tail -n 40 "target/ci/$name.log"
