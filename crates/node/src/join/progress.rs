@@ -56,6 +56,11 @@ impl Join {
         self.progress.borrow().clone()?.ok()
     }
 
+    /// Unlike [`saved`](Self::saved), this copies nothing.
+    pub(super) fn has_passed_stage_1(&self) -> bool {
+        matches!(*self.progress.borrow(), Some(Ok(_)))
+    }
+
     /// Where the join stands, once stage 1 has passed.
     pub fn status(&self) -> Option<JoinStatus> {
         self.saved().map(|saved| saved.status)
