@@ -36,9 +36,18 @@ A client applies `state` and then each state event of the timeline. If the last 
 A user's devices are in the account's own row. Replicas remember only 4,096 deletions, so with a row for each token an old copy could undo a logout.
 Filters are not stored at all: the ID is the filter.
 
+## What it costs
+
+[The timings](../docs/results/performance.md#the-client-api) are of the whole design. Its parts, such as the one span that all who wait in a room share, were not timed apart.
+
+The release binary has 69.0 MB at `428fb645`. It had 61.1 MB at `3609784e`, and other changes between the two account for some of that. I guessed that ruma's types and the handlers
+were to blame, and built `users`, `client` and `ruma-client-api` with `opt-level = "s"`. That gave 68.6 MB, and a p99 of 89 to 131 ms for the long polls. It was not worth a setting.
+Where the rest lies is not known.
+
 ## What was wrong at first
 
 - **One of three new invites went missing.** The list of invites asks each sender whether its invite still stands, and a sender disowns one until
   it has saved it itself. The stream asked at the very moment of arrival. It now goes by our own view alone.
 - **Ruma panics on a login without `type`.** The test that walks all routes found it. We check that field first.
 - Ruma refuses matrix-nio's first request to register, and its joins, which have no body.
+- **Right after a restart, a name could be registered that was in use.** The list of names came from the marks, and a room that is catching up gets none. Such rooms' logs are now searched.
