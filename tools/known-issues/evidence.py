@@ -111,7 +111,10 @@ def stuck_residents_pass_no_old_state_on() -> None:
         if reply.status == 200 and reply.json["event"]["content"]["membership"] != "ban":
             require(reply.json["member"]["stale"] and not reply.json["caught_up"], f"M lacks the ban, and answers {reply.json['member']}")
 
-    eventually(30, lambda: require(all(is_stuck(it) != CONTROL for it in residents), "the residents do not say that they are stuck"))
+    def has_settled(server: Server) -> bool:
+        return server.membership(room, spammer_id) == "ban" if CONTROL else is_stuck(server)
+
+    eventually(30, lambda: require(all(map(has_settled, residents)), "the residents neither have the ban nor say that they are stuck"))
     has_joined = newcomer.join(room, [feeder], patience=20).reached("verified")
     require(has_joined == CONTROL, f"whether N gets in through F is {has_joined}")
     synapse.say(moderator, room)
