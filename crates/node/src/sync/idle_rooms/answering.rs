@@ -150,6 +150,7 @@ fn noted_answer<'a>(
 /// A server that may not read a room learns only what its refusal would tell it: that the room is held.
 fn look_through(syncing: &Syncing, asker: &ServerName, list: &List) -> Findings {
     let (mut findings, knows_all_rooms) = (Findings::default(), *syncing.replicas_heard.borrow());
+    let mut due = 0;
     for (room_id, expected) in list.rooms() {
         let room = syncing.rooms.get_unheld(room_id).filter(|it| !it.is_removed());
         match (room, *expected) {
@@ -167,7 +168,11 @@ fn look_through(syncing: &Syncing, asker: &ServerName, list: &List) -> Findings 
                 },
                 None => {
                     findings.note(room_id, Difference::Busy);
-                    findings.loaded.extend(room.summary().loaded.then_some((room, expected)));
+                    // Thousands of rooms may wait for their turn to be loaded, and only a few may skip it.
+                    due += usize::from(!room.is_open());
+                    if room.is_open() || due <= ROOMS_AT_ONCE {
+                        findings.loaded.push((room, expected));
+                    }
                 }
             },
         }
@@ -185,10 +190,7 @@ async fn ask_loaded_rooms(syncing: &Syncing, asker: &Sender, findings: &mut Find
             Ok((Tag::of(&heads), heads.caught_up))
         };
         async move {
-            let found = match room.summary().loaded {
-                true => room.run_as(asker, Priority::Live, describe).await,
-                false => Err(JobError::unavailable("the room has just been unloaded")),
-            };
+            let found = room.run_as(asker, Priority::Live, describe).await;
             (room, expected, found)
         }
     };
