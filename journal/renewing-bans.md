@@ -32,5 +32,18 @@ union of their lists, and checks each entry against its proof.
 - One event for each ban, under the remover's name. On a busy machine, in a development build and one run each, a resident took 0.7 s for 1,000 bans and 20 s for 20,000.
   A member, which sends them one by one, took 43 s for 1,000. A message of its user took 31 ms meanwhile.
 - If the removal itself undoes the bans, they are lifted until their renewal, and a state reset may be reported.
-- The old merges also kept a moderator's kicks, unbans and power levels from being undone by a crowd that was already there. Those are not renewed: a kick that is sent again can lift a concurrent ban.
+- A moderator's kicks, unbans and power levels are not renewed: a kick that is sent again can lift a concurrent ban.
 - Nothing is renewed after a demotion on Synapse, or one that the moderator makes itself, and no ban that the remover's server has not seen.
+
+## A wrong guess: that renewing replaces merging
+
+`d2176f6e` deleted the merges before a removal altogether, and its ported tests asked only whether the user was still banned. A reader who had
+written none of it then ran three attacks that `3609784e` stopped. In each the victim leaves 300 sibling messages behind, and all three succeeded:
+
+- It is kicked, and joined again once its moderator is banned.
+- It is banned, and the moderator demotes itself.
+- It is banned, and the moderator is demoted. That undoes the ban, so the renewal replaces the *join*, and the server may read up to the renewal: all that was said since its first ban.
+
+So the merges are back, in `author/before_removal.rs`, without the search for endangered restrictions and without `@nobody`. They merge every
+extremity that is there, whether or not it is at odds with anything. That costs up to 256 dummy events where the search would have found few. A crowd
+of more than about 4,800 still has the effects above, as it had before, except that the ban now comes back.
