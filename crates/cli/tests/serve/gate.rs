@@ -4,6 +4,7 @@ use std::fs;
 use std::process::Command;
 
 use roomstate_event::base64;
+use roomstate_federation::{Identity, Limits, Listener};
 use serde_json::{Value, json};
 
 use crate::catching_up::{
@@ -148,6 +149,36 @@ fn a_backup_on_a_new_machine_waits_for_every_resident_that_it_knows() {
     fs::write(node.path("data/rebuilding"), "").unwrap();
     node.start();
     assert_waits_for(&mut informed, &node, &room_id, &sent);
+}
+
+#[test]
+fn a_proxy_s_refusal_in_place_of_a_resident_ends_no_wait() {
+    let ([mut node, _stale, informed], room_id, _) = beside_a_stale_resident();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let _inside = runtime.enter();
+    let tls = Some(Identity::self_signed("127.0.0.1").unwrap());
+    let proxy = Listener::bind(informed.listen.parse().unwrap(), tls, Limits::default()).unwrap();
+    let refusal = async || (axum::http::StatusCode::NOT_FOUND, "404 page not found");
+    let routes = axum::Router::new().route("/{*path}", axum::routing::any(refusal));
+    runtime.spawn(proxy.serve(routes, std::future::pending()));
+    put_back(&mut node);
+    node.start();
+    eventually(|| awaited_residents(&node, &room_id) == json!([informed.name]));
+    throughout_the_wait(|| assert_eq!(present(&node, &room_id).status, 503));
+}
+
+#[test]
+fn a_resident_is_not_caught_up_by_the_word_of_an_emptied_server() {
+    let [mut node, mut other] = [(); 2].map(|()| with_key_outside(Node::new()).started());
+    let room_id = create(&node, "public");
+    join(&other, &room_id, &node);
+    other.kill();
+    say(&node, &room_id);
+    wipe(&mut node);
+    node.start();
+    other.start();
+    other.wait_until_ready();
+    throughout_the_wait(|| assert_eq!(present(&other, &room_id).json["caught_up"], false));
 }
 
 #[test]

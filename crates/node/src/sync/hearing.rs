@@ -16,6 +16,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::room::RoomSync;
 use super::{Syncing, TIMERS};
+use crate::errors::MAY_HAVE_LOST;
 use crate::rooms::{Context, MAX_NAMED, whom_to_ask};
 use crate::{JobError, LiveRoom, Priority};
 
@@ -68,6 +69,7 @@ pub(super) fn to_pass_on(context: &Context, room_id: &RoomId) -> Vec<Heard> {
 pub(super) fn reply_in(error: &ClientError) -> Reply {
     match error {
         ClientError::Refused(error) if error.status == 403 => Reply::Refused,
+        ClientError::Refused(error) if error.has(MAY_HAVE_LOST) => Reply::Silence,
         // A server that speaks only Matrix does not know the endpoint, and says so by another code.
         ClientError::Refused(error) if error.errcode == "M_NOT_FOUND" => Reply::NotHeld,
         _ => Reply::Silence,

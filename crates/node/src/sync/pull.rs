@@ -204,7 +204,14 @@ async fn after_refusal(
     request: &Request,
     error: ClientError,
 ) -> Outcome {
+    let is_awaited = request.is_replica || request.is_after_loss;
     match error {
+        // A proxy whose server is down may answer with any status, and has handed nothing over.
+        ClientError::Refused(error)
+            if is_awaited && error.errcode == "M_UNKNOWN" && error.retry_after().is_none() =>
+        {
+            Outcome::Unreachable
+        }
         ClientError::Refused(error) if error.status == 404 => {
             let has_lost = request.is_replica && error.has(crate::errors::HAS_LOST);
             if has_lost && remote.syncing.context().note_unaware(&request.name).await.is_err() {

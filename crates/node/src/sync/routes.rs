@@ -19,7 +19,7 @@ use super::client::priority;
 use super::heads::heads_for;
 use super::log::Reader;
 use super::{Syncing, TIMERS, idle_rooms, offer, redactions};
-use crate::errors::{HAS_LOST, WANTS_OFFER, blocking};
+use crate::errors::{HAS_LOST, MAY_HAVE_LOST, WANTS_OFFER, blocking};
 use crate::rooms::note_resident;
 use crate::{JobError, LiveRoom, Priority, RoomHandle};
 
@@ -124,6 +124,9 @@ async fn serve_heads(
         let context = syncing.context();
         match context.is_replica(&request.origin) && context.losses.unreadable(&room_id).is_some() {
             true => MatrixError::from(error).with(HAS_LOST, true),
+            false if context.loss_of_rooms().is_some() => {
+                MatrixError::from(error).with(MAY_HAVE_LOST, true)
+            }
             false => error.into(),
         }
     })?;
