@@ -51,3 +51,8 @@ Where the rest lies is not known.
 - **Ruma panics on a login without `type`.** The test that walks all routes found it. We check that field first.
 - Ruma refuses matrix-nio's first request to register, and its joins, which have no body.
 - **Right after a restart, a name could be registered that was in use.** The list of names came from the marks, and a room that is catching up gets none. Such rooms' logs are now searched.
+- **Hidden events were taken out of a finished span.** Its lazy members and its `limited` still told who had sent them, and a filter could ask for any sender.
+  The history visibility now applies while the span is read. The shared span is used only by those who may see all of it.
+- **A new display name undid 3 of 40 kicks that raced it.** One job now finds the user joined and saves the event. A lock in the client API would have missed the operator's kicks.
+- **A limit for each user did not protect `limits.rooms`**, since one token makes any number of accounts, and joins were not counted. A user's share now shrinks as the server fills.
+- Twelve requests for a page of 300 large events took 210 MB, and a filter of 60,000 stars took 5 s, both in a debug build. Pages and filters now have a size in bytes.

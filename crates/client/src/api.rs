@@ -15,6 +15,12 @@ use crate::limits::Limits;
 use crate::table::Table;
 use crate::transactions::Transactions;
 
+const MAX_ROOMS_PER_USER: usize = 2000;
+/// One in this many of `limits.rooms` is kept for the operator.
+const OPERATORS_SHARE: usize = 10;
+/// A user gets a further room only while this many are free for each that the user has.
+const FREE_FOR_EACH_ROOM: usize = 4;
+
 /// The parts of the server that the client API works through.
 pub struct Parts {
     /// The settings and the records.
@@ -39,7 +45,7 @@ pub(crate) struct Api {
     /// The hashes of the registration tokens under which lost accounts may have been made.
     pub retired_tokens: Table<()>,
     pub aliases: Table<Alias>,
-    /// Held from finding an alias free until it is stored.
+    /// Held from finding an alias or a place for a room free until it is taken.
     pub naming: tokio::sync::Mutex<()>,
     pub limits: Limits,
     pub transactions: Transactions,
@@ -96,6 +102,21 @@ impl Api {
             Membership::Join => Ok(()),
             _ => Err(roomstate_users::not_in_room().into()),
         }
+    }
+
+    /// Refuses unless a user may have this server hold one more room. Those who have most are refused
+    /// first, so that a few cannot take all.
+    pub async fn require_place_for_room(&self, user: &str) -> Result<(), MatrixError> {
+        let (own, most) =
+            (self.users.count_rooms_of(user).await?, self.context.settings.limits.rooms);
+        let free = most.saturating_sub(self.users.count_held());
+        if own < MAX_ROOMS_PER_USER && free > (most / OPERATORS_SHARE).max(own * FREE_FOR_EACH_ROOM)
+        {
+            return Ok(());
+        }
+        Err(MatrixError::forbidden(format!(
+            "this server has no place for a further room of a user who has been in {own}"
+        )))
     }
 
     fn require_history(&self, room_id: &RoomId) -> Result<(), MatrixError> {

@@ -21,6 +21,10 @@ const LARGE_READ_EVENTS: usize = 20_000;
 const LARGE_READS_AT_ONCE: usize = 2;
 /// How many events one request looks at in search of those that it wants.
 pub(crate) const MAX_SEARCHED: usize = 2048;
+/// How many of those are read at once.
+pub(crate) const SEARCHED_AT_ONCE: usize = 64;
+/// A timeline or a page ends early at this size, so that a short request cannot take much memory.
+pub(crate) const MAX_TIMELINE_BYTES: usize = 2 << 20;
 const REDACTION: &str = "m.room.redaction";
 const DUMMY_EVENT: &str = "org.matrix.dummy_event";
 
@@ -73,17 +77,24 @@ fn matches(pattern: &str, text: &str) -> bool {
 }
 
 impl ShownEvent {
-    /// An event, for a user who may see the first `end` events. A later redaction comes without its reason.
+    /// An event, for a user who may see the first `end` events. A redaction that is later, or that not
+    /// every member may see, comes without its reason.
     pub(crate) fn new(room: &mut LiveRoom, pdu: Pdu, end: usize) -> Result<Self, JobError> {
         let unresolved = || JobError::Unresolved(pdu.id());
         let position = room.position(&pdu.id()).ok_or_else(unresolved)?;
-        let redacted_because = match room.redaction_of(&pdu) {
-            Some(it) if it.index() < end => Some(room.event_at(it)?),
-            Some(it) => Some(room.event_at(it)?.redacted()),
-            None => None,
-        };
+        let mut redacted_because = None;
+        if let Some(at) = room.redaction_of(&pdu) {
+            let redaction = room.event_at(at)?;
+            let is_open = at.index() < end && Audience::of(room, &redaction)? == Audience::Shared;
+            redacted_because = Some(if is_open { redaction } else { redaction.redacted() });
+        }
         let audience = Audience::default();
         Ok(Self { pdu, replaced: None, redacted_because, is_in_force: false, position, audience })
+    }
+
+    pub(crate) fn size_bytes(&self) -> usize {
+        let beside = self.replaced.iter().chain(&self.redacted_because);
+        beside.chain([&self.pdu]).map(Pdu::size_bytes).sum()
     }
 
     /// Whether a user may see it, whose last stay has not ended before it.

@@ -10,7 +10,8 @@ use roomstate_node::{JobError, LiveRoom, Priority, RoomHandle};
 use roomstate_room::{Position, StateId};
 
 use crate::events::{
-    EventFilter, MAX_SEARCHED, ShownEvent, entries_of_type, read_events, timeline_in,
+    EventFilter, MAX_SEARCHED, MAX_TIMELINE_BYTES, SEARCHED_AT_ONCE, ShownEvent, entries_of_type,
+    read_events, timeline_in,
 };
 use crate::index::Index;
 use crate::mark::{Extent, Mark, has_log};
@@ -83,13 +84,15 @@ impl Reader {
                 tokens[side].map_or(Ok(ends[side]), |it| position_of(room, extent, it))
             };
             let (start, goal) = (place(0)?, place(1)?);
-            let (mut at, mut events) = (start, Vec::new());
+            let (mut at, mut events, mut bytes) = (start, Vec::new(), 0);
+            let is_full = |count, bytes| count == limit || bytes >= MAX_TIMELINE_BYTES;
             let remains = |at| if direction == Direction::Forward { at < goal } else { at > goal };
             while remains(at)
-                && events.len() < limit
+                && !is_full(events.len(), bytes)
                 && at.index().abs_diff(start.index()) < MAX_SEARCHED
             {
                 let step = (limit - events.len()).max(at.index().abs_diff(start.index()));
+                let step = step.min(SEARCHED_AT_ONCE);
                 let (slice, next) = match direction {
                     Direction::Forward => (at..goal.min(at + step), goal.min(at + step)),
                     Direction::Backward => (goal.max(at.back(step))..at, goal.max(at.back(step))),
@@ -100,11 +103,14 @@ impl Reader {
                 }
                 at = next;
                 for event in found {
-                    if events.len() == limit {
+                    if is_full(events.len(), bytes) {
                         at = event.position + usize::from(direction == Direction::Backward);
                         break;
                     }
-                    events.extend(event.is_for(room, user)?.then_some(event));
+                    if event.is_for(room, user)? {
+                        bytes += event.size_bytes();
+                        events.push(event);
+                    }
                 }
             }
             // New events may come, so only an empty page ends the way forward.

@@ -10,7 +10,10 @@ use roomstate_node::{JobError, LiveRoom, Priority, RoomHandle};
 use roomstate_room::{Membership, Position, StateId};
 use tokio::sync::OnceCell;
 
-use crate::events::{EventFilter, MAX_SEARCHED, ShownEvent, read_events, timeline_in};
+use crate::events::{
+    EventFilter, MAX_SEARCHED, MAX_TIMELINE_BYTES, SEARCHED_AT_ONCE, ShownEvent, read_events,
+    timeline_in,
+};
 use crate::mark::{Extent, MAX_CHANGED_ENTRIES, Mark};
 use crate::token::PageToken;
 use crate::visibility::{Audience, membership_event};
@@ -37,7 +40,6 @@ pub struct SpanOptions {
 }
 
 /// What has happened in a room.
-#[derive(Clone)]
 pub struct Span {
     /// The newest events, oldest first.
     pub timeline: Vec<ShownEvent>,
@@ -76,7 +78,7 @@ impl Span {
     }
 
     /// The span up to an extent. Without `from`, the user has nothing of the room. Whatever only `user`
-    /// needs is in it too.
+    /// needs is in it too, and nothing in it depends on events that the history visibility keeps from `user`.
     pub(crate) async fn read(
         room: &RoomHandle,
         (from, to): (Option<Extent>, Extent),
@@ -102,7 +104,8 @@ impl Span {
         to.require_fit(room)?;
         let is_lost = from.as_ref().is_some_and(|it| !it.fits(room));
         let (from, state) = (from.filter(|_| !is_lost), to.state(room)?);
-        let (mut timeline, is_limited) = newest_events(room, from.as_ref(), &to, options)?;
+        let (mut timeline, is_limited) =
+            newest_events(room, (from.as_ref(), &to), options, user.as_deref())?;
         for event in &mut timeline {
             event.is_in_force = room.is_entry_of(state, event.position);
         }
@@ -130,26 +133,24 @@ impl Span {
         Ok((Self { timeline, is_limited, state, is_whole_state, removed, heroes, extent: to }, ids))
     }
 
-    /// This span without the events that the history visibility keeps from a user.
-    pub(crate) async fn for_user(
-        self: Arc<Self>,
+    /// Whether a span that was read for nobody in particular is also this user's. Its members and `is_limited`
+    /// would tell of the events that the user may not see, so it is not enough to take those out.
+    pub(crate) async fn suits(
+        self: &Arc<Self>,
         room: &RoomHandle,
         user: &str,
-    ) -> Result<Arc<Self>, JobError> {
+    ) -> Result<bool, JobError> {
+        if self.is_limited && self.extent.is_narrowed {
+            return Ok(false);
+        }
         if self.timeline.iter().all(|it| it.audience == Audience::Shared) {
-            return Ok(self);
+            return Ok(true);
         }
         let (span, user) = (self.clone(), user.to_owned());
         let judge = move |room: &mut LiveRoom| {
-            span.timeline.iter().map(|it| it.is_for(room, &user)).collect::<Result<Vec<_>, _>>()
+            span.timeline.iter().try_fold(true, |all, it| Ok(all && it.is_for(room, &user)?))
         };
-        let verdicts = room.run_admitted(Priority::Live, judge).await?;
-        if !verdicts.contains(&false) {
-            return Ok(self);
-        }
-        let (mut span, mut verdicts) = (Arc::unwrap_or_clone(self), verdicts.into_iter());
-        span.timeline.retain(|_| verdicts.next() == Some(true));
-        Ok(Arc::new(span))
+        room.run_admitted(Priority::Live, judge).await
     }
 
     /// The span of a user who may see nothing of a room.
@@ -161,28 +162,42 @@ impl Span {
     }
 }
 
-/// The newest events between two extents, and whether there may be more.
+/// The newest events between two extents that `user` may see, and whether there may be more.
 fn newest_events(
     room: &mut LiveRoom,
-    from: Option<&Extent>,
-    to: &Extent,
+    (from, to): (Option<&Extent>, &Extent),
     SpanOptions { limit, filter, .. }: &SpanOptions,
+    user: Option<&str>,
 ) -> Result<(Vec<ShownEvent>, bool), JobError> {
     let (first, end) = (Position::new(from.map_or(0, |it| it.end)), Position::new(to.end));
-    let (earliest, mut start, mut events) = (first.max(end.back(MAX_SEARCHED)), end, Vec::new());
-    while start > earliest && events.len() <= *limit {
-        let earlier = earliest.max(start.back((limit + 1).max(end - start)));
-        events.splice(..0, timeline_in(room, to, earlier..start, filter)?);
+    let (earliest, mut start) = (first.max(end.back(MAX_SEARCHED)), end);
+    let (mut events, mut bytes, mut is_cut) = (Vec::new(), 0, false);
+    // Returns whether an event was left out.
+    let mut take = |room: &mut LiveRoom, positions| -> Result<bool, JobError> {
+        for event in timeline_in(room, to, positions, filter)?.into_iter().rev() {
+            if user.map_or(Ok(true), |user| event.is_for(room, user))? {
+                if events.len() == *limit || bytes >= MAX_TIMELINE_BYTES {
+                    return Ok(true);
+                }
+                bytes += event.size_bytes();
+                events.push(event);
+            }
+        }
+        Ok(false)
+    };
+    while start > earliest && !is_cut {
+        let earlier = earliest.max(start.back((limit + 1).max(end - start).min(SEARCHED_AT_ONCE)));
+        is_cut = take(room, earlier..start)?;
         start = earlier;
     }
     if let Some(from) = from.filter(|_| start <= first) {
         let late = late_events(room, from, to).filter(|&it| room.key_at(it).is_none());
         for position in Vec::from_iter(late.take(MAX_SEARCHED)).into_iter().rev() {
-            events.splice(..0, timeline_in(room, to, position..position + 1, filter)?);
+            is_cut = is_cut || take(room, position..position + 1)?;
         }
     }
-    let surplus = events.drain(..events.len().saturating_sub(*limit)).count();
-    Ok((events, surplus > 0 || start > first))
+    events.reverse();
+    Ok((events, is_cut || start > first))
 }
 
 /// The events of the earlier extent that have got their content between the two.

@@ -24,8 +24,6 @@ use crate::wire::{Answer, Call, reply_json};
 
 pub(super) const DEFAULT_VERSION: RoomVersion = RoomVersion::V12;
 const MAX_INITIAL_EVENTS: usize = 100;
-/// The server holds only so many rooms, and one user must not take them all.
-const MAX_ROOMS_PER_USER: usize = 2000;
 const POWER_LEVELS: &str = "m.room.power_levels";
 
 #[derive(Deserialize)]
@@ -66,11 +64,6 @@ pub(super) async fn create_room(
     let alias = alias.transpose().map_err(MatrixError::invalid_param)?;
     let drafts = first_events(&api, &user, &request, version, alias.as_deref())?;
     let creation_content = creation_content(&request, version)?;
-    if api.users.count_rooms_of(&user).await? >= MAX_ROOMS_PER_USER {
-        return Err(MatrixError::forbidden(format!(
-            "a user who has been in {MAX_ROOMS_PER_USER} rooms may create no more"
-        )));
-    }
     api.limits.sends.take(&user, 1 + request.initial_state.len() + request.invite.len())?;
     // The rest of `NewRoom` is for those who have no drafts.
     let new = NewRoom {
@@ -81,10 +74,8 @@ pub(super) async fn create_room(
         creation_content,
     };
     errors::detached(async move {
-        let naming = match &alias {
-            Some(_) => Some(api.naming.lock().await),
-            None => None,
-        };
+        let naming = api.naming.lock().await;
+        api.require_place_for_room(&user).await?;
         let taken =
             MatrixError::new(StatusCode::BAD_REQUEST, "M_ROOM_IN_USE", "that alias is taken");
         alias.as_ref().map_or(Ok(()), |it| aliases::require_free(&api, it, &user, taken))?;

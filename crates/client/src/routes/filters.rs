@@ -49,9 +49,12 @@ pub(super) fn require_own(session: &Session, user: &UserId) -> Result<(), Matrix
 
 /// What a filter says about types and senders.
 pub(super) fn of_events(filter: &RoomEventFilter) -> Result<EventFilter, MatrixError> {
-    if filter.types.iter().flatten().chain(&filter.not_types).count() > MAX_PATTERNS {
+    let types = || filter.types.iter().flatten().chain(&filter.not_types).map(String::len);
+    let senders = filter.senders.iter().flatten().chain(&filter.not_senders);
+    let bytes: usize = types().chain(senders.map(|it| it.as_str().len())).sum();
+    if types().count() > MAX_PATTERNS || bytes > MAX_FILTER_BYTES {
         return Err(MatrixError::invalid_param(format!(
-            "a filter names at most {MAX_PATTERNS} types"
+            "a filter names at most {MAX_PATTERNS} types, and has at most {MAX_FILTER_BYTES} bytes"
         )));
     }
     let names = |users: &Vec<OwnedUserId>| Vec::from_iter(users.iter().map(ToString::to_string));

@@ -67,8 +67,11 @@ async fn join_through(
         match known.as_ref().and_then(|it| it.status()).filter(|it| it.unavailable.is_none()) {
             Some(status) if status.caught_up => status.join.clone(),
             _ => {
-                let cost = if api.users.holds(&room_id) { 1 } else { SENDS_FOR_A_REMOTE_JOIN };
-                api.limits.sends.take(user, cost)?;
+                let is_held = api.users.holds(&room_id);
+                api.limits.sends.take(user, if is_held { 1 } else { SENDS_FOR_A_REMOTE_JOIN })?;
+                if !is_held {
+                    api.require_place_for_room(user).await?;
+                }
                 api.host.join(room_id.clone(), own_join(api, user, reason), via).await?
             }
         };

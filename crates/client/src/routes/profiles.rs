@@ -80,7 +80,7 @@ pub(super) async fn set_display_name(
 }
 
 /// Puts a joined user's display name into that user's membership.
-pub(super) async fn show_name(api: &Api, user: &str, room_id: RoomId) -> Result<(), MatrixError> {
+async fn show_name(api: &Api, user: &str, room_id: RoomId) -> Result<(), MatrixError> {
     api.require_joined(user, &room_id).await?;
-    api.host.send(room_id, own_join(api, user, None), None).await.map(drop)
+    api.host.send_profile(room_id, own_join(api, user, None)).await
 }

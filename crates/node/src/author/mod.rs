@@ -213,6 +213,23 @@ impl Author {
         Ok(refused)
     }
 
+    /// Sends a join that only changes a profile. One job finds the user joined and saves the event, so it
+    /// cannot undo a kick or a leave.
+    pub async fn send_profile(&self, room: &RoomHandle, join: Draft) -> Result<(), JobError> {
+        room.keys().certify_own_key().await.map_err(uncertified)?;
+        let key = self.key.clone();
+        let save = move |room: &mut LiveRoom| {
+            room.require_serving()?;
+            match room.present().is_joined(&join.sender)? {
+                true => save_once(room, join, None, &key),
+                false => Err(JobError::forbidden("that user is not in the room")),
+            }
+        };
+        let event = room.run(Priority::Live, save).await?;
+        self.replicas.save_copies_with_past(&event).await?;
+        Ok(())
+    }
+
     /// Whether a request is a retry of one whose event is in our copy of the room.
     pub async fn is_retry(
         &self,

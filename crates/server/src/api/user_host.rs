@@ -96,6 +96,10 @@ impl roomstate_client::Host for UserHost {
         })
     }
 
+    fn send_profile(&self, room_id: RoomId, join: Draft) -> Outcome<()> {
+        self.with_server(async move |server| send_profile(&server, &room_id, join).await)
+    }
+
     fn join(&self, room_id: RoomId, draft: Draft, via: Vec<ServerName>) -> Outcome<JoinBasis> {
         // The display name follows the join, also if the client has hung up.
         self.with_server(|server| errors::detached(join(server, room_id, draft, via)))
@@ -138,6 +142,12 @@ async fn present(server: &Server, room_id: &RoomId) -> Result<Present, MatrixErr
         join: basis_of(server, room_id),
     };
     Ok(Present { heads: place.at.events().into(), room: place.room, status })
+}
+
+async fn send_profile(server: &Server, room_id: &RoomId, join: Draft) -> Result<(), MatrixError> {
+    let room = server.room(room_id)?;
+    room.wait_briefly_until_serving().await;
+    Ok(server.author().send_profile(&room, join).await?)
 }
 
 fn basis_of(server: &Server, room_id: &RoomId) -> JoinBasis {
@@ -237,9 +247,8 @@ async fn join_as_newcomer(
             return Err(MatrixError::forbidden(reason));
         }
         // The verified join is signed before anything of the room is known, and has no display name.
-        let is_joined = server.directory.is_joined(&room_id, &draft.sender).await == Some(true);
-        if is_joined && roomstate_event::json::get(&draft.content, "displayname").is_some() {
-            let _ = send_event(&server, &room_id, draft, None, false).await;
+        if roomstate_event::json::get(&draft.content, "displayname").is_some() {
+            let _ = send_profile(&server, &room_id, draft).await;
         }
         Ok(())
     });

@@ -92,6 +92,11 @@ impl Users {
         Ok(rooms.iter().filter(|it| it.entry.has_been_joined() && it.mark.is_some()).count())
     }
 
+    /// How many rooms this server holds.
+    pub fn count_held(&self) -> usize {
+        self.rooms.count()
+    }
+
     /// Whether this server holds a room.
     pub fn holds(&self, room_id: &RoomId) -> bool {
         self.rooms.get(room_id).is_some()

@@ -169,23 +169,24 @@ impl Users {
         match (membership, mark.as_ref().filter(|it| !it.is_skipped)) {
             (Membership::Join, Some(mark)) => {
                 let handle = self.host.room(room_id)?;
-                let span = match &earlier {
-                    Some(earlier) if earlier.extent == mark.extent && !options.whole_state => None,
-                    Some(earlier) if !options.whole_state => {
-                        Some(self.spans.get(&handle, [earlier, mark], options).await?)
+                let shared = match earlier.as_ref().filter(|_| !options.whole_state) {
+                    Some(earlier) if earlier.extent == mark.extent => {
+                        return Ok(news.status.is_some().then_some(news));
                     }
+                    Some(earlier) => Some(self.spans.get(&handle, [earlier, mark], options).await?),
+                    None => None,
+                };
+                let span = match shared {
+                    Some(span) if span.suits(&handle, user).await? => span,
                     _ => {
                         let extents =
                             (earlier.as_ref().map(|it| it.extent.clone()), mark.extent.clone());
                         let mut span = Span::read(&handle, extents, options, Some(user)).await?;
                         span.is_limited |= earlier.is_none() && has_had_events;
-                        Some(Arc::new(span))
+                        Arc::new(span)
                     }
                 };
-                if let Some(span) = span {
-                    news.span =
-                        Some(span.for_user(&handle, user).await?).filter(|it| !it.is_empty());
-                }
+                news.span = Some(span).filter(|it| !it.is_empty());
             }
             (Membership::Join, None) => {}
             (Membership::Invite, mark) => news.preview = self.preview(user, room, mark).await?,
@@ -195,8 +196,9 @@ impl Users {
                 let marks = (earlier, mark.clone());
                 let mut span =
                     self.last_span(user, room_id, marks, has_news.then_some(options)).await?;
-                span.is_limited |= span.is_whole_state && has_had_events;
-                news.span = Some(Arc::new(span).for_user(&self.host.room(room_id)?, user).await?);
+                // An invite may have taken the place of the last stay's end.
+                span.is_limited |= (span.is_whole_state || !has_news) && has_had_events;
+                news.span = Some(Arc::new(span));
             }
             (_, _) => {}
         }

@@ -1,6 +1,7 @@
 //! Matrix's client API, as people use it.
 
 mod accounts;
+mod limits;
 mod privacy;
 mod rooms;
 mod syncing;

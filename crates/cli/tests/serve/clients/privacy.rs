@@ -228,3 +228,58 @@ fn each_history_visibility_holds_in_the_sync_in_pages_and_for_single_events() {
         assert_eq!(bodies(&bob.rooms[&room_id].timeline), visible, "{visibility}");
     }
 }
+
+#[test]
+fn no_filter_tells_who_has_sent_a_hidden_message() {
+    let node = server();
+    let [ada, mut bob, eve] = ["ada", "bob", "eve"].map(|name| Person::register(&node, name));
+    let setting =
+        json!({"type": "m.room.history_visibility", "content": {"history_visibility": "joined"}});
+    let room_id =
+        ada.create(json!({"preset": "public_chat", "name": "home", "initial_state": [setting]}));
+    eve.join(&room_id);
+    eve.say(&room_id, SECRET);
+    bob.join(&room_id);
+    for (section, limit) in [("join", 0), ("join", 9), ("leave", 0), ("leave", 9)] {
+        if section == "leave" {
+            bob.act(&room_id, "leave", &bob);
+        }
+        let timeline = json!({"types": ["m.room.message"], "senders": [eve.user], "limit": limit});
+        let filter = json!({"include_leave": true, "timeline": timeline, "state": {"lazy_load_members": true}});
+        (bob.since, bob.filter) = (None, Some(json!({"room": filter})));
+        let room = &bob.sync(0)["rooms"][section][&room_id];
+        assert_eq!(room["timeline"]["limited"], false, "{section} {limit}");
+        assert!(!room.to_string().contains(&eve.user), "{room}");
+    }
+}
+
+#[test]
+fn a_new_display_name_never_undoes_a_kick() {
+    let node = server();
+    let [ada, bob] = ["ada", "bob"].map(|name| Person::register(&node, name));
+    let room_id = ada.create(json!({"preset": "public_chat"}));
+    let profile = format!("/profile/{}/displayname", escape(&bob.user));
+    let entry = in_room(&room_id, &format!("state/m.room.member/{}", escape(&bob.user)));
+    for round in 0..20 {
+        bob.join(&room_id);
+        std::thread::scope(|scope| {
+            scope.spawn(|| ok(bob.put(&profile, json!({"displayname": round.to_string()}))));
+            ada.act(&room_id, "kick", &bob);
+        });
+        assert_eq!(ok(ada.get(&entry))["membership"], "leave", "round {round}");
+    }
+}
+
+#[test]
+fn a_redacted_event_does_not_carry_the_reason_of_a_hidden_redaction() {
+    let node = server();
+    let [ada, bob] = ["ada", "bob"].map(|name| Person::register(&node, name));
+    let room_id = ada.create(json!({"preset": "public_chat"}));
+    ada.set(&room_id, "m.room.history_visibility", json!({"history_visibility": "joined"}));
+    let topic = ada.set(&room_id, "m.room.topic", json!({"topic": "old"}));
+    let redaction = in_room(&room_id, &format!("redact/{}/1", escape(&topic)));
+    ok(ada.put(&redaction, json!({"reason": SECRET})));
+    bob.join(&room_id);
+    let state = ok(bob.get(&in_room(&room_id, "state"))).to_string();
+    assert!(state.contains("redacted_because") && !state.contains(SECRET), "{state}");
+}

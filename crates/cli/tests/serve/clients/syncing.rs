@@ -177,3 +177,21 @@ fn a_deleted_room_is_left() {
     ada.sync_until(&room_id, |room| room.section == "leave");
     eventually(|| ada.get(&in_room(&room_id, "state")).status == 403);
 }
+
+#[test]
+fn the_end_of_a_stay_is_not_lost_behind_an_invite_that_is_declined() {
+    let node = server();
+    let [ada, mut bob] = ["ada", "bob"].map(|name| Person::register(&node, name));
+    let room_id = ada.create(json!({"preset": "public_chat"}));
+    bob.join(&room_id);
+    bob.sync(0);
+    ada.say(&room_id, "last");
+    ada.act(&room_id, "kick", &bob);
+    ada.act(&room_id, "invite", &bob);
+    bob.sync(0);
+    bob.act(&room_id, "leave", &bob);
+    let timeline = &bob.sync(0)["rooms"]["leave"][&room_id]["timeline"];
+    assert_eq!(timeline["limited"], true);
+    let from = timeline["prev_batch"].as_str().unwrap();
+    assert_eq!(bodies(&bob.page_through(&room_id, "b", from)), ["last"]);
+}

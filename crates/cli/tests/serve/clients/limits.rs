@@ -1,0 +1,59 @@
+//! What one user, or a few, cannot take from the others.
+
+use roomstate_federation::escape;
+use serde_json::json;
+
+use super::{Person, bodies, in_room, ok, server, text, with_clients};
+use crate::harness::Node;
+
+#[test]
+fn a_few_users_leave_rooms_for_the_others() {
+    let node = with_clients(Node::new()).with("--set", "limits.rooms=20").started();
+    let other = server();
+    let elsewhere = Person::register(&other, "zoe").create(json!({"preset": "public_chat"}));
+    let join = format!("/join/{}?via={}", escape(&elsewhere), other.name);
+    let mut counts = Vec::new();
+    for number in 0..10 {
+        let user = Person::register(&node, &format!("user{number}"));
+        let is_made = |_: &u8| user.post("/createRoom", json!({})).status == 200;
+        counts.push((0..20).take_while(is_made).count());
+        assert_eq!(user.post(&join, json!({})).status, 403);
+    }
+    assert!(counts[5] > 0 && counts.iter().sum::<usize>() == 18, "{counts:?}");
+}
+
+#[test]
+fn large_events_come_in_several_answers_and_none_is_lost() {
+    let node = server();
+    let mut ada = Person::register(&node, "ada");
+    let room_id = ada.create(json!({}));
+    ada.sync(0);
+    let sent = Vec::from_iter((0..50).map(|it| it.to_string()));
+    for body in &sent {
+        let path = in_room(&room_id, &format!("send/m.room.message/{body}"));
+        ok(ada.put(&path, json!({"body": body, "filler": "x".repeat(60_000)})));
+    }
+    let timeline = &ada.sync(0)["rooms"]["join"][&room_id]["timeline"];
+    assert_eq!(timeline["limited"], true);
+    let mut seen = bodies(&ada.page_through(&room_id, "b", &text(&timeline["prev_batch"])));
+    seen.reverse();
+    seen.extend(bodies(&ada.rooms[&room_id].timeline));
+    assert_eq!(seen, sent);
+
+    let page = ok(ada.get(&in_room(&room_id, "messages?dir=f&limit=1000")));
+    let mut seen = bodies(page["chunk"].as_array().unwrap());
+    assert!(seen.len() < sent.len());
+    seen.extend(bodies(&ada.page_through(&room_id, "f", &text(&page["end"]))));
+    assert_eq!(seen, sent);
+}
+
+#[test]
+fn a_filter_in_the_url_is_no_larger_than_a_stored_one() {
+    let node = server();
+    let ada = Person::register(&node, "ada");
+    let room_id = ada.create(json!({}));
+    for filter in [json!({"types": ["*".repeat(5000)]}), json!({"senders": vec![&ada.user; 500]})] {
+        let query = format!("messages?dir=b&filter={}", escape(&filter.to_string()));
+        assert_eq!(ada.get(&in_room(&room_id, &query)).status, 400);
+    }
+}
