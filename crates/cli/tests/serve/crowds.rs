@@ -443,7 +443,11 @@ fn a_ban_outlasts_its_moderator_beside_distant_branches() {
     sketch.siblings(&moderator, fork, 60);
     scene.deliver(0, &mut sketch);
     scene.set_membership(0, &moderator.user, "ban");
-    assert_eq!(scene.sketch(0).room.len(), sketch.room.len() + 2);
+    assert_eq!(
+        scene.sketch(0).room.len(),
+        sketch.room.len() + 3,
+        "one merge, the ban, its renewal"
+    );
     assert!(banner(&scene, 0, "@banned:x.invalid").is_some());
 }
 
@@ -473,7 +477,7 @@ fn a_ban_outlasts_its_moderator_beside_ancient_branches() {
     let (scene, moderator) = with_ancient_branches(60);
     let before = scene.sketch(0).room.len();
     scene.set_membership(0, &moderator, "ban");
-    assert_eq!(scene.sketch(0).room.len(), before + 2);
+    assert_eq!(scene.sketch(0).room.len(), before + 3, "one merge, the ban, its renewal");
     assert!(banner(&scene, 0, "@banned:x.invalid").is_some());
 }
 

@@ -168,6 +168,19 @@ fn a_proxy_s_refusal_in_place_of_a_resident_ends_no_wait() {
 }
 
 #[test]
+fn no_list_of_a_user_s_rooms_is_given_from_an_old_folder() {
+    let ([mut node, _stale, mut informed], room_id, _) = beside_a_stale_resident();
+    put_back(&mut node);
+    node.start();
+    let ask = |list| node.get(&format!("/_roomstate/v1/users/{}/{list}", node.user("late"))).status;
+    assert_eq!(["rooms", "stream?timeout=0"].map(ask), [503; 2]);
+    informed.launch();
+    eventually(|| present(&node, &room_id).status == 200);
+    accept_loss(&node);
+    eventually(|| ask("rooms") == 200);
+}
+
+#[test]
 fn a_resident_is_not_caught_up_by_the_word_of_an_emptied_server() {
     let [mut node, mut other] = [(); 2].map(|()| with_key_outside(Node::new()).started());
     let room_id = create(&node, "public");

@@ -46,7 +46,9 @@ impl roomstate_users::Host for UserHost {
 
     fn require_room_list(&self) -> Result<(), JobError> {
         let server = self.server()?;
-        match server.replicas().has_room_list() && !server.may_lack_rooms() {
+        // An old folder lacks the joins since, in rooms that it has too.
+        let is_old = server.losses().outstanding().iter().any(|it| it.room_id.is_none());
+        match server.replicas().has_room_list() && !server.may_lack_rooms() && !is_old {
             true => Ok(()),
             false => Err(JobError::unavailable(
                 "this server is catching up with its replicas, or has a known loss: see `roomstate status`",

@@ -40,6 +40,7 @@ impl Users {
 
     /// Every room in which a user has or has had a membership, in the order of their IDs.
     pub async fn rooms_of(&self, user: &str) -> Result<Vec<UserRoom>, JobError> {
+        self.host.require_room_list()?;
         let following = self.following().await?;
         self.settle_all(following).await?;
         for (room_id, _) in self.unread_rooms_naming(following, user).await? {
