@@ -8,7 +8,7 @@ A backup was restored on a new machine. One stale resident answered, and the one
 and served a present without that ban. It knew enough to wait. Another server had lost all but its key, named no loss, and answered 404 for its room.
 
 The wait ended by a timer because no stranger was to hold up a recovery. Each attack on that had gained an exception: a note of the last 16 removals, of the servers that remained, of 32 leaves,
-and of a deserted room's forward extremities; `awaited_removals` between replicas; the takeover of a replica's loss. Seven scenarios still failed.
+and of a deserted room's forward extremities; and `awaited_removals` between replicas. Seven scenarios still failed.
 
 ## The decision
 
@@ -30,9 +30,7 @@ The lists of earlier releases were samples, so they count as cut until the room 
 The ten seconds stay as a floor. They end nothing, and without them a server that had joined elsewhere a moment before the loss would get less time than it had.
 
 **Replicas.** One that has lost something too sends its list, and the others wait for the union. Having it say only "I still wait" was rejected on paper: two such replicas wait for each other beside an intact third.
-A replica that was named after the loss never vouches. That alone closed the two scenarios with old copies, which the takeover of losses had left open.
-
-Deleting the takeover has a price. An old export that is posted to a *new, intact* replica is served there, as any import into a server without a loss is. The server that has the loss does not believe it.
+A replica that was named after the loss never vouches. That alone closed the two scenarios with old copies, which [the takeover of losses](bugs/a-later-replica-passes-an-old-export.md) had left open.
 
 **The key.** A first start and a lost machine have the same folder, so the evidence must come with the key.
 
@@ -49,7 +47,15 @@ A mark of being *new* fails safely: if it is left behind, the cost is one `accep
 **The gate** is one layer on every listener, and closed for a route unless it lists that route. It closes on `behind`, and not only on a known loss,
 because a folder that was put back with its notes learns of its loss only from a replica, and gave redacted words until then.
 
-## A wrong guess
+## Wrong guesses
+
+That rule seemed to make the takeover needless, so it was deleted. But the rule protects only the server that has the loss. Its new, intact replica then served an old export
+as the present, and answered 404 for the lost rooms. A review saw that six tests had been weakened to allow this. The takeover is back, and so are their assertions. Two things differ:
+
+- The server whose loss is taken over does not count as a later replica of that loss. So its word ends the wait once it has caught up, and the new replica may know no resident of its own.
+- A loss that was only taken over does not explain why a replica holds no generation. That replica still counts as a later one.
+
+A smaller design kept the other's loss in memory only, and was not built. The old code had already been through the cases of a former replica, and of a room that is brought before the two meet.
 
 The exception that gave content in a room without other servers was to go altogether. But an operator who imports a private room into an old folder must be able to read what the file had.
 So it stays for exactly that: a room that is still as it was imported, and for which neither its state nor the notes name another server.
@@ -66,4 +72,5 @@ On a busy machine, 16 seeds of `simulate --comebacks`, 24 of `simulate` and seed
 - An event with `copies: 0` that only unknown servers hold, or that all its holders hide. After a restore without notes, that includes a banned server which is the only known resident.
 - A server drops its replica while that is down, makes a room, loses its folder and notes, and names the replica again. All that is left has the same bytes as after any replaced machine, so it denies the room.
 - A key that another program or an earlier release has made, if nothing but that file is left.
+- A new replica reads all its rooms before it takes over a loss. If it cannot have them all open, it stays behind until a loss is accepted at either server.
 - A resident that has left is not awaited, though it may have the only copy of something.

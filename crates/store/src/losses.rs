@@ -46,6 +46,9 @@ pub struct Loss {
     /// Those of them that came after it.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub later_replicas: BTreeSet<ServerName>,
+    /// Whether it was a replica's disk that was lost, and not this one.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_taken_over: bool,
 }
 
 /// How a loss came to light.
@@ -127,6 +130,12 @@ impl Losses {
     /// Whether a loss of the whole server is neither accepted nor made good by a replica.
     pub fn may_lack_anything(&self) -> bool {
         self.list.borrow().iter().any(|it| it.room_id.is_none() && it.is_open())
+    }
+
+    /// When the newest such loss came to light, of those that were not taken over.
+    pub fn own_noticed_ms(&self) -> Option<u64> {
+        let is_own = |it: &&Loss| it.room_id.is_none() && it.is_open() && !it.is_taken_over;
+        self.list.borrow().iter().rfind(is_own).map(|it| it.noticed_ms)
     }
 
     /// Like [`may_lack_anything`](Self::may_lack_anything), with the losses of a room's own file.
@@ -217,6 +226,22 @@ impl Losses {
         })
     }
 
+    /// Records a replica's loss of its whole disk. This disk has lost nothing, so it is not outstanding.
+    pub fn take_over(&self, replica: &ServerName) -> io::Result<()> {
+        self.change(|records| {
+            let detail =
+                format!("{replica} had a known loss before it became a replica of this folder");
+            record_in(records, None, Cause::OldDisk, detail)?;
+            let mut list: Vec<Loss> = read(records, LIST)?;
+            if let Some(it) = list.last_mut() {
+                (it.recovered, it.recovered_alone, it.is_taken_over) = (true, true, true);
+                // It did not come after its own loss, so it vouches once it has caught up.
+                it.unknown_to.insert(replica.clone());
+            }
+            write(records, LIST, &list)
+        })
+    }
+
     /// Notes in the outstanding losses that these replicas did not know the lost disk, and whether
     /// that is because they `are_later`.
     pub fn mark_unknown_to(&self, replicas: &[ServerName], are_later: bool) -> io::Result<()> {
@@ -293,6 +318,7 @@ pub(crate) fn record_in(
         recovered_alone,
         unknown_to,
         later_replicas,
+        is_taken_over: false,
     });
     write(records, LAST_SERIAL, &serial)?;
     write(records, LIST, &list)

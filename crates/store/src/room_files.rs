@@ -22,6 +22,8 @@ use crate::{Cause, Database, Folder, Loss, Losses, Records, is_damage, list_even
 /// a room whose file is lost is then still known and fetched again, and a room's file that was
 /// copied into the folder is picked up.
 const CREATE_TABLE: &str = "create";
+/// The rooms that the operator has brought since the replicas were last heard.
+const EARLY_TABLE: &str = "early rooms";
 /// A deleted room has this value until its files are gone, so that a crash leaves none behind.
 const FILES_REMAIN: &[u8] = b"files remain";
 
@@ -150,8 +152,29 @@ impl RoomFiles {
         let loss =
             self.losses.all().into_iter().find(|it| it.room_id.is_none() && it.recovered_alone);
         loss.iter().try_for_each(|loss| self.losses.pass_on(loss, &room_id))?;
+        self.note_early(&room_id)?;
         self.overrule_deletions(&room_id)?;
         self.add(create)
+    }
+
+    /// Notes that the operator has brought a room before the replicas could tell of their losses.
+    pub fn note_early(&self, room_id: &RoomId) -> io::Result<()> {
+        self.records.transact(|it| it.put(EARLY_TABLE, room_id.as_bytes(), b""))
+    }
+
+    /// Passes a loss on to the rooms that were brought [early](Self::note_early), and forgets those.
+    /// Without a loss it only forgets them.
+    pub fn settle_early(&self, loss: Option<&Loss>) -> io::Result<()> {
+        let mut early = Vec::new();
+        self.records.transact(|it| it.each(EARLY_TABLE, |id, _| early.push(id.to_vec())))?;
+        for id in early {
+            let is_listed = self.records.transact(|it| it.get(CREATE_TABLE, &id))?.is_some();
+            if let Some(loss) = loss.filter(|_| is_listed) {
+                self.losses.pass_on(loss, &RoomId::from(&*String::from_utf8_lossy(&id)))?;
+            }
+            self.records.transact(|it| it.delete(EARLY_TABLE, &id))?;
+        }
+        Ok(())
     }
 
     /// Removes the damaged copies of a room's file, or without a room those of `server.db`, unless a

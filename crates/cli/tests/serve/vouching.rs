@@ -62,16 +62,6 @@ fn assert_wait_for(other: &mut Node, pair: &[Node; 2], room_id: &str, event: &Re
     assert!(pair.iter().all(|node| has(node, room_id, event)));
 }
 
-/// The first of the pair, which has the loss, gives no present until `other` has brought the event.
-/// The second has lost nothing, and takes an export as any other server does.
-fn assert_first_waits_for(other: &mut Node, pair: &[Node; 2], room_id: &str, event: &Reply) {
-    (0..2).for_each(|_| throughout_the_wait(|| assert_eq!(present(&pair[0], room_id).status, 503)));
-    other.start();
-    eventually(|| present(&pair[0], room_id).status == 200);
-    assert!(has(&pair[0], room_id, event));
-    eventually(|| present(&pair[1], room_id).status == 200 && has(&pair[1], room_id, event));
-}
-
 fn lose_an_event_at_both(losses: [fn(&mut Node); 2]) {
     let (mut pair, mut other, room_id) = pair_with_snapshots(&[]);
     let sent = say(&pair[0], &room_id);
@@ -234,10 +224,12 @@ fn post_after_adding_a_replica(runs_alone: bool, at: usize) {
     let pair = start_until_ready(paired(node, with_notes()));
     // It is saved, but cannot be acknowledged before the room is whole at both.
     pair[at].post("/_roomstate/v1/import", &export);
-    [assert_wait_for, assert_first_waits_for][at](&mut other, &pair, &room_id, &sent);
-    assert_eq!(present(&pair[0], "!other:x.invalid").status, 503);
-    accept_loss(&pair[0]);
-    assert_eq!(present(&pair[0], "!other:x.invalid").status, 404);
+    assert_wait_for(&mut other, &pair, &room_id, &sent);
+    for node in &pair {
+        assert_eq!(present(node, "!other:x.invalid").status, 503);
+        accept_loss(node);
+        assert_eq!(present(node, "!other:x.invalid").status, 404);
+    }
     assert_eq!(pair.each_ref().map(losses), [json!([]), json!([])]);
 }
 
@@ -247,7 +239,7 @@ fn a_later_replica_does_not_vouch_for_an_old_export() {
 }
 
 #[test]
-fn nor_does_one_that_is_posted_the_export_itself() {
+fn a_later_replica_takes_no_old_export_for_the_present() {
     post_after_adding_a_replica(true, 1);
 }
 
@@ -267,7 +259,7 @@ fn nor_does_one_that_is_posted_the_export_before_they_meet() {
     pair[1].post("/_roomstate/v1/import", &export);
     pair[1].kill();
     pair.iter_mut().for_each(Node::start);
-    assert_first_waits_for(&mut other, &pair, &room_id, &sent);
+    assert_wait_for(&mut other, &pair, &room_id, &sent);
 }
 
 #[test]
@@ -281,7 +273,7 @@ fn nor_does_a_former_replica_that_is_named_again() {
     wipe(&mut node);
     let pair = start_until_ready([node.with("--replica", &former.name), former.with_keys(&keys)]);
     pair[1].post("/_roomstate/v1/import", &export);
-    assert_first_waits_for(&mut other, &pair, &room_id, &sent);
+    assert_wait_for(&mut other, &pair, &room_id, &sent);
 }
 
 #[test]
@@ -295,7 +287,8 @@ fn nor_does_one_that_has_run_alone_with_the_export() {
     new.kill();
     let mut pair = paired(node, new);
     pair.iter_mut().for_each(Node::start);
-    assert_first_waits_for(&mut other, &pair, &room_id, &sent);
+    pair.iter().for_each(|node| eventually(|| losses(node) != json!([])));
+    assert_wait_for(&mut other, &pair, &room_id, &sent);
 }
 
 #[test]
@@ -309,7 +302,7 @@ fn an_intact_server_goes_on_serving_beside_a_new_replica_that_was_once_emptied()
 }
 
 #[test]
-fn a_loss_does_not_reach_an_intact_replica_through_a_new_third_one() {
+fn a_loss_that_a_third_replica_has_taken_over_does_not_reach_the_intact_one() {
     let [mut emptied, mut intact] = start_until_ready(paired(with_notes(), with_notes()));
     let room_id = create(&emptied, "public");
     intact.kill();
@@ -317,7 +310,7 @@ fn a_loss_does_not_reach_an_intact_replica_through_a_new_third_one() {
     let third = with_notes().with("--replica", &emptied.name).with("--replica", &intact.name);
     let [emptied, intact] = [emptied, intact].map(|it| it.with("--replica", &third.name));
     let (emptied, third) = (emptied.started(), third.started());
-    eventually(|| losses(&emptied) != json!([]));
+    eventually(|| losses(&third) != json!([]));
     let group = [emptied, intact.started(), third];
     eventually(|| group.iter().all(|node| present(node, &room_id).status == 200));
     assert_eq!(losses(&group[1]), json!([]));

@@ -8,14 +8,26 @@ use parking_lot::Mutex;
 use roomstate_event::ServerName;
 use roomstate_protocol::replicas::DiskGeneration;
 use roomstate_store::Cause;
+use serde::{Deserialize, Serialize};
 
-use crate::rooms::Context;
-use crate::{JobError, errors};
+use crate::rooms::{Context, Rooms};
+use crate::{JobError, LiveRoom, Priority, errors};
 
 /// The last tick of each of our runs.
 const RUNS_TABLE: &str = "runs";
 /// The last generation of each replica's disk.
 const REPLICAS_TABLE: &str = "marks";
+/// When the last loss that each replica has told us of came to light.
+const LOSSES_TABLE: &str = "losses of replicas";
+
+/// A replica's loss of its whole disk, which is neither accepted nor made good.
+#[derive(Clone, Copy, Deserialize, Serialize)]
+pub(super) struct OwnLoss {
+    /// Tells it from an earlier one.
+    pub noticed_ms: u64,
+    /// Whether the note outside the lost folder says that the receiver did not know all its rooms.
+    pub is_unnoted: bool,
+}
 
 /// Our own disk's generations, and those that the replicas have left here.
 pub(super) struct Generations {
@@ -109,6 +121,48 @@ impl Generations {
         .await
     }
 
+    /// What a replica is told of our own loss of the whole server.
+    pub async fn own_loss_for(&self, name: &ServerName) -> Result<Option<OwnLoss>, JobError> {
+        let Some(noticed_ms) = self.context.losses.own_noticed_ms() else { return Ok(None) };
+        let (context, name) = (self.context.clone(), name.clone());
+        errors::blocking_job(move || {
+            let is_unnoted = context.folder.noted_replicas().is_some_and(|it| !it.contains(&name));
+            Ok(Some(OwnLoss { noticed_ms, is_unnoted }))
+        })
+        .await
+    }
+
+    /// Takes over, once, the loss of a replica whose lost disk we did not know. A room that the
+    /// operator brings here may be as old as one that is brought there.
+    pub async fn share_loss_of(
+        &self,
+        name: &ServerName,
+        loss: OwnLoss,
+        rooms: &Rooms,
+    ) -> Result<(), JobError> {
+        let (records, noticed) = (&self.context.records, loss.noticed_ms.to_be_bytes());
+        let get = |table, key: ServerName| records.run(move |it| it.get(table, key.as_bytes()));
+        if get(LOSSES_TABLE, name.clone()).await?.is_some_and(|it| it == noticed) {
+            return Ok(());
+        }
+        let is_new = get(REPLICAS_TABLE, name.clone()).await?.is_none();
+        // Being unnoted is not enough: so is an intact replica while an earlier loss is not accepted.
+        if is_new && !self.context.losses.may_lack_anything() {
+            for room in rooms.all().into_iter().filter(|it| !it.is_closed()) {
+                let name = name.clone();
+                room.run_admitted(Priority::Live, move |room| note_if_copy_of(room, &name)).await?;
+            }
+        }
+        let (context, name) = (self.context.clone(), name.clone());
+        errors::blocking_job(move || {
+            if is_new || loss.is_unnoted {
+                context.take_over_loss_of(&name).map_err(JobError::unavailable)?;
+            }
+            context.records.transact(|it| it.put(LOSSES_TABLE, name.as_bytes(), &noticed))
+        })
+        .await
+    }
+
     /// Keeps the generation of a replica whose rooms we have just taken, unless it has left one here.
     /// Otherwise we would be ready, and yet pass for a replica that has never known its disk.
     pub async fn keep_first(
@@ -141,4 +195,16 @@ impl Generations {
         });
         swap.await
     }
+}
+
+/// A room in which the replica has a user, and we have none, may have gone on without us. So it
+/// counts as one that the operator has brought.
+fn note_if_copy_of(room: &mut LiveRoom, replica: &ServerName) -> Result<(), JobError> {
+    let (state, context) = (room.present().state()?, room.context.clone());
+    if room.has_joined_member(state, replica)
+        && !room.has_joined_member(state, &context.settings.name)
+    {
+        context.room_files.note_early(room.room_id()).map_err(JobError::unavailable)?;
+    }
+    Ok(())
 }

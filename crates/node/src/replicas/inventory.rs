@@ -19,6 +19,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
+use super::generations::OwnLoss;
 use super::{Replicas, copies};
 use crate::{LiveRoom, Priority, RoomHandle, Standing, errors};
 
@@ -39,6 +40,10 @@ struct PageQuery {
     tick: Option<u64>,
     /// The asker's run, for which it wants a [ticket](super::fence).
     term: Option<u32>,
+    /// The asker's [`OwnLoss`].
+    lost_ms: Option<u64>,
+    #[serde(default)]
+    is_unnoted: bool,
 }
 
 #[derive(Default, Deserialize, Serialize)]
@@ -51,6 +56,8 @@ struct Page {
     /// For a replica, whether the answering server has lost something that no replica has given back.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     has_lost: bool,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    own_loss: Option<OwnLoss>,
     /// The last generation that the asker left here.
     generation: Option<DiskGeneration>,
     /// For a replica that reads the whole list, the answering server's own generation.
@@ -148,6 +155,8 @@ impl Driver {
     }
 
     async fn agree(&mut self) {
+        let room_files = self.replicas.0.context.room_files.clone();
+        let _ = crate::blocking::spawn(move || room_files.settle_early(None)).await;
         if self.has_given_up {
             return self.replicas.0.agreement.waive();
         }
@@ -347,10 +356,13 @@ async fn read_page(
     let generation =
         generation.map(|DiskGeneration { run, tick }| format!("&run={run}&tick={tick}"));
     let term = replicas.0.syncing.runs.own;
+    let loss = generations.own_loss_for(name).await?;
+    let loss = loss.map(|it| format!("&lost_ms={}&is_unnoted={}", it.noticed_ms, it.is_unnoted));
     let path = format!(
-        "{PATH}?seen={seen}&term={term}&after={}{}",
+        "{PATH}?seen={seen}&term={term}&after={}{}{}",
         escape(after),
         generation.unwrap_or_default(),
+        loss.unwrap_or_default()
     );
     let request = replicas.0.client.get(name, path).timeout(Timers::DEFAULT.sync.sync_request);
     let began = now().time;
@@ -360,7 +372,10 @@ async fn read_page(
     if !replicas.0.agreement.compare(name, &page.replicas) {
         return Err(ClientError::BadResponse("another list of replicas".into()));
     }
-    generations.examine(name, page.generation, page.has_lost).await?;
+    generations.examine(name, page.generation, page.own_loss.is_some()).await?;
+    if let Some(loss) = page.own_loss {
+        generations.share_loss_of(name, loss, &replicas.0.rooms).await?;
+    }
     if page.has_lost {
         replicas.0.context.note_unaware(name).await?;
     }
@@ -396,7 +411,7 @@ pub(super) fn routes() -> Router<Replicas> {
 /// Lists the rooms that the asker may read: for a replica, all of them.
 async fn serve_rooms(
     State(replicas): State<Replicas>,
-    Query(PageQuery { after, seen, run, tick, term }): Query<PageQuery>,
+    Query(PageQuery { after, seen, run, tick, term, lost_ms, is_unnoted }): Query<PageQuery>,
     request: Signed,
 ) -> Result<Json<Page>, MatrixError> {
     let (sender, origin) = (request.sender(), request.origin);
@@ -407,6 +422,10 @@ async fn serve_rooms(
     };
     let (mut rooms, generations) = (replicas.0.rooms.all(), &replicas.0.generations);
     let is_replica = replicas.0.context.settings.is_replica(&origin);
+    if let Some(noticed_ms) = lost_ms.filter(|_| is_replica) {
+        let loss = OwnLoss { noticed_ms, is_unnoted };
+        generations.share_loss_of(&origin, loss, &replicas.0.rooms).await?;
+    }
     let is_complete = replicas.has_room_list();
     let mut page = Page { version: UNSEEN, is_complete, ticket, ..Page::default() };
     // For any other server the list also changes with memberships, so it has no version.
@@ -417,6 +436,7 @@ async fn serve_rooms(
         (page.run, Vec::from_iter(rooms.iter().map(|it| it.room_id()))).hash(&mut hasher);
         page.version = hasher.finish();
         page.has_lost = replicas.0.context.losses.may_lack_anything();
+        page.own_loss = generations.own_loss_for(&origin).await?;
         let new = run.zip(tick).map(|(run, tick)| DiskGeneration { run, tick });
         page.generation = generations.swap(origin.clone(), new).await?;
         if seen == UNSEEN {

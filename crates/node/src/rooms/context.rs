@@ -42,6 +42,8 @@ pub struct Context {
     pub room_files: RoomFiles,
     /// The rooms that have never been whole here.
     pub partial_rooms: PartialRooms,
+    /// Held while a posted room is added, so that a loss which is taken over does not miss it.
+    pub(super) posting: Mutex<()>,
     /// The intake fills this in.
     pub(crate) parked: OnceLock<Weak<dyn ParkedEvents>>,
     pub(crate) allowance: Mutex<Allowance>,
@@ -119,6 +121,7 @@ impl Context {
             losses,
             room_files,
             partial_rooms,
+            posting: Mutex::default(),
             parked: OnceLock::new(),
             keys,
             allowance,
@@ -228,6 +231,16 @@ impl Context {
                 && it.room_id.is_none()
                 && !matches!(it.cause, Cause::SigningKey | Cause::Unreadable)
         })
+    }
+
+    /// Takes over a replica's loss. Of the rooms that are here, it concerns only those that were
+    /// brought before the replicas had been heard. It blocks.
+    pub(crate) fn take_over_loss_of(&self, replica: &ServerName) -> std::io::Result<()> {
+        let _posting = self.posting.lock();
+        if !self.losses.may_lack_anything() {
+            self.losses.take_over(replica)?;
+        }
+        self.loss_of_rooms().map_or(Ok(()), |loss| self.room_files.settle_early(Some(&loss)))
     }
 
     /// Notes that a replica has a loss of its own, and so cannot vouch for what ours have taken.

@@ -271,7 +271,11 @@ impl Rooms {
     /// Like [`add`](Self::add), for a room whose create event the operator has posted. After a loss
     /// that may be an old export, which has to catch up as a backup does.
     pub fn add_posted(&self, create: Pdu, standing: Standing) -> Result<(), JobError> {
+        let _posting = self.context.posting.lock();
         let (most_rooms, loss) = (self.context.settings.limits.rooms, self.context.loss_of_rooms());
+        if loss.is_none() && standing == Standing::Behind {
+            self.context.room_files.note_early(&create.room_id().into())?;
+        }
         let standing = if loss.is_some() { Standing::Behind } else { standing };
         self.keep(self.add_within(most_rooms, create, standing, true, loss)?.room_id())
     }
