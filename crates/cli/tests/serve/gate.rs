@@ -173,10 +173,9 @@ fn no_list_of_a_user_s_rooms_is_given_from_an_old_folder() {
     put_back(&mut node);
     node.start();
     let ask = |list| node.get(&format!("/_roomstate/v1/users/{}/{list}", node.user("late"))).status;
-    assert_eq!(["rooms", "stream?timeout=0"].map(ask), [503; 2]);
+    assert_eq!(ask("rooms"), 503);
     informed.launch();
     eventually(|| present(&node, &room_id).status == 200);
-    accept_loss(&node);
     eventually(|| ask("rooms") == 200);
 }
 

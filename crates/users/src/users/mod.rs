@@ -51,6 +51,12 @@ impl Users {
                 ));
             }
         }
+        // What a room has lost may be this user's join.
+        let mut lossy =
+            self.rooms.context().losses.outstanding().into_iter().flat_map(|it| it.room_id);
+        if lossy.any(|room_id| following.index.room_of(user, &room_id).is_none()) {
+            return Err(JobError::unavailable("a room has a known loss: see `roomstate status`"));
+        }
         Ok(following.index.rooms_of(user))
     }
 
