@@ -35,7 +35,7 @@ A merge that is cheap here only because it is like an earlier one counts all the
 | Hidden work, counted for ten minutes | Unacknowledged far events are dropped once their deliverer has been silent for 8 s |
 | A pull postponed merges, or waited for them if the room was behind | A pull always waits for the turn |
 | Ancient branches waited up to an hour for a lottery | They lag like any other, and a dummy event merges them |
-| A witness took one ancient question in 20 s, and gave feeds a quarter of its time | All questions about far states share one turn |
+| A witness took one ancient question in 20 s, and gave feeds a quarter of its time | All questions about far states share one turn. Feeds keep their quarter, and questions about old states have a quarter of their own |
 | No merge was due during what looked like a slow heal, for two minutes | Nothing delays a ban beyond 29 s |
 | Our merges waited for other servers' | Only dummy events do, and not for a supply, which had kept lagging branches unmerged for ever |
 
@@ -47,6 +47,8 @@ A merge that is cheap here only because it is like an earlier one counts all the
   The old rules were not run under that load.
 - Our own dummy events were not counted at first. But a crowd of lagging extremities, each too near to be far, makes an honest resident send five large merges a second, and the others would then
   have excluded its events. So it keeps within the budget itself.
+- One turn for all questions seemed to be limit enough. But a feed's merge of 512 to 8,000 entries is not far, and so had none. And a newcomer's question waited behind those
+  of up to 256 addresses about old states. In a room of 220,000 events, eight addresses got 913 of those answered in 25 s, where the rest had allowed 362.
 - A room that is catching up was to give turns to everybody, since turns are fair. But then each hostile address prolongs the catching up, so pushed events wait until it has ended.
 
 ## What it costs

@@ -14,8 +14,10 @@ use crate::budget::{Account, RELAY_DIVISOR};
 pub enum Line {
     /// The events of one origin.
     Origin(Account),
-    /// All questions. Anybody may ask them, so they get one turn together.
+    /// Questions. Anybody may ask them, so they get one turn together.
     Questions,
+    /// A question to a witness about an old state. No newcomer's question waits behind those.
+    OldQuestion,
 }
 
 /// A room's waiting jobs. The lines take turns, and the oldest job of a line goes first (rule 11).

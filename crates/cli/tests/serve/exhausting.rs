@@ -11,6 +11,7 @@ use roomstate_event::codec::Write;
 use roomstate_event::{EventId, Pdu, RoomVersion, SigningKey, Template};
 use roomstate_federation::{Gossip, KeyDocument, Validation, escape};
 use roomstate_node::sync::chunk::Packer;
+use roomstate_protocol::Timers;
 use roomstate_protocol::keys::RetiredKey;
 use serde_json::json;
 
@@ -223,22 +224,19 @@ fn merges_are_parked_only_up_to_the_limit() {
 
 #[test]
 fn fetched_merges_whose_far_parent_comes_last_go_on_only_while_somebody_has_them() {
-    let mut node = Node::new().with("--set", "limits.ancient_entries=20").started();
+    let node = Node::new().with("--set", "limits.ancient_entries=20").started();
     let (_, member, join, far) = room_with_a_far_parent(&node);
     let merges = merges_with(&far, &member, &join, 2200);
     let bait = member.message(&[merges[2199].id()], &join, 0);
-    let missing = |node: &Node| node.state_at(&bait).json["missing"].take();
+    let missing = || node.state_at(&bait).json["missing"].take();
     member.offer_ancestors(&merges);
     member.send_all(&node, std::slice::from_ref(&bait));
-    eventually(|| missing(&node) == json!([far.id()]));
+    eventually(|| missing() == json!([far.id()]));
 
-    // After a restart, every deliverer has gone.
     member.offer_ancestors(&[]);
-    node.kill();
-    node.start();
-    node.wait_until_ready();
+    std::thread::sleep(Timers::DEFAULT.admission.deliverer_gone);
     node.save(&[far]);
-    eventually(|| holds(&node, &bait) || missing(&node)[0].is_string());
+    eventually(|| holds(&node, &bait) || missing()[0].is_string());
     assert!(!holds(&node, &bait));
     member.offer_ancestors(&merges);
     eventually(|| holds(&node, &bait));

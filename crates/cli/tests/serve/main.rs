@@ -48,6 +48,7 @@ mod plain;
 mod planning;
 mod proving;
 mod prying;
+mod questioning;
 mod reading;
 mod rebuilding;
 mod redacting;

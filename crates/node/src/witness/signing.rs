@@ -8,7 +8,9 @@ use roomstate_certificate::{At, Freshness, MAX_SEALS, SealsSignature, Signed, St
 use roomstate_event::{EventId, MAX_PREV_EVENTS, SigningKey};
 use roomstate_federation::{ClientAddress, now, now_ms};
 use roomstate_protocol::admission::Sender;
-use roomstate_protocol::witness::{Load, MAX_QUESTION_HEADS, Question, WitnessReply};
+use roomstate_protocol::witness::{
+    COSTLY_FEED_MERGE, Load, MAX_QUESTION_HEADS, Question, TimeShare, WitnessReply,
+};
 use roomstate_protocol::{Backoff, Timers};
 use roomstate_room::Position;
 use tokio::sync::Semaphore;
@@ -19,6 +21,8 @@ use crate::rooms::{freshness_of, freshness_of_feed};
 use crate::{JobError, LiveRoom, Priority, RoomHandle};
 
 const MAX_WAITING_QUESTIONS: usize = 2048;
+/// Heads further back than this many events can make the conflict most of the room.
+const OLD_EVENTS: usize = 200_000;
 /// Of how many of the newest events a witness counts those that the asked events lack.
 const BEHIND_WINDOW: usize = 1024;
 const SIGNATURES_KEPT: usize = 16;
@@ -165,10 +169,7 @@ impl Witness {
                         // The feeder may have no user who can send dummy events.
                         room.present().note_feed();
                     }
-                    match awaits_merge(room, &at, asker) {
-                        true => Ok(Outcome::Unresolved),
-                        false => try_to_observe(room, &at),
-                    }
+                    observe_in_turn(room, &at, asker, is_for_feed)
                 };
                 let outcome = match payer.clone() {
                     Some(payer) => room.run_as(payer, priority, job).await,
@@ -189,23 +190,57 @@ impl Witness {
     }
 }
 
-/// Whether the state after these heads has yet to have its turn in the room's queue.
-fn awaits_merge(room: &mut LiveRoom, at: &At, asker: Option<Sender>) -> bool {
-    let asker = asker.unwrap_or_else(|| room.context.settings.name.as_str().into());
-    matches!(at, At::Heads(heads) if matches!(room.require_merged(heads, asker), Err(JobError::Overloaded { .. })))
-}
-
-fn try_to_observe(room: &mut LiveRoom, at: &At) -> Result<Outcome, JobError> {
+/// Observes `at`, unless its state has to wait for its turn or for its kind's share of time.
+fn observe_in_turn(
+    room: &mut LiveRoom,
+    at: &At,
+    asker: Option<Sender>,
+    is_for_feed: bool,
+) -> Result<Outcome, JobError> {
     room.require_may_witness()?;
     let positions: Option<Vec<_>> = at.events().iter().map(|id| room.position(id)).collect();
     let Some(positions) = positions else { return Ok(Outcome::Unresolved) };
+    let At::Heads(heads) = at else { return observe_now(room, at, &positions) };
+    let asker = asker.unwrap_or_else(|| room.context.settings.name.as_str().into());
+    room.forget_lost_turn(heads)?;
+    // A new event on an ancient parent has a new position, and costs just as much.
+    if positions.iter().any(|&it| it + OLD_EVENTS < room.end()) || room.is_costly(heads)? {
+        return match room.is_old_state_ready(heads, asker)? {
+            true => observe_now(room, at, &positions),
+            false => Ok(Outcome::Unresolved),
+        };
+    }
+    let began = now().time;
+    // A large merge is bounded by the queue.
+    let takes_share = is_for_feed
+        && !room.is_large_merge(heads)?
+        && room.is_merge_above(heads, COSTLY_FEED_MERGE)?;
+    if takes_share && let Some(retry_after) = feed_share(room).wait(began, &Timers::DEFAULT) {
+        let reason = "large merges for feeds are over their budget".into();
+        return Err(JobError::Overloaded { reason, retry_after });
+    }
+    let outcome = match room.require_merged(heads, asker) {
+        Err(JobError::Overloaded { .. }) => Ok(Outcome::Unresolved),
+        _ => observe_now(room, at, &positions),
+    };
+    if takes_share {
+        feed_share(room).charge(began, now().since(began));
+    }
+    outcome
+}
+
+fn feed_share(room: &mut LiveRoom) -> &mut TimeShare {
+    room.slot().0
+}
+
+fn observe_now(room: &mut LiveRoom, at: &At, positions: &[Position]) -> Result<Outcome, JobError> {
     Ok(Outcome::Observed(Observation {
         statement: room.statement(at)?,
         freshness: match at {
-            At::Heads(_) => freshness_of_feed(room, &positions)?,
-            At::Event(_) => freshness_of(room, &positions)?,
+            At::Heads(_) => freshness_of_feed(room, positions)?,
+            At::Event(_) => freshness_of(room, positions)?,
         },
-        behind: count_behind(room, &positions),
+        behind: count_behind(room, positions),
     }))
 }
 

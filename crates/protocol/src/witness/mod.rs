@@ -5,6 +5,7 @@ mod disputes;
 mod freshness;
 mod load;
 mod recent_parents;
+mod time_share;
 mod wire;
 
 pub use self::disagreement::accusations;
@@ -12,6 +13,7 @@ pub use self::disputes::{Declined, DisputeBudget};
 pub use self::freshness::{Age, Clocks};
 pub use self::load::Load;
 pub use self::recent_parents::{Dag, RecentParents, present};
+pub use self::time_share::{COSTLY_FEED_MERGE, TimeShare};
 pub use self::wire::{
     JoinProofResponse, MAX_QUESTION_BYTES, MAX_QUESTION_HEADS, MAX_REPLY_BYTES, Question,
     WitnessReply, read_testimonies, write_testimonies,

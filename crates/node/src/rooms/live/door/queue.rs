@@ -13,6 +13,7 @@ use roomstate_protocol::Time;
 use roomstate_protocol::admission::{OwnMembership, Sender, Source};
 use roomstate_protocol::budget::{Account, Cost};
 use roomstate_protocol::merges::{Line, MergeQueue};
+use roomstate_protocol::witness::TimeShare;
 
 use super::{Entry, TIMERS, check_against_own_past, fetched_joins, late_joins};
 use crate::{JobError, LiveRoom, Standing};
@@ -38,6 +39,7 @@ pub(super) struct Queue {
     /// When the last of those ended.
     worked_at: Option<Time>,
     rests_until: Time,
+    old_questions: TimeShare,
     /// When each deliverer last left an event waiting, if that was lately.
     deliverers: HashMap<Account, Time>,
     /// Far events that wait until the room has caught up. No remote server may prolong that, and the
@@ -81,6 +83,38 @@ impl LiveRoom {
         Err(JobError::Overloaded { reason: "large merges take turns".into(), retry_after })
     }
 
+    /// Whether the old state after `heads` has had its turn. If not, it asks for that turn at the
+    /// expense of `asker`, or refuses because such states have had their share of time (rule 11).
+    pub fn is_old_state_ready(
+        &mut self,
+        heads: &[EventId],
+        asker: Sender,
+    ) -> Result<bool, JobError> {
+        let queue = &self.door.queue;
+        if queue.weight_of(heads).is_some() {
+            return Ok(true);
+        }
+        if queue.jobs.line(&Line::OldQuestion).next().is_none() {
+            if let Some(retry_after) = queue.old_questions.wait(now().time, &TIMERS) {
+                let reason = "merges that reach so far back are over their budget".into();
+                return Err(JobError::Overloaded { reason, retry_after });
+            }
+            let origin = asker.name.to_string();
+            ask(self, Line::OldQuestion, heads, Source::Pushed(asker), origin);
+        }
+        Ok(false)
+    }
+
+    /// Has the state after `heads` need another turn, if others have pushed it out of memory.
+    pub fn forget_lost_turn(&mut self, heads: &[EventId]) -> Result<(), JobError> {
+        if self.door.queue.weight_of(heads).is_some()
+            && (self.is_large_merge(heads)? || self.hashing_work(heads)? > SLOW_LEAVES)
+        {
+            self.door.queue.worked_out.retain(|(parents, _)| parents != heads);
+        }
+        Ok(())
+    }
+
     /// Whether a dummy event may be sent now (rule 7).
     pub fn may_send_dummy_event(&mut self) -> bool {
         let queue = &self.door.queue;
@@ -92,8 +126,7 @@ impl LiveRoom {
 
 /// Whether a line is that of another server's events.
 fn is_foreign(room: &LiveRoom, line: &Line) -> bool {
-    ![Line::Questions, Line::Origin(Account::Name(room.context.settings.name.clone()))]
-        .contains(line)
+    matches!(line, Line::Origin(it) if *it != Account::Name(room.context.settings.name.clone()))
 }
 
 /// Whether a child of these resolved events is far, and has yet to have its turn (rule 10). A room
@@ -207,7 +240,10 @@ pub(crate) fn work_on_queue(room: &mut LiveRoom) -> Result<(), JobError> {
             && let Some(job) = room.door.queue.jobs.current().cloned()
         {
             // A job that fails must not keep the turn.
-            let outcome = step(room, job);
+            let (step_began, outcome) = (now().time, step(room, job));
+            if room.door.queue.jobs.lines().next() == Some(&Line::OldQuestion) {
+                room.door.queue.old_questions.charge(step_began, now().since(step_began));
+            }
             if !matches!(outcome, Ok(false)) {
                 room.door.queue.jobs.finish();
                 room.door.queue.begun = None;
