@@ -1,6 +1,6 @@
 //! Strangers who ask a witness more costly questions than it has time for.
 
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use axum::Router;
 use roomstate_event::EventId;
@@ -33,16 +33,18 @@ fn ask(cast: &Cast, asker: &Stranger, question: &Question) -> Result<WitnessRepl
 }
 
 /// Asks ever new questions, several at a time, until one is refused for this reason.
-fn flood(cast: &Cast, reason: &str, question: impl Fn(usize) -> Question + Sync) {
-    let (next, is_refused) = (AtomicUsize::new(0), AtomicBool::new(false));
+fn flood(cast: &Cast, reason: &str, question: impl Fn() -> Question + Sync) {
+    let is_refused = AtomicBool::new(false);
+    let asker = Stranger::serving(Router::new());
     let keep_asking = || {
-        let asker = Stranger::serving(Router::new());
         eventually(|| {
-            let reply = ask(cast, &asker, &question(next.fetch_add(1, Ordering::Relaxed)));
-            is_refused.fetch_or(reply.is_err_and(|it| it.contains(reason)), Ordering::Relaxed)
+            let reply = ask(cast, &asker, &question());
+            let refusal = reply.err().filter(|it| !it.contains("not resolved here"));
+            assert!(refusal.iter().all(|it| it.contains(reason)), "{refusal:?}");
+            is_refused.fetch_or(refusal.is_some(), Ordering::Relaxed)
         });
     };
-    std::thread::scope(|scope| (0..4).for_each(|_| drop(scope.spawn(keep_asking))));
+    std::thread::scope(|scope| (0..16).for_each(|_| drop(scope.spawn(keep_asking))));
 }
 
 fn ids(cast: &Cast, positions: &[usize]) -> Vec<EventId> {
@@ -53,9 +55,10 @@ fn ids(cast: &Cast, positions: &[usize]) -> Vec<EventId> {
 fn feeds_get_only_a_share_of_a_witness_s_time_and_newcomers_are_answered_beyond_it() {
     let cast = witness(32_768);
     let last = cast.room.events.len() - 1;
-    let heads = |number: usize| ids(&cast, &[last - 1000 - number * 997 % 2000, last]);
-    flood(&cast, "merges for feeds are over their budget", |number| Question::Feed {
-        heads: heads(number),
+    let back = |_| last - rand::random_range(100..2500);
+    let heads = || ids(&cast, &Vec::from_iter((0..6).map(back).chain([last])));
+    flood(&cast, "merges for feeds are over their budget", || Question::Feed {
+        heads: heads(),
         unmerged: Vec::new(),
     });
     let question = Question::Heads(ids(&cast, &[last - 900, last]));
@@ -66,7 +69,7 @@ fn feeds_get_only_a_share_of_a_witness_s_time_and_newcomers_are_answered_beyond_
 fn old_states_get_only_a_share_of_a_witness_s_time_and_are_answered_later() {
     let cast = witness(1000);
     let last = cast.room.events.len() - 1;
-    let old = |number: usize| Question::Heads(ids(&cast, &[100 + number * 7919 % 20_000, last]));
+    let old = || Question::Heads(ids(&cast, &[rand::random_range(100..20_000)]));
     flood(&cast, "so far back are over their budget", old);
     let asker = Stranger::serving(Router::new());
     ask(&cast, &asker, &Question::Heads(ids(&cast, &[last]))).unwrap();
