@@ -48,7 +48,7 @@ A merge that is cheap here only because it is like an earlier one counts all the
 - Our own dummy events were not counted at first. But a crowd of lagging extremities, each too near to be far, makes an honest resident send five large merges a second, and the others would then
   have excluded its events. So it keeps within the budget itself.
 - One turn for all questions seemed to be limit enough. But a feed's merge of 512 to 8,000 entries is not far, and so had none. And a newcomer's question waited behind those
-  of up to 256 addresses about old states. In a room of 220,000 events, eight addresses got 913 of those answered in 25 s, where the rest had allowed 362.
+  of up to 256 addresses about old states. Both were found by reading: in a room of 220,000 events, a flood from eight addresses delayed no message by more than 280 ms even so.
 - A room that is catching up was to give turns to everybody, since turns are fair. But then each hostile address prolongs the catching up, so pushed events wait until it has ended.
 
 ## What it costs
