@@ -39,7 +39,8 @@ pub(super) fn heads_for(
     }
     let (posted_waiting, waiting) = (room.posted_waiting()?, log::waiting_digest(room)?);
     let (heard, run) = (hearing::to_pass_on(&room.context, room.room_id()), Some(syncing.runs.own));
-    with_wholeness(room, Heads { heard, run, posted_waiting, waiting, ..heads })
+    let prefixes = log::prefixes(room);
+    with_wholeness(room, Heads { heard, run, prefixes, posted_waiting, waiting, ..heads })
 }
 
 /// Renews those parts of an answer that can change while the room is idle.

@@ -3,15 +3,16 @@
 use std::collections::BTreeSet;
 
 use roomstate_event::{EventId, ServerName};
-use roomstate_protocol::sync::Withheld;
-use roomstate_protocol::sync::wire::{self, LogSummary};
+use roomstate_protocol::sync::wire::{self, Heads, LogSummary};
+use roomstate_protocol::sync::{Cursor, Prefixes, Request, Withheld};
 use roomstate_room::{PackedEvent, Position};
 
-use crate::{Access, JobError, LiveRoom};
+use crate::{Access, JobError, LiveRoom, Priority, RoomHandle};
 
 /// What is kept beside a room's log. It is brought up to date whenever it is read.
 struct Index {
     log_summary: LogSummary,
+    prefixes: Prefixes,
     withheld: Withheld,
 }
 
@@ -19,21 +20,41 @@ impl Default for Index {
     fn default() -> Self {
         Self {
             log_summary: LogSummary { epoch: rand::random(), length: 0, digest: 0 },
+            prefixes: Prefixes::default(),
             withheld: Withheld::default(),
         }
     }
 }
 
 fn index(room: &mut LiveRoom) -> &Index {
-    let (Index { log_summary, withheld }, events) = room.slot::<Index>();
+    let (Index { log_summary, prefixes, withheld }, events) = room.slot::<Index>();
     let new = Position::new(log_summary.length).until(events.end());
-    log_summary.digest =
-        wire::digest(log_summary.digest, new.clone().map(|position| events.id_at(position)));
-    log_summary.length = events.len();
     for position in new {
+        prefixes.push(events.id_at(position));
         withheld.push(position, events.verdict_at(position).is_ok(), |it| events.parents_at(it));
     }
+    (log_summary.length, log_summary.digest) = (events.len(), prefixes.digest());
     room.slot().0
+}
+
+pub(super) fn prefixes(room: &mut LiveRoom) -> Vec<u32> {
+    index(room).prefixes.to_share()
+}
+
+/// Has the first reading of a replica's whole log begin after the part that we hold.
+pub(super) async fn skip_held_prefix(
+    room: &RoomHandle,
+    request: &Request,
+    theirs: &Heads,
+) -> Request {
+    let (LogSummary { epoch, length, .. }, digests) = (theirs.log, theirs.prefixes.clone());
+    let is_first = request.is_after_loss && request.cursor.is_none_or(|it| it.epoch != epoch);
+    if !(request.is_replica && is_first) || digests.is_empty() {
+        return request.clone();
+    }
+    let held = move |room: &mut LiveRoom| Ok(index(room).prefixes.held_of(length, &digests));
+    let position = room.run_admitted(Priority::Live, held).await.unwrap_or(0);
+    Request { cursor: Some(Cursor { epoch, position }), ..request.clone() }
 }
 
 pub(super) fn log_summary(room: &mut LiveRoom) -> LogSummary {
@@ -42,7 +63,7 @@ pub(super) fn log_summary(room: &mut LiveRoom) -> LogSummary {
 
 /// The newest event that another server would get from us.
 pub(super) fn newest(room: &mut LiveRoom, is_replica: bool) -> Option<EventId> {
-    let Index { log_summary, withheld } = index(room);
+    let Index { log_summary, withheld, .. } = index(room);
     let position = (0..log_summary.length)
         .map(Position::new)
         .rfind(|it| is_replica || !withheld.contains(*it));

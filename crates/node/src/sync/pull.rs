@@ -157,6 +157,7 @@ async fn compare_and_pull(
     }
 
     let (is_serving, heard) = (theirs.caught_up, theirs.heard.clone());
+    let request = &log::skip_held_prefix(room, request, &theirs).await;
     let mut driver = Driver::new(leader, sync, request, theirs);
     driver.payer = is_metered.then(|| leader.name.into());
     let outcome = driver.run().await;

@@ -8,6 +8,7 @@ pub mod chunk;
 mod contacts;
 pub mod idle_rooms;
 mod meshes;
+mod prefixes;
 pub mod pull;
 mod readers;
 mod room;
@@ -24,6 +25,7 @@ use roomstate_event::ServerName;
 
 pub use self::contacts::{Contacts, Progress};
 pub use self::meshes::Meshes;
+pub use self::prefixes::Prefixes;
 pub use self::readers::Readers;
 pub use self::room::RoomSync;
 use self::wire::Heads;

@@ -50,6 +50,9 @@ pub struct Heads {
     /// The size and digest of its log.
     #[serde(flatten)]
     pub log: LogSummary,
+    /// For a replica, the digests of some [prefixes](super::Prefixes) of its log.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub prefixes: Vec<u32>,
     /// For a replica, a [`digest`] of the waiting events that it keeps for its operator and replicas.
     #[serde(default)]
     pub waiting: u32,

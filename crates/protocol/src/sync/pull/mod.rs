@@ -267,7 +267,8 @@ impl Pull {
 
     fn look_further_back(&mut self) -> Step {
         if self.start == 0 || self.reads_whole_log {
-            self.cursor = None;
+            // A digest may have had us skip too much, so the next reading takes nothing for held.
+            self.cursor = self.reads_whole_log.then_some(0);
             return Step::End(Ending::Failed("its log lacks events that it claims to have"));
         }
         self.cursor = None;
