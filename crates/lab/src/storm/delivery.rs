@@ -6,6 +6,8 @@ use super::figure::{Figure, Target, percentile, sorted};
 use super::outcome::{JoinRow, Outcome};
 
 const TARGET_MS: f64 = 2_000.0;
+/// How many of the slowest messages are listed, for the heal and for the rest of the storm.
+const SLOWEST: usize = 5;
 const NEVER: Range<f64> = 0.0..0.0;
 
 /// A server that should get a message, and when it did.
@@ -13,6 +15,21 @@ struct Receipt {
     server: usize,
     seen_ms: Option<f64>,
     is_short_of_witnesses: bool,
+}
+
+/// Where one message spent its time.
+struct Journey {
+    sender: usize,
+    sent_ms: f64,
+    /// The first resident, the one at 99% of the residents, and the server at 99% of all, with their waits.
+    stops: [(usize, f64); 3],
+}
+
+impl Journey {
+    fn leg_ms(&self, leg: usize) -> f64 {
+        let before = leg.checked_sub(1).map_or(0.0, |last| self.stops[last].1);
+        (self.stops[leg].1 - before).max(0.0)
+    }
 }
 
 /// Which of a message's receipts a figure is about.
@@ -29,6 +46,10 @@ impl Outcome {
         let target = Some(Target::P99(TARGET_MS));
         let residents_only = self.each_message(Route::InReach, self.schedule.residents, NEVER);
         let times = |route| self.each_message(route, usize::MAX, NEVER);
+        let journeys = self.journeys();
+        let leg = |name, leg: usize| {
+            Figure::new((name, "ms"), None, journeys.iter().map(|it| Some(it.leg_ms(leg))))
+        };
         vec![
             Figure::new(
                 ("a message reaches 99% of residents and members in reach", "ms"),
@@ -36,6 +57,9 @@ impl Outcome {
                 times(Route::InReach),
             ),
             Figure::new(("  of the residents alone", "ms"), None, residents_only),
+            leg("  from its request to the first resident", 0),
+            leg("  from there to 99% of the residents", 1),
+            leg("  from there to 99% of all", 2),
             Figure::new(
                 ("  if it was not sent while residents were merging", "ms"),
                 None,
@@ -52,6 +76,51 @@ impl Outcome {
                 times(Route::ShortOfWitnesses),
             ),
         ]
+    }
+
+    /// A line for each of the slowest messages.
+    pub(super) fn slowest_messages(&self) -> Vec<String> {
+        let mut journeys = self.journeys();
+        journeys.retain(|it| it.stops[2].1 > TARGET_MS);
+        journeys.sort_by(|a, b| b.stops[2].1.total_cmp(&a.stops[2].1));
+        let describe = |Journey { sender, sent_ms, stops }: &Journey| {
+            let [first, residents, all] = stops.map(|(server, wait_ms)| {
+                let was_down = self.reach().was_down(server, *sent_ms, sent_ms + wait_ms);
+                let remark = if was_down { ", down meanwhile" } else { "" };
+                format!("{:.1} s (server {server}{remark})", wait_ms / 1e3)
+            });
+            format!(
+                "Slow: server {sender} at {:.1} s. A resident after {first}, 99% of them after \
+                 {residents}, 99% of all after {all}",
+                sent_ms / 1e3
+            )
+        };
+        let (in_heal, others): (Vec<_>, Vec<_>) =
+            journeys.into_iter().partition(|it| self.merging().contains(&it.sent_ms));
+        [in_heal, others].iter().flat_map(|it| it.iter().take(SLOWEST)).map(describe).collect()
+    }
+
+    fn journeys(&self) -> Vec<Journey> {
+        let (stride, merged_ms) = (self.schedule.message_stride(), self.all_merged_ms());
+        let journey = |join: &JoinRow| {
+            let sent_ms = sent_ms(join)?;
+            let receipts = self.receipts(join.arrival / stride, sent_ms);
+            let in_reach = receipts
+                .filter(|it| self.route(join, it, sent_ms, merged_ms) == Some(Route::InReach));
+            let wait = |it: Receipt| (it.server, it.seen_ms.unwrap_or(f64::INFINITY) - sent_ms);
+            let mut all = Vec::from_iter(in_reach.map(wait));
+            all.sort_by(|a, b| a.1.total_cmp(&b.1));
+            let mut residents = all.clone();
+            residents.retain(|(server, _)| *server < self.schedule.residents);
+            let p99 = |waits: &[_]| waits[(waits.len() * 99).div_ceil(100) - 1];
+            let stops = [*residents.first()?, p99(&residents), p99(&all)];
+            Some(Journey { sender: join.server, sent_ms, stops })
+        };
+        self.joins
+            .iter()
+            .filter(|it| it.arrival.is_multiple_of(stride))
+            .filter_map(journey)
+            .collect()
     }
 
     pub(super) fn delivery_ms(&self, percent: usize) -> f64 {
@@ -77,7 +146,7 @@ impl Outcome {
         let (stride, merged_ms) = (self.schedule.message_stride(), self.all_merged_ms());
         let probes = self.joins.iter().filter(|join| join.arrival.is_multiple_of(stride));
         let time = |join: &JoinRow| {
-            let sent_ms = join.at_ms as f64 + join.first_message_ms.and(join.verified_ms)?;
+            let sent_ms = sent_ms(join)?;
             if unless_sent.contains(&sent_ms) {
                 return None;
             }
@@ -132,4 +201,9 @@ impl Outcome {
         let heal_ms = self.schedule.heal_ms.unwrap_or(0) as f64;
         heal_ms + self.merge_times(false).flatten().fold(0.0, f64::max)
     }
+}
+
+/// When a newcomer asked for its first message to be sent, if that was ever acknowledged.
+fn sent_ms(join: &JoinRow) -> Option<f64> {
+    Some(join.at_ms as f64 + join.first_message_ms.and(join.verified_ms)?)
 }

@@ -12,6 +12,7 @@ use serde_json::{Value, json};
 use super::figure::{Figure, Target, percentile, sorted};
 use super::outcome::{JoinRow, Outcome};
 use super::records::{Usage, place_of};
+use super::schedule::Blow;
 use super::split::Camp;
 
 /// The time after the heal that is reported apart.
@@ -42,6 +43,7 @@ impl Outcome {
         } else {
             println!("{:<58}{:>6}{:>10}{:>10}{:>10}", "", "count", "p50", "p99", "worst");
             figures.iter().for_each(Figure::print);
+            self.slowest_messages().iter().for_each(|line| println!("{line}"));
             if let Some(share) = self.fresh_share() {
                 let verdict = if share >= 0.99 { "met" } else { "MISSED" };
                 println!(
@@ -257,7 +259,23 @@ impl Outcome {
                 None,
                 self.merge_times(true),
             ),
+            Figure::new(
+                ("a killed resident is ready, from its start", "ms"),
+                None,
+                self.restarts(),
+            ),
         ]
+    }
+
+    fn restarts(&self) -> impl Iterator<Item = Option<f64>> {
+        let kills = self.schedule.faults.iter().filter(|it| it.blow == Blow::Kill);
+        kills.filter_map(|kill| {
+            let started_ms = (kill.at_ms + kill.for_ms) as f64;
+            let mut outages = self.outages.iter().filter(|it| it.server == kill.server);
+            let outage =
+                outages.find(|it| (kill.at_ms as f64..started_ms).contains(&it.from_ms))?;
+            Some(outage.until_ms.map(|ms| ms - started_ms))
+        })
     }
 
     /// From the heal until each resident had merged both sides, for those that were down or not.
