@@ -225,7 +225,7 @@ pub struct Limits {
     pub history_check_mib: usize,
     /// A parent is ancient if its state lacks this many entries. Events on those take turns.
     pub ancient_entries: u64,
-    /// It has no effect: a branch on an ancient parent is merged like any other that lags.
+    /// Retired. Settings that were copied from an earlier example have it, and get a warning.
     pub ancient_merge_s: u64,
     /// How long an acknowledgement may wait for its copies.
     pub copy_timeout_ms: u64,
@@ -511,7 +511,7 @@ impl Default for Limits {
             parked_mib: 256,
             history_check_mib: 1024,
             ancient_entries: 32_768,
-            ancient_merge_s: 3600,
+            ancient_merge_s: 0,
             copy_timeout_ms: 5000,
         }
     }

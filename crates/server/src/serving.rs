@@ -116,6 +116,9 @@ pub async fn serve(
     if settings.place_for_age_notes().is_none() && settings.replica_names().is_empty() {
         tracing::warn!("nothing could tell that the data folder was put back: set `age_notes`");
     }
+    if settings.limits.ancient_merge_s != 0 {
+        tracing::warn!("`limits.ancient_merge_s` is retired and has no effect: take it out");
+    }
     listening();
 
     let routers = start(server, federation).map_err(|error| server.stop().explain(error))?;
