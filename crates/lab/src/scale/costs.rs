@@ -10,8 +10,14 @@ pub const BACKLOG_EVENT: Duration = Duration::from_micros(280);
 pub const PACKED_EVENT: Duration = Duration::from_micros(10);
 /// Resolving states that descend from the same sides of the partition.
 pub const SMALL_MERGE: Duration = Duration::from_micros(53);
-/// Resolving states that do not, for each of the conflicting events.
+/// Resolving and hashing states that do not, for each of the conflicting events.
 pub const LARGE_MERGE_PER_EVENT: Duration = Duration::from_nanos(4340);
+/// Recalling the state after an ancient event.
+pub const ANCIENT_STATE: Duration = Duration::from_millis(45);
+/// Merging that with the present, and hashing the result.
+pub const ANCIENT_MERGE: Duration = Duration::from_millis(200);
+/// The same, if the result is far from every state that has been hashed.
+pub const FAR_RESULT: Duration = Duration::from_millis(2400);
 /// Accepting a new connection.
 pub const HANDSHAKE: Duration = Duration::from_millis(2);
 /// Reading any request and sending its answer.

@@ -4,16 +4,17 @@
 //! announces on the others, so the model sends more messages than it does.
 
 use std::cell::RefCell;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
+use roomstate_protocol::parents::Position;
 use roomstate_protocol::{Time, sync};
 
 use super::costs;
 use super::network::Server;
 use super::room::EventIndex;
-use super::world::World;
+use super::world::{Obstacle, World};
 
 const MAX_INBOUND_LINKS: usize = 12;
 /// A resident's links are flushed no more often than this.
@@ -31,8 +32,20 @@ struct Peer {
     flushed_at: Time,
     /// For each event of the run: when its first copy arrives. Later copies are only counted.
     first_copy: Vec<Option<Time>>,
-    /// The events that have overtaken a parent, each with the neighbour that sent it.
-    waiting: Vec<(EventIndex, Server)>,
+    /// The events that wait, by the parent that they lack.
+    waiting: BTreeMap<EventIndex, Vec<Message>>,
+    /// Those that wait for their turn.
+    postponed: Vec<Message>,
+    /// How far the log has been searched for such parents.
+    searched: Position,
+}
+
+#[derive(Clone, Copy)]
+struct Message {
+    event: EventIndex,
+    /// The neighbour that sent it, or the resident itself if the event enters the federation there.
+    from: Server,
+    arrived_at: Time,
 }
 
 impl Gossip {
@@ -66,27 +79,76 @@ impl Gossip {
 
     /// Inserts an event that enters the federation at `server`, and spreads it if it is new there.
     pub fn publish(self: &Rc<Self>, server: Server, event: EventIndex) {
-        if self.world.insert(server, &[event], costs::EVENT).0 == 0 {
-            return;
-        }
-        if self.links(server).is_empty() {
-            self.world.residents[server].sync_inbox.send(sync::Input::HaveNews);
-        }
-        self.is_first_copy(server, event, self.world.clock.time());
-        self.relay(server, event, server);
+        self.take(server, Message { event, from: server, arrived_at: self.world.clock.time() });
         self.retry_waiting(server);
     }
 
     /// Takes in the events whose parents have come since.
     pub fn retry_waiting(self: &Rc<Self>, server: Server) {
         loop {
-            let mut peer = self.peers[server].borrow_mut();
-            let is_resolved = |it: &(_, _)| self.world.insert(server, &[it.0], costs::EVENT).1;
-            let Some(place) = peer.waiting.iter().position(is_resolved) else { return };
-            let (event, from) = peer.waiting.remove(place);
-            drop(peer);
-            self.relay(server, event, from);
+            let (mut peer, room) = (self.peers[server].borrow_mut(), self.world.room(server));
+            let new = std::mem::replace(&mut peer.searched, room.log.end()).until(room.log.end());
+            if peer.waiting.is_empty() {
+                return;
+            }
+            let woken = new.filter_map(|position| peer.waiting.remove(&room.log.at(position)));
+            let woken = Vec::from_iter(woken.flatten());
+            drop((peer, room));
+            if woken.is_empty() {
+                return;
+            }
+            woken.into_iter().for_each(|message| _ = self.take(server, message));
         }
+    }
+
+    /// Works out a resident's far events, a slice of time at a time, and takes in those that waited for that.
+    pub async fn keep_taking_turns(self: Rc<Self>, server: Server) {
+        let (world, node) = (&self.world, &self.world.residents[server]);
+        let mut inbox = node.far_inbox.open();
+        while world.clock.next(&mut inbox, None).await.is_some() {
+            while let Some(event) = node.far_events.current() {
+                let parents = world.events.borrow().get(event).parents.clone();
+                let needs_turn = world.room(server).needs_turn(&world.events.borrow(), &parents);
+                let cost = world.events.borrow().far_cost(&parents).filter(|_| needs_turn);
+                let (began, mut left) = (world.clock.time(), cost.unwrap_or_default());
+                while !left.is_zero() {
+                    let slice = left.min(world.timers.sync.transfer_slice);
+                    world.network.work(server, slice).await;
+                    left -= slice;
+                }
+                world.room(server).resolve(&world.events.borrow(), &parents);
+                node.far_events.finish(world.clock.time(), world.clock.time().since(began));
+                let postponed = std::mem::take(&mut self.peers[server].borrow_mut().postponed);
+                postponed.into_iter().for_each(|message| _ = self.take(server, message));
+                self.retry_waiting(server);
+            }
+        }
+    }
+
+    /// Inserts an event and relays it, unless that has taken too long. Otherwise it is left waiting.
+    fn take(self: &Rc<Self>, server: Server, message: Message) -> Option<Obstacle> {
+        let (world, Message { event, from, arrived_at }) = (&self.world, message);
+        let (now, (new, obstacle)) = (world.clock.time(), world.insert(server, &[event], costs::EVENT));
+        let is_late = now.since(arrived_at) > 2 * world.timers.sync.gossip_overtaken;
+        match obstacle {
+            Some(Obstacle::Parent(parent)) => {
+                self.peers[server].borrow_mut().waiting.entry(parent).or_default().push(message);
+            }
+            Some(Obstacle::Turn(_)) => {
+                world.ask_for_turn(server, event);
+                self.peers[server].borrow_mut().postponed.push(message);
+            }
+            None if from == server && new > 0 => {
+                if self.links(server).is_empty() {
+                    world.residents[server].sync_inbox.send(sync::Input::HaveNews);
+                }
+                self.is_first_copy(server, event, now);
+                self.relay(server, event, from);
+            }
+            None if from != server && !is_late => self.relay(server, event, from),
+            None => {}
+        }
+        obstacle
     }
 
     fn relay(self: &Rc<Self>, server: Server, event: EventIndex, from: Server) {
@@ -121,18 +183,17 @@ impl Gossip {
         if self.peers[server].borrow().first_copy[self.place(event)] != Some(now) {
             return;
         }
-        if world.insert(server, &[event], costs::EVENT).1 {
-            self.relay(server, event, from);
-            self.retry_waiting(server);
-        } else if world.residents[server].sync.borrow().is_transferring() {
+        let has_parents = world.room(server).log.has_all(&world.events.borrow().get(event).parents);
+        if !has_parents && world.residents[server].sync.borrow().is_transferring() {
             world.heard_from(server, from, true);
-        } else {
-            self.peers[server].borrow_mut().waiting.push((event, from));
+        } else if self.take(server, Message { event, from, arrived_at: now }).is_some() {
             world.clock.spawn(self.clone().wait_for_parents(server, event, from));
+        } else {
+            self.retry_waiting(server);
         }
     }
 
-    /// Asks for a pull if the parents do not come, and in the end leaves the event to that.
+    /// Asks for a pull if the parents do not come.
     async fn wait_for_parents(self: Rc<Self>, server: Server, event: EventIndex, from: Server) {
         for _ in 0..2 {
             self.world.clock.sleep(self.world.timers.sync.gossip_overtaken).await;
@@ -141,6 +202,5 @@ impl Gossip {
             }
             self.world.heard_from(server, from, true);
         }
-        self.peers[server].borrow_mut().waiting.retain(|(waiting, _)| *waiting != event);
     }
 }

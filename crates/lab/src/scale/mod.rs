@@ -4,8 +4,10 @@
 //! `sync`, `join`, `witness` and `feed` drive them as a server does. `room`, `costs`, `network` and
 //! `gossip` are models. `docs/contributors/simulation.md` says what that can show, and what it cannot.
 
+mod attack;
 mod clock;
 mod costs;
+mod far_events;
 mod feed;
 mod gossip;
 mod join;
@@ -14,6 +16,7 @@ mod report;
 mod resident;
 mod room;
 mod sync;
+mod waits;
 mod witness;
 mod world;
 
@@ -27,7 +30,10 @@ use futures::executor::LocalPool;
 use roomstate_protocol::Timers;
 use roomstate_protocol::parents::Effect;
 use roomstate_protocol::timers::parents::ParentTimers;
+use roomstate_protocol::timers::sync::SyncTimers;
 
+use self::attack::Attack;
+use self::waits::Waits;
 use self::clock::Clock;
 use self::feed::Feeds;
 use self::gossip::Gossip;
@@ -68,9 +74,12 @@ pub struct Args {
     /// Switches off one of the protocol's mechanisms, to show what it is for.
     #[arg(long)]
     without: Option<Mechanism>,
+    /// What members at eight addresses send, for 90 seconds from the heal on.
+    #[arg(long)]
+    attack: Option<Attack>,
 }
 
-/// A mechanism that is switched off by setting its timers to zero.
+/// A mechanism that is switched off through its timers.
 #[derive(Clone, Copy, Debug, clap::ValueEnum)]
 enum Mechanism {
     /// Join templates stay on the parents from before a heal.
@@ -79,6 +88,8 @@ enum Mechanism {
     DeferredMerges,
     /// If they are too many for one merge, each further merge waits too.
     MergeSeries,
+    /// A pull goes past far events that have kept it waiting.
+    PullPatience,
 }
 
 /// Runs the subcommand.
@@ -111,6 +122,7 @@ pub fn simulate(args: &Args) -> Result<Report> {
     for server in 0..residents {
         clock.spawn(Syncing { world: world.clone(), gossip: gossip.clone(), server }.run());
         clock.spawn(feeds.clone().publish(server));
+        clock.spawn(gossip.clone().keep_taking_turns(server));
         clock.spawn(keep_sending_dummy_events(world.clone(), gossip.clone(), server));
     }
     let again =
@@ -135,9 +147,11 @@ pub fn simulate(args: &Args) -> Result<Report> {
             }
         });
     }
+    args.attack.inspect(|attack| clock.spawn(attack.run(world.clone(), gossip.clone())));
+    let waits = Waits::watch(&world);
     clock.spawn(keep_counting_connections(world.clone(), gossip));
     clock.run_until(tasks, time_of(schedule.duration_ms + AFTERMATH_MS));
-    Ok(Report::new(&world, &feeds, &joins.borrow()))
+    Ok(Report::new(&world, &feeds, &joins.borrow(), &waits.0.borrow()))
 }
 
 fn timers_without(mechanism: Option<Mechanism>) -> &'static Timers {
@@ -152,6 +166,10 @@ fn timers_without(mechanism: Option<Mechanism>) -> &'static Timers {
     }
     match mechanism {
         None => &Timers::DEFAULT,
+        Some(Mechanism::PullPatience) => &const {
+            let sync = SyncTimers { far_events_patience: Duration::MAX, ..SyncTimers::DEFAULT };
+            Timers { sync, ..Timers::DEFAULT }
+        },
         Some(Mechanism::PreHealParents) => with!(longest_pre_heal: ZERO),
         Some(Mechanism::MergeSeries) => with!(longest_merge_series: ZERO),
         Some(Mechanism::DeferredMerges) => with!(
@@ -180,6 +198,12 @@ async fn keep_sending_dummy_events(world: Rc<World>, gossip: Rc<Gossip>, server:
     while world.clock.next(&mut inbox, None).await.is_some() {
         if !world.network.is_up(server) || !world.room(server).wants_dummy_event() {
             continue;
+        }
+        while !world.room(server).with_parents(&world.events.borrow(), |it, room| {
+            let now = world.clock.time();
+            it.may_send_dummy_event(now, room, world.residents[server].far_events.is_busy(now))
+        }) {
+            world.clock.sleep(world.timers.retry_hint).await;
         }
         let parents = world.room(server).choose(&world.events.borrow(), |it, room| {
             it.for_dummy_event(world.clock.time(), room).unwrap_or_default()

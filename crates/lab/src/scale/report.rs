@@ -8,6 +8,7 @@ use roomstate_protocol::Time;
 use super::feed::Feeds;
 use super::join::JoinRecord;
 use super::network::{Machine, time_of};
+use super::waits::Wait;
 use super::world::World;
 use crate::storm::schedule::{Arrival, Schedule};
 
@@ -21,6 +22,9 @@ const MAX_LARGE_MERGES: u64 = 35;
 const MAX_TOO_NEW_PERCENT: usize = 4;
 /// The same for the joins just after the heal. In a long storm those are too few to show in the whole.
 const MAX_TOO_NEW_PERCENT_AFTER_HEAL: usize = 8;
+/// Under attack, 99% of the honest events are to be built on within this time, and all bans within that.
+const HONEST_TARGET_MS: u64 = 5000;
+const BAN_TARGET_MS: u64 = 30_000;
 /// An event that is older than this when the run ends must have reached every resident.
 const SPREADING_MS: i64 = 10_000;
 
@@ -45,14 +49,23 @@ pub struct Report {
     pub join_events: Spread,
     /// The events that were made in the run.
     pub events: usize,
-    /// When each event that is a large merge was made, in milliseconds after the heal.
+    /// When each honest event that is a large merge was made, in milliseconds after the heal.
     pub large_merges: Vec<i64>,
     /// The large merges that each resident has worked out, for events, templates and questions.
     pub large_resolutions: Spread,
     /// When each resident that was never down first held a merge of both sides, in milliseconds
     /// after the heal.
     pub merged_ms: Spread,
-    /// The events that some resident lacks at the end, although they have had time to spread.
+    /// From the making of an honest event, once the heal is over, until a resident has resolved it.
+    /// This and the next two are in milliseconds, and count until the run's end at most.
+    pub resolved_ms: Spread,
+    /// The same, until its chosen parents descend from it.
+    pub built_on_ms: Spread,
+    /// From a ban's arrival at a resident until its chosen parents descend from it.
+    pub ban_ms: Spread,
+    /// The events that attackers have made.
+    pub hostile_events: usize,
+    /// The honest events that some resident lacks at the end, although they have had time to spread.
     pub unspread_events: usize,
     /// The requests that each resident has served.
     pub requests: Spread,
@@ -75,7 +88,7 @@ pub struct Report {
 pub struct Spread(Vec<u64>);
 
 impl Report {
-    pub(super) fn new(world: &World, feeds: &Feeds, joins: &[(Arrival, JoinRecord)]) -> Self {
+    pub(super) fn new(world: &World, feeds: &Feeds, joins: &[(Arrival, JoinRecord)], waits: &[Wait]) -> Self {
         let (schedule, events, now) =
             (&world.network.schedule, world.events.borrow(), world.clock.now());
         let heal_ms = schedule.heal_ms.unwrap_or(0);
@@ -90,9 +103,13 @@ impl Report {
         let (machines, newcomers) = world.network.machines.split_at(schedule.residents);
         let connections = |machine: &Machine| machine.most_connections.get() as u64;
         let since_heal = |at: Option<Time>| at.map_or(u64::MAX, |at| millis(at.since(heal)));
-        let made = events.made().map(|index| events.get(index));
+        let (hostile, made): (Vec<_>, Vec<_>) =
+            events.made().map(|index| events.get(index)).partition(|it| it.is_hostile());
+        let (bans, honest): (Vec<_>, Vec<_>) = waits.iter().partition(|it| it.is_ban);
+        let span = |from: Time, to: Option<Time>| millis(to.unwrap_or(now.time).since(from));
         let is_unspread = |&index: &usize| {
             events.get(index).timestamp + SPREADING_MS < now.unix_ms
+                && !events.get(index).is_hostile()
                 && residents.clone().any(|server| !world.room(server).log.has(index))
         };
         Self {
@@ -105,7 +122,7 @@ impl Report {
             templates: joins.clone().map(|it| it.1.templates_asked as u64).collect(),
             join_events: joins.map(|it| it.1.join_events as u64).collect(),
             events: events.made().len(),
-            large_merges: (made.filter(|event| events.is_large_merge(&event.parents)))
+            large_merges: (made.iter().filter(|event| events.is_large_merge(&event.parents)))
                 .map(|event| event.timestamp - heal_unix_ms)
                 .collect(),
             large_resolutions: (residents
@@ -117,6 +134,10 @@ impl Report {
                 .filter(|&it| schedule.faults.iter().all(|fault| fault.server != it))
                 .map(|it| since_heal(world.room(it).merged_at))
                 .collect(),
+            resolved_ms: honest.iter().map(|it| span(it.made_at, it.resolved_at)).collect(),
+            built_on_ms: honest.iter().map(|it| span(it.made_at, it.merged_at)).collect(),
+            ban_ms: bans.iter().filter_map(|it| Some(span(it.resolved_at?, it.merged_at))).collect(),
+            hostile_events: hostile.len(),
             unspread_events: events.made().filter(is_unspread).count(),
             requests: machines.iter().map(|it| it.requests.get()).collect(),
             questions: world.residents.iter().map(|it| it.questions.get()).collect(),
@@ -137,6 +158,7 @@ impl Report {
     pub fn failures(&self) -> Vec<&'static str> {
         let max_too_new = self.join_ms.0.len() * MAX_TOO_NEW_PERCENT / 100;
         let max_after_heal = self.join_ms_after_heal.0.len() * MAX_TOO_NEW_PERCENT_AFTER_HEAL / 100;
+        let is_attacked = self.hostile_events > 0;
         let checks = [
             (self.too_new_joins <= max_too_new, "witnesses lack the parents of too many joins"),
             (
@@ -146,8 +168,10 @@ impl Report {
             (self.join_ms.at(100) < u64::MAX, "a join has failed"),
             (self.join_ms.at(99) <= JOIN_TARGET_MS, "joins are slow"),
             (self.join_ms_after_heal.at(99) <= JOIN_TARGET_MS, "joins after the heal are slow"),
-            (self.large_resolutions.at(100) <= MAX_LARGE_MERGES, "there are too many large merges"),
+            (is_attacked || self.large_resolutions.at(100) <= MAX_LARGE_MERGES, "there are too many large merges"),
             (self.merged_ms.at(100) <= HEAL_TARGET_MS, "a resident is late to merge both sides"),
+            (!is_attacked || self.built_on_ms.at(99) <= HONEST_TARGET_MS, "honest events wait"),
+            (!is_attacked || self.ban_ms.at(100) <= BAN_TARGET_MS, "a ban is merged late"),
             (self.unspread_events == 0, "an event has not reached every resident"),
         ];
         checks.into_iter().filter(|(holds, _)| !holds).map(|(_, failure)| failure).collect()
@@ -165,6 +189,9 @@ impl fmt::Display for Report {
             ("Its connections", &self.newcomer_connections),
             ("How long it is a stale member, ms", &self.stale_ms),
             ("A resident has merged both sides, ms", &self.merged_ms),
+            ("It has resolved an honest event, ms", &self.resolved_ms),
+            ("... and builds on it", &self.built_on_ms),
+            ("It builds on a ban that it holds, ms", &self.ban_ms),
             ("Large merges that it works out", &self.large_resolutions),
             ("Requests that it serves", &self.requests),
             ("... questions to it as a witness", &self.questions),
@@ -187,7 +214,7 @@ impl fmt::Display for Report {
             out,
             "{stale} joins were stale, and {too_new} too new for a witness, {after_heal} of those after the heal."
         )?;
-        writeln!(out, "{large} of {events} events were large merges.")?;
+        writeln!(out, "{large} of {events} events were large merges of honest servers.")?;
         writeln!(out, "The first were made so many seconds after the heal: {}", seconds.join(" "))
     }
 }

@@ -11,13 +11,15 @@ use roomstate_protocol::{Now, Random, Time, Timers};
 use super::costs;
 use super::room::{EventIndex, Events, Log, Room};
 
+/// Each so much work counts like one more far event in the merge budget.
+const WORK_PER_WEIGHT: Duration = Duration::from_millis(250);
+
 pub struct Resident {
     timers: &'static Timers,
     pub log: Log,
     parents: Parents,
     recent_parents: RecentParents,
     chosen_at: Time,
-    large_merge_cost: Duration,
     /// The large merges that it has worked out, for events and for questions.
     pub large_merges: BTreeSet<Vec<EventIndex>>,
     /// When it first held an event that descends from both sides of the partition.
@@ -28,7 +30,6 @@ impl Resident {
     pub fn new(
         (name, now): (&str, Now),
         (events, log): (&Events, Log),
-        conflicting_events: usize,
         timers: &'static Timers,
         random: Random,
     ) -> Self {
@@ -42,7 +43,6 @@ impl Resident {
             parents,
             recent_parents: RecentParents::default(),
             chosen_at: now.time,
-            large_merge_cost: costs::LARGE_MERGE_PER_EVENT * conflicting_events as u32,
             large_merges: BTreeSet::new(),
             merged_at: None,
         };
@@ -80,16 +80,30 @@ impl Resident {
         if events.get(event).sides == super::room::BOTH_SIDES {
             self.merged_at.get_or_insert(now.time);
         }
-        self.resolve(events, &events.get(event).parents)
+        let (made, position) = (events.get(event), self.log.end().back(1));
+        let weight = events.far_cost(&made.parents);
+        let weight = weight.map_or(0, |it| 1 + it.div_duration_f64(WORK_PER_WEIGHT) as u32);
+        let room = Room(events, &self.log);
+        if weight > 0 || self.parents.excludes(now.time, &room, position) {
+            self.parents.charge_merge_budget(now.time, &room, position, &made.origin(), weight);
+        }
+        self.resolve(events, &made.parents)
+    }
+
+    /// Whether the chosen parents are or descend from an event.
+    pub fn has_merged(&self, event: EventIndex) -> bool {
+        self.log.position(event).is_some_and(|it| self.parents.merged().contains(it))
+    }
+
+    /// Whether a child of these events is far, and their state has yet to be worked out.
+    pub fn needs_turn(&self, events: &Events, parents: &[EventIndex]) -> bool {
+        events.far_cost(parents).is_some() && !self.large_merges.contains(&sorted(parents))
     }
 
     /// What it costs to resolve the states after these events.
     pub fn resolve(&mut self, events: &Events, heads: &[EventIndex]) -> Duration {
-        let sorted = || BTreeSet::from_iter(heads.iter().copied()).into_iter().collect();
-        match events.is_large_merge(heads) && self.large_merges.insert(sorted()) {
-            true => self.large_merge_cost,
-            false => costs::SMALL_MERGE * u32::from(heads.len() > 1),
-        }
+        let far_cost = events.far_cost(heads).filter(|_| self.large_merges.insert(sorted(heads)));
+        far_cost.unwrap_or(costs::SMALL_MERGE * u32::from(heads.len() > 1))
     }
 
     /// Ends a job that has inserted events. Like a real room, it chooses parents when that is
@@ -130,4 +144,8 @@ impl Resident {
             .filter(|&position| room.effect(position) == Effect::Restricts);
         (chosen, new.chain(self.parents.unmerged_restricting().iter().copied()).collect())
     }
+}
+
+fn sorted(events: &[EventIndex]) -> Vec<EventIndex> {
+    BTreeSet::from_iter(events.iter().copied()).into_iter().collect()
 }

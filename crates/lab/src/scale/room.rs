@@ -1,14 +1,23 @@
 //! The model of the room: a graph of events without states, rules or signatures.
 
 use std::collections::{BTreeSet, HashMap};
+use std::net::Ipv4Addr;
+use std::ops::Range;
 use std::rc::Rc;
+use std::time::Duration;
 
-use roomstate_event::EventId;
+use roomstate_event::{EventId, server_of};
+use roomstate_protocol::admission::Sender;
 use roomstate_protocol::parents::{Ancestors, Effect, Graph, Position};
 use roomstate_protocol::witness::Dag;
 
+use super::costs;
+
 /// How many events both sides of the partition share.
 const SHARED_EVENTS: usize = 5000;
+/// Those of them that are ancient, and those whose merges have far results too.
+pub const ANCIENT: Range<EventIndex> = 0..2000;
+pub const FAR_RESULTS: Range<EventIndex> = 2000..3000;
 /// One event in so many of a side's is a ban or the like, as in the generated partition.
 const EVENTS_PER_RESTRICTION: usize = 40;
 const ABSENT: u32 = u32::MAX;
@@ -25,6 +34,8 @@ pub struct Events {
     by_id: HashMap<EventId, EventIndex>,
     /// How many there were before the run.
     pub initial: usize,
+    /// What a merge of the two sides costs.
+    heal_cost: Duration,
 }
 
 pub struct Event {
@@ -35,6 +46,8 @@ pub struct Event {
     pub timestamp: i64,
     /// One bit for each side of the partition that it descends from.
     pub sides: u8,
+    /// What its merge with the present costs, if it has only ancient ancestors. Otherwise zero.
+    ancient_cost: Duration,
 }
 
 /// The events that one resident holds, in the order of their arrival.
@@ -47,6 +60,25 @@ pub struct Log {
 
 /// A resident's room, as the protocol reads it.
 pub struct Room<'a>(pub &'a Events, pub &'a Log);
+
+/// A user at one of the two names of a hostile address.
+pub fn hostile_user(address: usize, is_second_name: bool) -> Rc<str> {
+    format!("@eve{address}:hostile{address}-{is_second_name}").into()
+}
+
+impl Event {
+    pub fn is_hostile(&self) -> bool {
+        self.sender.starts_with("@eve")
+    }
+
+    /// Its sender's server. Only the addresses of hostile ones are shared, and so matter.
+    pub fn origin(&self) -> Sender {
+        let number = self.sender.strip_prefix("@eve").and_then(|it| it.split(':').next());
+        let address = number.and_then(|it| it.parse::<u32>().ok()).map(Ipv4Addr::from);
+        let name = server_of(&self.sender).unwrap_or_default().into();
+        Sender { name, address: address.map(Into::into) }
+    }
+}
 
 impl Events {
     /// A room that has split, with the log of each side.
@@ -69,6 +101,10 @@ impl Events {
             log
         });
         events.initial = events.all.len();
+        events.heal_cost = costs::LARGE_MERGE_PER_EVENT * 2 * events_per_side as u32;
+        for (range, cost) in [(ANCIENT, costs::ANCIENT_MERGE), (FAR_RESULTS, costs::FAR_RESULT)] {
+            events.all[range].iter_mut().for_each(|it| it.ancient_cost = cost);
+        }
         (events, logs)
     }
 
@@ -86,7 +122,9 @@ impl Events {
         let id = id.unwrap_or(EventId::from_bytes(bytes));
         *self.by_id.entry(id).or_insert_with(|| {
             let sides = parents.iter().fold(0, |sides, &parent| sides | self.all[parent].sides);
-            self.all.push(Event { id, parents, effect, sender, timestamp, sides });
+            let costs = parents.iter().map(|&parent| self.all[parent].ancient_cost);
+            let ancient_cost = costs.min().unwrap_or_default();
+            self.all.push(Event { id, parents, effect, sender, timestamp, sides, ancient_cost });
             self.all.len() - 1
         })
     }
@@ -106,6 +144,16 @@ impl Events {
 
     pub fn ids(&self, indices: impl IntoIterator<Item = EventIndex>) -> Vec<EventId> {
         indices.into_iter().map(|index| self.all[index].id).collect()
+    }
+
+    /// What the state after these events costs, if their child is a far event.
+    pub fn far_cost(&self, parents: &[EventIndex]) -> Option<Duration> {
+        let ancient = parents.iter().map(|&it| self.all[it].ancient_cost).max()?;
+        match parents {
+            _ if ancient.is_zero() => self.is_large_merge(parents).then_some(self.heal_cost),
+            [only] => (*only < self.initial).then_some(costs::ANCIENT_STATE),
+            _ => Some(ancient),
+        }
     }
 
     /// Whether these events do not all descend from the same sides of the partition.

@@ -16,7 +16,7 @@ use super::costs;
 use super::gossip::Gossip;
 use super::network::{Server, server_named};
 use super::room::EventIndex;
-use super::world::World;
+use super::world::{Obstacle, World};
 
 /// The number of joined servers that are looked up at a time, as possible residents.
 const GUESSES: usize = 32;
@@ -224,6 +224,7 @@ impl Syncing {
         let slice =
             world.timers.sync.transfer_slice.div_duration_f64(costs::BACKLOG_EVENT) as usize;
         let (wanted, mut inserted) = (world.events.borrow().indices(ids), 0);
+        let (mut waited, mut result) = (Duration::ZERO, Fetched::All);
         for (number, chunk) in wanted.chunks(chunk::MAX_EVENTS).enumerate() {
             let packing = costs::PACKED_EVENT * chunk.len() as u32;
             let pack = || world.network.charge(leader, packing);
@@ -232,25 +233,50 @@ impl Syncing {
                 _ => pack(),
             };
             let before = inserted;
-            for batch in chunk.chunks(slice) {
+            let mut rest = chunk;
+            while !rest.is_empty() {
+                let goes_past = waited >= world.timers.sync.far_events_patience;
+                let batch = &rest[..rest.len().min(if goes_past { 1 } else { slice })];
                 if pull.has_transfer() {
                     self.note_backlog(true);
                 }
-                let (new, holds_all) = world.insert(self.server, batch, costs::BACKLOG_EVENT);
+                let (new, obstacle) = world.insert(self.server, batch, costs::BACKLOG_EVENT);
                 let newest = world.room(self.server).log.newest().filter(|_| new > 0);
                 *last_timestamp =
                     newest.map(|it| world.events.borrow().get(it).timestamp).or(*last_timestamp);
-                self.gossip.retry_waiting(self.server);
-                world.network.work(self.server, Duration::ZERO).await;
+                if new > 0 {
+                    self.gossip.retry_waiting(self.server);
+                    world.network.work(self.server, Duration::ZERO).await;
+                }
                 inserted += new;
-                if !holds_all {
-                    return Some(Answer::Fetched { inserted, result: Fetched::AncestorsMissing });
+                match obstacle {
+                    None => rest = &rest[batch.len()..],
+                    Some(obstacle) if goes_past => {
+                        let far_events = &world.residents[self.server].far_events;
+                        if let Obstacle::Turn(event) = obstacle
+                            && !far_events.has_line_of(&world.events.borrow(), event)
+                        {
+                            world.ask_for_turn(self.server, event);
+                        }
+                        world.network.charge(self.server, costs::STATEMENT);
+                        (rest, result) = (&rest[1..], Fetched::Interrupted);
+                    }
+                    Some(Obstacle::Turn(event)) => {
+                        keeps_transfer(0);
+                        world.ask_for_turn(self.server, event);
+                        let began = world.clock.time();
+                        world.residents[self.server].far_events.next_turn().await;
+                        waited += world.clock.time().since(began);
+                    }
+                    Some(Obstacle::Parent(_)) => {
+                        return Some(Answer::Fetched { inserted, result: Fetched::AncestorsMissing });
+                    }
                 }
             }
             if !keeps_transfer(inserted - before) || world.clock.time() >= pull.turn_ends() {
                 return Some(Answer::Fetched { inserted, result: Fetched::Interrupted });
             }
         }
-        Some(Answer::Fetched { inserted, result: Fetched::All })
+        Some(Answer::Fetched { inserted, result })
     }
 }

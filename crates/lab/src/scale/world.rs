@@ -13,6 +13,7 @@ use roomstate_protocol::sync::{self, RoomSync};
 use roomstate_protocol::{Random, Timers};
 
 use super::clock::Clock;
+use super::far_events::FarEvents;
 use super::network::{Network, Server};
 use super::resident::Resident;
 use super::room::{EventIndex, Events};
@@ -37,11 +38,23 @@ pub struct Node {
     pub sync_inbox: Inbox<sync::Input>,
     /// Is told whenever a choice of parents may have left a merge to a dummy event.
     pub dummy_inbox: Inbox<()>,
+    pub far_events: FarEvents,
+    /// Is told whenever a far event has asked for its turn.
+    pub far_inbox: Inbox<()>,
     pub kept: RefCell<KeptStatements>,
     /// Is called once, at the room's next commit.
     pub on_commit: Cell<Option<Box<dyn FnOnce()>>>,
     /// The questions that it has been asked as a witness.
     pub questions: Cell<u64>,
+}
+
+/// Why a resident cannot take an event in yet.
+#[derive(Clone, Copy)]
+pub enum Obstacle {
+    /// It lacks this parent.
+    Parent(EventIndex),
+    /// This event is far, and has yet to have its turn.
+    Turn(EventIndex),
 }
 
 /// The inputs that wait for a state machine.
@@ -65,12 +78,14 @@ impl World {
             let (name, log) = (network.name(server), logs[network.schedule.side(server)].clone());
             let [first, second] = [(); 2].map(|()| Random::from_rng(&mut random));
             let room =
-                Resident::new((&name, now), (&events, log), conflicting_events, timers, first);
+                Resident::new((&name, now), (&events, log), timers, first);
             Node {
                 room: room.into(),
                 sync: RoomSync::new(now, name, &[], timers.clone(), second).into(),
                 sync_inbox: Inbox::default(),
                 dummy_inbox: Inbox::default(),
+                far_events: FarEvents::default(),
+                far_inbox: Inbox::default(),
                 kept: RefCell::default(),
                 on_commit: Cell::default(),
                 questions: Cell::default(),
@@ -113,23 +128,33 @@ impl World {
         self.residents[server].sync_inbox.send(input);
     }
 
-    /// Has a resident take in events in their order, up to the first whose parents it lacks.
-    /// Returns how many were new, and whether it now holds them all.
-    pub fn insert(&self, server: Server, batch: &[EventIndex], each: Duration) -> (usize, bool) {
+    /// Puts a far event into a resident's queue.
+    pub fn ask_for_turn(&self, server: Server, event: EventIndex) {
+        self.residents[server].far_events.ask(&self.events.borrow(), event);
+        self.residents[server].far_inbox.send(());
+    }
+
+    /// Has a resident take in events in their order, up to the first that it cannot.
+    /// Returns how many were new, and what has stopped it.
+    pub fn insert(&self, server: Server, batch: &[EventIndex], each: Duration) -> (usize, Option<Obstacle>) {
         let (now, events, mut room) = (self.clock.now(), self.events.borrow(), self.room(server));
         let (before, mut cost) = (room.log.len(), Duration::ZERO);
-        let holds_all = batch.iter().all(|&event| {
-            if !room.log.has(event) && room.log.has_all(&events.get(event).parents) {
-                cost += each + room.insert(now, &events, event);
+        let obstacle = batch.iter().find_map(|&event| {
+            let parents = &events.get(event).parents;
+            match parents.iter().find(|&&it| !room.log.has(it)) {
+                Some(&parent) => return Some(Obstacle::Parent(parent)),
+                None if room.log.has(event) => {}
+                None if room.needs_turn(&events, parents) => return Some(Obstacle::Turn(event)),
+                None => cost += each + room.insert(now, &events, event),
             }
-            room.log.has(event)
+            None
         });
         if room.log.len() > before {
             room.commit(now, &events);
             self.network.charge(server, cost);
             self.residents[server].on_commit.take().into_iter().for_each(|call| call());
         }
-        (room.log.len() - before, holds_all)
+        (room.log.len() - before, obstacle)
     }
 }
 

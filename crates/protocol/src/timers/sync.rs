@@ -31,6 +31,9 @@ timers! {
     /// In the background a leader's turn lasts this long, because nobody waits and fewer changes of
     /// leader save work.
     background_transfer_turn: Duration = secs(60),
+    /// A pull waits this long in all for the turns of far events. Then it takes what does not descend from
+    /// one, and leaves the rest to the next pull.
+    far_events_patience: Duration = secs(1),
     /// A pull holds its room for this long at a time, so that joins get their turn.
     transfer_slice: Duration = millis(20),
     /// A backlog waits this long for joins and live events between two of its jobs. It must be in
