@@ -8,6 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use super::graph::{Ancestors, Graph, Position};
+use super::mergers::Mergers;
 use crate::admission::Sender;
 use crate::budget::{Budget, Cost, Rates};
 use crate::{Time, Timers};
@@ -33,6 +34,8 @@ pub(super) struct MergeBudget {
     paid: VecDeque<Position>,
     /// The far events that were not, and how many each counts as.
     unpaid: BTreeMap<Position, u32>,
+    /// Those of them that could be paid for, and wait for a merger.
+    held: BTreeMap<Position, Sender>,
     /// Those and their descendants.
     excluded: BTreeSet<Position>,
     /// The unmerged parents of those, which stand in for them. Otherwise anybody could hide any event.
@@ -55,6 +58,7 @@ impl MergeBudget {
             own_paid_off_at,
             paid,
             unpaid,
+            held: BTreeMap::new(),
             excluded,
             stand_ins,
             overdrawn_at: None,
@@ -81,6 +85,7 @@ impl MergeBudget {
         event: Position,
         origin: &Sender,
         weight: u32,
+        mergers: &Mergers,
     ) {
         let interval = self.timers.parents.far_event_interval;
         let pay = |accounts: &mut Budget, count: u32| {
@@ -89,7 +94,7 @@ impl MergeBudget {
         };
         // Rule 14. An origin that cannot pay is charged all the same, or it could try each resident in turn.
         let may_pay = [&self.made, &self.built_on].iter().all(|it| it.wait(now, origin).is_none());
-        if self.excludes(event) && may_pay {
+        if self.excludes(event) && may_pay && !mergers.are_followed() {
             let below = self.unpaid_below(room, event);
             if pay(&mut self.built_on, below.iter().map(|it| self.unpaid[it]).sum()) {
                 self.forgive(room, merged, |it| below.contains(&it));
@@ -101,12 +106,37 @@ impl MergeBudget {
             return;
         }
         let weight = weight.min(BURST / 2);
-        if pay(&mut self.made, weight) {
+        let is_paid = pay(&mut self.made, weight);
+        if is_paid && mergers.are_in_charge() {
+            let overdrawn_at = self.overdrawn_at;
+            self.held.insert(event, origin.clone());
+            self.exclude(now, (room, merged), [(event, weight)]);
+            self.overdrawn_at = overdrawn_at;
+        } else if is_paid {
             self.paid.push_front(event);
             self.paid.truncate(MOST_REMEMBERED);
         } else {
             self.exclude(now, (room, merged), [(event, weight)]);
         }
+    }
+
+    /// Lets go of the far events that a merger has built on.
+    pub fn follow(&mut self, room: &impl Graph, merged: &Ancestors, event: Position) {
+        while self.excludes(event) {
+            let below = self.unpaid_below(room, event);
+            if below.is_empty() {
+                break;
+            }
+            self.forgive(room, merged, |it| below.contains(&it));
+        }
+    }
+
+    /// Lets go of those that wait for a merger, unless their origin has overdrawn since.
+    pub fn release(&mut self, now: Time, room: &impl Graph, merged: &Ancestors) -> bool {
+        let mut held = std::mem::take(&mut self.held);
+        held.retain(|_, origin| self.made.wait(now, origin).is_none());
+        self.forgive(room, merged, |it| held.contains_key(&it));
+        !held.is_empty()
     }
 
     /// Counts a far event of our own, as the other residents do.
