@@ -9,6 +9,9 @@ use std::collections::VecDeque;
 use crate::admission::Source;
 use crate::budget::{Account, RELAY_DIVISOR};
 
+/// How many lines are remembered to have had a turn.
+const MOST_REMEMBERED: usize = 256;
+
 /// The jobs that share one turn.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Line {
@@ -20,16 +23,19 @@ pub enum Line {
     OldQuestion,
 }
 
-/// A room's waiting jobs. The lines take turns, and the oldest job of a line goes first (rule 11).
+/// A room's waiting jobs. The next turn goes to the line whose last is longest ago, and to its oldest job (rule 11).
+/// So an origin that seldom asks waits for one job, however many others keep asking.
 #[derive(Debug)]
 pub struct MergeQueue<J> {
     /// The line whose turn it is comes first. None is empty.
     lines: VecDeque<(Line, VecDeque<J>)>,
+    /// The lines that have had a turn, the latest last.
+    served: VecDeque<Line>,
 }
 
 impl<J> Default for MergeQueue<J> {
     fn default() -> Self {
-        Self { lines: VecDeque::new() }
+        Self { lines: VecDeque::new(), served: VecDeque::new() }
     }
 }
 
@@ -68,7 +74,15 @@ impl<J> MergeQueue<J> {
     pub fn finish(&mut self) {
         if let Some((line, mut jobs)) = self.lines.pop_front() {
             jobs.pop_front();
+            self.served.retain(|it| *it != line);
+            self.served.push_back(line.clone());
+            self.served.drain(..self.served.len().saturating_sub(MOST_REMEMBERED));
             self.lines.extend((!jobs.is_empty()).then_some((line, jobs)));
+        }
+        let last_turn =
+            |&place: &usize| self.served.iter().position(|it| *it == self.lines[place].0);
+        if let Some(next) = (0..self.lines.len()).min_by_key(last_turn) {
+            self.lines.make_contiguous()[..=next].rotate_right(1);
         }
     }
 }
@@ -127,6 +141,17 @@ mod tests {
         (200..300).for_each(|job| queue.push(Line::Questions, job));
         queue.push(origin("ada"), 1);
         assert_eq!(drain(queue)[..5], [100, 200, 1, 101, 201]);
+    }
+
+    #[test]
+    fn an_origin_that_seldom_asks_goes_before_those_that_keep_asking() {
+        let mut queue = MergeQueue::default();
+        for round in 0..2 {
+            (0..8).for_each(|job| queue.push(origin(&format!("eve{job}")), 100 + job));
+            (0..8 * (1 - round)).for_each(|_| queue.finish());
+        }
+        queue.push(origin("ada"), 1);
+        assert_eq!(drain(queue)[..3], [100, 1, 101]);
     }
 
     #[test]

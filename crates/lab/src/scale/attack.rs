@@ -72,7 +72,9 @@ impl Gang {
         let old = if attack == Attack::FarResults { FAR_RESULTS } else { ANCIENT };
         let old = world.random().random_range(old);
         match attack {
-            Attack::FarSiblings => (0..10).for_each(|_| _ = send(address, vec![old], Effect::Joins)),
+            Attack::FarSiblings => {
+                (0..10).for_each(|_| _ = send(address, vec![old], Effect::Joins))
+            }
             Attack::BranchForEach => _ = send(address, vec![old], Effect::Joins),
             Attack::EndlessBans => _ = send(address, vec![old], Effect::Restricts),
             _ => {

@@ -115,7 +115,8 @@ impl Gossip {
                     let slice = left.min(world.timers.sync.transfer_slice);
                     world.network.work(server, slice).await;
                     left -= slice;
-                    let note = |it: &mut Parents, _: &mut Room| it.note_far_work(world.clock.time());
+                    let note =
+                        |it: &mut Parents, _: &mut Room| it.note_far_work(world.clock.time());
                     world.room(server).with_parents(&world.events.borrow(), note);
                 }
                 world.room(server).resolve(&world.events.borrow(), &parents);
@@ -130,7 +131,8 @@ impl Gossip {
     /// Inserts an event and relays it, unless that has taken too long. Otherwise it is left waiting.
     fn take(self: &Rc<Self>, server: Server, message: Message) -> Option<Obstacle> {
         let (world, Message { event, from, arrived_at }) = (&self.world, message);
-        let (now, (new, obstacle)) = (world.clock.time(), world.insert(server, &[event], costs::EVENT));
+        let (now, (new, obstacle)) =
+            (world.clock.time(), world.insert(server, &[event], costs::EVENT));
         let is_late = now.since(arrived_at) > 2 * world.timers.sync.gossip_overtaken;
         match obstacle {
             Some(Obstacle::Parent(parent)) => {

@@ -33,7 +33,6 @@ use roomstate_protocol::timers::parents::ParentTimers;
 use roomstate_protocol::timers::sync::SyncTimers;
 
 use self::attack::Attack;
-use self::waits::Waits;
 use self::clock::Clock;
 use self::feed::Feeds;
 use self::gossip::Gossip;
@@ -42,6 +41,7 @@ use self::network::{Server, time_of};
 pub use self::report::{Report, Spread};
 use self::room::EventIndex;
 use self::sync::Syncing;
+use self::waits::Waits;
 use self::world::World;
 use crate::storm::harborline::{Hardship, MIN_RESIDENTS, Weather};
 use crate::storm::schedule::UserJoin;
@@ -80,6 +80,9 @@ pub struct Args {
     /// The notaries alone bring far events into the present, and the others follow them.
     #[arg(long)]
     mergers: bool,
+    /// A far event is built on only once it shows that it is no part of a flood.
+    #[arg(long)]
+    probation: bool,
 }
 
 /// A mechanism that is switched off through its timers.
@@ -127,6 +130,9 @@ pub fn simulate(args: &Args) -> Result<Report> {
         clock.spawn(feeds.clone().publish(server));
         clock.spawn(gossip.clone().keep_taking_turns(server));
         clock.spawn(keep_sending_dummy_events(world.clone(), gossip.clone(), server));
+    }
+    for server in (0..residents).filter(|_| args.probation) {
+        world.room(server).with_parents(&world.events.borrow(), |it, _| it.use_probation());
     }
     if args.mergers {
         let names = schedule.notaries.iter().map(|&it| world.network.name(it).to_string());
@@ -180,10 +186,12 @@ fn timers_without(mechanism: Option<Mechanism>) -> &'static Timers {
     }
     match mechanism {
         None => &Timers::DEFAULT,
-        Some(Mechanism::PullPatience) => &const {
-            let sync = SyncTimers { far_events_patience: Duration::MAX, ..SyncTimers::DEFAULT };
-            Timers { sync, ..Timers::DEFAULT }
-        },
+        Some(Mechanism::PullPatience) => {
+            &const {
+                let sync = SyncTimers { far_events_patience: Duration::MAX, ..SyncTimers::DEFAULT };
+                Timers { sync, ..Timers::DEFAULT }
+            }
+        }
         Some(Mechanism::PreHealParents) => with!(longest_pre_heal: ZERO),
         Some(Mechanism::MergeSeries) => with!(longest_merge_series: ZERO),
         Some(Mechanism::DeferredMerges) => with!(

@@ -61,7 +61,7 @@ pub struct Report {
     pub resolved_ms: Spread,
     /// The same, until its chosen parents descend from it.
     pub built_on_ms: Spread,
-    /// From a ban's arrival at a resident until its chosen parents descend from it.
+    /// From a ban's arrival at a resident until that builds on it.
     pub ban_ms: Spread,
     /// The events that attackers have made.
     pub hostile_events: usize,
@@ -88,7 +88,12 @@ pub struct Report {
 pub struct Spread(Vec<u64>);
 
 impl Report {
-    pub(super) fn new(world: &World, feeds: &Feeds, joins: &[(Arrival, JoinRecord)], waits: &[Wait]) -> Self {
+    pub(super) fn new(
+        world: &World,
+        feeds: &Feeds,
+        joins: &[(Arrival, JoinRecord)],
+        waits: &[Wait],
+    ) -> Self {
         let (schedule, events, now) =
             (&world.network.schedule, world.events.borrow(), world.clock.now());
         let heal_ms = schedule.heal_ms.unwrap_or(0);
@@ -136,7 +141,10 @@ impl Report {
                 .collect(),
             resolved_ms: honest.iter().map(|it| span(it.made_at, it.resolved_at)).collect(),
             built_on_ms: honest.iter().map(|it| span(it.made_at, it.merged_at)).collect(),
-            ban_ms: bans.iter().filter_map(|it| Some(span(it.resolved_at?, it.merged_at))).collect(),
+            ban_ms: bans
+                .iter()
+                .filter_map(|it| Some(span(it.resolved_at?, it.merged_at)))
+                .collect(),
             hostile_events: hostile.len(),
             unspread_events: events.made().filter(is_unspread).count(),
             requests: machines.iter().map(|it| it.requests.get()).collect(),
@@ -168,7 +176,10 @@ impl Report {
             (self.join_ms.at(100) < u64::MAX, "a join has failed"),
             (self.join_ms.at(99) <= JOIN_TARGET_MS, "joins are slow"),
             (self.join_ms_after_heal.at(99) <= JOIN_TARGET_MS, "joins after the heal are slow"),
-            (is_attacked || self.large_resolutions.at(100) <= MAX_LARGE_MERGES, "there are too many large merges"),
+            (
+                is_attacked || self.large_resolutions.at(100) <= MAX_LARGE_MERGES,
+                "there are too many large merges",
+            ),
             (self.merged_ms.at(100) <= HEAL_TARGET_MS, "a resident is late to merge both sides"),
             (!is_attacked || self.built_on_ms.at(99) <= HONEST_TARGET_MS, "honest events wait"),
             (!is_attacked || self.ban_ms.at(100) <= BAN_TARGET_MS, "a ban is merged late"),

@@ -95,6 +95,15 @@ impl Resident {
         self.log.position(event).is_some_and(|it| self.parents.merged().contains(it))
     }
 
+    /// Whether a new event would descend from an event.
+    pub fn would_merge(&mut self, now: Time, events: &Events, event: EventIndex) -> bool {
+        let room = &mut Room(events, &self.log);
+        let (parents, mut merged) =
+            (self.parents.for_event(now, room), self.parents.merged().clone());
+        merged.add(&parents, |it| room.prev_events(it));
+        self.log.position(event).is_some_and(|it| merged.contains(it))
+    }
+
     /// Whether a child of these events is far, and their state has yet to be worked out.
     pub fn needs_turn(&self, events: &Events, parents: &[EventIndex]) -> bool {
         events.far_cost(parents).is_some() && !self.large_merges.contains(&sorted(parents))

@@ -94,15 +94,16 @@ impl Syncing {
         let mut pull =
             Pull::new(world.clock.now(), request, &theirs, world.timers.sync.transfer_turn);
         let mut last_timestamp = None;
-        let outcome = match self.take_steps(&mut pull, leader, &theirs, &mut last_timestamp).await {
+        let ending = self.take_steps(&mut pull, leader, &theirs, &mut last_timestamp).await;
+        let outcome = match ending {
             Some(Ending::UpToDate) => Outcome::UpToDate { is_whole: true },
-            Some(Ending::Later) => Outcome::Ahead,
+            Some(Ending::Later | Ending::FarEventsLeft) => Outcome::Ahead,
             Some(Ending::Failed(_)) | None => Outcome::Unhelpful,
         };
         let age = |at| Duration::from_millis(world.clock.now().unix_ms.abs_diff(at));
         let has_reached_present =
             last_timestamp.is_some_and(|at| age(at) < world.timers.parents.settling);
-        let has_all = matches!(outcome, Outcome::UpToDate { .. })
+        let has_all = matches!(ending, Some(Ending::UpToDate | Ending::FarEventsLeft))
             && (!theirs.amid_backlog || has_reached_present);
         if pull.has_transfer() && has_all {
             self.note_backlog(false);
@@ -259,17 +260,21 @@ impl Syncing {
                             world.ask_for_turn(self.server, event);
                         }
                         world.network.charge(self.server, costs::STATEMENT);
-                        (rest, result) = (&rest[1..], Fetched::Interrupted);
+                        (rest, result) = (&rest[1..], Fetched::AllButFar);
                     }
                     Some(Obstacle::Turn(event)) => {
                         keeps_transfer(0);
                         world.ask_for_turn(self.server, event);
                         let began = world.clock.time();
-                        world.residents[self.server].far_events.next_turn().await;
+                        let turn = world.residents[self.server].far_events.next_turn();
+                        world.clock.before(began + world.timers.retry_hint, turn).await;
                         waited += world.clock.time().since(began);
                     }
                     Some(Obstacle::Parent(_)) => {
-                        return Some(Answer::Fetched { inserted, result: Fetched::AncestorsMissing });
+                        return Some(Answer::Fetched {
+                            inserted,
+                            result: Fetched::AncestorsMissing,
+                        });
                     }
                 }
             }

@@ -24,7 +24,7 @@ pub struct Wait {
     pub is_ban: bool,
     pub made_at: Time,
     pub resolved_at: Option<Time>,
-    /// When the chosen parents first descended from it.
+    /// When the chosen parents first descended from it, or for an overdue ban, those of a new event.
     pub merged_at: Option<Time>,
 }
 
@@ -48,7 +48,7 @@ impl Waits {
         let (mut open, mut seen) = (Vec::new(), 0);
         loop {
             {
-                let (events, room) = (world.events.borrow(), world.room(server));
+                let (events, mut room) = (world.events.borrow(), world.room(server));
                 let (mut waits, now) = (self.0.borrow_mut(), world.clock.time());
                 for event in std::mem::replace(&mut seen, events.made().end)..seen {
                     let (made, is_held) = (events.get(event), room.log.has(event));
@@ -63,9 +63,14 @@ impl Waits {
                     }
                 }
                 open.retain(|&index| {
-                    let Wait { event, resolved_at, merged_at, .. } = &mut waits[index];
+                    let Wait { event, is_ban, resolved_at, merged_at, .. } = &mut waits[index];
                     *resolved_at = resolved_at.or(room.log.has(*event).then_some(now));
-                    *merged_at = room.has_merged(*event).then_some(now);
+                    let longest = world.timers.parents.longest_unmerged_restriction;
+                    let is_overdue =
+                        *is_ban && resolved_at.is_some_and(|at| now.since(at) >= longest);
+                    let is_merged = room.has_merged(*event)
+                        || is_overdue && room.would_merge(now, &events, *event);
+                    *merged_at = is_merged.then_some(now);
                     merged_at.is_none()
                 });
             }

@@ -78,8 +78,7 @@ impl World {
         let node = |server| {
             let (name, log) = (network.name(server), logs[network.schedule.side(server)].clone());
             let [first, second] = [(); 2].map(|()| Random::from_rng(&mut random));
-            let room =
-                Resident::new((&name, now), (&events, log), timers, first);
+            let room = Resident::new((&name, now), (&events, log), timers, first);
             Node {
                 room: room.into(),
                 sync: RoomSync::new(now, name, &[], timers.clone(), second).into(),
@@ -94,7 +93,16 @@ impl World {
         };
         let residents = (0..network.schedule.residents).map(node).collect();
         let (events, referrals, random) = (events.into(), RefCell::default(), random.into());
-        Self { clock, network, timers, events, residents, referrals, mergers: RefCell::default(), random }
+        Self {
+            clock,
+            network,
+            timers,
+            events,
+            residents,
+            referrals,
+            mergers: RefCell::default(),
+            random,
+        }
     }
 
     pub fn room(&self, server: Server) -> RefMut<'_, Resident> {
@@ -139,7 +147,12 @@ impl World {
 
     /// Has a resident take in events in their order, up to the first that it cannot.
     /// Returns how many were new, and what has stopped it.
-    pub fn insert(&self, server: Server, batch: &[EventIndex], each: Duration) -> (usize, Option<Obstacle>) {
+    pub fn insert(
+        &self,
+        server: Server,
+        batch: &[EventIndex],
+        each: Duration,
+    ) -> (usize, Option<Obstacle>) {
         let (now, events, mut room) = (self.clock.now(), self.events.borrow(), self.room(server));
         let (before, mut cost) = (room.log.len(), Duration::ZERO);
         let obstacle = batch.iter().find_map(|&event| {

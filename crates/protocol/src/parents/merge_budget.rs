@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use super::graph::{Ancestors, Graph, Position};
 use super::mergers::Mergers;
 use crate::admission::Sender;
-use crate::budget::{Budget, Cost, Rates};
+use crate::budget::{Account, Budget, Cost, Rates};
 use crate::{Time, Timers};
 
 /// How many far events one origin may make at once.
@@ -36,6 +36,13 @@ pub(super) struct MergeBudget {
     unpaid: BTreeMap<Position, u32>,
     /// Those of them that could be paid for, and wait for a merger.
     held: BTreeMap<Position, Sender>,
+    /// Those that are on probation, each with its origin and its arrival.
+    on_probation: BTreeMap<Position, (Account, Time)>,
+    pub has_probation: bool,
+    /// When each origin last made a far event, and the one before.
+    last_made: BTreeMap<Account, [Option<Time>; 2]>,
+    room_paid_off_at: Time,
+    quiet_at: Time,
     /// Those and their descendants.
     excluded: BTreeSet<Position>,
     /// The unmerged parents of those, which stand in for them. Otherwise anybody could hide any event.
@@ -59,6 +66,11 @@ impl MergeBudget {
             paid,
             unpaid,
             held: BTreeMap::new(),
+            on_probation: BTreeMap::new(),
+            has_probation: false,
+            last_made: BTreeMap::new(),
+            room_paid_off_at: Time::ZERO,
+            quiet_at: Time::ZERO,
             excluded,
             stand_ins,
             overdrawn_at: None,
@@ -105,11 +117,21 @@ impl MergeBudget {
         if weight == 0 || self.paid.iter().any(|&it| parents(it) == parents(event)) {
             return;
         }
+        let (work, account) = (self.timers.parents.propagation * weight, Account::scarcest(origin));
+        (self.room_paid_off_at, self.quiet_at) =
+            (self.room_paid_off_at.max(now) + work, now + work);
+        let last = self.last_made.entry(account.clone()).or_default();
+        *last = [Some(now), last[0]];
         let weight = weight.min(BURST / 2);
         let is_paid = pay(&mut self.made, weight);
         if is_paid && mergers.are_in_charge() {
             let overdrawn_at = self.overdrawn_at;
             self.held.insert(event, origin.clone());
+            self.exclude(now, (room, merged), [(event, weight)]);
+            self.overdrawn_at = overdrawn_at;
+        } else if is_paid && self.has_probation {
+            let overdrawn_at = self.overdrawn_at;
+            self.on_probation.insert(event, (account, now));
             self.exclude(now, (room, merged), [(event, weight)]);
             self.overdrawn_at = overdrawn_at;
         } else if is_paid {
@@ -137,6 +159,28 @@ impl MergeBudget {
         held.retain(|_, origin| self.made.wait(now, origin).is_none());
         self.forgive(room, merged, |it| held.contains_key(&it));
         !held.is_empty()
+    }
+
+    /// Ends the probations that are over. Amid a flood, only an origin's lone far event passes.
+    pub fn end_probations(&mut self, now: Time, room: &impl Graph, merged: &Ancestors) -> bool {
+        let (timers, is_quiet) = (&self.timers.parents, now >= self.quiet_at);
+        let is_flooded = self.room_paid_off_at.since(now) > timers.propagation * 2 * BURST;
+        let ended = self
+            .on_probation
+            .extract_if(.., |_, (_, at)| is_quiet || now.since(*at) >= timers.longest_probation);
+        let is_lone =
+            |account| self.last_made[account][1].is_none_or(|at| now.since(at) > timers.settling);
+        let ended = Vec::from_iter(ended);
+        let passed = Vec::from_iter(
+            ended.iter().filter(|(_, (it, _))| !is_flooded || is_lone(it)).map(|it| it.0),
+        );
+        if passed.len() < ended.len() {
+            self.overdrawn_at = Some(now);
+        }
+        if !passed.is_empty() {
+            self.forgive(room, merged, |it| passed.contains(&it));
+        }
+        !passed.is_empty()
     }
 
     /// Counts a far event of our own, as the other residents do.
@@ -170,7 +214,11 @@ impl MergeBudget {
         let calm = self.timers.parents.far_events_ended;
         let is_calm = self.overdrawn_at.is_some_and(|at| now.since(at) >= calm);
         if is_calm {
-            *self = Self { own_paid_off_at: self.own_paid_off_at, ..Self::new(self.timers) };
+            *self = Self {
+                own_paid_off_at: self.own_paid_off_at,
+                has_probation: self.has_probation,
+                ..Self::new(self.timers)
+            };
         }
         is_calm
     }

@@ -143,7 +143,9 @@ impl Parents {
     /// Takes note of the events that have arrived. All methods that take the room do this first.
     pub fn observe(&mut self, now: Time, room: &impl Graph) {
         self.arrivals.settle(now, self.timers.parents.settling);
-        if self.merge_budget.end_if_calm(now) {
+        if self.merge_budget.end_if_calm(now)
+            | self.merge_budget.end_probations(now, room, &self.merged)
+        {
             self.last_choice = None;
         }
         if !self.merge_budget.is_empty() && !self.mergers.names.is_empty() {
@@ -182,6 +184,11 @@ impl Parents {
                 self.merge_budget.follow(room, &self.merged, event);
             }
         }
+    }
+
+    /// Has other servers' far events wait until it shows whether they are part of a flood.
+    pub fn use_probation(&mut self) {
+        self.merge_budget.has_probation = true;
     }
 
     /// Names the room's mergers, the first in rank first.
@@ -554,7 +561,14 @@ impl Parents {
         match is_own(room, event, &self.own_name) {
             true => self.merge_budget.charge_own(now, weight),
             false if self.is_from_merger(room, event) => {}
-            false => self.merge_budget.charge(now, (room, &self.merged), event, origin, weight, &self.mergers),
+            false => self.merge_budget.charge(
+                now,
+                (room, &self.merged),
+                event,
+                origin,
+                weight,
+                &self.mergers,
+            ),
         }
     }
 

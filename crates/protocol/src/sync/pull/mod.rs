@@ -123,6 +123,8 @@ pub enum Fetched {
     /// The room has taken or refused every event, except those that nobody had a usable copy of,
     /// and their descendants.
     AllButUnusable,
+    /// The same, except far events that have yet to have their turn, and their descendants.
+    AllButFar,
     /// It stopped at an event with more missing ancestors than are worth asking for by ID.
     AncestorsMissing,
     /// It stopped because the turn or the lease had ended, or our own room was busy.
@@ -136,6 +138,8 @@ pub enum Ending {
     UpToDate,
     /// It has more, but it is another server's turn.
     Later,
+    /// We hold all that it had, but for far events that have yet to have their turn, and their descendants.
+    FarEventsLeft,
     /// It does not deliver what it claims to have, for this reason.
     Failed(&'static str),
 }
@@ -337,6 +341,10 @@ impl Pull {
         self.has_gap |= result == Fetched::AllButUnusable;
         match (result, self.stage.clone()) {
             (Fetched::Interrupted, _) => Step::End(Ending::Later),
+            (Fetched::AllButFar, Stage::Reading(part)) if part.end < self.theirs.length => {
+                Step::End(Ending::Later)
+            }
+            (Fetched::AllButFar, _) => Step::End(Ending::FarEventsLeft),
             (Fetched::AncestorsMissing, _) => self.look_further_back(),
             (_, Stage::Reading(part)) => {
                 if self.cursor == Some(part.start) && !self.has_gap {
