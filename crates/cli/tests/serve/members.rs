@@ -572,7 +572,8 @@ fn a_full_resident_refers_members_on_and_witnesses_are_asked_for_all_of_them_at_
         harbor.reader().until(&members[0], &harbor.alice_says(&body));
     }
     let questions = metric(&harbor.residents[0], "feed_questions") - before;
-    assert!((2..=2 * (began.elapsed().as_secs() + 2)).contains(&questions), "{questions}");
+    // Each of the three messages starts a round of its own.
+    assert!((2..=2 * (began.elapsed().as_secs() + 2 + 3)).contains(&questions), "{questions}");
 }
 
 #[test]

@@ -148,7 +148,7 @@ impl Feeds {
         let mut residents = world.recommended(sender, MAX_RESIDENTS);
         residents.push(world.network.name(sender));
         let (timers, policy) = (world.timers.clone(), (witnesses, arrival.threshold));
-        let mut follower = Follower::new(now, timers, world.new_random(), policy, residents);
+        let mut follower = Follower::new(now, timers, world.new_random(), policy, residents, None);
         world.referrals.borrow_mut().insert(arrival.server, follower.residents());
         let (inbox, feeds, stale_for) = Default::default();
         let fresh_until = Cell::new(now + world.timers.feed.member_stale);
@@ -186,6 +186,9 @@ impl Feeds {
             }
             follower::Action::AskWitnesses(names) => (names.iter().map(|name| server_named(name)))
                 .for_each(|it| clock.spawn(self.clone().ask_for_residents(member.clone(), it))),
+            follower::Action::Probe(names) => {
+                names.into_iter().for_each(|it| clock.spawn(self.clone().probe(member.clone(), it)))
+            }
             follower::Action::Removed => {}
         }
     }
@@ -216,6 +219,13 @@ impl Feeds {
             _ if !is_wanted() => {}
             Some(()) => member.inbox.send(follower::Input::Heard(name)),
             None => member.inbox.send(follower::Input::Ended(name, Vec::new())),
+        }
+    }
+
+    async fn probe(self: Rc<Self>, member: Rc<Member>, name: ServerName) {
+        let (world, ends) = (&self.world, (member.arrival.server, server_named(&name)));
+        if world.network.request(ends, world.timers.feed.feed_trial, async {}).await.is_some() {
+            member.inbox.send(follower::Input::Reached(name));
         }
     }
 

@@ -15,6 +15,7 @@ use axum::{Extension, Router};
 use parking_lot::Mutex;
 use roomstate_event::{RoomId, ServerName};
 use roomstate_federation::{Client, Keyring};
+use roomstate_protocol::Time;
 use tokio::sync::mpsc;
 
 use self::publishing::Application;
@@ -38,8 +39,10 @@ pub struct Feeds {
     replicas: Replicas,
     syncs: Syncing,
     proving: Proving,
-    /// The way to the task of each room that has ever had a member.
+    /// The way to the task of each room that has an open feed.
     publishers: Arc<Mutex<HashMap<RoomId, mpsc::Sender<Application>>>>,
+    /// By witness, until when members have paid for the connection to it.
+    paid_connections: Arc<Mutex<HashMap<ServerName, Time>>>,
 }
 
 impl Feeds {
@@ -52,7 +55,8 @@ impl Feeds {
         syncs: Syncing,
         proving: Proving,
     ) -> Self {
-        Self { rooms, client, witnesses, replicas, syncs, proving, publishers: Arc::default() }
+        let (publishers, paid_connections) = Default::default();
+        Self { rooms, client, witnesses, replicas, syncs, proving, publishers, paid_connections }
     }
 
     /// The endpoints that members use. Their events go on to Matrix servers through `relay`.
@@ -82,11 +86,12 @@ impl Feeds {
             .ok_or_else(|| JobError::not_found("this server is no resident there"))
     }
 
-    fn publisher(&self, room: &RoomHandle) -> mpsc::Sender<Application> {
+    /// A room's task ends only under this lock, so it misses no application.
+    fn apply(&self, room: &RoomHandle, application: Application) {
         let mut publishers = self.publishers.lock();
         publishers.retain(|_, publisher| !publisher.is_closed());
         let start = || publishing::start(self.clone(), room.clone());
-        publishers.entry(room.room_id().into()).or_insert_with(start).clone()
+        let _ = publishers.entry(room.room_id().into()).or_insert_with(start).try_send(application);
     }
 
     fn referrals(&self, room: &RoomHandle) -> Vec<ServerName> {

@@ -29,8 +29,11 @@ use crate::{JobError, LiveRoom, Priority, RoomHandle};
 /// A member that leaves this many messages unread is too slow, and its feed ends.
 const UNREAD_MESSAGES: usize = 16;
 const WAITING_APPLICATIONS: usize = 256;
-/// What one question costs this resident and the witness together, with a connection to keep.
-const QUESTION_COST: Duration = Duration::from_millis(5);
+/// What it costs this resident and a witness together to keep a connection for a `feed_round`. All rooms share it.
+/// A question that fails costs as much again.
+const CONNECTION_COST: Duration = Duration::from_millis(5);
+/// What each further question on that connection costs.
+const QUESTION_COST: Duration = Duration::from_micros(200);
 
 /// What one witness has signed in a round.
 struct Signatures {
@@ -92,7 +95,7 @@ struct Publishing {
     work: FuturesUnordered<BoxFuture<'static, Done>>,
 }
 
-/// Starts the task, which ends with its room.
+/// Starts the task, which ends with its last feed, so that the room can be unloaded.
 pub(super) fn start(feeds: Feeds, room: RoomHandle) -> mpsc::Sender<Application> {
     let places = feeds.rooms.context().settings.limits.members;
     let publishing = Publishing {
@@ -119,6 +122,12 @@ impl Publishing {
                 () = sleep_until(self.publisher.poll_timeout()) => self.tell(Input::Timeout),
             }
             self.act();
+            if self.outlets.is_empty() && self.work.is_empty() {
+                let _publishers = self.feeds.publishers.lock();
+                if applications.is_empty() {
+                    return applications.close();
+                }
+            }
         }
     }
 
@@ -171,7 +180,7 @@ impl Publishing {
     }
 
     fn ask(&mut self, id: RoundId, witness: ServerName, round: Arc<Round>) {
-        self.charge_for_question(&witness);
+        let payers = self.charge_for_question(&witness);
         let (feeds, room, at) = (self.feeds.clone(), self.room.clone(), round.statement.claim.at());
         self.work.push(Box::pin(async move {
             let (via, timeout) =
@@ -183,6 +192,10 @@ impl Publishing {
             let (took, error) = (now().since(began), reply.as_ref().err());
             tracing::debug!(?id, %witness, ?took, ?error, "a question for the feed has ended");
             let agreeing = reply.ok().filter(|reply| reply.signed.statement == round.statement);
+            for payer in payers.iter().filter(|_| agreeing.is_none()) {
+                let share = Cost { time: CONNECTION_COST / payers.len() as u32, bytes: 0 };
+                feeds.rooms.context().charge(payer, share);
+            }
             let signatures =
                 agreeing.map(|it| Signatures { heads: it.signed.signature, unmerged: it.unmerged });
             Done::News(Input::Answer(id, witness, signatures.map(Arc::new)))
@@ -191,17 +204,31 @@ impl Publishing {
 
     /// The members that name a witness share the cost of a question to it. One that has run out of
     /// its budget loses its feed, so that its other witnesses are not asked either.
-    fn charge_for_question(&mut self, witness: &ServerName) {
+    fn charge_for_question(&mut self, witness: &ServerName) -> Vec<Sender> {
         let payers = self.outlets.iter().filter(|(_, it)| it.witnesses.contains(witness));
         let payers = BTreeMap::from_iter(payers.map(|(id, it)| (*id, it.sender.clone())));
-        let share = Cost { time: QUESTION_COST / payers.len().max(1) as u32, bytes: 0 };
-        for (id, payer) in payers {
+        let share =
+            Cost { time: self.cost_of_question(witness) / payers.len().max(1) as u32, bytes: 0 };
+        for (id, payer) in &payers {
             let context = self.feeds.rooms.context();
-            context.charge(&payer, share);
-            if context.check_budget(&payer).is_err() {
-                self.end(id);
+            context.charge(payer, share);
+            if context.check_budget(payer).is_err() {
+                self.end(*id);
             }
         }
+        payers.into_values().collect()
+    }
+
+    fn cost_of_question(&self, witness: &ServerName) -> Duration {
+        let (mut paid, now) = (self.feeds.paid_connections.lock(), now().time);
+        if paid.get(witness).is_some_and(|until| now < *until) {
+            return QUESTION_COST;
+        }
+        if paid.len() == paid.capacity() {
+            paid.retain(|_, until| now < *until);
+        }
+        paid.insert(witness.clone(), now + Timers::DEFAULT.feed.feed_round);
+        CONNECTION_COST
     }
 
     /// Members that hold the same heads share one job, and mostly one update.
@@ -211,6 +238,8 @@ impl Publishing {
             if let Some(outlet) = self.outlets.get_mut(&member.0).filter(|it| !it.is_packing) {
                 outlet.is_packing = true;
                 groups.entry(outlet.held.clone()).or_default().push(member);
+            } else {
+                self.tell(Input::NewEvents);
             }
         }
         for (held, group) in groups {

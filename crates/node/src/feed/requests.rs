@@ -85,7 +85,7 @@ pub(super) async fn feed(
     let since_ms = since_ms.unwrap_or(joined_ms);
     let (granted, grant) = oneshot::channel();
     let application = Application { sender, subscriber, held: held.into(), since_ms, granted };
-    let _ = feeds.publisher(&room).try_send(application);
+    feeds.apply(&room, application);
     let Ok(mut messages) = grant.await else {
         let full = MatrixError::from(JobError::overloaded("this resident feeds all that it can"));
         return Err(full.with("residents", serde_json::json!(feeds.referrals(&room))));

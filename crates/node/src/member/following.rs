@@ -83,7 +83,8 @@ async fn keep_following(member: &Member) {
     let (policy, random) =
         ((witnesses.collect(), member.policy.threshold()), Random::from_rng(&mut rand::rng()));
     let residents = member.contacts.lock().residents.clone();
-    let mut follower = Follower::new(now().time, TIMERS, random, policy, residents);
+    let last_feeder = member.contacts.lock().proven_feeder.clone();
+    let mut follower = Follower::new(now().time, TIMERS, random, policy, residents, last_feeder);
     let (news, mut heard) = mpsc::unbounded_channel();
     let (mut feeds, mut last_readable) = (HashMap::<_, AbortHandle>::new(), Vec::new());
     let mut requests = FuturesUnordered::<BoxFuture<Outcome>>::new();
@@ -104,6 +105,9 @@ async fn keep_following(member: &Member) {
                 }
                 Action::Close(resident) => {
                     feeds.remove(&resident).iter().for_each(AbortHandle::abort)
+                }
+                Action::Probe(residents) => {
+                    residents.into_iter().for_each(|it| requests.push(Box::pin(probe(member, it))))
                 }
                 Action::AskWitnesses(witnesses) => {
                     for witness in witnesses {
@@ -200,6 +204,15 @@ async fn learn_clock(member: &Member, witness: ServerName) -> Outcome {
     let inquiry = Inquiry { room_id, at: &at, via: "", timeout };
     let _ = member.services.witnesses.ask(&witness, inquiry).await;
     Outcome::Nothing
+}
+
+/// Any answer will do, and leaves a connection open for the feed.
+async fn probe(member: &Member, resident: ServerName) -> Outcome {
+    let request = member.services.client.get(&resident, "/_matrix/federation/v1/version");
+    match request.lane(Lane::Interactive).timeout(TIMERS.feed.feed_trial).send().await {
+        Ok(_) | Err(ClientError::Refused(_)) => Outcome::Input(Input::Reached(resident)),
+        Err(_) => Outcome::Nothing,
+    }
 }
 
 async fn ask_for_place(member: &Member, witness: ServerName) -> Outcome {

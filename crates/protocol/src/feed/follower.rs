@@ -16,6 +16,8 @@ use crate::{Backoff, Random, Time, Timers};
 /// How many residents a member remembers, and how many it takes from one referral.
 const MAX_RESIDENTS: usize = 64;
 const MAX_REFERRALS: usize = 16;
+/// So many of the most promising residents are probed when a feed is silent.
+const PROBED: usize = 8;
 
 /// What has happened.
 #[derive(Clone, Debug)]
@@ -30,6 +32,8 @@ pub enum Input {
     Ended(ServerName, Vec<ServerName>),
     /// A witness has answered [`Action::AskWitnesses`] with these residents.
     Referred(ServerName, Vec<ServerName>),
+    /// A resident has answered [`Action::Probe`].
+    Reached(ServerName),
     /// A witness has answered that this server is no longer in the room.
     CalledRemoved(ServerName),
     /// The time that `poll_timeout` named has come.
@@ -43,6 +47,8 @@ pub enum Action {
     Open(ServerName),
     /// Hang up on this resident.
     Close(ServerName),
+    /// Find out which of these residents are in reach.
+    Probe(Vec<ServerName>),
     /// Ask these witnesses for residents, and whether this server is still in the room.
     AskWitnesses(Vec<ServerName>),
     /// Enough witnesses have said that this server has lost its place. Nothing follows this.
@@ -76,6 +82,9 @@ struct Resident {
     is_named_by_witness: bool,
     /// A random rank, which spreads members over the residents.
     rank: u32,
+    probed_at: Option<Time>,
+    /// Whether it has yet to answer the last probe.
+    is_silent: bool,
 }
 
 struct Feed {
@@ -97,13 +106,14 @@ struct Pace {
 }
 
 impl Follower {
-    /// Begins to follow a room, of which these `residents` are known.
+    /// Begins to follow a room, of which these `residents` are known. Its `last_feeder` is tried first.
     pub fn new(
         now: Time,
         timers: Timers,
         random: Random,
         (witnesses, threshold): (BTreeSet<ServerName>, usize),
         residents: Vec<ServerName>,
+        last_feeder: Option<ServerName>,
     ) -> Self {
         let mut follower = Self {
             trials: Pace::new(&timers),
@@ -122,7 +132,10 @@ impl Follower {
             actions: VecDeque::new(),
         };
         witnesses.into_iter().chain(residents).for_each(|name| follower.learn(name, false));
-        follower.open_next(now);
+        match last_feeder.filter(|it| follower.residents.contains_key(it)) {
+            Some(feeder) => follower.open(now, feeder),
+            None => _ = follower.open_next(now),
+        }
         follower.handle(now, Input::Timeout);
         follower
     }
@@ -146,6 +159,9 @@ impl Follower {
             Input::Referred(witness, residents) => {
                 self.called_removed.remove(&witness);
                 residents.into_iter().take(MAX_REFERRALS).for_each(|it| self.learn(it, true));
+            }
+            Input::Reached(name) => {
+                _ = self.residents.entry(name).and_modify(|it| it.is_silent = false)
             }
             Input::CalledRemoved(witness) => {
                 let is_first = self.called_removed.is_empty() && self.witnesses.contains(&witness);
@@ -192,8 +208,8 @@ impl Follower {
         let mut residents: Vec<_> = self.residents.iter().collect();
         residents.sort_by_key(|(name, resident)| {
             // A feeder cannot count as a witness, so following one leaves fewer to spare.
-            let (failures, is_witness) =
-                (resident.pace.backoff.failures(), self.witnesses.contains(*name));
+            let is_witness = self.witnesses.contains(*name);
+            let failures = resident.pace.backoff.failures() + 2 * u32::from(resident.is_silent);
             (failures, !resident.is_named_by_witness, is_witness, resident.rank)
         });
         residents.into_iter().map(|(name, _)| name.clone()).collect()
@@ -206,7 +222,8 @@ impl Follower {
     fn learn(&mut self, name: ServerName, is_named_by_witness: bool) {
         let is_named_by_witness = is_named_by_witness && !self.witnesses.contains(&name);
         let (pace, rank) = (Pace::new(&self.timers), self.random.random());
-        let unknown = Resident { pace, is_named_by_witness, rank };
+        let unknown =
+            Resident { pace, is_named_by_witness, rank, probed_at: None, is_silent: false };
         self.residents.entry(name).or_insert(unknown).is_named_by_witness |= is_named_by_witness;
         if self.residents.len() > MAX_RESIDENTS {
             let is_spare = |name: &ServerName| {
@@ -236,15 +253,32 @@ impl Follower {
         {
             self.close(now, on_trial.resident.clone());
         }
-        self.residents.entry(name.clone()).and_modify(|resident| resident.pace.backoff.reset());
+        if let Some(resident) = self.residents.get_mut(name) {
+            resident.pace.backoff.reset();
+            resident.is_silent = false;
+        }
         self.trials.backoff.reset();
         self.questions.backoff.reset();
         self.called_removed.clear();
     }
 
     fn silent_at(&self, feed: &Feed) -> Time {
-        let first_word_by = feed.opened + self.timers.feed.feed_opening;
-        feed.heard.map_or(first_word_by, |heard| heard + self.timers.feed.feed_silence)
+        let timers = &self.timers.feed;
+        let is_outrun = |own: &Resident| {
+            own.is_silent
+                && self.unopened().any(|it| {
+                    !it.is_silent
+                        && it.probed_at >= own.probed_at
+                        && it.pace.backoff.failures() == 0
+                })
+        };
+        match feed.heard {
+            Some(heard) => heard + timers.feed_silence,
+            None if self.residents.get(&feed.resident).is_some_and(is_outrun) => {
+                feed.opened + timers.member_hedge
+            }
+            None => feed.opened + timers.feed_opening,
+        }
     }
 
     /// When a feed stops being good enough, unless more comes.
@@ -271,6 +305,7 @@ impl Follower {
             self.questions.rest(now, &mut self.random);
             self.ask_witnesses(feeder.is_some() && self.called_removed.is_empty());
         }
+        let has_silent_feed = self.feeds.iter().any(|feed| self.silent_at(feed) <= now);
         let freshest = self.feeds.iter().max_by_key(|feed| feed.fresh_until);
         let kept = feeder.clone().or_else(|| freshest.map(|feed| feed.resident.clone()));
         // A connection can die without a word, so a feed that stays silent is opened anew.
@@ -283,6 +318,9 @@ impl Follower {
 
         let may_try_at = if feeder.is_some() { self.trials.not_before } else { now };
         if may_try_at <= now && self.open_next(now) {
+            if has_silent_feed {
+                self.probe(now);
+            }
             self.trials.rest(now, &mut self.random);
             self.timeout = self.feeds.last().map(|feed| self.fails_at(feed));
             return;
@@ -307,6 +345,18 @@ impl Follower {
         self.actions.push_back(Action::AskWitnesses(self.unasked.split_off(first)));
     }
 
+    /// In a partition half of the residents are out of reach, and trying each in turn would take seconds.
+    fn probe(&mut self, now: Time) {
+        let (mut names, pause) = (self.residents(), *self.timers.feed.feed_search.end());
+        names.truncate(PROBED);
+        names.retain(|name| {
+            let is_due = |it: &&mut Resident| it.probed_at.is_none_or(|at| at + pause <= now);
+            let resident = self.residents.get_mut(name).filter(is_due);
+            resident.map(|it| (it.probed_at, it.is_silent) = (Some(now), true)).is_some()
+        });
+        self.actions.extend((!names.is_empty()).then_some(Action::Probe(names)));
+    }
+
     fn unopened(&self) -> impl Iterator<Item = &Resident> {
         let is_open = |name: &ServerName| self.feeds.iter().any(|feed| feed.resident == *name);
         self.residents.iter().filter(move |(name, _)| !is_open(name)).map(|(_, resident)| resident)
@@ -317,7 +367,11 @@ impl Follower {
             self.residents[name].pace.not_before <= now
                 && self.feeds.iter().all(|feed| feed.resident != *name)
         };
-        let Some(resident) = self.residents().into_iter().find(is_free) else { return false };
+        let next = self.residents().into_iter().find(is_free);
+        next.map(|resident| self.open(now, resident)).is_some()
+    }
+
+    fn open(&mut self, now: Time, resident: ServerName) {
         self.actions.push_back(Action::Open(resident.clone()));
         self.feeds.push(Feed {
             resident,
@@ -328,7 +382,6 @@ impl Follower {
             overdue_at: None,
             has_been_fresh: false,
         });
-        true
     }
 
     fn close(&mut self, now: Time, name: ServerName) {
@@ -337,8 +390,13 @@ impl Follower {
     }
 
     fn drop_feed(&mut self, now: Time, name: &ServerName) {
+        let was_unheard = self.feed(name).is_some_and(|feed| feed.heard.is_none());
         self.feeds.retain(|feed| feed.resident != *name);
         if let Some(resident) = self.residents.get_mut(name) {
+            // Such a trial does not show that the witnesses are to blame.
+            if was_unheard && resident.pace.backoff.failures() == 0 {
+                self.trials = Pace::new(&self.timers);
+            }
             resident.pace.rest(now, &mut self.random);
         }
     }
@@ -391,7 +449,7 @@ mod tests {
             let (now, random) =
                 (Time::ZERO + Duration::from_secs(100), Random::seed_from_u64(seed));
             let policy = (names(&["w1", "w2", "w3"]).into_iter().collect(), 2);
-            let follower = Follower::new(now, Timers::DEFAULT, random, policy, names(known));
+            let follower = Follower::new(now, Timers::DEFAULT, random, policy, names(known), None);
             let (open, actions, witnesses_name) =
                 (BTreeSet::new(), Vec::new(), names(witnesses_name));
             Self { follower, now, open, witnesses_name, witnesses_are_up: true, actions }
@@ -432,6 +490,11 @@ mod tests {
             match action {
                 Action::Open(name) => assert!(self.open.insert(name.clone())),
                 Action::Close(name) => drop(self.open.remove(name)),
+                Action::Probe(names) => {
+                    for name in names.iter().filter(|name| !name.starts_with("dead")) {
+                        self.follower.handle(self.now, Input::Reached(name.clone()));
+                    }
+                }
                 Action::AskWitnesses(_) if self.witnesses_are_up => {
                     let referral = Input::Referred("w1".into(), self.witnesses_name.clone());
                     self.follower.handle(self.now, referral);
@@ -459,6 +522,14 @@ mod tests {
             assert_eq!(bench.run(7), Some("honest"), "{kind}");
             assert_eq!(bench.run(1), Some("honest"), "{kind}");
             assert_eq!(Vec::from_iter(&bench.open), [&ServerName::from("honest")]);
+        }
+    }
+
+    #[test]
+    fn residents_that_are_cut_off_are_not_tried_one_by_one() {
+        let all = ["dead1", "dead2", "dead3", "dead4", "dead5", "dead6", "honest"];
+        for seed in 0..20 {
+            assert!(Bench::new(seed, &all, &all).run(3).is_some(), "{seed}");
         }
     }
 

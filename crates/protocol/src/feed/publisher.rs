@@ -2,7 +2,7 @@
 //!
 //! The resident works in rounds. Each round has one choice of heads, and asks as few witnesses
 //! about them as will satisfy every member. So a witness gets one question a round from this
-//! resident, however many members name it.
+//! resident, however many members name it. New events start a round at once, within a budget.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -14,7 +14,7 @@ use roomstate_event::{EventId, ServerName};
 use crate::{Backoff, Random, Time, Timers};
 
 /// How many rounds stay open for late signatures.
-const OPEN_ROUNDS: usize = 4;
+const OPEN_ROUNDS: usize = 20;
 
 /// The forward extremities that a round is about. A driver may have more to say about a round.
 pub type Heads = Arc<[EventId]>;
@@ -83,6 +83,8 @@ pub struct Publisher<S, H = Heads> {
     rounds: VecDeque<Round<S, H>>,
     next_round: RoundId,
     round_began: Option<Time>,
+    /// When the rounds so far will have been paid for, at one for each `feed_busy_round`.
+    paid_off_at: Time,
     has_news: bool,
     /// Whether the last round had news. Members then expect the next one promptly.
     had_news: bool,
@@ -111,6 +113,7 @@ struct Witness {
 struct Round<S, H> {
     id: RoundId,
     heads: H,
+    began: Time,
     /// When other witnesses are next asked in place of the slow ones.
     hedge_at: Option<Time>,
     questions: BTreeMap<ServerName, Question<S>>,
@@ -137,6 +140,7 @@ impl<S: Clone, H: Clone> Publisher<S, H> {
             rounds: VecDeque::new(),
             next_round: RoundId(0),
             round_began: None,
+            paid_off_at: Time::ZERO,
             has_news: false,
             had_news: false,
             is_choosing: false,
@@ -154,6 +158,7 @@ impl<S: Clone, H: Clone> Publisher<S, H> {
             Input::Heads(heads) => {
                 self.is_choosing = false;
                 self.round_began = Some(now);
+                self.paid_off_at = self.paid_off_at.max(now) + self.timers.feed.feed_busy_round;
                 heads.into_iter().for_each(|heads| self.begin_round(now, heads));
             }
             Input::Answer(round, witness, signature) => self.hear(now, round, witness, signature),
@@ -230,10 +235,15 @@ impl<S: Clone, H: Clone> Publisher<S, H> {
     }
 
     fn next_round_at(&self) -> Option<Time> {
-        let is_busy = self.has_news || self.had_news;
-        let pause =
-            if is_busy { self.timers.feed.feed_round } else { self.timers.feed.feed_idle_round };
-        (!self.is_choosing).then(|| self.round_began.map_or(Time::ZERO, |began| began + pause))
+        let timers = &self.timers.feed;
+        (!self.is_choosing).then(|| match self.round_began {
+            None => Time::ZERO,
+            Some(_) if self.has_news => {
+                self.paid_off_at - timers.feed_round.saturating_sub(timers.feed_busy_round)
+            }
+            Some(began) if self.had_news => began + timers.feed_round,
+            Some(began) => began + timers.feed_idle_round,
+        })
     }
 
     fn act_on_timers(&mut self, now: Time) {
@@ -258,15 +268,17 @@ impl<S: Clone, H: Clone> Publisher<S, H> {
         if self.rounds.len() == OPEN_ROUNDS {
             self.rounds.pop_front();
         }
-        let outdated_by = BTreeSet::new();
-        self.rounds.push_back(Round { id, heads, hedge_at: None, questions, outdated_by });
+        let (began, outdated_by) = (now, BTreeSet::new());
+        self.rounds.push_back(Round { id, heads, began, hedge_at: None, questions, outdated_by });
         self.ask_enough(now, self.rounds.len() - 1);
     }
 
     fn hedge(&mut self, now: Time, index: usize) {
+        let rested_at = self.rounds[index].began + self.timers.feed.feed_round;
         for (name, question) in &mut self.rounds[index].questions {
             if let (Question::Open, Some(witness)) = (&question, self.witnesses.get_mut(name)) {
                 (*question, witness.is_slow) = (Question::Late, true);
+                witness.rests_until = witness.rests_until.max(rested_at);
             }
         }
         self.ask_enough(now, index);
@@ -301,6 +313,13 @@ impl<S: Clone, H: Clone> Publisher<S, H> {
                 self.actions.push_back(Action::Ask(round.id, name.clone(), round.heads.clone()));
             }
         }
+        // A witness that is overloaded must not get the questions of all the rounds that it lags behind.
+        for (name, _) in round.questions.iter().filter(|it| matches!(it.1, Question::Open)) {
+            if let Some(witness) = self.witnesses.get_mut(name).filter(|it| it.is_slow) {
+                let rested_at = round.began + self.timers.feed.feed_round;
+                witness.rests_until = witness.rests_until.max(rested_at);
+            }
+        }
     }
 
     fn hear(&mut self, now: Time, round: RoundId, name: ServerName, signature: Option<S>) {
@@ -315,9 +334,13 @@ impl<S: Clone, H: Clone> Publisher<S, H> {
         let answer = signature.map_or(Question::Failed, Question::Signed);
         let question = self.rounds[index].questions.insert(name, answer);
         witness.is_slow = !matches!(question, Some(Question::Open));
+        let is_back = is_signed && !witness.is_slow && now < witness.rests_until;
+        if is_back {
+            witness.rests_until = now;
+        }
         let has_new_dissent = self.note_dissent(index);
-        if (!is_signed || has_new_dissent) && index + 1 == self.rounds.len() {
-            self.ask_enough(now, index);
+        if !is_signed || has_new_dissent || is_back {
+            self.ask_enough(now, self.rounds.len() - 1);
         }
         self.send_sealed(now, index);
     }
@@ -398,8 +421,15 @@ mod tests {
     }
 
     impl Bench {
+        /// Its budget is one round a second.
         fn new(places: usize) -> Self {
-            let publisher = Publisher::new(Timers::DEFAULT, Random::seed_from_u64(1), places);
+            let mut timers = Timers::DEFAULT;
+            timers.feed.feed_busy_round = timers.feed.feed_round;
+            Self::with(timers, places)
+        }
+
+        fn with(timers: Timers, places: usize) -> Self {
+            let publisher = Publisher::new(timers, Random::seed_from_u64(1), places);
             let (down, gloomy, answers, actions) = Default::default();
             Self { publisher, now: Time::ZERO, down, gloomy, answers, actions }
         }
@@ -476,6 +506,33 @@ mod tests {
         bench.run(10);
         assert_eq!(["a", "b", "c", "d", "e"].map(|it| bench.questions_to(it)), [10, 10, 0, 0, 0]);
         assert_eq!(bench.sealed_for(999), vec![["a", "b"]; 10]);
+    }
+
+    #[test]
+    fn a_message_in_a_quiet_room_starts_a_round_at_once() {
+        let Bench { mut publisher, mut now, .. } = Bench::with(Timers::DEFAULT, 1);
+        let subscriber = Subscriber { address: [0; 4].into(), witnesses: Vec::new(), threshold: 1 };
+        publisher.handle(now, Input::Subscribed(FeedId(1), subscriber));
+        for pause_ms in [1, 1, 1, 900, 1, 1, 300, 300] {
+            assert!(
+                std::iter::from_fn(|| publisher.poll_action()).any(|it| it == Action::ChooseHeads)
+            );
+            publisher.handle(now, Input::Heads(Some([].into())));
+            now = now + Duration::from_millis(pause_ms);
+            publisher.handle(now, Input::NewEvents);
+        }
+    }
+
+    #[test]
+    fn a_busy_room_has_five_rounds_a_second_of_which_a_silent_witness_gets_one() {
+        let mut bench = Bench::with(Timers::DEFAULT, 10);
+        bench.down = vec!["a"];
+        bench.subscribe(1, 1, &["a", "b"], 2);
+        bench.subscribe(2, 2, &["b"], 1);
+        bench.run(2);
+        bench.run(10);
+        assert_eq!((bench.questions_to("b"), bench.sealed_for(2).len()), (50, 50));
+        assert!((1..=10).contains(&bench.questions_to("a")));
     }
 
     #[test]

@@ -8,8 +8,11 @@ use super::{millis, secs};
 timers! {
     FeedTimers
 
-    /// A resident asks its members' witnesses about new heads no more often than this.
+    /// A round with new heads is followed by another within this time. A slow witness is asked no more often.
     feed_round: Duration = secs(1),
+    /// New events start a round at once, but only one in this time on average. A room can save up a
+    /// `feed_round` of those.
+    feed_busy_round: Duration = millis(200),
     /// A feed's heads may lack an event for this long, if that spares the witnesses a costly merge.
     /// With the next round and its questions, that must stay below `member_stale`.
     feed_lag: Duration = millis(2500),
