@@ -137,7 +137,11 @@ impl Waiting {
 
     /// Forgets an event that is now resolved, and adds the places of its waiters to `woken`.
     pub fn release(&mut self, id: &EventId, woken: &mut Vec<u64>) {
-        self.named = HashMap::new();
+        // One that was here and lacked nothing changes no answer, so a long line is not read again at each step.
+        let lacked = self.place(id).map(|place| self.named.remove(&place).unwrap_or_default());
+        if lacked.is_none_or(|missing| !missing.is_empty()) {
+            self.named = HashMap::new();
+        }
         let entry =
             self.by_id.find_entry(self.hasher.hash_one(id), |&s| self.slots[s as usize].id == *id);
         let Ok(entry) = entry else { return };

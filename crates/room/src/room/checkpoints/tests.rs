@@ -16,12 +16,13 @@ use serde_json::json;
 use super::*;
 use crate::{MemoryLog, Visit};
 
-/// Counts the resolved events that are scanned, and the tops that are read.
+/// Counts the resolved events that are scanned, and the tops and the waiting events that are read.
 #[derive(Clone, Default)]
 struct TestLog<const IS_SCRATCH: bool> {
     log: MemoryLog,
     events_read: usize,
     tops_read: usize,
+    waiting_read: usize,
 }
 
 impl<const IS_SCRATCH: bool> Log for TestLog<IS_SCRATCH> {
@@ -34,6 +35,7 @@ impl<const IS_SCRATCH: bool> Log for TestLog<IS_SCRATCH> {
     fn read(&mut self, at: u64, record: &mut Vec<u8>) -> io::Result<()> {
         self.log.read(at, record)?;
         self.tops_read += usize::from(record[0] == entry::TOP);
+        self.waiting_read += usize::from(record[0] == entry::WAITING);
         Ok(())
     }
 
@@ -311,4 +313,20 @@ fn the_hashing_of_a_far_result_is_known_beforehand_and_can_all_be_done_in_steps(
         });
         assert_eq!(seals[0], seals[1]);
     }
+}
+
+#[test]
+fn questions_about_the_end_of_a_line_that_is_resolving_do_not_read_it_again_and_again() {
+    let mut script = Script::new(RoomVersion::V12);
+    (0..200).for_each(|_| _ = script.add(script.message(&[script.head])));
+    let (first, line) = script.fixture.pdus.split_at(4);
+    let mut room: Plain = room_of(first);
+    room.postpone_woken(true);
+    line.iter().for_each(|event| _ = room.insert_postponed(event).unwrap());
+    for event in line {
+        let answer = room.answer(&script.head).unwrap();
+        assert_eq!(answer, crate::Answer::Waiting { missing: Vec::new() });
+        room.resume(&event.id()).unwrap();
+    }
+    assert!(room.log.waiting_read < 5 * line.len(), "{}", room.log.waiting_read);
 }
