@@ -14,8 +14,8 @@ use crate::{Time, Timers};
 
 /// How many far events one origin may make at once.
 const BURST: u32 = 8;
-/// It may build on so many times as many of others, since an honest server has built on the bursts
-/// that several hostile ones have given it.
+/// It may build on so many times as many of others at once, since an honest server has built on the
+/// bursts that several hostile ones have given it. In the long run it gets no more than a maker.
 const BUILDING_FACTOR: u32 = 4;
 /// How many far events are remembered to be paid for.
 const MOST_REMEMBERED: usize = 64;
@@ -44,8 +44,8 @@ pub(super) struct MergeBudget {
 impl MergeBudget {
     pub fn new(timers: &'static Timers) -> Self {
         let [made, built_on] = [1, BUILDING_FACTOR].map(|factor| {
-            let rates = Rates { cpu_percent: 100 * factor, bytes_per_second: 0 };
-            Budget::new(rates, BURST * timers.parents.far_event_interval)
+            let rates = Rates { cpu_percent: 100, bytes_per_second: 0 };
+            Budget::new(rates, factor * BURST * timers.parents.far_event_interval)
         });
         let (own_paid_off_at, paid, unpaid, excluded, stand_ins) = Default::default();
         Self {

@@ -122,6 +122,19 @@ fn a_second_name_that_pays_piece_by_piece_gets_no_more_than_its_budget() {
 }
 
 #[test]
+fn a_second_name_cannot_keep_paying_for_a_slow_supply() {
+    let mut server = Server::new(1);
+    let (mut last, mut built_on) = (server.overdraw(), 0);
+    for _ in 0..300 {
+        last = server.merges(last, EVE, 1)[0];
+        let child = server.deliver(&[last], "@eve:second.example", 0);
+        built_on += usize::from(!server.parents.excludes(server.now.time, &server.room, child));
+        server.wait(INTERVAL / 3);
+    }
+    assert!(built_on <= 32 + 100, "{built_on}");
+}
+
+#[test]
 fn all_is_built_on_a_minute_after_the_supply_has_ended() {
     let mut server = Server::new(1);
     let paid = server.overdraw();
