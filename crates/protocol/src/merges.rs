@@ -48,13 +48,6 @@ impl<J> MergeQueue<J> {
         }
     }
 
-    /// Gives a line the next turn.
-    pub fn hurry(&mut self, line: &Line) {
-        if let Some(place @ 1..) = self.lines.iter().position(|(it, _)| it == line) {
-            self.lines.make_contiguous()[1..=place].rotate_right(1);
-        }
-    }
-
     /// The jobs that wait in a line.
     pub fn line(&self, line: &Line) -> impl Iterator<Item = &J> {
         self.lines.iter().filter(move |(it, _)| it == line).flat_map(|(_, jobs)| jobs)

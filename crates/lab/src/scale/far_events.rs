@@ -21,13 +21,10 @@ pub struct FarEvents {
 
 impl FarEvents {
     /// Asks for an event's turn.
-    pub fn ask(&self, events: &Events, event: EventIndex, is_urgent: bool) {
+    pub fn ask(&self, events: &Events, event: EventIndex) {
         let (line, mut jobs) = (line_of(events, event), self.jobs.borrow_mut());
         if !jobs.line(&line).any(|&it| it == event) {
-            jobs.push(line.clone(), event);
-        }
-        if is_urgent {
-            jobs.hurry(&line);
+            jobs.push(line, event);
         }
     }
 

@@ -8,12 +8,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
-use roomstate_protocol::parents::{Parents, Position};
+use roomstate_protocol::parents::Position;
 use roomstate_protocol::{Time, sync};
 
 use super::costs;
 use super::network::Server;
-use super::room::{EventIndex, Room};
+use super::room::EventIndex;
 use super::world::{Obstacle, World};
 
 const MAX_INBOUND_LINKS: usize = 12;
@@ -115,9 +115,6 @@ impl Gossip {
                     let slice = left.min(world.timers.sync.transfer_slice);
                     world.network.work(server, slice).await;
                     left -= slice;
-                    let note =
-                        |it: &mut Parents, _: &mut Room| it.note_far_work(world.clock.time());
-                    world.room(server).with_parents(&world.events.borrow(), note);
                 }
                 world.room(server).resolve(&world.events.borrow(), &parents);
                 node.far_events.finish(world.clock.time(), world.clock.time().since(began));

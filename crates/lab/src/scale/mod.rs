@@ -77,12 +77,6 @@ pub struct Args {
     /// What members at eight addresses send, for 90 seconds from the heal on.
     #[arg(long)]
     attack: Option<Attack>,
-    /// The notaries alone bring far events into the present, and the others follow them.
-    #[arg(long)]
-    mergers: bool,
-    /// A far event is built on only once it shows that it is no part of a flood.
-    #[arg(long)]
-    probation: bool,
 }
 
 /// A mechanism that is switched off through its timers.
@@ -130,20 +124,6 @@ pub fn simulate(args: &Args) -> Result<Report> {
         clock.spawn(feeds.clone().publish(server));
         clock.spawn(gossip.clone().keep_taking_turns(server));
         clock.spawn(keep_sending_dummy_events(world.clone(), gossip.clone(), server));
-    }
-    for server in (0..residents).filter(|_| args.probation) {
-        world.room(server).with_parents(&world.events.borrow(), |it, _| it.use_probation());
-    }
-    if args.mergers {
-        let names = schedule.notaries.iter().map(|&it| world.network.name(it).to_string());
-        world.mergers.replace(names.collect());
-        for server in 0..residents {
-            let (events, names) = (world.events.borrow(), world.mergers.borrow().clone());
-            world.room(server).with_parents(&events, |it, _| it.set_mergers(names));
-        }
-        for &server in &schedule.notaries {
-            clock.spawn(keep_merging(world.clone(), gossip.clone(), server));
-        }
     }
     let again =
         schedule.users.iter().map(|&it| UserJoin { at_ms: it.at_ms + schedule.duration_ms, ..it });
@@ -231,19 +211,6 @@ async fn keep_sending_dummy_events(world: Rc<World>, gossip: Rc<Gossip>, server:
             it.for_dummy_event(world.clock.time(), room).unwrap_or_default()
         });
         if !parents.is_empty() {
-            send_event(&world, &gossip, (server, 0), parents, Effect::Message);
-        }
-    }
-}
-
-/// Sends a merger's dummy events.
-async fn keep_merging(world: Rc<World>, gossip: Rc<Gossip>, server: Server) {
-    loop {
-        world.clock.sleep(world.timers.parents.dummy_event_pause).await;
-        let parents = world.room(server).choose(&world.events.borrow(), |it, room| {
-            it.for_merger(world.clock.time(), room).unwrap_or_default()
-        });
-        if !parents.is_empty() && world.network.is_up(server) {
             send_event(&world, &gossip, (server, 0), parents, Effect::Message);
         }
     }

@@ -28,7 +28,6 @@ pub struct World {
     pub residents: Vec<Node>,
     /// The residents that each member refers newcomers to.
     pub referrals: RefCell<BTreeMap<Server, Vec<ServerName>>>,
-    pub mergers: RefCell<Vec<String>>,
     random: RefCell<Random>,
 }
 
@@ -93,16 +92,7 @@ impl World {
         };
         let residents = (0..network.schedule.residents).map(node).collect();
         let (events, referrals, random) = (events.into(), RefCell::default(), random.into());
-        Self {
-            clock,
-            network,
-            timers,
-            events,
-            residents,
-            referrals,
-            mergers: RefCell::default(),
-            random,
-        }
+        Self { clock, network, timers, events, residents, referrals, random }
     }
 
     pub fn room(&self, server: Server) -> RefMut<'_, Resident> {
@@ -139,9 +129,7 @@ impl World {
 
     /// Puts a far event into a resident's queue.
     pub fn ask_for_turn(&self, server: Server, event: EventIndex) {
-        let origin = self.events.borrow().get(event).origin().name;
-        let is_urgent = self.mergers.borrow().iter().any(|name| *name == *origin);
-        self.residents[server].far_events.ask(&self.events.borrow(), event, is_urgent);
+        self.residents[server].far_events.ask(&self.events.borrow(), event);
         self.residents[server].far_inbox.send(());
     }
 

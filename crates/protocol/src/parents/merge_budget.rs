@@ -8,9 +8,8 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use super::graph::{Ancestors, Graph, Position};
-use super::mergers::Mergers;
 use crate::admission::Sender;
-use crate::budget::{Account, Budget, Cost, Rates};
+use crate::budget::{Budget, Cost, Rates};
 use crate::{Time, Timers};
 
 /// How many far events one origin may make at once.
@@ -34,15 +33,6 @@ pub(super) struct MergeBudget {
     paid: VecDeque<Position>,
     /// The far events that were not, and how many each counts as.
     unpaid: BTreeMap<Position, u32>,
-    /// Those of them that could be paid for, and wait for a merger.
-    held: BTreeMap<Position, Sender>,
-    /// Those that are on probation, each with its origin and its arrival.
-    on_probation: BTreeMap<Position, (Account, Time)>,
-    pub has_probation: bool,
-    /// When each origin last made a far event, and the one before.
-    last_made: BTreeMap<Account, [Option<Time>; 2]>,
-    room_paid_off_at: Time,
-    quiet_at: Time,
     /// Those and their descendants.
     excluded: BTreeSet<Position>,
     /// The unmerged parents of those, which stand in for them. Otherwise anybody could hide any event.
@@ -65,12 +55,6 @@ impl MergeBudget {
             own_paid_off_at,
             paid,
             unpaid,
-            held: BTreeMap::new(),
-            on_probation: BTreeMap::new(),
-            has_probation: false,
-            last_made: BTreeMap::new(),
-            room_paid_off_at: Time::ZERO,
-            quiet_at: Time::ZERO,
             excluded,
             stand_ins,
             overdrawn_at: None,
@@ -97,7 +81,6 @@ impl MergeBudget {
         event: Position,
         origin: &Sender,
         weight: u32,
-        mergers: &Mergers,
     ) {
         let interval = self.timers.parents.far_event_interval;
         let pay = |accounts: &mut Budget, count: u32| {
@@ -106,7 +89,7 @@ impl MergeBudget {
         };
         // Rule 14. An origin that cannot pay is charged all the same, or it could try each resident in turn.
         let may_pay = [&self.made, &self.built_on].iter().all(|it| it.wait(now, origin).is_none());
-        if self.excludes(event) && may_pay && !mergers.are_followed() {
+        if self.excludes(event) && may_pay {
             let below = self.unpaid_below(room, event);
             if pay(&mut self.built_on, below.iter().map(|it| self.unpaid[it]).sum()) {
                 self.forgive(room, merged, |it| below.contains(&it));
@@ -117,70 +100,13 @@ impl MergeBudget {
         if weight == 0 || self.paid.iter().any(|&it| parents(it) == parents(event)) {
             return;
         }
-        let (work, account) = (self.timers.parents.propagation * weight, Account::scarcest(origin));
-        (self.room_paid_off_at, self.quiet_at) =
-            (self.room_paid_off_at.max(now) + work, now + work);
-        let last = self.last_made.entry(account.clone()).or_default();
-        *last = [Some(now), last[0]];
         let weight = weight.min(BURST / 2);
-        let is_paid = pay(&mut self.made, weight);
-        if is_paid && mergers.are_in_charge() {
-            let overdrawn_at = self.overdrawn_at;
-            self.held.insert(event, origin.clone());
-            self.exclude(now, (room, merged), [(event, weight)]);
-            self.overdrawn_at = overdrawn_at;
-        } else if is_paid && self.has_probation {
-            let overdrawn_at = self.overdrawn_at;
-            self.on_probation.insert(event, (account, now));
-            self.exclude(now, (room, merged), [(event, weight)]);
-            self.overdrawn_at = overdrawn_at;
-        } else if is_paid {
+        if pay(&mut self.made, weight) {
             self.paid.push_front(event);
             self.paid.truncate(MOST_REMEMBERED);
         } else {
             self.exclude(now, (room, merged), [(event, weight)]);
         }
-    }
-
-    /// Lets go of the far events that a merger has built on.
-    pub fn follow(&mut self, room: &impl Graph, merged: &Ancestors, event: Position) {
-        while self.excludes(event) {
-            let below = self.unpaid_below(room, event);
-            if below.is_empty() {
-                break;
-            }
-            self.forgive(room, merged, |it| below.contains(&it));
-        }
-    }
-
-    /// Lets go of those that wait for a merger, unless their origin has overdrawn since.
-    pub fn release(&mut self, now: Time, room: &impl Graph, merged: &Ancestors) -> bool {
-        let mut held = std::mem::take(&mut self.held);
-        held.retain(|_, origin| self.made.wait(now, origin).is_none());
-        self.forgive(room, merged, |it| held.contains_key(&it));
-        !held.is_empty()
-    }
-
-    /// Ends the probations that are over. Amid a flood, only an origin's lone far event passes.
-    pub fn end_probations(&mut self, now: Time, room: &impl Graph, merged: &Ancestors) -> bool {
-        let (timers, is_quiet) = (&self.timers.parents, now >= self.quiet_at);
-        let is_flooded = self.room_paid_off_at.since(now) > timers.propagation * 2 * BURST;
-        let ended = self
-            .on_probation
-            .extract_if(.., |_, (_, at)| is_quiet || now.since(*at) >= timers.longest_probation);
-        let is_lone =
-            |account| self.last_made[account][1].is_none_or(|at| now.since(at) > timers.settling);
-        let ended = Vec::from_iter(ended);
-        let passed = Vec::from_iter(
-            ended.iter().filter(|(_, (it, _))| !is_flooded || is_lone(it)).map(|it| it.0),
-        );
-        if passed.len() < ended.len() {
-            self.overdrawn_at = Some(now);
-        }
-        if !passed.is_empty() {
-            self.forgive(room, merged, |it| passed.contains(&it));
-        }
-        !passed.is_empty()
     }
 
     /// Counts a far event of our own, as the other residents do.
@@ -214,11 +140,7 @@ impl MergeBudget {
         let calm = self.timers.parents.far_events_ended;
         let is_calm = self.overdrawn_at.is_some_and(|at| now.since(at) >= calm);
         if is_calm {
-            *self = Self {
-                own_paid_off_at: self.own_paid_off_at,
-                has_probation: self.has_probation,
-                ..Self::new(self.timers)
-            };
+            *self = Self { own_paid_off_at: self.own_paid_off_at, ..Self::new(self.timers) };
         }
         is_calm
     }

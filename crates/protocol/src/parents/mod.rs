@@ -10,7 +10,6 @@ mod deferred;
 mod feeds;
 mod graph;
 mod merge_budget;
-mod mergers;
 pub mod model;
 mod order;
 mod templates;
@@ -29,7 +28,6 @@ use self::deferred::{Deferred, Reason};
 use self::feeds::LastHeads;
 pub use self::graph::{Ancestors, Effect, Graph, Position};
 use self::merge_budget::MergeBudget;
-use self::mergers::Mergers;
 use self::order::{origins_in_turn, senders_in_turn};
 pub use self::templates::Joiner;
 use self::templates::Templates;
@@ -67,7 +65,6 @@ pub struct Parents {
     /// Whether a merge of part of the present backlog could wait no longer.
     has_merged_amid_backlog: bool,
     merge_budget: MergeBudget,
-    mergers: Mergers,
     has_dummy_events: bool,
     wants_dummy_event: bool,
     arrivals: Arrivals,
@@ -130,7 +127,6 @@ impl Parents {
             own,
             has_merged_amid_backlog: false,
             merge_budget: MergeBudget::new(timers),
-            mergers: Mergers::default(),
             has_dummy_events: false,
             wants_dummy_event: false,
             arrivals: Arrivals::new(now, room.end()),
@@ -143,22 +139,8 @@ impl Parents {
     /// Takes note of the events that have arrived. All methods that take the room do this first.
     pub fn observe(&mut self, now: Time, room: &impl Graph) {
         self.arrivals.settle(now, self.timers.parents.settling);
-        if self.merge_budget.end_if_calm(now)
-            | self.merge_budget.end_probations(now, room, &self.merged)
-        {
+        if self.merge_budget.end_if_calm(now) {
             self.last_choice = None;
-        }
-        if !self.merge_budget.is_empty() && !self.mergers.names.is_empty() {
-            if self.is_amid_backlog(now) {
-                self.mergers.needed_since = None;
-            }
-            self.mergers.note_need(now, self.timers);
-            let is_calm = now.since(self.mergers.worked_at) >= self.timers.parents.merger_turn;
-            if (self.mergers.are_silent || is_calm && self.mergers.rank.is_some())
-                && self.merge_budget.release(now, room, &self.merged)
-            {
-                self.last_choice = None;
-            }
         }
         if self.observed == room.end() {
             return;
@@ -179,39 +161,7 @@ impl Parents {
             } else {
                 self.merge_budget.note(room, &self.merged, event);
             }
-            if self.is_from_merger(room, event) {
-                self.mergers.note_event(now);
-                self.merge_budget.follow(room, &self.merged, event);
-            }
         }
-    }
-
-    /// Has other servers' far events wait until it shows whether they are part of a flood.
-    pub fn use_probation(&mut self) {
-        self.merge_budget.has_probation = true;
-    }
-
-    /// Names the room's mergers, the first in rank first.
-    pub fn set_mergers(&mut self, names: Vec<String>) {
-        self.mergers.rank = names.iter().position(|name| *name == self.own_name);
-        self.mergers.names = names;
-    }
-
-    /// Says that the room is working on a far event.
-    pub fn note_far_work(&mut self, now: Time) {
-        self.mergers.worked_at = now;
-    }
-
-    /// The `prev_events` for a merger's dummy event, if it has a merge to make or has to be heard.
-    pub fn for_merger(&mut self, now: Time, room: &mut impl Graph) -> Option<Vec<Position>> {
-        self.choose(now, room);
-        self.mergers.is_our_turn(now, self.timers).then_some(())?;
-        let merge = self.for_dummy_event(now, room);
-        merge.or_else(|| self.has_deferred().then(|| self.for_event(now, room)))
-    }
-
-    fn is_from_merger(&self, room: &impl Graph, event: Position) -> bool {
-        self.mergers.names.iter().any(|name| is_own(room, event, name))
     }
 
     /// Says that the room is still catching up, so that its events do not settle yet. The branch
@@ -560,15 +510,7 @@ impl Parents {
         self.observe(now, room);
         match is_own(room, event, &self.own_name) {
             true => self.merge_budget.charge_own(now, weight),
-            false if self.is_from_merger(room, event) => {}
-            false => self.merge_budget.charge(
-                now,
-                (room, &self.merged),
-                event,
-                origin,
-                weight,
-                &self.mergers,
-            ),
+            false => self.merge_budget.charge(now, (room, &self.merged), event, origin, weight),
         }
     }
 
@@ -587,12 +529,6 @@ impl Parents {
         is_busy: bool,
     ) -> bool {
         self.choose(now, room);
-        if !self.mergers.names.is_empty() && self.is_merge_due(now, room, Duration::ZERO) {
-            self.mergers.note_need(now, self.timers);
-            if self.mergers.are_in_charge() {
-                return false;
-            }
-        }
         !(is_busy && self.merge_budget.is_empty())
             && (self.merge_budget.can_pay_own(now) || !self.restrictions(room).is_empty())
     }

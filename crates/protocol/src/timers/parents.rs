@@ -43,12 +43,6 @@ timers! {
     /// Those that an origin has made beyond that are built on once no further one has come for this
     /// long. Residents fetch them from each other, so by then all have had time for all of them.
     far_events_ended: Duration = secs(60),
-    /// A far event waits for a quiet second, but no longer than this.
-    longest_probation: Duration = secs(6),
-    /// Each merger waits this much longer than the one before.
-    merger_turn: Duration = secs(2),
-    /// Mergers that have sent nothing for this long, although something waits for them, are given up.
-    merger_silence: Duration = secs(15),
     /// A backlog of which nothing has come for this long has stalled, and is not waited for.
     backlog_silence: Duration = secs(6),
     /// Other residents may still be fetching their backlog for this long after we have ours.
