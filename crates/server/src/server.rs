@@ -241,6 +241,7 @@ impl Server {
         room_id: &RoomId,
         request: join::JoinRequest,
     ) -> Result<impl futures::Stream<Item = join::JoinStatus> + use<>, MatrixError> {
+        self.sync.share_posted(room_id, &request.via);
         Ok(self.joins.join(Arc::new(self.matrix.clone()), room_id, request).await?)
     }
 

@@ -69,6 +69,7 @@ mod sending;
 mod settling;
 mod simulated;
 mod strangers;
+mod stuck;
 mod succession;
 #[allow(dead_code, reason = "other tests use the rest")]
 #[path = "../support/mod.rs"]

@@ -344,6 +344,14 @@ impl ParkedEvents for Intake {
     fn cites(&self, id: &EventId) -> bool {
         self.parked.cites(id)
     }
+
+    fn has_any(&self, room_id: &RoomId) -> bool {
+        !self.parked.of_room(room_id).is_empty()
+    }
+
+    fn posted(&self, room_id: &RoomId, id: &EventId) -> Result<Option<Pdu>, JobError> {
+        self.parked.posted(room_id, id)
+    }
 }
 
 /// A large event counts as several, so that a limit on events is one on memory too.

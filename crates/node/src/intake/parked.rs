@@ -444,6 +444,25 @@ impl Parked {
         self.index.lock().entry(room_id, id).is_some()
     }
 
+    /// The copy of an event that the operator has posted. It blocks.
+    pub(super) fn posted(&self, room_id: &RoomId, id: &EventId) -> Result<Option<Pdu>, JobError> {
+        let name = {
+            let index = self.index.lock();
+            let is_posted = |it: &Entry| it.room_id == *room_id && it.source == Source::Operator;
+            index
+                .by_id
+                .get(id)
+                .into_iter()
+                .flatten()
+                .copied()
+                .find(|name| is_posted(&index.entries[name]))
+        };
+        let Some(name) = name else { return Ok(None) };
+        let json = self.read(&[name])?.concat();
+        let mut readings = RoomVersion::ALL.into_iter().flat_map(|it| Pdu::parse(&json, it));
+        Ok(readings.find(|event| event.id() == *id))
+    }
+
     /// Follows events through the parked ones among them to what is not parked. It blocks.
     pub fn lacks(&self, room_id: &RoomId, mut stack: Vec<EventId>) -> Lacks {
         let index = self.index.lock();

@@ -4,7 +4,7 @@ use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use roomstate_event::{EventId, RoomId, ServerName};
+use roomstate_event::{EventId, Pdu, RoomId, ServerName};
 use roomstate_federation::{Carrier, Client, ClientSettings, Proxies, now};
 use roomstate_protocol::Timers;
 use roomstate_protocol::admission::{Sender, Source};
@@ -24,6 +24,9 @@ const DOCUMENT_TIME: Duration = Duration::from_micros(100);
 pub(crate) trait ParkedEvents: Send + Sync {
     fn holds(&self, room_id: &RoomId, id: &EventId) -> bool;
     fn cites(&self, id: &EventId) -> bool;
+    fn has_any(&self, room_id: &RoomId) -> bool;
+    /// The copy that the operator has posted. It blocks.
+    fn posted(&self, room_id: &RoomId, id: &EventId) -> Result<Option<Pdu>, JobError>;
 }
 
 /// What every room needs from the server.

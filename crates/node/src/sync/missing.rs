@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::{BoxFuture, join, ready};
+use futures::future::{BoxFuture, ready};
 use parking_lot::Mutex;
 use rand::seq::{IteratorRandom, SliceRandom};
 use roomstate_event::{EventId, ServerName};
@@ -70,7 +70,24 @@ pub(super) async fn keep_fetching_ancestors(syncing: Syncing, sync: Arc<RoomSync
             named.into_iter().chain(other).chain(&*last).cloned().map(Holder::Matrix).collect()
         }
     };
-    join(keep_asking(&syncing, &sync, resident), keep_asking(&syncing, &sync, matrix_server)).await;
+    tokio::join!(
+        keep_asking(&syncing, &sync, resident),
+        keep_asking(&syncing, &sync, matrix_server),
+        keep_asking(&syncing, &sync, |pause| former_holders(&sync, pause)),
+    );
+}
+
+/// While posted events wait, the known residents that no longer sync. One that has lost its disk may
+/// have been [posted](super::posted) their ancestors.
+async fn former_holders(sync: &RoomSync, pause: Duration) -> Vec<Holder> {
+    sleep(pause).await;
+    let list = |room: &mut LiveRoom| match room.has_overdue_posted()? {
+        true => Ok(room.known_residents()?.names.clone()),
+        false => Ok(BTreeSet::new()),
+    };
+    let known = sync.room.run(Priority::Live, list).await.unwrap_or_default();
+    let holding = sync.residents(known.len());
+    known.into_iter().filter(|name| !holding.contains(name)).map(Holder::Roomstate).collect()
 }
 
 /// The servers that have delivered the events which wait.

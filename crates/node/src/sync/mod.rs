@@ -16,6 +16,7 @@ mod log;
 mod missing;
 mod offer;
 mod places;
+mod posted;
 mod pull;
 mod redactions;
 mod room;
@@ -73,6 +74,7 @@ pub struct Shared {
     meshes: Mutex<Meshes>,
     idle_lists: idle_rooms::Lists,
     places: places::Places,
+    posted_readers: posted::Readers,
     uploads: Semaphore,
     /// Backlogs have their own places, so that whole histories cannot take them all.
     backlogs: Semaphore,
@@ -174,6 +176,7 @@ impl Syncing {
             syncs: Mutex::default(),
             meshes: Mutex::new(Meshes::new(settings.limits.gossip_rooms)),
             places: places::Places::default(),
+            posted_readers: Default::default(),
             idle_lists: Default::default(),
             uploads: Semaphore::new(MAX_UPLOADS),
             backlogs: Semaphore::new(MAX_UPLOADS),

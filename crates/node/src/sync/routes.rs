@@ -250,7 +250,11 @@ async fn serve_packed(
     if request.body.len() > MAX_EVENTS * size_of::<EventId>() {
         return Err(MatrixError::invalid_param(format!("ask for at most {MAX_EVENTS} events")));
     }
-    let (room, ids) = (syncing.held(&room_id, &request.origin)?, unpack_ids(&request.body));
+    let ids = unpack_ids(&request.body);
+    if let Some(chunk) = syncing.pack_posted(&room_id, &request.origin, &ids).await? {
+        return Ok(chunk);
+    }
+    let room = syncing.held(&room_id, &request.origin)?;
     let mut priority = priority(ids.len());
     if let (Priority::Backlog, Some(&first)) = (priority, ids.first()) {
         let position =

@@ -60,6 +60,7 @@ pub(super) async fn join(
 ) -> Result<Response, MatrixError> {
     let request: JoinRequest = json_body(body).await?;
     let until = request.until.unwrap_or(Stage::Verified);
+    server.sync.share_posted(&room_id, &request.via);
     let joining = server.joins.join(Arc::new(server.matrix.clone()), &room_id, request);
     let (statuses, further) = match joining.await {
         Err(JoinError::OtherUser { further, .. }) => {
