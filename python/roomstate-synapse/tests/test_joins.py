@@ -98,6 +98,9 @@ class JoinTest(SynapseTest):
         room.member("bob", "@bob:far.test", "@bob:far.test", "join", "create levels rules")
         self.enterContext(patch("roomstate.check_join_proof", return_value=("state", "members")))
         self.enterContext(patch("roomstate.is_state", self.is_state))
+
+    def shorten_patience(self):
+        """Only where a server is silent. On a slow machine, any server would then pass for that."""
         self.enterContext(patch.object(whole_states, "PATIENCE_SECONDS", 0.2))
 
     def is_state(self, entries, _state_hash, members_hash=None) -> bool:
@@ -443,6 +446,7 @@ class Members(JoinTest):
 
     @in_reactor
     async def test_nor_can_one_that_never_answers(self):
+        self.shorten_patience()
         await self.start()
         self.contact.named, self.contact.before["state_ids"] = ["troll"], Deferred
         await self.join()
@@ -450,6 +454,7 @@ class Members(JoinTest):
 
     @in_reactor
     async def test_the_room_stays_partial_until_enough_witnesses_are_back(self):
+        self.shorten_patience()
         self.add_member_with_lost_key()
         await self.start()
         for liar in (self.contact, self.w1):
@@ -480,6 +485,7 @@ class Members(JoinTest):
 
     @in_reactor
     async def test_an_event_that_only_the_contact_knows_cannot_keep_the_room_partial(self):
+        self.shorten_patience()
         for silence in (AsyncMock(side_effect=HttpResponseException(403, "", b"{}")), Deferred):
             self.setUp()
             await self.start()

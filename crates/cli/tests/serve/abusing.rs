@@ -58,8 +58,11 @@ pub fn send(from: &Stranger, node: &Node, events: &[Pdu]) -> Result<Value, Strin
 /// Sends transactions until the room holds their events, whether or not it has acknowledged them.
 pub fn leave_waiting(from: &Stranger, node: &Node, events: &[Pdu]) {
     let is_held = |event| node.state_at(event).status != 404;
+    // A busy room answers 200 too, with an error for each event that it has put off.
+    let has_all =
+        |answer: Value| answer["pdus"].as_object().unwrap().values().all(|it| *it == json!({}));
     for part in events.chunks(50) {
-        eventually(|| send(from, node, part).is_ok() || part.iter().all(is_held));
+        eventually(|| send(from, node, part).is_ok_and(has_all) || part.iter().all(is_held));
     }
 }
 

@@ -49,7 +49,7 @@ pub fn assert_converge(nodes: &[Node], events: &[Pdu]) {
     let expected = json!([heads, room.state_hash(state).to_string()]);
     for node in nodes {
         let current = || node.get(&room_path(room.room_id(), "state"));
-        eventually(|| resolved(node) == room.len() && current().status == 200);
+        node.eventually_computes(|| resolved(node) == room.len() && current().status == 200);
         let found = current().json;
         assert_eq!(json!([found["heads"], found["state_hash"]]), expected);
     }
@@ -94,7 +94,8 @@ fn both_sides_of_a_partition_go_on_and_then_agree() {
     let nodes = federation(4, &room.servers.keys(), |_, _| true);
     let nodes = start(nodes.into_iter().map(|node| through(&network, node)));
     let common = &room.events[partition.common];
-    import(&nodes[0], common);
+    // In parts, since the patience for one request is meant to find a hang, and not a busy machine.
+    common.chunks(8192).for_each(|part| import(&nodes[0], part));
     assert_converge(&nodes, common);
 
     network.split(nodes[2..].iter().map(|node| node.name.as_str()));
