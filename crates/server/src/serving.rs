@@ -16,7 +16,8 @@ use roomstate_node::intake::keep_evicting;
 use roomstate_node::join::resident::Resident;
 use roomstate_node::key_exchange::{complete_documents, prepare_for_join, seek_lost_keys};
 use roomstate_node::rooms::{
-    keep_loading, keep_removing_damaged_copies, keep_resuming, keep_scrubbing, keep_warming_up,
+    keep_checking_restrictions, keep_loading, keep_removing_damaged_copies, keep_resuming,
+    keep_scrubbing, keep_warming_up,
 };
 use roomstate_protocol::budget::NAMES_PER_ADDRESS;
 use roomstate_users::Users;
@@ -191,6 +192,7 @@ fn start_tasks(server: &Arc<Server>) {
     let author = server.author().clone();
     rooms.for_each_room(move |room| author.clone().keep_merging_crowds(room));
     rooms.for_each_room(keep_warming_up);
+    rooms.for_each_room(keep_checking_restrictions);
 
     server.sync.start(SyncHost(Arc::downgrade(server)));
     server.replicas().start(SyncHost(Arc::downgrade(server)));

@@ -1,8 +1,7 @@
-//! Certificates for this server's answers, and the costly merges behind some of those answers.
+//! Certificates for this server's answers.
 
 mod chunks;
 mod inline;
-mod merges;
 mod notes;
 mod streams;
 
@@ -18,7 +17,6 @@ use tokio::sync::Semaphore;
 
 pub use self::inline::InlineError;
 pub use self::inline::Start;
-pub use self::merges::is_slow_to_merge;
 use self::notes::Notes;
 pub use self::notes::keep_note;
 pub use self::streams::Reader;
@@ -30,8 +28,6 @@ pub struct Proving {
     notes: Notes,
     client: Client,
     streams: Arc<Mutex<HistoryStreams<HistoryProver>>>,
-    /// A merge of all forward extremities reads the whole room, so there is one at a time.
-    large_merge: Arc<Semaphore>,
     /// One chunk is packed at a time, since each thread has its own share of a busy core.
     packing: Arc<Semaphore>,
 }
@@ -43,7 +39,6 @@ impl Proving {
             notes: Notes::new(rooms, client.clone(), keyring),
             client,
             streams: Arc::new(Mutex::new(HistoryStreams::new(&Timers::DEFAULT))),
-            large_merge: Arc::new(Semaphore::new(1)),
             packing: Arc::new(Semaphore::new(1)),
         }
     }

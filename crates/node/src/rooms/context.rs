@@ -11,6 +11,7 @@ use roomstate_protocol::admission::{Sender, Source};
 use roomstate_protocol::allowance::Allowance;
 use roomstate_protocol::budget::{Account, Budget, Cost};
 use roomstate_store::{Cause, Folder, Loss, Losses, PartialRooms, RoomFiles, Store};
+use tokio::sync::Semaphore;
 
 use super::{Hearings, Priority};
 use crate::keys::KeyStore;
@@ -44,6 +45,8 @@ pub struct Context {
     pub partial_rooms: PartialRooms,
     /// Held while a posted room is added, so that a loss which is taken over does not miss it.
     pub(super) posting: Mutex<()>,
+    /// A merge beside a room copies its columns, so there is one at a time.
+    pub(super) detached_merge: Arc<Semaphore>,
     /// The intake fills this in.
     pub(crate) parked: OnceLock<Weak<dyn ParkedEvents>>,
     pub(crate) allowance: Mutex<Allowance>,
@@ -122,6 +125,7 @@ impl Context {
             room_files,
             partial_rooms,
             posting: Mutex::default(),
+            detached_merge: Arc::new(Semaphore::new(1)),
             parked: OnceLock::new(),
             keys,
             allowance,

@@ -76,6 +76,8 @@ pub struct Summary {
     pub wants_dummy_event: bool,
     /// Whether a feed has lately had too few heads for all forward extremities.
     pub has_crowded_feed: bool,
+    /// Whether its restrictions wait for a state of all forward extremities that is slow to work out.
+    pub wants_current_state: bool,
     /// Whether its files may still hold remains of content that a redaction has erased.
     pub needs_scrub: bool,
     /// Whether work is left from its last load: unfolding its tries, or checking its log for damage.

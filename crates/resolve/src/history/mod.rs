@@ -34,6 +34,7 @@ use roomstate_rules::{AuthFields, Key, Names};
 use self::arrays::Arrays;
 pub use self::claimed::ClaimedHistory;
 use self::dense::Dense;
+pub use self::dense::{DetachedMerge, FinishedMerge};
 pub use self::detached::DetachedState;
 use self::events::{Arrival, EventTable};
 pub use self::fork::{Fork, Past};

@@ -100,6 +100,27 @@ fn any_merge_across_a_partition() {
     seeds(7).for_each(|seed| assert_any_merge_agrees(seed, &partition::room(seed, 40, 60)));
 }
 
+/// The history gains events between the beginning of each merge and its end.
+#[test]
+fn a_detached_merge_agrees_and_is_remembered() {
+    seeds(40).for_each(|seed| {
+        let (pdus, name) = (hostile::room_of(seed).pdus, format!("seed {seed}"));
+        let (mut twins, mut random) = (Twins::new(&pdus[0]), ChaCha8Rng::seed_from_u64(seed));
+        twins.add(&pdus[0]);
+        for later in pdus[1..].chunks(7) {
+            let (count, len) = ([2, 5, 100][random.random_range(0..3)], twins.0[0].len());
+            let any = (0..count).map(|_| Event::from_index(random.random_range(0..len)));
+            let events = Vec::from_iter(any);
+            let detached = twins.0[0].detach_merge(&events);
+            later.iter().for_each(|pdu| twins.add(pdu));
+            twins.0[0].set_algorithm(Algorithm::Dense);
+            twins.0[0].adopt_merge(detached.resolve());
+            assert!(twins.0[0].has_resolved(&events), "{name}");
+            twins.merge(&events, &name);
+        }
+    });
+}
+
 /// Before version 10, such a default fails the joins of all but the users that are listed.
 #[test]
 fn unreadable_levels_fail_one_join_and_not_the_next() {

@@ -7,12 +7,14 @@
 use std::collections::VecDeque;
 
 use roomstate_event::{EventId, Pdu};
-use roomstate_resolve::{Edges, Event, StateId};
+use roomstate_resolve::{DetachedMerge, Edges, Event, FinishedMerge, StateId};
 
 use crate::{Inserted, Log, Room, RoomError};
 
 /// A merge is large if it compares more entries and counts than this. It then takes about 20 ms.
 const LARGE_MERGE: usize = 16_384;
+/// A merge that compares more than this is worth another thread.
+const SLOW_MERGE: usize = 50_000;
 
 #[derive(Debug, Default)]
 pub struct Ancient {
@@ -119,6 +121,24 @@ impl<L: Log> Room<L> {
     pub fn is_large_merge(&mut self, parents: &[EventId]) -> Result<bool, RoomError> {
         let prev = self.all_resolved(parents)?.into();
         self.is_large(&Edges { prev, ..Edges::default() })
+    }
+
+    /// Whether merging these resolved events is worth [detaching](Self::detach_merge).
+    pub fn is_slow_to_merge(&mut self, heads: &[EventId]) -> Result<bool, RoomError> {
+        self.is_merge_above(heads, SLOW_MERGE)
+    }
+
+    /// Lets another thread resolve the states after these events, while the room goes on.
+    pub fn detach_merge(&mut self, heads: &[EventId]) -> Result<DetachedMerge, RoomError> {
+        let events = self.all_resolved(heads)?;
+        Ok(self.dag.history.detach_merge(&events))
+    }
+
+    /// Takes in the result, so that [`Self::state_after`] finds it. The room must not have been
+    /// restored since the merge was detached.
+    pub fn adopt_merge(&mut self, merge: FinishedMerge) {
+        self.dag.history.tidy();
+        self.dag.history.adopt_merge(merge);
     }
 
     /// Whether merging these resolved events is large for a server that has seen no merge like it.

@@ -86,7 +86,7 @@ pub(super) async fn state_ids(
     Query(place): Query<Place>,
 ) -> Result<impl IntoResponse, MatrixError> {
     let place = place.locate(&server, &room_id).await?;
-    place.work_out(&server).await?;
+    place.work_out().await?;
     let at = place.at.clone();
     let list = move |room: &mut LiveRoom| {
         let state = room.state_at(&at)?;

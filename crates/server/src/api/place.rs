@@ -6,8 +6,8 @@ use roomstate_event::{EventId, RoomId};
 use roomstate_federation::MatrixError;
 use roomstate_node::member::MemberStatus;
 use roomstate_node::room_path;
-use roomstate_node::rooms::{Claim, Heard};
-use roomstate_node::{JobError, LiveRoom, Priority, RoomHandle, errors, proving};
+use roomstate_node::rooms::{Claim, Heard, merge_beside};
+use roomstate_node::{JobError, LiveRoom, Priority, RoomHandle, errors};
 use roomstate_protocol::Timers;
 use roomstate_room::Answer;
 use serde::{Deserialize, Serialize};
@@ -139,7 +139,7 @@ impl Place {
             let (at, moment) = self.find(room)?;
             let awaits_merge = match &at {
                 At::Event(_) => false,
-                At::Heads(heads) => proving::is_slow_to_merge(room, heads)?,
+                At::Heads(heads) => room.is_slow_to_merge(heads)?,
             };
             if let Some(moment) = moment.filter(|_| parked.is_some() && !awaits_merge) {
                 room.note_shown(at.events(), moment);
@@ -155,15 +155,15 @@ impl Place {
     pub async fn resolve(self, server: &Server, room_id: &RoomId) -> Result<Located, MatrixError> {
         let located = self.locate(server, room_id).await?;
         if located.present.is_none() {
-            return located.work_out(server).await.map(|()| located);
+            return located.work_out().await.map(|()| located);
         }
         let patience = Timers::DEFAULT.answers.whole_state_patience;
-        match tokio::time::timeout(patience, located.work_out(server)).await {
+        match tokio::time::timeout(patience, located.work_out()).await {
             Ok(outcome) => {
                 outcome?;
                 located.look_for_state_reset().await.map(|()| located)
             }
-            Err(_) => located.on_stand_in(server).await,
+            Err(_) => located.on_stand_in().await,
         }
     }
 
@@ -194,12 +194,12 @@ impl Located {
     }
 
     /// Returns once the room can give the state there without being held up.
-    pub async fn work_out(&self, server: &Server) -> Result<(), MatrixError> {
+    pub async fn work_out(&self) -> Result<(), MatrixError> {
         if self.present.is_none() {
             self.room.recall(&self.at).await?;
         }
         if self.awaits_merge {
-            server.proving.merge_in_turn(&self.room, self.at.events().into()).await?;
+            merge_beside(&self.room, self.at.events().into()).await?;
             self.note_shown().await?;
         }
         Ok(())
@@ -240,11 +240,11 @@ impl Located {
 
     /// The same with what those parents lack of earlier answers, so that nothing
     /// drops out because some member has made the whole state slow. It refuses if that state is slow too.
-    async fn on_stand_in(self, server: &Server) -> Result<Self, MatrixError> {
+    async fn on_stand_in(self) -> Result<Self, MatrixError> {
         let choose = |room: &mut LiveRoom| {
             let heads = At::heads(room.stand_in_heads()?).events().to_vec();
             let has_more = heads.len() > room.present().parents()?.len();
-            let is_slow = has_more && proving::is_slow_to_merge(room, &heads)?;
+            let is_slow = has_more && room.is_slow_to_merge(&heads)?;
             Ok((heads, is_slow))
         };
         let (heads, awaits_merge) = self.room.run(Priority::Live, choose).await?;
@@ -256,7 +256,7 @@ impl Located {
         if located.at.events().len() > MAX_HEADS_IN_STAND_IN {
             return Err(refusal);
         }
-        tokio::time::timeout(patience, located.work_out(server)).await.map_err(|_| refusal)??;
+        tokio::time::timeout(patience, located.work_out()).await.map_err(|_| refusal)??;
         Ok(located)
     }
 

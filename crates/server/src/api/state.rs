@@ -121,7 +121,7 @@ pub(super) async fn history(
         return Ok((None, kind, super::member::history(&server, &member, &place).await?));
     }
     let place = place.locate(&server, &room_id).await?;
-    place.work_out(&server).await?;
+    place.work_out().await?;
     let body = server.proving.stream_history(&place.room, place.at.clone(), Reader::Local).await?;
     Ok((place.waiting_header(), kind, body))
 }

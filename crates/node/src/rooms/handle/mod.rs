@@ -126,6 +126,7 @@ impl RoomHandle {
             turns_taken: 0,
             wants_dummy_event: false,
             has_crowded_feed: false,
+            wants_current_state: false,
             needs_scrub: false,
             is_warming_up: false,
         };
@@ -169,6 +170,10 @@ impl RoomHandle {
     /// The keys that count for the room's events.
     pub fn keys(&self) -> &RoomKeys {
         &self.0.keys
+    }
+
+    pub(super) fn context(&self) -> &Context {
+        &self.0.context
     }
 
     /// The room ID.

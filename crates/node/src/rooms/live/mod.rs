@@ -314,6 +314,7 @@ impl LiveRoom {
             turns_taken: self.door.turns_taken,
             wants_dummy_event: self.present.wants_dummy_event(),
             has_crowded_feed: self.present.has_crowded_feed(),
+            wants_current_state: self.present.wants_current_state(),
             needs_scrub: self.room.log().needs_scrub(),
             is_warming_up: self.is_folded() || self.room.log().has_unchecked_records(),
         }

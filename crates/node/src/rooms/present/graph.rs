@@ -3,6 +3,7 @@
 use std::collections::HashSet;
 use std::sync::Arc;
 
+use roomstate_event::EventId;
 use roomstate_federation::now;
 use roomstate_protocol::Time;
 use roomstate_protocol::parents::{Ancestors, Effect, Graph, Parents, Position};
@@ -32,6 +33,8 @@ pub(super) struct LastReplay {
     restrictions: Arc<Restrictions>,
     /// The room's end when the current state was last asked, and when it may next be.
     checked: (Position, Time),
+    /// Whether that is due, and is left to another thread.
+    pub wants_current_state: bool,
 }
 
 /// Where the resolution of all forward extremities disagrees with a replay.
@@ -75,8 +78,9 @@ impl RoomGraph<'_> {
             undone.retain(|_| !is_new);
             self.apply(Correction { upheld, undone });
         }
+        let began = now().time;
         if self.is_check_due(is_new)? {
-            self.check_against_current_state()?;
+            self.check_against((&self.room.heads(), self.room.end()), began)?;
         } else if self.is_catching_up && !self.last_replay.correction.undone.is_empty() {
             self.apply(Correction { undone: Vec::new(), ..self.last_replay.correction.clone() });
             self.last_replay.checked.0 = Position::FIRST;
@@ -88,25 +92,39 @@ impl RoomGraph<'_> {
     fn is_check_due(&mut self, has_new_candidates: bool) -> Result<bool, RoomError> {
         let LastReplay { candidates, replayed, checked: (end, next), .. } = &*self.last_replay;
         let has_news = has_new_candidates || *end != self.room.end();
-        if has_news && !self.is_catching_up && now().time >= *next {
-            return Ok(true);
-        }
         let is_urgent = has_new_candidates && replayed.events().len() < candidates.len();
+        let is_due = has_news && !self.is_catching_up && now().time >= *next;
+        if is_due && !self.last_replay.wants_current_state {
+            if !self.room.is_slow_to_merge(&self.room.heads())? {
+                return Ok(true);
+            }
+            self.last_replay.wants_current_state = true;
+        }
         let heads = if is_urgent { self.room.heads() } else { return Ok(false) };
         Ok(heads.len() <= MAX_CHEAP_EXTREMITIES && !self.room.is_large_merge(&heads)?)
     }
 
     /// A replay is no resolution, so the state of all forward extremities has the last word (rule 17).
-    pub fn check_against_current_state(&mut self) -> Result<(), RoomError> {
-        let (began, parents) = (now().time, self.last_replay.parents.clone());
-        let states = [self.state_after(&parents)?, self.room.state_after(&self.room.heads())?];
+    /// These were the `heads` when the room ended at `end`, and the work on them `began`.
+    pub fn check_against(
+        &mut self,
+        (heads, end): (&[EventId], Position),
+        began: Time,
+    ) -> Result<(), RoomError> {
+        if end < self.last_replay.checked.0 {
+            return Ok(());
+        }
+        let parents = self.last_replay.parents.clone();
+        let states = [self.state_after(&parents)?, self.room.state_after(heads)?];
         let (room, last) = (&mut *self.room, &mut *self.last_replay);
         let passed = HashSet::<_>::from_iter(last.replayed.events());
         let (mut undone, mut upheld): (Vec<_>, Vec<_>) =
             last.candidates.iter().partition(|it| passed.contains(it));
         upheld.retain(|&it| room.is_entry_of(states[1], it));
-        undone.retain(|&it| room.agree_on_key_of(states, it));
-        last.checked = (room.end(), began + CHECKING_DIVISOR * now().since(began));
+        // A later candidate can give an earlier one its effect back.
+        let has_all = last.candidates.iter().all(|&it| it < end);
+        undone.retain(|&it| has_all && room.agree_on_key_of(states, it));
+        last.checked = (end, began + CHECKING_DIVISOR * now().since(began));
         let correction = Correction { upheld, undone };
         if correction != last.correction {
             self.apply(correction);

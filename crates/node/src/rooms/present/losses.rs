@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use roomstate_event::{EventId, MAX_PREV_EVENTS, server_of};
 use roomstate_federation::now;
+use roomstate_protocol::Time;
 use roomstate_protocol::parents::Position;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -67,13 +68,25 @@ impl Present<'_> {
         }
         let states = [view.state, room.state_after(&room.heads())?];
         let change = room.losses(states, [&|it| view.merged.contains(it), &|_| true]);
+        self.check_restrictions((&self.room.heads(), self.room.end()), now().time)?;
+        self.report_reset(&change.reset, &extremities)
+    }
+
+    /// Lets the resolution of some `heads` correct the restrictions. They were all forward extremities
+    /// when the room ended at the given position.
+    pub(in crate::rooms) fn check_restrictions(
+        &mut self,
+        heads: (&[EventId], Position),
+        began: Time,
+    ) -> Result<(), JobError> {
+        self.renew_view()?;
         let (parents, mut graph) = self.parts();
         if !parents.unmerged_restricting().is_empty() {
             graph.restrictions_of(parents)?;
-            graph.check_against_current_state()?;
-            self.renew_view()?;
+            graph.check_against(heads, began)?;
         }
-        self.report_reset(&change.reset, &extremities)
+        self.memory.last_replay.wants_current_state = false;
+        self.renew_view()
     }
 
     /// Reports and stores what was lost from one view to the next.

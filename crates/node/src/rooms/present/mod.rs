@@ -116,6 +116,10 @@ impl PresentMemory {
         self.crowded_feed_at.is_some()
     }
 
+    pub(super) fn wants_current_state(&self) -> bool {
+        self.last_replay.wants_current_state
+    }
+
     /// Goes on from the parents that the room has stored. Parents that cannot be read count as
     /// none: the database reports its own failures.
     pub(super) fn load(room: &mut Room<Database>, own_name: &ServerName) -> Self {

@@ -17,6 +17,7 @@ mod chains;
 mod columns;
 mod conflict;
 mod delta;
+mod detached;
 mod keyframes;
 mod order;
 mod replay;
@@ -28,6 +29,7 @@ use std::sync::{Arc, RwLock, RwLockReadGuard};
 use self::bits::Bits;
 use self::columns::Columns;
 use self::conflict::Conflict;
+pub use self::detached::{DetachedMerge, FinishedMerge};
 use self::keyframes::Keyframes;
 use self::writing::write;
 use super::{History, Snapshot, StateId};
@@ -64,6 +66,17 @@ struct Merged {
     repeats: usize,
 }
 
+/// A result that is no state of the history yet.
+#[derive(Debug)]
+struct Unwritten {
+    entries: Bits,
+    /// The parents that it is likely to be near.
+    bases: Vec<State>,
+    conflict: Conflict,
+    conflict_size: usize,
+    repeats: usize,
+}
+
 #[derive(Debug, Default)]
 struct State {
     id: StateId,
@@ -74,13 +87,23 @@ impl History {
     /// The resolution of two or more distinct states, which are in order. There is none in a room
     /// with auth chains that the rules would not allow.
     pub(super) fn dense_merge(&mut self, parents: &[StateId]) -> Option<Snapshot> {
+        self.with_columns(|workspace, history, columns| {
+            let merged = workspace.resolve(history, columns, parents);
+            workspace.write(history, columns, merged)
+        })
+    }
+
+    fn with_columns(
+        &mut self,
+        merge: impl FnOnce(&mut Workspace, &mut Self, &Columns) -> Snapshot,
+    ) -> Option<Snapshot> {
         let mut workspace = self.dense.0.take().unwrap_or_default();
         let shared = workspace.columns.clone();
         if read(&shared).len() < self.len() {
             shared.write().expect(UNPOISONED).catch_up(self);
         }
         let columns = read(&shared);
-        let resolved = (!columns.is_irregular).then(|| workspace.merge(self, &columns, parents));
+        let resolved = (!columns.is_irregular).then(|| merge(&mut workspace, self, &columns));
         self.dense.0 = Some(workspace);
         resolved
     }
@@ -127,8 +150,8 @@ impl Dense {
 }
 
 impl Workspace {
-    fn merge(&mut self, history: &mut History, columns: &Columns, parents: &[StateId]) -> Snapshot {
-        let (conflict, parents) = self.conflict(history, columns, parents);
+    fn resolve(&mut self, history: &History, columns: &Columns, parents: &[StateId]) -> Unwritten {
+        let (conflict, bases) = self.conflict(history, columns, parents);
         let conflict_size = conflict.full.count();
         let distances =
             self.recent.iter().map(|it| (conflict.difference(&it.conflict).count(), it));
@@ -140,12 +163,18 @@ impl Workspace {
             delta::resolve(history, columns, &conflict, (&it.conflict, &it.resolved.entries))
         });
         let entries = entries.unwrap_or_else(|| replay::resolve(history, columns, &conflict));
+        let repeats = similar.map_or(0, |it| it.repeats + 1);
+        Unwritten { entries, bases, conflict, conflict_size, repeats }
+    }
+
+    fn write(&mut self, history: &mut History, columns: &Columns, merged: Unwritten) -> Snapshot {
+        let Unwritten { entries, bases: parents, conflict, conflict_size, repeats } = merged;
         let bases = parents.iter().rev().chain(self.recent.iter().map(|it| &it.resolved));
         let nearest = bases.min_by_key(|base| (entries.clone() ^ &base.entries).count());
         let resolved = write(history, columns, nearest.unwrap_or(&State::default()), &entries);
 
         let merged = Merged {
-            repeats: similar.map_or(0, |it| it.repeats + 1),
+            repeats,
             resolved: State { id: resolved.id, entries },
             parents: parents.iter().map(|it| it.id).collect(),
             conflict,

@@ -21,7 +21,7 @@ const READ_TOGETHER: usize = 256;
 const MOST_USUAL: usize = 8;
 
 /// What only the filling needs.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Indexer {
     context_ids: HashTable<u32>,
     hasher: RandomState,
@@ -32,7 +32,7 @@ pub struct Indexer {
     usual: Vec<Usual>,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 struct Usual {
     /// As the event has them.
     cited: Cited,

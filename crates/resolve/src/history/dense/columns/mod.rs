@@ -16,7 +16,7 @@ use crate::World;
 use crate::history::History;
 
 /// The columns, by event number. Only accepted state events have anything in them.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Columns {
     pub citations: Vec<Citations>,
     pub keys: Vec<u32>,
@@ -52,7 +52,7 @@ pub struct Citations {
 }
 
 /// What thousands of events have in common, such as all joins under one set of power levels.
-#[derive(Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Context {
     /// The `auth_events` but the one with the event's own key, in the order of their keys.
     pub cited: SmallVec<[u32; 4]>,
@@ -63,7 +63,7 @@ pub struct Context {
 }
 
 /// An event cites or may read a key that is neither its own nor a setting.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Dependency {
     pub event: u32,
     /// Its own key, and that one.
@@ -71,7 +71,7 @@ pub struct Dependency {
 }
 
 /// An `m.room.power_levels` event.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Levels {
     /// The number of the power levels that it cites.
     pub parent: u32,
