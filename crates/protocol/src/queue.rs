@@ -126,10 +126,9 @@ impl<T> Queue<T> {
         self.take(now, lane)
     }
 
-    /// Like [`pop`](Self::pop), but nothing unless it is the turn of a join or a live job.
-    pub fn pop_short(&mut self, now: Time, budget: &Budget) -> Option<T> {
-        let lane = self.next_lane(now, budget).filter(|lane| *lane == 0)?;
-        self.take(now, lane)
+    /// Whether it is the turn of a join or a live job.
+    pub fn is_short_next(&mut self, now: Time, budget: &Budget) -> bool {
+        self.next_lane(now, budget) == Some(0)
     }
 
     fn next_lane(&mut self, now: Time, budget: &Budget) -> Option<usize> {

@@ -2,7 +2,7 @@
 
 use std::io;
 use std::ops::{Range, RangeInclusive};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use roomstate_room::{Log, Visit};
@@ -14,6 +14,7 @@ use crate::commit_count::CommitCount;
 use crate::files::{close_to_others, private_file, sync_folder_of};
 use crate::frozen::{Freezer, Frozen};
 use crate::record_counts::{self, RecordCounts};
+use crate::syncing::{Syncing, Unsynced};
 
 /// The exclusive lock keeps a second process out, and spares the shared-memory file. The heap limit
 /// is on all open files together, whose caches would otherwise add up to 2 MiB a room.
@@ -68,8 +69,9 @@ pub struct Database {
     /// This comes after the connection, so that it is closed later.
     freezer: Freezer,
     counts: RecordCounts,
-    /// Where each commit is also counted, for a database of the data folder.
-    count: Option<CommitCount>,
+    syncing: Syncing,
+    /// The file's path, while SQLite [leaves the syncing to us](Self::defer_syncs).
+    deferred: Option<PathBuf>,
     unchecked: Option<Unchecked>,
     /// SQLite's `wal_autocheckpoint`, if it has been set.
     journal_pages: Option<u64>,
@@ -168,7 +170,8 @@ impl Database {
             connection,
             freezer,
             counts,
-            count: None,
+            syncing: Syncing::default(),
+            deferred: None,
             unchecked: None,
             journal_pages: None,
             needs_scrub: false,
@@ -254,11 +257,9 @@ impl Database {
 
     /// Commits, and from now on also records the number of commits in `count`, starting at once:
     /// a crash may have left a commit uncounted, and it is about to be served.
-    pub(crate) fn count_commits_in(&mut self, mut count: CommitCount) -> io::Result<()> {
+    pub(crate) fn count_commits_in(&mut self, count: CommitCount) -> io::Result<()> {
         self.commit()?;
-        count.write(self.counts.commits)?;
-        self.count = Some(count);
-        Ok(())
+        self.syncing.count_in(count, self.counts.commits)
     }
 
     /// Commits, with a count above this one.
@@ -284,6 +285,32 @@ impl Database {
 
     /// Makes every write so far durable. Free if there were none.
     pub fn commit(&mut self) -> io::Result<()> {
+        self.write_commit()?.sync().map_err(|error| self.fail(error))
+    }
+
+    /// From now on, [`write_commit`](Self::write_commit) does not wait for the disk, but for the one in
+    /// many after which the write-ahead log starts over.
+    pub(crate) fn defer_syncs(&mut self) -> io::Result<()> {
+        self.commit()?;
+        self.deferred = Some(self.freezer.path.clone());
+        self.connection.execute_batch("PRAGMA synchronous = NORMAL").map_err(to_io)
+    }
+
+    /// Ends the transaction. Any thread can then make it durable, while the next one is written.
+    pub fn write_commit(&mut self) -> io::Result<Unsynced> {
+        let journal = self.deferred.as_ref().map(|it| self.syncing.open_journal(it)).transpose();
+        self.end_transaction()?;
+        if journal.is_err() {
+            // Descriptors have run out. SQLite has one, and syncs the whole log with its next commit.
+            self.deferred = None;
+            let full = self.connection.execute_batch("PRAGMA synchronous = FULL");
+            full.map_err(|error| self.fail(to_io(error)))?;
+            self.begin().and_then(|()| self.end_transaction())?;
+        }
+        Ok(self.syncing.up_to(self.counts.commits, journal.unwrap_or_default()))
+    }
+
+    fn end_transaction(&mut self) -> io::Result<()> {
         if let Some(failure) = &self.failure {
             return Err(copy_of(failure));
         }
@@ -300,8 +327,7 @@ impl Database {
         self.limit_journal()?;
         self.execute("COMMIT", [])?;
         self.dirty = false;
-        let counted = self.count.as_mut().map_or(Ok(()), |count| count.write(self.counts.commits));
-        counted.map_err(|error| self.fail(error))
+        Ok(())
     }
 
     /// Sets when the write-ahead log is copied into the file, which is never while that is frozen.

@@ -19,7 +19,7 @@ pub struct Frozen {
 
 #[derive(Debug)]
 pub(crate) struct Freezer {
-    path: PathBuf,
+    pub path: PathBuf,
     /// Closing any descriptor of a file gives up all the process's locks on it, SQLite's too. So
     /// once open, this stays open.
     file: Option<File>,

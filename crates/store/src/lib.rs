@@ -31,6 +31,7 @@ mod remains;
 mod repair;
 mod room_files;
 mod store;
+mod syncing;
 pub mod transactions;
 
 pub use checksum::is_damage;
@@ -48,6 +49,7 @@ pub use records::Records;
 pub use remains::Remains;
 pub use room_files::{RoomFiles, is_unreadable};
 pub use store::Store;
+pub use syncing::Unsynced;
 
 #[cfg(doctest)]
 #[doc = include_str!("../README.md")]

@@ -325,6 +325,7 @@ impl RoomFiles {
             database.commit_after(count.noted())?;
         }
         database.count_commits_in(count)?;
+        database.defer_syncs()?;
         if database.get(CREATE_TABLE, create.room_id().as_bytes())?.is_none() {
             store_create(&mut database, create)?;
         }

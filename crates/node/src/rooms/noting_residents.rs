@@ -37,16 +37,19 @@ pub(crate) fn renew_residents(room: &mut LiveRoom, sources: &[ServerName]) -> Re
         return Ok(());
     }
     let names = room.known_residents()?.names.clone();
-    strike_off(room, names)?;
+    let gone = gone_among(room, names)?;
+    strike_off(room, &gone)?;
     room.change_known_residents(Residents::renew)?;
     sources.iter().try_for_each(|name| note_resident(room, name))
 }
 
-/// Strikes off the servers that the events from `start` on have put out of the room. Those events must
-/// be durable, and not yet acknowledged: after a loss, a banned server would hide its own ban.
-pub(super) fn note_departures(room: &mut LiveRoom, start: Position) -> Result<(), JobError> {
+/// The servers that the events from `start` on have put out of the room.
+pub(super) fn departures(
+    room: &mut LiveRoom,
+    start: Position,
+) -> Result<Vec<ServerName>, JobError> {
     if !room.standing().is_serving() {
-        return Ok(());
+        return Ok(Vec::new());
     }
     let mut suspects = BTreeSet::new();
     for event in start.until(room.end()) {
@@ -61,16 +64,25 @@ pub(super) fn note_departures(room: &mut LiveRoom, start: Position) -> Result<()
         let names = room.known_residents()?.names.iter();
         suspects.extend(names.filter(|it| is_acl || Some(*it) == server.as_ref()).cloned());
     }
-    strike_off(room, suspects)
+    gone_among(room, suspects)
 }
 
-fn strike_off(room: &mut LiveRoom, suspects: BTreeSet<ServerName>) -> Result<(), JobError> {
+fn gone_among(
+    room: &mut LiveRoom,
+    suspects: BTreeSet<ServerName>,
+) -> Result<Vec<ServerName>, JobError> {
     let mut gone = Vec::new();
     for name in suspects {
         if !is_resident(room, &name)? {
             gone.push(name);
         }
     }
+    Ok(gone)
+}
+
+/// The events that have put them out must be durable, and not yet acknowledged: after a loss, a banned
+/// server would hide its own ban.
+pub(super) fn strike_off(room: &mut LiveRoom, gone: &[ServerName]) -> Result<(), JobError> {
     match gone.is_empty() {
         true => Ok(()),
         false => room.change_known_residents(|residents| {

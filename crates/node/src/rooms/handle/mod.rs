@@ -1,5 +1,6 @@
 //! The way to a room from any task.
 
+mod committer;
 mod holds;
 mod open_rooms;
 mod phase;
@@ -21,6 +22,7 @@ use roomstate_store::PartialRooms;
 use tokio::sync::{Semaphore, SemaphorePermit, oneshot, watch};
 use tokio_util::sync::CancellationToken;
 
+use self::committer::Committer;
 use self::holds::{Hold, Holds};
 pub use self::holds::{idle, idle_if};
 pub(super) use self::open_rooms::{OpenRooms, Urgency};
@@ -54,7 +56,8 @@ pub(super) struct Shared {
     /// Wakes a worker that lingers.
     pub has_job: Condvar,
     /// Locked by the worker for as long as it runs. Empty until loaded, and after a failure.
-    pub room: Mutex<Option<Box<LiveRoom>>>,
+    room: Mutex<Option<Box<Loaded>>>,
+    committer: Committer,
     open_rooms: Arc<OpenRooms>,
     phase: Mutex<Phase>,
     holds: Arc<Holds>,
@@ -79,6 +82,16 @@ impl Shared {
     }
 }
 
+/// A room in memory, and the group of jobs that has yet to be handed to its committer.
+struct Loaded {
+    room: LiveRoom,
+    replies: Vec<Reply>,
+    /// When the first of those jobs began.
+    began: Instant,
+    /// The room before it.
+    before: Summary,
+}
+
 /// What an unloading leaves for the next load.
 struct Lasting {
     /// How many events the room had.
@@ -97,6 +110,8 @@ pub(super) struct Job {
     pub queued_at: Instant,
     /// Where in the code it comes from, for the log.
     pub name: &'static str,
+    /// Whether finished jobs may be kept waiting for it, to share its commit.
+    pub is_short: bool,
     /// Who pays if the room has to be loaded again for it.
     pub sender: Option<Sender>,
     pub work: Box<dyn FnOnce(&mut LiveRoom) -> Reply + Send>,
@@ -150,6 +165,7 @@ impl RoomHandle {
             inbox,
             has_job: Condvar::new(),
             room: Mutex::new(None),
+            committer: Committer::default(),
             summary,
             templates: Semaphore::new(MAX_TEMPLATES),
             old_state: Semaphore::new(1),
@@ -280,7 +296,9 @@ impl RoomHandle {
     pub(super) fn close(&self) {
         self.remove();
         self.0.has_job.notify_one();
-        *self.0.room.lock() = None;
+        let mut slot = self.0.room.lock();
+        committer::finish(self);
+        *slot = None;
     }
 
     fn remove(&self) {
@@ -432,11 +450,23 @@ impl RoomHandle {
             }
             Box::new(move || drop(answer.send(result)))
         });
-        let job = Job { queued_at: Instant::now(), name, sender: ticket.sender.clone(), work };
+        let is_short = priority <= Priority::Live;
+        let job =
+            Job { queued_at: Instant::now(), name, is_short, sender: ticket.sender.clone(), work };
         self.enqueue(ticket, job, hold);
         receiver
             .await
             .map_err(|_| JobError::unavailable("the room is being recovered or closed"))?
+    }
+
+    /// Gives the worker an empty job, after which it commits what it has left open.
+    fn wake_worker(&self) {
+        let ticket =
+            Ticket { priority: Priority::Live, weight: 0, sender: None, arrived: now().time };
+        let work = Box::new(|_: &mut LiveRoom| -> Reply { Box::new(|| ()) });
+        let (queued_at, name) = (Instant::now(), "commit");
+        let job = Job { queued_at, name, is_short: true, sender: None, work };
+        self.enqueue(ticket, job, self.0.holds.take());
     }
 
     /// This is not generic, so that the code which starts a worker is not compiled for every job.

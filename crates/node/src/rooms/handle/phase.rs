@@ -14,7 +14,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::holds::idle;
 use super::open_rooms::Urgency;
-use super::{RoomHandle, Shared};
+use super::{Loaded, RoomHandle, Shared, committer};
 use crate::JobError;
 use crate::keys::RoomKeys;
 use crate::rooms::commits::CommitLog;
@@ -215,17 +215,19 @@ impl RoomHandle {
     }
 
     /// For the worker, when it has run out of jobs: carries out an unloading that still stands.
-    pub(super) fn finish_unloading(&self, slot: &mut Option<Box<LiveRoom>>) {
+    pub(super) fn finish_unloading(&self, slot: &mut Option<Box<Loaded>>) {
         let Some(Unloading { note, keys, calm }) = self.0.unloading.lock().take() else { return };
+        committer::finish(self);
         let (mut phase, note) = (self.0.phase.lock(), Arc::new(note));
-        let Some(room) = slot.take_if(|_| self.0.holds.calm() == Some(calm)) else { return };
+        let stands = self.0.holds.calm() == Some(calm) && self.0.context.stop.failure().is_none();
+        let Some(loaded) = slot.take_if(|_| stands) else { return };
         {
             let mut lasting = self.0.lasting.lock();
             (lasting.events, lasting.recovered) = (Some(note.resolved), Some(note.recovered));
         }
         self.end_tasks(&mut phase, Phase::Idle(note.clone()));
         drop(phase);
-        let memory = room.close();
+        let memory = loaded.room.close();
         self.0.lasting.lock().memory = Some(memory);
         note.store(&self.0.context, self.room_id(), keys);
         self.0.open_rooms.tell_of_unloading(self);

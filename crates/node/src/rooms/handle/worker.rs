@@ -1,7 +1,7 @@
-//! Runs a room's jobs, and lets their results go only once they are durable.
+//! Runs a room's jobs, and hands them to its [`committer`] in groups.
 
 use std::io;
-use std::ops::{ControlFlow, RangeInclusive};
+use std::ops::ControlFlow;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::{Duration, Instant};
 
@@ -10,17 +10,16 @@ use roomstate_protocol::budget::Cost;
 use roomstate_room::{FalseTop, Position, RoomError};
 use roomstate_store::{Cause, is_damage, is_unreadable, list_event_ids};
 
+use super::committer::{self, Group};
 use super::open_rooms::has_spare_descriptors;
-use super::{Job, Reply, RoomHandle, Shared};
+use super::{Job, Loaded, RoomHandle, Shared};
 use crate::pace::Pace;
 use crate::rooms::own_events::expect_own_events;
-use crate::rooms::{LiveRoom, Standing, Summary, noting_residents::note_departures};
+use crate::rooms::{LiveRoom, Standing, Summary, freshness, noting_residents};
 
-/// How long a finished job may be kept waiting so that later ones can share its fsync.
-const GROUPING: RangeInclusive<Duration> = Duration::from_millis(2)..=Duration::from_millis(20);
-/// Within `GROUPING`, a group of jobs lasts this many times as long as a commit takes. The worker
-/// of a busy room would otherwise spend most of its time waiting for the disk.
-const COMMIT_TIMES_FOR_A_GROUP: u32 = 4;
+/// How long a finished job may be kept waiting so that later ones can share its commit. While
+/// another commit is in flight it would wait anyway, and the group stays open.
+const GROUPING: Duration = Duration::from_millis(2);
 /// How long the worker rests when it has run out of jobs at a high join rate.
 const GATHERING: Duration = Duration::from_millis(4);
 /// A job that keeps joins waiting for this long is worth a line in the log.
@@ -45,26 +44,28 @@ fn work_at(handle: &RoomHandle, pace: Pace) -> ControlFlow<()> {
     let mut slot = shared.room.lock();
     while shared.pace() == pace {
         let_joins_gather(shared);
-        let Some(first) = next_or_retire(shared) else {
+        let Some(job) = next_or_retire(shared) else {
             handle.finish_unloading(&mut slot);
             return ControlFlow::Break(());
         };
         if shared.context.stop.failure().is_some() || !handle.is_open() {
+            slot.iter_mut().for_each(|it| it.replies.clear());
             continue;
         }
         let is_loading = slot.is_none();
         let run = || {
-            let room = match &mut *slot {
-                Some(room) => room,
-                empty => empty.insert(Box::new(load_for(shared, &first)?)),
+            let loaded = match &mut *slot {
+                Some(loaded) => loaded,
+                empty => empty.insert(Box::new(load_for(shared, &job)?)),
             };
-            run_group(shared, room, first)
+            run_job(handle, loaded, job)
         };
         let as_damage = |error| io::Error::new(io::ErrorKind::InvalidData, error);
         let outcome = catch_unwind(AssertUnwindSafe(|| FalseTop::catch(run).map_err(as_damage)?));
         if !matches!(outcome, Ok(Ok(()))) {
             // The room in memory may now be ahead of the disk, or half updated, so it is read
             // again.
+            committer::finish(handle);
             *slot = None;
             *shared.unloading.lock() = None;
             match outcome.ok().and_then(Result::err) {
@@ -100,77 +101,79 @@ fn next_or_retire(shared: &Shared) -> Option<Job> {
     next
 }
 
-/// Runs one job, and if it wrote, the short jobs behind it too. Then one commit covers them all.
-fn run_group(shared: &Shared, room: &mut LiveRoom, first: Job) -> io::Result<()> {
-    let metrics = &shared.context.metrics;
-    let began = Instant::now();
-    let grouping = COMMIT_TIMES_FOR_A_GROUP * room.commit_time;
-    let grouping = grouping.clamp(*GROUPING.start(), *GROUPING.end());
-    let mut replies: Vec<Reply> = Vec::new();
-    let mut next = Some(first);
-    while let Some(job) = next.take() {
-        *shared.unloading.lock() = None;
-        let start = Instant::now();
-        let conflicts = room.conflicts_met();
-        replies.push((job.work)(room));
-        judge_redactions(room);
-        if start.elapsed() > SLOW {
-            let (took, conflicts) = (start.elapsed(), room.conflicts_met() - conflicts);
-            tracing::debug!(
-                room = room.room_id().as_str(),
-                job.name,
-                ?took,
-                conflicts,
-                "a slow job"
-            );
-        }
-        metrics.queue_seconds.observe((start - job.queued_at).as_secs_f64());
-        metrics.job_seconds.observe(start.elapsed().as_secs_f64());
-        // The room may be half updated then, and no other job must see it.
-        if room.log_mut().has_failed() {
-            break;
-        }
-        if room.log_mut().needs_commit() && began.elapsed() < grouping {
-            next = shared.inbox.lock().queue.pop_short(now().time, &shared.context.budget.lock());
-        }
+/// Runs one job. If its group has written, the short jobs behind it may join that group.
+fn run_job(handle: &RoomHandle, loaded: &mut Loaded, job: Job) -> io::Result<()> {
+    let shared @ Shared { context, .. } = &*handle.0;
+    if !job.is_short && !loaded.replies.is_empty() {
+        end_group(handle, loaded)?;
     }
+    *shared.unloading.lock() = None;
+    let (start, room) = (Instant::now(), &mut loaded.room);
+    if loaded.replies.is_empty() {
+        (loaded.began, room.commit_time) = (start, shared.committer.sync_time());
+    }
+    let conflicts = room.conflicts_met();
+    loaded.replies.push((job.work)(room));
+    judge_redactions(room);
+    if start.elapsed() > SLOW {
+        let (took, conflicts) = (start.elapsed(), room.conflicts_met() - conflicts);
+        tracing::debug!(room = room.room_id().as_str(), job.name, ?took, conflicts, "a slow job");
+    }
+    context.metrics.queue_seconds.observe((start - job.queued_at).as_secs_f64());
+    context.metrics.job_seconds.observe(start.elapsed().as_secs_f64());
+    let is_short_next =
+        || shared.inbox.lock().queue.is_short_next(now().time, &context.budget.lock());
+    // After a failure the room may be half updated, and no other job must see it.
+    let stays_open = job.is_short
+        && room.log_mut().needs_commit()
+        && !room.log_mut().has_failed()
+        && (shared.committer.will_call_back()
+            || loaded.began.elapsed() < GROUPING && is_short_next());
+    if stays_open { Ok(()) } else { end_group(handle, loaded) }
+}
+
+/// Writes one commit for the jobs since the last.
+fn end_group(handle: &RoomHandle, loaded: &mut Loaded) -> io::Result<()> {
+    let (shared, room, mut commit) = (&*handle.0, &mut loaded.room, None);
     shared.keys.save(room.log_mut())?;
     if room.log_mut().needs_commit() {
         // Only the log can fail here, and the commit then does too.
         let _ = room.present().prepare_commit();
         list_event_ids(room)?;
-        let start = now().time;
-        room.log_mut().commit()?;
-        room.commit_time = now().since(start);
-        metrics.commit_seconds.observe(room.commit_time.as_secs_f64());
+        commit = Some(room.log_mut().write_commit()?);
     }
-    let committed = Position::new(shared.summary.borrow().resolved);
-    // After a failure the room is read from disk again, or the server stops.
-    let _ = note_departures(room, committed);
+    let gone = noting_residents::departures(room, Position::new(loaded.before.resolved));
+    if let Some(gone) = gone.ok().filter(|it| !it.is_empty()) {
+        room.log_mut().commit()?;
+        // After a failure the server stops.
+        let _ = noting_residents::strike_off(room, &gone);
+    }
     let summary = room.summary();
-    if summary.waiting < shared.summary.borrow().waiting {
+    if summary.waiting < std::mem::replace(&mut loaded.before, summary).waiting {
         shared.gaps.have_narrowed(room);
     }
-    shared.summary.send_if_modified(|old| std::mem::replace(old, summary) != summary);
-    shared.door_due.send_if_modified(|due| std::mem::replace(due, room.door.due) != *due);
-    let deliveries = std::mem::take(&mut room.deliveries);
-    if shared.commits.send_if_modified(|log| log.extend(room.incarnation(), room.end(), deliveries))
-    {
-        shared.note_use();
-    }
-    replies.into_iter().for_each(|reply| reply());
-    crate::rooms::freshness::note_arrivals(room);
+    let group = Group {
+        commit,
+        summary,
+        door_due: room.door.due,
+        incarnation: room.incarnation(),
+        deliveries: std::mem::take(&mut room.deliveries),
+        replies: std::mem::take(&mut loaded.replies),
+    };
+    committer::hand_over(handle, group);
+    freshness::note_arrivals(room);
     Ok(())
 }
 
 /// A remote server pays for a room that is loaded again for its sake, or it could keep us loading.
-fn load_for(shared: &Shared, job: &Job) -> io::Result<LiveRoom> {
+fn load_for(shared: &Shared, job: &Job) -> io::Result<Loaded> {
     let (began, was_idle) = (now().time, shared.lasting.lock().events.is_some());
     let room = load(shared)?;
     if let Some(sender) = job.sender.as_ref().filter(|_| was_idle) {
         shared.context.charge(sender, Cost { time: now().since(began), bytes: 0 });
     }
-    Ok(room)
+    let before = *shared.summary.borrow();
+    Ok(Loaded { room, replies: Vec::new(), began: Instant::now(), before })
 }
 
 /// SQLite does not say why it cannot open a file.

@@ -1,0 +1,124 @@
+//! Makes a room's commits durable, and only then lets out what depends on them.
+//!
+//! 1. The worker writes a commit, hands it over, and goes on.
+//! 2. Commits are released in order. One that has written nothing waits for those before it, since its
+//!    jobs may have read them.
+//! 3. One sync covers all the commits that wait for it.
+//! 4. After a failed sync nothing is released, and the server stops.
+//! 5. A thread is borrowed only while commits wait. Nobody waits for that thread to start: whoever needs
+//!    the commits [finished](finish) does that work itself.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use roomstate_federation::now;
+use roomstate_protocol::Time;
+use roomstate_room::Position;
+use roomstate_store::Unsynced;
+
+use super::{Reply, RoomHandle, Shared};
+use crate::rooms::{Source, Summary};
+
+/// All that a group of jobs has to tell.
+pub(super) struct Group {
+    /// `None` if it has written nothing.
+    pub commit: Option<Unsynced>,
+    pub summary: Summary,
+    pub door_due: Option<Time>,
+    pub incarnation: u64,
+    pub deliveries: Vec<(Range<Position>, Source)>,
+    pub replies: Vec<Reply>,
+}
+
+#[derive(Default)]
+pub(super) struct Committer {
+    line: Mutex<Line>,
+    /// Held by whoever syncs and releases.
+    turn: Mutex<()>,
+}
+
+#[derive(Default)]
+struct Line {
+    waiting: VecDeque<Group>,
+    /// Whether any group has yet to be released.
+    is_busy: bool,
+    /// Whether the worker has left a group open until then.
+    is_awaited: bool,
+    sync_time: Duration,
+}
+
+impl Committer {
+    /// Whether a commit is in flight. If so, the worker gets a job when none is any more.
+    pub fn will_call_back(&self) -> bool {
+        let mut line = self.line.lock();
+        line.is_awaited = line.is_busy;
+        line.is_busy
+    }
+
+    /// How long the last sync took.
+    pub fn sync_time(&self) -> Duration {
+        self.line.lock().sync_time
+    }
+}
+
+/// For the worker: has a group released once it is durable.
+pub(super) fn hand_over(handle: &RoomHandle, group: Group) {
+    let mut line = handle.0.committer.line.lock();
+    line.is_awaited = false;
+    if !line.is_busy && group.commit.is_none() {
+        drop(line);
+        return release(&handle.0, group);
+    }
+    line.waiting.push_back(group);
+    if !std::mem::replace(&mut line.is_busy, true) {
+        drop(line);
+        let handle = handle.unheld();
+        crate::blocking::spawn(move || finish(&handle));
+    }
+}
+
+/// Returns once nothing is in flight. It blocks.
+pub(super) fn finish(handle: &RoomHandle) {
+    let shared @ Shared { committer, context, .. } = &*handle.0;
+    let _turn = committer.turn.lock();
+    loop {
+        let mut line = committer.line.lock();
+        let readers = line.waiting.iter().take_while(|it| it.commit.is_none()).count();
+        let count = if readers > 0 { readers } else { line.waiting.len() };
+        let groups = Vec::from_iter(line.waiting.drain(..count));
+        line.is_busy = count > 0;
+        let calls_back = !line.is_busy && std::mem::take(&mut line.is_awaited);
+        drop(line);
+        if groups.is_empty() {
+            if calls_back {
+                handle.wake_worker();
+            }
+            return;
+        }
+        if let Some(newest) = groups.iter().rev().find_map(|it| it.commit.as_ref()) {
+            let began = now().time;
+            if let Err(error) = newest.sync() {
+                context.stop.fail(format!("room {}: {error}", shared.room_id));
+            }
+            committer.line.lock().sync_time = now().since(began);
+            context.metrics.commit_seconds.observe(now().since(began).as_secs_f64());
+        }
+        groups.into_iter().for_each(|group| release(shared, group));
+    }
+}
+
+fn release(shared: &Shared, group: Group) {
+    let Group { summary, door_due, incarnation, deliveries, replies, .. } = group;
+    if shared.context.stop.failure().is_some() {
+        return;
+    }
+    shared.summary.send_if_modified(|old| std::mem::replace(old, summary) != summary);
+    shared.door_due.send_if_modified(|old| std::mem::replace(old, door_due) != door_due);
+    let end = Position::new(summary.resolved);
+    if shared.commits.send_if_modified(|log| log.extend(incarnation, end, deliveries)) {
+        shared.note_use();
+    }
+    replies.into_iter().for_each(|reply| reply());
+}
