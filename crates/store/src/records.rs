@@ -1,8 +1,8 @@
 //! The server's own records, which belong to no one room: keys, parked events, evidence, progress.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
 
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -10,8 +10,15 @@ use tokio::sync::watch;
 use crate::Database;
 use crate::lock::Lock;
 
-/// A table, a key and a value.
-type Row = (&'static str, Vec<u8>, Vec<u8>);
+/// The rows that have been put soon, and are not durable yet. They are numbered from 1.
+#[derive(Default)]
+struct Pending {
+    /// By table and key.
+    rows: BTreeMap<(&'static str, Vec<u8>), (u64, Vec<u8>)>,
+    newest: u64,
+    saved: u64,
+    required: u64,
+}
 
 /// `server.db`, shared by all parts of a server. Cheap to clone.
 #[derive(Clone)]
@@ -20,9 +27,7 @@ pub struct Records(Arc<Shared>);
 struct Shared {
     database: Mutex<Database>,
     /// What the next transaction writes first. The network's threads must not wait for an fsync.
-    pending: Mutex<Vec<Row>>,
-    /// How many rows have been put soon, and are not durable yet.
-    unsaved: AtomicUsize,
+    pending: Mutex<Pending>,
     rows_to_copy: watch::Sender<()>,
     on_failure: Box<dyn Fn(&io::Error) + Send + Sync>,
     /// This comes after the database, so that it ends later.
@@ -36,8 +41,8 @@ impl Records {
         on_failure: impl Fn(&io::Error) + Send + Sync + 'static,
     ) -> Self {
         let (database, on_failure) = (Mutex::new(database), Box::new(on_failure));
-        let (pending, unsaved, rows_to_copy) = Default::default();
-        Self(Arc::new(Shared { database, pending, unsaved, rows_to_copy, on_failure, _lock: lock }))
+        let (pending, rows_to_copy) = Default::default();
+        Self(Arc::new(Shared { database, pending, rows_to_copy, on_failure, _lock: lock }))
     }
 
     /// Reads and writes in one transaction, which is durable once this returns. It blocks.
@@ -45,14 +50,20 @@ impl Records {
     /// After an error the server has to stop. If it was damage, the next start repairs it.
     pub fn transact<T>(&self, work: impl FnOnce(&mut Database) -> io::Result<T>) -> io::Result<T> {
         let mut database = self.0.database.lock();
-        let pending = std::mem::take(&mut *self.0.pending.lock());
+        let (rows, newest) = {
+            let pending = self.0.pending.lock();
+            (pending.rows.clone(), pending.newest)
+        };
         let put =
-            pending.iter().try_for_each(|(table, key, value)| database.put(table, key, value));
+            rows.iter().try_for_each(|((table, key), (_, value))| database.put(table, key, value));
         let value = put
             .and_then(|()| work(&mut database))
             .and_then(|value| database.commit().map(|()| value))
             .inspect_err(|error| (self.0.on_failure)(error))?;
-        self.0.unsaved.fetch_sub(pending.len(), Ordering::AcqRel);
+        let mut pending = self.0.pending.lock();
+        pending.rows.retain(|_, (number, _)| *number > newest);
+        pending.saved = newest;
+        drop(pending);
         self.0.rows_to_copy.send_if_modified(|()| std::mem::take(&mut database.has_rows_to_copy));
         Ok(value)
     }
@@ -64,15 +75,35 @@ impl Records {
 
     /// Writes a row that becomes durable with the next transaction, which also reports any error.
     pub fn put_soon(&self, table: &'static str, key: &[u8], value: &[u8]) {
-        self.0.unsaved.fetch_add(1, Ordering::AcqRel);
-        self.0.pending.lock().push((table, key.into(), value.into()));
+        let pending = &mut *self.0.pending.lock();
+        pending.newest += 1;
+        pending.rows.insert((table, key.into()), (pending.newest, value.into()));
     }
 
-    /// Makes all that was [put soon](Self::put_soon) durable. It blocks, unless there is nothing to do.
-    pub fn flush(&self) -> io::Result<()> {
-        match self.0.unsaved.load(Ordering::Acquire) {
-            0 => Ok(()),
-            _ => self.transact(|_| Ok(())),
-        }
+    /// Whether a row whose key begins like this has been [put soon](Self::put_soon), and is not durable yet.
+    pub fn is_unsaved(&self, table: &'static str, prefix: &[u8]) -> bool {
+        self.0.pending.lock().newest_under(table, prefix).is_some()
+    }
+
+    /// Says that something which is about to be committed elsewhere depends on such rows.
+    pub fn require(&self, table: &'static str, prefix: &[u8]) {
+        let mut pending = self.0.pending.lock();
+        pending.required = pending.required.max(pending.newest_under(table, prefix).unwrap_or(0));
+    }
+
+    /// Makes the [required](Self::require) rows durable. It blocks, unless they are already.
+    pub fn save_required(&self) -> io::Result<()> {
+        let pending = self.0.pending.lock();
+        let is_saved = pending.required <= pending.saved;
+        drop(pending);
+        if is_saved { Ok(()) } else { self.transact(|_| Ok(())) }
+    }
+}
+
+impl Pending {
+    fn newest_under(&self, table: &'static str, prefix: &[u8]) -> Option<u64> {
+        let rows = self.rows.range((table, prefix.to_vec())..);
+        let rows = rows.take_while(|((it, key), _)| *it == table && key.starts_with(prefix));
+        rows.map(|(_, (number, _))| *number).max()
     }
 }

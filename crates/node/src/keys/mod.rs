@@ -44,6 +44,8 @@ struct Store {
     keyring: Keyring,
     client: Client,
     records: Records,
+    /// Held by a join that has new keys saved.
+    saving: tokio::sync::Mutex<()>,
     believes_room_notaries: bool,
     rooms_on_own_sources: Vec<RoomId>,
     /// The notaries that a room which we create names, beside this server.
@@ -101,6 +103,7 @@ impl KeyStore {
             keyring,
             client,
             records: records.clone(),
+            saving: Default::default(),
             believes_room_notaries: settings.federation.believe_room_notaries,
             rooms_on_own_sources: settings.federation.ignore_notaries_in.clone(),
             default_notaries: default_notaries.cloned().collect(),

@@ -73,6 +73,7 @@ pub async fn take_membership<T: Send + 'static>(
     }
     require_user_of(&sender.name, event.sender())?;
     let event = room.keys().verify_seeking(event, None).await?;
+    room.keys().wait_until_saved(&event).await;
 
     // Anybody who has seen a join can send it again, so a request's cost goes to its address and to
     // the event, and not to the server's name. The door charges that once.

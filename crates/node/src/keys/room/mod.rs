@@ -13,6 +13,7 @@ use roomstate_protocol::keys::{Appointment, MissingKeys, NotarisedKeys, spare_li
 use roomstate_store::Database;
 use sha2::{Digest, Sha256};
 
+use super::stored::DOCUMENTS_TABLE;
 use super::{KeyStore, MissingKey, Unverified, Verified};
 
 /// A room's key documents and appointments, in its own file, each under its hash.
@@ -270,13 +271,36 @@ impl RoomKeys {
     pub(crate) fn save(&self, database: &mut Database) -> io::Result<()> {
         if !self.has_notaries() && database.needs_commit() {
             // Damage to that file must not be taken for damage to the room's.
-            return self.store.0.records.0.flush().map_err(io::Error::other);
+            return self.store.0.records.0.save_required().map_err(io::Error::other);
         }
         let Some(notarised) = self.notarised().filter(|it| it.read().has_unsaved()) else {
             return Ok(());
         };
         let unsaved = notarised.write().take_unsaved();
         put_documents(database, &unsaved)
+    }
+
+    /// Waits until the keys of an event are durable, so that its room's thread need not.
+    pub(crate) async fn wait_until_saved(&self, event: &Pdu) {
+        if self.has_unsaved_signer(event) {
+            let _turn = self.store.0.saving.lock().await;
+            if self.has_unsaved_signer(event) {
+                self.store.0.records.flush().await;
+            }
+        }
+    }
+
+    fn has_unsaved_signer(&self, event: &Pdu) -> bool {
+        let is_unsaved =
+            |it: String| self.store.0.records.0.is_unsaved(DOCUMENTS_TABLE, it.as_bytes());
+        !self.has_notaries() && rows_of_signers(event).any(is_unsaved)
+    }
+
+    /// Has the room's next commit wait for the event's keys in `server.db`.
+    fn require_saved(&self, event: &Pdu) {
+        for prefix in rows_of_signers(event).filter(|_| !self.has_notaries()) {
+            self.store.0.records.0.require(DOCUMENTS_TABLE, prefix.as_bytes());
+        }
     }
 
     /// Reads what [`save`](Self::save) has written.
@@ -421,8 +445,8 @@ impl RoomKeys {
             Ok(()) => {
                 let event = event.clone().verified_copy(keys);
                 let spare = self.spare_documents_for(&event, keys)?;
-                let documents =
-                    Some(spare).filter(|it| !it.is_empty()).map(|it| (self.clone(), it));
+                let is_unsaved = !spare.is_empty() || self.has_unsaved_signer(&event);
+                let documents = is_unsaved.then(|| (self.clone(), spare));
                 Ok(Verified { event, documents })
             }
             Err(SignatureError::UnknownKey { server, key_id }) => {
@@ -442,6 +466,11 @@ fn put_documents(database: &mut Database, documents: &[String]) -> io::Result<()
     documents
         .iter()
         .try_for_each(|json| database.put(TABLE, &Sha256::digest(json), json.as_bytes()))
+}
+
+/// How the names of the key documents of an event's signers begin.
+fn rows_of_signers(event: &Pdu) -> impl Iterator<Item = String> {
+    event.signatures().map(|it| format!("{} ", it.server))
 }
 
 /// For each of the event's required signatures, the number of keys that may have made it.

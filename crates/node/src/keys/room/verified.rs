@@ -13,7 +13,8 @@ use crate::keys::{MissingKey, RoomKeys};
 #[derive(Clone)]
 pub struct Verified {
     pub(super) event: Pdu,
-    /// The key documents that the event needs, and that its room does not yet keep for good.
+    /// The key documents that the event needs, and that its room does not yet keep for good. The list
+    /// is empty if they are on their way to `server.db`.
     pub(super) documents: Option<(RoomKeys, Vec<KeyDocument>)>,
 }
 
@@ -55,6 +56,7 @@ impl Verified {
     pub fn keep_keys(&self) {
         if let Some((room, documents)) = &self.documents {
             room.keep(documents);
+            room.require_saved(&self.event);
         }
     }
 
