@@ -1,0 +1,139 @@
+//! Join templates from the published present.
+//!
+//! The rules cannot tell apart two users of whom the room has never heard. So one template, made and
+//! checked for a made-up stranger, serves all of them that the ACLs allow.
+
+use std::collections::HashSet;
+use std::hash::{BuildHasher, RandomState};
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use roomstate_event::{Pdu, RoomVersion, Template, server_of};
+use roomstate_federation::{now, now_ms};
+use roomstate_protocol::Time;
+use roomstate_protocol::join::KeptStatements;
+use roomstate_room::Position;
+
+use super::{Demand, Published};
+use crate::rooms::present::acl;
+use crate::rooms::{Draft, Joiner, LiveRoom};
+
+/// At a high join rate, templates get different parents so that together they merge all.
+const MOST_TEMPLATES: usize = 8;
+
+#[derive(Default)]
+pub(super) struct Requests {
+    pub last: Option<(Joiner, Time)>,
+    /// How many templates have been taken since the last were made.
+    taken: usize,
+    known: KnownServers,
+}
+
+/// The hashes of all servers whose users the room has heard of, or more. It only grows.
+#[derive(Default)]
+struct KnownServers {
+    hasher: RandomState,
+    hashes: HashSet<u64>,
+    end: Option<Position>,
+}
+
+pub(super) struct Templates {
+    requests: Arc<Mutex<Requests>>,
+    kept: Arc<Mutex<KeptStatements>>,
+    joiner: Joiner,
+    version: RoomVersion,
+    acls: Arc<[(Position, String)]>,
+    /// Each is for one request, and the last for all further ones.
+    in_turn: Vec<Template>,
+}
+
+/// Says that a job has made a template, so that the next may need none.
+pub(crate) fn note_template(room: &mut LiveRoom, joiner: Joiner) {
+    if joiner != Joiner::Trusting {
+        room.slot::<Demand>().0.requests.lock().last = Some((joiner, now().time));
+    }
+}
+
+/// The witnesses' statements that the room keeps for its templates.
+pub(crate) fn kept_statements(room: &mut LiveRoom) -> Arc<Mutex<KeptStatements>> {
+    Arc::clone(room.slot().0)
+}
+
+impl Templates {
+    /// There are none if a stranger may not join, or if a template takes a large merge.
+    pub fn of(room: &mut LiveRoom, joiner: Joiner, requests: Arc<Mutex<Requests>>) -> Option<Self> {
+        let stranger = Draft {
+            sender: format!("@_:{:032x}.invalid", rand::random::<u128>()),
+            event_type: "m.room.member".into(),
+            state_key: None,
+            content: r#"{"membership":"join"}"#.into(),
+        };
+        let stranger = Draft { state_key: Some(stranger.sender.clone()), ..stranger };
+        let wanted = std::mem::take(&mut requests.lock().taken).clamp(1, MOST_TEMPLATES);
+        let mut in_turn = Vec::<Template>::new();
+        while in_turn.len() < wanted {
+            let parents = room.present().parents_for_template(joiner).ok()?;
+            if in_turn.last().is_some_and(|it| it.prev_events == parents) {
+                break;
+            }
+            room.is_large_merge(&parents).ok().filter(|is_large| !is_large)?;
+            let join = room.present().draft_on(parents, stranger.clone()).ok()?;
+            in_turn.push(Template {
+                room_id: join.room_id().into(),
+                event_type: stranger.event_type.clone(),
+                content: stranger.content.clone(),
+                prev_events: join.prev_events().into(),
+                auth_events: join.auth_events().into(),
+                depth: join.depth(),
+                ..Template::default()
+            });
+        }
+        requests.lock().known.catch_up(room);
+        let (acls, kept) = (room.present().acls().ok()?, kept_statements(room));
+        Some(Self { requests, kept, joiner, version: room.version(), acls, in_turn })
+    }
+}
+
+impl KnownServers {
+    fn catch_up(&mut self, room: &mut LiveRoom) {
+        let hash = |server: &str| self.hasher.hash_one(server);
+        match self.end.replace(room.end()) {
+            None => self.hashes.extend(room.servers_heard_of().map(hash)),
+            Some(start) => {
+                let keys = start.until(room.end()).filter_map(|it| room.key_at(it));
+                self.hashes.extend(keys.filter_map(|(_, user)| server_of(user)).map(hash));
+            }
+        }
+    }
+
+    fn may_have(&self, server: &str) -> bool {
+        self.hashes.contains(&self.hasher.hash_one(server))
+    }
+}
+
+impl Published {
+    /// The unsigned join of a user, if its server is new to the room and may join.
+    pub fn template(&self, joiner: Joiner, user: &str) -> Option<Pdu> {
+        let templates = self.templates.as_ref().filter(|it| it.joiner == joiner)?;
+        let server = server_of(user)?;
+        templates.acls.iter().all(|(_, content)| acl::allows(content, server)).then_some(())?;
+        let turn = {
+            let mut requests = templates.requests.lock();
+            (!requests.known.may_have(server)).then_some(())?;
+            (requests.last, requests.taken) = (Some((joiner, now().time)), requests.taken + 1);
+            requests.taken.min(templates.in_turn.len()) - 1
+        };
+        let template = Template {
+            sender: user.into(),
+            state_key: Some(user.into()),
+            origin_server_ts: now_ms(),
+            ..templates.in_turn[turn].clone()
+        };
+        template.build_for_sending(templates.version).ok()
+    }
+
+    /// The room's [kept statements](kept_statements), if it has published templates.
+    pub fn kept_statements(&self) -> Option<&Mutex<KeptStatements>> {
+        Some(&self.templates.as_ref()?.kept)
+    }
+}
