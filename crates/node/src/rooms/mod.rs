@@ -24,7 +24,7 @@ mod own_events;
 mod own_place;
 mod preload;
 mod present;
-
+mod published;
 mod redactions;
 mod resuming;
 mod scrubbing;
@@ -54,7 +54,8 @@ pub use self::commits::{Commit, Commits};
 pub use self::context::Context;
 pub(crate) use self::context::ParkedEvents;
 pub use self::current_state::{keep_checking_restrictions, merge_beside};
-pub(crate) use self::freshness::{freshness_of, freshness_of_feed};
+pub use self::freshness::Observation;
+pub(crate) use self::freshness::{BEHIND_WINDOW, freshness_of, observe};
 use self::handle::{OpenRooms, Urgency};
 pub use self::handle::{RoomHandle, idle, idle_if};
 pub use self::hearings::Hearings;
@@ -80,6 +81,7 @@ pub(crate) use self::own_place::{
 pub use self::own_place::{remaining_without_us, require_not_left_behind};
 pub use self::preload::{preload, preload_residents};
 pub use self::present::{Access, Draft, Joiner, Present, StateReset, UndoneEntry};
+pub(crate) use self::published::{Published, kept_statements, note_question, note_template};
 pub use self::stuck::{is_stuck, require_not_stuck};
 pub use self::unloading::keep_loading;
 pub(crate) use self::unloading::keep_unloading;

@@ -12,7 +12,8 @@ use roomstate_protocol::Timers;
 pub use self::client::{Inquiry, WitnessClient};
 pub use self::convictions::Convictions;
 pub use self::disputes::Disputes;
-pub use self::signing::{Observation, Witness};
+pub use self::signing::Witness;
+pub use crate::rooms::Observation;
 use crate::{Priority, RoomHandle};
 
 /// Our own statement about `at`, with the signatures of enough of our witnesses, if they answer

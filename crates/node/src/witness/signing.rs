@@ -12,19 +12,16 @@ use roomstate_protocol::witness::{
     COSTLY_FEED_MERGE, Load, MAX_QUESTION_HEADS, Question, TimeShare, WitnessReply,
 };
 use roomstate_protocol::{Backoff, Timers};
-use roomstate_room::Position;
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 
 use super::Convictions;
-use crate::rooms::{freshness_of, freshness_of_feed};
+use crate::rooms::{BEHIND_WINDOW, Observation, Published, note_question, observe};
 use crate::{JobError, LiveRoom, Priority, RoomHandle};
 
 const MAX_WAITING_QUESTIONS: usize = 2048;
 /// Heads further back than this many events can make the conflict most of the room.
 const OLD_EVENTS: usize = 200_000;
-/// Of how many of the newest events a witness counts those that the asked events lack.
-const BEHIND_WINDOW: usize = 1024;
 const SIGNATURES_KEPT: usize = 16;
 
 /// This server as a witness. Clones share everything.
@@ -38,16 +35,6 @@ struct Shared {
     load: Mutex<Load>,
     /// The statements that were signed last.
     signed: Mutex<VecDeque<Signed>>,
-}
-
-/// What this server has computed about some events, and how fresh it finds them.
-pub struct Observation {
-    /// What the events resolve to.
-    pub statement: Statement,
-    /// The times to sign with it.
-    pub freshness: Freshness,
-    /// How many of the newest events they do not descend from.
-    pub behind: usize,
 }
 
 enum Outcome {
@@ -93,7 +80,7 @@ impl Witness {
             Question::Feed { unmerged, .. } => Some(unmerged.clone()),
             Question::Event(_) | Question::Heads(_) => None,
         };
-        let Observation { statement, freshness, behind } =
+        let Observation { statement, freshness, behind, .. } =
             self.observe_for(payer, room, question.into(), unmerged.is_some()).await?;
         // A witness in demand turns readers of history away, and anybody can ask it. So only
         // questions like a newcomer's count.
@@ -163,6 +150,10 @@ impl Witness {
             let priority = if is_for_feed { Priority::Feed } else { Priority::Join };
             let mut pauses = Backoff::new(&timers.witness.witness_looks);
             loop {
+                let read = |published: &Published| published.observe(&at, is_for_feed);
+                if let Some(observation) = room.read_published(payer.as_ref(), read)? {
+                    return Ok(observation);
+                }
                 let (at, asker) = (at.clone(), payer.clone());
                 let job = move |room: &mut LiveRoom| {
                     if is_for_feed {
@@ -200,13 +191,18 @@ fn observe_in_turn(
     room.require_may_witness()?;
     let positions: Option<Vec<_>> = at.events().iter().map(|id| room.position(id)).collect();
     let Some(positions) = positions else { return Ok(Outcome::Unresolved) };
-    let At::Heads(heads) = at else { return observe_now(room, at, &positions) };
+    let observe_now = |room: &mut LiveRoom| {
+        let observation = observe(room, at, &positions)?;
+        note_question(room, at, &observation, is_for_feed);
+        Ok(Outcome::Observed(observation))
+    };
+    let At::Heads(heads) = at else { return observe_now(room) };
     let asker = asker.unwrap_or_else(|| room.context.settings.name.as_str().into());
     room.forget_lost_turn(heads)?;
     // A new event on an ancient parent has a new position, and costs just as much.
     if positions.iter().any(|&it| it + OLD_EVENTS < room.end()) || room.is_costly(heads)? {
         return match room.is_old_state_ready(heads, asker)? {
-            true => observe_now(room, at, &positions),
+            true => observe_now(room),
             false => Ok(Outcome::Unresolved),
         };
     }
@@ -221,7 +217,7 @@ fn observe_in_turn(
     }
     let outcome = match room.require_merged(heads, asker) {
         Err(JobError::Overloaded { .. }) => Ok(Outcome::Unresolved),
-        _ => observe_now(room, at, &positions),
+        _ => observe_now(room),
     };
     if takes_share {
         feed_share(room).charge(began, now().since(began));
@@ -231,34 +227,4 @@ fn observe_in_turn(
 
 fn feed_share(room: &mut LiveRoom) -> &mut TimeShare {
     room.slot().0
-}
-
-fn observe_now(room: &mut LiveRoom, at: &At, positions: &[Position]) -> Result<Outcome, JobError> {
-    Ok(Outcome::Observed(Observation {
-        statement: room.statement(at)?,
-        freshness: match at {
-            At::Heads(_) => freshness_of_feed(room, positions)?,
-            At::Event(_) => freshness_of(room, positions)?,
-        },
-        behind: count_behind(room, positions),
-    }))
-}
-
-/// How many of the newest events are neither at `positions` nor ancestors of those. The far side
-/// of a partition that has only just healed does not count.
-fn count_behind(room: &mut LiveRoom, positions: &[Position]) -> usize {
-    let in_use = room.present().events_in_use();
-    let window = in_use.saturating_sub(BEHIND_WINDOW)..in_use;
-    let first = Position::new(window.start);
-    let mut is_ancestor = vec![false; room.end() - first];
-    let mark = |is_ancestor: &mut [bool], position: Position| {
-        position.since(first).inspect(|&index| is_ancestor[index] = true);
-    };
-    positions.iter().for_each(|&position| mark(&mut is_ancestor, position));
-    for index in (0..is_ancestor.len()).rev() {
-        if is_ancestor[index] {
-            room.parents_at(first + index).for_each(|parent| mark(&mut is_ancestor, parent));
-        }
-    }
-    is_ancestor[..window.len()].iter().filter(|is_ancestor| !**is_ancestor).count()
 }

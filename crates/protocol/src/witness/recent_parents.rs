@@ -25,7 +25,7 @@ pub trait Dag {
 }
 
 /// When a room's events came, and which parents it would have given a new event meanwhile.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct RecentParents {
     /// The events before this position have been noted.
     end: Position,
@@ -38,7 +38,7 @@ pub struct RecentParents {
     restrictions: BTreeMap<Position, u64>,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 struct Snapshot {
     number: u64,
     taken_at: Time,

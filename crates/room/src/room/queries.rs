@@ -430,6 +430,11 @@ impl<L: Log> Room<L> {
         self.dag.servers.users(self.dag.history.names()).contains_key(server)
     }
 
+    /// All servers of which that holds.
+    pub fn servers_heard_of(&mut self) -> impl Iterator<Item = &str> {
+        self.dag.servers.users(self.dag.history.names()).keys().map(String::as_str)
+    }
+
     /// The servers with a joined user, in order.
     pub fn joined_servers(&mut self, state: StateId) -> Vec<ServerName> {
         let (state, dag) = (self.snapshot(state), &mut self.dag);

@@ -7,14 +7,17 @@ use roomstate_event::{Pdu, ServerName, base64};
 use roomstate_federation::now;
 use roomstate_protocol::Timers;
 use roomstate_protocol::admission::Sender;
-use roomstate_protocol::join::{KeptStatements, SignedParents, TemplateQuery, TemplateResponse};
+use roomstate_protocol::join::{SignedParents, TemplateQuery, TemplateResponse};
 use roomstate_protocol::witness::present;
 use tokio::time::{Instant, sleep_until};
 
 use super::membership::{Change, require_user_of};
 use crate::directory::Directory;
 use crate::restricted;
-use crate::rooms::{freshness_of, require_not_left_behind, require_not_stuck};
+use crate::rooms::{
+    Published, freshness_of, kept_statements, note_template, require_not_left_behind,
+    require_not_stuck,
+};
 use crate::witness::{Inquiry, WitnessClient};
 use crate::{Draft, JobError, Joiner, LiveRoom, Priority, RoomHandle};
 
@@ -41,6 +44,17 @@ pub async fn offer_template(
     require_user_of(&sender.name, user)?;
     let _turn = room.template_turn()?;
     let (origin, draft) = (sender.name.clone(), Change::Join.draft(user));
+    let read = |published: &Published| {
+        // A job that holds them may take long.
+        let kept = || published.kept_statements()?.try_lock();
+        let signed = kept()?.for_template(&query, witnesses.own_name(), now(), &Timers::DEFAULT);
+        let template = signed.is_none().then(|| published.template(joiner, user))??;
+        if kept()?.note_named(&query.witnesses, now()) {
+            room.spawn(keep_statements(room.clone(), witnesses.clone()));
+        }
+        Some(((template, Vec::new()), published.events_in_use))
+    };
+    let published = room.read_published(Some(&sender), read)?;
     let (handle, client) = (room.clone(), witnesses.clone());
     let make = move |room: &mut LiveRoom| {
         require_not_left_behind(room)?;
@@ -49,12 +63,17 @@ pub async fn offer_template(
             Some(made) => made,
             None => (room.present().template(joiner, draft)?, Vec::new()),
         };
-        if room.slot::<KeptStatements>().0.note_named(&query.witnesses, now()) {
+        note_template(room, joiner);
+        if kept_statements(room).lock().note_named(&query.witnesses, now()) {
             handle.spawn(keep_statements(handle.clone(), client));
         }
         Ok((made, room.present().events_in_use()))
     };
-    let ((template, statements), events) = match room.run_as(sender, Priority::Join, make).await {
+    let made = match published {
+        Some(made) => Ok(made),
+        None => room.run_as(sender, Priority::Join, make).await,
+    };
+    let ((template, statements), events) = match made {
         Ok(made) => made,
         Err(refused) => {
             let draft = authorised(directory, voucher, room, user, refused).await?;
@@ -112,9 +131,8 @@ fn on_signed_parents(
     draft: &Draft,
 ) -> Option<(Pdu, Vec<Signed>)> {
     let (context, now, timers) = (room.context.clone(), now(), &Timers::DEFAULT);
-    let kept = room.slot::<KeptStatements>().0;
     let SignedParents { parents, statements } =
-        kept.for_template(query, &context.settings.name, now, timers)?;
+        kept_statements(room).lock().for_template(query, &context.settings.name, now, timers)?;
     let positions: Vec<_> = parents.iter().map(|id| room.position(id)).collect::<Option<_>>()?;
     if freshness_of(room, &positions).ok()?.restrictions_until_ms < present(now, timers) {
         return None;
@@ -148,13 +166,11 @@ async fn ask_named_witnesses(room: &RoomHandle, client: &WitnessClient) -> Resul
         }
         let ours = At::heads(room.present().parents()?);
         let ours = room.statement(&ours)?;
-        let asked = room.with_slot(|kept: &mut KeptStatements, room| {
-            let is_resident = |name: &str| {
-                name != room.context.settings.name
-                    && room.present().require_full_access(name).is_ok()
-            };
-            kept.begin_round(is_resident, now(), &Timers::DEFAULT)
-        });
+        let kept = kept_statements(room);
+        let is_resident = |name: &str| {
+            name != room.context.settings.name && room.present().require_full_access(name).is_ok()
+        };
+        let asked = kept.lock().begin_round(is_resident, now(), &Timers::DEFAULT);
         Ok((asked, ours))
     };
     let (asked, ours) = room.run_admitted(Priority::Live, begin).await?;
@@ -168,7 +184,7 @@ async fn ask_named_witnesses(room: &RoomHandle, client: &WitnessClient) -> Resul
     let statements = statements.filter(|signed| signed.statement == ours).collect();
     let round = SignedParents { parents: at.events().into(), statements };
     let end = move |room: &mut LiveRoom| {
-        room.slot::<KeptStatements>().0.end_round(asked, round, &Timers::DEFAULT);
+        kept_statements(room).lock().end_round(asked, round, &Timers::DEFAULT);
         Ok(true)
     };
     room.run_admitted(Priority::Live, end).await

@@ -10,6 +10,7 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -19,13 +20,14 @@ use roomstate_room::Position;
 use roomstate_store::Unsynced;
 
 use super::{Reply, RoomHandle, Shared};
-use crate::rooms::{Source, Summary};
+use crate::rooms::{Published, Source, Summary};
 
 /// All that a group of jobs has to tell.
 pub(super) struct Group {
     /// `None` if it has written nothing.
     pub commit: Option<Unsynced>,
     pub summary: Summary,
+    pub published: Option<Arc<Published>>,
     pub door_due: Option<Time>,
     pub incarnation: u64,
     pub deliveries: Vec<(Range<Position>, Source)>,
@@ -110,10 +112,11 @@ pub(super) fn finish(handle: &RoomHandle) {
 }
 
 fn release(shared: &Shared, group: Group) {
-    let Group { summary, door_due, incarnation, deliveries, replies, .. } = group;
+    let Group { summary, published, door_due, incarnation, deliveries, replies, .. } = group;
     if shared.context.stop.failure().is_some() {
         return;
     }
+    *shared.published.lock() = published;
     shared.summary.send_if_modified(|old| std::mem::replace(old, summary) != summary);
     shared.door_due.send_if_modified(|old| std::mem::replace(old, door_due) != door_due);
     let end = Position::new(summary.resolved);

@@ -31,7 +31,7 @@ use super::commits::{CommitLog, Commits};
 use super::idle_note::Stored;
 use super::live::LastingMemory;
 use super::standing::{Standing, Summary};
-use super::{Context, Gaps, LiveRoom, Priority};
+use super::{Context, Gaps, LiveRoom, Priority, Published};
 use crate::JobError;
 use crate::keys::RoomKeys;
 use crate::pace::Pace;
@@ -58,6 +58,7 @@ pub(super) struct Shared {
     /// Locked by the worker for as long as it runs. Empty until loaded, and after a failure.
     room: Mutex<Option<Box<Loaded>>>,
     committer: Committer,
+    published: Mutex<Option<Arc<Published>>>,
     open_rooms: Arc<OpenRooms>,
     phase: Mutex<Phase>,
     holds: Arc<Holds>,
@@ -166,6 +167,7 @@ impl RoomHandle {
             has_job: Condvar::new(),
             room: Mutex::new(None),
             committer: Committer::default(),
+            published: Mutex::default(),
             summary,
             templates: Semaphore::new(MAX_TEMPLATES),
             old_state: Semaphore::new(1),
@@ -208,6 +210,28 @@ impl RoomHandle {
             self.notice_losses();
         }
         *self.0.summary.borrow()
+    }
+
+    /// Answers from the published present at the expense of `sender`, without waiting for the room.
+    /// `None` means that it takes a job.
+    pub(crate) fn read_published<T>(
+        &self,
+        sender: Option<&Sender>,
+        read: impl FnOnce(&Published) -> Option<T>,
+    ) -> Result<Option<T>, JobError> {
+        let (context, published) = (&self.0.context, self.0.published.lock().clone());
+        let Some(published) = published.filter(|it| {
+            !(it.has_expired()
+                || self.is_closed()
+                || context.hearings.awaits_witnesses(self.room_id()))
+        }) else {
+            return Ok(None);
+        };
+        let (sender, began) = (sender.cloned().or_else(caller), now().time);
+        sender.iter().try_for_each(|it| context.check_budget(it))?;
+        let answer = read(&published);
+        sender.inspect(|it| context.charge(it, Cost { time: now().since(began), bytes: 0 }));
+        Ok(answer)
     }
 
     /// Whether the room is new here, so that nobody waits for anything that it does.

@@ -246,6 +246,7 @@ impl RoomHandle {
             self.0.open_rooms.remove(self.room_id());
         }
         self.0.summary.send_if_modified(|summary| std::mem::take(&mut summary.loaded));
+        *self.0.published.lock() = None;
         self.0.commits.send_replace(CommitLog::default());
     }
 

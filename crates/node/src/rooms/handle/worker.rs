@@ -15,7 +15,7 @@ use super::open_rooms::has_spare_descriptors;
 use super::{Job, Loaded, RoomHandle, Shared};
 use crate::pace::Pace;
 use crate::rooms::own_events::expect_own_events;
-use crate::rooms::{LiveRoom, Standing, Summary, freshness, noting_residents};
+use crate::rooms::{LiveRoom, Standing, Summary, freshness, noting_residents, published};
 
 /// How long a finished job may be kept waiting so that later ones can share its commit. While
 /// another commit is in flight it would wait anyway, and the group stays open.
@@ -66,6 +66,7 @@ fn work_at(handle: &RoomHandle, pace: Pace) -> ControlFlow<()> {
             // The room in memory may now be ahead of the disk, or half updated, so it is read
             // again.
             committer::finish(handle);
+            *shared.published.lock() = None;
             *slot = None;
             *shared.unloading.lock() = None;
             match outcome.ok().and_then(Result::err) {
@@ -139,6 +140,10 @@ fn end_group(handle: &RoomHandle, loaded: &mut Loaded) -> io::Result<()> {
     if room.log_mut().needs_commit() {
         // Only the log can fail here, and the commit then does too.
         let _ = room.present().prepare_commit();
+    }
+    freshness::note_arrivals(room);
+    let published = published::prepare(room);
+    if room.log_mut().needs_commit() {
         list_event_ids(room)?;
         commit = Some(room.log_mut().write_commit()?);
     }
@@ -155,13 +160,13 @@ fn end_group(handle: &RoomHandle, loaded: &mut Loaded) -> io::Result<()> {
     let group = Group {
         commit,
         summary,
+        published,
         door_due: room.door.due,
         incarnation: room.incarnation(),
         deliveries: std::mem::take(&mut room.deliveries),
         replies: std::mem::take(&mut loaded.replies),
     };
     committer::hand_over(handle, group);
-    freshness::note_arrivals(room);
     Ok(())
 }
 

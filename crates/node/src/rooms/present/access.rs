@@ -4,6 +4,7 @@
 //! with the restrictions replayed over it.
 
 use std::collections::HashSet;
+use std::sync::Arc;
 
 use roomstate_event::{EventId, Pdu, ServerName, json, server_of};
 use roomstate_federation::now_ms;
@@ -257,6 +258,12 @@ impl Present<'_> {
     /// The position of an ACL in force that denies the server. A redacted ACL would deny every
     /// server, so the ACL that it replaced stays in force until a whole copy comes.
     pub(super) fn denying_acl(&mut self, server: &str) -> Result<Option<Position>, JobError> {
+        let acls = self.acls()?;
+        Ok(acls.iter().find(|(_, content)| !acl::allows(content, server)).map(|(event, _)| *event))
+    }
+
+    /// The position and the content of each ACL in force.
+    pub(in crate::rooms) fn acls(&mut self) -> Result<Arc<[(Position, String)]>, JobError> {
         let (view, room) = self.view()?;
         if view.acls.is_none() {
             let newest = newest_acls(view, room).into_iter();
@@ -264,8 +271,7 @@ impl Present<'_> {
             let read = |event| Ok((event, held(room, &room.id_at(event))?.content().to_owned()));
             view.acls = Some(whole.into_iter().map(read).collect::<Result<_, JobError>>()?);
         }
-        let denying = view.acls.iter().flatten().find(|(_, content)| !acl::allows(content, server));
-        Ok(denying.map(|(event, _)| *event))
+        Ok(view.acls.clone().unwrap_or_default())
     }
 }
 

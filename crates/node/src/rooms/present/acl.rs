@@ -4,7 +4,7 @@ use roomstate_event::json;
 use roomstate_federation::HostPort;
 
 /// Whether the list lets a server take part. Ports and case play no role.
-pub(super) fn allows(content: &str, server: &str) -> bool {
+pub fn allows(content: &str, server: &str) -> bool {
     let Some(name) = HostPort::parse(server) else { return false };
     if name.ip().is_some() && json::get(content, "allow_ip_literals") == Some("false") {
         return false;

@@ -5,7 +5,7 @@
 //! `docs/protocol/access.md` have the rules.
 
 mod access;
-mod acl;
+pub(super) mod acl;
 mod draft;
 mod dummy;
 mod evasion;
@@ -98,7 +98,7 @@ struct View {
     state: StateId,
     restrictions: Arc<Restrictions>,
     /// The position and the content of each ACL that can refuse a server, once they are read.
-    acls: Option<Vec<(Position, String)>>,
+    acls: Option<Arc<[(Position, String)]>>,
     /// The last server that asked, the room's length then, and what it may read.
     last_access: Option<(String, usize, Access)>,
     /// The room's length when this state was last compared with that of all forward extremities.

@@ -20,8 +20,8 @@ use roomstate_room::Position;
 
 pub(crate) use self::statements::note_question;
 use self::statements::{Questions, Statements};
-pub(crate) use self::templates::{kept_statements, note_template};
 use self::templates::{Requests, Templates};
+pub(crate) use self::templates::{kept_statements, note_template};
 use super::LiveRoom;
 use super::own_place::is_out;
 use super::stuck::is_stuck;

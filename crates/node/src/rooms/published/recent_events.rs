@@ -36,7 +36,8 @@ impl RecentEvents {
     pub fn of(room: &LiveRoom, start: usize, last: Option<&Self>) -> Self {
         let first_piece = start.max(room.len().saturating_sub(MOST_EVENTS)) / PIECE_EVENTS;
         let pieces = (first_piece..room.len().div_ceil(PIECE_EVENTS)).map(|number| {
-            let full = last.and_then(|it| it.piece(number)).filter(|it| it.bounds.len() == PIECE_EVENTS);
+            let full =
+                last.and_then(|it| it.piece(number)).filter(|it| it.bounds.len() == PIECE_EVENTS);
             full.cloned().unwrap_or_else(|| Arc::new(Piece::of(room, number * PIECE_EVENTS)))
         });
         Self { first_piece, pieces: pieces.collect() }

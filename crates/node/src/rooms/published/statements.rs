@@ -18,7 +18,9 @@ use super::recent_events::RecentEvents;
 use super::{Demand, Published, TIMERS};
 use crate::JobError;
 use crate::rooms::LiveRoom;
-use crate::rooms::freshness::{BEHIND_WINDOW, Observation, OwnView, as_overdue, count_behind, recent_parents};
+use crate::rooms::freshness::{
+    BEHIND_WINDOW, Observation, OwnView, as_overdue, count_behind, recent_parents,
+};
 
 const MOST_ANSWERS: usize = 128;
 
@@ -48,7 +50,12 @@ pub(super) struct Statements {
 }
 
 /// Keeps what a job has observed for the questions that follow.
-pub(crate) fn note_question(room: &mut LiveRoom, at: &At, observed: &Observation, is_for_feed: bool) {
+pub(crate) fn note_question(
+    room: &mut LiveRoom,
+    at: &At,
+    observed: &Observation,
+    is_for_feed: bool,
+) {
     if at.events().len() > MAX_PREV_EVENTS {
         return;
     }
