@@ -64,6 +64,9 @@ pub struct Args {
     /// Who comes to the resident of the joining suite. By default, each kind in turn.
     #[arg(long, value_enum, value_delimiter = ',')]
     pub visitors: Vec<Visitors>,
+    /// How many cores that resident has.
+    #[arg(long, default_value_t = 1)]
+    pub cores: usize,
     /// A setting for the residents of the members suite.
     #[arg(long = "set", value_name = "KEY=VALUE")]
     pub settings: Vec<String>,
@@ -158,7 +161,9 @@ pub fn run(args: Args) -> Result<ExitCode> {
             Suite::Disputes => disputes::run(&harbor()?, args.seed, &mut report)?,
             Suite::Explaining => explaining::run(&harbor()?, &mut report)?,
             Suite::Serving => serving::run(args.scale, args.seed, &mut report)?,
-            Suite::Joining => joining::run(&harbor()?, args.seed, &args.visitors, &mut report)?,
+            Suite::Joining => {
+                joining::run(&harbor()?, args.seed, &args.visitors, args.cores, &mut report)?
+            }
             Suite::Cost => cost::run(&harbor()?, args.seed, &mut report)?,
             Suite::Past => past::run(&harbor()?, args.seed, &mut report)?,
             Suite::Members => members::run(&harbor()?, args.seed, &args.settings, &mut report)?,

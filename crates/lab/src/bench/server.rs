@@ -65,6 +65,16 @@ impl Server {
         Ok(self)
     }
 
+    /// Gives it so many of the last processors, which the calling thread leaves.
+    pub fn spread_over(self, cores: usize) -> Result<Self> {
+        let last = Vec::from_iter(allowed_cores().iter().rev().take(cores).map(usize::to_string));
+        let id = self.process.id().context("the server has exited")?.to_string();
+        let moved = Command::new("taskset").args(["-apc", &last.join(","), &id]).output()?;
+        ensure!(moved.status.success(), "taskset cannot move the server");
+        step_aside(cores);
+        Ok(self)
+    }
+
     /// Kills it, and gives back its folder for another [`launch`](Self::launch).
     pub fn kill(self) -> TempDir {
         self.folder
@@ -141,19 +151,20 @@ pub fn pinned(core: usize) -> Result<Command> {
     if !can_pin.is_ok_and(|status| status.success()) {
         return Ok(Command::new(program));
     }
-    step_aside();
+    step_aside(RESERVED);
     let mut command = Command::new("taskset");
     command.args(["-c", &core]).arg(program);
     Ok(command)
 }
 
-fn step_aside() {
+#[cfg_attr(not(target_os = "linux"), expect(unused_variables))]
+fn step_aside(reserved: usize) {
     #[cfg(target_os = "linux")]
     if let cores = allowed_cores()
-        && cores.len() >= 2 * RESERVED
+        && cores.len() >= 2 * reserved
     {
         let mut others = rustix::thread::CpuSet::new();
-        cores[..cores.len() - RESERVED].iter().for_each(|core| others.set(*core));
+        cores[..cores.len() - reserved].iter().for_each(|core| others.set(*core));
         let _ = rustix::thread::sched_setaffinity(None, &others);
     }
 }

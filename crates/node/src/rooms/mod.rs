@@ -31,6 +31,8 @@ mod scrubbing;
 mod slots;
 mod standing;
 mod stuck;
+#[cfg(test)]
+mod test_room;
 mod unloading;
 pub mod unread_events;
 mod warming;

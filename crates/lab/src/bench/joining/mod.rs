@@ -1,4 +1,4 @@
-//! How many verified joins one resident serves on one core, without network delay.
+//! How many verified joins one resident serves, without network delay.
 //!
 //! Joins are timed from when they were due.
 
@@ -42,7 +42,13 @@ pub struct Stock {
     pub oracle: Room<FileLog>,
 }
 
-pub fn run(harbor: &Harbor, seed: u64, only: &[Visitors], report: &mut Report) -> Result<()> {
+pub fn run(
+    harbor: &Harbor,
+    seed: u64,
+    only: &[Visitors],
+    cores: usize,
+    report: &mut Report,
+) -> Result<()> {
     let mut random = ChaCha8Rng::seed_from_u64(seed);
     let Stock { scene, folder, mut oracle } = Stock::new(harbor, &mut random)?;
     let events = oracle.len();
@@ -53,6 +59,7 @@ pub fn run(harbor: &Harbor, seed: u64, only: &[Visitors], report: &mut Report) -
     for &visitors in if only.is_empty() { Visitors::value_variants() } else { only } {
         let servers = match visitors {
             Visitors::Copied => Vec::from(scene.start_pair(folder.path())?),
+            _ if cores > 1 => vec![scene.start_on_cores(folder.path(), cores)?],
             _ => vec![scene.start(folder.path(), scene.resident.server(), 0)?],
         };
         let server = &servers[0];
@@ -129,6 +136,6 @@ async fn grow(
     }
     measure(RATES[1], " again").await?;
     let name = format!("{kind}: a second with p99 under 50 ms");
-    report.aim(&name, best as f64, "", Target::AtLeast(1000.0));
+    report.aim(&name, best as f64, "", Target::AtLeast(if cores < 8 { 1000.0 } else { 3000.0 }));
     Ok(())
 }

@@ -59,6 +59,12 @@ impl Scene {
         self.launch(&self.resident, stock, core, ["--listen", listen, "--set", "copies=0"])?.ready()
     }
 
+    /// The same on so many cores.
+    pub fn start_on_cores(&self, stock: &Path, cores: usize) -> Result<Server> {
+        let own = ["--listen", self.resident.server(), "--set", &format!("threads={cores}")];
+        self.launch(&self.resident, stock, 0, own)?.ready()?.spread_over(cores)
+    }
+
     /// The resident and its replica, each on a core, which acknowledge nothing that only one has.
     pub fn start_pair(&self, stock: &Path) -> Result<[Server; 2]> {
         let launch = |own: &SigningKey, other: &SigningKey, core| {

@@ -125,3 +125,48 @@ fn release(shared: &Shared, group: Group) {
     }
     replies.into_iter().for_each(|reply| reply());
 }
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+    use tokio::sync::oneshot;
+
+    use crate::rooms::test_room::{append, open, opening};
+    use crate::rooms::{LiveRoom, Priority};
+
+    /// Runs two jobs that write and one that reads while the disk hangs. Returns which were answered
+    /// afterwards, and how many events were announced.
+    #[expect(clippy::await_holding_lock, reason = "that is what makes the disk hang")]
+    async fn after_a_hanging_disk(fails: bool) -> (Vec<bool>, usize) {
+        let (_folder, room, key) = open(&[]);
+        room.load().await.unwrap();
+        let (turn, mut replies) = (room.0.committer.turn.lock(), Vec::new());
+        for event in opening().into_iter().map(Some).chain([None]) {
+            let ((ran, has_run), key) = (oneshot::channel(), key.clone());
+            let job =
+                move |room: &mut LiveRoom| Ok(ran.send(event.map(|it| append(room, &key, it))));
+            let mut reply = Box::pin(room.run(Priority::Live, job));
+            assert!((&mut reply).now_or_never().is_none());
+            has_run.await.unwrap();
+            replies.push(reply);
+        }
+        assert!(replies.iter_mut().all(|it| it.now_or_never().is_none()));
+        assert_eq!(room.summary().resolved, 1);
+        if fails {
+            room.context().stop.fail("the disk is full".into());
+        }
+        drop(turn);
+        let replies = futures::future::join_all(replies).await;
+        (replies.iter().map(Result::is_ok).collect(), room.summary().resolved)
+    }
+
+    #[tokio::test]
+    async fn jobs_run_while_a_commit_is_in_flight_and_are_answered_after_it() {
+        assert_eq!(after_a_hanging_disk(false).await, (vec![true; 3], 3));
+    }
+
+    #[tokio::test]
+    async fn nothing_is_told_of_a_commit_that_has_failed() {
+        assert_eq!(after_a_hanging_disk(true).await, (vec![false; 3], 1));
+    }
+}

@@ -145,72 +145,26 @@ impl Present<'_> {
 #[cfg(test)]
 mod tests {
     //! What a serving room does after each commit, while a whole backlog is unmerged.
-    #![expect(clippy::disallowed_methods, reason = "these events need no door")]
 
-    use std::sync::Arc;
-
-    use roomstate_event::{EventId, RoomVersion, SigningKey, Template};
     use roomstate_protocol::parents::NEAR;
 
-    use super::*;
-    use crate::rooms::live::untaken::tests::NoGaps;
-    use crate::rooms::{Context, Rooms};
-    use crate::{LiveRoom, Priority, Settings, Standing};
+    use crate::rooms::test_room::{ADMIN, append, draft, membership, open, opening};
+    use crate::{LiveRoom, Priority};
 
-    const ADMIN: &str = "@admin:a.example";
     const BACKLOG: usize = 3 * NEAR;
     const COMMITS: usize = 40;
-
-    /// Adds an event on top of all others.
-    fn append(room: &mut LiveRoom, key: &SigningKey, mut template: Template) -> EventId {
-        (template.room_id, template.prev_events) = (room.room_id().into(), room.heads());
-        let state = room.state_after(&template.prev_events).unwrap();
-        template.auth_events =
-            room.auth_events_for(state, &template.build(RoomVersion::V12).unwrap());
-        let event = template.build(RoomVersion::V12).unwrap().sign(key);
-        room.insert(&event).unwrap();
-        assert!(room.verdict_at(room.end().back(1)).is_ok());
-        event.id()
-    }
-
-    fn draft(sender: &str, event_type: &str, state_key: Option<&str>, content: &str) -> Template {
-        Template {
-            sender: sender.into(),
-            event_type: event_type.into(),
-            state_key: state_key.map(Into::into),
-            content: content.into(),
-            ..Template::default()
-        }
-    }
-
-    fn membership(user: &str, membership: &str) -> Template {
-        draft(user, MEMBER, Some(user), &format!(r#"{{"membership":"{membership}"}}"#))
-    }
 
     /// Takes in a backlog and then many commits, in each of which a server comes and goes. Returns how
     /// many events were looked at to tell who is in the room.
     async fn events_visited(replicas: &[&str]) -> usize {
-        let folder = tempfile::tempdir().unwrap();
-        let (name, data) = ("a.example".into(), folder.path().into());
-        let replicas = replicas.iter().map(|it| (*it).into()).collect();
-        let settings = Settings { name, data, replicas, ..Settings::default() };
-        let (context, client) = Context::open(settings, None).unwrap();
-        let rooms = Rooms::find(context, Arc::new(NoGaps), |_| false).unwrap();
-        let create = draft(ADMIN, "m.room.create", Some(""), r#"{"room_version":"12"}"#);
-        let create = create.build(RoomVersion::V12).unwrap().sign(client.signing_key());
-        let room = rooms.add(create, Standing::Current).unwrap();
-
-        let opening = vec![
-            membership(ADMIN, "join"),
-            draft(ADMIN, "m.room.join_rules", Some(""), r#"{"join_rule":"public"}"#),
-        ];
+        let (_folder, room, key) = open(replicas);
         let backlog =
             Vec::from_iter((0..BACKLOG).map(|_| draft(ADMIN, "m.room.message", None, "{}")));
         let visits = (0..COMMITS).map(|number| {
             Vec::from(["join", "leave"].map(|it| membership(&format!("@u:b{number}.example"), it)))
         });
-        for (number, drafts) in [opening, backlog].into_iter().chain(visits).enumerate() {
-            let key = client.signing_key().clone();
+        for (number, drafts) in [opening(), backlog].into_iter().chain(visits).enumerate() {
+            let key = key.clone();
             let commit = move |room: &mut LiveRoom| {
                 let ids = Vec::from_iter(drafts.into_iter().map(|it| append(room, &key, it)));
                 room.present().note_backlog(number > 0);

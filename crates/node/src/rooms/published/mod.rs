@@ -10,6 +10,8 @@
 mod recent_events;
 mod statements;
 mod templates;
+#[cfg(test)]
+mod tests;
 
 use std::sync::Arc;
 

@@ -12,7 +12,8 @@ use crate::history::{History, StateId};
 pub struct DetachedMerge {
     history: History,
     parents: Vec<StateId>,
-    columns: Arc<RwLock<Columns>>,
+    /// A copy, since the history goes on adding to its own.
+    columns: Columns,
 }
 
 /// The result of a [`DetachedMerge`], for the history that it was taken from.
@@ -24,9 +25,9 @@ pub struct FinishedMerge {
 }
 
 impl History {
-    /// Lets another thread resolve the states after `events`. Hardly anything is copied for that.
+    /// Lets another thread resolve the states after `events`. Only the columns are copied for that.
     pub fn detach_merge(&mut self, events: &[Event]) -> DetachedMerge {
-        let columns = self.dense.0.get_or_insert_default().columns.clone();
+        let columns = read(&self.dense.0.get_or_insert_default().columns).clone();
         DetachedMerge {
             parents: self.states_after(events).to_vec(),
             history: self.share(),
@@ -52,11 +53,10 @@ impl History {
 impl DetachedMerge {
     /// Works it out, which may take seconds.
     pub fn resolve(self) -> FinishedMerge {
-        // The history must stay free to add to its own.
-        let (Self { history, parents, .. }, mut columns) = (&self, read(&self.columns).clone());
-        columns.catch_up(history);
+        let Self { history, parents, mut columns } = self;
+        columns.catch_up(&history);
         let merged = (parents.len() > 1 && !columns.is_irregular)
-            .then(|| Workspace::default().resolve(history, &columns, parents));
-        FinishedMerge { parents: self.parents, columns, merged }
+            .then(|| Workspace::default().resolve(&history, &columns, &parents));
+        FinishedMerge { parents, columns, merged }
     }
 }
