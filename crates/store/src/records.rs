@@ -10,11 +10,12 @@ use tokio::sync::watch;
 use crate::Database;
 use crate::lock::Lock;
 
+type TableAndKey = (&'static str, Vec<u8>);
+
 /// The rows that have been put soon, and are not durable yet. They are numbered from 1.
 #[derive(Default)]
 struct Pending {
-    /// By table and key.
-    rows: BTreeMap<(&'static str, Vec<u8>), (u64, Vec<u8>)>,
+    rows: BTreeMap<TableAndKey, (u64, Vec<u8>)>,
     newest: u64,
     saved: u64,
     required: u64,

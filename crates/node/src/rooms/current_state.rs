@@ -58,3 +58,35 @@ async fn check_restrictions(room: &RoomHandle) -> Result<(), JobError> {
     };
     room.run_admitted(Priority::Live, check).await
 }
+
+#[cfg(test)]
+mod tests {
+    use roomstate_event::Template;
+
+    use super::*;
+    use crate::rooms::test_room::{append, ban, open, opening};
+
+    const BANS: usize = 1700;
+
+    #[tokio::test]
+    async fn no_job_merges_thousands_of_restrictions_to_check_them() {
+        let (_folder, room, key) = open(&[]);
+        let fill = move |room: &mut LiveRoom| {
+            opening().into_iter().for_each(|it| _ = append(room, &key, it));
+            let fork = room.heads();
+            for user in (0..BANS).map(|it| format!("@u{it}:b.example")) {
+                append(room, &key, Template { prev_events: fork.clone(), ..ban(&user) });
+            }
+            Ok(())
+        };
+        room.run(Priority::Live, fill).await.unwrap();
+        let look = |room: &mut LiveRoom| {
+            let in_force = room.present().parents()?.len() + room.present().restrictions()?.len();
+            Ok((in_force, room.has_resolved(&room.heads())?))
+        };
+        assert_eq!(room.run(Priority::Live, look).await.unwrap(), (BANS, false));
+        tokio::spawn(keep_checking_restrictions(room.clone()));
+        drop(room.watch().wait_for(|it| !it.wants_current_state).await);
+        assert_eq!(room.run(Priority::Live, look).await.unwrap(), (BANS, true));
+    }
+}

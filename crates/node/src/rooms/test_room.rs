@@ -35,9 +35,12 @@ pub fn opening() -> Vec<Template> {
     ]
 }
 
-/// Adds an event on top of all others.
+/// Adds an event on top of all others, unless it names its parents.
 pub fn append(room: &mut LiveRoom, key: &SigningKey, mut template: Template) -> EventId {
-    (template.room_id, template.prev_events) = (room.room_id().into(), room.heads());
+    template.room_id = room.room_id().into();
+    if template.prev_events.is_empty() {
+        template.prev_events = room.heads();
+    }
     let state = room.state_after(&template.prev_events).unwrap();
     template.auth_events = room.auth_events_for(state, &template.build(RoomVersion::V12).unwrap());
     let event = template.build(RoomVersion::V12).unwrap().sign(key);
@@ -58,4 +61,8 @@ pub fn draft(sender: &str, event_type: &str, state_key: Option<&str>, content: &
 
 pub fn membership(user: &str, membership: &str) -> Template {
     draft(user, MEMBER, Some(user), &format!(r#"{{"membership":"{membership}"}}"#))
+}
+
+pub fn ban(user: &str) -> Template {
+    draft(ADMIN, "m.room.member", Some(user), r#"{"membership":"ban"}"#)
 }

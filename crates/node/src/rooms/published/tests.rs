@@ -7,15 +7,11 @@ use roomstate_event::{Pdu, SigningKey, Template};
 use tokio::sync::oneshot;
 
 use super::*;
-use crate::rooms::test_room::{ADMIN, append, draft, membership, open, opening};
+use crate::rooms::test_room::{ADMIN, append, ban, draft, membership, open, opening};
 use crate::rooms::{Draft, Joiner, Priority, RoomHandle, observe};
 
 const JOINER: Joiner = Joiner::Verifying { is_wide: false };
 const USER: &str = "@user:new.example";
-
-fn ban(user: &str) -> Template {
-    draft(ADMIN, "m.room.member", Some(user), r#"{"membership":"ban"}"#)
-}
 
 fn message() -> Template {
     draft(ADMIN, "m.room.message", None, "{}")
