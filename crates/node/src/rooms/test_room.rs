@@ -60,7 +60,7 @@ pub fn draft(sender: &str, event_type: &str, state_key: Option<&str>, content: &
 }
 
 pub fn membership(user: &str, membership: &str) -> Template {
-    draft(user, MEMBER, Some(user), &format!(r#"{{"membership":"{membership}"}}"#))
+    draft(user, "m.room.member", Some(user), &format!(r#"{{"membership":"{membership}"}}"#))
 }
 
 pub fn ban(user: &str) -> Template {
