@@ -67,7 +67,7 @@ pub fn run(
             let newcomers =
                 Newcomers::gather(&scene, oracle.room_ref(), visitors, questions.clone());
             let mut newcomers = newcomers.await?;
-            grow(&mut newcomers, visitors.name(), server, &mut random, report).await?;
+            grow(&mut newcomers, visitors.name(), (server, cores), &mut random, report).await?;
             anyhow::Ok(newcomers.claims)
         })?;
         newcomer::catch_up(&mut oracle, &server.url, events)?;
@@ -105,7 +105,7 @@ impl Stock {
 async fn grow(
     newcomers: &mut Newcomers,
     kind: &str,
-    server: &Server,
+    (server, cores): (&Server, usize),
     random: &mut impl Rng,
     report: &mut Report,
 ) -> Result<()> {
