@@ -151,6 +151,7 @@ These are in the order in which they happened.
 - [mutants.md](mutants.md): what each crate's own tests missed, among them seals that could all be zero.
 - [layout.md](layout.md): cutting the server into crates, and the size that was not reached.
 - [build-cost.md](build-cost.md): a program under 50 MB, and why the first build is no quicker without link-time optimisation.
+- [Tests on a slow machine](tests-on-a-slow-machine.md): seven tests assumed which of two things is faster.
 
 ## Bugs
 
@@ -158,6 +159,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 [the page of limits](../docs/limits.md).
 
 - [`audit` reported no reset when a banned user undid the ban by a backdated join](bugs/a-backdated-join-hid-an-undone-ban.md).
+- [A stuck room kept out the one server that had its missing events](bugs/a-stuck-room-kept-out-the-server-with-its-cure.md).
 - [A demoted moderator's backdated kick shut an honest server out](bugs/a-backdated-kick-shut-an-honest-server-out.md).
 - [A backup lacked rooms, failed for an unreadable one, or brought back a deleted one](bugs/a-backup-had-the-wrong-rooms.md).
 - [A backup listed a room without its file or its deletion](bugs/a-backup-listed-a-room-without-its-file.md).
