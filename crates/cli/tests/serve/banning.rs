@@ -1,5 +1,6 @@
 //! No fork and no flood undoes a ban, unless Matrix's own resolution does.
 
+use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
@@ -219,13 +220,23 @@ fn an_honest_backlog_with_bans_is_merged_and_no_ban_of_either_side_lapses() {
     let holds = |resident: usize, event: EventId| {
         scene.residents[resident].get(&scene.path(&format!("state/{event}"))).status == 200
     };
-    let mut backlog_since = None;
+    // The backlog may take any time. Each resident's templates count from when it has the other's ban.
+    let (mut held_since, mut overdue) = ([None; 2], Vec::new());
+    let mut note_overdue_templates = || {
+        for (resident, ban) in [(0, their_ban), (1, our_ban)] {
+            if holds(resident, ban)
+                && held_since[resident].get_or_insert_with(Instant::now).elapsed() >= PROMISE
+            {
+                overdue.push((scene.template_parents(resident), ban));
+            }
+        }
+    };
     eventually(|| {
+        note_overdue_templates();
         assert!(!scene.shows(0, &banned_here, our_secret) && !scene.offers_join(0, &banned_here));
         assert!(!scene.shows(1, &banned_there, tip) && !scene.offers_join(1, &banned_there));
         assert!(!holds(1, our_ban) || !scene.offers_join(1, &banned_here));
         if holds(0, their_ban) {
-            backlog_since.get_or_insert_with(Instant::now);
             assert!(
                 !scene.shows(0, &banned_there, our_secret) && !scene.offers_join(0, &banned_there)
             );
@@ -234,8 +245,12 @@ fn an_honest_backlog_with_bans_is_merged_and_no_ban_of_either_side_lapses() {
     });
     scene.converge();
     let whole = scene.sketch(0);
-    eventually(|| whole.descends(&scene.template_parents(1), our_ban));
-    assert!(backlog_since.is_none_or(|since| since.elapsed() < PROMISE));
+    eventually(|| {
+        note_overdue_templates();
+        whole.descends(&scene.template_parents(1), our_ban)
+    });
+    let overdue = BTreeSet::from_iter(overdue);
+    assert!(overdue.iter().all(|(parents, ban)| whole.descends(parents, *ban)));
     for restarts in [false, true] {
         if restarts {
             scene.restart_all();
