@@ -31,6 +31,13 @@ fn without_deferred_merges_even_a_small_storm_has_too_many() {
 }
 
 #[test]
+fn honest_events_and_bans_are_built_on_in_time_although_each_resident_gets_another_far_branch() {
+    let report = run("--residents 24 --newcomers 0", "--conflicts 4096 --attack branch-for-each");
+    assert!(report.failures().is_empty(), "{:?}\n{report}", report.failures());
+    assert!(report.hostile_events > 0 && report.built_on_ms.at(50) > 0, "{report}");
+}
+
+#[test]
 fn a_seed_gives_one_run() {
     let [first, again, other] =
         ["--seed 1", "--seed 1", "--seed 2"].map(|seed| run("--residents 12 --newcomers 50", seed));

@@ -294,26 +294,29 @@ impl LargeRoom {
     }
 
     /// The present, and some of five old events that are far from each other.
-    fn far_parents(&self, number: usize) -> Vec<EventId> {
+    fn far_parents(&self, number: usize, present: EventId) -> Vec<EventId> {
         let far = (0..5).filter(|bit| (1 + number % 31) >> bit & 1 == 1);
-        far.map(|bit| self.0.room.events[100 + 6000 * bit].id()).chain([self.say()]).collect()
+        far.map(|bit| self.0.room.events[100 + 6000 * bit].id()).chain([present]).collect()
     }
 
-    /// Delivers a merge with a child, and says whether the resident builds on them.
-    fn builds_on(&self, merge: Pdu, (member, join): &(Attacker, Pdu)) -> bool {
-        let (node, child) = (&self.0.honest[0], member.message(&[merge.id()], join, 0));
-        member.send_all(node, &[merge, child.clone()]);
-        eventually(|| holds(node, &child));
+    /// Delivers merges with a child each, and says whether the resident builds on any of them.
+    fn builds_on(&self, merges: &[Pdu], (member, join): &(Attacker, Pdu)) -> bool {
+        let children = Vec::from_iter(merges.iter().map(|it| member.message(&[it.id()], join, 0)));
+        let node = &self.0.honest[0];
+        member.send_all(node, &[merges, &children].concat());
+        eventually(|| children.iter().all(|child| holds(node, child)));
         let said = node.get(&self.0.path(&format!("events/{}", self.say())));
-        String::from_utf8(said.bytes).unwrap().contains(&child.id().to_string())
+        let said = String::from_utf8(said.bytes).unwrap();
+        children.iter().any(|child| said.contains(&child.id().to_string()))
     }
 
     /// Has `deliverer` bring large merges until the resident no longer builds on them.
     fn supply(&self, deliverer: &(Attacker, Pdu), merge: impl Fn(&[EventId]) -> Pdu) {
         let mut numbers = 0..;
         eventually(|| {
-            let mut batch = numbers.by_ref().take(8).map(|it| merge(&self.far_parents(it)));
-            batch.all(|merge| !self.builds_on(merge, deliverer))
+            let present = self.say();
+            let batch = numbers.by_ref().take(8).map(|it| merge(&self.far_parents(it, present)));
+            !self.builds_on(&Vec::from_iter(batch), deliverer)
         });
     }
 }
@@ -324,7 +327,7 @@ fn nobody_builds_on_a_second_maker_s_supply_of_merges_that_were_cheap_as_the_fir
     let [first, second] = [(); 2].map(|()| room.member());
     room.supply(&first, |parents| first.0.message(parents, &first.1, 0));
     room.supply(&second, |parents| {
-        room.builds_on(first.0.message(parents, &first.1, 0), &first);
+        room.builds_on(&[first.0.message(parents, &first.1, 0)], &first);
         second.0.message(parents, &second.1, 0)
     });
 }
@@ -349,7 +352,23 @@ fn a_relay_s_own_merge_is_built_on_after_it_has_brought_too_many_of_an_unknown_s
     });
     relay.0.send_all(node, std::slice::from_ref(&join));
     room.supply(&relay, |parents| sign(relay.0.draft(parents, &[join.id()], 0)));
-    assert!(room.builds_on(relay.0.message(&room.far_parents(0), &relay.1, 0), &relay));
+    let own = relay.0.message(&room.far_parents(0, room.say()), &relay.1, 0);
+    assert!(room.builds_on(&[own], &relay));
+}
+
+#[test]
+fn a_pull_takes_an_event_that_its_leader_lists_after_a_thousand_large_merges_before_those() {
+    let room = LargeRoom::new();
+    let (node, (leader, _), (eve, join)) = (&room.0.honest[0], room.member(), room.member());
+    let present = room.say();
+    let merge = |number: usize| {
+        let old = [100 + 13 * number, 15_000 + 7 * number].map(|it| room.0.room.events[it].id());
+        eve.message(&[old[0], old[1], present], &join, 0)
+    };
+    let message = eve.message(&[present], &join, 0);
+    let log = Vec::from_iter((0..1000).map(|it| merge(it * 387 % 1000)).chain([message]));
+    leader.be_pulled_from(node, &log);
+    assert!(!holds(node, &log[999]));
 }
 
 #[test]

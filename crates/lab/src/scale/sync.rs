@@ -234,9 +234,11 @@ impl Syncing {
                 _ => pack(),
             };
             let before = inserted;
+            let chunks_left = (wanted.len().div_ceil(chunk::MAX_EVENTS) - number) as u32;
+            let patience = world.timers.sync.far_events_patience.saturating_mul(chunks_left);
             let mut rest = chunk;
             while !rest.is_empty() {
-                let goes_past = waited >= world.timers.sync.far_events_patience;
+                let goes_past = waited >= patience;
                 let batch = &rest[..rest.len().min(if goes_past { 1 } else { slice })];
                 if pull.has_transfer() {
                     self.note_backlog(true);

@@ -286,13 +286,15 @@ impl<'a> Driver<'a> {
     }
 
     async fn run(&mut self) -> Outcome {
-        let outcome = match self.take_all().await {
+        let ending = self.take_all().await;
+        let has_read_all = matches!(ending, Ok(Ending::UpToDate | Ending::FarEventsLeft));
+        let outcome = match ending {
             Ok(Ending::UpToDate) => {
                 let claims =
                     self.theirs.caught_up || self.request.is_replica && self.theirs.is_whole;
                 Outcome::UpToDate { is_whole: claims && self.is_believed().await }
             }
-            Ok(Ending::Later) => Outcome::Ahead,
+            Ok(Ending::Later | Ending::FarEventsLeft) => Outcome::Ahead,
             Err(StepError::Room(error)) => {
                 tracing::debug!(from = %self.leader.name, %error, "the room has put a pull off");
                 Outcome::Ahead
@@ -302,8 +304,7 @@ impl<'a> Driver<'a> {
         };
         // All that the leader had may be only the half of a backlog that it has got so far.
         // A server on the other side is amid a backlog too, but its events lead up to the present.
-        let has_all = matches!(outcome, Outcome::UpToDate { .. })
-            && (!self.theirs.amid_backlog || self.has_reached_present());
+        let has_all = has_read_all && (!self.theirs.amid_backlog || self.has_reached_present());
         if self.pull.has_transfer() && has_all {
             let end = |room: &mut LiveRoom| {
                 room.present().note_backlog(false);
@@ -496,7 +497,7 @@ impl<'a> Driver<'a> {
         let mut by_id = if is_overtaken { 0 } else { MAX_ANCESTORS_BY_ID };
         let (mut inserted, mut result) = (0, Fetched::All);
         while let Some(Ok(chunk)) = chunks.next().await {
-            let (new, fetched) = self.insert(chunk?, &mut by_id).await?;
+            let (new, fetched) = self.insert(chunk?, chunks_left, &mut by_id).await?;
             (inserted, chunks_left) = (inserted + new, chunks_left - 1);
             if fetched == Fetched::AncestorsMissing {
                 return Ok(Answer::Fetched { inserted, result: fetched });
@@ -516,6 +517,7 @@ impl<'a> Driver<'a> {
     async fn insert(
         &mut self,
         chunk: Chunk,
+        chunks_left: usize,
         by_id: &mut usize,
     ) -> Result<(usize, Fetched), StepError> {
         let mut insertion =
@@ -532,6 +534,8 @@ impl<'a> Driver<'a> {
         while !insertion.events.is_empty() {
             let priority = priority(insertion.events.len());
             let before = insertion.inserted;
+            insertion.passes_far_events |= room.summary().standing.is_serving()
+                && insertion.waited >= TIMERS.sync.far_events_patience * chunks_left as u32;
             let absent;
             let job = move |room: &mut LiveRoom| {
                 if is_backlog {
@@ -547,9 +551,10 @@ impl<'a> Driver<'a> {
                 self.keeps_transfer(insertion.inserted - before);
             }
             if insertion.awaits_turn {
-                let mut summary = room.watch();
+                let (mut summary, began) = (room.watch(), now().time);
                 let turn = summary.wait_for(|it| it.turns_taken != turns_taken);
                 let _ = tokio::time::timeout(TIMERS.retry_hint, turn).await;
+                insertion.waited += now().since(began);
             }
             match (absent, by_id.checked_sub(1)) {
                 (None, _) => {}
@@ -564,6 +569,9 @@ impl<'a> Driver<'a> {
             }
         }
         let (inserted, unusable) = (insertion.inserted, insertion.unusable.len());
+        if result == Fetched::All && !insertion.passed_over.is_empty() {
+            result = Fetched::AllButFar;
+        }
         self.insertion = Some(insertion);
         let metrics = &self.leader.syncing.context().metrics;
         metrics.events.get_or_create(&[("outcome", "pulled")]).inc_by(inserted as u64);
@@ -671,6 +679,12 @@ struct Insertion {
     last_timestamp: Option<i64>,
     /// Whether the last slice ended at an event that needs a turn in the room's queue.
     awaits_turn: bool,
+    /// How long it has waited for such turns, and whether that is enough. The leader's log may have hours
+    /// of an attacker's merges before the next honest event.
+    waited: Duration,
+    passes_far_events: bool,
+    /// The events that it has left to the next pull since, with their descendants.
+    passed_over: HashSet<EventId>,
 }
 
 impl Insertion {
@@ -683,6 +697,9 @@ impl Insertion {
             inserted: 0,
             last_timestamp: None,
             awaits_turn: false,
+            waited: Duration::ZERO,
+            passes_far_events: false,
+            passed_over: HashSet::new(),
         }
     }
 
@@ -705,14 +722,20 @@ impl Insertion {
             let (id, timestamp, before) = (event.id(), event.origin_server_ts(), room.len());
             match self.delivery.first_unknown(room, &event) {
                 Some(absent) if self.unusable.contains(&absent) => drop(self.unusable.insert(id)),
+                Some(absent) if self.passed_over.contains(&absent) => {
+                    self.passed_over.insert(id);
+                }
                 Some(absent) => {
                     self.events.push_front(event);
                     return Ok(Some(absent));
                 }
-                None if self.delivery.must_wait_for(room, &event)? => {
-                    self.events.push_front(event);
-                    self.awaits_turn = true;
-                    break;
+                None if self.delivery.must_wait_for(room, &event, !self.passes_far_events)? => {
+                    if !self.passes_far_events {
+                        self.events.push_front(event);
+                        self.awaits_turn = true;
+                        break;
+                    }
+                    self.passed_over.insert(id);
                 }
                 None => match self.delivery.admit(room, event)? {
                     Ok(Inserted::Waiting) => self.inserted += 1,

@@ -31,8 +31,8 @@ timers! {
     /// In the background a leader's turn lasts this long, because nobody waits and fewer changes of
     /// leader save work.
     background_transfer_turn: Duration = secs(60),
-    /// A pull waits this long in all for the turns of far events. Then it takes what does not descend from
-    /// one, and leaves the rest to the next pull.
+    /// A pull waits this long for the turns of far events, for each chunk that it has left. Then it takes
+    /// what does not descend from one, and the next pull fetches the rest again.
     far_events_patience: Duration = secs(1),
     /// A pull holds its room for this long at a time, so that joins get their turn.
     transfer_slice: Duration = millis(20),

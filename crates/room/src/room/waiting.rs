@@ -129,9 +129,10 @@ impl Waiting {
     /// Notes where the log has an event. Returns its slot.
     pub fn move_to(&mut self, id: &EventId, place: u64) -> u32 {
         let slot = self.slot(id);
-        self.slots[slot as usize].place = place;
+        if std::mem::replace(&mut self.slots[slot as usize].place, place) != place {
+            self.named = HashMap::new();
+        }
         self.absent.remove(&slot);
-        self.named = HashMap::new();
         slot
     }
 

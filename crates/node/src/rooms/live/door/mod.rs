@@ -205,8 +205,13 @@ impl Delivery {
 
     /// Whether `event` needs a turn in the queue before it is admitted, which is then asked for.
     ///
-    /// A pull waits for that, since all that follows would have to wait in the room otherwise.
-    pub(crate) fn must_wait_for(&self, room: &mut LiveRoom, event: &Pdu) -> Result<bool, JobError> {
+    /// A pull usually waits for that, since all that follows would have to wait in the room otherwise.
+    pub(crate) fn must_wait_for(
+        &self,
+        room: &mut LiveRoom,
+        event: &Pdu,
+        will_wait: bool,
+    ) -> Result<bool, JobError> {
         let began = now().time;
         let role = self.role(room)?;
         // An event that fails against its `auth_events` never costs a merge.
@@ -216,10 +221,13 @@ impl Delivery {
         if let Some(sender) = self.sender().filter(|_| role.is_metered()) {
             let cost = Cost { time: now().since(began), bytes: 0 };
             room.context.budget.lock().charge_event(now().time, &self.source, event.origin(), cost);
-            must_wait.then(|| room.context.check_budget(sender)).transpose()?;
+            if must_wait {
+                room.context.check_budget(sender)?;
+                queue::note_delivery(room, sender);
+            }
         }
         if must_wait {
-            queue::ask_ahead(room, event, &self.source);
+            queue::ask_ahead(room, event, &self.source, will_wait);
         }
         Ok(must_wait)
     }

@@ -140,10 +140,13 @@ pub(super) fn needs_turn(room: &mut LiveRoom, parents: &[EventId]) -> Result<boo
         || room.hashing_work(parents)? > SLOW_LEAVES)
 }
 
-/// Asks for the turn of an event that `source` will deliver again once that has come.
-pub(super) fn ask_ahead(room: &mut LiveRoom, event: &Pdu, source: &Source) {
+/// Asks for the turn of an event that `source` will deliver again once that has come. A source that does not
+/// wait for it could ask for thousands, so it gets one only if the event's origin has none waiting.
+pub(super) fn ask_ahead(room: &mut LiveRoom, event: &Pdu, source: &Source, will_wait: bool) {
     let line = Line::Origin(Account::scarcest(&origin_of(room, event, source.sender())));
-    ask(room, line, event.prev_events(), source.clone(), event.origin().into());
+    if will_wait || room.door.queue.jobs.line(&line).next().is_none() {
+        ask(room, line, event.prev_events(), source.clone(), event.origin().into());
+    }
 }
 
 fn ask(room: &mut LiveRoom, line: Line, parents: &[EventId], source: Source, origin: String) {
@@ -359,7 +362,7 @@ fn is_unwanted(
             && (is_from_stranger || matches!(room.check_against_auth_events(event), Some(Err(_)))))
 }
 
-/// Says that a server has just left an event waiting.
+/// Says that a server has just left an event waiting, or brought one that needs a turn.
 pub(super) fn note_delivery(room: &mut LiveRoom, sender: &Sender) {
     let (account, deliverers) = (room.context.account_of(sender), &mut room.door.queue.deliverers);
     if deliverers.insert(account, now().time).is_none() {
