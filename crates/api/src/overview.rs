@@ -137,8 +137,19 @@ pub struct RoomDetail {
     /// How many of the waiting events lack nothing, and are put off because their parents are so
     /// old.
     pub postponed: usize,
-    /// How many assumptions the operator has made.
+    /// How many assumptions have been made.
     pub assumptions: usize,
+    /// The servers on whose word the current state rests. Null stands for the operator's own.
+    #[serde(default)]
+    #[schema(value_type = Vec<Option<String>>)]
+    pub sources: Vec<Option<ServerName>>,
+    /// How many saved events the room has gone on without, across a gap.
+    #[serde(default)]
+    pub skipped: usize,
+    /// The setting `assume.from`. Unless it names a server, a gap that nobody can fill stops the room.
+    #[serde(default)]
+    #[schema(value_type = Vec<String>)]
+    pub assume_from: Vec<ServerName>,
     /// How many events are resolved from a redacted copy, which will do for them.
     pub redacted: usize,
     /// The bans, kicks, ACLs, join rules and power levels that are in force, but not merged yet.

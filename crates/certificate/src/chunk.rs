@@ -154,7 +154,18 @@ pub fn check(
     range: Range,
 ) -> Result<Vec<Pdu>, Invalid> {
     let mut events = Vec::new();
-    read(chunk, room, state_hash, range, |event| events.push(event)).map(|()| events)
+    read(chunk, room, (state_hash, range), true, |event| events.push(event)).map(|()| events)
+}
+
+/// Like [`check`], for a server's own chunk of an assumed state, in which any copy may be redacted.
+pub fn check_any_copies(
+    chunk: &[u8],
+    room: &RoomRef,
+    state_hash: Hash,
+    range: Range,
+) -> Result<Vec<Pdu>, Invalid> {
+    let mut events = Vec::new();
+    read(chunk, room, (state_hash, range), false, |event| events.push(event)).map(|()| events)
 }
 
 /// Checks a chunk as [`check`] does, but keeps only the IDs of its events.
@@ -165,7 +176,7 @@ pub fn ids(
     range: Range,
 ) -> Result<Vec<EventId>, Invalid> {
     let mut ids = Vec::new();
-    read(chunk, room, state_hash, range, |event| ids.push(event.id())).map(|()| ids)
+    read(chunk, room, (state_hash, range), true, |event| ids.push(event.id())).map(|()| ids)
 }
 
 /// The event of one entry of the state with this hash, or `None` if the state has no such entry.
@@ -183,8 +194,8 @@ pub fn check_entry(
 fn read(
     chunk: &[u8],
     room: &RoomRef,
-    state_hash: Hash,
-    range: Range,
+    (state_hash, range): (Hash, Range),
+    checks_copies: bool,
     mut take: impl FnMut(Pdu),
 ) -> Result<(), Invalid> {
     require(chunk.len() <= MAX_BYTES, "the chunk is too large")?;

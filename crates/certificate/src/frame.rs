@@ -116,7 +116,7 @@ pub fn pack(context: Context, events: &[Pdu], source: &mut dyn Source) -> Result
     let unsigned = events.iter().map(|pdu| pdu.clone().retain_signatures(|_, _| false));
     let sealed = with_records(unsigned, source)?;
     let mut recorder = Recorder { source, transcript: Transcript::default() };
-    let frame = judge(context, sealed, &mut recorder)?;
+    let frame = judge(context, sealed, &mut recorder, true)?;
     let mut out = Encoder::after(Kind::Frame.prefix());
     out.list(&frame.events, |out, event| {
         out.event(&event.pdu);
@@ -132,7 +132,7 @@ pub fn judge_locally(
     events: &[Pdu],
     source: &mut dyn Source,
 ) -> Result<Frame, Invalid> {
-    judge(context, with_records(events.iter().cloned(), source)?, source)
+    judge(context, with_records(events.iter().cloned(), source)?, source, false)
 }
 
 /// Checks a frame, each of whose events must be in `trusted` or an ancestor of one that is.
@@ -158,7 +158,7 @@ pub fn verify(bytes: &[u8], context: Context, trusted: &[Link]) -> Result<Frame,
         require(seen.insert(record.id) && is_in_order, "the events are not in order")?;
         vouched.extend(record.prev.iter().copied());
     }
-    let frame = judge(context, events, &mut transcript)?;
+    let frame = judge(context, events, &mut transcript, true)?;
     transcript.check_all_read().map(|()| frame)
 }
 
@@ -178,8 +178,9 @@ fn judge(
     context: Context,
     mut events: Vec<SealedEvent>,
     source: &mut dyn Source,
+    checks_copies: bool,
 ) -> Result<Frame, Invalid> {
-    let mut state = CurrentState::new(context, &events, source);
+    let mut state = CurrentState { checks_copies, ..CurrentState::new(context, &events, source) };
     let power_levels = state.entry(Key::POWER_LEVELS)?;
     let shown: Result<Vec<_>, _> = events.iter().map(|event| state.shows(event)).collect();
     let of_former_members = std::mem::take(&mut state.of_former_members);
@@ -191,6 +192,8 @@ fn judge(
 /// The part of the current state that a frame proves.
 struct CurrentState<'a> {
     context: Context<'a>,
+    /// A server reads its own room's copies as they are, which may be redacted under an assumption.
+    checks_copies: bool,
     names: Names,
     tries: Tries<'a>,
     in_frame: HashMap<EventId, &'a Pdu>,
@@ -205,6 +208,7 @@ impl<'a> CurrentState<'a> {
         let known = events.iter().map(|event| &event.pdu).chain([context.create]);
         Self {
             context,
+            checks_copies: true,
             names: Names::default(),
             tries: Tries::new(source),
             in_frame: known.map(|pdu| (pdu.id(), pdu)).collect(),
@@ -338,7 +342,9 @@ impl<'a> CurrentState<'a> {
         }
         let pdu = self.in_frame.get(&id).copied().cloned().or_else(|| self.tries.source.event(&id));
         let pdu = pdu.ok_or_else(|| Invalid::Incomplete(format!("the event {id}")))?;
-        RoomRef::of(self.context.create).check_copy(&pdu)?;
+        if self.checks_copies {
+            RoomRef::of(self.context.create).check_copy(&pdu)?;
+        }
         let auth_fields = AuthFields::of(&pdu, self.context.create.id(), &mut self.names);
         Ok(self.all_auth_fields.entry(id).or_insert(auth_fields).clone())
     }

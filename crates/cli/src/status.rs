@@ -223,6 +223,23 @@ impl Report {
             let events = Count(detail.postponed, "event");
             write!(f, "\n    {events} on very old parents put off, since each is a huge merge")?;
         }
+        let lacks_some = detail.stuck
+            || !detail.missing.is_empty()
+            || !detail.missing_whole.is_empty()
+            || !detail.missing_keys.is_empty();
+        if lacks_some && detail.assume_from.is_empty() {
+            write!(
+                f,
+                "\n    if what it lacks never comes: name a server to follow in `assume.from`"
+            )?;
+        }
+        for source in &detail.sources {
+            let name = Printable(source.as_ref().map_or("the operator", |it| it.as_str()));
+            write!(f, "\n    its state is assumed, on the word of {name}")?;
+        }
+        if detail.skipped > 0 {
+            write!(f, "\n    {} skipped across a gap", Count(detail.skipped, "event"))?;
+        }
         if detail.assumptions > 0 {
             write!(
                 f,

@@ -27,17 +27,21 @@ impl SealPage {
         let (first, positions) = (Position::new(first), positions.map(Position::new));
         let mut is_listed = vec![true; positions.len()];
         if only_tips {
-            let parents = positions.clone().flat_map(|position| room.parents_at(position));
+            let parents = positions
+                .clone()
+                .filter(|&it| !room.is_assumed_at(it))
+                .flat_map(|position| room.parents_at(position));
             parents.filter_map(|it| it.since(first)).for_each(|it| is_listed[it] = false);
         }
-        let listed = positions.filter(|&position| is_listed[position - first]);
+        let listed = positions
+            .filter(|&position| is_listed[position - first] && !room.is_assumed_at(position));
         Self { seals: listed.map(|it| (room.id_at(it), room.seal_at(it).to_string())).collect() }
     }
 }
 
 /// The seal of each of these events that is resolved.
 pub fn seals_of(room: &Room<impl Log>, ids: &[EventId]) -> Vec<Option<String>> {
-    ids.iter().map(|id| Some(room.seal_at(room.position(id)?).to_string())).collect()
+    ids.iter().map(|id| Some(room.link(id)?.seal.to_string())).collect()
 }
 
 /// The type and state key of each of these events that is a resolved state event.

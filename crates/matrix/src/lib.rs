@@ -5,6 +5,7 @@
 //! its state, and fills in the traits by which the node asks for a plain join or an invite.
 
 mod answers;
+mod assuming;
 mod backfill;
 mod devices;
 mod event_finder;
@@ -133,6 +134,8 @@ impl Matrix {
         self.rooms.for_each_room(move |room| followers::keep_watching(matrix.clone(), room));
         let matrix = self.clone();
         self.rooms.for_each_room(move |room| newcomers::keep_meeting(matrix.clone(), room));
+        let matrix = self.clone();
+        self.rooms.for_each_room(move |room| assuming::keep_following(matrix.clone(), room));
         self.spawn(greetings::start(self.clone(), self.rooms.all()));
         let matrix = self.clone();
         self.rooms.for_each_room(move |room| {

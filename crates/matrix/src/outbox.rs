@@ -310,7 +310,11 @@ fn batch(
         let is_due = origin == context.settings.name
             || roster.taken.contains_key(&position) && origin != *name
             || share == Share::Everything && !roster.followers.contains_key(origin.as_str());
-        if !is_due || !is_allowed || room.verdict_at(position).is_err() {
+        if !is_due
+            || !is_allowed
+            || room.verdict_at(position).is_err()
+            || room.is_outlier_at(position)
+        {
             continue;
         }
         let id = room.id_at(position);

@@ -10,11 +10,10 @@ use axum::http::StatusCode;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use roomstate_certificate::At;
 use roomstate_event::{EventId, Pdu, RoomId, ServerName};
 use roomstate_federation::{ClientError, HostPort, MatrixError};
 use roomstate_node::join::resident::Change;
-use roomstate_node::join::{Join, PlainJoins, ProvenParents, SavedJoin, Stage};
+use roomstate_node::join::{ComputedJoin, Join, PlainJoins, ProvenParents, SavedJoin, Stage};
 use roomstate_node::rooms::can_start_room;
 use roomstate_node::{LiveRoom, Priority, RoomHandle, Source, Standing};
 use roomstate_protocol::join::MAX_RESIDENTS;
@@ -211,16 +210,16 @@ async fn conclude(
 ) -> Result<(), MatrixError> {
     let id = event.id();
     matrix.sync.declare_whole(room).await?;
-    let look = move |room: &mut LiveRoom| Ok(room.finding(&At::Event(id))?);
-    let finding = room.run_admitted(Priority::Live, look).await?;
+    let look = move |room: &mut LiveRoom| ComputedJoin::of(room, id);
+    let computed = room.run_admitted(Priority::Live, look).await?;
     super::followers::become_gateway(matrix, room, contact, id).await?;
     super::followers::add_all_servers(matrix, room).await?;
     let events = room.summary().resolved as u64;
     tracing::info!(room = room.room_id().as_str(), events, "computed the state at the join");
     let record = |SavedJoin { status, .. }: &mut SavedJoin| {
-        status.note_recomputed(&finding);
+        status.note_computed(&computed);
         status.events_fetched = events;
-        if finding.accepted {
+        if computed.finding.accepted {
             status.stage = Stage::Resident;
         } else {
             status.error = Some(format!("{contact} took the join, but the rules reject it"));

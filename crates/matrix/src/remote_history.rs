@@ -37,6 +37,11 @@ struct State {
 }
 
 #[derive(Deserialize)]
+struct Typed {
+    r#type: String,
+}
+
+#[derive(Deserialize)]
 struct AuthChain {
     auth_chain: Vec<Raw>,
 }
@@ -130,11 +135,32 @@ impl RemoteHistory<'_> {
 
     /// What the holder takes for the state before an event, and its auth chain.
     pub async fn state(&self, at: EventId) -> Result<Vec<Pdu>, ClientError> {
+        Ok(self.state_and_unreadable(at).await?.0)
+    }
+
+    /// The same, and the type of each entry that cannot be parsed, if that much can be read.
+    pub(crate) async fn state_and_unreadable(
+        &self,
+        at: EventId,
+    ) -> Result<(Vec<Pdu>, Vec<Option<String>>), ClientError> {
         let request = get_room_state::v1::Request::new(id(at)?, self.room_id()?);
         let request = as_listing(wire::prepare(&self.matrix.client, self.holder, request)?);
-        let State { mut pdus, mut auth_chain } = request.send().await?.json().await?;
-        pdus.append(&mut auth_chain);
-        self.parse_many(pdus).await
+        let (State { pdus, auth_chain }, room) =
+            (request.send().await?.json().await?, self.room.clone());
+        let parse = move || {
+            let (mut events, mut unreadable) = (Vec::new(), Vec::new());
+            for entry in pdus {
+                match of_room(&room, std::slice::from_ref(&entry)).pop() {
+                    Some(event) => events.push(event),
+                    None => {
+                        unreadable.push(json::from_str(entry.get()).ok().map(|it: Typed| it.r#type))
+                    }
+                }
+            }
+            events.extend(of_room(&room, &auth_chain));
+            Ok((events, unreadable))
+        };
+        errors::blocking(parse).await.map_err(ClientError::Refused)
     }
 
     /// The IDs of the state before an event, and those of its auth chain.

@@ -103,7 +103,7 @@ pub(super) async fn whole(
 }
 
 fn state_before(room: &mut LiveRoom, event: &EventId) -> Result<StateId, JobError> {
-    room.position(event).ok_or_else(unknown)?;
+    room.has_state(event).then_some(()).ok_or_else(unknown)?;
     Ok(room.state_before(event)?)
 }
 

@@ -205,6 +205,7 @@ impl From<RoomError> for JobError {
     fn from(error: RoomError) -> Self {
         match error {
             RoomError::Log(error) => error.into(),
+            RoomError::Assumed(_) => assumed(error).into(),
             other => Self::invalid(other),
         }
     }
@@ -215,6 +216,12 @@ pub(crate) async fn blocking_job<T: Send + 'static>(
     work: impl FnOnce() -> Result<T, JobError> + Send + 'static,
 ) -> Result<T, JobError> {
     crate::blocking::spawn(work).await.map_err(JobError::internal)?
+}
+
+/// 409: the answer rests on an assumption.
+pub fn assumed(message: impl Display) -> MatrixError {
+    MatrixError::new(StatusCode::CONFLICT, "M_NOT_YET_RESOLVABLE", message)
+        .with("status", "assumed")
 }
 
 /// 429 with a retry hint: a queue is full.

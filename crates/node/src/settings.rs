@@ -81,6 +81,8 @@ pub struct Settings {
     pub federation: FederationSettings,
     /// Whose word this server takes when it joins a room.
     pub witnesses: WitnessSettings,
+    /// Whose word this server takes across a gap in a room's history.
+    pub assume: AssumeSettings,
     /// The listener for Matrix clients.
     pub client: ClientApiSettings,
     /// Bounds on queues, memory and disk.
@@ -140,6 +142,25 @@ pub struct WitnessSettings {
     pub servers: Vec<ServerName>,
     /// How many of them must agree. 0 means more than half.
     pub threshold: usize,
+}
+
+/// The `[assume]` table.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct AssumeSettings {
+    /// The servers whose state is taken where a room's history has a gap. The first that answers is used.
+    // With one, a room's timeline and sends go on after a purge, a redacted invite or a lost key. There
+    // is none by default, since a room is then as wrong as that server, and has no certificates from
+    // there on. Name your own Synapse if you share rooms with it. See journal/across-gaps.md.
+    pub from: Vec<ServerName>,
+    /// For how many seconds no missing ancestor must have come, before a room's first assumption.
+    pub patience_s: u64,
+}
+
+impl Default for AssumeSettings {
+    fn default() -> Self {
+        Self { from: Vec::new(), patience_s: 30 }
+    }
 }
 
 /// The `[client]` table.
@@ -294,6 +315,7 @@ impl Settings {
             .chain(&self.replicas)
             .chain(&self.federation.notaries)
             .chain(&self.witnesses.servers)
+            .chain(&self.assume.from)
         {
             ensure!(HostPort::parse(name).is_some(), "{name:?} is not a server name (HOST:PORT)");
         }
@@ -454,6 +476,7 @@ impl Default for Settings {
             threads: 0,
             federation: FederationSettings::default(),
             witnesses: WitnessSettings::default(),
+            assume: AssumeSettings::default(),
             client: ClientApiSettings::default(),
             limits: Limits::default(),
             log: LogSettings::default(),

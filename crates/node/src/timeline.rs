@@ -12,6 +12,7 @@ use roomstate_certificate::{Hash, Link};
 use roomstate_event::{EventId, Pdu, base64};
 use roomstate_protocol::sync::wire;
 use roomstate_room::Position;
+use roomstate_room::assumed::Source;
 
 use crate::member::{Cursor, Ending, Member};
 use crate::{JobError, LiveRoom, Priority, RoomHandle};
@@ -141,6 +142,19 @@ impl Timeline {
         }
     }
 
+    /// Whose word each of the events rests on. It is empty for those that are not assumed.
+    pub async fn sources(&self, events: Vec<EventId>) -> Result<Vec<Vec<Source>>, JobError> {
+        match self {
+            Self::Resident(room, _) if room.summary().has_assumptions => {
+                let look = move |room: &mut LiveRoom| {
+                    Ok(events.iter().map(|id| room.sources_of(&[*id])).collect())
+                };
+                room.run_admitted(Priority::Live, look).await
+            }
+            _ => Ok(vec![Vec::new(); events.len()]),
+        }
+    }
+
     /// Begins to watch for new events. Call it before reading a batch.
     pub fn watch(&self) -> Watch {
         match self {
@@ -183,12 +197,18 @@ fn after_event(
         return Ok(batch);
     }
     let start = wanted.unwrap_or(room.end().back(limit));
+    let start = start.until(room.end()).find(|&it| !room.is_outlier_at(it)).unwrap_or(start);
     let end = room.end().min(start + limit);
+    // A batch ends before a gap, so that the next one can say that events are missing.
+    let gap =
+        start.until(end).skip(1).find(|&it| room.is_outlier_at(it) || room.is_after_gap_at(it));
+    let end = gap.filter(|_| after.is_some()).unwrap_or(end);
+    let is_limited = is_limited || after.is_some() && start < end && room.is_after_gap_at(start);
     let (events, last) = (judge_between(room, start, end)?, room.id_at(end.back(1)));
     Ok(Batch { events, next: Some(token_after(room, last, end)?), is_limited })
 }
 
-/// The events from `start` up to `end`, each with whether a user is shown it.
+/// The events from `start` up to `end`, each with whether a user is shown it. Outliers are left out.
 pub fn judge_between(
     room: &mut LiveRoom,
     start: Position,
@@ -199,7 +219,7 @@ pub fn judge_between(
     let (age, judged_to) =
         if room.end() - start <= RECENT { (Age::New, room.end()) } else { (Age::Old, end) };
     let mut events = judge(room, start.until(judged_to), age)?;
-    events.truncate(end - start);
+    events.truncate(start.until(end).filter(|&it| !room.is_outlier_at(it)).count());
     Ok(events)
 }
 
@@ -279,6 +299,8 @@ fn scroll_back(room: &mut LiveRoom, from: Option<Token>, limit: usize) -> Result
     };
     // A log that was refilled has another order, so the client begins again.
     let end = wanted.unwrap_or(room.end());
+    let end =
+        Position::FIRST.until(end).rfind(|&it| !room.is_outlier_at(it)).map_or(end, |it| it + 1);
     let start = end.back(limit);
     let mut events = judge(room, start.until(end), Age::Old)?;
     events.reverse();
@@ -292,6 +314,7 @@ fn judge(
     positions: impl IntoIterator<Item = Position>,
     age: Age,
 ) -> Result<Vec<SealedEvent>, JobError> {
+    let positions = Vec::from_iter(positions.into_iter().filter(|&it| !room.is_outlier_at(it)));
     let events: Result<Vec<_>, _> = positions.into_iter().map(|it| room.event_at(it)).collect();
     let (events, mut unmerged) = (events?, HashSet::new());
     for message in events.iter().filter(|it| age == Age::New && it.state_key().is_none()) {

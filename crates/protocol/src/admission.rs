@@ -74,8 +74,6 @@ pub enum Role {
     HistorySource,
     /// A server with a joined user, or a contact of our own join that has never had one.
     InRoom,
-    /// A server that has a joined user only under the operator's assumptions.
-    Assumed,
     /// A contact that has taken our own join, which waits for its ancestors. It may deliver those,
     /// although our old view of the room does not show it as a member.
     TookOurJoin,
@@ -95,7 +93,7 @@ impl Role {
 
     /// Whether the deliverer is not known to be in the room.
     pub fn is_outsider(self) -> bool {
-        matches!(self, Self::Assumed | Self::TookOurJoin) || self.is_stranger()
+        self == Self::TookOurJoin || self.is_stranger()
     }
 
     /// Whether the deliverer is known to be outside the room, and nobody has vouched for it.
@@ -193,12 +191,8 @@ pub fn decide<E>(
         _ if event.is_known => Ok(()),
         _ if event.fails_auth_events => Err(Refusal::FailsAuthEvents),
         (Role::HistorySource | Role::InRoom, _) => Ok(()),
-        (Role::Assumed, _) if event.lacks_ancestors => Ok(()),
-        (Role::Assumed, None) => Err(Refusal::CatchingUp),
         (Role::TookOurJoin | Role::Entering | Role::Stranger, None) => Err(Refusal::NotInRoom),
-        (_, Some(_)) if !passes_now()? => {
-            Err(if role == Role::Assumed { Refusal::CatchingUp } else { Refusal::NotAllowedNow })
-        }
+        (_, Some(_)) if !passes_now()? => Err(Refusal::NotAllowedNow),
         (_, Some(Knock | Leave)) if event.lacks_ancestors => Err(Refusal::AncestorsMissing),
         (_, Some(_)) => Ok(()),
     })
@@ -237,11 +231,6 @@ mod tests {
             (InRoom, invalid, None, Err(FailsAuthEvents)),
             (InRoom, cited, None, Ok(())),
             (InRoom, own(Join, message), None, Ok(())),
-            (Assumed, orphan, None, Ok(())),
-            (Assumed, message, None, Err(CatchingUp)),
-            (Assumed, invalid, None, Err(FailsAuthEvents)),
-            (Assumed, own(Join, message), Some(true), Ok(())),
-            (Assumed, own(Join, message), Some(false), Err(CatchingUp)),
             (Entering, message, None, Err(NotInRoom)),
             (Entering, cited, None, Ok(())),
             (Stranger, message, None, Err(NotInRoom)),

@@ -19,7 +19,8 @@ pub use closure::apply;
 pub use commitment::{ClosureLeaf, Roots, closure_path, state_hash, state_leaf, state_path};
 pub use history::{
     Algorithm, Change, ClaimedHistory, DetachedState, FalseClaim, Fork, History, HistoryError,
-    Hosted, Moment, Past, Saved, SegmentResolver, Snapshot, StateId, begins_room, check_copy,
+    Hosted, Label, Moment, Past, Saved, SegmentResolver, Snapshot, StateId, Trust, Trusted,
+    begins_room, check_copy,
 };
 pub use merge::{SETTINGS, power_order, resolve};
 pub use seal::{Link, RULE_SET, Record};

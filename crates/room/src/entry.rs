@@ -5,6 +5,7 @@
 //! | header | the rule set, the room version, the room ID, the packed create event |
 //! | waiting | the packed event |
 //! | resolved | an [`Entry`], the event's packed body |
+//! | assumed | an [`OnTrust`], and then the same |
 //! | judgement | a redaction's number, its target's ID, and its reach |
 //! | summary, summary link | what a restart needs of many records |
 //! | saved state, top | what makes an old state quick to read |
@@ -19,6 +20,7 @@ use roomstate_trie::Hash;
 use smallvec::SmallVec;
 
 use crate::RoomError;
+use crate::assumed::on_trust::OnTrust;
 
 /// Whose events a redaction may erase, from the least to the most.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -39,6 +41,7 @@ pub const SUMMARY: u8 = 4;
 pub const SUMMARY_LINK: u8 = 5;
 pub const SAVED_STATE: u8 = 6;
 pub const TOP: u8 = 7;
+pub const ASSUMED: u8 = 16;
 
 /// Whether a record only saves time, so that a log without it gives the same room.
 pub fn is_derived(record: &[u8]) -> bool {
@@ -56,6 +59,7 @@ pub struct Entry {
     pub roots: Roots,
     pub edges: Edges,
     pub saved: Saved,
+    pub on_trust: Option<Box<OnTrust>>,
 }
 
 /// What the room's owner has decided about a redaction.
@@ -96,9 +100,10 @@ pub fn read_waiting(record: &[u8], history: &History) -> Result<Pdu, RoomError> 
 }
 
 pub fn write_resolved(out: &mut Vec<u8>, entry: &Entry, pdu: &Pdu) {
-    let Entry { link, roots, edges, saved } = entry;
+    let Entry { link, roots, edges, saved, on_trust } = entry;
     out.clear();
-    out.push(RESOLVED);
+    out.push(if on_trust.is_some() { ASSUMED } else { RESOLVED });
+    on_trust.iter().for_each(|it| it.write(out));
     out.extend([*link.id.as_bytes(), link.seal.0, roots.state.0, roots.closure.0].as_flattened());
     out.put_varint(roots.entries);
     write_step(out, edges, saved);
@@ -136,8 +141,10 @@ pub fn read_resolved_after(
     record: &[u8],
     earlier: usize,
 ) -> Result<(Entry, Reader<'_>), DecodeError> {
-    let mut reader = open(record, RESOLVED)?;
+    let is_assumed = record.first() == Some(&ASSUMED);
+    let mut reader = open(record, if is_assumed { ASSUMED } else { RESOLVED })?;
     let input = &mut reader;
+    let on_trust = is_assumed.then(|| OnTrust::read(input).map(Box::new)).transpose()?;
     let link = Link { id: EventId::from_bytes(input.array()?), seal: Hash(input.array()?) };
     let roots = Roots {
         state: Hash(input.array()?),
@@ -145,7 +152,7 @@ pub fn read_resolved_after(
         entries: input.varint()?,
     };
     let (edges, saved) = read_step(input, earlier)?;
-    Ok((Entry { link, roots, edges, saved }, reader))
+    Ok((Entry { link, roots, edges, saved, on_trust }, reader))
 }
 
 /// Reads what [`write_step`] wrote for an event that has `earlier` events before it.
@@ -241,7 +248,10 @@ impl Entry {
         let ids = |events: &[Event]| {
             events.iter().map(|&event| history.id(event)).collect::<SmallVec<[_; 6]>>()
         };
-        let (prev, auth) = (ids(&self.edges.prev), ids(auth));
+        let [prev, auth] = match &self.on_trust {
+            Some(on_trust) => on_trust.cited.each_ref().map(|ids| ids[..].into()),
+            None => [&self.edges.prev, auth].map(ids),
+        };
         Ok(Pdu::unpack_stored(
             &mut body,
             history.version(),

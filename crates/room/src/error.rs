@@ -18,6 +18,9 @@ pub enum RoomError {
     /// The event is not here, or waits for its ancestors.
     #[error("{0} is not resolved here")]
     Unresolved(EventId),
+    /// The event rests on an assumption, so it has no seal, and nothing about it is signed or proven.
+    #[error("{0} rests on an assumption here, so nothing about it can be proven")]
+    Assumed(EventId),
     /// No certificate can be made from these anchors, or for this place.
     #[error("no certificate can be made: {0}")]
     Unprovable(#[from] Invalid),

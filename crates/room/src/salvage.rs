@@ -119,6 +119,7 @@ impl Salvage {
             return redaction.map_or(Ok(()), |it| room.judge_naming(it, target, reach));
         }
         let inserted = match entry::read_resolved_after(record, ANY_POSITION) {
+            Ok((Entry { on_trust: Some(it), .. }, _)) if !it.is_verified => None,
             Ok((entry, body)) => {
                 let event = self.unpack(&entry, body, |at| self.id_at(at));
                 event.filter(|it| it.id() == entry.link.id).map(|event| room.insert(&event))
@@ -202,7 +203,10 @@ impl Salvage {
         let ids = |events: &[Event]| {
             events.iter().map(|it| id_at(it.index())).collect::<Option<Vec<_>>>()
         };
-        let (prev, auth) = (ids(&entry.edges.prev)?, ids(entry.edges.written_auth(self.version))?);
+        let [prev, auth] = match &entry.on_trust {
+            Some(on_trust) => on_trust.cited.clone(),
+            None => [ids(&entry.edges.prev)?, ids(entry.edges.written_auth(self.version))?],
+        };
         Pdu::unpack_body(&mut body, self.version, &self.room_id, &prev, &auth).ok()
     }
 }

@@ -1,10 +1,10 @@
 //! What is needed to look into a room: to explain it, to audit it, or to draw it.
 
 use roomstate_event::{EventId, Pdu};
-use roomstate_resolve::{Event, History, StateId, World};
+use roomstate_resolve::{Event, History, StateId, Trusted, World};
 use roomstate_trie::Hash;
 
-use crate::{Answer, Log, Room, RoomError};
+use crate::{Log, Room, RoomError};
 
 /// What the state before an event rests on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -112,10 +112,16 @@ impl<L: Log> RoomView for Room<L> {
     }
 
     fn hash_before(&mut self, event: Event) -> Result<(Hash, u64), RoomError> {
-        let id = self.events().id(event);
-        match self.answer(&id)? {
-            Answer::Resolved(resolved) => Ok((resolved.state_hash, resolved.entries)),
-            _ => Err(RoomError::Unresolved(id)),
+        self.with_state(&self.id_of(event))?;
+        self.read_entry(event).map(|entry| (entry.roots.state, entry.roots.entries))
+    }
+
+    fn footing(&self, event: Event) -> Footing {
+        match self.events().label(event).map(|label| label.own) {
+            None => Footing::Resolved,
+            Some(Some(Trusted::Outlier)) => Footing::Outlier,
+            Some(Some(Trusted::State)) => Footing::AfterGap,
+            Some(_) => Footing::Assumed,
         }
     }
 }

@@ -108,6 +108,7 @@ async fn room_overview(server: &Arc<Server>, room: &RoomHandle) -> RoomOverview 
         let missing_whole = intake.redacted.among(&missing);
         missing.retain(|id| !missing_whole.contains(id));
         let head_count = heads.len();
+        let sources = room.sources_of(&heads).iter().map(|it| it.server().cloned()).collect();
         heads.truncate(MOST_NAMED);
         let mut missing_keys = key_store.missing(Some(room.room_id()));
         missing_keys.truncate(MOST_NAMED);
@@ -129,6 +130,9 @@ async fn room_overview(server: &Arc<Server>, room: &RoomHandle) -> RoomOverview 
             keys: keys.status(),
             postponed,
             assumptions,
+            sources,
+            skipped: room.skipped().len(),
+            assume_from: room.context.settings.assume.from.clone(),
             redacted,
             restrictions,
             removed_by: room.present().own_removal()?,

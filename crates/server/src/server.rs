@@ -24,8 +24,6 @@ use roomstate_store::{Database, Folder, Losses};
 use roomstate_users::Users;
 use tokio::sync::{Semaphore, SetOnce};
 
-use crate::assumed::AssumedGaps;
-
 /// How many explanations are worked out at once. Each holds a copy of its conflict, and keeps a
 /// core busy.
 const MAX_EXPLANATIONS: usize = 2;
@@ -102,9 +100,7 @@ impl Server {
         let witness_client =
             witness::WitnessClient::new(client.clone(), keyring.clone(), convictions, questions);
         let unfinished = join::unfinished_rooms(&context.losses)?;
-        let rooms = Rooms::find(context.clone(), Arc::new(AssumedGaps), |room_id| {
-            unfinished.contains(room_id)
-        })?;
+        let rooms = Rooms::find(context.clone(), |room_id| unfinished.contains(room_id))?;
         let disputes = witness::Disputes::new(client.clone(), rooms.clone(), witness.clone());
         let join_parts = join::Parts {
             client: client.clone(),

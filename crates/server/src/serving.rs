@@ -185,7 +185,7 @@ fn start_tasks(server: &Arc<Server>) {
     server.spawn(keep_evicting(rooms.clone(), move |name: &str| convictions.is_convicted(name)));
 
     rooms.for_each_room(keep_resuming);
-    rooms.for_each_room(crate::assumed::load);
+    rooms.for_each_room(crate::assumed::keep_applying);
     let author = server.author().clone();
     rooms.for_each_room(move |room| author.clone().keep_merging_far_branches(room));
     let author = server.author().clone();

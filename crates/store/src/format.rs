@@ -11,7 +11,9 @@ use crate::{Database, StoreError};
 
 /// Raise it with any change to the files that an earlier version cannot read. The stamp itself must
 /// stay where it is.
-const STORE_FORMAT: u8 = 4;
+const STORE_FORMAT: u8 = 5;
+/// This format's logs have no assumed events.
+const UNASSUMING_FORMAT: u8 = 4;
 /// This format's program knows no versions of rows, and would leave them behind as it changes rows.
 const UNVERSIONED_FORMAT: u8 = 3;
 /// This format's logs have no summaries and no checkpoints, which is no obstacle to reading them.
@@ -41,6 +43,7 @@ pub(crate) fn check(records: &mut Database, name: Option<&str>) -> Result<Format
     let format = match text(STAMP)? {
         None => Format::Unstamped,
         Some(found) if found == stamp_of(STORE_FORMAT) => Format::Current,
+        Some(found) if found == stamp_of(UNASSUMING_FORMAT) => Format::Current,
         Some(found) if found == stamp_of(UNVERSIONED_FORMAT) => Format::Current,
         Some(found) if found == stamp_of(UNSUMMARISED_FORMAT) => Format::Current,
         Some(found) if found == stamp_of(UNCOUNTED_FORMAT) => Format::Uncounted,

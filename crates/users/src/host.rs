@@ -48,7 +48,7 @@ pub struct Status {
     pub caught_up: bool,
     /// How many events cannot be shown yet, for want of an ancestor or a key.
     pub waiting: usize,
-    /// Whether the operator has made an assumption to bridge a gap in the room's history.
+    /// Whether the room rests on somebody's word across a gap in its history.
     pub assumed: bool,
     /// Why the room cannot be read at present, if it cannot.
     #[serde(skip_serializing_if = "Option::is_none")]

@@ -96,6 +96,9 @@ struct Entry {
     /// sources, and from then on the same key from the room's notaries.
     #[serde(skip)]
     has_room: bool,
+    /// Whether its room has gone on without it.
+    #[serde(skip)]
+    is_skipped: bool,
     /// When it may be offered again, if its room could not take it yet.
     #[serde(skip)]
     retry: Option<(Time, Backoff)>,
@@ -166,6 +169,7 @@ impl Parked {
                     cited: [event.prev_events(), event.auth_events()].concat(),
                     awaits,
                     has_room: false,
+                    is_skipped: false,
                     retry: None,
                     origin: Some(event.origin().into()),
                     source: source.clone(),
@@ -279,6 +283,15 @@ impl Parked {
             .filter(|(_, it)| it.room_id == *room_id)
             .map(|(name, _)| *name)
             .collect()
+    }
+
+    /// Leaves events out of the [overview](Self::overview) until the next start, because their room has
+    /// gone on without them.
+    pub fn skip(&self, names: &[Name]) {
+        let mut index = self.index.lock();
+        for name in names {
+            index.entries.entry(*name).and_modify(|entry| entry.is_skipped = true);
+        }
     }
 
     /// Notes what an event awaits after another screening, and says whether that has changed.
@@ -419,7 +432,7 @@ impl Parked {
         most_keys: usize,
     ) -> Vec<ParkedOverview> {
         let (index, mut rooms) = (self.index.lock(), BTreeMap::<_, ParkedOverview>::new());
-        for entry in index.entries.values().filter(|entry| wanted(&entry.room_id)) {
+        for entry in index.entries.values().filter(|it| !it.is_skipped && wanted(&it.room_id)) {
             let room = rooms.entry(&entry.room_id).or_insert_with(|| ParkedOverview {
                 room_id: entry.room_id.clone(),
                 events: 0,

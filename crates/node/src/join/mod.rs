@@ -53,7 +53,7 @@ pub use self::residency::Residency;
 pub use self::saved::{SavedJoin, unfinished_rooms};
 pub use self::stages::PlainJoins;
 pub(crate) use self::state_file::StateFile;
-pub use self::status::{JoinRequest, JoinStatus, Stage, Withdrawal};
+pub use self::status::{ComputedJoin, JoinRequest, JoinStatus, Stage, Withdrawal};
 pub(crate) use self::upkeep::loss_of_membership;
 pub use self::verified::{SealedJoin, VerifiedJoin};
 use crate::member::{Member, Members};

@@ -1,13 +1,17 @@
 //! What is asked of a join, and what it reports.
 
+use roomstate_certificate::At;
 use roomstate_certificate::Finding;
 use roomstate_event::json::Raw;
 use roomstate_event::{EventId, Pdu, RoomId, ServerName};
 use roomstate_federation::KeyName;
+use roomstate_room::RoomView;
+use roomstate_room::assumed::Source;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::room_path;
+use crate::{JobError, LiveRoom};
 
 /// How an entry of `refused_by` ends if its server denies that the user is in the room.
 const DENIAL: &str = ": says that this server is not in the room";
@@ -159,6 +163,26 @@ pub struct JoinStatus {
     pub error: Option<String>,
 }
 
+/// The verdict and the state at a join that a room has.
+pub struct ComputedJoin {
+    /// Those. A join that lies behind a gap has no state, and gets that of the next event that has.
+    pub finding: Finding,
+    /// Whose word they rest on, if they are assumed.
+    pub sources: Vec<Source>,
+}
+
+impl ComputedJoin {
+    /// Reads them from the room.
+    pub fn of(room: &mut LiveRoom, join: EventId) -> Result<Self, JobError> {
+        let position = room.position(&join).ok_or(JobError::Unresolved(join))?;
+        let with_state = position.until(room.end()).find(|&it| !room.is_outlier_at(it));
+        let (state_hash, entries) = room.hash_before(with_state.unwrap_or(position).event())?;
+        let (at, accepted) = (At::Event(join), room.verdict_at(position).is_ok());
+        let finding = Finding { room: room.room_ref(), at, accepted, state_hash, entries };
+        Ok(Self { finding, sources: room.sources_of(&[join]) })
+    }
+}
+
 impl JoinStatus {
     /// What a state assumes that this server has computed from the whole history.
     pub const RECOMPUTED_ASSUMES: &str = "cryptography holds, and the servers' keys are theirs";
@@ -215,6 +239,18 @@ impl JoinStatus {
         self.basis = "recomputed".into();
         self.assumes = Self::RECOMPUTED_ASSUMES.into();
         self.missing.clear();
+    }
+
+    /// Fills in what this server has computed at a join, and on whose word if that is assumed.
+    pub fn note_computed(&mut self, ComputedJoin { finding, sources }: &ComputedJoin) {
+        self.note_recomputed(finding);
+        if !sources.is_empty() {
+            let names =
+                sources.iter().map(|it| it.server().map_or("the operator", |it| it.as_str()));
+            let names = Vec::from_iter(names).join(" and ");
+            self.basis = "assumed".into();
+            self.assumes = format!("{names} told the truth about a gap, and nobody misled them");
+        }
     }
 
     /// A further user's status, with how far the server's first join has come.

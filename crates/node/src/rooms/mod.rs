@@ -61,12 +61,11 @@ pub(crate) use self::known_residents::KnownResidents;
 pub(crate) use self::levels::{Levels, creators};
 pub use self::live::LiveRoom;
 pub use self::live::door::{
-    Delivery, Gaps, add_join_contact, has_unmet_servers, note_all_servers_met, note_unmet_servers,
+    Delivery, add_join_contact, has_unmet_servers, note_all_servers_met, note_unmet_servers,
     role_as_source,
 };
 pub(crate) use self::live::door::{
-    close_way_in, entrant, is_in_room, is_join, is_removed_behind_gap, join_contacts,
-    keep_assumed_joins, ways_in,
+    close_way_in, entrant, is_in_room, is_join, is_removed_behind_gap, join_contacts, ways_in,
 };
 pub(crate) use self::live::untaken::MAX_NAMED;
 pub use self::membership::{membership_in, membership_of};
@@ -94,7 +93,6 @@ use crate::JobError;
 #[derive(Clone)]
 pub struct Rooms {
     context: Arc<Context>,
-    gaps: Arc<dyn Gaps>,
     registry: Arc<RwLock<Registry>>,
     open_rooms: Arc<OpenRooms>,
     /// Held while a room is added, so that the slow part does not hold up look-ups.
@@ -110,14 +108,9 @@ struct Registry {
 
 impl Rooms {
     /// Finds the rooms in the data folder. Each is read from disk by its first job.
-    pub fn find(
-        context: Arc<Context>,
-        gaps: Arc<dyn Gaps>,
-        is_joining: impl Fn(&str) -> bool,
-    ) -> anyhow::Result<Self> {
+    pub fn find(context: Arc<Context>, is_joining: impl Fn(&str) -> bool) -> anyhow::Result<Self> {
         let (registry, adding) = Default::default();
-        let rooms =
-            Self { context, gaps, registry, open_rooms: Arc::new(OpenRooms::new()), adding };
+        let rooms = Self { context, registry, open_rooms: Arc::new(OpenRooms::new()), adding };
         let creates = rooms.context.room_files.find()?;
         let mut notes = match creates.len() > rooms.kept_loaded() {
             true => IdleNote::read_all(&rooms.context)?,
@@ -350,7 +343,7 @@ impl Rooms {
         standing: Standing,
         note: Option<idle_note::Stored>,
     ) -> RoomHandle {
-        let parts = (self.context.clone(), self.gaps.clone(), self.open_rooms.clone());
+        let parts = (self.context.clone(), self.open_rooms.clone());
         let handle = RoomHandle::new(parts, create, standing, note);
         let mut registry = self.registry.write();
         registry.handles.insert(handle.room_id().into(), handle.clone());

@@ -70,6 +70,8 @@ pub struct Summary {
     pub postponed: usize,
     /// How many events have got their content after their redacted copy.
     pub made_whole: usize,
+    /// Whether some of its events rest on an assumption.
+    pub has_assumptions: bool,
     /// How many far states the room's queue has worked out since it was read.
     pub turns_taken: u64,
     /// Whether a feed or a template has left a merge to a dummy event.

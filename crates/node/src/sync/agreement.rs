@@ -54,6 +54,16 @@ pub enum Agreement {
 }
 
 impl Syncing {
+    /// A roomstate server's newest forward extremities, and whether those are all.
+    pub async fn extremities_of(
+        &self,
+        room: &RoomHandle,
+        name: &ServerName,
+    ) -> Result<(Vec<EventId>, bool), ClientError> {
+        let theirs = Remote { syncing: self, room, name }.heads(None).await?;
+        Ok((theirs.heads, !theirs.has_more_heads))
+    }
+
     /// Asks our replicas, and some others that hold the room.
     pub async fn agreements(&self, room: &RoomHandle) -> Vec<ServerAgreement> {
         let mut others = self.room(room).residents(MAX_ASKED);

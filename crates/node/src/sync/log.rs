@@ -50,7 +50,6 @@ pub(super) fn newest(room: &mut LiveRoom, is_replica: bool) -> Option<EventId> {
 }
 
 pub(super) fn waiting_digest(room: &mut LiveRoom) -> Result<u32, JobError> {
-    crate::rooms::keep_assumed_joins(room)?;
     Ok(wire::digest(0, room.acknowledged_waiting()))
 }
 
@@ -85,7 +84,9 @@ impl<'a> Reader<'a> {
         if self.removed_by.is_none() && room.len() - then.index() <= wire::MAX_LISTED_IDS {
             heads.retain(|id| room.position(id) < Some(then));
             let cited = then.until(room.end()).flat_map(|event| room.prev_events_at(event));
-            let cited = cited.filter(|it| *it < then && room.verdict_at(*it).is_ok());
+            let cited = cited.filter(|it| {
+                *it < then && room.verdict_at(*it).is_ok() && !room.is_outlier_at(*it)
+            });
             heads.extend(BTreeSet::from_iter(cited).into_iter().map(|it| room.id_at(it)));
         }
         heads
@@ -158,6 +159,7 @@ impl<'a> Reader<'a> {
     fn id_at(&mut self, position: Position) -> Result<Option<EventId>, JobError> {
         let id = self.room.id_at(position);
         let is_shown = match self.removed_by {
+            _ if self.room.is_outlier_at(position) => false,
             Some(_) => self.room.present().may_read(self.name, &id)?,
             None if self.is_replica || self.room.verdict_at(position).is_ok() => true,
             None => !index(self.room).withheld.contains(position),

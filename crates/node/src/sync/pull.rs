@@ -425,6 +425,8 @@ impl<'a> Driver<'a> {
         let compare = move |room: &mut LiveRoom| {
             // Postponed events are not in our log yet, so its digest says nothing of what we lack.
             let is_comparable = room.postponed().is_empty() || room.require_serving().is_err();
+            // Servers that cross a gap keep different events of what lies behind it.
+            let is_comparable = is_comparable && room.assumptions().is_empty();
             Ok((
                 keep_lacking(room, heads),
                 if is_comparable { log::log_summary(room) } else { theirs },

@@ -26,6 +26,9 @@ timers! {
     /// A template or a page of history is waited for this long. Synapse waits as long for a
     /// template, so servers this slow get by.
     slowest_answer: Duration = secs(20),
+    /// A room looks for a gap to cross after these pauses. The first is also how long it waits for a
+    /// missing ancestor, once it has an assumption.
+    gap_rounds: RangeInclusive<Duration> = secs(2)..=secs(30),
     /// A whole state can be hundreds of megabytes, which Synapse builds before it answers.
     matrix_state: Duration = secs(300),
     /// A stranger's join counts as rejected if resolving its ancestors takes longer than this. The

@@ -11,6 +11,7 @@ use roomstate_rules::{AuthFields, Key, PackedAuthFields, Patterns};
 
 use super::StateId;
 use super::column::Column;
+use super::labels::{Labels, Trusted};
 use crate::merge::SETTINGS;
 use crate::{Edges, Event, Facts, Verdict};
 
@@ -29,6 +30,7 @@ pub struct EventTable {
     /// The depth and skip pointer of each accepted power-levels event.
     mainlines: HashMap<Event, (u32, Option<Event>)>,
     heads: BTreeSet<Event>,
+    pub labels: Labels,
 }
 
 /// What is known of a new event, beside its edges.
@@ -254,7 +256,16 @@ impl EventTable {
         self.edges.extend(edges.iter());
         self.ids.push(id);
         self.derive_hints(event);
+        self.labels.push(edges);
         event
+    }
+
+    /// Says what is trusted about the event that was just pushed.
+    pub fn trust(&mut self, event: Event, trusted: Trusted, source: u32) {
+        self.labels.trust(event, trusted, source);
+        if trusted == Trusted::Outlier {
+            self.heads.remove(&event);
+        }
     }
 
     /// Spares [`Self::find`] a long search among the newest events. Many at once go faster.

@@ -6,7 +6,6 @@ use hashbrown::HashMap;
 use roomstate_event::Pdu;
 use roomstate_rules::Key;
 
-use super::events::Arrival;
 use super::{History, HistoryError, Snapshot, StateId};
 use crate::step::{derive_facts, verdict};
 use crate::{Edges, Event, Events, Outcome, World, apply};
@@ -79,19 +78,17 @@ impl Fork {
                 edges.prev = prev;
                 history.state_after(&edges.prev).map(Some)
             }
-            Past::Given(entries) => Ok(Some(make_state(history, &entries))),
+            Past::Given(entries) => Ok(Some(history.state_of(&entries))),
             Past::State(state) => Ok(Some(history.snapshot(state))),
             Past::Unknown => Ok(None),
         };
         let Ok(verdict) = verdict(history, &auth_fields, &edges.auth, before, &mut ());
         let verdict = if is_accepted { Ok(()) } else { verdict };
-        let Ok(facts) = derive_facts(history, &auth_fields, verdict, &edges.auth);
         if let Some(before) = before {
+            let Ok(facts) = derive_facts(history, &auth_fields, verdict, &edges.auth);
             return Ok(history.push(pdu, auth_fields, &edges, Outcome { before, verdict, facts }));
         }
-        let (id, timestamp, before) = (pdu.id(), pdu.origin_server_ts(), StateId::EMPTY);
-        let arrival = Arrival { id, auth_fields, timestamp, verdict, facts, before };
-        let event = history.events.push(arrival, &edges);
+        let event = history.push_without_state(pdu, auth_fields, &edges, verdict);
         history.events.index();
         Ok(event)
     }
@@ -129,14 +126,4 @@ impl Deref for Fork {
     fn deref(&self) -> &History {
         &self.0
     }
-}
-
-/// Made from the newest head's state, so that the two share what they have in common.
-fn make_state(history: &mut History, entries: &HashMap<Key, Event>) -> Snapshot {
-    let newest = history.heads().map(|head| history.after(head)).max().unwrap_or_default();
-    let base = history.snapshot(newest);
-    let dropped = history.entries(base).filter(|(key, _)| !entries.contains_key(key));
-    let wanted = entries.iter().map(|(&key, &event)| (key, Some(event)));
-    let Ok(state) = apply(history, base, dropped.map(|(key, _)| (key, None)).chain(wanted));
-    state
 }

@@ -6,9 +6,7 @@ use std::ops::Deref;
 use roomstate_event::Pdu;
 use roomstate_rules::Key;
 
-use super::events::Arrival;
 use super::{Change, History, HistoryError, Snapshot, StateId};
-use crate::step::derive_facts;
 use crate::{Edges, Event, Events, apply};
 
 /// The events that another homeserver has supplied. They can be read as a [`History`], but no event
@@ -28,10 +26,7 @@ impl Hosted {
         history.check_size()?;
         let (auth_fields, edges) =
             (history.auth_fields_of(pdu), Edges { prev: Events::new(), auth });
-        let Ok(facts) = derive_facts(history, &auth_fields, Ok(()), &edges.auth);
-        let (id, timestamp, before) = (pdu.id(), pdu.origin_server_ts(), StateId::EMPTY);
-        let arrival = Arrival { id, auth_fields, timestamp, verdict: Ok(()), facts, before };
-        let event = history.events.push(arrival, &edges);
+        let event = history.push_without_state(pdu, auth_fields, &edges, Ok(()));
         history.events.index();
         Ok(event)
     }

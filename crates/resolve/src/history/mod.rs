@@ -4,6 +4,7 @@
 //! the verifier of a whole history needs no tries at all.
 
 mod arrays;
+mod assumed;
 mod checkpoint;
 mod claimed;
 mod column;
@@ -14,6 +15,7 @@ mod events;
 mod fork;
 mod hashing;
 mod hosted;
+mod labels;
 mod merging;
 mod metered;
 mod prefetch;
@@ -32,12 +34,14 @@ use roomstate_event::{EventId, Pdu, RoomId, RoomVersion};
 use roomstate_rules::{AuthFields, Key, Names};
 
 use self::arrays::Arrays;
+pub use self::assumed::Trust;
 pub use self::claimed::ClaimedHistory;
 use self::dense::Dense;
 pub use self::detached::DetachedState;
 use self::events::{Arrival, EventTable};
 pub use self::fork::{Fork, Past};
 pub use self::hosted::Hosted;
+pub use self::labels::{Label, Trusted};
 pub use self::merging::Algorithm;
 use self::reading::few;
 use self::reuse::Reuse;
@@ -154,9 +158,14 @@ impl History {
         check_copy(pdu, self.create, self.version, &self.room_id)
     }
 
-    /// The parents of `pdu`, or the first of them that is not here.
+    /// The parents of `pdu`, or the first of them that is not here. An outlier will not do among the
+    /// `prev_events`.
     pub fn find_edges(&self, pdu: &Pdu) -> Result<Edges, EventId> {
-        Edges::of(pdu, self.create, |id| self.find(id).ok_or(*id))
+        let edges = Edges::of(pdu, self.create, |id| self.find(id).ok_or(*id))?;
+        match edges.prev.iter().find(|&&parent| self.is_outlier(parent)) {
+            Some(&outlier) => Err(self.events.id(outlier)),
+            None => Ok(edges),
+        }
     }
 
     /// Takes the [`step`] to a new event, whose parents are `edges`.
@@ -431,7 +440,7 @@ impl History {
     pub fn heads_among_first(&self, count: usize) -> Vec<Event> {
         let (mut is_covered, mut heads) = (vec![false; count.min(self.len())], Vec::new());
         for event in (0..is_covered.len()).rev().map(Event::from_index) {
-            let is_accepted = self.verdict(event).is_ok();
+            let is_accepted = self.verdict(event).is_ok() && !self.is_outlier(event);
             if is_accepted && !is_covered[event.index()] {
                 heads.push(event);
             }

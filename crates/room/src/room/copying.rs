@@ -38,7 +38,10 @@ impl PackedEvent {
     fn read(record: &[u8], history: &History) -> Result<Self, RoomError> {
         let (entry, body) = entry::read_resolved(record, history)?;
         let ids = |events: &[Event]| Vec::from_iter(events.iter().map(|&it| history.id(it)));
-        let cited = [&entry.edges.prev, entry.edges.written_auth(history.version())].map(ids);
+        let cited = match entry.on_trust {
+            Some(on_trust) => on_trust.cited,
+            None => [&entry.edges.prev, entry.edges.written_auth(history.version())].map(ids),
+        };
         Ok(Self { id: entry.link.id, cited, body: body.rest().into() })
     }
 }

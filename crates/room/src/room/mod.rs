@@ -1,6 +1,7 @@
 //! Taking events in.
 
 mod ancient;
+mod assuming;
 mod checkpoints;
 pub(crate) mod copying;
 pub(crate) mod evasion;
@@ -26,6 +27,7 @@ use roomstate_resolve::{
 use roomstate_trie::Hash;
 
 use self::ancient::Ancient;
+use self::assuming::Assumptions;
 use self::checkpoints::Checkpoints;
 use self::proving::PackedRanges;
 use self::recent::Recent;
@@ -63,6 +65,7 @@ pub(crate) struct Dag {
     pub summaries: Summaries,
     pub waiting: Waiting,
     pub ancient: Ancient,
+    pub assumptions: Assumptions,
     pub servers: Servers,
     pub packed: PackedRanges,
     pub recent: Recent,
@@ -104,6 +107,7 @@ impl<L: Log> Room<L> {
         self.dag.history.check_copy(pdu)?;
         if let Some(event) = self.dag.history.find(&pdu.id()) {
             self.keep_better_copy(event, pdu)?;
+            self.keep_verified_copy(event, pdu)?;
             return Ok(Inserted::Duplicate);
         }
         if let Some(place) = self.dag.waiting.place(&pdu.id()) {
@@ -171,7 +175,13 @@ impl<L: Log> Room<L> {
         let (roots, dag) = (self.roots_before_new(event), &mut self.dag);
         dag.ancient.largest = dag.ancient.largest.max(roots.entries);
         let link = dag.record(event, roots).link();
-        let entry = Entry { link, roots, edges: edges.clone(), saved: dag.history.saved(event) };
+        let entry = Entry {
+            link,
+            roots,
+            edges: edges.clone(),
+            saved: dag.history.saved(event),
+            on_trust: None,
+        };
         entry::write_resolved(&mut self.buffer, &entry, pdu);
         dag.note(event, link.seal, self.log.append(&self.buffer)?, pdu);
         Ok(())
@@ -192,7 +202,7 @@ impl<L: Log> Room<L> {
                     self.log.remove(place)?;
                     self.dag.waiting.release(&pdu.id(), &mut woken);
                 }
-                Err(missing) => self.dag.waiting.hold(pdu.id(), place, missing),
+                Err(missing) => self.dag.hold(pdu.id(), place, missing),
             }
         }
         Ok(())
@@ -244,6 +254,7 @@ impl Dag {
             summaries: Summaries::default(),
             waiting: Waiting::default(),
             ancient: Ancient::default(),
+            assumptions: Assumptions::default(),
             servers: Servers::default(),
             packed: PackedRanges::default(),
             recent: Recent::default(),

@@ -12,9 +12,11 @@ use crate::{Log, Position, Room, RoomError};
 pub enum Answer {
     /// All its ancestors are here. This answer never changes.
     Resolved(Resolved),
+    /// It has a state that rests on an assumption. [`Room::assumed`] gives that.
+    Assumed,
     /// It is not yet resolvable.
     Waiting {
-        /// The ancestors that have not come, in order. Of very many, the first 64.
+        /// The ancestors that have not come, or only as outliers, in order. Of very many, the first 64.
         missing: Vec<EventId>,
     },
     /// It has not come.
@@ -95,7 +97,7 @@ impl<L: Log> Room<L> {
 
     /// Up to `limit` events that have not come, and that waiting ones cite.
     pub fn missing(&self, limit: usize) -> Vec<EventId> {
-        self.dag.waiting.absent().take(limit).collect()
+        self.dag.waiting.absent().take(if self.waiting_len() > 0 { limit } else { 0 }).collect()
     }
 
     /// The accepted events that have no accepted descendant, in the order of their IDs.
@@ -129,6 +131,11 @@ impl<L: Log> Room<L> {
             return Ok(Answer::Waiting { missing: self.missing_below(place)? });
         }
         let Some(event) = self.dag.history.find(id) else { return Ok(Answer::Unknown) };
+        if self.dag.history.is_outlier(event) {
+            return Ok(Answer::Waiting { missing: vec![*id] });
+        } else if self.dag.history.label(event).is_some() {
+            return Ok(Answer::Assumed);
+        }
         let entry = self.read_entry(event)?;
         Ok(Answer::Resolved(Resolved {
             verdict: entry.saved.verdict,

@@ -158,7 +158,10 @@ impl Restoring {
             dag.note_copy(event, place, &pdu);
             return Ok(());
         }
-        let event = dag.history.restore(&pdu, &entry.edges, &entry.saved)?;
+        let event = match &entry.on_trust {
+            Some(on_trust) => dag.restore_assumed(&pdu, &entry, on_trust)?,
+            None => dag.history.restore(&pdu, &entry.edges, &entry.saved)?,
+        };
         dag.ancient.largest = dag.ancient.largest.max(entry.roots.entries);
         dag.note(event, entry.link.seal, place, &pdu);
         self.redacted.extend((!pdu.is_whole()).then(|| (pdu.id(), event)));

@@ -140,7 +140,7 @@ impl Writer<'_> {
             SAVED_STATE | TOP => {
                 self.out.put_varint(Checkpoints::event_of(record, self.history)?.index() as u64)
             }
-            RESOLVED if self.add_resolved(record)? => {}
+            RESOLVED | entry::ASSUMED if self.add_resolved(record)? => {}
             _ => self.out[tag] = OTHER,
         }
         Ok(())
@@ -155,7 +155,7 @@ impl Writer<'_> {
         self.events += usize::from(is_first_copy);
         let pdu = entry.unpack_for_rules(body, history)?;
         let is_ordinary = is_first_copy && pdu.is_whole() && pdu.redacts().is_none();
-        if !is_ordinary || !history.auth_fields_at(event).write(out) {
+        if !is_ordinary || entry.on_trust.is_some() || !history.auth_fields_at(event).write(out) {
             return Ok(false);
         }
         out.extend_from_slice([*entry.link.id.as_bytes(), entry.link.seal.0].as_flattened());

@@ -33,6 +33,8 @@ pub struct Waiting {
     held_up: HashMap<EventId, Option<EventId>>,
     /// By place in the log, the missing ancestors that have been worked out since the last change.
     named: HashMap<u64, Arc<[EventId]>>,
+    /// The events that the room has gone on without. They still resolve if their ancestors come.
+    pub skipped: BTreeSet<EventId>,
 }
 
 /// An event that waits, is cited by one that waits, or both.
@@ -49,7 +51,7 @@ struct Slot {
 
 impl Waiting {
     pub fn len(&self) -> usize {
-        self.by_id.len() - self.absent.len()
+        self.by_id.len() - self.absent.len() - self.skipped.len()
     }
 
     /// Where the log has this waiting event.
@@ -59,7 +61,8 @@ impl Waiting {
 
     pub fn ids(&self) -> impl Iterator<Item = EventId> {
         // Not by `by_id`, whose order differs from run to run.
-        self.slots.iter().filter(|slot| slot.place != ABSENT).map(|slot| slot.id)
+        let held = self.slots.iter().filter(|slot| slot.place != ABSENT).map(|slot| slot.id);
+        held.filter(|id| !self.skipped.contains(id))
     }
 
     /// Those that an event hangs on come first. Many of the others lie behind them.
@@ -80,6 +83,7 @@ impl Waiting {
             unvisited.extend(further.into_iter().filter(|&it| it != END));
             Some(waiter.id)
         })
+        .filter(|id| !self.skipped.contains(id))
     }
 
     /// Makes an event wait for `missing`. It must not be waiting for anything else.
@@ -93,6 +97,7 @@ impl Waiting {
     /// Notes that an event waits for nothing but its turn.
     pub fn postpone(&mut self, id: &EventId, place: u64) {
         let slot = self.move_to(id, place);
+        self.skipped.remove(id);
         self.set_held_up(slot, None, true);
     }
 
@@ -143,6 +148,7 @@ impl Waiting {
         let Ok(entry) = entry else { return };
         let slot = entry.remove().0;
         self.held_up.remove(id);
+        self.skipped.remove(id);
         let mut waiter = self.slots[slot as usize].first_waiter;
         while let Some(slot) = self.slots.get(waiter as usize) {
             woken.push(slot.place);
@@ -168,6 +174,14 @@ impl Waiting {
         match self.slots.get_mut(previous as usize) {
             Some(previous) => previous.next_waiter = next,
             None => self.slots[awaited as usize].first_waiter = next,
+        }
+    }
+
+    /// Has a waiting event wait for nothing, and cite nothing. It must be released next.
+    pub fn detach(&mut self, event: &Pdu) {
+        for parent in event.prev_events().iter().chain(event.auth_events()) {
+            self.unlink(&event.id(), parent);
+            self.uncite(parent);
         }
     }
 
@@ -245,7 +259,16 @@ impl Dag {
     pub fn begin_waiting(&mut self, pdu: &Pdu, place: u64, missing: EventId) {
         let cited = pdu.prev_events().iter().chain(pdu.auth_events());
         cited.filter(|id| self.history.find(id).is_none()).for_each(|id| self.waiting.cite(id));
-        self.waiting.hold(pdu.id(), place, missing);
+        self.hold(pdu.id(), place, missing);
+    }
+
+    /// Makes an event wait for `missing`. If that is an outlier, nothing is sought and nothing wakes it.
+    pub fn hold(&mut self, id: EventId, place: u64, missing: EventId) {
+        if self.history.find(&missing).is_none() {
+            return self.waiting.hold(id, place, missing);
+        }
+        let slot = self.waiting.move_to(&id, place);
+        self.waiting.set_held_up(slot, None, false);
     }
 }
 
@@ -277,10 +300,7 @@ impl<L: Log> Room<L> {
         let Some(place) = place else { return Ok(false) };
         let event = self.read_waiting(place)?;
         self.log.remove(place)?;
-        for parent in event.prev_events().iter().chain(event.auth_events()) {
-            self.dag.waiting.unlink(id, parent);
-            self.dag.waiting.uncite(parent);
-        }
+        self.dag.waiting.detach(&event);
         self.dag.waiting.release(id, &mut Vec::new());
         self.dag.ancient.postponed.retain(|postponed| postponed != id);
         Ok(true)
@@ -309,7 +329,9 @@ impl<L: Log> Room<L> {
             if !self.dag.waiting.named.contains_key(&place) {
                 let (pdu, height) = (self.read_waiting(place)?, stack.len());
                 let (history, waiting) = (&self.dag.history, &mut self.dag.waiting);
-                let (mut missing, mut shared) = (Vec::new(), None);
+                let is_outlier = |id: &_| history.find(id).is_some_and(|it| history.is_outlier(it));
+                let outliers = pdu.prev_events().iter().copied().filter(is_outlier);
+                let (mut missing, mut shared) = (Vec::from_iter(outliers), None);
                 for id in pdu.prev_events().iter().chain(pdu.auth_events()) {
                     match waiting.place(id).map(|place| (place, waiting.named.get(&place))) {
                         Some((_, Some(named))) => missing.extend_from_slice(shared.insert(named)),

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use axum::http::StatusCode;
 use base64::prelude::{BASE64_STANDARD, Engine};
-use roomstate_certificate::{At, Checkpoint};
+use roomstate_certificate::{At, Checkpoint, Hash};
 use roomstate_event::{EventId, RoomId};
 use roomstate_federation::MatrixError;
 use roomstate_node::member::{MemberStatus, Proven};
@@ -13,6 +13,7 @@ use roomstate_node::{JobError, LiveRoom, RoomHandle};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
+use super::assumed::{answer_at, source_names};
 use super::place::{Located, MAX_HEADS_IN_LINK, Present, link, parse_event_ids};
 use crate::Server;
 
@@ -30,9 +31,16 @@ pub(super) struct Resolved {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Vec<String>>)]
     heads: Option<Vec<EventId>>,
-    /// The event's verdict: "accepted" or "rejected".
+    /// The event's verdict: "accepted" or "rejected". Or "assumed", if the request has `assumed=true`.
     #[serde(skip_serializing_if = "Option::is_none")]
     status: Option<&'static str>,
+    /// If it is assumed, the event's verdict.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    verdict: Option<&'static str>,
+    /// If it is assumed, the servers whose word it rests on. Null stands for the operator's own.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    #[schema(required = false)]
+    sources: Vec<Option<String>>,
     /// The rule that rejects it.
     #[serde(skip_serializing_if = "Option::is_none")]
     reason: Option<String>,
@@ -56,8 +64,10 @@ pub(super) struct Resolved {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Object>)]
     checkpoint: Option<Checkpoint>,
-    /// The path that streams a certificate on the `history` basis, which trusts no server.
-    history: String,
+    /// The path that streams a certificate on the `history` basis, which trusts no server. An assumed
+    /// state has none.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    history: Option<String>,
     /// Only in an answer about the present.
     #[serde(flatten)]
     #[schema(value_type = Present)]
@@ -85,14 +95,16 @@ impl Resolved {
     /// The answer, with only the link for a certificate.
     pub fn new(room: &mut LiveRoom, place: &Located) -> Result<Self, JobError> {
         let at = place.at.clone();
-        let finding = room.finding(&at)?;
+        let sources = source_names(&room.sources_of(at.events()));
+        let (state_hash, entries) = hash_at(room, place)?;
         let (event_id, heads) = match &at {
             At::Event(id) => (Some(*id), None),
             At::Heads(heads) => (None, Some(heads.clone())),
         };
         let verdict = event_id.and_then(|id| room.position(&id)).map(|it| room.verdict_at(it));
-        let seal =
-            event_id.map(|id| room.record(&id)).transpose()?.map(|it| it.link().seal.to_string());
+        let seal = event_id.and_then(|id| room.link(&id)).map(|it| it.seal.to_string());
+        let verdict_name =
+            verdict.map(|verdict| if verdict.is_ok() { "accepted" } else { "rejected" });
         let keys = place.room.keys();
         let event =
             event_id.filter(|_| keys.has_notaries()).map(|id| room.held(&id)).transpose()?;
@@ -100,15 +112,17 @@ impl Resolved {
             key_contradicted: event.is_some_and(|event| keys.is_contradicted(&event)),
             event_id,
             heads,
-            status: verdict.map(|verdict| if verdict.is_ok() { "accepted" } else { "rejected" }),
+            status: if sources.is_empty() { verdict_name } else { Some("assumed") },
+            verdict: verdict_name.filter(|_| !sources.is_empty()),
             reason: verdict.and_then(Result::err).map(|rule| rule.to_string()),
-            state_hash: finding.state_hash.to_string(),
-            entries: finding.entries,
+            state_hash: state_hash.to_string(),
+            entries,
             seal,
             certificate: None,
             basis: None,
             checkpoint: None,
-            history: place.link("history"),
+            history: sources.is_empty().then(|| place.link("history")),
+            sources,
             present: place.present.clone(),
             age_ms: None,
             member: None,
@@ -146,7 +160,9 @@ impl Resolved {
             certificate: Some(padded_base64(&certificate)),
             basis: Some(if checkpoint.is_some() { "checkpoint" } else { "witnesses" }),
             checkpoint,
-            history: link(&finding.room.room_id, "history", &finding.at),
+            history: Some(link(&finding.room.room_id, "history", &finding.at)),
+            verdict: None,
+            sources: Vec::new(),
             present: member.as_ref().map(Present::of_member),
             age_ms: age.map(|age| age.as_millis() as u64),
             member,
@@ -159,6 +175,10 @@ impl Resolved {
         link(room_id, endpoint, &self.at)
     }
 
+    pub fn is_assumed(&self) -> bool {
+        !self.sources.is_empty()
+    }
+
     /// Adds the inline certificate.
     pub async fn certified(
         mut self,
@@ -167,7 +187,7 @@ impl Resolved {
         wishes: AnswerQuery,
     ) -> Result<Self, MatrixError> {
         let since = wishes.since.as_deref().map(parse_event_ids).transpose()?;
-        if wishes.inline == Some(false) {
+        if wishes.inline == Some(false) || self.is_assumed() {
             return Ok(self);
         }
         let start = match since {
@@ -203,6 +223,22 @@ impl Resolved {
         }
         Ok(self)
     }
+}
+
+/// The hash of the state at a place, and its number of entries. An assumed one is an error unless it
+/// was asked for.
+fn hash_at(room: &mut LiveRoom, place: &Located) -> Result<(Hash, u64), JobError> {
+    if !place.takes_assumed
+        && let Some(answer) = answer_at(room, &place.at, false)?
+    {
+        let present = serde_json::to_value(&place.present).map_err(JobError::internal)?;
+        let fields = present.as_object().into_iter().flatten();
+        return Err(fields.fold(answer, |it, (name, value)| it.with(name, value.clone())).into());
+    }
+    Ok(match room.assumed(&place.at, false)? {
+        Some(assumed) => (assumed.state_hash, assumed.entries),
+        None => room.finding(&place.at).map(|it| (it.state_hash, it.entries))?,
+    })
 }
 
 /// Matrix leaves the padding out, but `base64 -d` wants it.

@@ -1,16 +1,17 @@
 //! The operator's assumptions, and the answers that rest on them.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use axum::Json;
 use axum::body::Body;
 use axum::extract::{Path, Query, State};
-use axum::http::StatusCode;
+use roomstate_certificate::At;
 use roomstate_event::json::Raw;
 use roomstate_event::{EventId, RoomId, ServerName};
 use roomstate_federation::{MatrixError, read_body};
-use roomstate_node::{JobError, LiveRoom, Priority};
-use roomstate_room::assumed::{Assumed, Place, Standing, Subject};
+use roomstate_node::{JobError, LiveRoom, Priority, errors};
+use roomstate_room::assumed::{Assumed, Place, Source, Standing, Subject};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use utoipa::{IntoParams, ToSchema};
@@ -48,8 +49,10 @@ pub(super) struct Assumption {
     /// The server whose word it is, or null if the operator gave it.
     #[schema(value_type = Option<String>)]
     from: Option<ServerName>,
+    /// Whether the server made it by itself, because `assume.from` names that server.
+    automatic: bool,
     made_at_ms: i64,
-    /// "in_force", "incomplete", "unusable", or "superseded" once what was missing has come.
+    /// "in_force", "incomplete", "unusable", or "superseded" if the event has a state without it.
     standing: &'static str,
     /// If it is incomplete, the events that it still needs. At most 64.
     #[serde(skip_serializing_if = "Vec::is_empty")]
@@ -79,6 +82,25 @@ pub(super) struct Gaps {
     assume_at: Vec<EventId>,
 }
 
+/// Only for an event that rests on an assumption.
+#[derive(Default, Serialize, ToSchema)]
+pub(super) struct AssumedLabel {
+    /// Present, and true, if its verdict and its state rest on an assumption.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    #[schema(required = false)]
+    assumed: bool,
+    /// The servers whose word that is. Null stands for the operator's own.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    #[schema(required = false)]
+    sources: Vec<Option<String>>,
+}
+
+impl AssumedLabel {
+    pub fn of(sources: &[Source]) -> Self {
+        Self { assumed: !sources.is_empty(), sources: source_names(sources) }
+    }
+}
+
 /// A state that is right only if the assumptions are. It has no seal and no certificate, and may
 /// change.
 #[derive(ToSchema)]
@@ -96,9 +118,11 @@ pub(super) struct AssumedAnswer {
     heads: Option<Vec<String>>,
     state_hash: String,
     entries: u64,
-    /// The `kind` and `event_id` of each assumption that it rests on.
+    /// The `kind` and `event_id` of the newest assumption behind each of those events.
     #[schema(value_type = Vec<Object>)]
     assumptions: Vec<Value>,
+    /// The servers whose word it rests on. Null stands for the operator's own.
+    sources: Vec<Option<String>>,
     /// Type, state key and event ID of every entry, if that was asked for.
     state: Option<Vec<Vec<String>>>,
 }
@@ -120,20 +144,14 @@ pub(super) struct AssumedQuery {
     operation_id = "list_assumptions",
     params(("room_id" = String, Path)),
     responses(
-        (status = 200, description = "The operator's assumptions about the room", body = Assumptions)
+        (status = 200, description = "The assumptions about the room", body = Assumptions)
     )
 )]
 pub(super) async fn list(
     State(server): State<Arc<Server>>,
     Path(room_id): Path<RoomId>,
 ) -> Result<Json<Assumptions>, MatrixError> {
-    let job = |room: &mut LiveRoom| {
-        crate::assumed::assumed_subjects(room)?
-            .into_iter()
-            .map(|subject| crate::assumed::list_assumption(room, subject))
-            .collect()
-    };
-    let listed: Vec<_> = server.room(&room_id)?.run(Priority::Bulk, job).await?;
+    let listed = crate::assumed::list(&server.room(&room_id)?).await?;
     let assumptions = listed.into_iter().map(|it| Assumption::new(&server, it)).collect();
     Ok(Json(Assumptions { assumptions }))
 }
@@ -156,16 +174,14 @@ pub(super) async fn gaps(
     let id = parse_event_id(&event_id)?;
     let job = move |room: &mut LiveRoom| {
         room.event(&id)?.ok_or_else(|| room.unknown_event())?;
-        Ok(Json(Gaps {
-            assume_at: crate::assumed::assuming(room, |all, room| all.gaps(room, id))?,
-        }))
+        Ok(Json(Gaps { assume_at: room.events_after_gaps(id)? }))
     };
     Ok(server.room(&room_id)?.run(Priority::Bulk, job).await?)
 }
 
 /// Assume the state before an event, or that a redacted copy of it will do
 ///
-/// Answers that rest on it are labelled "assumed", and no other server ever hears of them.
+/// Answers that rest on it are labelled "assumed", and are never signed.
 #[utoipa::path(
     put,
     path = "/_roomstate/v1/rooms/{room_id}/assumptions/{kind}/{event_id}",
@@ -221,8 +237,7 @@ pub(super) async fn withdraw(
     Path((room_id, kind, event_id)): Path<(RoomId, String, String)>,
 ) -> Result<Json<Value>, MatrixError> {
     let subject = parse_subject(&kind, &event_id)?;
-    let job = move |room: &mut LiveRoom| crate::assumed::withdraw_assumption(room, subject);
-    let withdrawn = server.room(&room_id)?.run(Priority::Live, job).await;
+    let withdrawn = crate::assumed::withdraw(&server.room(&room_id)?, subject).await;
     // An earlier request may have been refused for want of a copy.
     super::copy_decision(&server, None).await?;
     withdrawn?;
@@ -252,52 +267,42 @@ pub(super) async fn state(
     let room = server.room(&room_id)?;
     let standing = room.summary().standing;
     let waiting = at.is_none().then(|| parked_in(&server, &room_id) + room.summary().waiting);
-    let job = move |room: &mut LiveRoom| -> Result<_, JobError> {
-        if let Some(id) = at {
-            return Ok(crate::assumed::assuming(room, |all, room| {
-                all.answer(room, &id, with_state)
-            })?);
+    let job = move |room: &mut LiveRoom| match at {
+        Some(id) if !room.has_state(&id) => Ok(None),
+        Some(id) => answer_at(room, &At::Event(id), with_state),
+        None => {
+            // A room whose history has another gap never stops joining, so that must not count.
+            if standing == roomstate_node::Standing::Behind {
+                room.require_serving()?;
+            }
+            answer_at(room, &At::Heads(room.heads()), with_state)
         }
-        // A room whose history has a gap never stops joining, so that must not count.
-        if standing == roomstate_node::Standing::Behind {
-            room.require_serving()?;
-        }
-        Ok(crate::assumed::assuming(room, |all, room| all.current(room, with_state))?)
     };
     Err(match room.run(Priority::Bulk, job).await? {
-        Some(assumed) => {
-            let answer = MatrixError::new(StatusCode::CONFLICT, "M_NOT_YET_RESOLVABLE", "");
-            labelled(
-                waiting.into_iter().fold(answer, |it, count| it.with("waiting", count)),
-                assumed,
-            )
-        }
+        Some(answer) => waiting.into_iter().fold(answer, |it, count| it.with("waiting", count)),
         None => MatrixError::not_found("no assumption gives a state there"),
     })
 }
 
-/// Turns "not yet resolvable" into the assumed answer, if there is one. It still says what is
-/// missing.
-pub(super) async fn instead_of(
-    waiting: MatrixError,
-    server: &Server,
-    room_id: &RoomId,
-    id: EventId,
-) -> Result<MatrixError, MatrixError> {
-    let job = move |room: &mut LiveRoom| {
-        Ok(crate::assumed::assuming(room, |all, room| all.answer(room, &id, false))?)
-    };
-    Ok(match server.room(room_id)?.run(Priority::Bulk, job).await? {
-        Some(assumed) => labelled(waiting, assumed),
-        None => waiting,
-    })
+/// The 409 with the state at a place, if that rests on an assumption.
+pub(super) fn answer_at(
+    room: &mut LiveRoom,
+    at: &At,
+    with_state: bool,
+) -> Result<Option<MatrixError>, JobError> {
+    let sources = json!(source_names(&room.sources_of(at.events())));
+    Ok(room.assumed(at, with_state)?.map(|assumed| labelled(assumed).with("sources", sources)))
 }
 
-fn labelled(mut answer: MatrixError, assumed: Assumed) -> MatrixError {
+/// Sources as answers have them.
+pub(super) fn source_names(sources: &[Source]) -> Vec<Option<String>> {
+    let names = sources.iter().map(|it| it.server().map(ToString::to_string));
+    BTreeSet::from_iter(names).into_iter().collect()
+}
+
+fn labelled(assumed: Assumed) -> MatrixError {
     let name = |subject: &Subject| json!({"kind": subject.kind(), "event_id": subject.event()});
-    answer.message = "this state rests on the operator's assumptions".into();
-    answer = answer
-        .with("status", "assumed")
+    let mut answer = errors::assumed("this state rests on an assumption")
         .with("state_hash", assumed.state_hash.to_string())
         .with("entries", assumed.entries)
         .with("assumptions", Vec::from_iter(assumed.rests_on.iter().map(name)));
@@ -325,7 +330,8 @@ impl Assumption {
         Self {
             kind: subject.kind(),
             event_id: subject.event(),
-            from: origin.from,
+            from: origin.source.server().cloned(),
+            automatic: matches!(origin.source, Source::Named(_)),
             made_at_ms: origin.made_at_ms,
             standing,
             only_redacted: server.intake().redacted.among(&missing),

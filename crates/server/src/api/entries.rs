@@ -199,7 +199,8 @@ pub(super) async fn page(
     let (answer, state_hash, range, proof) = room.run(Priority::Bulk, job).await?;
     let (subject, keys) = (RoomRef::of(room.create()), room.keys().clone());
     let (mut page, suspects) = errors::blocking(move || {
-        let events = chunk::check(&proof, &subject, state_hash, range);
+        let check = if answer.is_assumed() { chunk::check_any_copies } else { chunk::check };
+        let events = check(&proof, &subject, state_hash, range);
         let events = events.map_err(MatrixError::internal)?;
         let suspects = suspects_among(&keys, &events);
         Ok::<_, MatrixError>((

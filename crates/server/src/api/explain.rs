@@ -60,7 +60,7 @@ pub(super) async fn explain(
 ) -> Result<Json<Explanation>, MatrixError> {
     let turn = take_turn(&server)?;
     if let Some(id) = &place.at {
-        resolved(&server, &room_id, parse_event_id(id)?).await?;
+        resolved(&server, &room_id, parse_event_id(id)?, place.assumed).await?;
     }
     let mut place = place.locate(&server, &room_id).await?;
     if place.present.is_some() && place.at.events().len() > Inquiry::MAX_HEADS {

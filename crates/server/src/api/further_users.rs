@@ -8,7 +8,7 @@ use roomstate_event::{Pdu, RoomId};
 use roomstate_federation::{MatrixError, now};
 use roomstate_matrix::{Change, MEMBER};
 use roomstate_node::author::AuthorError;
-use roomstate_node::join::JoinStatus;
+use roomstate_node::join::{ComputedJoin, JoinStatus};
 use roomstate_node::rooms::membership_of;
 use roomstate_node::{LiveRoom, Priority};
 
@@ -29,12 +29,16 @@ pub(super) async fn join(
     let at = At::Event(event.id());
     let Some(member) = server.members.in_charge(room_id) else {
         let room = server.room(room_id)?;
-        let finding = room.run(Priority::Join, move |room| Ok(room.finding(&at)?)).await?;
+        let id = event.id();
+        let computed = room.run(Priority::Join, move |room| ComputedJoin::of(room, id)).await?;
         // The join may be left from a request that was refused for want of a copy.
         let copies = server.replicas().save_copies_with_past(&event).await;
         let copies =
             copies.map_err(|cause| AuthorError::EventLeft { cause, event_id: event.id() })?;
-        return Ok(JoinStatus { copies, ..JoinStatus::of_further_user(&event, &finding) });
+        let mut status =
+            JoinStatus { copies, ..JoinStatus::of_further_user(&event, &computed.finding) };
+        status.note_computed(&computed);
+        return Ok(status);
     };
     let proven = member.state_at(&at).await?;
     let (certificate, _) =

@@ -35,6 +35,9 @@ pub(super) struct Place {
     pub heads: Option<String>,
     /// The same for forward extremities that are too many to spell out. Links have this.
     pub extremities: Option<String>,
+    /// `true` gives a state that rests on an assumption with 200, and not with 409.
+    #[serde(default)]
+    pub assumed: bool,
 }
 
 /// A place in a room that has resolved all the events that name it.
@@ -44,6 +47,8 @@ pub(super) struct Located {
     pub at: At,
     /// What the answer must admit, if the question was about the present.
     pub present: Option<Present>,
+    /// Whether the asker takes a state that rests on an assumption.
+    pub takes_assumed: bool,
     /// If `at` are all the forward extremities of some moment, how many events the room had then.
     moment: Option<usize>,
     /// Whether the state there has yet to be worked out beside the room.
@@ -135,6 +140,7 @@ impl Place {
             Some(waiting @ 1..) => error.with("waiting", waiting),
             _ => error,
         })?;
+        let takes_assumed = self.assumed;
         let job = move |room: &mut LiveRoom| {
             let (at, moment) = self.find(room)?;
             let awaits_merge = match &at {
@@ -148,7 +154,7 @@ impl Place {
             Ok((at, moment, awaits_merge, present))
         };
         let (at, moment, awaits_merge, present) = handle.run(Priority::Live, job).await?;
-        Ok(Located { room: handle, at, present, moment, awaits_merge })
+        Ok(Located { room: handle, at, present, takes_assumed, moment, awaits_merge })
     }
 
     /// A place whose state is at hand. For the present, that may be the chosen parents.
@@ -175,7 +181,7 @@ impl Place {
             room.require_serving()?;
             return Ok((At::Heads(room.heads()), Some(room.len())));
         };
-        let Some(id) = at.events().iter().find(|id| room.position(id).is_none()) else {
+        let Some(id) = at.events().iter().find(|id| !room.has_state(id)) else {
             return Ok((at, None));
         };
         Err(match room.answer(id)? {
@@ -190,7 +196,7 @@ impl Place {
 impl Located {
     /// A place that takes no work, and that its events name.
     pub fn of(room: RoomHandle, at: At) -> Self {
-        Self { room, at, present: None, moment: None, awaits_merge: false }
+        Self { room, at, present: None, takes_assumed: false, moment: None, awaits_merge: false }
     }
 
     /// Returns once the room can give the state there without being held up.
@@ -264,18 +270,19 @@ impl Located {
         let unmerged = self.at.events().iter().filter(|head| !heads.contains(head)).count();
         let whole = (unmerged > 0).then(|| self.link("state"));
         let present = Some(Present { unmerged, whole, ..self.present.unwrap_or_default() });
-        Self { present, ..Self::of(self.room, At::heads(heads)) }
+        Self { present, takes_assumed: self.takes_assumed, ..Self::of(self.room, At::heads(heads)) }
     }
 
     /// The link to something about this place.
     pub fn link(&self, endpoint: &str) -> String {
         let (room_id, events) = (self.room.room_id(), self.at.events());
-        match self.moment.filter(|_| events.len() > MAX_HEADS_IN_LINK) {
+        let link = match self.moment.filter(|_| events.len() > MAX_HEADS_IN_LINK) {
             None => link(room_id, endpoint, &self.at),
             Some(moment) => {
                 format!("{}?extremities={moment}.{}", room_path(room_id, endpoint), digest(events))
             }
-        }
+        };
+        if self.takes_assumed { link + "&assumed=true" } else { link }
     }
 
     /// `waiting` for an answer that is no JSON object.

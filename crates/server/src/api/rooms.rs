@@ -21,6 +21,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 use utoipa::ToSchema;
 
+use super::assumed::AssumedLabel;
 use super::partial::Partial;
 use super::{Error, json_body};
 use crate::Server;
@@ -140,6 +141,8 @@ pub(super) struct Sent {
     /// What was sent again, because the event has taken a moderator's power.
     #[serde(skip_serializing_if = "Option::is_none")]
     renewed: Option<Renewed>,
+    #[serde(flatten)]
+    label: AssumedLabel,
 }
 
 /// The rooms that this server holds
@@ -278,7 +281,15 @@ pub(super) async fn send_draft(
 ) -> Result<Json<Sent>, MatrixError> {
     let (event, copies, renewed) =
         send_event(server, room_id, draft, txn_id, renew_bans.unwrap_or(true)).await?;
-    Ok(Json(Sent { renewed, ..Sent::of(&event, copies, Vec::new())?.0 }))
+    let sources = match super::timeline::timeline_of(server, room_id) {
+        Ok(timeline) => timeline.sources(vec![event.id()]).await?.concat(),
+        Err(_) => Vec::new(),
+    };
+    Ok(Json(Sent {
+        renewed,
+        label: AssumedLabel::of(&sources),
+        ..Sent::of(&event, copies, Vec::new())?.0
+    }))
 }
 
 /// Sends as a member or as a resident, whichever this server is in that room. Returns the event,
@@ -343,6 +354,7 @@ impl Sent {
             copies,
             room_state,
             renewed: None,
+            label: AssumedLabel::default(),
         }))
     }
 }

@@ -13,14 +13,22 @@ use roomstate_federation::{MatrixError, read_body};
 use roomstate_node::proving::Reader;
 use roomstate_node::{LiveRoom, Priority, RoomHandle};
 
+use super::Error;
 use super::answer::{AnswerQuery, Resolved};
 use super::place::{Located, Place, parse_event_id};
-use super::unresolvable::{NotYetResolvable, Unresolved, once_resolved};
-use super::{Error, assumed};
+use super::unresolvable::{NotYetResolvable, once_resolved};
 use crate::Server;
 
 /// Room for a million heads.
 const MAX_HEADS_BYTES: usize = 64 << 20;
+
+#[derive(serde::Deserialize, utoipa::IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct TakesAssumed {
+    /// `true` gives a state that rests on an assumption with 200, and not with 409.
+    #[serde(default)]
+    assumed: bool,
+}
 
 /// The current state, with the heads that it resolves
 ///
@@ -66,6 +74,7 @@ pub(super) async fn at_event(
     State(server): State<Arc<Server>>,
     Path((room_id, event_id)): Path<(RoomId, String)>,
     Query(wishes): Query<AnswerQuery>,
+    Query(TakesAssumed { assumed }): Query<TakesAssumed>,
 ) -> Result<Json<Resolved>, MatrixError> {
     let place = Place { at: Some(event_id.clone()), ..Place::default() };
     if let Some(member) = super::member::answering(&server, &room_id, &place).await? {
@@ -75,7 +84,7 @@ pub(super) async fn at_event(
             return answer.map(Json);
         }
     }
-    let answer = resolved(&server, &room_id, parse_event_id(&event_id)?).await?;
+    let answer = resolved(&server, &room_id, parse_event_id(&event_id)?, assumed).await?;
     answer.certified(&server, &server.room(&room_id)?, wishes).await.map(Json)
 }
 
@@ -84,17 +93,14 @@ pub(super) async fn resolved(
     server: &Arc<Server>,
     room_id: &RoomId,
     id: EventId,
+    takes_assumed: bool,
 ) -> Result<Resolved, MatrixError> {
     let answer = move |handle: &RoomHandle, room: &mut LiveRoom| {
-        Resolved::new(room, &Located::of(handle.clone(), At::Event(id)))
+        let mut place = Located::of(handle.clone(), At::Event(id));
+        place.takes_assumed = takes_assumed;
+        Resolved::new(room, &place)
     };
-    match once_resolved(server, room_id, id, answer).await? {
-        Ok(answer) => Ok(answer),
-        Err(Unresolved { answer, has_assumptions: false }) => Err(answer),
-        Err(Unresolved { answer, .. }) => {
-            Err(assumed::instead_of(answer, server, room_id, id).await?)
-        }
-    }
+    once_resolved(server, room_id, id, answer).await?
 }
 
 /// A certificate on the `history` basis

@@ -16,6 +16,7 @@ use tokio::time::{Instant, timeout_at};
 use utoipa::{IntoParams, ToSchema};
 
 use super::Error;
+use super::assumed::AssumedLabel;
 use super::place::waiting_in;
 use crate::Server;
 
@@ -75,6 +76,8 @@ struct TimelineEvent {
     /// Whether that is so although this server has obeyed no redaction of it. A relay or the history
     /// visibility has removed the content. If that turns up, `timeline` gives the event again.
     lacks_content: bool,
+    #[serde(flatten)]
+    label: AssumedLabel,
     /// The PDU. A member has it without signatures.
     #[schema(value_type = Object)]
     event: Raw,
@@ -148,7 +151,7 @@ pub(super) async fn scroll_back(
     wanted.answer(batch, &server, &timeline).await.map(Json)
 }
 
-fn timeline_of(server: &Server, room_id: &RoomId) -> Result<Timeline, MatrixError> {
+pub(super) fn timeline_of(server: &Server, room_id: &RoomId) -> Result<Timeline, MatrixError> {
     Ok(match server.members.in_charge(room_id) {
         Some(member) => Timeline::Member(member),
         None => Timeline::Resident(server.room(room_id)?, server.members.get(room_id)),
@@ -177,18 +180,22 @@ impl Wanted {
         timeline: &Timeline,
     ) -> Result<Events, MatrixError> {
         let lacking = timeline.lacking_content(&batch).await?;
-        let describe = |SealedEvent { pdu, record, is_shown }: &SealedEvent| {
-            Ok(TimelineEvent {
-                event_id: pdu.id(),
-                status: if record.accepted { "accepted" } else { "rejected" },
-                state_hash: record.before.state.to_string(),
-                hidden: !is_shown,
-                redacted: !pdu.is_whole(),
-                lacks_content: lacking.contains(&pdu.id()),
-                event: Raw::from(pdu),
-            })
-        };
-        let events = batch.events.iter().filter(|event| event.is_shown || self.all);
+        let sources = timeline.sources(batch.events.iter().map(|it| it.pdu.id()).collect()).await?;
+        let describe =
+            |(SealedEvent { pdu, record, is_shown }, sources): (&SealedEvent, Vec<_>)| {
+                Ok(TimelineEvent {
+                    event_id: pdu.id(),
+                    status: if record.accepted { "accepted" } else { "rejected" },
+                    state_hash: record.before.state.to_string(),
+                    hidden: !is_shown,
+                    redacted: !pdu.is_whole(),
+                    lacks_content: lacking.contains(&pdu.id()),
+                    label: AssumedLabel::of(&sources),
+                    event: Raw::from(pdu),
+                })
+            };
+        let events =
+            batch.events.iter().zip(sources).filter(|(event, _)| event.is_shown || self.all);
         let (waiting, member) = match timeline {
             Timeline::Member(member) => (0, Some(member.status())),
             Timeline::Resident(room, _) => (waiting_in(server, room), None),

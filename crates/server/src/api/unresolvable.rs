@@ -54,28 +54,21 @@ pub(super) fn not_yet_resolvable(
     .with("missing_keys", json!(keys))
 }
 
-/// An event that is saved, and has no state yet.
-pub(super) struct Unresolved {
-    /// The 409 that names what it waits for.
-    pub answer: MatrixError,
-    pub has_assumptions: bool,
-}
-
-/// Runs `job` if the event has resolved. Otherwise it may wait in its room, or be parked outside it.
+/// Runs `job` if the event has resolved. Otherwise it may wait in its room, or be parked outside it,
+/// and the inner error is the 409 that names what for.
 pub(super) async fn once_resolved<T: Send + 'static>(
     server: &Server,
     room_id: &RoomId,
     id: EventId,
     job: impl Fn(&RoomHandle, &mut LiveRoom) -> Result<T, JobError> + Clone + Send + 'static,
-) -> Result<Result<T, Unresolved>, MatrixError> {
+) -> Result<Result<T, MatrixError>, MatrixError> {
     for _ in 0..LOOKS {
-        let Wait { waits_for, has_assumptions } =
-            match find(server, room_id, id, job.clone()).await? {
-                Ok(found) => return Ok(Ok(found)),
-                Err(wait) => wait,
-            };
+        let waits_for = match find(server, room_id, id, job.clone()).await? {
+            Ok(found) => return Ok(Ok(found)),
+            Err(wait) => wait,
+        };
         if let Some(answer) = explain_wait(server, room_id.into(), id, waits_for).await? {
-            return Ok(Err(Unresolved { answer, has_assumptions }));
+            return Ok(Err(answer));
         }
         // All that it lacks may have been acknowledged, and be on its way into the room.
         server.intake().release_parked().await?;
@@ -96,7 +89,7 @@ pub(super) async fn minding_parked<T, F: Future<Output = Result<T, MatrixError>>
         outcome => return outcome,
     }
     for &id in named {
-        once_resolved(server, room_id, id, |_, _| Ok(())).await?.map_err(|it| it.answer)?;
+        once_resolved(server, room_id, id, |_, _| Ok(())).await??;
     }
     look_up().await
 }
@@ -124,7 +117,7 @@ pub(super) async fn never_deny_known(
             Err(not_yet_resolvable(&id, &[id], &[]))
         }
         outcome => {
-            outcome?.map_err(|it| it.answer)?;
+            outcome??;
             Err(errors::unavailable("the event has only just entered its room"))
         }
     }
@@ -159,39 +152,33 @@ fn events_named_by(path: &RawPathParams, request: &Request) -> Option<(RoomId, V
     (!ids.is_empty()).then_some((room_id, ids))
 }
 
-/// Why there is no answer yet.
-struct Wait {
-    /// The events that the room lacks for it.
-    waits_for: Vec<EventId>,
-    has_assumptions: bool,
-}
-
+/// The inner error has the events that the room lacks.
 async fn find<T: Send + 'static>(
     server: &Server,
     room_id: &RoomId,
     id: EventId,
     job: impl Fn(&RoomHandle, &mut LiveRoom) -> Result<T, JobError> + Send + 'static,
-) -> Result<Result<T, Wait>, MatrixError> {
+) -> Result<Result<T, Vec<EventId>>, MatrixError> {
     // Parked first: an event leaves there only after it has entered its room, so it cannot slip
     // between the two looks.
     let was_parked = server.intake().parked.holds(room_id, &id);
     let room = match server.room(room_id) {
         Err(_) if was_parked => {
             let waits_for = [id].into_iter().chain(EventId::from_room_id(room_id)).collect();
-            return Ok(Err(Wait { waits_for, has_assumptions: false }));
+            return Ok(Err(waits_for));
         }
         room => room?,
     };
     let handle = room.clone();
     let job = move |room: &mut LiveRoom| {
         let waits_for = match room.answer(&id)? {
-            Answer::Resolved(_) => return job(&handle, room).map(Ok),
+            Answer::Resolved(_) | Answer::Assumed => return job(&handle, room).map(Ok),
             Answer::Waiting { missing } => missing,
             Answer::Unknown if was_parked => vec![id],
             Answer::Unknown if assumed_subjects(room)?.contains(&Subject::Copy(id)) => vec![id],
             Answer::Unknown => return Err(room.unknown_event()),
         };
-        Ok(Err(Wait { waits_for, has_assumptions: !assumed_subjects(room)?.is_empty() }))
+        Ok(Err(waits_for))
     };
     Ok(room.run(Priority::Live, job).await?)
 }
@@ -210,14 +197,14 @@ async fn explain_wait(
     let mut missing = lacks.events;
     if let Some(room) = server.rooms.get(&room_id) {
         let job = move |room: &mut LiveRoom| {
-            let has_come = |id: &EventId| room.holds(id);
+            let has_come = |id: &EventId| room.holds(id) && !room.is_outlier(id);
             if waits_for.iter().any(has_come) {
                 return Ok(None);
             }
             let mut absent = Vec::new();
             for id in missing {
                 match room.answer(&id)? {
-                    Answer::Resolved(_) => {}
+                    Answer::Resolved(_) | Answer::Assumed => {}
                     Answer::Waiting { missing } => absent.extend(missing),
                     Answer::Unknown => absent.push(id),
                 }

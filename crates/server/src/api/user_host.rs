@@ -134,12 +134,11 @@ impl roomstate_client::Host for UserHost {
 
 async fn present(server: &Server, room_id: &RoomId) -> Result<Present, MatrixError> {
     let place = Place::default().resolve(server, room_id).await?;
-    let is_assumed = |room: &mut LiveRoom| Ok(!crate::assumed::assumed_subjects(room)?.is_empty());
     let present = place.present.unwrap_or_default();
     let status = Status {
         caught_up: present.caught_up && present.unmerged == 0,
         waiting: present.waiting,
-        assumed: present.waiting > 0 && place.room.run_admitted(Priority::Live, is_assumed).await?,
+        assumed: place.room.summary().has_assumptions,
         unavailable: None,
         join: basis_of(server, room_id),
     };

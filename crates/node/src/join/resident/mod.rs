@@ -113,6 +113,13 @@ async fn serve_join(
             "neither the join nor the request is signed with the request's key",
         ));
     }
+    if room.summary().has_assumptions {
+        // No welcome could be made, so the join must not be taken.
+        let cited = [join.prev_events(), join.auth_events()].concat();
+        let check =
+            move |room: &mut LiveRoom| room.require_sealed(&cited).map_err(JobError::unavailable);
+        room.run_as(address.sender(origin), Priority::Join, check).await?;
+    }
     let join =
         restricted::countersign((&resident.directory, resident.client.signing_key()), &room, join)
             .await?;

@@ -29,7 +29,7 @@ use super::commits::{CommitLog, Commits};
 use super::idle_note::Stored;
 use super::live::LastingMemory;
 use super::standing::{Standing, Summary};
-use super::{Context, Gaps, LiveRoom, Priority};
+use super::{Context, LiveRoom, Priority};
 use crate::JobError;
 use crate::keys::RoomKeys;
 use crate::pace::Pace;
@@ -46,7 +46,6 @@ pub struct RoomHandle(Arc<Shared>, Option<Arc<Hold>>);
 
 pub(super) struct Shared {
     pub context: Arc<Context>,
-    pub gaps: Arc<dyn Gaps>,
     pub room_id: RoomId,
     pub create: Pdu,
     pub keys: RoomKeys,
@@ -108,7 +107,7 @@ pub(super) type Reply = Box<dyn FnOnce() + Send>;
 impl RoomHandle {
     /// An unheld handle of a room that is idle if its note is `stored`, and otherwise due.
     pub(super) fn new(
-        (context, gaps, open_rooms): (Arc<Context>, Arc<dyn Gaps>, Arc<OpenRooms>),
+        (context, open_rooms): (Arc<Context>, Arc<OpenRooms>),
         create: Pdu,
         standing: Standing,
         stored: Option<Stored>,
@@ -138,7 +137,6 @@ impl RoomHandle {
             unloading: Mutex::default(),
             lasting: Mutex::new(Lasting { events, recovered: events.map(|_| 0), memory: None }),
             room_id: create.room_id().into(),
-            gaps,
             closed: context.stop.child_token(),
             is_removed: AtomicBool::new(false),
             commits: watch::Sender::default(),

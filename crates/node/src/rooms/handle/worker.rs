@@ -13,6 +13,7 @@ use roomstate_store::{Cause, is_damage, is_unreadable, list_event_ids};
 use super::open_rooms::has_spare_descriptors;
 use super::{Job, Reply, RoomHandle, Shared};
 use crate::pace::Pace;
+use crate::rooms::live::door::withdraw_if_asked;
 use crate::rooms::own_events::expect_own_events;
 use crate::rooms::{LiveRoom, Standing, Summary, noting_residents::note_departures};
 
@@ -52,6 +53,7 @@ fn work_at(handle: &RoomHandle, pace: Pace) -> ControlFlow<()> {
         if shared.context.stop.failure().is_some() || !handle.is_open() {
             continue;
         }
+        drop(slot.take_if(|room| room.wants_reload()));
         let is_loading = slot.is_none();
         let run = || {
             let room = match &mut *slot {
@@ -148,9 +150,6 @@ fn run_group(shared: &Shared, room: &mut LiveRoom, first: Job) -> io::Result<()>
     // After a failure the room is read from disk again, or the server stops.
     let _ = note_departures(room, committed);
     let summary = room.summary();
-    if summary.waiting < shared.summary.borrow().waiting {
-        shared.gaps.have_narrowed(room);
-    }
     shared.summary.send_if_modified(|old| std::mem::replace(old, summary) != summary);
     shared.door_due.send_if_modified(|due| std::mem::replace(due, room.door.due) != *due);
     let deliveries = std::mem::take(&mut room.deliveries);
@@ -208,10 +207,12 @@ fn load(shared: &Shared) -> io::Result<LiveRoom> {
         fall_behind(shared);
     }
     // This is done before the room counts as loaded, and not in the first client's time.
-    room.make_present_tries().map_err(|error| match error {
+    let as_io = |error| match error {
         RoomError::Log(error) => error,
         error => io::Error::other(error),
-    })?;
+    };
+    let mut room = withdraw_if_asked(room).map_err(as_io)?;
+    room.make_present_tries().map_err(as_io)?;
     let took_ms = start.elapsed().as_millis() as u64;
     match events {
         None => tracing::info!(room = room_id.as_str(), events = room.len(), took_ms, "loaded"),
@@ -221,7 +222,6 @@ fn load(shared: &Shared) -> io::Result<LiveRoom> {
         room,
         shared.summary.borrow().standing,
         shared.context.clone(),
-        shared.gaps.clone(),
         memory.unwrap_or_default(),
     )?;
     judge_redactions(&mut room);

@@ -23,7 +23,7 @@ use self::shown::Shown;
 use self::untaken::Untaken;
 use super::present::{self, Present, PresentMemory};
 use super::slots::Slots;
-use super::{Context, Gaps, Source, Standing, Summary, known_residents};
+use super::{Context, Source, Standing, Summary, known_residents};
 use crate::JobError;
 
 /// It has one empty row from a room's import until that room has first caught up.
@@ -49,7 +49,6 @@ pub struct LiveRoom {
     residents: Option<Residents>,
     slots: Slots,
     lasting_slots: Slots,
-    gaps: Arc<dyn Gaps>,
     /// What all rooms share.
     pub context: Arc<Context>,
 }
@@ -67,7 +66,6 @@ impl LiveRoom {
         mut room: Room<Database>,
         standing: Standing,
         context: Arc<Context>,
-        gaps: Arc<dyn Gaps>,
         memory: LastingMemory,
     ) -> io::Result<Self> {
         Ok(Self {
@@ -84,7 +82,6 @@ impl LiveRoom {
             residents: None,
             slots: Slots::default(),
             lasting_slots: memory.slots,
-            gaps,
             context,
         })
     }
@@ -311,6 +308,7 @@ impl LiveRoom {
             waiting,
             postponed: self.postponed().len(),
             made_whole: self.made_whole(0).len(),
+            has_assumptions: !self.assumptions().is_empty(),
             turns_taken: self.door.turns_taken,
             wants_dummy_event: self.present.wants_dummy_event(),
             has_crowded_feed: self.present.has_crowded_feed(),
@@ -326,7 +324,7 @@ impl LiveRoom {
 
     /// The waiting events that somebody may have been told are saved. Replicas share those.
     pub(crate) fn acknowledged_waiting(&self) -> impl Iterator<Item = EventId> {
-        self.waiting().filter(|id| !self.door.is_expiring(id))
+        self.waiting().chain(self.skipped().iter().copied()).filter(|id| !self.door.is_expiring(id))
     }
 
     /// The waiting events that did not come from a remote server.

@@ -76,7 +76,11 @@ impl Untaken {
         room: &'a Room<Database>,
     ) -> impl Iterator<Item = (ServerName, Vec<EventId>)> {
         let lacking = |ids: &[EventId]| {
-            Vec::from_iter(ids.iter().copied().filter(|id| room.position(id).is_none()))
+            Vec::from_iter(
+                ids.iter()
+                    .copied()
+                    .filter(|id| room.position(id).is_none() && !room.skipped().contains(id)),
+            )
         };
         let gaps = self.gaps.iter().map(move |(server, ids)| (server.clone(), lacking(ids)));
         gaps.filter(|(_, ids)| !ids.is_empty())
@@ -184,6 +188,12 @@ impl LiveRoom {
         Ok(self.untaken.note_gap(&mut self.room, (server, is_chosen), ids)?)
     }
 
+    /// Forgets the gaps that have been recorded. One that is still there is recorded again.
+    pub(super) fn forget_gaps(&mut self) -> Result<(), JobError> {
+        let servers = Vec::from_iter(self.untaken.gaps.keys().cloned());
+        servers.iter().try_for_each(|server| self.note_gap(server, Vec::new()))
+    }
+
     /// Says whether the room's witnesses have yet to show that its disk is not an old one.
     pub(crate) fn set_awaits_witnesses(&mut self, awaits: bool) {
         self.context.hearings.set_awaits_witnesses(self.room_id(), awaits);
@@ -201,7 +211,7 @@ impl LiveRoom {
 /// Whether an event is saved and has not resolved, in the room or parked outside it.
 fn waits(room: &Room<Database>, context: &Context, id: &EventId) -> bool {
     let is_parked = || context.parked().is_some_and(|it| it.holds(room.room_id(), id));
-    room.is_waiting(id) || room.position(id).is_none() && is_parked()
+    room.is_waiting(id) && !room.skipped().contains(id) || !room.holds(id) && is_parked()
 }
 
 fn is_overdue(since: Time) -> bool {
@@ -209,30 +219,13 @@ fn is_overdue(since: Time) -> bool {
 }
 
 #[cfg(test)]
-pub(crate) mod tests {
-    use std::sync::Arc;
-
+mod tests {
     use roomstate_event::{RoomVersion, Template};
 
     use super::*;
+    use crate::rooms::Rooms;
     use crate::rooms::stuck::may_sign_fresh_time;
-    use crate::rooms::{Gaps, Rooms};
     use crate::{Priority, Settings, Standing};
-
-    pub struct NoGaps;
-
-    impl Gaps for NoGaps {
-        fn are_assumed(&self, _: &mut LiveRoom) -> Result<bool, JobError> {
-            Ok(false)
-        }
-        fn has_assumed_user(&self, _: &mut LiveRoom, _: &str) -> Result<bool, JobError> {
-            Ok(false)
-        }
-        fn answerable(&self, _: &mut LiveRoom, _: Vec<EventId>) -> Result<Vec<EventId>, JobError> {
-            Ok(Vec::new())
-        }
-        fn have_narrowed(&self, _: &mut LiveRoom) {}
-    }
 
     #[tokio::test]
     async fn a_room_that_is_read_from_disk_again_still_awaits_its_witnesses() {
@@ -240,7 +233,7 @@ pub(crate) mod tests {
         let (name, data) = ("a.example".into(), folder.path().into());
         let (context, client) =
             Context::open(Settings { name, data, ..Settings::default() }, None).unwrap();
-        let rooms = Rooms::find(context, Arc::new(NoGaps), |_| false).unwrap();
+        let rooms = Rooms::find(context, |_| false).unwrap();
         let template = Template {
             sender: "@ada:a.example".into(),
             event_type: "m.room.create".into(),

@@ -135,7 +135,8 @@ impl Graph for RoomGraph<'_> {
     }
 
     fn effect(&self, event: Position) -> Effect {
-        self.room.effect_at(event)
+        // Nothing may be built on an outlier, and it has had its effect in an assumed state.
+        if self.room.is_outlier_at(event) { Effect::Rejected } else { self.room.effect_at(event) }
     }
 
     fn sender(&self, event: Position) -> &str {

@@ -153,7 +153,6 @@ mod tests {
     use roomstate_protocol::parents::NEAR;
 
     use super::*;
-    use crate::rooms::live::untaken::tests::NoGaps;
     use crate::rooms::{Context, Rooms};
     use crate::{LiveRoom, Priority, Settings, Standing};
 
@@ -195,7 +194,7 @@ mod tests {
         let replicas = replicas.iter().map(|it| (*it).into()).collect();
         let settings = Settings { name, data, replicas, ..Settings::default() };
         let (context, client) = Context::open(settings, None).unwrap();
-        let rooms = Rooms::find(context, Arc::new(NoGaps), |_| false).unwrap();
+        let rooms = Rooms::find(context, |_| false).unwrap();
         let create = draft(ADMIN, "m.room.create", Some(""), r#"{"room_version":"12"}"#);
         let create = create.build(RoomVersion::V12).unwrap().sign(client.signing_key());
         let room = rooms.add(create, Standing::Current).unwrap();

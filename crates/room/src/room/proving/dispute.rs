@@ -112,6 +112,10 @@ impl Dispute {
 
     /// The next move.
     pub fn next<L: Log>(&mut self, room: &mut Room<L>) -> Result<Move, RoomError> {
+        let named = self.wrong[0].signed.statement.claim.links().iter().map(|link| link.id);
+        if room.require_sealed(&Vec::from_iter(named)).is_err() {
+            return Ok(Move::GiveUp);
+        }
         if self.wrong[0].signed.statement.create != room.create_id() {
             return refute_create_event(room, &self.wrong[0].signed);
         }

@@ -86,6 +86,7 @@ impl<L: Log> Room<L> {
         age: Age,
     ) -> Result<Vec<u8>, RoomError> {
         events.truncate(frame::MAX_EVENTS);
+        self.require_sealed(&Vec::from_iter(events.iter().map(Pdu::id).chain(heads.to_vec())))?;
         events.reverse();
         let mut events = &events[..];
         loop {

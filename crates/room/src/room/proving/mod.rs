@@ -80,11 +80,18 @@ impl<L: Log> Room<L> {
 
     /// An event with its seal, if it is resolved.
     pub fn link(&self, id: &EventId) -> Option<Link> {
-        self.resolved(id).ok().map(|event| self.dag.link(event))
+        self.sealed(id).ok().map(|event| self.dag.link(event))
     }
 
     /// What an event's seal is the hash of.
     pub fn record(&mut self, id: &EventId) -> Result<Record, RoomError> {
+        self.sealed(id)?;
+        self.local_record(id)
+    }
+
+    /// The same for an assumed event too. Its seals depend on this server's assumptions, and must not
+    /// leave it.
+    fn local_record(&mut self, id: &EventId) -> Result<Record, RoomError> {
         let event = self.resolved(id)?;
         let before = self.read_again(event)?.0.roots;
         Ok(self.dag.record(event, before))
@@ -101,6 +108,7 @@ impl<L: Log> Room<L> {
         sender: &SigningKey,
     ) -> Result<Vec<u8>, RoomError> {
         let room = self.room_ref();
+        self.require_sealed(at.events())?;
         let plan = self.plan(at, anchors)?;
         let mut oracle = Oracle::new(self);
         plan.anchors.iter().try_for_each(|anchor| oracle.expect(&anchor.claim))?;
@@ -124,7 +132,7 @@ impl<L: Log> Room<L> {
         if ids.is_empty() || !ids.is_sorted_by(|a, b| a < b) {
             return Err(Invalid::from(DecodeError("there must be heads, in order")).into());
         }
-        self.all_resolved(ids)
+        ids.iter().map(|id| self.sealed(id)).collect()
     }
 
     fn roots_after(&mut self, heads: &[EventId]) -> Result<Roots, RoomError> {

@@ -97,7 +97,10 @@ impl<L: Log> Source for Oracle<'_, L> {
         if let Some(disputed) = self.disputed.take_if(|record| record.id == *id) {
             return Some(disputed);
         }
-        let read = self.room.record(id);
+        let read = match self.follows_records {
+            true => self.room.record(id),
+            false => self.room.local_record(id),
+        };
         let record = self.noting_failure(read)?;
         if self.follows_records {
             self.note_roots(self.room.state_before(id).ok()?, &record.before);

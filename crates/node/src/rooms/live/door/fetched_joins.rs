@@ -47,7 +47,6 @@ pub(super) fn enter_in_ledger(room: &mut LiveRoom) -> Result<(), JobError> {
     if room.door.fetched_joins.0.is_empty() || !room.is_whole() {
         return Ok(());
     }
-    keep_assumed_joins(room)?;
     let mut rows = Vec::new();
     room.log_mut().each(TABLE, |id, name| {
         let name = ServerName::from(&*String::from_utf8_lossy(name));
@@ -62,19 +61,5 @@ pub(super) fn enter_in_ledger(room: &mut LiveRoom) -> Result<(), JobError> {
         room.log_mut().delete(TABLE, id.as_bytes())?;
     }
     room.door.fetched_joins.0 = HashSet::new();
-    Ok(())
-}
-
-/// Counts those as acknowledged that have an assumed answer. They show in the assumed state, and may
-/// have to wait for good.
-pub(crate) fn keep_assumed_joins(room: &mut LiveRoom) -> Result<(), JobError> {
-    let gaps = room.gaps.clone();
-    if room.door.fetched_joins.0.is_empty() || !gaps.are_assumed(room)? {
-        return Ok(());
-    }
-    let waiting = room.waiting().filter(|id| room.door.fetched_joins.contains(id)).collect();
-    for id in gaps.answerable(room, waiting)? {
-        room.door.fetched_joins.remove(room.room.log_mut(), &id)?;
-    }
     Ok(())
 }

@@ -31,11 +31,7 @@ pub(super) fn may_take(
     came: Came,
     deliverer: &str,
 ) -> Result<bool, JobError> {
-    let is_fetched = came == Came::Fetched;
-    // The assumed states come last, since each event that resolves has them worked out anew.
-    Ok(is_fetched && is_in_room(room, deliverer)?
-        || passes_now(room, join)?
-        || is_fetched && room.gaps.clone().has_assumed_user(room, deliverer)?)
+    Ok(came == Came::Fetched && is_in_room(room, deliverer)? || passes_now(room, join)?)
 }
 
 pub(super) fn passes_now(room: &mut LiveRoom, join: &Pdu) -> Result<bool, JobError> {

@@ -24,18 +24,6 @@ use crate::{JobError, LiveRoom};
 
 const TABLE: &str = "waiting_from";
 
-/// What the layers above know about gaps in a room's history that may never close.
-pub trait Gaps: Send + Sync {
-    /// Whether the operator has made assumptions that bridge such a gap.
-    fn are_assumed(&self, room: &mut LiveRoom) -> Result<bool, JobError>;
-    /// Whether a server has a joined user in the current state, as the assumptions have it.
-    fn has_assumed_user(&self, room: &mut LiveRoom, server: &str) -> Result<bool, JobError>;
-    /// Those of the waiting events that have an answer under the assumptions.
-    fn answerable(&self, room: &mut LiveRoom, ids: Vec<EventId>) -> Result<Vec<EventId>, JobError>;
-    /// Says that fewer events are waiting than at the last commit.
-    fn have_narrowed(&self, room: &mut LiveRoom);
-}
-
 /// One waiting event's debt.
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Entry {
@@ -203,6 +191,16 @@ impl Ledger {
         room.log_mut().delete(TABLE, id.as_bytes())
     }
 
+    /// Closes the entries that `is_settled` chooses.
+    pub fn remove_where(
+        &mut self,
+        room: &mut Room<Database>,
+        is_settled: impl Fn(&Room<Database>, &EventId, &Entry) -> bool,
+    ) -> io::Result<()> {
+        let settled = self.entries.iter().filter(|(id, (entry, _))| is_settled(room, id, entry));
+        Vec::from_iter(settled.map(|it| *it.0)).iter().try_for_each(|id| self.remove(room, id))
+    }
+
     fn put(&mut self, room: &mut Room<Database>, id: EventId, entry: Entry) -> io::Result<Time> {
         let (json, expiry) = (serde_json::to_vec(&entry)?, self.remember(id, entry));
         room.postpone_woken(true);
@@ -262,9 +260,7 @@ pub(super) fn insert_waiting(
         }
         return Ok(room.room.insert(event)?);
     }
-    let charge = || context.allowance.lock().charge(&entry.sender.name, entry.bytes, claim);
-    let is_charged = charge() || settle_assumed(room)? && charge();
-    if !is_charged {
+    if !context.allowance.lock().charge(&entry.sender.name, entry.bytes, claim) {
         return Err(JobError::overloaded("too many events are waiting for their ancestors"));
     }
     let inserted = room.room.insert_postponed(event);
@@ -282,33 +278,4 @@ pub(super) fn add_entry(room: &mut LiveRoom, id: EventId, entry: Entry) -> io::R
     let expiry = room.door.ledger.put(&mut room.room, id, entry)?;
     room.door.wake_at(is_expiring.then_some(expiry));
     Ok(())
-}
-
-/// Acknowledges a waiting join if it has an assumed answer. It then shows in the assumed state, and
-/// may have to wait for good.
-pub(super) fn acknowledge_if_assumed(room: &mut LiveRoom, id: EventId) -> Result<(), JobError> {
-    if !room.door.is_expiring(&id) || room.gaps.clone().answerable(room, vec![id])?.is_empty() {
-        return Ok(());
-    }
-    room.door.fetched_joins.remove(room.room.log_mut(), &id)?;
-    if let Some(held) = room.door.ledger.get(&id).cloned() {
-        room.door.ledger.put(&mut room.room, id, Entry { is_acknowledged: true, ..held })?;
-    }
-    Ok(())
-}
-
-/// Closes the entries of events that have an assumed answer, and returns whether there were any.
-/// Otherwise a room with a gap that never closes could not be followed for long.
-fn settle_assumed(room: &mut LiveRoom) -> Result<bool, JobError> {
-    if !room.gaps.clone().are_assumed(room)? {
-        return Ok(false);
-    }
-    // A stranger's join must still expire, or be dropped if it turns out to be rejected.
-    let entries = room.door.ledger.entries.iter();
-    let vouched =
-        entries.filter(|(_, (entry, _))| entry.is_acknowledged || !entry.must_be_accepted);
-    let waiting = vouched.map(|(id, _)| *id).collect();
-    let answered = room.gaps.clone().answerable(room, waiting)?;
-    answered.iter().try_for_each(|id| room.door.ledger.remove(&mut room.room, id))?;
-    Ok(!answered.is_empty())
 }

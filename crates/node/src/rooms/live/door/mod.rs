@@ -5,6 +5,7 @@
 //! This module gathers the facts for those rules, and charges what each event costs.
 #![expect(clippy::disallowed_methods, reason = "only the door inserts and resumes events")]
 
+mod assuming;
 mod dropped;
 mod fetched_joins;
 mod late_joins;
@@ -30,12 +31,11 @@ use roomstate_protocol::{Time, Timers};
 use roomstate_room::{Inserted, Room};
 use roomstate_store::Database;
 
+pub(crate) use self::assuming::withdraw_if_asked;
 use self::dropped::Dropped;
 use self::fetched_joins::FetchedJoins;
-pub(crate) use self::fetched_joins::keep_assumed_joins;
 use self::late_joins::Came;
 pub(crate) use self::late_joins::is_join;
-pub use self::ledger::Gaps;
 use self::ledger::{Entry, Ledger};
 pub(crate) use self::queue::work_on_queue;
 use self::queue::{Queue, needs_turn};
@@ -62,6 +62,8 @@ pub(crate) struct Door {
     pub turns_taken: u64,
     roles: Roles,
     waiting_removals: WaitingRemovals,
+    /// Whether the assumptions are to be withdrawn before the next job.
+    is_withdrawing: bool,
     /// When the queue next has work, or a waiting event expires.
     pub due: Option<Time>,
     /// The time that all deliveries together have taken.
@@ -80,6 +82,7 @@ impl Door {
             turns_taken: 0,
             roles: Roles::load(room)?,
             waiting_removals: WaitingRemovals::load(room)?,
+            is_withdrawing: false,
             due,
             time_spent: Duration::ZERO,
         })
@@ -253,7 +256,7 @@ impl Delivery {
         };
         let worst = work::worst(room, event);
         let has_room = work::has_room(room, &self.source, sender)
-            && work::may_acknowledge(room, &self.source, sender)?;
+            && work::may_acknowledge(room, &self.source, sender);
         if has_room { Ok((role, worst)) } else { Err(work::too_much()) }
     }
 
@@ -296,7 +299,7 @@ impl Delivery {
             room.context.metrics.dropped_events.inc();
             // Otherwise a message that cites it would bring it in.
             let is_too_late = self.kind == Kind::Parked && refusal == Refusal::NotAllowedNow;
-            if !is_too_late && !self.must_await_history(room, &event)? {
+            if !is_too_late && !self.must_await_history(room, &event) {
                 self.dropped.keep(event, refusal);
             }
             return Err(refusal.into());
@@ -362,7 +365,7 @@ impl Delivery {
         // No stranger's event is parked. Its deliverer was told that it is saved, and may have been
         // removed since.
         let is_acknowledged = matches!(self.source, Source::Pushed(_));
-        let keeps_its_place = role == Role::Assumed || is_acknowledged && role.is_outsider();
+        let keeps_its_place = is_acknowledged && role.is_outsider();
         Ok(if keeps_its_place { Role::InRoom } else { role })
     }
 
@@ -371,7 +374,6 @@ impl Delivery {
         let may_fill_gaps = match role {
             _ if self.kind == Kind::Tried => return true,
             Role::Stranger | Role::Entering => false,
-            Role::Assumed => room.standing() != Standing::Joining,
             _ => true,
         };
         may_fill_gaps && (self.kind == Kind::Ancestors || room.is_awaited(id))
@@ -379,14 +381,12 @@ impl Delivery {
 
     /// Whether an event is new state that comes unasked, while the room has only part of its history.
     /// That part may lack the ban of its deliverer, which a backdated join would then undo.
-    /// A room with assumptions may never have more, and has to follow what it is sent.
-    fn must_await_history(&self, room: &mut LiveRoom, event: &Pdu) -> Result<bool, JobError> {
-        Ok(matches!(self.source, Source::Pushed(_) | Source::Gossiped(_))
+    fn must_await_history(&self, room: &LiveRoom, event: &Pdu) -> bool {
+        matches!(self.source, Source::Pushed(_) | Source::Gossiped(_))
             && self.kind != Kind::Parked
             && event.state_key().is_some()
             && !room.is_whole()
             && !room.holds(&event.id())
-            && !room.gaps.clone().are_assumed(room)?)
     }
 
     /// How an event has come, if it is a join that is [judged again](late_joins) should it wait. The
@@ -448,7 +448,7 @@ impl Delivery {
         let owner = self.sender().map_or("", |sender| &sender.name);
         let is_judged = role != Role::Trusted && !is_known;
         let is_outsider = role.is_outsider();
-        if role != Role::Trusted && self.must_await_history(room, event)? {
+        if role != Role::Trusted && self.must_await_history(room, event) {
             return Ok(Err(Refusal::CatchingUp));
         }
         // One that still lacks an ancestor goes on to wait in the room, and is judged when it wakes.
@@ -466,6 +466,7 @@ impl Delivery {
                 && (event.auth_events().iter().any(|id| self.dropped.is_invalid(id))
                     || matches!(room.check_against_auth_events(event), Some(Err(_)))),
             lacks_ancestors: match role.is_stranger() {
+                _ if is_outsider && room.follows_outlier(event) => true,
                 true => cited(event).any(|id| room.position(id).is_none() && !room.is_held_up(id)),
                 false => is_outsider && self.first_unknown(room, event).is_some(),
             },
@@ -511,11 +512,8 @@ impl Delivery {
                         || admission::acknowledges_waiting(&self.source, role));
                 let entry = Entry::unacknowledged(sender, event, late_join);
                 let entry = Entry { bytes, is_acknowledged, must_be_accepted, ..entry };
-                let inserted = self.enter_metered(room, role, event, entry)?;
+                let inserted = self.enter_metered(room, event, entry)?;
                 self.bytes_stored += bytes;
-                if late_join.is_some() && admission::acknowledges_waiting(&self.source, role) {
-                    ledger::acknowledge_if_assumed(room, id)?;
-                }
                 inserted
             }
             _ if self.source.sender().is_some()
@@ -543,11 +541,10 @@ impl Delivery {
     fn enter_metered(
         &mut self,
         room: &mut LiveRoom,
-        role: Role,
         event: &Pdu,
         entry: Entry,
     ) -> Result<Inserted, JobError> {
-        let is_complete = cited(event).all(|id| room.position(id).is_some());
+        let is_complete = is_complete(room, event);
         let may_queue =
             matches!(self.kind, Kind::AnyOrder | Kind::Ancestors | Kind::Tried | Kind::Parked)
                 || matches!(self.source, Source::Fetched(_));
@@ -560,10 +557,9 @@ impl Delivery {
             }
             return self.resolve_now(room, event);
         }
-        let claim = match role {
-            _ if self.kind == Kind::Parked => Entitlement::Saved,
-            _ if self.kind == Kind::Handshake => return Err(Refusal::AncestorsMissing.into()),
-            Role::Assumed if !room.has_heard_of(&entry.sender.name) => Entitlement::Unknown,
+        let claim = match self.kind {
+            Kind::Parked => Entitlement::Saved,
+            Kind::Handshake => return Err(Refusal::AncestorsMissing.into()),
             _ => Entitlement::Member,
         };
         let entry = self.admit_work(room, event, entry)?;
@@ -595,7 +591,7 @@ impl Delivery {
         self.has_withheld |= may_refuse
             && entry.is_acknowledged
             && entry.is_unmeasured
-            && !work::may_acknowledge(room, &self.source, &entry.sender)?;
+            && !work::may_acknowledge(room, &self.source, &entry.sender);
         entry.is_acknowledged &= !self.has_withheld;
         Ok(entry)
     }
@@ -618,8 +614,12 @@ impl Delivery {
 
 /// Whether an event has yet to resolve, and lacks nothing for that.
 fn is_next(room: &LiveRoom, event: &Pdu) -> bool {
-    let is_resolved = |id: &EventId| room.position(id).is_some();
-    cited(event).all(is_resolved) && !is_resolved(&event.id())
+    is_complete(room, event) && room.position(&event.id()).is_none()
+}
+
+/// Whether the room has all that it takes to resolve an event.
+fn is_complete(room: &LiveRoom, event: &Pdu) -> bool {
+    cited(event).all(|id| room.position(id).is_some()) && !room.follows_outlier(event)
 }
 
 /// Refuses an event that the state before it would reject.

@@ -93,6 +93,7 @@ fn is_history_source(room: &mut LiveRoom, server: &ServerName) -> Result<bool, J
     let has_lost = !context.losses.outstanding_in(room.room_id()).is_empty();
     Ok(match room.standing() {
         Standing::Consulting | Standing::Current => false,
+        _ if !room.is_whole() && context.settings.assume.from.contains(server) => true,
         // The server's join may be among what was lost.
         _ if has_lost && !room.is_whole() => true,
         // In a closed room it has to offer that join, or a banned one could bring a backdated join.
@@ -121,8 +122,6 @@ fn is_history_source(room: &mut LiveRoom, server: &ServerName) -> Result<bool, J
 pub(super) fn role_by_state(room: &mut LiveRoom, server: &ServerName) -> Result<Role, JobError> {
     Ok(if is_in_room(room, server)? {
         Role::InRoom
-    } else if room.gaps.clone().has_assumed_user(room, server)? {
-        Role::Assumed
     } else if has_taken_our_waiting_join(room, server) {
         Role::TookOurJoin
     } else if !ways_in(room, server)?.is_empty() {

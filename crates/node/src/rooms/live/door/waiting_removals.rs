@@ -40,7 +40,7 @@ impl WaitingRemovals {
 /// Whether this server and its replicas have users in the room, and each has such a removal. While one
 /// has none, the gap can still be filled.
 pub(crate) fn is_removed_behind_gap(room: &mut LiveRoom) -> Result<bool, JobError> {
-    forget(room, |room, removal| !room.is_waiting(removal))?;
+    forget(room, |room, removal| !room.is_waiting(removal) || room.skipped().contains(removal))?;
     for (id, user) in std::mem::take(&mut room.door.waiting_removals.unjudged) {
         note(room, id, &user)?;
     }

@@ -9,7 +9,7 @@
 use roomstate_event::Pdu;
 use roomstate_protocol::admission::{Sender, Source};
 
-use super::cited;
+use super::is_complete;
 use super::queue::needs_turn;
 use crate::{JobError, LiveRoom};
 
@@ -28,7 +28,7 @@ pub(super) fn too_much() -> JobError {
 /// The work of an event as far as it shows now, and whether more may show when its ancestors come.
 pub(super) fn measure(room: &mut LiveRoom, event: &Pdu) -> Result<(u64, bool), JobError> {
     let parents = event.prev_events();
-    if cited(event).any(|id| room.position(id).is_none()) {
+    if !is_complete(room, event) {
         let distance = if parents.len() > 1 { room.distance_from_present(parents)? } else { 0 };
         return Ok((distance, true));
     }
@@ -53,12 +53,6 @@ pub(super) fn has_room(room: &LiveRoom, source: &Source, sender: &Sender) -> boo
 }
 
 /// Whether a deliverer may be told that one more event is saved which cannot be measured yet.
-pub(super) fn may_acknowledge(
-    room: &mut LiveRoom,
-    source: &Source,
-    sender: &Sender,
-) -> Result<bool, JobError> {
-    let work = room.door.ledger.unmeasured_work(sender);
-    // Above a gap that the operator has bridged, every event waits for good.
-    Ok(work.has_room(source) || room.gaps.clone().are_assumed(room)?)
+pub(super) fn may_acknowledge(room: &LiveRoom, source: &Source, sender: &Sender) -> bool {
+    room.door.ledger.unmeasured_work(sender).has_room(source)
 }

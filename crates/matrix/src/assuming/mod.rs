@@ -1,0 +1,211 @@
+//! Following a server of `assume.from` across the gaps in a room's history.
+//!
+//! Only that *source's* forward extremities start anything, and no other server is asked for a state.
+//! `docs/operators/assumed.md` has the whole picture.
+
+mod crossing;
+mod state;
+
+use std::time::Duration;
+
+use roomstate_event::{EventId, ServerName};
+use roomstate_federation::ClientError;
+use roomstate_node::join::Stage;
+use roomstate_node::rooms::{Claim, idle, is_stuck};
+use roomstate_node::{JobError, LiveRoom, Priority, RoomHandle};
+use roomstate_protocol::{Backoff, Timers};
+use roomstate_room::{Answer, Position};
+use tokio::time::{Instant, sleep, timeout};
+
+use self::crossing::cross;
+use super::gaps::fetch_missing;
+use super::{Matrix, RemoteHistory};
+
+const TIMERS: Timers = Timers::DEFAULT;
+/// After crossing a gap, a room rests this many times as long as that took. Any member can make gaps.
+const REST_FACTOR: u32 = 10;
+
+/// One look at a source.
+struct Round<'a> {
+    history: RemoteHistory<'a>,
+    /// A joined user of ours, without which a Matrix server tells us nothing.
+    user: Option<&'a str>,
+    /// The time that went into assuming.
+    took: &'a mut Duration,
+}
+
+/// How far the past of some events has come. It stays the same once nothing more comes.
+#[derive(PartialEq)]
+struct Progress {
+    /// Those of them, or of their ancestors, that are not here.
+    missing: Vec<EventId>,
+    /// How many events a room has that is not serving yet. In any other, a member could keep that growing.
+    events: usize,
+}
+
+/// Runs for as long as the room is loaded, if any source is named.
+pub(super) async fn keep_following(matrix: Matrix, room: RoomHandle) {
+    if matrix.rooms.context().settings.assume.from.is_empty() {
+        return;
+    }
+    let (mut backoff, mut summary) = (Backoff::new(&TIMERS.matrix.gap_rounds), room.watch());
+    loop {
+        let (waiting, mut took) = (room.summary().waiting, Duration::ZERO);
+        let (sources, user) = sources_to_ask(&matrix, &room).await.unwrap_or_default();
+        for holder in &sources {
+            let history = RemoteHistory { matrix: &matrix, room: &room, holder };
+            match (Round { history, user: user.as_deref(), took: &mut took }).run().await {
+                Ok(()) => break,
+                Err(error) => {
+                    tracing::info!(room = room.room_id().as_str(), %holder, %error, "cannot follow a source")
+                }
+            }
+        }
+        let waiting = waiting.min(room.summary().waiting);
+        sleep(REST_FACTOR * took).await;
+        idle(sleep(*TIMERS.matrix.gap_rounds.start())).await;
+        let more_wait = summary.wait_for(|it| it.waiting > waiting);
+        if idle(timeout(backoff.fail(&mut rand::rng()), more_wait)).await.is_ok() {
+            backoff.reset();
+        }
+    }
+}
+
+/// The sources that are worth asking now, and a user to ask for. None are if the room lacks nothing.
+async fn sources_to_ask(
+    matrix: &Matrix,
+    room: &RoomHandle,
+) -> Result<(Vec<ServerName>, Option<String>), JobError> {
+    let join = matrix.joins.get(room.room_id()).ok().and_then(|join| join.status());
+    // A verified join has a whole history behind it, which must give the state that was verified.
+    if join.as_ref().is_some_and(|it| matches!(it.stage, Stage::Verified | Stage::WholeState)) {
+        return Ok(Default::default());
+    }
+    let has_parked = !matrix.intake.parked.overview(|it| it == room.room_id(), 1, 0).is_empty();
+    let look = move |room: &mut LiveRoom| {
+        let (context, mut sources) = (room.context.clone(), Vec::new());
+        let lacks_some = has_parked || room.waiting_len() > 0 || is_stuck(room)?;
+        for name in context.settings.assume.from.iter().filter(|it| **it != context.settings.name) {
+            let has_room = context.settings.is_replica(name) || room.has_heard_of(name);
+            if lacks_some || has_room && !Claim::of(room, 0)?.caught_up {
+                sources.push(name.clone());
+            }
+        }
+        let joining = join.filter(|_| room.require_serving().is_err() || lacks_some);
+        if sources.is_empty() || room.require_serving().is_err() && joining.is_some() {
+            return Ok((sources, joining.map(|it| it.user)));
+        }
+        let state = room.present().state()?;
+        let own = room.joins_of(state, &context.settings.name).pop();
+        let user = own.and_then(|id| room.position(&id)).map(|it| room.sender_at(it).into());
+        Ok((sources, user.or(joining.map(|it| it.user))))
+    };
+    room.run(Priority::Bulk, look).await
+}
+
+impl Round<'_> {
+    async fn run(self) -> Result<(), ClientError> {
+        let (tips, _) = self.extremities().await?;
+        if let Some(settled) = self.pull_towards(tips.clone()).await? {
+            let (began, outcome) = (Instant::now(), self.cross(settled).await);
+            *self.took += began.elapsed();
+            return self.skip_the_rest(outcome?, Duration::ZERO).await;
+        }
+        self.skip_the_rest(tips, *TIMERS.matrix.gap_rounds.start()).await
+    }
+
+    /// Returns the source's forward extremities, which have moved on during the wait.
+    async fn cross(&self, settled: Position) -> Result<Vec<EventId>, ClientError> {
+        let (tips, are_all) = self.extremities().await?;
+        self.pull(&self.progress(&tips).await?.0).await;
+        cross(self.history, (&tips, are_all), settled).await.map(|()| tips)
+    }
+
+    async fn extremities(&self) -> Result<(Vec<EventId>, bool), ClientError> {
+        let RemoteHistory { matrix, room, holder } = self.history;
+        let is_replica = matrix.rooms.context().settings.is_replica(holder);
+        let Some(user) = self.user.filter(|_| !is_replica) else {
+            let (mut tips, are_all) = matrix.sync.extremities_of(room, holder).await?;
+            let are_all = are_all && tips.len() <= RemoteHistory::MAX_ASKED;
+            tips.truncate(RemoteHistory::MAX_ASKED);
+            return Ok((tips, are_all));
+        };
+        self.history.forward_extremities(user).await
+    }
+
+    /// Fetches the past of `tips` for as long as some of it comes, from the source or anybody else. If
+    /// that leaves a gap, it returns where the room ended before the last wait.
+    async fn pull_towards(&self, tips: Vec<EventId>) -> Result<Option<Position>, JobError> {
+        let RemoteHistory { matrix, room, .. } = self.history;
+        let pause = *TIMERS.matrix.gap_rounds.start();
+        let first = Duration::from_secs(matrix.rooms.context().settings.assume.patience_s);
+        let patience = if room.summary().has_assumptions { pause.min(first) } else { first };
+        let (began, mut last) = (Instant::now(), self.progress(&tips).await?.0);
+        while !last.missing.is_empty() {
+            let is_put_off = self.pull(&last).await;
+            let (looked, (before, settled)) = (Instant::now(), self.progress(&tips).await?);
+            if before.missing.is_empty() {
+                break;
+            }
+            sleep(patience.max(REST_FACTOR * looked.elapsed())).await;
+            last = self.progress(&tips).await?.0;
+            let is_at_rest = last == before && !is_put_off;
+            let is_overdue = began.elapsed() > TIMERS.matrix.gap_descent;
+            let is_gap = (is_at_rest || is_overdue) && !matrix.sync.room(room).is_transferring();
+            if is_gap && !last.missing.is_empty() {
+                return Ok(Some(settled));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Asks the source for what is missing, and says whether the room could not take all of it yet.
+    async fn pull(&self, Progress { missing, .. }: &Progress) -> bool {
+        let RemoteHistory { matrix, room, holder } = self.history;
+        let mut wanted = missing.clone();
+        let without_outliers = move |room: &mut LiveRoom| {
+            wanted.retain(|id| !room.holds(id));
+            Ok(wanted)
+        };
+        let Ok(wanted) = room.run(Priority::Bulk, without_outliers).await else { return true };
+        let outcomes = fetch_missing(matrix.clone(), room.clone(), holder.clone(), wanted).await;
+        matrix.sync.room(room).ask_for_ancestors(holder);
+        outcomes.iter().any(|it| it.as_ref().is_err_and(|it| it.retry_after().is_some()))
+    }
+
+    /// Also says where the room ends.
+    async fn progress(&self, tips: &[EventId]) -> Result<(Progress, Position), JobError> {
+        let tips = tips.to_vec();
+        let look = move |room: &mut LiveRoom| {
+            let mut missing = Vec::new();
+            for id in tips {
+                match room.answer(&id)? {
+                    Answer::Waiting { missing: ids } if !room.is_outlier(&id) => {
+                        missing.extend(ids)
+                    }
+                    Answer::Unknown => missing.push(id),
+                    _ => {}
+                }
+            }
+            let events = room.require_serving().map_or(room.len() + room.waiting_len(), |()| 0);
+            Ok((Progress { missing, events }, room.end()))
+        };
+        self.history.room.run(Priority::Bulk, look).await
+    }
+
+    /// What still waits after `grace`, in a room that has followed the source across a gap up to
+    /// `tips`, lies behind that gap or is unknown to the source.
+    async fn skip_the_rest(&self, tips: Vec<EventId>, grace: Duration) -> Result<(), ClientError> {
+        let RemoteHistory { matrix, room, holder } = self.history;
+        let list = move |room: &mut LiveRoom| {
+            let has_followed = tips.iter().all(|id| room.position(id).is_some())
+                && room.require_sealed(&tips).is_err();
+            Ok(has_followed.then(|| Vec::from_iter(room.waiting())))
+        };
+        let Some(waiting) = room.run(Priority::Bulk, list).await? else { return Ok(()) };
+        let (parked, source) = (matrix.intake.parked.of_room(room.room_id()), holder.clone());
+        sleep(grace).await;
+        matrix.intake.parked.skip(&parked);
+        Ok(room.run(Priority::Bulk, move |room| room.skip_waiting(waiting, &source)).await?)
+    }
+}

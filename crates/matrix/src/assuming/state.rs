@@ -1,0 +1,79 @@
+//! Fetching a source's state before an event, with the events of it that the room lacks.
+
+use roomstate_event::{EventId, Pdu};
+use roomstate_federation::ClientError;
+use roomstate_node::{LiveRoom, Priority};
+use roomstate_room::SERVER_ACL;
+use roomstate_room::assumed::Unchecked;
+
+use crate::RemoteHistory;
+
+/// Up to so many events are fetched one by one. Matrix has no request for a part of a state.
+const MAX_FETCHED_SINGLY: usize = 64;
+/// A state without its entry of such a type would let in or show more than the real one.
+const INDISPENSABLE: [&str; 5] = [
+    "m.room.create",
+    "m.room.power_levels",
+    "m.room.join_rules",
+    "m.room.history_visibility",
+    SERVER_ACL,
+];
+
+/// The IDs of the state before `at`. What the room lacks of it, and of the auth chains, joins `copies`.
+pub(super) async fn fetch_state(
+    source: RemoteHistory<'_>,
+    at: EventId,
+    copies: &mut Unchecked,
+) -> Result<Vec<EventId>, ClientError> {
+    let [state, chain] = source.state_ids(at).await?;
+    if !state.contains(&source.room.create().id()) {
+        return Err(ClientError::BadResponse("its state lacks the room's create event".into()));
+    }
+    let wanted = lacking(source, [&state[..], &chain].concat(), copies).await?;
+    let mut has_all = wanted.len() <= MAX_FETCHED_SINGLY;
+    for &id in wanted.iter().take(if has_all { usize::MAX } else { 0 }) {
+        let copy = fetch_one(source, id).await;
+        // Synapse redacts single events that its history visibility hides, but never a state.
+        has_all &= copy.as_ref().is_some_and(Pdu::is_whole);
+        copies.extend(copy.map(|it| (id, it)));
+    }
+    if !has_all {
+        let (events, unreadable) = source.state_and_unreadable(at).await?;
+        let events = events.into_iter().filter(|it| wanted.binary_search(&it.id()).is_ok());
+        copies.extend(events.map(|it| (it.id(), it)));
+        let dispensable =
+            unreadable.iter().flatten().filter(|it| !INDISPENSABLE.contains(&it.as_str()));
+        if lacking(source, state.clone(), copies).await?.len() > dispensable.count() {
+            return Err(ClientError::BadResponse("an entry of its state cannot be read".into()));
+        }
+    }
+    let waiting = source.room.run(Priority::Bulk, move |room| Ok(room.event(&at)?)).await?;
+    let cited = waiting.as_ref().or(copies.get(&at)).map(|it| it.auth_events().to_vec());
+    if !lacking(source, cited.unwrap_or_default(), copies).await?.is_empty() {
+        for event in source.auth_chain(at).await? {
+            copies.entry(event.id()).or_insert(event);
+        }
+    }
+    Ok(state)
+}
+
+/// The source's copy of an event, if it gives one that can be read.
+pub(super) async fn fetch_one(source: RemoteHistory<'_>, id: EventId) -> Option<Pdu> {
+    source.event(id).await.ok()?.into_iter().find(|it| it.id() == id)
+}
+
+/// Those of the events that neither the room nor `copies` has, in order.
+async fn lacking(
+    source: RemoteHistory<'_>,
+    mut ids: Vec<EventId>,
+    copies: &Unchecked,
+) -> Result<Vec<EventId>, ClientError> {
+    ids.retain(|id| !copies.contains_key(id));
+    let keep_lacking = move |room: &mut LiveRoom| {
+        ids.retain(|id| !room.holds(id));
+        ids.sort_unstable();
+        ids.dedup();
+        Ok(ids)
+    };
+    Ok(source.room.run(Priority::Bulk, keep_lacking).await?)
+}

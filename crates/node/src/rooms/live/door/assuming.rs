@@ -1,0 +1,73 @@
+//! The way in for assumptions, and their way out.
+
+use roomstate_event::{EventId, Pdu, ServerName};
+use roomstate_federation::now;
+use roomstate_room::assumed::{Assumption, Origin, Standing, Unchecked};
+use roomstate_room::{Room, RoomError};
+use roomstate_store::Database;
+
+use super::{fetched_joins, queue};
+use crate::{JobError, LiveRoom};
+
+/// It has one empty row from the request to withdraw the assumptions until that has been done.
+const WITHDRAWAL_TABLE: &str = "withdraw assumptions";
+
+impl LiveRoom {
+    /// Like [`Room::assume_state`]. The events that wake are treated as any others that do.
+    pub fn assume_state(
+        &mut self,
+        assumption: &Assumption,
+        copies: &Unchecked,
+    ) -> Result<Standing, JobError> {
+        self.assume(|room| room.assume_state(assumption, copies))
+    }
+
+    /// The same for [`Room::assume_copy`].
+    pub fn assume_copy(&mut self, event: &Pdu, origin: &Origin) -> Result<Standing, JobError> {
+        self.assume(|room| room.assume_copy(event, origin))
+    }
+
+    /// Goes on without these waiting events, because the room has all forward extremities of `source`.
+    /// That server gets its allowance back for those that it was told are saved.
+    pub fn skip_waiting(&mut self, ids: Vec<EventId>, source: &ServerName) -> Result<(), JobError> {
+        self.room.skip(ids);
+        self.door.ledger.remove_where(&mut self.room, |room, id, entry| {
+            entry.is_acknowledged && entry.sender.name == *source && room.skipped().contains(id)
+        })?;
+        self.forget_gaps()
+    }
+
+    /// Takes all assumptions out of the history. Positions change then, so the room is read from disk
+    /// again for that, after this job.
+    pub fn withdraw_assumptions(&mut self) -> Result<(), JobError> {
+        self.door.is_withdrawing = true;
+        Ok(self.room.log_mut().put(WITHDRAWAL_TABLE, b"", b"")?)
+    }
+
+    /// Whether the room is about to be read from disk again.
+    pub fn wants_reload(&self) -> bool {
+        self.door.is_withdrawing
+    }
+
+    fn assume(
+        &mut self,
+        make: impl FnOnce(&mut Room<Database>) -> Result<Standing, RoomError>,
+    ) -> Result<Standing, JobError> {
+        fetched_joins::enter_in_ledger(self)?;
+        let standing = make(&mut self.room)?;
+        if standing == Standing::InForce {
+            self.door.ledger.remove_where(&mut self.room, |room, id, _| !room.is_waiting(id))?;
+            queue::resume_new(self, now().time, true)?;
+        }
+        Ok(standing)
+    }
+}
+
+/// Carries out a [withdrawal](LiveRoom::withdraw_assumptions) in a room that is being loaded.
+pub(crate) fn withdraw_if_asked(mut room: Room<Database>) -> Result<Room<Database>, RoomError> {
+    if room.log_mut().get(WITHDRAWAL_TABLE, b"")?.is_none() {
+        return Ok(room);
+    }
+    room.log_mut().delete(WITHDRAWAL_TABLE, b"")?;
+    room.without_assumptions()
+}
