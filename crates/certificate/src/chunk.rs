@@ -215,7 +215,9 @@ fn read(
             let path = state_path(pdu.event_type(), state_key);
             require(range.contains(&path), "an entry is outside the range")?;
             require(pdu.signatures().len() == 0, "an entry has a signature")?;
-            room.check_copy(&pdu)?;
+            if checks_copies {
+                room.check_copy(&pdu)?;
+            }
             leaves.push((path, state_leaf(&path, &pdu.id())));
             take(pdu);
         }

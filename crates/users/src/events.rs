@@ -114,8 +114,9 @@ pub(crate) fn timeline_in(
 ) -> Result<Vec<ShownEvent>, JobError> {
     let (late, mut shown) = (HashSet::<_>::from_iter(room.made_whole(extent.made_whole)), vec![]);
     let judged = judge_between(room, positions.start, positions.end)?;
-    for (event, position) in judged.into_iter().zip(positions.start.until(positions.end)) {
+    for event in judged {
         let pdu = event.pdu;
+        let position = room.position(&pdu.id()).ok_or(JobError::Unresolved(pdu.id()))?;
         let awaits_content = pdu.state_key().is_none()
             && (room.lacks_content_at(position) || late.contains(&position));
         if !event.is_shown

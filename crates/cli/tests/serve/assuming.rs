@@ -1,4 +1,4 @@
-//! The operator's assumptions give labelled answers, and change nothing else.
+//! The operator's assumptions give labelled answers, and change no resolved one.
 
 use std::fs;
 use std::process::Command;
@@ -18,7 +18,7 @@ use crate::strangers::Stranger;
 use crate::support::{ALICE, SERVERS, Story, key};
 
 #[test]
-fn an_assumed_state_survives_a_crash_stays_here_and_gives_way() {
+fn an_assumed_state_survives_a_crash_stays_here_and_gives_way_when_withdrawn() {
     let story = Story::new(RoomVersion::V12, "", 0);
     let Story { topic, ban, merge, rejoin, .. } = &story;
     let (events, room) = (story.events().map(Pdu::clone), merge.room_id());
@@ -33,12 +33,8 @@ fn an_assumed_state_survives_a_crash_stays_here_and_gives_way() {
     let peer = peer.with("--replica", &names[0]).started();
     [&node, &peer].into_iter().for_each(Node::wait_until_ready);
     node.save(&Vec::from_iter(events.iter().filter(|&event| event != topic).cloned()));
-    let public = |node: &Node| {
-        let mut state = node.get(&room_path(room, "state?inline=false")).json;
-        // It has the times of the last requests.
-        state["heard"].take();
-        (state, node.get(&room_path(room, "export")).bytes)
-    };
+    let public =
+        |node: &Node| node.get(&room_path(room, &format!("state/{}?inline=false", ban.id()))).json;
     eventually(|| node.get(&room_path(room, "state")).status == 200);
     let before = public(&node);
 
@@ -48,8 +44,8 @@ fn an_assumed_state_survives_a_crash_stays_here_and_gives_way() {
     let answer = node.state_at(rejoin);
     assert_assumed(&answer, "state", merge);
     assert_eq!(
-        (&answer.json["verdict"], &answer.json["missing"]),
-        (&json!("rejected"), &json!([topic.id()]))
+        json!([answer.json["verdict"], answer.json["sources"]]),
+        json!(["rejected", [null]])
     );
     let current = node.get(&room_path(room, "assumed?with_state=true"));
     assert_assumed(&current, "state", merge);
@@ -64,22 +60,20 @@ fn an_assumed_state_survives_a_crash_stays_here_and_gives_way() {
     assert_eq!(public(&node), before);
     for endpoint in ["history", "entries"] {
         let refusal = node.get(&room_path(room, &format!("{endpoint}?at={at}")));
-        assert_eq!((refusal.status, &refusal.json["status"]), (409, &json!("not_yet_resolvable")));
+        assert_eq!((refusal.status, &refusal.json["status"]), (409, &json!("assumed")));
     }
     eventually(|| peer.state_at(rejoin).json["status"] == "not_yet_resolvable");
     let join = json!({"user_id": node.user("new"), "membership": "join"});
     let join = node.in_room(room, "membership", join).json;
-    assert_eq!(join["event"]["prev_events"], json!([ban.id()]), "it builds on nothing assumed");
+    assert_eq!(join["event"]["prev_events"], json!([merge.id()]));
 
     peer.save(std::slice::from_ref(topic));
+    eventually(|| holds(&node, topic));
+    assert_eq!(node.state_at(rejoin).json, answer.json);
+    assert_eq!(assume(&node, &["withdraw", room, "state", &at]).0, 0);
     eventually(|| node.state_at(rejoin).status == 200);
     node.assert_resolves(&events);
     node.get(&room_path(room, "assumed")).assert_error(404, "M_NOT_FOUND");
-    let (_, listed) = assume(&node, &["list", room]);
-    assert_eq!(
-        (&listed[0]["standing"], &listed[0]["was_right"]),
-        (&json!("superseded"), &json!(false))
-    );
     assert_eq!(assume(&node, &["state", room, &at, "--file", "state"]).0, 2, "there is no need");
 }
 
@@ -118,7 +112,7 @@ fn a_redacted_copy_is_named_checked_assumed_and_withdrawn() {
         (3, &json!("incomplete"), &json!([id]))
     );
     assert_eq!(put(&node, &power.redacted()).json["standing"], "in_force");
-    assert_eq!(node.state_at(merge).json["assumptions"].as_array().unwrap().len(), 2);
+    assert_assumed(&node.state_at(merge), "state", &story.rules);
     assert_eq!(assume(&node, &["withdraw", room, "state", &at]).0, 0);
 
     node.kill();
@@ -135,8 +129,9 @@ fn a_redacted_copy_is_named_checked_assumed_and_withdrawn() {
 
     assert_eq!(put(&node, &power.redacted()).status, 200);
     node.save(std::slice::from_ref(power));
+    assert_eq!(assume(&node, &["withdraw", room, "copy", &id]).0, 0);
+    eventually(|| holds(&node, &story.rejoin));
     node.assert_resolves(&events);
-    assert_eq!(assume(&node, &["list", room]).1[0]["standing"], "superseded");
 }
 
 #[test]
@@ -241,6 +236,7 @@ fn an_assumption_lets_neither_a_stranger_nor_a_banned_server_store_anything() {
         junk.extend(chains);
     }
     node.save(&[gap]);
+    assert_eq!(node.try_request("DELETE", &path, &[], "").unwrap().status, 200);
     eventually(|| holds(&node, &beyond_gap));
     let stored = export(&node, &room_id);
     assert_eq!(junk.iter().filter(|it| stored.contains(it)).count(), 0);
@@ -270,6 +266,26 @@ fn an_assumption_that_only_the_room_s_file_has_is_copied_although_nobody_asks() 
         node.exit_status();
         Database::open(&file).unwrap().get(ASSUMPTIONS, key.as_bytes()).unwrap().is_some()
     });
+}
+
+/// Store format 4 kept an assumption as such a row, and nothing of it in the log.
+#[test]
+fn an_assumption_of_an_earlier_version_is_in_force_and_stays_the_operator_s() {
+    let (story, mut node) = (Story::new(RoomVersion::V12, "", 0), node().started());
+    let (events, at) = (story.events().map(Pdu::clone), story.merge.id());
+    node.save(&Vec::from_iter(events.iter().filter(|&event| *event != story.topic).cloned()));
+    node.kill();
+    let mut whole = resolve(&events);
+    let state = whole.state_ids(whole.state_before(&at).unwrap());
+    let row = json!({"origin": {"from": "b.example", "made_at_ms": 5}, "event_id": at, "state": state, "copy": null});
+    let mut file = Database::open(&node.room_file()).unwrap();
+    file.put("assumptions", format!("state {at}").as_bytes(), row.to_string().as_bytes()).unwrap();
+    file.close().unwrap();
+    node.start();
+    eventually(|| node.state_at(&story.rejoin).json["status"] == "assumed");
+    assert_assumed(&node.state_at(&story.rejoin), "state", &story.merge);
+    let listed = &assume(&node, &["list", story.merge.room_id()]).1[0];
+    assert_eq!(json!([listed["from"], listed["automatic"]]), json!(["b.example", false]));
 }
 
 fn as_value(event: &Pdu) -> Value {

@@ -2,6 +2,7 @@
 #![cfg(unix)]
 
 mod abusing;
+mod across_gaps;
 mod admitting;
 mod assuming;
 mod attacker;

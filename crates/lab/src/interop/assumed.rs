@@ -1,7 +1,8 @@
 //! Synapse carries on where we cannot: after purging its history, and after a redaction.
 //!
 //! An `archive` has joined early and holds everything. It is cut off while a newcomer joins, gets
-//! stuck and is given an assumption. After the heal, the newcomer has to find the rest by itself.
+//! stuck and is given an assumption. After the heal and a withdrawal, the newcomer has to find the rest
+//! by itself.
 
 use std::collections::BTreeSet;
 use std::process::Command;
@@ -12,7 +13,7 @@ use roomstate_federation::{ClientError, escape};
 use serde_json::{Value, json};
 
 use super::Lab;
-use super::compare::{agree, agree_at, events, same};
+use super::compare::{agree, agree_at, arrives, events, same};
 use super::joins::join_unverified;
 use super::user::{User, get, text};
 use crate::loopback::{Resident, eventually};
@@ -67,6 +68,49 @@ pub fn redacted_copy(lab: &Lab) -> Result<()> {
     })
 }
 
+/// A newcomer names Synapse in `assume.from`, and joins after a purge and redactions.
+pub fn unattended(lab: &Lab) -> Result<()> {
+    let (sam, guest) = (lab.synapse_user("sam")?, lab.synapse_user("guest")?);
+    let User::OfSynapse(account) = &sam else { bail!("not a user of Synapse") };
+    lab.synapse.make_administrator(account)?;
+    let room = &sam.create_room(lab.version, "public")?;
+    let spoil = |level| {
+        let mut levels = sam.content(room, "m.room.power_levels", "")?;
+        levels["notifications"] = json!({"room": level});
+        sam.redact(room, &sam.set(room, "m.room.power_levels", levels)?)?;
+        sam.redact(room, &sam.set_membership(room, guest.id(), "invite")?)?;
+        sam.set_membership(room, guest.id(), "leave")
+    };
+    spoil(10)?;
+    sam.say(room, "Soon purged")?;
+    lab.synapse.purge_history(account, room, &sam.say(room, "The first that stays")?)?;
+    spoil(20)?;
+
+    let settings = [format!("assume.from={}", lab.synapse.name()), "assume.patience_s=1".into()];
+    let newcomer = lab.resident_with(lab.key()?, &settings)?;
+    let ada = User::of(&newcomer, "ada");
+    let talk = || {
+        let theirs = sam.say(room, "Still here?")?;
+        eventually("we have Synapse's state", || {
+            let current = newcomer.conflict(&format!("/rooms/{room}/assumed?with_state=true"))?;
+            let label = json!([current["heads"], current["sources"], current["waiting"]]);
+            ensure!(label == json!([[theirs], [lab.synapse.name()], 0]), "{current}");
+            same(&entries(&current)?, &sam.state(room)?)
+        })?;
+        arrives(&sam, room, &ada.say(room, "Still here")?).map(drop)
+    };
+    lab.step("we join after a purge, on Synapse's word, and talk", || {
+        join_assumed(lab, &ada, room).and_then(|()| talk())?;
+        Ok(String::new())
+    })
+}
+
+fn join_assumed(lab: &Lab, user: &User, room: &str) -> Result<()> {
+    let last = user.join(room, lab.synapse.name())?.pop().context("no status")?;
+    ensure!(last["stage"] == "resident" && last["basis"] == "assumed", "{last}");
+    Ok(())
+}
+
 impl<'a> Scene<'a> {
     fn new(lab: &'a Lab) -> Result<Self> {
         let sam = lab.synapse_user("sam")?;
@@ -110,21 +154,22 @@ impl<'a> Scene<'a> {
         let Self { lab, room, newcomer, .. } = self;
         let ada = User::of(newcomer, "ada");
         let assumed = thread::scope(|scope| {
-            let joining = scope.spawn(|| join_unverified(lab, &ada, room));
+            let joining = scope.spawn(|| join_assumed(lab, &ada, room));
             let assumed = self.assume_when_stuck(kind, missing, choose);
+            let joined = assumed.is_ok().then(|| joining.join().map_err(|_| anyhow!("a panic"))?);
             lab.cut(&[]);
-            let assumed = assumed?;
-            joining.join().map_err(|_| anyhow!("a panic"))?.context("the join after the heal")?;
-            anyhow::Ok(assumed)
+            joined.transpose().context("the join").and(assumed)
         })?;
-        lab.step(&format!("the assumed {kind} gives way to what we kept asking for"), || {
+        lab.step(&format!("the assumed {kind} is withdrawn, and was right"), || {
+            let subject = text(&self.command(&["list", room])?, "event_id")?;
+            let path =
+                format!("/_roomstate/v1/rooms/{room}/assumptions/{kind}/{}", escape(&subject));
+            newcomer.text("DELETE", &path, "")?;
             agree(room, &[&self.sam, &ada, &User::of(&self.archive, "archivist")])?;
             for (id, hash) in &assumed {
                 let real = get(newcomer, &format!("/rooms/{room}/state/{}", escape(id)))?;
                 ensure!(real["state_hash"] == *hash && real["certificate"].is_string(), "{real}");
             }
-            let listed = self.command(&["list", room])?;
-            ensure!(listed["standing"] == "superseded" && listed["was_right"] != false, "{listed}");
             let mut held = events(lab, newcomer, room)?;
             held.retain(|event| assumed.iter().any(|(id, _)| *id == event.id().to_string()));
             agree_at(lab, newcomer, &held)
@@ -182,21 +227,16 @@ impl<'a> Scene<'a> {
         Ok(answer["state_hash"].clone())
     }
 
-    /// Another server gets neither that state nor a join.
+    /// Another server gets no certificate.
     fn assert_nothing_is_signed(&self, id: &str) -> Result<()> {
-        let (room, id, synapse) = (escape(&self.room), escape(id), &self.lab.synapse);
-        let user = format!("@late:{}", synapse.name());
-        let version = self.lab.version.as_str();
-        for path in [
-            format!("/_matrix/federation/v1/state_ids/{room}?event_id={id}"),
-            format!("/_matrix/federation/v1/make_join/{room}/{}?ver={version}", escape(&user)),
-            format!("/_roomstate/v1/rooms/{room}/state/{id}/history"),
-        ] {
-            let answer = self.lab.ask(&synapse.key, self.newcomer.name(), &path);
-            let refusal = answer.err().with_context(|| format!("{path} is answered"))?;
-            let is_refusal = matches!(refusal.downcast_ref(), Some(ClientError::Refused(_)));
-            ensure!(is_refusal, "{path}: {refusal}");
-        }
+        let path =
+            format!("/_roomstate/v1/rooms/{}/state/{}/history", escape(&self.room), escape(id));
+        let answer = self.lab.ask(&self.lab.synapse.key, self.newcomer.name(), &path);
+        let refusal = answer.err().with_context(|| format!("{path} is answered"))?;
+        ensure!(
+            matches!(refusal.downcast_ref(), Some(ClientError::Refused(_))),
+            "{path}: {refusal}"
+        );
         Ok(())
     }
 

@@ -35,6 +35,7 @@ const SCENARIOS: &[(&str, Scenario)] = &[
     ("partition", partition::cut_and_heal),
     ("gap", assumed::gap),
     ("redacted-copy", assumed::redacted_copy),
+    ("across-gaps", assumed::unattended),
     ("diff", diff::with_synapse),
 ];
 

@@ -65,7 +65,8 @@ pub(super) async fn keep_following(matrix: Matrix, room: RoomHandle) {
         sleep(REST_FACTOR * took).await;
         idle(sleep(*TIMERS.matrix.gap_rounds.start())).await;
         let more_wait = summary.wait_for(|it| it.waiting > waiting);
-        if idle(timeout(backoff.fail(&mut rand::rng()), more_wait)).await.is_ok() {
+        let pause = backoff.fail(&mut rand::rng());
+        if idle(timeout(pause, more_wait)).await.is_ok() {
             backoff.reset();
         }
     }

@@ -1,39 +1,47 @@
-//! Assumptions that are true give the true answers, wherever they give any.
+//! Assumptions that are true give the true answers, and no assumption changes a resolved one.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeMap, HashSet};
 
-use rand::seq::{IndexedRandom, SliceRandom};
+use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
+use roomstate_certificate::At;
+use roomstate_certificate::frame::Age;
 use roomstate_event::{EventId, Pdu};
 use roomstate_resolve::{state_hash, state_path};
-use roomstate_room::Answer;
-use roomstate_room::assumed::{Assumed, Assumption, Assumptions, Flaw, Place, Standing, Subject};
-use roomstate_testkit::hostile;
-use roomstate_testkit::reference::{Reference, Variant};
-
+use roomstate_room::assumed::{
+    Assumed, Assumption, Flaw, Origin, Place, Source, Standing, Subject, Unchecked,
+};
+use roomstate_room::{Algorithm, Answer, Room, RoomError};
 use roomstate_testkit::compare::{TestRoom, resolved, room_of};
-use roomstate_testkit::{partition, seeds};
+use roomstate_testkit::reference::{Reference, Variant};
+use roomstate_testkit::{hostile, partition, seeds};
 
 #[test]
-fn hostile_rooms_with_gaps_and_redacted_copies() {
+fn randomly_cut_hostile_rooms_give_the_uncut_states() {
     let answers: usize = seeds(200).map(|seed| check(seed, &hostile::room_of(seed).pdus)).sum();
     assert!(answers > 2000, "only {answers} answers were assumed");
+}
+
+#[test]
+fn randomly_cut_partitions_give_the_uncut_states() {
+    let answers: usize = seeds(12).map(|seed| check(seed, &partition::room(seed, 40, 60))).sum();
+    assert!(answers > 200, "only {answers} answers were assumed");
+}
+
+#[test]
+fn redacted_copies_give_the_answers_of_a_room_that_has_those() {
+    let answers: usize = seeds(100).map(check_copies).sum();
+    assert!(answers > 1000, "only {answers} answers were assumed");
 }
 
 /// In these rooms, a real invite is first checked against an assumed copy that has lost its keys.
 #[test]
 fn what_an_assumed_copy_refutes_is_not_held_against_the_whole_one() {
     for seed in [2232, 4048, 4613, 4919, 5385, 5962] {
-        check(seed, &hostile::room_of(seed).pdus);
+        check_copies(seed);
     }
-}
-
-#[test]
-fn partitions_with_gaps_and_redacted_copies() {
-    let answers: usize = seeds(12).map(|seed| check(seed, &partition::room(seed, 40, 60))).sum();
-    assert!(answers > 200, "only {answers} answers were assumed");
 }
 
 #[test]
@@ -44,53 +52,78 @@ fn assuming_the_states_after_its_gaps_answers_an_event() {
         let rest = (0..events.len()).filter(|&at| !is_hidden(at)).map(|at| events[at].clone());
         let (mut room, mut whole) = (room_of(&Vec::from_iter(rest)), room_of(&events));
         let Some(last) = whole.heads().into_iter().find(|id| room.is_waiting(id)) else { return 0 };
-        let mut assumptions = Assumptions::default();
-        // One round may uncover an event that cites into a gap. It takes another.
-        for _ in 0..8 {
-            let gaps = assumptions.gaps(&mut room, last).unwrap();
-            let answer = assumptions.answer(&mut room, &last, false).unwrap();
-            assert_eq!(gaps.is_empty(), answer.is_some(), "seed {seed}");
-            for at in gaps {
-                let state = whole.state_ids(whole.state_before(&at).unwrap());
-                assumptions.make(Assumption::State { at, state });
+        while let Some(at) =
+            room.events_after_gaps(last).unwrap().into_iter().min_by_key(|it| whole.position(it))
+        {
+            let state = whole.state_ids(whole.state_before(&at).unwrap());
+            match room.assume_state(&by_operator(at, state), &Unchecked::new()).unwrap() {
+                // Only a hostile event cites a message, and that one is not to be had.
+                Standing::Incomplete(_) => return 0,
+                standing => assert_eq!(standing, Standing::InForce, "seed {seed}"),
             }
         }
-        let subjects = assumptions.subjects();
-        // Only a hostile event cites a message, and that one is not to be had.
-        let is_stuck =
-            |it| matches!(assumptions.standing(&mut room, it), Ok(Some(Standing::Incomplete(_))));
-        let is_stuck = subjects.iter().copied().any(is_stuck);
-        assert!(is_stuck || assumptions.gaps(&mut room, last).unwrap().is_empty(), "seed {seed}");
-        usize::from(!is_stuck && subjects.len() > 1)
+        assert_eq!(room.answer(&last).unwrap(), Answer::Assumed, "seed {seed}");
+        usize::from(room.assumptions().len() > 1)
     };
     assert!(seeds(60).map(count_gaps).sum::<usize>() > 5);
 }
 
+/// A source may vouch for events that fail the rules, and that no merge has ever met.
 #[test]
-fn a_false_state_counts_until_the_gap_is_filled() {
+fn all_algorithms_agree_on_false_states_of_unjudged_events() {
+    let count_merges = |seed| {
+        let events = hostile::room_of(seed).pdus;
+        let answers =
+            [Algorithm::Generic, Algorithm::Dense, Algorithm::Cheapest].map(|algorithm| {
+                let (rng, mut room) = (&mut ChaCha8Rng::seed_from_u64(seed), room_of(&events[..1]));
+                room.set_algorithm(algorithm);
+                let copy =
+                    |it: &Pdu| (it.id(), if rng.random() { it.redacted() } else { it.clone() });
+                let (copies, half) =
+                    (Unchecked::from_iter(events.iter().map(copy)), events.len() / 2);
+                for at in events[half..].iter().filter(|it| it.state_key().is_none()).take(4) {
+                    let chosen =
+                        events[1..half].iter().filter(|it| !it.is_create() && rng.random());
+                    let keyed =
+                        chosen.filter_map(|it| Some(((it.event_type(), it.state_key()?), it.id())));
+                    let state = BTreeMap::from_iter(keyed).into_values().chain([events[0].id()]);
+                    room.assume_state(&by_source(at.id(), state.collect(), Vec::new()), &copies)
+                        .unwrap();
+                }
+                let anchors = Vec::from_iter(room.assumptions().iter().map(|it| it.0.event()));
+                let merge =
+                    |pair: &[EventId]| room.assumed(&At::heads(pair.to_vec()), true).unwrap();
+                Vec::from_iter(anchors.windows(2).map(merge))
+            });
+        assert!(answers.iter().all(|it| *it == answers[0]), "seed {seed}");
+        answers[0].len()
+    };
+    assert!(seeds(200).map(count_merges).sum::<usize>() > 100);
+}
+
+#[test]
+fn a_false_state_counts_until_it_is_withdrawn() {
     let Gap { mut room, hidden, at, mut state, events } = Gap::new();
     let truth = resolved(&mut room_of(&events), &at);
     state.pop();
-    let mut assumptions = assuming(at, state);
-    let answer = assumptions.answer(&mut room, &at, false).unwrap().unwrap();
-    assert_eq!((answer.entries, answer.rests_on), (truth.entries - 1, vec![Subject::State(at)]));
-    assert_eq!(room.answer(&at).unwrap(), Answer::Waiting { missing: vec![hidden.id()] });
-
+    room.assume_state(&by_operator(at, state.clone()), &Unchecked::new()).unwrap();
     room.insert(&hidden).unwrap();
-    assert_eq!(assumptions.answer(&mut room, &at, false).unwrap(), None);
-    assert_eq!(assumptions.current(&mut room, false).unwrap(), None);
+    let answer = room.assumed(&At::Event(at), false).unwrap().unwrap();
+    assert_eq!((answer.entries, answer.rests_on), (truth.entries - 1, vec![Subject::State(at)]));
+
+    let mut room = room.without_assumptions().unwrap();
+    resume_all(&mut room);
     assert_eq!(resolved(&mut room, &at), truth);
-    let standing = assumptions.standing(&mut room, Subject::State(at)).unwrap();
-    assert_eq!(standing, Some(Standing::Superseded { was_right: Some(false) }));
+    let standing = room.assume_state(&by_operator(at, state), &Unchecked::new()).unwrap();
+    assert_eq!(standing, Standing::Superseded { was_right: Some(false) });
 }
 
 #[test]
 fn a_state_that_no_room_can_have_gives_no_answers() {
     let Gap { mut room, hidden, at, state, events } = Gap::new();
-    let whole = room_of(&events);
     let find = |wanted: &dyn Fn(&Pdu, bool) -> bool| {
         let is_wanted = |event: &&Pdu| {
-            room.position(&event.id()).is_some_and(|it| wanted(event, whole.verdict_at(it).is_ok()))
+            room.position(&event.id()).is_some_and(|it| wanted(event, room.verdict_at(it).is_ok()))
         };
         events.iter().find(is_wanted).unwrap().id()
     };
@@ -99,10 +132,12 @@ fn a_state_that_no_room_can_have_gives_no_answers() {
     let replaced = find(&|event, accepted| {
         accepted && event.event_type() == "m.room.power_levels" && !state.contains(&event.id())
     });
+    let end = room.end();
     let mut standing_with = |extra: EventId| {
-        let mut assumptions = assuming(at, [&state[..], &[extra]].concat());
-        assert_eq!(assumptions.current(&mut room, false).unwrap(), None);
-        assumptions.standing(&mut room, Subject::State(at)).unwrap().unwrap()
+        let assumption = by_operator(at, [&state[..], &[extra]].concat());
+        let standing = room.assume_state(&assumption, &Unchecked::new()).unwrap();
+        assert_eq!(room.end(), end);
+        standing
     };
     assert_eq!(standing_with(hidden.id()), Standing::Incomplete(vec![hidden.id()]));
     assert_eq!(standing_with(message), Standing::Unusable(Flaw::NotState(message)));
@@ -136,126 +171,146 @@ impl Gap {
     }
 }
 
-fn assuming(at: EventId, state: Vec<EventId>) -> Assumptions {
-    all_of(&[Assumption::State { at, state }])
+const OPERATOR: Origin = Origin { source: Source::Operator(None), made_at_ms: 1 };
+
+fn by_operator(at: EventId, state: Vec<EventId>) -> Assumption {
+    Assumption { at, state, stand_ins: Vec::new(), origin: OPERATOR }
 }
 
-fn all_of(made: &[Assumption]) -> Assumptions {
-    let mut assumptions = Assumptions::default();
-    made.iter().for_each(|assumption| assumptions.make(assumption.clone()));
-    assumptions
+fn by_source(at: EventId, state: Vec<EventId>, stand_ins: Vec<EventId>) -> Assumption {
+    Assumption { at, state, stand_ins, origin: Origin { source: source(), made_at_ms: 2 } }
 }
 
-/// Events come in any order, with questions between. Returns how many assumed answers there were
-/// when all but the hidden ones had come.
+fn source() -> Source {
+    Source::Named("source.example".into())
+}
+
+/// Cuts events out of a room, and follows the uncut one across the gaps as it grows. Returns how many
+/// answers were assumed.
 fn check(seed: u64, events: &[Pdu]) -> usize {
-    let mut rng = ChaCha8Rng::seed_from_u64(seed);
-    let Plot { copies, hidden, made } = Plot::new(events, &mut rng);
-    let reference = Reference::of(&copies, Variant::Right);
-    let (mut late, mut early): (Vec<_>, Vec<_>) =
-        events.iter().partition(|e| hidden.contains(&e.id()));
-    early.shuffle(&mut rng);
-    late.shuffle(&mut rng);
-    let (mut room, mut assumptions) = (room_of(&events[..1]), all_of(&made));
-    for event in early {
-        room.insert(event).unwrap();
-        if rng.random_ratio(1, 4) {
-            let id = events.choose(&mut rng).unwrap().id();
-            let answer = assumptions.answer(&mut room, &id, true).unwrap();
-            assert_eq!(answer, all_of(&made).answer(&mut room, &id, true).unwrap(), "seed {seed}");
-            answer.inspect(|answer| assert_is_true(seed, answer, &reference));
-        }
-    }
-    let expected = answerable(&copies, &hidden, &made, &room);
-    for event in events {
-        let answer = assumptions.answer(&mut room, &event.id(), true).unwrap();
-        assert_eq!(answer.is_some(), expected.contains(&event.id()), "seed {seed}");
-        answer.inspect(|answer| assert_is_true(seed, answer, &reference));
-    }
-    let current = assumptions.current(&mut room, true).unwrap();
-    assert_eq!(current, all_of(&made).current(&mut room, true).unwrap(), "seed {seed}");
-    current.inspect(|answer| assert_is_true(seed, answer, &reference));
-
-    for event in late {
-        room.insert(event).unwrap();
-        let fresh = all_of(&made).current(&mut room, false).unwrap();
-        assert_eq!(assumptions.current(&mut room, false).unwrap(), fresh, "seed {seed}");
-    }
-    let mut untouched = room_of(events);
-    for id in events.iter().map(Pdu::id) {
-        assert_eq!(resolved(&mut room, &id), resolved(&mut untouched, &id), "seed {seed}");
-        assert_eq!(assumptions.answer(&mut room, &id, false).unwrap(), None, "seed {seed}");
-    }
-    expected.len()
-}
-
-struct Plot {
-    /// The events, with the assumed copies in place of the whole ones.
-    copies: Vec<Pdu>,
-    hidden: HashSet<EventId>,
-    made: Vec<Assumption>,
-}
-
-impl Plot {
-    fn new(events: &[Pdu], rng: &mut impl Rng) -> Self {
-        let mut plot = Self { copies: events.into(), hidden: HashSet::new(), made: Vec::new() };
-        let share = rng.random_range(1..=4) * events.len() as u32 / 8;
-        for event in &mut plot.copies[1..] {
-            if event.needs_whole() && rng.random_ratio(1, 8) {
-                *event = event.redacted();
-                plot.hidden.insert(event.id());
-                plot.made.push(Assumption::Copy(event.clone().into()));
-            } else if rng.random_ratio(1, if event.state_key().is_some() { 4 * share } else { 4 }) {
-                plot.hidden.insert(event.id());
-            }
-        }
-        // What an accepted event cites is accepted, so no outlier gets another verdict than its own.
-        let reference = Reference::of(&plot.copies, Variant::Right);
-        for at in events.iter().map(Pdu::id).filter(|id| reference.verdict(id).is_ok()) {
-            if rng.random_ratio(3, share) {
+    let (rng, reference) =
+        (&mut ChaCha8Rng::seed_from_u64(seed), Reference::of(events, Variant::Right));
+    let share = rng.random_range(1..=4) * events.len() as u32 / 8;
+    let hidden = events.iter().filter(|_| rng.random_ratio(1, share)).map(Pdu::id);
+    let hidden = HashSet::<_>::from_iter(hidden);
+    let copies = Unchecked::from_iter(events.iter().map(|it| (it.id(), it.clone())));
+    // What an accepted event cites is accepted, so no outlier gets another verdict than its own.
+    let rejected =
+        Vec::from_iter(events.iter().map(Pdu::id).filter(|id| reference.verdict(id).is_err()));
+    let (mut room, mut whole) = (room_of(&events[..1]), room_of(&events[..1]));
+    for part in events[1..].chunks(rng.random_range(4..events.len() / 2)) {
+        part.iter().for_each(|event| _ = whole.insert(event).unwrap());
+        let mut part = Vec::from_iter(part.iter().filter(|it| !hidden.contains(&it.id())));
+        part.shuffle(rng);
+        part.into_iter().for_each(|event| _ = room.insert(event).unwrap());
+        let tips = whole.heads();
+        while tips.iter().any(|id| !room.has_state(id)) {
+            let lacking = tips.iter().filter(|id| !room.has_state(id)).map(|id| copies[id].clone());
+            let (lacking, end) = (Vec::from_iter(lacking), room.end());
+            let stand_ins =
+                Vec::from_iter(room.heads().into_iter().filter(|id| !tips.contains(id)));
+            for at in room.narrowest_cut(&lacking, &rejected).unwrap() {
                 let state = reference.state_before(&at).into_values().collect();
-                plot.made.push(Assumption::State { at, state });
+                room.assume_state(&by_source(at, state, stand_ins.clone()), &copies).unwrap();
             }
+            assert!(room.end() > end, "seed {seed}");
         }
-        plot
+        assert!(tips.iter().all(|id| room.heads().contains(id)), "seed {seed}");
+        assert_eq!(room.heads(), tips, "seed {seed}");
+        if rng.random_ratio(1, 4) {
+            room = Room::restore(room.into_log()).unwrap();
+        }
     }
+    let mut room = Room::restore(room.into_log()).unwrap();
+    let assumed = assert_all_true(seed, &mut room, events, &reference);
+    for id in events.iter().map(Pdu::id) {
+        let expected = room.position(&id).filter(|&it| room.is_assumed_at(it)).map(|_| source());
+        assert_eq!(room.sources_of(&[id]), Vec::from_iter(expected), "seed {seed}");
+    }
+    let room = room.without_assumptions().unwrap();
+    for id in events[1..].iter().map(Pdu::id) {
+        assert_eq!(room.holds(&id), !hidden.contains(&id), "seed {seed}");
+    }
+    assert_heals(seed, room, events);
+    assumed
 }
 
-/// The events that should have an assumed answer, worked out in plain passes.
-fn answerable(
-    events: &[Pdu],
-    hidden: &HashSet<EventId>,
-    made: &[Assumption],
-    room: &TestRoom,
-) -> BTreeSet<EventId> {
-    let by_id: HashMap<_, _> = events.iter().map(|event| (event.id(), event)).collect();
-    let is_here = |id: &EventId| {
-        !hidden.contains(id) || made.iter().any(|it| it.subject() == Subject::Copy(*id))
-    };
-    let (mut stated, mut citable) = (HashSet::new(), HashSet::new());
-    for assumption in made {
-        let Assumption::State { at, state } = assumption else { continue };
-        let mut needed: HashSet<_> = state.iter().chain([at]).copied().collect();
-        for event in events.iter().rev() {
-            if needed.contains(&event.id()) {
-                needed.extend(event.auth_events());
+/// The same for a room that has only redacted copies of some events.
+fn check_copies(seed: u64) -> usize {
+    let (rng, events) = (&mut ChaCha8Rng::seed_from_u64(seed), hostile::room_of(seed).pdus);
+    let (mut room, mut copies) = (room_of(&events[..1]), events.clone());
+    for event in &mut copies[1..] {
+        let is_chosen = event.event_type() == "m.room.third_party_invite" || rng.random_ratio(1, 8);
+        if is_chosen && event.redacted().is_too_redacted() {
+            *event = event.redacted();
+            assert_eq!(room.assume_copy(event, &OPERATOR).unwrap(), Standing::InForce);
+        } else {
+            room.insert(event).unwrap();
+        }
+    }
+    // The whole copies come too late to change anything.
+    events.iter().for_each(|event| _ = room.insert(event).unwrap());
+    let mut room = Room::restore(room.into_log()).unwrap();
+    let assumed =
+        assert_all_true(seed, &mut room, &events, &Reference::of(&copies, Variant::Right));
+    assert_heals(seed, room.without_assumptions().unwrap(), &events);
+    assumed
+}
+
+/// Returns how many answers are assumed.
+fn assert_all_true(seed: u64, room: &mut TestRoom, events: &[Pdu], reference: &Reference) -> usize {
+    let (mut uncut, mut count) = (room_of(events), 0);
+    for (event, id) in events.iter().map(|it| (it, it.id())) {
+        match room.answer(&id).unwrap() {
+            Answer::Resolved(answer) => {
+                assert_eq!(answer, resolved(&mut uncut, &id), "seed {seed}")
             }
+            Answer::Assumed => {
+                assert_is_true(
+                    seed,
+                    &room.assumed(&At::Event(id), true).unwrap().unwrap(),
+                    reference,
+                );
+                count += 1;
+            }
+            Answer::Waiting { missing } => assert_ne!(missing, [], "seed {seed}"),
+            Answer::Unknown => {}
         }
-        if room.position(at).is_none() && needed.iter().all(is_here) {
-            stated.insert(*at);
-            citable.extend(needed);
+        if room.position(&id).is_some_and(|it| room.is_assumed_at(it)) {
+            let refusals = [
+                room.statement(&At::Event(id)).err(),
+                room.statement(&At::Heads(vec![id])).err(),
+                room.finding(&At::Event(id)).err(),
+                room.record(&id).err(),
+                room.pack_frame(&[events[0].id()], vec![event.clone()], Age::Old).err(),
+            ];
+            assert!(
+                refusals.iter().all(|it| matches!(it, Some(RoomError::Assumed(_)))),
+                "seed {seed}"
+            );
+            assert_eq!(room.link(&id), None, "seed {seed}");
         }
     }
-    let mut with_state = BTreeSet::new();
-    for id in events.iter().map(Pdu::id).filter(is_here) {
-        let has_past = by_id[&id].prev_events().iter().all(|id| with_state.contains(id));
-        let can_cite = by_id[&id].auth_events().iter().all(|id| citable.contains(id));
-        if stated.contains(&id) || has_past && can_cite {
-            with_state.insert(id);
-            citable.insert(id);
-        }
+    let current = room.assumed(&At::Heads(room.heads()), true).unwrap();
+    current.inspect(|answer| assert_is_true(seed, answer, reference));
+    count
+}
+
+/// With all events, a room without its assumptions has the uncut room's seals.
+fn assert_heals(seed: u64, mut room: TestRoom, events: &[Pdu]) {
+    events.iter().for_each(|event| _ = room.insert(event).unwrap());
+    resume_all(&mut room);
+    let (mut room, mut uncut) = (Room::restore(room.into_log()).unwrap(), room_of(events));
+    for id in events.iter().map(Pdu::id) {
+        assert_eq!(resolved(&mut room, &id), resolved(&mut uncut, &id), "seed {seed}");
     }
-    with_state.into_iter().filter(|id| room.position(id).is_none()).collect()
+    assert_eq!(room.waiting_len(), 0, "seed {seed}");
+}
+
+fn resume_all(room: &mut TestRoom) {
+    while let Some(&id) = room.postponed().first() {
+        room.resume(&id).unwrap();
+    }
 }
 
 fn assert_is_true(seed: u64, answer: &Assumed, reference: &Reference) {

@@ -116,6 +116,7 @@ impl RoomHandle {
         documents.into_iter().for_each(|it| keys.load_later(it));
         let inbox = Mutex::new(Inbox { queue: Queue::new(&Timers::DEFAULT), has_worker: false });
         let summary = Summary {
+            has_assumptions: false,
             loaded: false,
             standing,
             resolved: note.as_ref().map_or(0, |it| it.resolved),

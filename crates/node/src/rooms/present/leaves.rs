@@ -147,8 +147,6 @@ mod tests {
     //! What a serving room does after each commit, while a whole backlog is unmerged.
     #![expect(clippy::disallowed_methods, reason = "these events need no door")]
 
-    use std::sync::Arc;
-
     use roomstate_event::{EventId, RoomVersion, SigningKey, Template};
     use roomstate_protocol::parents::NEAR;
 
