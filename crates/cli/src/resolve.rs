@@ -113,7 +113,7 @@ pub fn status(opened: &mut OpenedRoom, id: &EventId, with_state: bool) -> Result
             return Ok(Status::resolved(&resolved, state));
         }
         Answer::Waiting { missing } => missing,
-        Answer::Unknown => vec![*id],
+        Answer::Assumed | Answer::Unknown => vec![*id],
     };
     Ok(Status::NotYetResolvable(Missing::new(missing, |id| opened.lack(id))))
 }

@@ -203,7 +203,7 @@ fn replicas_that_name_each_other_cross_a_gap_and_refill_a_lost_disk() {
     eventually(|| replica.state_at(&last).json["sources"] == json!([node.name]));
     let sent = say(&node, &source.room_id)["event_id"].take();
 
-    crate::refilling::replace_disk(&mut node);
+    crate::keeping::replace_disk(&mut node);
     let current = |node: &Node| node.get(&room_path(&source.room_id, "state?assumed=true")).json;
     eventually(|| [&node, &replica].iter().all(|it| current(it)["heads"] == json!([sent])));
     assert_eq!(current(&node)["state_hash"], current(&replica)["state_hash"]);

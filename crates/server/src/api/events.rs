@@ -161,8 +161,10 @@ pub(super) async fn export(
     Query(partial): Query<Partial>,
 ) -> Result<impl IntoResponse, MatrixError> {
     let room = server.room(&room_id)?;
-    room.run(Priority::Live, |_| Ok(())).await?;
-    let waiting = [(WAITING_HEADER, waiting_in(&server, &room))];
+    // Whoever reads the export has none of our assumptions.
+    let count_assumed = |room: &mut LiveRoom| Ok(room.assumed_len() + room.skipped().len());
+    let assumed = room.run(Priority::Live, count_assumed).await?;
+    let waiting = [(WAITING_HEADER, assumed + waiting_in(&server, &room))];
     let extent = |room: &mut LiveRoom| {
         let has_lost = !room.context.losses.outstanding_in(room.room_id()).is_empty();
         Ok((room.len(), room.incarnation(), room.require_serving().is_ok() && !has_lost))

@@ -225,7 +225,7 @@ async fn answer(
                 "entries": it.entries,
             }),
             Answer::Waiting { missing } => json!({"status": "not_yet_resolvable", "missing": missing}),
-            Answer::Unknown => json!({"status": "not_yet_resolvable", "missing": [id]}),
+            Answer::Assumed | Answer::Unknown => json!({"status": "not_yet_resolvable", "missing": [id]}),
         })
     });
     look.await.map(Json)

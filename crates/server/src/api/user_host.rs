@@ -10,7 +10,7 @@ use roomstate_federation::{HostPort, MatrixError};
 use roomstate_matrix::{Change, Invite, MEMBER, change_through};
 use roomstate_node::join::{JoinError, JoinRequest, JoinStatus, MAX_CONTACTS, Stage};
 use roomstate_node::rooms::remaining_without_us;
-use roomstate_node::{Draft, JobError, LiveRoom, NewRoom, Priority, RoomHandle, errors};
+use roomstate_node::{Draft, JobError, NewRoom, Priority, RoomHandle, errors};
 use roomstate_users::{JoinBasis, Present, Status};
 use tokio::sync::watch;
 

@@ -35,6 +35,12 @@ impl<L: Log> Room<L> {
         &self.dag.assumptions.made
     }
 
+    /// How many events rest on an assumption. It looks at every event since the first of them.
+    pub fn assumed_len(&self) -> usize {
+        let first = self.dag.history.first_assumed().map_or(self.end(), Position::of);
+        first.until(self.end()).filter(|&it| self.is_assumed_at(it)).count()
+    }
+
     /// Whether the event at a position rests on an assumption.
     pub fn is_assumed_at(&self, position: Position) -> bool {
         self.dag.history.label(position.event()).is_some()
