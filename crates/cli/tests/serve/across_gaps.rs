@@ -32,6 +32,7 @@ struct Line {
     /// What it gives in place of an event, if anything.
     flawed: HashMap<EventId, Option<Value>>,
     is_silent: bool,
+    pages_asked: usize,
     states_asked: usize,
     templates_asked: usize,
 }
@@ -112,8 +113,8 @@ fn a_flawed_event_that_nothing_follows_is_taken_on_the_source_s_word() {
 fn without_a_source_nothing_is_assumed_and_the_status_names_the_setting() {
     let (node, source) = node_and_source(false);
     source.make(Flaw::Purged);
-    let (last, asked) = (source.say_to(&node), source.line().templates_asked);
-    eventually(|| source.line().templates_asked > asked);
+    let last = source.say_to(&node);
+    eventually(|| source.line().pages_asked > 3);
     assert_eq!(node.state_at(&last).json["status"], "not_yet_resolvable");
     assert_eq!(source.line().states_asked, 0);
     let mut status = std::process::Command::new(BINARY);
@@ -374,19 +375,25 @@ impl Source {
         let labelled = node.get(&room_path(&self.room_id, "state"));
         let label = json!([labelled.status, labelled.json["status"], labelled.json["sources"]]);
         assert_eq!(label, json!([409, "assumed", [self.server.name]]), "{context}");
-        let mut page = node.get(&room_path(&self.room_id, "entries?assumed=true")).json;
-        assert_eq!(
-            json!([page["status"], page["certificate"], page["history"]]),
-            json!(["assumed", null, null])
-        );
-        let ours: Vec<(String, String, EventId)> =
-            serde_json::from_value(page["state"].take()).unwrap();
+        let (mut ours, mut next) =
+            (BTreeSet::new(), Some(room_path(&self.room_id, "entries?assumed=true")));
+        while let Some(path) = next {
+            let mut page = node.get(&path).json;
+            assert_eq!(
+                json!([page["status"], page["certificate"], page["history"]]),
+                json!(["assumed", null, null])
+            );
+            let state: Vec<(String, String, EventId)> =
+                serde_json::from_value(page["state"].take()).unwrap();
+            ours.extend(state.into_iter().map(|it| it.2));
+            next = page["next"].as_str().map(Into::into);
+        }
         let line = self.line();
         let is_readable = |id: &EventId| {
             Pdu::parse(line.copy(*id).unwrap().to_string().as_bytes(), RoomVersion::V12).is_ok()
         };
         let theirs = BTreeSet::from_iter(line.state_before(None).into_values().filter(is_readable));
-        assert_eq!(BTreeSet::from_iter(ours.into_iter().map(|it| it.2)), theirs, "{context}");
+        assert_eq!(ours, theirs, "{context}");
     }
 }
 
@@ -407,6 +414,7 @@ impl Line {
         let state = Vec::from_iter(self.state_before(named.first().copied()).into_values());
         let earlier = self.events.iter().take_while(|it| !named.contains(&it.id()));
         let chain = Vec::from_iter(earlier.flat_map(|it| it.auth_events()).copied());
+        self.pages_asked += usize::from(endpoint == "backfill");
         self.states_asked += usize::from(endpoint == "state_ids");
         self.templates_asked += usize::from(endpoint == "make_leave");
         let copies = |ids: &[EventId]| Vec::from_iter(ids.iter().filter_map(|id| self.copy(*id)));

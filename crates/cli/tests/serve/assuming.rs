@@ -63,6 +63,9 @@ fn an_assumed_state_survives_a_crash_stays_here_and_gives_way_when_withdrawn() {
         assert_eq!((refusal.status, &refusal.json["status"]), (409, &json!("assumed")));
     }
     eventually(|| peer.state_at(rejoin).json["status"] == "not_yet_resolvable");
+    // A copy counts only once it has a state at the replica too.
+    fs::copy(node.path("state"), peer.path("state")).unwrap();
+    assert_eq!(assume(&peer, &["state", room, &at, "--file", "state"]).0, 0);
     let join = json!({"user_id": node.user("new"), "membership": "join"});
     let join = node.in_room(room, "membership", join).json;
     assert_eq!(join["event"]["prev_events"], json!([merge.id()]));

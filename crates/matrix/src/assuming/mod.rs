@@ -9,10 +9,11 @@ mod state;
 use std::time::Duration;
 
 use roomstate_event::{EventId, ServerName};
-use roomstate_federation::ClientError;
+use roomstate_federation::{ClientError, now};
 use roomstate_node::join::Stage;
 use roomstate_node::rooms::{Claim, idle, is_stuck};
 use roomstate_node::{JobError, LiveRoom, Priority, RoomHandle};
+use roomstate_protocol::hearing::Reply;
 use roomstate_protocol::{Backoff, Timers};
 use roomstate_room::{Answer, Position};
 use tokio::time::{Instant, sleep, timeout};
@@ -106,20 +107,26 @@ async fn sources_to_ask(
 
 impl Round<'_> {
     async fn run(self) -> Result<(), ClientError> {
-        let (tips, _) = self.extremities().await?;
+        let (mut asked_at, (mut tips, mut are_all)) = (now().time, self.extremities().await?);
+        let mut grace = *TIMERS.matrix.gap_rounds.start();
         if let Some(settled) = self.pull_towards(tips.clone()).await? {
-            let (began, outcome) = (Instant::now(), self.cross(settled).await);
-            *self.took += began.elapsed();
-            return self.skip_the_rest(outcome?, Duration::ZERO).await;
+            // The source has moved on during the wait.
+            (asked_at, (tips, are_all), grace) =
+                (now().time, self.extremities().await?, Duration::ZERO);
+            self.pull(&self.progress(&tips).await?.0).await;
+            let outcome = cross(self.history, (&tips, are_all), settled).await;
+            *self.took += now().since(asked_at);
+            outcome?;
         }
-        self.skip_the_rest(tips, *TIMERS.matrix.gap_rounds.start()).await
-    }
-
-    /// Returns the source's forward extremities, which have moved on during the wait.
-    async fn cross(&self, settled: Position) -> Result<Vec<EventId>, ClientError> {
-        let (tips, are_all) = self.extremities().await?;
-        self.pull(&self.progress(&tips).await?.0).await;
-        cross(self.history, (&tips, are_all), settled).await.map(|()| tips)
+        if self.skip_the_rest(tips, grace).await? && are_all {
+            let RemoteHistory { matrix, room, holder } = self.history;
+            let context = matrix.rooms.context();
+            // A replica's extremities do not show whether it has caught up itself.
+            if self.user.is_some() && !context.settings.is_replica(holder) {
+                context.hearings.note(room.room_id(), holder, Reply::NothingNew, asked_at);
+            }
+        }
+        Ok(())
     }
 
     async fn extremities(&self) -> Result<(Vec<EventId>, bool), ClientError> {
@@ -195,18 +202,23 @@ impl Round<'_> {
     }
 
     /// What still waits after `grace`, in a room that has followed the source across a gap up to
-    /// `tips`, lies behind that gap or is unknown to the source.
-    async fn skip_the_rest(&self, tips: Vec<EventId>, grace: Duration) -> Result<(), ClientError> {
+    /// `tips`, lies behind that gap or is unknown to the source. Returns whether the room has.
+    async fn skip_the_rest(
+        &self,
+        tips: Vec<EventId>,
+        grace: Duration,
+    ) -> Result<bool, ClientError> {
         let RemoteHistory { matrix, room, holder } = self.history;
         let list = move |room: &mut LiveRoom| {
             let has_followed = tips.iter().all(|id| room.position(id).is_some())
                 && room.require_sealed(&tips).is_err();
             Ok(has_followed.then(|| Vec::from_iter(room.waiting())))
         };
-        let Some(waiting) = room.run(Priority::Bulk, list).await? else { return Ok(()) };
+        let Some(waiting) = room.run(Priority::Bulk, list).await? else { return Ok(false) };
         let (parked, source) = (matrix.intake.parked.of_room(room.room_id()), holder.clone());
         sleep(grace).await;
         matrix.intake.parked.skip(&parked);
-        Ok(room.run(Priority::Bulk, move |room| room.skip_waiting(waiting, &source)).await?)
+        room.run(Priority::Bulk, move |room| room.skip_waiting(waiting, &source)).await?;
+        Ok(true)
     }
 }

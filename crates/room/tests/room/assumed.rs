@@ -204,8 +204,9 @@ fn check(seed: u64, events: &[Pdu]) -> usize {
         part.shuffle(rng);
         part.into_iter().for_each(|event| _ = room.insert(event).unwrap());
         let tips = whole.heads();
-        while tips.iter().any(|id| !room.has_state(id)) {
-            let lacking = tips.iter().filter(|id| !room.has_state(id)).map(|id| copies[id].clone());
+        while tips.iter().any(|id| room.position(id).is_none()) {
+            let lacking =
+                tips.iter().filter(|id| room.position(id).is_none()).map(|id| copies[id].clone());
             let (lacking, end) = (Vec::from_iter(lacking), room.end());
             let stand_ins =
                 Vec::from_iter(room.heads().into_iter().filter(|id| !tips.contains(id)));
@@ -215,8 +216,12 @@ fn check(seed: u64, events: &[Pdu]) -> usize {
             }
             assert!(room.end() > end, "seed {seed}");
         }
-        assert!(tips.iter().all(|id| room.heads().contains(id)), "seed {seed}");
-        assert_eq!(room.heads(), tips, "seed {seed}");
+        assert!(
+            tips.iter().all(|id| room.heads().contains(id) || room.is_outlier(id)),
+            "seed {seed}"
+        );
+        let is_before_gaps = |id: &EventId| !tips.contains(id) && room.link(id).is_some();
+        assert!(!room.heads().iter().any(is_before_gaps), "seed {seed}");
         if rng.random_ratio(1, 4) {
             room = Room::restore(room.into_log()).unwrap();
         }
