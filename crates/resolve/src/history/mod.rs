@@ -37,6 +37,7 @@ use self::arrays::Arrays;
 pub use self::assumed::Trust;
 pub use self::claimed::ClaimedHistory;
 use self::dense::Dense;
+pub use self::dense::{DetachedMerge, FinishedMerge};
 pub use self::detached::DetachedState;
 use self::events::{Arrival, EventTable};
 pub use self::fork::{Fork, Past};

@@ -5,7 +5,7 @@
 //! `docs/protocol/access.md` have the rules.
 
 mod access;
-mod acl;
+pub(super) mod acl;
 mod draft;
 mod dummy;
 mod evasion;
@@ -98,7 +98,7 @@ struct View {
     state: StateId,
     restrictions: Arc<Restrictions>,
     /// The position and the content of each ACL that can refuse a server, once they are read.
-    acls: Option<Vec<(Position, String)>>,
+    acls: Option<Arc<[(Position, String)]>>,
     /// The last server that asked, the room's length then, and what it may read.
     last_access: Option<(String, usize, Access)>,
     /// The room's length when this state was last compared with that of all forward extremities.
@@ -114,6 +114,10 @@ impl PresentMemory {
 
     pub(super) fn has_crowded_feed(&self) -> bool {
         self.crowded_feed_at.is_some()
+    }
+
+    pub(super) fn wants_current_state(&self) -> bool {
+        self.last_replay.wants_current_state
     }
 
     /// Goes on from the parents that the room has stored. Parents that cannot be read count as
