@@ -24,7 +24,8 @@ pub(crate) enum Audience {
 impl Audience {
     /// The audience of an accepted event. A change of the visibility has the wider of the two.
     pub fn of(room: &mut LiveRoom, event: &Pdu) -> Result<Self, JobError> {
-        let before = room.state_before(&event.id())?;
+        // An outlier has no state to tell by.
+        let Ok(before) = room.state_before(&event.id()) else { return Ok(Self::Joined) };
         let setting = room.get(before, HISTORY_VISIBILITY, "").map(|id| room.held(&id));
         let before = setting.transpose()?.as_ref().map_or(Self::Shared, Self::set_by);
         let is_setting = (event.event_type(), event.state_key()) == (HISTORY_VISIBILITY, Some(""));

@@ -210,7 +210,9 @@ impl Round<'_> {
     ) -> Result<bool, ClientError> {
         let RemoteHistory { matrix, room, holder } = self.history;
         let list = move |room: &mut LiveRoom| {
-            let has_followed = tips.iter().all(|id| room.position(id).is_some())
+            let has_followed = tips
+                .iter()
+                .all(|id| room.position(id).is_some_and(|it| room.verdict_at(it).is_ok()))
                 && room.require_sealed(&tips).is_err();
             Ok(has_followed.then(|| Vec::from_iter(room.waiting())))
         };

@@ -137,7 +137,9 @@ async fn take_extremities(
 ) -> Result<bool, JobError> {
     let keep_lacking = |mut ids: Vec<EventId>| {
         sync.room.run(Priority::Live, move |room| {
-            ids.retain(|id| room.position(id).is_none());
+            // An assumption can make us reject what the follower has built on.
+            let is_astray = |it| room.is_assumed_at(it) && room.verdict_at(it).is_err();
+            ids.retain(|id| room.position(id).is_none_or(is_astray));
             Ok(ids)
         })
     };

@@ -5,7 +5,7 @@ use roomstate_resolve::{DetachedState, Event, History, Snapshot, StateId, Verdic
 use roomstate_rules::{Key, Membership, check};
 use roomstate_trie::Hash;
 
-use crate::{Log, Position, Room, RoomError};
+use crate::{Log, Position, Room, RoomError, RoomView};
 
 /// What is known of an event.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -249,9 +249,9 @@ impl<L: Log> Room<L> {
 
 /// States.
 impl<L: Log> Room<L> {
-    /// The state before a resolved event.
+    /// The state before a resolved or an assumed event. An outlier has none.
     pub fn state_before(&self, id: &EventId) -> Result<StateId, RoomError> {
-        Ok(self.dag.history.before(self.resolved(id)?))
+        Ok(self.dag.history.before(self.with_state(id)?))
     }
 
     /// The resolution of the states after some resolved events. For the heads, the current state.

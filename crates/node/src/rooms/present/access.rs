@@ -404,7 +404,10 @@ impl Present<'_> {
 
     /// Whether the history visibility lets other servers keep an event's content from this one.
     pub fn is_hidden_from_us(&mut self, event: Position) -> Result<bool, JobError> {
-        if self.room.key_at(event).is_some() || !self.was_ever_hidden()? {
+        if self.room.key_at(event).is_some()
+            || self.room.is_outlier_at(event)
+            || !self.was_ever_hidden()?
+        {
             return Ok(false);
         }
         let state = self.room.state_before(&self.room.id_at(event))?;

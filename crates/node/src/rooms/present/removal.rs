@@ -160,6 +160,8 @@ impl Present<'_> {
         if tips.is_empty() && self.has_accepted_join(server) {
             tips = self.what_shut_out(server, first_acl)?;
         }
+        // Nothing shows which outliers came before a removal behind a gap.
+        tips.retain(|&tip| !self.room.is_outlier_at(tip));
         keep_newest(&mut tips);
         let late = &mut self.memory.late_removals;
         let in_time = |tip| late.stand_in(self.room, server, first_merge, tip);

@@ -95,6 +95,8 @@ impl RevivedJoins {
         for &removal in removals {
             let found = match self.known.get(&(join, removal)) {
                 Some(&found) => found,
+                // Nothing shows who was joined at a removal behind a gap.
+                None if room.is_outlier_at(removal) => None,
                 None => revived_after(room, join, removal, self.closing)?,
             };
             self.known.insert((join, removal), found);

@@ -46,7 +46,7 @@ impl<L: Log> Room<L> {
         self.dag.history.label(position.event()).is_some()
     }
 
-    /// Whether the event at a position has no state. The room gives the empty one for it.
+    /// Whether the event at a position has no state. [`Self::state_after`] takes it to have the empty one.
     pub fn is_outlier_at(&self, position: Position) -> bool {
         self.dag.history.is_outlier(position.event())
     }

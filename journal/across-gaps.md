@@ -1,0 +1,48 @@
+# Across gaps
+
+## The problem
+
+Beside a real Synapse, a resident stopped for good after a purge, a vanished founder or one redacted invite.
+[`assume`](assumed.md) gave states from a separate copy of the history, but no timeline and no sending, and needed an
+operator for every gap.
+
+## Where assumed events live
+
+| Option | Outcome |
+|---|---|
+| Teach the timeline, the door and the choice of parents to read the separate copy | Not built. Each would have needed a second path |
+| Give assumed events positions in the one history, with a label | Chosen. Those parts work unchanged, and the door loses its role `Assumed` and its six exceptions |
+
+The price is that `position(id).is_some()` no longer means "resolved". So the refusal sits where seals are made:
+`statement`, `finding`, `record`, `link`, `prove_steps` and `pack_frame` of `Room`. No caller has to remember it.
+
+- **A label is a bit for each source, and the newest assumption.** Sets of all assumptions grow with the square of their
+  number, and any member can make gaps.
+- **Outliers are chained by stand-in `prev_events`.** Otherwise the present would take every old ban among them for an
+  unmerged one, and replay it.
+- **Only the auth chain of the state is taken unjudged.** The source may have rejected the event at which we assume, so
+  what only that event cites is judged by its `auth_events`.
+- **The operator's rows stay, as requests.** The history takes each once it is complete. So stored assumptions needed no
+  migration, and `assume copy` keeps working. Their source is `Operator`, which nothing may ever sign.
+- **A withdrawal rewrites the log** from the first assumed event on, when the room is next loaded. Promoting outliers in
+  place would have changed closures and seals below events that were already saved.
+
+## Following a source
+
+A round asks the source for its forward extremities, and waits until the set of their missing ancestors stops changing.
+Counting the room's waiting events instead would let any member put that off. Asking whether our own pull still brings
+something would end too early beside a join's backfill, which brings the same events. A needless assumption costs a room
+its certificates, so the first waits 30 s.
+
+Events behind the cut would have kept `waiting` above 0 for ever. Dropping them would lose acknowledged events, and making
+them outliers would accept state events that nobody vouches for. They are *skipped*: kept, and not counted.
+
+Replicas are not handed each other's assumptions. They name each other in `assume.from`, which needs no new message, and
+also refills a lost disk.
+
+## Wrong guesses
+
+- The property test first demanded that our forward extremities equal the source's after each round. They do not: an
+  assumption can wake a branch that ends in another gap. What holds is that no extremity from before the gaps remains.
+- Giving an outlier the empty state looked harmless. The check for revived joins would then have found that nobody was
+  joined at a ban behind a gap, and shut that user's whole server out of a private room.
