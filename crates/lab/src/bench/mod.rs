@@ -2,6 +2,7 @@
 //!
 //! A missed target is reported. Only a wrong answer makes the command fail.
 
+mod backlog;
 mod balancer;
 mod certificates;
 mod cliffs;
@@ -58,6 +59,9 @@ pub struct Args {
     /// Where the large-merges suite keeps that room's database, to take it in only once.
     #[arg(long, value_name = "FILE", requires = "room")]
     pub database: Option<PathBuf>,
+    /// Where the backlog and residency suites keep their residents' data folder, to make it only once.
+    #[arg(long, value_name = "FOLDER", requires = "room")]
+    pub stock: Option<PathBuf>,
     /// A Python that has `matrix-synapse` installed. Without it, Synapse is not timed.
     #[arg(long)]
     pub python: Option<PathBuf>,
@@ -102,6 +106,10 @@ pub enum Suite {
     Cost,
     /// A real resident: its restart, its memory, and states at old events, alone and beside joins.
     Past,
+    /// Two real residents: their start, and the backlog of a heal at three distances.
+    Backlog,
+    /// A real newcomer that fetches and resolves the whole history.
+    Residency,
     /// Real members and their feeder: following the room, a heal, and witnesses that fail.
     Members,
     /// Two real residents of 10,000 rooms, a few of them busy, and one of those servers with the whole room.
@@ -140,6 +148,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         return certificates::measure_memory(&harbor()?, certificate).map(|()| ExitCode::SUCCESS);
     }
 
+    let stock = args.stock.clone().unwrap_or(scratch.path().join("stock"));
     let mut report = Report::new(args.json);
     for suite in if args.suites.is_empty() { Suite::value_variants() } else { &args.suites } {
         report.begin(&format!("{suite:?}").to_lowercase());
@@ -161,6 +170,8 @@ pub fn run(args: Args) -> Result<ExitCode> {
             Suite::Joining => joining::run(&harbor()?, args.seed, &args.visitors, &mut report)?,
             Suite::Cost => cost::run(&harbor()?, args.seed, &mut report)?,
             Suite::Past => past::run(&harbor()?, args.seed, &mut report)?,
+            Suite::Backlog => backlog::run(&harbor()?, &stock, args.seed, &mut report)?,
+            Suite::Residency => backlog::run_residency(&harbor()?, &stock, args.seed, &mut report)?,
             Suite::Members => members::run(&harbor()?, args.seed, &args.settings, &mut report)?,
             Suite::Rooms => many_rooms::run(&harbor()?, args.scale, args.seed, &mut report)?,
             Suite::Balancer => balancer::run(args.scale, args.seed, &mut report)?,

@@ -25,6 +25,15 @@ pub struct Server {
     folder: TempDir,
 }
 
+/// Where a server runs.
+#[derive(Clone, Copy)]
+pub enum Cores {
+    /// On the one core that [`pinned`] gives this number.
+    Pinned(usize),
+    /// Anywhere, with `threads` set to this number.
+    Any(usize),
+}
+
 impl Server {
     /// An empty one that nobody can reach.
     pub fn start(keys: &Keys) -> Result<Self> {
@@ -40,10 +49,27 @@ impl Server {
         core: usize,
         arguments: &[&str],
     ) -> Result<Self> {
+        Self::launch_on(name, folder, keys, Cores::Pinned(core), arguments)
+    }
+
+    /// The same on any cores.
+    pub fn launch_on(
+        name: &str,
+        folder: TempDir,
+        keys: &Keys,
+        cores: Cores,
+        arguments: &[&str],
+    ) -> Result<Self> {
         let api = TcpListener::bind("127.0.0.1:0")?.local_addr()?;
         fs::write(folder.path().join("keys.json"), keys.to_json())?;
-        let mut command = pinned(core)?;
+        let mut command = match cores {
+            Cores::Pinned(core) => pinned(core)?,
+            Cores::Any(_) => Command::new(program()?),
+        };
         command.args(["serve", "--name", name]).args(arguments);
+        if let Cores::Any(count) = cores {
+            command.args(["--set", &format!("threads={count}")]);
+        }
         command.args(["--api-listen", &api.to_string(), "--keys", "keys.json"]);
         command.args(["--set", "log.level=warn"]).current_dir(&folder);
         let started = Instant::now();
@@ -134,8 +160,7 @@ impl Server {
 /// `roomstate` on the core with that number, counted from the last, where `taskset` can arrange that.
 /// The calling thread leaves those cores, and so does whatever it starts from then on.
 pub fn pinned(core: usize) -> Result<Command> {
-    let program = std::env::current_exe()?.with_file_name("roomstate");
-    ensure!(program.exists(), "build {} first", program.display());
+    let program = program()?;
     let core = allowed_cores().into_iter().nth_back(2 * core).unwrap_or(0).to_string();
     let can_pin = Command::new("taskset").args(["-c", &core, "true"]).status();
     if !can_pin.is_ok_and(|status| status.success()) {
@@ -145,6 +170,12 @@ pub fn pinned(core: usize) -> Result<Command> {
     let mut command = Command::new("taskset");
     command.args(["-c", &core]).arg(program);
     Ok(command)
+}
+
+fn program() -> Result<std::path::PathBuf> {
+    let program = std::env::current_exe()?.with_file_name("roomstate");
+    ensure!(program.exists(), "build {} first", program.display());
+    Ok(program)
 }
 
 fn step_aside() {

@@ -17,10 +17,12 @@ use crate::{Priority, RoomHandle, Standing};
 const MAX_HEADS_BYTES: usize = 16 << 10;
 /// Requests for no more than this many events or IDs belong to the live traffic.
 const SMALL: usize = 128;
+/// A list of so many IDs is no larger than that many events.
+const SHORT_LIST: usize = 1024;
 
-/// The lane for a request of this size. Large transfers have their own connection.
-fn lane(items: usize) -> Lane {
-    if items <= SMALL { Lane::Interactive } else { Lane::Bulk }
+/// The lane for a request. Large transfers have their own connection.
+fn lane(is_small: bool) -> Lane {
+    if is_small { Lane::Interactive } else { Lane::Bulk }
 }
 
 /// The priority for a job of this size. Large transfers have a late place in the room's queue.
@@ -90,7 +92,7 @@ impl Remote<'_> {
         timeout: Duration,
     ) -> Result<Vec<Pdu>, ClientError> {
         let request = self.syncing.client.post(self.name, self.path("packed"));
-        let request = request.bytes(pack_ids(ids.iter().copied())).lane(lane(ids.len()));
+        let request = request.bytes(pack_ids(ids.iter().copied())).lane(lane(ids.len() <= SMALL));
         let bytes = request.timeout(timeout).send().await?.bytes().await?;
         let (room, turn) = (self.room.clone(), self.syncing.checking.clone().acquire_owned().await);
         let unpacked = blocking(move || {
@@ -123,7 +125,11 @@ impl Remote<'_> {
     }
 
     async fn ids(&self, path: String, most: usize) -> Result<Vec<EventId>, ClientError> {
-        let request = self.syncing.client.get(self.name, path).lane(lane(most));
+        // The search for a backlog's start takes as many round trips as opening its connection.
+        if most > SMALL {
+            self.syncing.client.preconnect(self.name, Lane::Bulk);
+        }
+        let request = self.syncing.client.get(self.name, path).lane(lane(most <= SHORT_LIST));
         let request = request
             .timeout(TIMERS.sync.leader_patience)
             .max_response_bytes(most * size_of::<EventId>());

@@ -15,6 +15,7 @@ mod idle_rooms;
 mod log;
 mod missing;
 mod offer;
+mod pipeline;
 mod places;
 mod pull;
 mod redactions;

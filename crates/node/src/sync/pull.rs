@@ -18,6 +18,7 @@ use roomstate_room::Inserted;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::client::{Remote, priority};
+use super::pipeline::Pipeline;
 use super::places::Place;
 use super::room::RoomSync;
 use super::sources::{Chunk, Sources};
@@ -271,6 +272,7 @@ struct Driver<'a> {
     payer: Option<Sender>,
     /// This moves into each job that inserts events, and is lost if that job fails.
     insertion: Option<Insertion>,
+    pipeline: Pipeline,
 }
 
 impl<'a> Driver<'a> {
@@ -280,8 +282,8 @@ impl<'a> Driver<'a> {
         let pull = new_pull(sync, request, &theirs);
         let helpers = sync.machine.lock().helpers(&request.name);
         let sources = Sources::new(leader.syncing, &sync.room, &request.name, helpers);
-        let (payer, insertion) = (None, None);
-        Self { pull, leader, sync, request, sources, theirs, has_goal, payer, insertion }
+        let (payer, insertion, pipeline) = (None, None, Pipeline::default());
+        Self { pull, leader, sync, request, sources, theirs, has_goal, payer, insertion, pipeline }
     }
 
     async fn run(&mut self) -> Outcome {
@@ -401,6 +403,7 @@ impl<'a> Driver<'a> {
                         _ => 0,
                     };
                     let _ = self.charge(self.sources.take_checks().saturating_sub(taken));
+                    self.pipeline.finish().await?;
                     answer?
                 }
                 Step::End(ending) => return Ok(ending),
@@ -479,7 +482,10 @@ impl<'a> Driver<'a> {
             true => (BACKGROUND_GROUP, BACKGROUND_GROUPS_IN_FLIGHT),
             false => (1, CHUNKS_IN_FLIGHT),
         };
-        let lists = Vec::from_iter(ids.chunks(group * MAX_EVENTS).map(<[_]>::to_vec).enumerate());
+        // The room has nothing to do until the first has been checked, so that is never a group.
+        let (first, rest) = ids.split_at(ids.len().min(group * MAX_EVENTS));
+        let lists = first.chunks(MAX_EVENTS).chain(rest.chunks(group * MAX_EVENTS));
+        let lists = Vec::from_iter(lists.map(<[_]>::to_vec).enumerate());
         let (mut chunks_left, turn_ends, sources) =
             (lists.len(), self.pull.turn_ends(), self.sources.clone());
         // The chunks that are under way when the turn ends have been paid for, and are taken in.
@@ -540,7 +546,7 @@ impl<'a> Driver<'a> {
                 insertion.insert_for(room, slice).map(|absent| (insertion, absent))
             };
             let turns_taken = room.summary().turns_taken;
-            (insertion, absent) = room.run(priority, job).await?;
+            (insertion, absent) = self.pipeline.run(room, priority, job).await?;
             // The lease must not run out because our own room is slow.
             if insertion.inserted > before || insertion.awaits_turn {
                 self.keeps_transfer(insertion.inserted - before);

@@ -4,7 +4,7 @@
 //! timeline, which gives the delay of each event.
 
 mod audience;
-mod scene;
+pub mod scene;
 mod traffic;
 
 use std::collections::{HashMap, HashSet};

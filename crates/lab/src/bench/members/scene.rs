@@ -155,7 +155,12 @@ pub fn lines(
 
 fn load_one_side<L: Log>(harbor: &Harbor, log: L) -> Result<Room<L>> {
     let partition = harbor.manifest.partition.as_ref().context("the room has no partition")?;
-    let mut lines = lines(harbor, 0..partition.sides[0].lines.end)?;
+    load_first(harbor, partition.sides[0].lines.end, log)
+}
+
+/// The room after so many of its events, on a log.
+pub fn load_first<L: Log>(harbor: &Harbor, events: usize, log: L) -> Result<Room<L>> {
+    let mut lines = lines(harbor, 0..events)?;
     let mut room = Room::create(harbor.parse(&lines.next().context("no events")?)?, log)?;
     while let batch @ [_, ..] = &Vec::from_iter(lines.by_ref().take(4096))[..] {
         fill(&mut room, &harbor.parse_all(batch)?)?;
@@ -163,6 +168,7 @@ fn load_one_side<L: Log>(harbor: &Harbor, log: L) -> Result<Room<L>> {
     Ok(room)
 }
 
-fn new_key(random: &mut impl Rng) -> Result<SigningKey> {
+/// The key of a server that is named after a free port.
+pub fn new_key(random: &mut impl Rng) -> Result<SigningKey> {
     Ok(SigningKey::from_seed(&format!("127.0.0.1:{}", free_port()?), "ed25519:1", random.random()))
 }
