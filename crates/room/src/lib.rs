@@ -32,6 +32,7 @@ pub use room::proving::{
 pub use room::queries::{Answer, Resolved};
 pub use room::redactions::is_kept_whole;
 pub use room::resets::StateChange;
+pub use room::restore::Restoring;
 pub use room::restrictions::{Effect, Restrictions, SERVER_ACL};
 pub use room::{Inserted, Room};
 pub use roomstate_resolve::{

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::ops::{Range, RangeInclusive};
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::path::Path;
 use std::sync::Arc;
 
@@ -119,14 +120,19 @@ impl Database {
         Self::check_alone(path, |counts| counts.commits > commits).is_ok()
     }
 
-    /// Checks all of a file, past any other connection's cache, and without its write-ahead log.
-    fn check_alone(path: &Path, is_expected: impl FnOnce(RecordCounts) -> bool) -> io::Result<()> {
+    /// Opens a file to read it past any other connection's cache, and without its write-ahead log.
+    fn open_alone(path: &Path) -> io::Result<Self> {
         // SQLite ignores the write-ahead log of an immutable file.
         let bytes = path.as_os_str().as_encoded_bytes().iter();
         let escaped = String::from_iter(bytes.map(|byte| format!("%{byte:02x}")));
         let flags = OpenFlags::SQLITE_OPEN_READ_ONLY | OpenFlags::SQLITE_OPEN_URI;
         let opened = Connection::open_with_flags(format!("file:{escaped}?immutable=1"), flags);
-        let mut alone = Self::over(opened.map_err(to_io)?, path);
+        Ok(Self::over(opened.map_err(to_io)?, path))
+    }
+
+    /// Checks all of a file in that way.
+    fn check_alone(path: &Path, is_expected: impl FnOnce(RecordCounts) -> bool) -> io::Result<()> {
+        let mut alone = Self::open_alone(path)?;
         alone.counts = alone.stored_counts()?;
         if !is_expected(alone.counts) {
             return Err(damage("the file lacks commits"));
@@ -201,14 +207,33 @@ impl Database {
     /// Opens the file and checks its structure and every row, to find damage now and not when it
     /// matters. The records of a large file are [left for later](Self::check_some_records).
     pub fn open_checked(path: &Path) -> io::Result<Self> {
+        Ok(Self::open_checked_beside(path, |_| ())?.0)
+    }
+
+    /// The same. A large file is checked on another thread, while `read` runs on this one. That must
+    /// write nothing, and its result is given only if the check passes.
+    pub(crate) fn open_checked_beside<T>(
+        path: &Path,
+        read: impl FnOnce(&mut Self) -> T,
+    ) -> io::Result<(Self, Option<T>)> {
         let mut database = Self::open(path)?;
-        database.check_rows_and_structure()?;
         if std::fs::metadata(path)?.len() <= MAX_BYTES_CHECKED_AT_ONCE {
+            database.check_rows_and_structure()?;
             database.scan(&mut |_, _| Ok(()))?;
-        } else {
-            database.unchecked = Some(Unchecked::default());
+            return Ok((database, None));
         }
-        Ok(database)
+        // Opening has emptied the write-ahead log, so both connections see the same.
+        let mut alone = Self::open_alone(path)?;
+        alone.counts = database.counts;
+        let read = std::thread::scope(|scope| {
+            let check = move || alone.check_rows_and_structure();
+            let check = std::thread::Builder::new().spawn_scoped(scope, check)?;
+            // With records missing it may fail in any way, and the damage is then the reason to give.
+            let read = catch_unwind(AssertUnwindSafe(|| read(&mut database)));
+            check.join().unwrap_or_else(|panic| resume_unwind(panic)).map(|()| read)
+        })?;
+        database.unchecked = Some(Unchecked::default());
+        Ok((database, Some(read.unwrap_or_else(|panic| resume_unwind(panic)))))
     }
 
     fn check_rows_and_structure(&mut self) -> io::Result<()> {

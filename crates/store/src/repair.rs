@@ -20,16 +20,20 @@ pub(crate) const REPLACEMENTS: [&str; 2] = ["rescued", "repaired"];
 struct CommitsMissing(String);
 
 /// Opens and checks a database of the data folder. It counts as damaged if SQLite would drop commits
-/// from its write-ahead log, which is then left as it is.
-pub(crate) fn open_undamaged(folder: &Folder, file: &Path) -> io::Result<Database> {
+/// from its write-ahead log, which is then left as it is. A large file is `read` meanwhile.
+pub(crate) fn open_undamaged<T>(
+    folder: &Folder,
+    file: &Path,
+    read: impl FnOnce(&mut Database) -> T,
+) -> io::Result<(Database, Option<T>)> {
     finish(file)?;
     if fs::metadata(journal_of(file)).is_ok_and(|it| it.len() > 0) {
         check_journal(folder, file)?;
     }
-    let database = Database::open_checked(file)?;
+    let opened = Database::open_checked_beside(file, read)?;
     // A repair may have begun after a failed read. Nothing erases redacted content from its copy.
     remove_database(&file.with_extension(REPLACEMENTS[0]))?;
-    Ok(database)
+    Ok(opened)
 }
 
 fn check_journal(folder: &Folder, file: &Path) -> io::Result<()> {

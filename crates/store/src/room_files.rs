@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use parking_lot::RwLock;
 use roomstate_event::{EventError, Pdu, RoomId, RoomVersion};
-use roomstate_room::{FalseTop, Room, RoomError};
+use roomstate_room::{FalseTop, Restoring, Room, RoomError};
 
 use crate::commit_count::CommitCount;
 use crate::copied::{self, DELETED_ROOMS};
@@ -305,7 +305,7 @@ impl RoomFiles {
 
     fn restore(&self, create: &Pdu) -> io::Result<Room<Database>> {
         let file = self.folder.room_file(&create.room_id().into());
-        let mut database = open_undamaged(&self.folder, &file)?;
+        let (mut database, read) = open_undamaged(&self.folder, &file, Restoring::read)?;
         let count = CommitCount::open_in(&self.folder, &file)?;
         if let Some(shortfall) = count.shortfall(database.commits()) {
             let detail = format!("{} {shortfall}", self.folder.within(&file).display());
@@ -328,7 +328,11 @@ impl RoomFiles {
         if database.get(CREATE_TABLE, create.room_id().as_bytes())?.is_none() {
             store_create(&mut database, create)?;
         }
-        match room_in(create, database) {
+        let room = match read {
+            Some(Ok(read)) if database.records() > 1 => Room::finish_restoring(read, database),
+            _ => room_in(create, database),
+        };
+        match room {
             Ok(room) if room.create_id() != create.id() => {
                 Err(unreadable("the file holds a room with another create event"))
             }

@@ -165,7 +165,7 @@ fn check_restored_keys(folder: &Folder) -> io::Result<()> {
 
 fn open_or_repair(folder: &Folder) -> io::Result<Database> {
     let file = folder.server_file();
-    match open_undamaged(folder, &file) {
+    match open_undamaged(folder, &file, |_| ()) {
         Err(damage) if is_damage(&damage) => {
             let detail = format!("server.db was set aside, because {damage}");
             repair(folder, &file, |_, mut rescued| {
@@ -175,7 +175,7 @@ fn open_or_repair(folder: &Folder) -> io::Result<Database> {
             })?;
             Database::open_checked(&file)
         }
-        other => other,
+        other => Ok(other?.0),
     }
 }
 

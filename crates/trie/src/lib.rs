@@ -13,7 +13,9 @@ mod hash;
 mod nodes;
 mod proof;
 
-pub use forest::{Change, FalseTop, Forest, Leaves, Prefix, Root, TopEntry, Update, View};
+pub use forest::{
+    Change, FalseTop, Forest, Leaves, Prefix, Root, ThreadPool, TopEntry, Update, View,
+};
 pub use hash::{Hash, Path};
 pub use nodes::{Node, Nodes, descend, diff, get, leaves, update};
 pub use proof::{Proof, ProofError, subtree, subtree_hash};

@@ -118,7 +118,8 @@ pub fn update<N: Nodes>(
     update_below(nodes, root, 0, changes)
 }
 
-fn update_below<N: Nodes>(
+/// The same for the subtree at `depth`. The changes must be in order.
+pub(crate) fn update_below<N: Nodes>(
     nodes: &mut N,
     at: N::Ref,
     depth: usize,
@@ -140,6 +141,16 @@ fn update_below<N: Nodes>(
     let (lefts, rights) = changes.split_at(changes.partition_point(|c| c.0.side(depth) == 0));
     let left = update_below(nodes, left, depth + 1, lefts)?;
     let right = update_below(nodes, right, depth + 1, rights)?;
+    join(nodes, [left, right], depth)
+}
+
+/// The subtree at `depth` with these halves. A lone leaf moves up.
+#[inline]
+pub(crate) fn join<N: Nodes>(
+    nodes: &mut N,
+    [left, right]: [N::Ref; 2],
+    depth: usize,
+) -> Result<N::Ref, N::Error> {
     if left == N::EMPTY || right == N::EMPTY {
         let only = if left == N::EMPTY { right } else { left };
         if !matches!(nodes.open(only, depth + 1)?, Node::Branch(_)) {

@@ -7,6 +7,7 @@ use anyhow::{Context, Result};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use roomstate_event::{EventId, RoomVersion, Template};
+use roomstate_node::rooms::hashing_threads;
 use roomstate_resolve::{Event, World, resolve};
 use roomstate_room::{Hash, Room, StateId};
 use roomstate_store::Database;
@@ -40,7 +41,9 @@ pub fn run(harbor: &Harbor, database: &Path, seed: u64, report: &mut Report) -> 
     }
     let mut room = Room::restore(Database::open(database)?)?;
     room.make_present_tries()?;
-    while room.is_folded() {
+    hashing_threads(std::thread::available_parallelism()?.get()).inspect(|it| room.hash_on(it));
+    while room.is_folded() || room.is_unready_for_merges() {
+        room.prepare_for_merges();
         room.unfold_some();
     }
     let (generated, heads) = (room.len(), room.heads());

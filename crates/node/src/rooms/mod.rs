@@ -87,7 +87,7 @@ pub(crate) use self::redactions::{precede_first_loss, reach_now, reach_under};
 pub use self::resuming::keep_resuming;
 pub use self::scrubbing::{keep_removing_damaged_copies, keep_scrubbing};
 pub use self::standing::{Standing, Summary};
-pub use self::warming::keep_warming_up;
+pub use self::warming::{hashing_threads, keep_warming_up};
 use crate::JobError;
 
 /// The rooms that a server holds. Cheap to clone.

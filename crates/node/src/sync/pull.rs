@@ -15,6 +15,7 @@ use roomstate_protocol::sync::pull::{Answer, Ending, Fetched, NEARBY, Pull, Step
 use roomstate_protocol::sync::wire::{Heads, Heard, SHARED_CONTACTS};
 use roomstate_protocol::sync::{Input, Report, Request};
 use roomstate_room::Inserted;
+use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::client::{Remote, priority};
@@ -174,6 +175,7 @@ async fn compare_and_pull(
             from = leader.name,
             events,
             took_ms,
+            spent = ?driver.spent,
             "pulled"
         );
     }
@@ -273,6 +275,19 @@ struct Driver<'a> {
     /// This moves into each job that inserts events, and is lost if that job fails.
     insertion: Option<Insertion>,
     pipeline: Pipeline,
+    spent: Spent,
+}
+
+/// Where the time of a pull's fetches has gone, for the log.
+#[derive(Debug, Default)]
+struct Spent {
+    /// Waiting for chunks to come and be checked.
+    fetching: Duration,
+    /// Waiting for the room's other jobs.
+    queueing: Duration,
+    inserting: Duration,
+    /// Waiting for far events to have their turn.
+    merging: Duration,
 }
 
 impl<'a> Driver<'a> {
@@ -283,7 +298,19 @@ impl<'a> Driver<'a> {
         let helpers = sync.machine.lock().helpers(&request.name);
         let sources = Sources::new(leader.syncing, &sync.room, &request.name, helpers);
         let (payer, insertion, pipeline) = (None, None, Pipeline::default());
-        Self { pull, leader, sync, request, sources, theirs, has_goal, payer, insertion, pipeline }
+        Self {
+            pull,
+            leader,
+            sync,
+            request,
+            sources,
+            theirs,
+            has_goal,
+            payer,
+            insertion,
+            pipeline,
+            spent: Spent::default(),
+        }
     }
 
     async fn run(&mut self) -> Outcome {
@@ -500,7 +527,7 @@ impl<'a> Driver<'a> {
         let is_overtaken = !self.pull.has_transfer() && self.sync.is_transferring();
         let mut by_id = if is_overtaken { 0 } else { MAX_ANCESTORS_BY_ID };
         let (mut inserted, mut result) = (0, Fetched::All);
-        while let Some(Ok(chunk)) = chunks.next().await {
+        while let Some(Ok(chunk)) = timed(&mut self.spent.fetching, chunks.next()).await {
             let (new, fetched) = self.insert(chunk?, &mut by_id).await?;
             (inserted, chunks_left) = (inserted + new, chunks_left - 1);
             if fetched == Fetched::AncestorsMissing {
@@ -537,16 +564,19 @@ impl<'a> Driver<'a> {
         while !insertion.events.is_empty() {
             let priority = priority(insertion.events.len());
             let before = insertion.inserted;
-            let absent;
+            let (absent, waited);
+            let asked = now().time;
             let job = move |room: &mut LiveRoom| {
                 if is_backlog {
                     room.present().note_backlog(true);
                 }
-                let slice = room.slice(slice);
-                insertion.insert_for(room, slice).map(|absent| (insertion, absent))
+                let (slice, waited) = (room.slice(slice), now().since(asked));
+                insertion.insert_for(room, slice).map(|absent| (insertion, absent, waited))
             };
             let turns_taken = room.summary().turns_taken;
-            (insertion, absent) = self.pipeline.run(room, priority, job).await?;
+            (insertion, absent, waited) = self.pipeline.run(room, priority, job).await?;
+            self.spent.queueing += waited;
+            self.spent.inserting += now().since(asked).saturating_sub(waited);
             // The lease must not run out because our own room is slow.
             if insertion.inserted > before || insertion.awaits_turn {
                 self.keeps_transfer(insertion.inserted - before);
@@ -554,7 +584,7 @@ impl<'a> Driver<'a> {
             if insertion.awaits_turn {
                 let mut summary = room.watch();
                 let turn = summary.wait_for(|it| it.turns_taken != turns_taken);
-                let _ = tokio::time::timeout(TIMERS.retry_hint, turn).await;
+                let _ = timed(&mut self.spent.merging, timeout(TIMERS.retry_hint, turn)).await;
             }
             match (absent, by_id.checked_sub(1)) {
                 (None, _) => {}
@@ -644,6 +674,12 @@ impl<'a> Driver<'a> {
         !self.request.is_after_loss
             || matches!(self.sync.room.run(Priority::Live, is_resident).await, Ok(true))
     }
+}
+
+async fn timed<T>(total: &mut Duration, work: impl Future<Output = T>) -> T {
+    let (began, result) = (now().time, work.await);
+    *total += now().since(began);
+    result
 }
 
 fn new_pull(sync: &RoomSync, request: &Request, theirs: &Heads) -> Pull {

@@ -15,7 +15,7 @@ use roomstate_resolve::{
 };
 use roomstate_rules::Key;
 use roomstate_trie::{
-    Change, Forest, Hash, Leaves, Nodes, Path, Prefix, Root, TopEntry, Update, View,
+    Change, Forest, Hash, Leaves, Nodes, Path, Prefix, Root, ThreadPool, TopEntry, Update, View,
 };
 
 use self::by_prefix::ByPrefix;
@@ -128,6 +128,10 @@ impl Commitments {
         self.commit(history, seals, state, purpose).roots
     }
 
+    pub fn hash_on(&mut self, threads: &'static ThreadPool) {
+        self.forest.hash_on(threads);
+    }
+
     /// One of the tries of `state`, to read.
     pub fn open<'a>(
         &'a mut self,
@@ -139,6 +143,23 @@ impl Commitments {
         let root = self.commit(history, seals, state, Purpose::Question).tries[trie as usize];
         let state = history.snapshot(state);
         (self.view(history, seals, state, trie), root)
+    }
+
+    /// Brings into the cache what changes at these paths will read of the tries nearest to `state`.
+    pub fn expect(
+        &mut self,
+        history: &mut History,
+        seals: &[Hash],
+        state: StateId,
+        paths: [Vec<Path>; 2],
+    ) {
+        let Some(near) = self.related(history, state).filter(|&it| history.is_live(it)) else {
+            return;
+        };
+        let (tries, near) = (self.committed[&near].tries, history.snapshot(near));
+        for (trie, paths) in Trie::BOTH.into_iter().zip(paths) {
+            self.view(history, seals, near, trie).expect(tries[trie as usize], &paths);
+        }
     }
 
     /// Takes one step towards the tries of `state`, for a new event. Says whether they are made.

@@ -10,7 +10,7 @@ pub(crate) mod queries;
 mod recent;
 pub(crate) mod redactions;
 pub(crate) mod resets;
-mod restore;
+pub(crate) mod restore;
 pub(crate) mod restrictions;
 mod summary;
 pub(crate) mod waiting;

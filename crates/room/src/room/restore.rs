@@ -13,8 +13,8 @@ use super::checkpoints::Checkpoints;
 use super::summary::{self, Items, Next, Summaries, Summarised};
 use crate::{Log, Room, RoomError, entry};
 
-/// A room on its way back.
-struct Restoring {
+/// A room on its way back from its log.
+pub struct Restoring {
     dag: Dag,
     /// The places of the waiting events.
     waiting: Vec<u64>,
@@ -25,14 +25,16 @@ struct Restoring {
 impl<L: Log> Room<L> {
     /// The room that wrote `log`. Most records are not read, but taken from their summaries.
     pub fn restore(mut log: L) -> Result<Self, RoomError> {
-        // Summaries only save time. If they are of no use, the records themselves are read.
-        let Restoring { dag, waiting, .. } =
-            Restoring::from_summaries(&mut log).or_else(|_| Restoring::from_records(&mut log))?;
+        Self::finish_restoring(Restoring::read(&mut log)?, log)
+    }
+
+    /// The same, for a log that has been read already, and whose records have not changed since.
+    pub fn finish_restoring(read: Restoring, log: L) -> Result<Self, RoomError> {
+        let Restoring { dag, waiting, .. } = read;
         if dag.history.is_empty() {
             return Err(NO_ROOM.into());
         }
         let mut room = Self { log, dag, buffer: Vec::new() };
-        room.dag.history.finish_restoring();
         room.dag.checkpoints.note_restored(room.dag.history.len());
         for place in waiting {
             let pdu = room.read_waiting(place)?;
@@ -54,6 +56,14 @@ const HEADER_PLACES: Range<u64> = 0..4;
 const NO_ROOM: DecodeError = DecodeError("the log holds no room");
 
 impl Restoring {
+    /// Does nearly all the work of [`Room::restore`], and writes nothing.
+    pub fn read(log: &mut impl Log) -> Result<Self, RoomError> {
+        // Summaries only save time. If they are of no use, the records themselves are read.
+        let mut room = Self::from_summaries(log).or_else(|_| Self::from_records(log))?;
+        room.dag.history.finish_restoring();
+        Ok(room)
+    }
+
     fn new(header: &[u8]) -> Result<Self, RoomError> {
         let dag = Dag::new(&entry::read_header(header)?);
         Ok(Self { dag, waiting: Vec::new(), redacted: HashMap::new() })

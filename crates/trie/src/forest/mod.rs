@@ -1,11 +1,14 @@
 //! Many versions of a large trie, in little memory.
 
 mod folding;
+mod parallel;
 mod prefix;
 mod update;
 mod view;
 
 use std::hint::black_box;
+
+pub use rayon::ThreadPool;
 
 pub use self::folding::{FalseTop, TopEntry};
 pub use self::prefix::Prefix;
@@ -32,6 +35,7 @@ pub struct Forest {
     hashes: Vec<Hash>,
     /// Whether any subtree was ever folded.
     has_folded: bool,
+    threads: Option<&'static ThreadPool>,
 }
 
 /// A subtree in a [`Forest`].
@@ -61,11 +65,17 @@ struct Branch {
 impl Default for Forest {
     fn default() -> Self {
         let pool = || Pool { branches: vec![Branch::default()], free: Vec::new() };
-        Self { pools: [pool(), pool()], hashes: vec![Hash::EMPTY], has_folded: false }
+        let (pools, hashes) = ([pool(), pool()], vec![Hash::EMPTY]);
+        Self { pools, hashes, has_folded: false, threads: None }
     }
 }
 
 impl Forest {
+    /// From now on, a large [`Update`] is spread over these threads. No hash depends on it.
+    pub fn hash_on(&mut self, threads: &'static ThreadPool) {
+        self.threads = Some(threads);
+    }
+
     /// Keeps a trie until it is [`released`](Self::release).
     pub fn keep(&mut self, root: Root) {
         self.pools[root.pool()].branches[root.index()].users += u32::from(root.is_branch());
@@ -120,6 +130,16 @@ impl Forest {
         let leaves = children[0].few_leaves() + children[1].few_leaves();
         let kind = Root(if leaves <= TWIG_LEAVES { leaves << Root::INDEX_BITS } else { 0 });
         self.add_of_kind(kind, children)
+    }
+
+    /// Adds a branch whose hash is known.
+    #[inline]
+    fn add_hashed(&mut self, children: [Root; 2], hash: Hash) -> Root {
+        let branch = self.add(children);
+        if branch.keeps_hash() {
+            self.set_hash(branch, hash);
+        }
+        branch
     }
 
     /// Adds a branch of which only the hash is known.

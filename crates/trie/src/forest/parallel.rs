@@ -53,7 +53,8 @@ impl<L: Leaves> View<'_, L> {
         for changes in all.chunks(CHANGES_IN_A_ROUND) {
             let (whole, mut parts) = (Part { root, depth: 0, changes }, Vec::new());
             self.list_parts(whole, &mut parts);
-            let drafts: Vec<_> = pool.install(|| parts.par_iter().map(|&it| self.draft(it)).collect());
+            let drafts: Vec<_> =
+                pool.install(|| parts.par_iter().map(|&it| self.draft(it)).collect());
             let next = self.build(|view| view.assemble(whole, &mut drafts.into_iter()));
             self.forest.keep(next);
             self.forest.release([std::mem::replace(&mut root, next)]);
@@ -64,7 +65,8 @@ impl<L: Leaves> View<'_, L> {
     /// The two halves of a part that is too large for one draft.
     fn halves<'a>(&self, Part { root, depth, changes }: Part<'a>) -> Option<[Part<'a>; 2]> {
         (changes.len() > CHANGES_IN_A_DRAFT && root.keeps_hash() && depth < u32::BITS).then(|| {
-            let (roots, changes) = (self.forest.children(root), <[_; 2]>::from(split(changes, depth)));
+            let (roots, changes) =
+                (self.forest.children(root), <[_; 2]>::from(split(changes, depth)));
             [0, 1].map(|side| Part { root: roots[side], depth: depth + 1, changes: changes[side] })
         })
     }
@@ -81,7 +83,8 @@ impl<L: Leaves> View<'_, L> {
         changes.sort_unstable_by_key(|change| change.0);
         self.fetch_ways(root, depth as usize, &changes);
         let mut drafting = Drafting { view: self, draft: Draft::default() };
-        let Ok(top) = update_below(&mut drafting, Drafted::InForest(root), depth as usize, &changes);
+        let Ok(top) =
+            update_below(&mut drafting, Drafted::InForest(root), depth as usize, &changes);
 
         let mut draft = drafting.draft;
         let mut hash_of = self.hasher(&Vec::from_iter(draft.in_forest()));
@@ -96,7 +99,11 @@ impl<L: Leaves> View<'_, L> {
     }
 
     /// Adds the drafts of a part, which come in the order of [`Self::list_parts`].
-    fn assemble(&mut self, part: Part, drafts: &mut impl Iterator<Item = (Drafted, Draft)>) -> Root {
+    fn assemble(
+        &mut self,
+        part: Part,
+        drafts: &mut impl Iterator<Item = (Drafted, Draft)>,
+    ) -> Root {
         if let Some(halves) = self.halves(part) {
             let children = halves.map(|half| self.assemble(half, drafts));
             let Ok(root) = join(self, children, part.depth as usize);

@@ -1,7 +1,11 @@
 //! Making one trie from another, a few changes at a time.
 
+use std::borrow::Cow;
 use std::iter::once;
 
+use rayon::prelude::*;
+
+use super::parallel::FEWEST_CHANGES;
 use super::view::Placed;
 use crate::{Change, Forest, Leaves, Root};
 
@@ -52,13 +56,24 @@ impl Update {
         self.own.unplaced.is_empty() && self.made == self.own.placed.len()
     }
 
-    /// Does the next part of the work, for at most `most` changes. `old` and `new` are the leaves of
-    /// the first trie and of the wanted one.
+    /// Does the next part of the work, for at most `most` changes on each thread. `old` and `new` are
+    /// the leaves of the first trie and of the wanted one.
     pub fn step<L: Leaves>(&mut self, forest: &mut Forest, [old, new]: [L; 2], most: usize) {
+        let threads = forest.threads;
+        let most_on_all = most.saturating_mul(threads.map_or(1, |it| it.current_num_threads()));
+        let threads_for = |changes: usize| threads.filter(|_| changes >= FEWEST_CHANGES);
         let is_unplaced = |source: &&mut Source| !source.unplaced.is_empty();
         if let Some(source) = once(&mut self.own).chain(&mut self.donor).find(is_unplaced) {
-            let first = source.unplaced.len().saturating_sub(most);
-            source.placed.extend(forest.view(new).place(&source.unplaced[first..]));
+            let first = source.unplaced.len().saturating_sub(most_on_all);
+            let (view, changes) = (forest.view(new), &source.unplaced[first..]);
+            source.placed.reserve_exact(source.unplaced.len());
+            match threads_for(changes.len()) {
+                Some(threads) => threads.install(|| {
+                    let placed = changes.par_iter().map(|&change| view.place(change));
+                    source.placed.par_extend(placed.with_min_len(FEWEST_CHANGES / 4));
+                }),
+                None => source.placed.extend(changes.iter().map(|&change| view.place(change))),
+            }
             source.unplaced.truncate(first);
             if first == 0 {
                 source.unplaced = Vec::new();
@@ -77,14 +92,18 @@ impl Update {
             return forest.view(old).unfold_along(*root, next(&mut self.unfolded, most), 0);
         }
         let mut view = forest.view(new);
-        let changed = match &self.donor {
-            _ if *root == Root::EMPTY => {
-                view.update_placed(*root, next(&mut self.made, usize::MAX))
-            }
+        let is_new = *root == Root::EMPTY;
+        let changes = next(&mut self.made, if is_new { usize::MAX } else { most_on_all });
+        let (start, changes) = match self.donor.as_ref().filter(|_| !is_new) {
             Some(donor) => {
-                view.blend([*root, donor.root], [next(&mut self.made, most), &donor.placed])
+                let (start, rest) = view.blend([*root, donor.root], [changes, &donor.placed]);
+                (start, Cow::from(rest))
             }
-            None => view.update_placed(*root, next(&mut self.made, most)),
+            None => (*root, changes.into()),
+        };
+        let changed = match threads_for(changes.len()).filter(|_| !is_new) {
+            Some(threads) => view.update_on(threads, start, &changes),
+            None => view.update_placed(start, &changes),
         };
         forest.release([std::mem::replace(root, changed)]);
     }

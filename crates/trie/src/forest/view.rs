@@ -13,7 +13,7 @@ use crate::{Forest, Hash, Node, Nodes, Path, Prefix, Root};
 const BATCH: usize = 256;
 
 /// Gives the leaves of one trie their meaning.
-pub trait Leaves {
+pub trait Leaves: Sync {
     /// All that a leaf's hash covers. Many are read before any is hashed.
     type Contents;
 
@@ -60,23 +60,47 @@ impl<L: Leaves> View<'_, L> {
 
     /// What [`update`](crate::update) makes, but faster, and already [kept](Forest::keep).
     pub fn update(&mut self, root: Root, unplaced: Vec<Change>) -> Root {
-        let mut changes = Vec::from_iter(self.place(&unplaced));
+        let mut changes = Vec::from_iter(unplaced.iter().map(|&change| self.place(change)));
         drop(unplaced);
         changes.sort_unstable_by_key(|&(prefix, _)| prefix);
         self.update_placed(root, &changes)
     }
 
-    /// Makes some of the first trie's changes, given all those of the second, and shares the second's
-    /// subtrees where it can.
-    pub(super) fn blend(&mut self, roots: [Root; 2], changes: [&[Placed]; 2]) -> Root {
-        let mut left_over = Vec::new();
-        let grafted = self.build(|view| view.graft(roots, changes, 0, &mut left_over));
-        self.update_placed(grafted, &left_over)
+    /// Brings into the cache what changes at these paths will read. Made one by one, as events make
+    /// them, each change would wait for every branch on its way in turn.
+    pub fn expect(&self, root: Root, paths: &[Path]) {
+        let mut walkers: Vec<_> = paths.iter().map(|path| (path, root)).collect();
+        let (mut beside, mut depth) = (Vec::with_capacity(24 * paths.len()), 0);
+        while !walkers.is_empty() && depth < Path::BITS {
+            for (path, at) in &mut walkers {
+                let (children, side) = (self.forest.children(*at), path.side(depth));
+                // The children of a folded branch are equal, and no subtrees.
+                let children = if children[0] == children[1] { [Root::EMPTY; 2] } else { children };
+                *at = children[side];
+                beside.push(children[1 - side]);
+            }
+            beside.extend(walkers.extract_if(.., |(_, at)| !at.is_branch()).map(|(_, end)| end));
+            depth += 1;
+        }
+        self.forest.fetch(beside.iter().copied());
+        drop(black_box(self.hasher(&beside)));
     }
 
-    pub(super) fn place(&self, changes: &[Change]) -> impl Iterator<Item = Placed> {
-        let prefix = |Path([a, b, c, d, ..])| u32::from_be_bytes([a, b, c, d]);
-        changes.iter().map(move |&change| (prefix(self.leaves.path(change.0)), change))
+    /// Makes those of the first trie's changes for which it can share the second's subtrees, given all
+    /// the changes of the second. Returns the others too.
+    pub(super) fn blend(
+        &mut self,
+        roots: [Root; 2],
+        changes: [&[Placed]; 2],
+    ) -> (Root, Vec<Placed>) {
+        let mut left_over = Vec::new();
+        let grafted = self.build(|view| view.graft(roots, changes, 0, &mut left_over));
+        (grafted, left_over)
+    }
+
+    pub(super) fn place(&self, change: Change) -> Placed {
+        let Path([a, b, c, d, ..]) = self.leaves.path(change.0);
+        (u32::from_be_bytes([a, b, c, d]), change)
     }
 
     pub(super) fn update_placed(&mut self, mut root: Root, changes: &[Placed]) -> Root {
@@ -92,12 +116,9 @@ impl<L: Leaves> View<'_, L> {
         }
         self.forest.keep(root);
         for batch in changes.chunks(BATCH) {
-            self.fetch_leaves(batch.iter().map(|&(_, (leaf, _))| leaf));
-            let batch =
-                batch.iter().map(|&(_, (leaf, set))| (self.leaves.path(leaf), set.then_some(leaf)));
-            let mut batch: Vec<_> = batch.collect();
+            let mut batch = self.with_paths(batch);
             self.forest.fetch_free(16 + 8 * batch.len(), 2 * batch.len());
-            self.fetch_ways(root, &batch);
+            self.fetch_ways(root, 0, &batch);
             let next = self.build(|view| {
                 let Ok(next) = crate::update(view, root, &mut batch);
                 next
@@ -106,6 +127,15 @@ impl<L: Leaves> View<'_, L> {
             self.forest.release([std::mem::replace(&mut root, next)]);
         }
         root
+    }
+
+    /// The changes as [`update`](crate::update) takes them.
+    pub(super) fn with_paths(&self, changes: &[Placed]) -> Vec<(Path, Option<u32>)> {
+        self.fetch_leaves(changes.iter().map(|&(_, (leaf, _))| leaf));
+        changes
+            .iter()
+            .map(|&(_, (leaf, set))| (self.leaves.path(leaf), set.then_some(leaf)))
+            .collect()
     }
 
     /// A subtree from nothing, and its hash. Each leaf is read once, and no branch is made in vain.
@@ -143,11 +173,8 @@ impl<L: Leaves> View<'_, L> {
     }
 
     pub(super) fn join(&mut self, [left, right]: [(Root, Hash); 2]) -> (Root, Hash) {
-        let (branch, hash) = (self.forest.add([left.0, right.0]), Hash::branch(&[left.1, right.1]));
-        if branch.keeps_hash() {
-            self.forest.set_hash(branch, hash);
-        }
-        (branch, hash)
+        let hash = Hash::branch(&[left.1, right.1]);
+        (self.forest.add_hashed([left.0, right.0], hash), hash)
     }
 
     /// The first subtree, with the second's parts wherever only those need no change. The first's
@@ -180,7 +207,7 @@ impl<L: Leaves> View<'_, L> {
     }
 
     /// Lets `make_branches` work, and only then hashes what it made.
-    fn build(&mut self, make_branches: impl FnOnce(&mut Self) -> Root) -> Root {
+    pub(super) fn build(&mut self, make_branches: impl FnOnce(&mut Self) -> Root) -> Root {
         self.unhashed = Some(Vec::with_capacity(128));
         let root = make_branches(self);
         let unhashed = self.unhashed.take().unwrap_or_default();
@@ -189,9 +216,9 @@ impl<L: Leaves> View<'_, L> {
     }
 
     /// Walks down all the paths abreast, so that what lies along them is in the cache.
-    fn fetch_ways(&self, root: Root, changes: &[(Path, Option<u32>)]) {
+    pub(super) fn fetch_ways(&self, root: Root, depth: usize, changes: &[(Path, Option<u32>)]) {
         let mut walkers: Vec<_> = changes.iter().map(|(path, _)| (path, root)).collect();
-        for depth in 0..Path::BITS {
+        for depth in depth..Path::BITS {
             let mut any_branch = false;
             for (path, at) in &mut walkers {
                 let children = self.forest.children(*at);
@@ -214,18 +241,24 @@ impl<L: Leaves> View<'_, L> {
     fn hash_branches(&mut self, branches: &[Root]) {
         let children: Vec<_> =
             branches.iter().map(|&branch| self.forest.children(branch)).collect();
-        let kept = children.as_flattened().iter().map(|&child| self.forest.kept_hash(child));
-        black_box(kept.fold(0, |any, Hash(bytes)| any | bytes[0] | bytes[31]));
-        let mut leaves = Vec::with_capacity(children.len());
-        children.as_flattened().iter().for_each(|&child| self.bare_leaves(child, &mut leaves));
-        let contents: Vec<_> = leaves.into_iter().map(|leaf| self.leaves.contents(leaf)).collect();
-
-        let mut contents = contents.iter();
+        let mut hash_of = self.hasher(children.as_flattened());
         for (&branch, [left, right]) in branches.iter().zip(children) {
-            let mut next =
-                |_| contents.next().map_or(Hash::EMPTY, |contents| self.leaves.hash(contents));
-            let hashes = [self.hash_with(left, &mut next), self.hash_with(right, &mut next)];
+            let hashes = [hash_of(self, left), hash_of(self, right)];
             self.forest.set_hash(branch, Hash::branch(&hashes));
+        }
+    }
+
+    /// Reads all that the hashes of these subtrees cover. The result gives them, in that order only.
+    pub(super) fn hasher(&self, subtrees: &[Root]) -> impl FnMut(&View<L>, Root) -> Hash + use<L> {
+        let kept = subtrees.iter().map(|&subtree| self.forest.kept_hash(subtree));
+        black_box(kept.fold(0, |any, Hash(bytes)| any | bytes[0] | bytes[31]));
+        let mut leaves = Vec::with_capacity(subtrees.len() / 2);
+        subtrees.iter().for_each(|&subtree| self.bare_leaves(subtree, &mut leaves));
+        let contents: Vec<_> = leaves.into_iter().map(|leaf| self.leaves.contents(leaf)).collect();
+        let mut contents = contents.into_iter();
+        move |view, subtree| {
+            let mut next = |_| contents.next().map_or(Hash::EMPTY, |it| view.leaves.hash(&it));
+            view.hash_with(subtree, &mut next)
         }
     }
 

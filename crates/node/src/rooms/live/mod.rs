@@ -315,7 +315,9 @@ impl LiveRoom {
             wants_dummy_event: self.present.wants_dummy_event(),
             has_crowded_feed: self.present.has_crowded_feed(),
             needs_scrub: self.room.log().needs_scrub(),
-            is_warming_up: self.is_folded() || self.room.log().has_unchecked_records(),
+            is_warming_up: self.is_folded()
+                || self.room.log().has_unchecked_records()
+                || self.standing != Standing::Joining && self.is_unready_for_merges(),
         }
     }
 

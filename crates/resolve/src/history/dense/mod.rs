@@ -10,7 +10,7 @@
 //!    same conflict, [`delta`] has them take only a small part of it.
 //! 4. [`writing`] makes the result a state of the history.
 //!
-//! All of them read the [`columns`], which a room builds only once it needs them.
+//! All of them read the [`columns`], which a room builds once it needs them, unless its owner does so before.
 
 mod bits;
 mod chains;
@@ -39,6 +39,9 @@ const MOST_PARENTS_PASSED: usize = 4 * chains::LANES - 1;
 const RECENT_RESULTS: usize = 4;
 /// Two conflicts are nearly the same if one event in so many is not in both.
 const EVENTS_FOR_EACH_NEW: usize = 16;
+/// A merge reads so many events into the columns in about 30 ms, so fewer are left to it.
+const EVENTS_LEFT_TO_A_MERGE: usize = 100_000;
+const EVENTS_IN_A_STEP: usize = 16_384;
 
 /// What dense merges keep between them. Until the first, that is nothing.
 #[derive(Debug, Default)]
@@ -83,6 +86,20 @@ impl History {
         let resolved = (!columns.is_irregular).then(|| workspace.merge(self, &columns, parents));
         self.dense.0 = Some(workspace);
         resolved
+    }
+
+    /// Whether the next dense merge would first spend long on building its columns.
+    pub fn lacks_columns(&self) -> bool {
+        self.len() > self.dense.events() + EVENTS_LEFT_TO_A_MERGE
+    }
+
+    /// Does a few milliseconds of that work, if it [is due](Self::lacks_columns).
+    pub fn extend_columns(&mut self) {
+        if self.lacks_columns() {
+            let shared = self.dense.0.get_or_insert_default().columns.clone();
+            let end = self.dense.events() + EVENTS_IN_A_STEP;
+            shared.write().expect(UNPOISONED).extend(self, end);
+        }
     }
 }
 

@@ -47,10 +47,15 @@ type Cited = SmallVec<[u32; 4]>;
 impl Columns {
     /// Takes in the events that the history has gained.
     pub fn catch_up(&mut self, history: &History) {
+        self.extend(history, history.len());
+    }
+
+    /// Takes in those of them before `end`.
+    pub fn extend(&mut self, history: &History, end: usize) {
         self.make_room(history.len());
         let (mut new, mut backdated) = (Vec::<Timed>::new(), Vec::new());
-        for start in (self.len()..history.len()).step_by(READ_TOGETHER) {
-            let events = (start..history.len().min(start + READ_TOGETHER)).map(Event::from_index);
+        for start in (self.len()..end).step_by(READ_TOGETHER) {
+            let events = (start..end.min(start + READ_TOGETHER)).map(Event::from_index);
             let cited = events.clone().flat_map(|it| history.auth_of(it)).map(|it| it.index());
             touch(cited.filter(|&it| it < start), |it| self.keys[it] ^ u32::from(self.codes[it].0));
             for event in events {
