@@ -94,22 +94,12 @@ impl Heal {
         let (mut sent, mut backlogs) = (Vec::<Sent>::new(), [Vec::new(), Vec::new()]);
         for (side, file) in files.into_iter().enumerate() {
             let mut inserting = Duration::ZERO;
-            let lines =
-                BufReader::new(File::open(file)?).lines().collect::<std::io::Result<Vec<_>>>()?;
-            let ahead: usize = env::var("AHEAD")?.parse()?;
-            for lines in lines.chunks(ahead.max(16)) {
-                let events = Vec::from_iter(
-                    lines.iter().map(|it| Pdu::parse(it.as_bytes(), room.version()).unwrap()),
-                );
-                let start = Instant::now();
-                if ahead > 0 {
-                    room.expect(&Vec::from_iter(&events));
-                }
-                for event in &events {
-                    room.insert(event)?;
-                    backlogs[side].push(event.id());
-                }
+            for line in BufReader::new(File::open(file)?).lines() {
+                let (event, start) =
+                    (Pdu::parse(line?.as_bytes(), room.version())?, Instant::now());
+                room.insert(&event)?;
                 inserting += start.elapsed();
+                backlogs[side].push(event.id());
             }
             println!(
                 "side {side}, {} events in {inserting:.2?}: {}",

@@ -257,14 +257,6 @@ impl EventTable {
         event
     }
 
-    /// The events that [`Self::find`] would first compare with these IDs. No read waits for another.
-    pub fn likely_among(&self, ids: &[EventId]) -> Vec<Event> {
-        ids.iter()
-            .filter_map(|id| self.by_id.find(self.hasher.hash_one(id), |_| true))
-            .copied()
-            .collect()
-    }
-
     /// Spares [`Self::find`] a long search among the newest events. Many at once go faster.
     pub fn index(&mut self) {
         if self.len() - self.by_id.len() < MOST_UNINDEXED {

@@ -4,10 +4,8 @@
 use std::hint::black_box;
 use std::ops::Range;
 
-use roomstate_event::Pdu;
-
-use super::{History, Snapshot, StateId};
-use crate::{Event, World};
+use super::{History, Snapshot};
+use crate::Event;
 
 /// What was read or made so few events ago is still in the cache.
 const CACHED_EVENTS: usize = 256;
@@ -31,24 +29,6 @@ impl History {
         touch(events.filter_map(|event| self.key_at(event)), |key| {
             Event::encode(self.get(state, key))
         });
-    }
-
-    /// The same for the steps to events that are yet to be added. Returns the old events that they cite.
-    pub fn prefetch_for(&self, state: StateId, pdus: &[&Pdu]) -> Vec<Event> {
-        let mut ids = Vec::from_iter(pdus.iter().flat_map(|pdu| pdu.auth_events()).copied());
-        ids.sort_unstable();
-        ids.dedup();
-        ids.extend(pdus.iter().map(|pdu| pdu.id()));
-        let cited = self.events.likely_among(&ids);
-        self.prefetch_rows(cited.iter().copied(), true);
-        touch(&cited, |&event| self.id(event).as_bytes()[0]);
-        let keys = Vec::from_iter(cited.iter().filter_map(|&event| self.key_at(event)));
-        touch(&keys, |&key| self.names.name(key).1.len() as u32);
-        if let Some(state) = self.states.peek(state) {
-            touch(&cited, |&event| self.count_in(state, event));
-            touch(keys, |key| Event::encode(self.get(state, key)));
-        }
-        cited
     }
 
     /// The rows and edges of `events`, and with `cited` the rows of their `auth_events`.

@@ -145,23 +145,6 @@ impl Commitments {
         (self.view(history, seals, state, trie), root)
     }
 
-    /// Brings into the cache what changes at these paths will read of the tries nearest to `state`.
-    pub fn expect(
-        &mut self,
-        history: &mut History,
-        seals: &[Hash],
-        state: StateId,
-        paths: [Vec<Path>; 2],
-    ) {
-        let Some(near) = self.related(history, state).filter(|&it| history.is_live(it)) else {
-            return;
-        };
-        let (tries, near) = (self.committed[&near].tries, history.snapshot(near));
-        for (trie, paths) in Trie::BOTH.into_iter().zip(paths) {
-            self.view(history, seals, near, trie).expect(tries[trie as usize], &paths);
-        }
-    }
-
     /// Takes one step towards the tries of `state`, for a new event. Says whether they are made.
     pub fn approach(&mut self, history: &mut History, seals: &[Hash], state: StateId) -> bool {
         if self.has(state) {
@@ -601,6 +584,7 @@ impl<'a> Leaves for Meaning<'a> {
 
 #[cfg(test)]
 mod tests {
+    use rayon::ThreadPoolBuilder;
     use roomstate_event::{Pdu, RoomVersion, Template};
 
     use crate::{MemoryLog, Room};
@@ -661,6 +645,34 @@ mod tests {
         room.state_hash(state);
         let added = room.dag.commitments.branches() - before;
         assert!(added < 1000, "{added} branches for a difference of 20 entries");
+    }
+
+    #[test]
+    fn a_room_that_has_prepared_for_merges_and_hashes_on_threads_has_the_same_seals() {
+        let threads = Box::leak(Box::new(ThreadPoolBuilder::new().num_threads(3).build().unwrap()));
+        let (mut room, first) = public_room();
+        let mut last = first.clone();
+        while !room.is_unready_for_merges() {
+            let name = format!("user{}", room.len());
+            last = join(&mut room, &name, &[&last]);
+        }
+        let closed = event("@ada:a", ("m.room.join_rules", ""), r#"{"join_rule":"invite"}"#);
+        let closed = add(&mut room, Template { origin_server_ts: 1, ..closed }, &[&last]);
+        let mut prepared = Room::restore(room.log().clone()).unwrap();
+        prepared.make_present_tries().unwrap();
+        prepared.hash_on(threads);
+        prepared.prepare_for_merges();
+        assert!(!prepared.is_unready_for_merges());
+
+        // Under the new join rule, the merge undoes every join.
+        let [plain, prepared] = [room, prepared].map(|mut room| {
+            let topic = event("@ada:a", ("m.room.topic", ""), "{}");
+            let merge = add(&mut room, topic, &[&closed, &first]);
+            assert_eq!(room.history().dense_merges(), 1);
+            room.record(&merge.id()).unwrap()
+        });
+        assert_eq!(plain.before.entries, 3);
+        assert_eq!(plain, prepared);
     }
 
     #[test]

@@ -180,3 +180,102 @@ impl<L: Leaves> Nodes for Drafting<'_, L> {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::LazyLock;
+
+    use rayon::ThreadPoolBuilder;
+
+    use crate::{Forest, Hash, Leaves, Nodes, Path, Prefix, Root, Update, leaves, subtree_hash};
+
+    const SLOTS: u32 = 12_000;
+
+    /// One slot in eight is under a common prefix of 40 bits, as somebody could arrange.
+    static PATHS: LazyLock<Vec<Path>> = LazyLock::new(|| {
+        let path = |slot: u32| {
+            let Hash(mut path) = Hash::of(&[&slot.to_be_bytes()]);
+            path[..if slot.is_multiple_of(8) { 5 } else { 0 }].fill(7);
+            Path(path)
+        };
+        (0..SLOTS).map(path).collect()
+    });
+
+    /// The value of each slot that has one.
+    #[derive(Clone, Copy)]
+    struct Values(fn(u32) -> Option<u8>);
+
+    const VERSIONS: [Values; 6] = [
+        Values(|_| None),
+        Values(|slot| (slot == 5).then_some(0)),
+        Values(|_| Some(0)),
+        Values(|slot| Some(u8::from(slot % 5 == 0))),
+        Values(|slot| (slot % 3 > 0).then_some(u8::from(slot % 7 == 0))),
+        Values(|slot| (PATHS[slot as usize].side(0) == 1 || slot == 8).then_some(0)),
+    ];
+
+    impl Leaves for Values {
+        type Contents = u32;
+
+        fn path(&self, slot: u32) -> Path {
+            PATHS[slot as usize]
+        }
+
+        fn contents(&self, slot: u32) -> u32 {
+            slot
+        }
+
+        fn hash(&self, &slot: &u32) -> Hash {
+            Hash::leaf(&self.path(slot), self.0(slot).as_slice())
+        }
+
+        fn within(&self, prefix: Prefix) -> Vec<u32> {
+            let is_within = |&slot: &u32| Prefix::of(&self.path(slot), prefix.depth()) == prefix;
+            (0..SLOTS).filter(is_within).filter(|&slot| self.0(slot).is_some()).collect()
+        }
+    }
+
+    impl Values {
+        fn changes_to(self, wanted: Self) -> Vec<(u32, bool)> {
+            let differing = (0..SLOTS).filter(|&slot| self.0(slot) != wanted.0(slot));
+            differing.map(|slot| (slot, wanted.0(slot).is_some())).collect()
+        }
+
+        fn folded_in(self, forest: &mut Forest) -> Root {
+            let mut view = forest.view(self);
+            let whole = view.update(Root::EMPTY, VERSIONS[0].changes_to(self));
+            let top = view.top_changes([Root::EMPTY, whole], 5).into_iter();
+            let top = Vec::from_iter(top.filter_map(|(bits, hash)| Some((bits, hash?))));
+            let folded = view.plant_top(&top, 5);
+            forest.release([whole]);
+            folded
+        }
+    }
+
+    #[test]
+    fn threads_make_any_version_from_any_other_and_leave_nothing_behind() {
+        let mut forest = Forest::default();
+        forest
+            .hash_on(Box::leak(Box::new(ThreadPoolBuilder::new().num_threads(3).build().unwrap())));
+        let pairs = VERSIONS.into_iter().flat_map(|old| VERSIONS.map(|new| (old, new)));
+        let ways = [(None, usize::MAX), (None, 300), (Some(VERSIONS[3]), 1000)];
+        for ((old, new), (donor, step)) in pairs.flat_map(|pair| ways.map(|way| (pair, way))) {
+            let mut source = |from: Values| (from.folded_in(&mut forest), from.changes_to(new));
+            let (own, donor) = (source(old), donor.map(source));
+            let sources = [own.0, donor.as_ref().map_or(Root::EMPTY, |it| it.0)];
+            let mut update = Update::new(&mut forest, own, donor);
+            while !update.is_complete() {
+                update.step(&mut forest, [old, new], step);
+            }
+            let root = update.end(&mut forest);
+
+            let mut slots = Vec::from_iter((0..SLOTS).filter(|&slot| new.0(slot).is_some()));
+            slots.sort_by_key(|&slot| new.path(slot));
+            let hashed = Vec::from_iter(slots.iter().map(|slot| (new.path(*slot), new.hash(slot))));
+            assert_eq!(forest.view(new).hash(root), subtree_hash(&hashed, 0));
+            assert_eq!(leaves(&mut forest.view(new), root, 0, usize::MAX), Ok(slots));
+            forest.release(sources.into_iter().chain([root]));
+            assert_eq!(forest.branches(), 0);
+        }
+    }
+}

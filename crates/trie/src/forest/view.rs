@@ -66,26 +66,6 @@ impl<L: Leaves> View<'_, L> {
         self.update_placed(root, &changes)
     }
 
-    /// Brings into the cache what changes at these paths will read. Made one by one, as events make
-    /// them, each change would wait for every branch on its way in turn.
-    pub fn expect(&self, root: Root, paths: &[Path]) {
-        let mut walkers: Vec<_> = paths.iter().map(|path| (path, root)).collect();
-        let (mut beside, mut depth) = (Vec::with_capacity(24 * paths.len()), 0);
-        while !walkers.is_empty() && depth < Path::BITS {
-            for (path, at) in &mut walkers {
-                let (children, side) = (self.forest.children(*at), path.side(depth));
-                // The children of a folded branch are equal, and no subtrees.
-                let children = if children[0] == children[1] { [Root::EMPTY; 2] } else { children };
-                *at = children[side];
-                beside.push(children[1 - side]);
-            }
-            beside.extend(walkers.extract_if(.., |(_, at)| !at.is_branch()).map(|(_, end)| end));
-            depth += 1;
-        }
-        self.forest.fetch(beside.iter().copied());
-        drop(black_box(self.hasher(&beside)));
-    }
-
     /// Makes those of the first trie's changes for which it can share the second's subtrees, given all
     /// the changes of the second. Returns the others too.
     pub(super) fn blend(

@@ -3,8 +3,8 @@
 //! A merge takes milliseconds, but its result may differ from every state that has tries in a
 //! million leaves. Whoever must stay responsive asks first, and then works that off in between.
 
-use roomstate_event::{EventId, Pdu};
-use roomstate_resolve::{Event, Roots, StateId, World, closure_path, state_path};
+use roomstate_event::EventId;
+use roomstate_resolve::{Event, Roots, StateId};
 use roomstate_trie::ThreadPool;
 
 use super::MOST_CHANGES;
@@ -16,21 +16,6 @@ impl<L: Log> Room<L> {
     /// From now on, a state that is far from all others is hashed on these threads. It changes no answer.
     pub fn hash_on(&mut self, threads: &'static ThreadPool) {
         self.dag.commitments.hash_on(threads);
-    }
-
-    /// Brings into the processor's cache what inserting these events will read, if they go on from
-    /// the newest. A few dozen at a time is best. It changes no answer.
-    pub fn expect(&mut self, events: &[&Pdu]) {
-        let Dag { history, seals, commitments, .. } = &mut self.dag;
-        let newest = history.after(Event::from_index(history.len() - 1));
-        let cited = history.prefetch_for(newest, events);
-        let entries =
-            events.iter().filter_map(|it| Some(state_path(it.event_type(), it.state_key()?)));
-        let old = cited.iter().map(|&it| closure_path(history.key_at(it), &history.id(it)));
-        let new = events.iter().filter(|it| it.state_key().is_some());
-        let new = new.map(|event| closure_path(None, &event.id()));
-        let paths = [entries.collect(), old.chain(new).collect()];
-        commitments.expect(history, seals, newest, paths);
     }
 
     /// Whether the next large merge would first have to read much of the history.
