@@ -191,7 +191,8 @@ fn start_tasks(server: &Arc<Server>) {
     rooms.for_each_room(move |room| author.clone().keep_merging_far_branches(room));
     let author = server.author().clone();
     rooms.for_each_room(move |room| author.clone().keep_merging_crowds(room));
-    rooms.for_each_room(keep_warming_up);
+    let cores = rooms.context().settings.thread_count();
+    rooms.for_each_room(move |room| keep_warming_up(room, cores));
     rooms.for_each_room(keep_checking_restrictions);
 
     server.sync.start(SyncHost(Arc::downgrade(server)));

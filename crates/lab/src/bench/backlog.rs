@@ -12,6 +12,7 @@ use roomstate_event::{EventId, Keys, Pdu, SigningKey, Template};
 use roomstate_node::rooms::preload_residents;
 use roomstate_testkit::generate::Partition;
 use serde_json::{Value, json};
+use tempfile::TempDir;
 
 use super::harbor::Harbor;
 use super::members::scene::{lines, load_first, new_key};
@@ -46,7 +47,7 @@ pub fn run(harbor: &Harbor, stock: &Path, seed: u64, report: &mut Report) -> Res
     report.figure("a backlog", sides[0].lines.len() as f64, "events");
     for round_trip in ROUND_TRIPS_MS {
         let scene = &Scene::new(harbor, Duration::from_millis(round_trip), seed)?;
-        let residents = scene.start_residents(stock, report)?;
+        let residents = scene.start_residents(stock)?;
         scene.network.split([scene.name(0)]);
         on_both(|side| scene.post(&residents[side], sides[side].lines.clone()))?;
 
@@ -63,6 +64,10 @@ pub fn run(harbor: &Harbor, stock: &Path, seed: u64, report: &mut Report) -> Res
         report_costs(&residents[0], busy, report);
         let heads = sides.iter().flat_map(|side| &side.heads);
         report.check("both have the same seals", scene.agree(residents.each_ref(), heads)?);
+
+        let [first, _second] = residents;
+        let restarted = scene.launch(0, first.kill(), &[])?.ready()?.started.elapsed();
+        report.aim("ready after a kill", restarted.as_secs_f64(), "s", Target::AtMost(1.5));
     }
     Ok(())
 }
@@ -71,8 +76,9 @@ pub fn run(harbor: &Harbor, stock: &Path, seed: u64, report: &mut Report) -> Res
 pub fn run_residency(harbor: &Harbor, stock: &Path, seed: u64, report: &mut Report) -> Result<()> {
     report.figure("the history", prepare(harbor, stock)?.common.len() as f64, "events");
     let scene = Scene::new(harbor, Duration::ZERO, seed)?;
-    let residents = scene.start_residents(stock, report)?;
-    let newcomer = scene.launch(2, None, &["--witness", scene.name(1)])?.ready()?;
+    let residents = scene.start_residents(stock)?;
+    let newcomer =
+        scene.launch(2, scene.folder(2, None)?, &["--witness", scene.name(1)])?.ready()?;
     let (began, path) = (Instant::now(), scene.path("join"));
     newcomer.post(&path, &json!({"via": [scene.name(0)], "until": "resident"}).to_string()).ok();
     let status = || anyhow::Ok(serde_json::from_str::<Value>(&newcomer.get(&path)?)?);
@@ -116,17 +122,14 @@ impl<'a> Scene<'a> {
     }
 
     /// They are no replicas, so each is held to the other's budgets. Each has a user in the room.
-    fn start_residents(&self, stock: &Path, report: &mut Report) -> Result<[Server; 2]> {
+    fn start_residents(&self, stock: &Path) -> Result<[Server; 2]> {
         let joins = self.joins()?;
-        let mut start = |number| {
-            let server = self.launch(number, Some(stock), &[])?;
+        let start = |number| {
+            let server = self.launch(number, self.folder(number, Some(stock))?, &[])?;
             wait_until(|| server.post(EVENTS, &joins).is_ok())?;
-            let took = server.started.elapsed().as_secs_f64();
-            report.aim("from a start until an event is saved", took, "s", Target::AtMost(1.5));
-            anyhow::Ok(server)
+            server.ready()
         };
-        let (first, second) = (start(0)?, start(1)?);
-        let residents = [first.ready()?, second.ready()?];
+        let residents = on_both(start)?;
         for resident in &residents {
             let mut last = None;
             // A room that has just been loaded goes on warming up for some seconds.
@@ -161,8 +164,8 @@ impl<'a> Scene<'a> {
         Ok(lines)
     }
 
-    fn launch(&self, number: usize, stock: Option<&Path>, more: &[&str]) -> Result<Server> {
-        let (folder, name) = (tempfile::tempdir()?, self.name(number));
+    fn folder(&self, number: usize, stock: Option<&Path>) -> Result<TempDir> {
+        let folder = tempfile::tempdir()?;
         if let Some(stock) = stock {
             let (data, room_id) = (folder.path().join("data"), &*self.harbor.manifest.room_id);
             copy_folder(stock, &data)?;
@@ -170,6 +173,11 @@ impl<'a> Scene<'a> {
         }
         let key = self.signing_keys[number].to_file_text();
         std::fs::write(folder.path().join("signing.key"), key)?;
+        Ok(folder)
+    }
+
+    fn launch(&self, number: usize, folder: TempDir, more: &[&str]) -> Result<Server> {
+        let name = self.name(number);
         let proxy = self.network.connect(name)?;
         let usual = ["--trial", "--signing-key", "signing.key", "--listen", name, "--set", &proxy];
         Server::launch_on(name, folder, &self.keys, Cores::Any(4), &[&usual, more].concat())

@@ -1,5 +1,6 @@
 //! Parsing events and checking their signatures, away from any room's thread.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use roomstate_event::{EventError, Pdu, RoomVersion, json};
@@ -20,6 +21,9 @@ pub(super) enum Screened {
     Park(ParkedEvent),
     Refused(JobError),
 }
+
+/// An event, its room if that is held, and the keys that count for it.
+type Unchecked = (Pdu, Option<RoomHandle>, RoomKeys);
 
 impl Intake {
     /// Screens each event, after starting the rooms whose create events are among them. Also says
@@ -52,10 +56,7 @@ impl Intake {
                     Priority::Join => None,
                     _ => Some(self.screening.acquire().await),
                 };
-                errors::blocking_job(move || {
-                    share.iter().map(|it| intake.screen_one(&source, it, priority)).collect()
-                })
-                .await
+                errors::blocking_job(move || intake.screen_all(&source, &share, priority)).await
             }
         });
         let shares: Vec<Vec<_>> = futures::future::try_join_all(shares).await?;
@@ -90,24 +91,66 @@ impl Intake {
         Ok(opened)
     }
 
-    /// Fails only if the event's room has a full queue. That is found out before the signature is
-    /// checked, which is most of the cost, so that overload wastes little.
     fn screen_one(
         &self,
         source: &Source,
         incoming: &Incoming,
         priority: Priority,
     ) -> Result<Screened, JobError> {
+        Ok(self.screen_all(source, std::slice::from_ref(incoming), priority)?.remove(0))
+    }
+
+    /// Each room's signatures are checked in one batch.
+    ///
+    /// Fails only if an event's room has a full queue. That is found out before the signature is
+    /// checked, which is most of the cost, so that overload wastes little.
+    fn screen_all(
+        &self,
+        source: &Source,
+        events: &[Incoming],
+        priority: Priority,
+    ) -> Result<Vec<Screened>, JobError> {
+        let (mut screened, mut batches) = (Vec::new(), BTreeMap::new());
+        for (index, incoming) in events.iter().enumerate() {
+            match self.read(source, incoming, priority)? {
+                Err(error) => screened.push((index, Screened::Refused(error))),
+                Ok((event, room, keys)) => {
+                    // The keys for a room that is not held may depend on the event.
+                    let batch = room.as_ref().map(|it| it.create().id()).ok_or(index);
+                    let (.., indices, events) =
+                        batches.entry(batch).or_insert((room, keys, Vec::new(), Vec::new()));
+                    indices.push(index);
+                    events.push(event);
+                }
+            }
+        }
+        for (room, keys, indices, events) in batches.into_values() {
+            let checked = keys.verify_all(&events).into_iter().zip(events);
+            let sorted = checked
+                .map(|(outcome, event)| self.sort(source, (event, room.clone(), &keys), outcome));
+            screened.extend(indices.into_iter().zip(sorted));
+        }
+        screened.sort_by_key(|(index, _)| *index);
+        Ok(screened.into_iter().map(|(_, screened)| screened).collect())
+    }
+
+    /// All that comes before the check of an event's signatures. The inner error refuses the event.
+    fn read(
+        &self,
+        source: &Source,
+        incoming: &Incoming,
+        priority: Priority,
+    ) -> Result<Result<Unchecked, JobError>, JobError> {
         let parsed = match incoming {
             Incoming::Parsed(event) => Ok(event.clone()),
             Incoming::Json(json) => self.parse(json),
         };
         let event = match parsed {
             Ok(event) => event,
-            Err(error) => return Ok(Screened::Refused(error)),
+            Err(error) => return Ok(Err(error)),
         };
         if let Err(deleted) = self.rooms.require_not_deleted(&event.room_id().into()) {
-            return Ok(Screened::Refused(deleted));
+            return Ok(Err(deleted));
         }
         // If the room came while we parsed under a guess, the event is parked and released at once.
         let room = self
@@ -119,34 +162,44 @@ impl Intake {
         }
         if event.is_too_redacted() {
             self.redacted.note_among(std::slice::from_ref(&event));
-            return Ok(Screened::Refused(JobError::invalid(HistoryError::NeedsWhole)));
+            return Ok(Err(JobError::invalid(HistoryError::NeedsWhole)));
         }
         let keys = match &room {
             Some(room) => room.keys().clone(),
             None => self.rooms.context().keys.for_unheld_room(&event),
         };
         if let Err(error) = self.charge_for_signatures(source, &keys, &event) {
-            return Ok(Screened::Refused(error));
+            return Ok(Err(error));
         }
-        let awaits = match (keys.verify(&event), room) {
+        Ok(Ok((event, room, keys)))
+    }
+
+    /// Where an event goes after the check of its signatures.
+    fn sort(
+        &self,
+        source: &Source,
+        (event, room, keys): (Pdu, Option<RoomHandle>, &RoomKeys),
+        outcome: Result<Verified, Unverified>,
+    ) -> Screened {
+        let awaits = match (outcome, room) {
             // Like Synapse, we drop it. It is still fetched if another event or resident has built on it.
             (Ok(event), _)
                 if self.is_pushed_by_remote(source) && keys.is_under_expired_key(&event) =>
             {
                 let reason = "the event's signing key had expired before its origin_server_ts";
-                return Ok(Screened::Refused(JobError::forbidden(reason)));
+                return Screened::Refused(JobError::forbidden(reason));
             }
-            (Ok(event), Some(room)) => return Ok(Screened::Ready(room, event)),
+            (Ok(event), Some(room)) => return Screened::Ready(room, event),
             (Ok(_), None) => Awaits::Room(event.room_id().into()),
             (Err(Unverified::Lacking(key)), _) => Awaits::Key(key),
             // Somebody has built on an event that we asked for, so it may be under another key with
             // that ID.
             (Err(error), _) => match keys.key_wanted_by(&error) {
                 Some(key) if matches!(source, Source::Fetched(_)) => Awaits::Key(key),
-                _ => return Ok(Screened::Refused(error.into())),
+                _ => return Screened::Refused(error.into()),
             },
         };
-        Ok(Screened::Park(ParkedEvent { event, awaits }))
+        Screened::Park(ParkedEvent { event, awaits })
     }
 
     fn is_pushed_by_remote(&self, source: &Source) -> bool {

@@ -4,7 +4,7 @@ use std::sync::OnceLock;
 
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
-use super::{LiveRoom, Priority, RoomHandle, idle};
+use super::{LiveRoom, Priority, RoomHandle, Summary, idle};
 use crate::blocking::threads_are_simulated;
 
 /// Budgets count how long a sender holds a room. More threads would give it more cores for that price.
@@ -13,16 +13,18 @@ const MOST_HASHING_THREADS: usize = 4;
 /// After each load, unfolds the tries of the present state, reads the whole log, and gets ready for
 /// large merges, in short jobs that give way to all others. Damage in the log is a known loss, as if
 /// any other job had met it.
-pub async fn keep_warming_up(room: RoomHandle) {
-    let mut summary = room.watch();
-    while idle(summary.wait_for(|summary| summary.is_warming_up)).await.is_ok() {
-        // New threads would inherit the low priority of a room that is catching up in the background.
-        let is_in_background = room.is_in_background();
+pub async fn keep_warming_up(room: RoomHandle, cores: usize) {
+    let (mut summary, mut has_threads) = (room.watch(), false);
+    loop {
+        let is_due = |it: &Summary| it.is_warming_up || it.loaded && it.is_large() && !has_threads;
+        let Ok(is_large) = idle(summary.wait_for(is_due)).await.map(|it| it.is_large()) else {
+            return;
+        };
+        has_threads = is_large;
+        // Started in the job, they would inherit the low priority of a room in the background.
+        let threads = is_large.then(|| hashing_threads(cores)).flatten();
         let job = move |room: &mut LiveRoom| {
-            if room.is_unready_for_merges() && !is_in_background {
-                let threads = hashing_threads(room.context.settings.thread_count());
-                threads.inspect(|threads| room.hash_on(threads));
-            }
+            threads.inspect(|threads| room.hash_on(threads));
             room.prepare_for_merges();
             room.unfold_some();
             Ok(room.log_mut().check_some_records()?)

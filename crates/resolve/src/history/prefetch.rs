@@ -31,6 +31,12 @@ impl History {
         });
     }
 
+    /// Brings into the cache what restoring events reads of those that they cite.
+    pub fn expect_restoring(&self, cited: impl Iterator<Item = Event>) {
+        let old = Vec::from_iter(cited.filter(|it| it.index() + CACHED_EVENTS < self.len()));
+        touch(old, |event| self.events.row(event).touch());
+    }
+
     /// The rows and edges of `events`, and with `cited` the rows of their `auth_events`.
     pub(super) fn prefetch_rows(&self, events: impl Iterator<Item = Event> + Clone, cited: bool) {
         let touch_row = |event| self.events.row(event).touch();

@@ -6,7 +6,7 @@ use std::ops::Range;
 use hashbrown::HashMap;
 use roomstate_event::EventId;
 use roomstate_event::codec::DecodeError;
-use roomstate_resolve::{Event, World};
+use roomstate_resolve::Event;
 
 use super::Dag;
 use super::checkpoints::Checkpoints;
@@ -113,7 +113,7 @@ impl Restoring {
         loop {
             let (next, dag) = (items.read_run(&self.dag.history, &mut run)?, &mut self.dag);
             let cited = run.iter().flat_map(|it| &it.edges.auth).copied();
-            dag.history.expect(cited.filter(|it| it.index() < dag.history.len()), false);
+            dag.history.expect_restoring(cited);
             for Summarised { place, id, seal, timestamp, auth_fields, edges, saved } in
                 run.drain(..)
             {

@@ -9,6 +9,9 @@ use super::parallel::FEWEST_CHANGES;
 use super::view::Placed;
 use crate::{Change, Forest, Leaves, Root};
 
+/// On a busy machine, waking threads takes as long as a step. So their steps are this many times as long.
+const LONGER_STEPS: usize = 4;
+
 /// A trie that is being made. The forest may be read and changed between two steps.
 ///
 /// It keeps the tries that it is made from, until it is [ended](Self::end).
@@ -56,11 +59,12 @@ impl Update {
         self.own.unplaced.is_empty() && self.made == self.own.placed.len()
     }
 
-    /// Does the next part of the work, for at most `most` changes on each thread. `old` and `new` are
-    /// the leaves of the first trie and of the wanted one.
+    /// Does the next part of the work, for at most `most` changes, or a few times as many on each
+    /// of the forest's [threads](Forest::hash_on). `old` and `new` are the leaves of the first trie and of the wanted one.
     pub fn step<L: Leaves>(&mut self, forest: &mut Forest, [old, new]: [L; 2], most: usize) {
         let threads = forest.threads;
-        let most_on_all = most.saturating_mul(threads.map_or(1, |it| it.current_num_threads()));
+        let most_on_all =
+            most.saturating_mul(threads.map_or(1, |it| LONGER_STEPS * it.current_num_threads()));
         let threads_for = |changes: usize| threads.filter(|_| changes >= FEWEST_CHANGES);
         let is_unplaced = |source: &&mut Source| !source.unplaced.is_empty();
         if let Some(source) = once(&mut self.own).chain(&mut self.donor).find(is_unplaced) {
