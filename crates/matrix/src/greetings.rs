@@ -4,8 +4,9 @@
 //! of which many are gone, so none is taken for a follower before it has answered.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join_all, ready};
 use futures::{StreamExt, stream};
 use roomstate_event::ServerName;
 use roomstate_federation::{HostPort, now};
@@ -71,11 +72,13 @@ async fn keep_greeting(matrix: Matrix, room: RoomHandle) {
         let is_due = |name: &ServerName| retries.get(name).is_none_or(|it| it.1 <= now().time);
         let due = Vec::from_iter(unmet.iter().flatten().filter(|it| is_due(it)).cloned());
         let greetings = due.clone().into_iter().map(|name| greet(&matrix, &room, name));
-        stream::iter(greetings).buffered(GREETED_AT_ONCE).count().await;
+        let answers = stream::iter(greetings).buffered(GREETED_AT_ONCE);
+        let answered = answers.filter(|&has_answered| ready(has_answered)).count().await;
+        let silent = unmet.as_ref().map_or(0, BTreeSet::len) - answered;
         for name in due {
             let new = || (Backoff::gentle(&TIMERS.matrix.greeting_retry), now().time);
             let (backoff, next_try) = retries.entry(name).or_insert_with(new);
-            *next_try = now().time + backoff.fail(&mut rand::rng());
+            *next_try = now().time + pause_before_retry(backoff, silent);
         }
         // While the note is there, any event may be the one that gives us something to send.
         let is_news =
@@ -86,9 +89,20 @@ async fn keep_greeting(matrix: Matrix, room: RoomHandle) {
             None => idle(news).await,
         }
         let pauses = if unmet.is_some() { &TIMERS.matrix.greeting_retry } else { &TIMERS.retry };
-        sleep(*pauses.start()).await;
+        // Listing a room's servers takes longer the more it has.
+        sleep((time_for(silent) / GREETED_AT_ONCE as u32).max(*pauses.start())).await;
         while commits.try_next().is_some() {}
     }
+}
+
+/// A room's `silent` servers share one place among the greetings, so their number adds no work.
+fn pause_before_retry(backoff: &mut Backoff, silent: usize) -> Duration {
+    backoff.fail(&mut rand::rng()).max(time_for(silent))
+}
+
+/// How long so many greetings take, one after the other.
+fn time_for(greetings: usize) -> Duration {
+    TIMERS.matrix.greeting_pace.mul_f64(greetings as f64)
 }
 
 /// The servers to greet now, or `None` if all have been met.
@@ -128,19 +142,33 @@ fn has_merged_all(room: &mut LiveRoom) -> Result<bool, JobError> {
     Ok(room.heads().iter().all(|head| parents.contains(head)))
 }
 
-/// A server of which nothing is noted here stays unmet.
-pub(super) async fn greet(matrix: &Matrix, room: &RoomHandle, name: ServerName) {
+/// Returns whether the server has answered. One of which nothing is noted here stays unmet.
+pub(super) async fn greet(matrix: &Matrix, room: &RoomHandle, name: ServerName) -> bool {
     match send_greeting(matrix, &name).await {
         Some(Answer { roomstate: false, .. }) => drop(add_follower(matrix, room, &name).await),
         Some(Answer { roomstate: true, .. }) => {
             let note = move |room: &mut LiveRoom| Ok(roster(room)?.mistaken.insert(name));
             let _ = room.run(Priority::Bulk, note).await;
         }
-        None => {}
+        None => return false,
     }
+    true
 }
 
 async fn send_greeting(matrix: &Matrix, name: &ServerName) -> Option<Answer> {
     let greeting = timeout(TIMERS.matrix.greeting, send_transaction(matrix, name, Vec::new()));
     tokio::join!(greeting, sleep(TIMERS.matrix.greeting_pace)).0.ok()?.ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn thousands_of_dead_servers_get_two_greetings_a_second_and_a_single_one_is_soon_tried_again() {
+        let pause = |silent| {
+            pause_before_retry(&mut Backoff::gentle(&TIMERS.matrix.greeting_retry), silent)
+        };
+        assert!(pause(4000) >= Duration::from_secs(2000) && pause(1) <= Duration::from_secs(1));
+    }
 }

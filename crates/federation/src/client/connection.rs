@@ -13,6 +13,7 @@ use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use tokio_rustls::TlsConnector;
 
 use super::dial::{Dialer, Proxy};
+use super::dns::Dns;
 use super::{ClientError, ClientSettings, Lane};
 use crate::{HostPort, quic, tls};
 
@@ -47,7 +48,7 @@ impl Endpoint {
 }
 
 pub(super) struct Connector {
-    dialer: Dialer,
+    pub dialer: Dialer,
     any_version: TlsConnector,
     http1_only: TlsConnector,
     quic: Option<quic::Caller>,
@@ -71,7 +72,11 @@ impl Connector {
         let quic = (settings.quic && proxy.is_none()).then(|| quic::Caller::new(config.clone()));
         Ok(Self {
             quic: quic.transpose()?,
-            dialer: Dialer { allow_private_addresses, proxy: proxy.transpose()? },
+            dialer: Dialer {
+                allow_private_addresses,
+                proxy: proxy.transpose()?,
+                dns: Dns::default(),
+            },
             any_version: offering(&[tls::HTTP2, tls::HTTP1]),
             http1_only: offering(&[tls::HTTP1]),
         })
@@ -115,7 +120,9 @@ impl Connector {
         let name = HostPort::parse(&endpoint.authority)
             .and_then(|name| name.bare_host().to_owned().try_into().ok())
             .ok_or(ClientError::BadName)?;
-        let (stream, address) = self.dialer.dial(&endpoint.host, endpoint.port).await?;
+        // In the other lanes, the pool makes further attempts.
+        let redials = lane == Some(Lane::Join);
+        let (stream, address) = self.dialer.dial(&endpoint.host, endpoint.port, redials).await?;
         let tls = if lane.is_some() { &self.any_version } else { &self.http1_only };
         let stream = tls.connect(name, stream).await?;
         let sender = if stream.get_ref().1.alpn_protocol() == Some(tls::HTTP2) {

@@ -10,28 +10,41 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
+use tokio::time::{sleep, timeout};
 
-use super::{ClientError, dns};
+use super::ClientError;
+use super::dns::Dns;
 
 const MAX_ADDRESSES: usize = 4;
 /// The head start of each address over the next one (RFC 8305).
 const HEAD_START: Duration = Duration::from_millis(250);
+/// How often a further attempt to connect is made beside one that has no answer.
+const REDIAL: Duration = Duration::from_secs(1);
 const MAX_PROXY_REPLY_BYTES: usize = 4096;
 
 pub(super) struct Dialer {
     pub allow_private_addresses: bool,
     pub proxy: Option<Proxy>,
+    pub dns: Dns,
 }
 
 impl Dialer {
     /// Connects to the very addresses that were checked, so a second DNS answer changes nothing.
-    pub async fn dial(&self, host: &str, port: u16) -> Result<(TcpStream, IpAddr), ClientError> {
+    ///
+    /// If it `redials`, a path that comes back is found sooner than by TCP's growing pauses. That adds
+    /// nothing to a busy server's work, since its kernel answers the first attempt.
+    pub async fn dial(
+        &self,
+        host: &str,
+        port: u16,
+        redials: bool,
+    ) -> Result<(TcpStream, IpAddr), ClientError> {
         let mut attempts: FuturesUnordered<_> = self
             .addresses(host, port)
             .await?
             .into_iter()
             .zip(0..)
-            .map(|(address, rank)| self.dial_address(address, HEAD_START * rank))
+            .map(|(address, rank)| self.dial_address(address, HEAD_START * rank, redials))
             .collect();
         let mut failure = ClientError::PrivateAddress;
         while let Some(attempt) = attempts.next().await {
@@ -47,7 +60,7 @@ impl Dialer {
     pub async fn addresses(&self, host: &str, port: u16) -> std::io::Result<Vec<SocketAddr>> {
         let allowed =
             |address: &SocketAddr| self.allow_private_addresses || is_public(address.ip());
-        let found = dns::addresses(host).await?.into_iter().map(|ip| SocketAddr::new(ip, port));
+        let found = self.dns.addresses(host).await?.into_iter().map(|ip| SocketAddr::new(ip, port));
         Ok(found.filter(allowed).take(MAX_ADDRESSES).collect())
     }
 
@@ -55,13 +68,29 @@ impl Dialer {
         &self,
         address: SocketAddr,
         delay: Duration,
+        redials: bool,
     ) -> Result<(TcpStream, IpAddr), ClientError> {
         if !delay.is_zero() {
-            tokio::time::sleep(delay).await;
+            sleep(delay).await;
         }
-        let stream = match &self.proxy {
-            Some(proxy) => proxy.tunnel(address).await?,
-            None => TcpStream::connect(address).await?,
+        let connect = || async {
+            match &self.proxy {
+                Some(proxy) => proxy.tunnel(address).await,
+                None => Ok(TcpStream::connect(address).await?),
+            }
+        };
+        let again = async {
+            sleep(REDIAL).await;
+            loop {
+                if let Ok(outcome) = timeout(REDIAL, connect()).await {
+                    return outcome;
+                }
+            }
+        };
+        let stream = tokio::select! {
+            biased;
+            outcome = connect() => outcome?,
+            Ok(stream) = again, if redials => stream,
         };
         stream.set_nodelay(true)?;
         Ok((stream, address.ip()))

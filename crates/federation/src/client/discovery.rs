@@ -7,9 +7,9 @@ use futures::stream::FuturesUnordered;
 use hickory_resolver::proto::rr::RData;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::ClientError;
 use super::connection::{Connector, Endpoint};
 use super::well_known::{self, LONGEST_LIFETIME, WellKnown};
-use super::{ClientError, dns};
 use crate::HostPort;
 
 const DEFAULT_PORT: u16 = 8448;
@@ -177,7 +177,7 @@ impl Directory for Connector {
     }
 
     async fn targets(&self, name: &str) -> Option<Vec<Target>> {
-        let found = dns::resolver().ok()?.srv_lookup(name).await.ok()?;
+        let found = self.dialer.dns.services(name).await?;
         let targets = found.answers().iter().filter_map(|record| {
             let RData::SRV(srv) = &record.data else { return None };
             let host = srv.target.to_ascii().trim_end_matches('.').to_owned();

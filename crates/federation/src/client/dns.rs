@@ -5,24 +5,71 @@
 
 use std::io;
 use std::net::{IpAddr, Ipv4Addr};
+use std::time::SystemTime;
 
 use hickory_resolver::config::{LookupIpStrategy, NameServerConfig, ResolverConfig};
+use hickory_resolver::lookup::Lookup;
 use hickory_resolver::net::runtime::TokioRuntimeProvider;
 use hickory_resolver::{Resolver, TokioResolver};
+use parking_lot::Mutex;
 
-/// A host's addresses. The two families take turns, since only one of them may have a route.
-pub(super) async fn addresses(host: &str) -> io::Result<Vec<IpAddr>> {
-    if let Ok(address) = host.parse() {
-        return Ok(vec![address]);
-    }
-    let found = resolver()?.lookup_ip(host).await.map_err(io::Error::other)?;
-    let (v4, v6): (Vec<_>, Vec<_>) = found.iter().partition(IpAddr::is_ipv4);
-    let turns = 0..v4.len().max(v6.len());
-    Ok(turns.flat_map(|turn| [v4.get(turn), v6.get(turn)]).flatten().copied().collect())
+const SETTINGS: [&str; 2] = ["/etc/resolv.conf", "/etc/hosts"];
+const MAX_IDLE: usize = 32;
+
+/// When each of the [`SETTINGS`] was last changed, and its size.
+type Version = [Option<(SystemTime, u64)>; 2];
+
+/// Resolvers that are kept for reuse, since building one costs more than a lookup. Each serves one
+/// lookup at a time, so that no name waits behind a slow one on a connection to the name server.
+#[derive(Default)]
+pub(super) struct Dns {
+    idle: Mutex<Vec<(Version, TokioResolver)>>,
 }
 
-/// A resolver that goes by `/etc/resolv.conf` and `/etc/hosts` as they are now.
-pub(super) fn resolver() -> io::Result<TokioResolver> {
+impl Dns {
+    /// A host's addresses. The two families take turns, since only one of them may have a route.
+    pub async fn addresses(&self, host: &str) -> io::Result<Vec<IpAddr>> {
+        if let Ok(address) = host.parse() {
+            return Ok(vec![address]);
+        }
+        let (version, resolver) = self.take(settings_version())?;
+        let found = resolver.lookup_ip(host).await.map_err(io::Error::other);
+        self.give_back(version, resolver);
+        let (v4, v6): (Vec<_>, Vec<_>) = found?.iter().partition(IpAddr::is_ipv4);
+        let turns = 0..v4.len().max(v6.len());
+        Ok(turns.flat_map(|turn| [v4.get(turn), v6.get(turn)]).flatten().copied().collect())
+    }
+
+    /// A name's SRV records, if it has any.
+    pub async fn services(&self, name: &str) -> Option<Lookup> {
+        let (version, resolver) = self.take(settings_version()).ok()?;
+        let found = resolver.srv_lookup(name).await;
+        self.give_back(version, resolver);
+        found.ok()
+    }
+
+    fn take(&self, version: Version) -> io::Result<(Version, TokioResolver)> {
+        let kept = self.idle.lock().pop().filter(|(built_for, _)| *built_for == version);
+        kept.map_or_else(|| Ok((version, resolver()?)), Ok)
+    }
+
+    fn give_back(&self, version: Version, resolver: TokioResolver) {
+        let mut idle = self.idle.lock();
+        if idle.len() < MAX_IDLE {
+            idle.push((version, resolver));
+        }
+    }
+}
+
+fn settings_version() -> Version {
+    SETTINGS.map(|path| {
+        let metadata = std::fs::metadata(path).ok()?;
+        Some((metadata.modified().ok()?, metadata.len()))
+    })
+}
+
+/// A resolver that goes by the [`SETTINGS`] as they are now.
+fn resolver() -> io::Result<TokioResolver> {
     let mut builder = Resolver::builder_tokio().unwrap_or_else(|_| {
         // This is what the C library does if no name server is set.
         let local = NameServerConfig::udp_and_tcp(Ipv4Addr::LOCALHOST.into());
@@ -30,5 +77,24 @@ pub(super) fn resolver() -> io::Result<TokioResolver> {
         Resolver::builder_with_config(config, TokioRuntimeProvider::default())
     });
     builder.options_mut().ip_strategy = LookupIpStrategy::Ipv4AndIpv6;
+    // The pool remembers the routes that work. A stranger would choose what else is remembered.
+    builder.options_mut().cache_size = 0;
     builder.build().map_err(io::Error::other)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_resolver_is_used_again_unless_it_is_busy_or_the_settings_have_changed() {
+        let (dns, old, new) = (Dns::default(), [None; 2], [Some((SystemTime::UNIX_EPOCH, 1)); 2]);
+        let (_, first) = dns.take(old).unwrap();
+        let gets_first =
+            |version| std::ptr::eq(dns.take(version).unwrap().1.options(), first.options());
+        dns.give_back(old, first.clone());
+        assert_eq!([gets_first(old), gets_first(old)], [true, false]);
+        dns.give_back(old, first.clone());
+        assert!(!gets_first(new));
+    }
 }
