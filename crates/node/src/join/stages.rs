@@ -91,6 +91,7 @@ impl NewJoin {
         let parts = &joins.parts;
         let contacts = request.via.clone();
         let subject = (&join.room_id, user.as_str());
+        let transactions = joins.members.list_transactions(&join.room_id);
         let beginning;
         let mut saved = match newcomer::run(parts, subject, contacts, join.holders.clone()).await? {
             Ok(passed) => {
@@ -133,7 +134,12 @@ impl NewJoin {
             Some(beginning) => {
                 let residents = saved.residents.clone();
                 let beginning = Beginning { residents, ..beginning };
-                joins.members.begin(beginning).await.map_err(JobError::from)?;
+                let member = joins.members.begin(beginning).await.map_err(JobError::from)?;
+                // These have just shown that they hold the join's parents.
+                let holders = saved.status.witnesses.iter().chain(&saved.status.held_by);
+                if let Some(member) = member {
+                    member.prepare_to_send(transactions, holders.cloned().collect());
+                }
             }
             None => drop(joins.members.forget(&join.room_id).await.map_err(JobError::from)?),
         }

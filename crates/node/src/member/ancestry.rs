@@ -4,14 +4,16 @@
 use std::collections::BTreeSet;
 use std::convert::identity;
 
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
+use roomstate_certificate::Policy;
 use roomstate_event::{EventId, Pdu};
+use roomstate_federation::Lane;
 use roomstate_protocol::feed::wire::{AncestryRequest, MAX_PAGE_STARTS, Place, PlaceRequest};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use super::{Inner, Member, MemberError, TIMERS};
+use super::quorum::Requests;
+use super::{Inner, Member, MemberError, Services, TIMERS};
+use crate::room_path;
 use crate::rooms::membership_of;
 
 const MEMBER: &str = "m.room.member";
@@ -75,37 +77,32 @@ impl Inner {
     pub(super) async fn agreed_answer<Response: DeserializeOwned, T: PartialEq>(
         &self,
         endpoint: &str,
-        body: &impl Serialize,
-        read: impl Fn(Response) -> T,
+        body: &(impl Serialize + Sync),
+        read: impl Fn(Response) -> T + Sync,
     ) -> Result<T, MemberError> {
-        Ok(self.agreeing_answers(endpoint, body, read, T::eq).await?.0)
+        let question = (room_path(self.create.room_id(), endpoint), body);
+        Ok(self.services.agreeing_answers(&self.policy, question, read, T::eq).await?.0)
     }
+}
 
-    /// The same with the other answers that are like it.
+impl Services {
+    /// The first answer that `threshold` witnesses give alike, with the others that are like it.
     pub(super) async fn agreeing_answers<Response: DeserializeOwned, T>(
         &self,
-        endpoint: &str,
-        body: &impl Serialize,
-        read: impl Fn(Response) -> T,
+        policy: &Policy,
+        (path, body): (String, &(impl Serialize + Sync)),
+        read: impl Fn(Response) -> T + Sync,
         are_alike: impl Fn(&T, &T) -> bool,
     ) -> Result<(T, Vec<T>), MemberError> {
-        let trusted = self.witnesses().filter(|it| !self.services.convictions.is_convicted(it));
-        let mut asking = FuturesUnordered::from_iter(trusted.map(|witness| {
-            let request = self.post(&witness, endpoint, body).timeout(TIMERS.feed.member_stale);
-            async {
-                request.max_response_bytes(MAX_ANSWER_BYTES).send().await?.json::<Response>().await
-            }
-        }));
-        let mut answers = Vec::new();
-        while let Some(answer) = asking.next().await {
-            let Ok(answer) = answer.map(&read) else { continue };
-            let is_alike = |other: &T| are_alike(other, &answer);
-            if answers.iter().filter(|it| is_alike(it)).count() + 1 >= self.policy.threshold() {
-                answers.retain(is_alike);
-                return Ok((answer, answers));
-            }
-            answers.push(answer);
-        }
-        Err(MemberError::unanswered("too few of this server's witnesses have answered alike"))
+        let trusted = policy.witnesses().iter().filter(|it| !self.convictions.is_convicted(it));
+        let requests = Requests::new(trusted.cloned().collect(), usize::MAX, |witness| {
+            let request = self.client.post(&witness, &path).json(body).lane(Lane::Join);
+            let request = request.timeout(TIMERS.feed.member_stale);
+            let sending = request.max_response_bytes(MAX_ANSWER_BYTES).send();
+            async { sending.await?.json().await.map(&read) }
+        });
+        requests.until_alike(policy.threshold(), are_alike).await.ok_or_else(|| {
+            MemberError::unanswered("too few of this server's witnesses have answered alike")
+        })
     }
 }

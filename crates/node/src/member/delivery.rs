@@ -6,12 +6,11 @@
 
 use std::io;
 
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
 use rand::SeedableRng;
 use roomstate_certificate::{At, Link};
 use roomstate_event::json::Raw;
 use roomstate_event::{EventId, Pdu, ServerName};
+use roomstate_federation::ClientError;
 use roomstate_protocol::feed::wire::{Delivery, MAX_DELIVERED, Receipt};
 use roomstate_protocol::{Backoff, Random};
 use roomstate_store::Database;
@@ -20,7 +19,7 @@ use tokio::time::{sleep, timeout};
 use super::outgoing::{Outgoing, acknowledged, committed};
 use super::paging::Wanted;
 use super::progress::{LEFT_OVER, OUTBOX};
-use super::residents::Miss;
+use super::quorum::Requests;
 use super::{Inner, Member, MemberError, TIMERS, View, transactions};
 
 /// So many events that were given up are remembered, for the requests that still wait for them.
@@ -70,7 +69,10 @@ impl Member {
                 let mut witnesses = Vec::from_iter(self.witnesses());
                 let recipients = self.contacts.lock().recipients.clone();
                 witnesses.sort_by_key(|name| !recipients.contains(name));
-                let offered = self.offer(witnesses, &outbox[..=index], committed(&outbox));
+                let known = witnesses.iter().filter(|name| recipients.contains(name)).count();
+                let at_once = if known < self.policy.threshold() { witnesses.len() } else { known };
+                let offered =
+                    self.offer((witnesses, at_once), &outbox[..=index], committed(&outbox));
                 if let Err(error) = offered.await {
                     failure = error.to_string();
                 }
@@ -101,7 +103,7 @@ impl Member {
     /// Offers the first events of the outbox until enough witnesses save them or refuse one.
     async fn offer(
         &self,
-        witnesses: Vec<ServerName>,
+        witnesses: (Vec<ServerName>, usize),
         events: &[Outgoing],
         committed: usize,
     ) -> Result<(), MemberError> {
@@ -118,72 +120,72 @@ impl Member {
         .await
     }
 
-    /// Asks `threshold` witnesses at once, and a further one for each that fails, refuses or is slow.
+    /// Asks so many witnesses `at_once`, and all the others if one fails, refuses or is slow.
     async fn hand_to_enough(
         &self,
-        mut untried: Vec<ServerName>,
+        (mut witnesses, at_once): (Vec<ServerName>, usize),
         events: &[Outgoing],
         committed: usize,
     ) -> Result<Outcome, MemberError> {
-        untried.retain(|name| !self.services.convictions.is_convicted(name));
-        let (mut untried, threshold) = (untried.into_iter(), self.policy.threshold());
-        let hand = async |witness| (self.hand_to(&witness, events, committed).await, witness);
-        let mut asked = FuturesUnordered::from_iter(untried.by_ref().take(threshold).map(&hand));
+        witnesses.retain(|name| !self.services.convictions.is_convicted(name));
+        let mut requests =
+            Requests::new(witnesses, at_once, |witness| self.hand_to(witness, events, committed));
         let (mut savers, mut refusals) = (Vec::new(), Vec::<Refusal>::new());
         let mut failure = "the witnesses do not agree".to_owned();
-        while savers.len() < threshold {
-            match timeout(TIMERS.feed.member_hedge, asked.next()).await {
-                Ok(Some((Ok(None), witness))) => {
+        while savers.len() < self.policy.threshold() {
+            match requests.next().await {
+                Some((witness, Ok(None))) => {
+                    self.note_saved(witness.clone(), events).await?;
                     savers.push(witness);
-                    continue;
                 }
-                Ok(Some((Ok(Some(refusal)), _))) => {
+                Some((_, Ok(Some(refusal)))) => {
                     refusals.push(refusal.clone());
                     let alike = refusals.iter().filter(|it| it.event == refusal.event);
-                    if alike.clone().count() >= threshold {
+                    if alike.clone().count() >= self.policy.threshold() {
                         let is_invalid = alike.clone().all(|it| it.is_invalid);
                         return Ok(Outcome::Refused(Refusal { is_invalid, ..refusal }));
                     }
+                    requests.ask_the_rest();
                 }
-                Ok(Some((Err(Miss(why)), witness))) => {
-                    failure = format!("{witness} has failed: {why}")
+                Some((witness, Err(error))) => {
+                    failure = format!("{witness} has failed: {error}");
+                    tracing::debug!(room = %self.room_id(), "{failure}");
+                    requests.note_failure(witness, &error);
                 }
-                Ok(None) if untried.len() == 0 => return Err(MemberError::Unanswered(failure)),
-                Ok(None) | Err(_) => {}
+                None => return Err(MemberError::Unanswered(failure)),
             }
-            asked.extend(untried.next().map(&hand));
         }
+        tracing::debug!(room = %self.room_id(), ?savers, "delivered");
         self.contacts.lock().recipients = savers;
         Ok(Outcome::Saved)
     }
 
-    /// Delivers to one witness those of the events that it has not saved, and notes if it saves all.
+    /// Delivers to one witness those of the events that it has not saved.
     async fn hand_to(
         &self,
-        witness: &ServerName,
+        witness: ServerName,
         events: &[Outgoing],
         committed: usize,
-    ) -> Result<Option<Refusal>, Miss> {
-        let held = events.iter().take_while(|it| it.saved_by.contains(witness)).count();
-        let lacking = &events[held..];
+    ) -> Result<Option<Refusal>, ClientError> {
+        let lacking = lacked_by(&witness, events);
         if lacking.is_empty() {
             return Ok(None);
         }
+        let committed = committed.saturating_sub(events.len() - lacking.len());
         let events = lacking.iter().map(|event| Raw::from(&event.pdu)).collect();
-        let delivery = Delivery { events, committed: committed.saturating_sub(held) };
-        let request = self.post(witness, "deliver", &delivery).timeout(TIMERS.feed.member_patience);
-        let receipt = request.max_response_bytes(16 << 10).send().await?.json().await?;
-        let Receipt { saved, refusal, is_invalid } = receipt;
-        if let Some(event) = lacking.get(saved).map(|event| event.pdu.id()) {
-            return Ok(Some(Refusal { event, reason: refusal.unwrap_or_default(), is_invalid }));
-        }
-        self.note_saved(witness.clone(), lacking).await?;
-        Ok(None)
+        let request = self.post(&witness, "deliver", &Delivery { events, committed });
+        let request = request.timeout(TIMERS.feed.member_patience).max_response_bytes(16 << 10);
+        let Receipt { saved, refusal, is_invalid } = request.send().await?.json().await?;
+        let reason = refusal.unwrap_or_default();
+        Ok(lacking.get(saved).map(|it| Refusal { event: it.pdu.id(), reason, is_invalid }))
     }
 
     /// It is a write, so that no event is given up while it is being acknowledged.
     async fn note_saved(&self, by: ServerName, events: &[Outgoing]) -> Result<(), MemberError> {
-        let ids = Vec::from_iter(events.iter().map(|event| event.pdu.id()));
+        let ids = Vec::from_iter(lacked_by(&by, events).iter().map(|event| event.pdu.id()));
+        if ids.is_empty() {
+            return Ok(());
+        }
         self.write(move |_, _, view| {
             for event in view.outbox.iter_mut().filter(|it| ids.contains(&it.pdu.id())) {
                 event.saved_by.retain(|name| *name != by);
@@ -204,6 +206,11 @@ impl Member {
         let wanted = Wanted { from: event, held: at.events(), limit: 1, at, state_hash };
         self.page(wanted).await.is_ok_and(|page| page.events.is_empty())
     }
+}
+
+/// The events from the first on that a witness has not said that it has saved.
+fn lacked_by<'a>(witness: &ServerName, events: &'a [Outgoing]) -> &'a [Outgoing] {
+    &events[events.iter().take_while(|it| it.saved_by.contains(witness)).count()..]
 }
 
 /// Drops what a refusal keeps out of the room. An event that may have been acknowledged stays,
@@ -275,7 +282,9 @@ async fn offer_again(member: &Member) {
         let mut witnesses = Vec::from_iter(member.witnesses());
         witnesses.sort_by_key(|name| oldest.saved_by.iter().position(|it| it == name));
         let all = Vec::from_iter(outbox.iter().map(|event| Outgoing::new(event.pdu.clone())));
-        return drop(member.offer(witnesses, &all, committed(&outbox)).await);
+        return drop(
+            member.offer((witnesses, member.policy.threshold()), &all, committed(&outbox)).await,
+        );
     };
     // The witnesses have it, but the feed has not brought it. It has either passed in a gap, or it is
     // not merged yet, and later events must go on citing it.
@@ -310,7 +319,8 @@ pub(super) async fn offer_left_over(member: Member) {
     while let Ok(events) = member.read(left_over).await
         && !events.is_empty()
     {
-        let outcome = member.hand_to_enough(witnesses.clone(), &events, events.len()).await;
+        let asked = (witnesses.clone(), member.policy.threshold());
+        let outcome = member.hand_to_enough(asked, &events, events.len()).await;
         let invalid = match outcome {
             Ok(Outcome::Refused(Refusal { event, is_invalid: true, .. })) => Some(event),
             _ => None,

@@ -26,6 +26,7 @@ mod paging;
 mod parents;
 mod plans;
 mod progress;
+mod quorum;
 mod reach;
 mod redactions;
 mod relay;
@@ -39,7 +40,6 @@ mod whole_state;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
-use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -138,8 +138,7 @@ pub struct Inner {
     restricting: Turns,
     /// The last events that were dropped from the outbox unsaved, and why.
     given_up: Mutex<VecDeque<(EventId, MemberError)>>,
-    /// Whether the witnesses have listed in this run all transaction IDs that have been used.
-    knows_transactions: AtomicBool,
+    listing: Mutex<transactions::Listing>,
     /// The events of entries that were proven lately: the power levels and our users' joins.
     known_entries: Mutex<BTreeMap<(String, String), Pdu>>,
     /// Our users' joins from before the heads last moved to another branch, which may lack them.
@@ -394,7 +393,7 @@ impl Member {
             planning: tokio::sync::Mutex::default(),
             restricting: Turns::default(),
             given_up: Mutex::default(),
-            knows_transactions: AtomicBool::new(false),
+            listing: Mutex::default(),
             known_entries: Mutex::default(),
             blank_entries: Mutex::default(),
             doubted_joins: Mutex::default(),

@@ -5,23 +5,62 @@
 
 use std::convert::identity;
 use std::io;
-use std::sync::atomic::Ordering;
 
+use roomstate_certificate::Policy;
 use roomstate_certificate::frame::SealedEvent;
-use roomstate_event::{EventId, Pdu};
+use roomstate_event::{EventId, Pdu, RoomId, ServerName};
 use roomstate_federation::now_ms;
 use roomstate_protocol::feed::wire::{MAX_SENT, Sent, SentPlace};
 use roomstate_store::Database;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
+use tokio_util::task::AbortOnDropHandle;
 
 use super::progress::TRANSACTIONS;
-use super::{Inner, Member, MemberError, TIMERS, View};
+use super::{Inner, Member, MemberError, Members, Services, TIMERS, View};
 use crate::author::Plan;
 use crate::author::retries::Transaction;
+use crate::room_path;
 
 const TIME_BYTES: usize = 8;
 
+/// What the witnesses have said in this run about the transaction IDs that have been used.
+#[derive(Default)]
+pub(super) struct Listing {
+    is_complete: bool,
+    early: Option<EarlyList>,
+}
+
+/// The witnesses' list, asked for while the join was being made.
+pub(crate) struct EarlyList {
+    asked_at: Instant,
+    answer: AbortOnDropHandle<Result<Sent, MemberError>>,
+}
+
+impl EarlyList {
+    /// The list, if it is whole and no older than the answer to a new question may be.
+    async fn usable(self) -> Option<Sent> {
+        let sent = self.answer.await.ok()?.ok()?;
+        (!sent.has_more && self.asked_at.elapsed() < TIMERS.feed.member_stale).then_some(sent)
+    }
+}
+
+impl Members {
+    /// Asks which transaction IDs this server has used in a room that it is about to join.
+    pub(crate) fn list_transactions(&self, room_id: &RoomId) -> Option<EarlyList> {
+        let (services, policy, room_id) = (self.services.clone(), self.policy()?, room_id.clone());
+        let asking = async move { ask(&services, &policy, &room_id, SentPlace::default()).await };
+        let answer = AbortOnDropHandle::new(tokio::spawn(asking));
+        Some(EarlyList { asked_at: Instant::now(), answer })
+    }
+}
+
 impl Member {
+    /// Takes over from the join what lets the first message go in one round trip.
+    pub(crate) fn prepare_to_send(&self, list: Option<EarlyList>, recipients: Vec<ServerName>) {
+        self.listing.lock().early = list;
+        self.contacts.lock().recipients = recipients;
+    }
+
     /// Whether a transaction has made an event, even one that was refused.
     pub async fn has_used(&self, transaction: Option<Transaction>) -> Result<bool, MemberError> {
         let Some(transaction) = transaction else { return Ok(false) };
@@ -69,7 +108,7 @@ impl Member {
         &self,
         transaction: Option<Transaction>,
     ) -> Result<(), MemberError> {
-        let is_sure = || self.knows_transactions.load(Ordering::Relaxed) || self.ending().is_some();
+        let is_sure = || self.listing.lock().is_complete || self.ending().is_some();
         if transaction.is_none() || is_sure() || self.event_of(transaction).await?.is_some() {
             return Ok(());
         }
@@ -97,14 +136,12 @@ impl Member {
             self.read(|member, database, _| database.get(TRANSACTIONS, &member.tables.key([])));
         let from = row.await?.and_then(|row| serde_json::from_slice(&row).ok());
         let from: SentPlace = from.unwrap_or_default();
-        let are_alike = |one: &Sent, other: &Sent| {
-            (&one.transactions, one.next, one.has_more)
-                == (&other.transactions, other.next, other.has_more)
+        let early = self.listing.lock().early.take();
+        let Sent { mut transactions, mut old_transactions, next, has_more } = tokio::select! {
+            biased;
+            Some(sent) = async { early?.usable().await } => sent,
+            sent = ask(&self.services, &self.policy, self.room_id(), from) => sent?,
         };
-        let (Sent { mut transactions, mut old_transactions, next, has_more }, others) =
-            self.agreeing_answers("sent", &from, identity, are_alike).await?;
-        old_transactions.truncate(MAX_SENT);
-        old_transactions.retain(|old| others.iter().all(|it| it.old_transactions.contains(old)));
         transactions.append(&mut old_transactions);
         let list = move |member: &Inner, database: &mut Database, _: &mut View| {
             for (text, event) in transactions {
@@ -113,9 +150,28 @@ impl Member {
             database.put(TRANSACTIONS, &key, &serde_json::to_vec(&next)?)
         };
         self.write(list).await?;
-        self.knows_transactions.store(!has_more, Ordering::Relaxed);
+        self.listing.lock().is_complete = !has_more;
         Ok(())
     }
+}
+
+/// The transactions that `threshold` witnesses list from a place on.
+async fn ask(
+    services: &Services,
+    policy: &Policy,
+    room_id: &RoomId,
+    from: SentPlace,
+) -> Result<Sent, MemberError> {
+    let are_alike = |one: &Sent, other: &Sent| {
+        (&one.transactions, one.next, one.has_more)
+            == (&other.transactions, other.next, other.has_more)
+    };
+    let question = (room_path(room_id, "sent"), &from);
+    let (mut sent, others) =
+        services.agreeing_answers(policy, question, identity, are_alike).await?;
+    sent.old_transactions.truncate(MAX_SENT);
+    sent.old_transactions.retain(|old| others.iter().all(|it| it.old_transactions.contains(old)));
+    Ok(sent)
 }
 
 /// Lists a transaction's event.

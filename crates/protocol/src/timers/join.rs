@@ -10,7 +10,7 @@ timers! {
 
     /// A newcomer's failed request is repeated after these pauses, on top of any retry hint. The
     /// first is short, because a contact that lacks the join's parents is about to get them.
-    join_retry: RangeInclusive<Duration> = millis(150)..=secs(2),
+    join_retry: RangeInclusive<Duration> = millis(150)..=secs(1),
     /// One request of a join may take this long.
     join_request: Duration = secs(8),
     /// A join fails if it is not verified after this long, unless a history is being checked.
