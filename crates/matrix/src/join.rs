@@ -15,7 +15,7 @@ use roomstate_node::join::resident::{
 };
 use roomstate_node::restricted;
 use roomstate_node::{JobError, Joiner, LiveRoom, Priority, RoomHandle};
-use roomstate_protocol::join::{MAX_REFERRALS, TemplateQuery, TemplateResponse};
+use roomstate_protocol::join::{TemplateQuery, TemplateResponse};
 use roomstate_room::{Membership, StateId};
 use serde::Deserialize;
 use serde_json::Value;
@@ -54,11 +54,14 @@ pub(super) async fn make_join(
         room.run_as(sender.clone(), Priority::Join, require_somebody).await?;
     }
     let (joiner, query, residents) = match request.is_roomstate {
-        true => (
-            Joiner::Verifying { is_wide: sync.is_wide() },
-            TemplateQuery::from_pairs(&query),
-            sync.near_residents(MAX_REFERRALS),
-        ),
+        true => {
+            let query = TemplateQuery::from_pairs(&query);
+            let mut residents = query.referrals(|count| sync.near_residents(count));
+            if residents.is_empty() {
+                residents = query.referrals(|count| sync.last_heard(count));
+            }
+            (Joiner::Verifying { is_wide: sync.is_wide() }, query, residents)
+        }
         false => (Joiner::Trusting, TemplateQuery::default(), Vec::new()),
     };
     let request =

@@ -9,8 +9,8 @@ use roomstate_certificate::{Policy, Signed, Statement};
 use roomstate_event::json::Raw;
 use roomstate_event::{EventId, Pdu, RoomVersion, ServerName, SigningKey};
 use roomstate_protocol::join::{
-    Action, Config, Delivery, Failure, Input, JoinTemplate, MAX_REFERRALS, Newcomer, Referral,
-    TemplateQuery, TemplateResponse,
+    Action, Config, Delivery, Failure, Input, JoinTemplate, Newcomer, Referral, TemplateQuery,
+    TemplateResponse,
 };
 use roomstate_protocol::parents::{Effect, Joiner};
 use roomstate_protocol::witness::present;
@@ -221,7 +221,8 @@ impl Joining {
         if node.kept.borrow_mut().note_named(&query.witnesses, now) {
             world.clock.spawn(witness::keep_statements(world.clone(), server));
         }
-        let residents = node.sync.borrow().contacts().near(MAX_REFERRALS, &mut *world.random());
+        let residents = query
+            .referrals(|count| node.sync.borrow().contacts().near(count, &mut *world.random()));
         Ok((self.template(events.ids(parents), residents)?, statements))
     }
 

@@ -7,25 +7,39 @@ use super::{Action, Failure, MAX_REFERRALS, Newcomer};
 
 /// A history of up to this many events is checked in about a second.
 const SMALL_ROOM_EVENTS: usize = 100_000;
+/// How many residents one join is sent to that only templates have named.
+const MAX_HELPERS: usize = 4 * MAX_REFERRALS;
 
 impl Newcomer {
-    /// Sends each join that needs it to the residents that its proposer has named.
+    /// Sends each join that needs it to the residents that its proposer has named, and once it is in
+    /// doubt to others that are likely to hold its parents.
     pub(super) fn enlist_helpers(&mut self) {
         for index in 0..self.attempts.len() {
-            if !self.needs_helpers(&self.attempts[index]) {
+            let attempt = &self.attempts[index];
+            if !self.needs_helpers(attempt) {
                 continue;
             }
-            let mut helpers = self.attempts[index].helpers.clone();
-            if helpers.is_empty() {
-                let named = self.templates().flat_map(|(.., it)| self.helpers_named_by(it));
-                helpers.extend(named.take(MAX_REFERRALS));
-            }
-            if helpers.is_empty() {
-                self.ask_contacts_again();
+            let mut helpers = attempt.helpers.clone();
+            if helpers.is_empty() || self.has_searched() {
+                helpers.extend(self.further_helpers(attempt));
             }
             let attempt = &mut self.attempts[index];
             helpers.iter().for_each(|name| attempt.add_sender(name, &self.config.timers));
         }
+    }
+
+    /// The signers that the quorum can spare, and the residents that templates name, the signers' first.
+    fn further_helpers(&self, attempt: &Attempt) -> Vec<ServerName> {
+        let Some(quorum) = self.quorum(&attempt.parents) else { return Vec::new() };
+        let is_spare = |name: &&ServerName| attempt.is_lacked() && quorum.is_met_without(name);
+        let mut helpers = Vec::from_iter(quorum.votes.keys().filter(is_spare).cloned());
+        let mut templates = Vec::from_iter(self.templates());
+        templates.sort_by_key(|(name, ..)| !quorum.votes.contains_key(*name));
+        let named = templates.into_iter().flat_map(|(.., it)| self.helpers_named_by(it));
+        let enlisted = attempt.senders.keys().filter(|it| !self.servers.contains_key(*it)).count();
+        let new = named.filter(|name| !attempt.senders.contains_key(name));
+        helpers.extend(new.take(MAX_HELPERS.saturating_sub(enlisted)));
+        helpers
     }
 
     /// Whether a contact has done what it could: it is itself a needed witness, or it lacks the
@@ -110,11 +124,12 @@ impl Newcomer {
         };
         let hopeful = attempt.senders.iter().filter(|(_, it)| !it.request.has_failed_for_good());
         let mut senders = hopeful.map(|(name, _)| name).chain(&attempt.helpers);
-        // A contact that is a needed witness may be about to meet another resident.
+        // If a contact is a needed witness, one of the others may know another resident.
         let is_impossible = !quorum.is_possible_without("")
             || !senders.any(|name| quorum.is_possible_without(name))
                 && attempt.is_welcomed()
-                && self.clock.has_reached(attempt.began + self.config.timers.join.wait_for_helper);
+                && self.has_heard_from_signers(quorum)
+                && self.further_helpers(attempt).is_empty();
         let mut sizes = self.contacts().filter_map(|(_, remote)| remote.template.as_ref()?.events);
         is_impossible && sizes.any(|events| events <= SMALL_ROOM_EVENTS)
             || self.clock.has_reached(self.began + self.config.timers.join.history_after)

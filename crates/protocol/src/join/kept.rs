@@ -106,15 +106,15 @@ impl KeptStatements {
             parents: round.parents.clone(),
             statements: round.statements.iter().filter(counts).cloned().collect(),
         });
-        let is_enough = |SignedParents { statements, .. }: &SignedParents| {
-            !statements.is_empty() && statements.len() + own >= query.threshold
-        };
+        let with = |needed: usize| rounds.clone().find(|it| it.statements.len() >= needed.max(1));
         let stands_in = |SignedParents { statements, .. }: &SignedParents| {
             let is_silent = |it: &&Signed| self.silent.contains(it.signature.server.as_str());
             let kept = statements.iter().filter(is_silent).count();
             query.wants_signed && kept > 0 && kept + answering >= query.threshold
         };
-        rounds.clone().find(is_enough).or_else(|| rounds.find(stands_in))
+        // Our own signature is of no use if we turn out to be the sender.
+        let enough = with(query.threshold).or_else(|| with(query.threshold.saturating_sub(own)));
+        enough.or_else(|| rounds.find(stands_in))
     }
 }
 

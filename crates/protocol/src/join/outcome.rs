@@ -120,7 +120,7 @@ impl Newcomer {
     }
 
     /// Whether most contacts have refused the user, or all have left the room. A refusal comes faster
-    /// than a template, so the other contacts are given `wait_after_refusal` first.
+    /// than a template, so the other contacts are given as long as a request may take.
     fn is_refused_by_most(&mut self) -> bool {
         let has_refused = |name: &&ServerName| {
             let failure = self.servers.get(*name).and_then(|it| it.request.failure.as_ref());
@@ -134,7 +134,12 @@ impl Newcomer {
             return false;
         }
         let since = *self.refused_since.get_or_insert(self.clock.now.time);
-        self.clock.has_reached(since + self.config.timers.join.wait_after_refusal)
+        let is_plain = |(_, it): &(_, &Remote)| it.request.failure == Some(Failure::OnlyMatrix);
+        let timers = &self.config.timers.join;
+        match self.are_most(self.servers.iter().filter(is_plain).map(|(name, _)| name)) {
+            true => self.clock.has_reached(since + timers.plain_join_after),
+            false => self.clock.has_reached(since + timers.join_request),
+        }
     }
 
     /// What became of the contacts that `filter` picks, if anything went wrong with them.

@@ -58,6 +58,11 @@ impl Quorum {
         self.statements().find(|statement| self.upholds(statement, ""))
     }
 
+    /// Whether a welcome from `sender` could be verified with the votes so far.
+    pub fn is_met_without(&self, sender: &str) -> bool {
+        self.statements().any(|statement| self.upholds(statement, sender))
+    }
+
     /// Whether the witnesses uphold something else, and not this.
     pub fn overrules(&self, statement: &Statement, sender: &str) -> bool {
         !self.upholds(statement, sender)

@@ -95,6 +95,21 @@ impl TemplateQuery {
         pairs
     }
 
+    /// The residents to name in the answer, given a way to draw so many `near` ones. The newcomer knows
+    /// its witnesses already, and needs others, since the sender of a join does not count as a witness.
+    pub fn referrals(&self, mut near: impl FnMut(usize) -> Vec<ServerName>) -> Vec<ServerName> {
+        let mut names = Vec::new();
+        for name in [0, self.witnesses.len()].into_iter().flat_map(|it| near(MAX_REFERRALS + it)) {
+            if !self.witnesses.contains(&name) && !names.contains(&name) {
+                names.push(name);
+            }
+            if names.len() == MAX_REFERRALS {
+                break;
+            }
+        }
+        names
+    }
+
     /// Reads a query, and passes over what it does not understand.
     pub fn from_pairs(pairs: &[(String, String)]) -> Self {
         let all = |name| pairs.iter().filter(move |it| it.0 == name).map(|it| it.1.as_str());
@@ -269,6 +284,15 @@ mod tests {
             [true, false, false]
         );
         assert_eq!([&moved, &other_auth].map(|it| it.has_auth_of(&honest)), [true, false]);
+    }
+
+    #[test]
+    fn a_resident_whose_neighbours_are_the_witnesses_names_residents_that_are_further_away() {
+        let all = ["w1", "w2", "near", "w3", "far"].map(ServerName::from);
+        let witnesses = ["w1", "w2", "w3"].map(ServerName::from).into();
+        let query = TemplateQuery { witnesses, ..TemplateQuery::default() };
+        let named = query.referrals(|count| all.iter().take(count).cloned().collect());
+        assert_eq!(named.join(" "), "near far");
     }
 
     #[test]

@@ -518,6 +518,63 @@ fn kept_statements_stand_in_for_a_witness_that_is_down_for_30_seconds() {
     assert!(expired.histories == 1 && expired.ms > 15_000);
 }
 
+#[test]
+fn kept_statements_are_asked_for_as_soon_as_the_first_join_is_in_doubt() {
+    let world = World { threshold: 2, ..World::default() };
+    let contact = Script { keeps: (vec!["up", "down"], 5), ..offering(NEWER, AUTH, honest(20)) };
+    let world =
+        world.witness("up", honest(50)).witness("down", failing(Failure::TimedOut, honest(0)));
+    let run = world.contact("c", contact).run();
+    assert!(run.parent() == NEW && run.ms < 400, "{}", run.ms);
+}
+
+#[test]
+fn a_quorum_that_needs_the_sender_does_not_end_the_search_for_a_second_template() {
+    // Only the contact and one other witness have the contact's parents, and nobody names a helper.
+    let ahead = |round_trip_ms| offering(50, AUTH, honest(round_trip_ms));
+    let world = World { threshold: 2, ..World::default() };
+    let world = world.witness("c", ahead(0)).witness("w1", ahead(30)).witness("w2", honest(60));
+    let run = world.contact("c", Script { events: 2_000_000, ..ahead(10) }).run();
+    assert!((run.parent(), run.histories) == (NEW, 0) && run.ms < 1000, "{}", run.ms);
+}
+
+#[test]
+fn a_witness_that_the_quorum_can_spare_takes_a_join_whose_parents_the_contact_lacks() {
+    let behind = Script { offers: (60, AUTH), holds: vec![60], ..honest(150) };
+    let run = World::with_witnesses().contact("c", behind).run();
+    assert!((run.sender(), run.joins.len()) == ("w1", 1) && run.ms < 1000, "{}", run.ms);
+}
+
+#[test]
+fn a_contact_that_is_a_needed_witness_gets_a_helper_from_any_witness_or_else_its_history_checked() {
+    let run = |names| {
+        let world = World { threshold: 2, ..World::default() }.server("helper", honest(50));
+        let world = world.witness("w", Script { names, ..honest(30) }).witness("c", honest(0));
+        world.contact("c", honest(20)).run()
+    };
+    let (helped, alone) = (run(vec!["helper"]), run(Vec::new()));
+    assert_eq!(
+        [(helped.sender(), helped.histories), (alone.sender(), alone.histories)],
+        [("helper", 0), ("c", 1)]
+    );
+    assert!(helped.ms < 500 && alone.ms < 1000, "{} {}", helped.ms, alone.ms);
+}
+
+#[test]
+fn refusals_do_not_cut_off_a_contact_whose_first_answer_takes_seconds() {
+    let world = |failure: Failure| {
+        let no = || failing(failure.clone(), honest(10));
+        World::with_witnesses().contact("a", no()).contact("b", no())
+    };
+    assert_eq!(world(refusal(403)).contact("slow", honest(7000)).run().sender(), "slow");
+
+    let dead = || failing(Failure::TimedOut, honest(0));
+    let refused = world(refusal(403)).contact("dead", dead()).run();
+    assert!(refused.ms < 9000 && refused.outcome.unwrap_err().refusal.is_some());
+    let plain = world(Failure::OnlyMatrix).contact("dead", dead()).run();
+    assert!(plain.ms < 3000 && plain.outcome.unwrap_err().are_most_plain);
+}
+
 /// The witnesses vouch only once the history is due, so both checks of the one contact overlap.
 fn with_both_checks(checks: [(u64, Result<(), Failure>); 2]) -> Run {
     (World { threshold: 1, ..World::default() }.witness("w", honest(15_100)))

@@ -15,15 +15,13 @@ timers! {
     join_request: Duration = secs(8),
     /// A join fails if it is not verified after this long, unless a history is being checked.
     join_deadline: Duration = secs(30),
-    /// Once most contacts have said that the user may not join, the others get this long.
-    wait_after_refusal: Duration = secs(2),
+    /// If most contacts speak only Matrix, the others get this long before the join is made in that way.
+    plain_join_after: Duration = secs(2),
     /// After this long even the furthest contact has had its two round trips, so the join is sent
     /// to other residents too.
     contact_overdue: Duration = millis(550),
-    /// If the only contact is a needed witness, it gets this long to name another resident.
-    wait_for_helper: Duration = secs(2),
     /// A join event that the witnesses or the contacts have not confirmed within this time may be
-    /// on parents that they lack, so a second template is sought.
+    /// on parents that they lack, so a second template is sought. A member's event then goes to all witnesses.
     join_doubt: Duration = millis(300),
     /// The pauses between two rounds of asking for a second template.
     template_rounds: RangeInclusive<Duration> = millis(300)..=secs(4),

@@ -28,7 +28,7 @@ pub struct Newcomer {
     search: Search,
     /// When the first check of a history began.
     pub(super) history_since: Option<Time>,
-    /// When most contacts had said no.
+    /// When most contacts had said no, or turned out to speak only Matrix.
     pub(super) refused_since: Option<Time>,
     pub(super) actions: VecDeque<Action>,
     is_finished: bool,
@@ -100,9 +100,9 @@ impl Newcomer {
             self.is_finished = true;
             return self.actions.push_back(Action::Finish(outcome));
         }
-        self.enlist_helpers();
         self.check_histories();
         self.consider_another_template();
+        self.enlist_helpers();
         self.send_requests();
     }
 

@@ -8,6 +8,7 @@ use roomstate_event::ServerName;
 
 use super::Remote;
 use crate::join::attempt::Attempt;
+use crate::join::quorum::Quorum;
 use crate::join::{Failure, JoinTemplate, Newcomer};
 use crate::{Backoff, Time, Timers};
 
@@ -23,8 +24,6 @@ pub(super) struct Search {
     /// The pauses between two rounds of asking for templates.
     rounds: Backoff,
     next_round: Time,
-    /// When the contacts may next be asked for the names of other residents.
-    next_names: Time,
     /// When the witnesses may next be asked about a contact's template, and about a witness's.
     next_vetting: [Time; 2],
 }
@@ -32,7 +31,7 @@ pub(super) struct Search {
 /// What is wrong with the first join.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Doubt {
-    /// Too few witnesses have signed its parents.
+    /// Too few witnesses have signed its parents, leaving out whichever resident has taken it.
     Unvouched,
     /// The witnesses say that its parents have long lacked a restriction.
     Stale,
@@ -47,7 +46,6 @@ impl Search {
             wants_signed: false,
             rounds: Backoff::new(&timers.join.template_rounds),
             next_round: Time::ZERO,
-            next_names: Time::ZERO,
             next_vetting: [Time::ZERO; 2],
         }
     }
@@ -62,8 +60,13 @@ impl Newcomer {
         self.search.is_active = doubt.is_some();
         let Some(doubt) = doubt else { return };
         self.ask_for_templates(doubt);
+        if !self.has_an_event_to_spare() {
+            return;
+        }
         let candidates = self.candidates(doubt);
-        let Some(proposer) = candidates.iter().find(|name| self.is_vouched_for(name)) else {
+        let Some(proposer) =
+            candidates.iter().find(|it| self.is_vouched_for(it) && self.has_sender(it))
+        else {
             return self.vet(&candidates);
         };
         if self.attempts.len() >= MAX_JOIN_EVENTS {
@@ -87,7 +90,7 @@ impl Newcomer {
             quorum.is_none_or(|it| it.upheld().is_none() || it.is_open())
                 || self.is_vouched_for(name)
         };
-        let is_searching = self.search.rounds.failures() == 0
+        let is_searching = !self.has_searched()
             || self.servers.values().any(|remote| remote.request.is_unanswered())
             || self.untried_templates().any(|(name, ..)| may_be_fresh(name));
         self.attempts.iter().any(|attempt| is_open(attempt) || is_pending(attempt))
@@ -124,14 +127,15 @@ impl Newcomer {
     }
 
     fn doubt(&self) -> Option<Doubt> {
-        let attempt = self.attempts.last().filter(|_| self.has_an_event_to_spare())?;
+        let attempt = self.attempts.last()?;
         let quorum = self.quorum(&attempt.parents).filter(|it| it.is_possible_without(""))?;
         let timers = &self.config.timers;
         let has_waited = |wait| self.clock.has_reached(attempt.began + wait);
         // If no contact is there, another template would not help.
         let has_contact =
             attempt.is_welcomed() || self.contacts().any(|(_, it)| it.template.is_some());
-        let Some(upheld) = quorum.upheld() else {
+        let Some(upheld) = quorum.upheld().filter(|_| self.needed_senders(attempt).is_empty())
+        else {
             return (has_contact && has_waited(timers.join.join_doubt)).then_some(Doubt::Unvouched);
         };
         if self.is_stale(quorum, upheld, "")
@@ -146,37 +150,28 @@ impl Newcomer {
         (is_turned_down && has_waited(wait)).then_some(Doubt::TurnedDown)
     }
 
-    /// Begins a round of asking for templates, if one is due. A first join is often in doubt only
-    /// because its witnesses are far away. So the first round then asks just the witnesses that are
-    /// silent, which may know something else.
+    /// Begins a round of asking all contacts and witnesses for templates, if one is due.
     fn ask_for_templates(&mut self, doubt: Doubt) {
         if !self.clock.has_reached(self.search.next_round) {
             return;
         }
-        let is_first = self.search.rounds.failures() == 0;
-        let quorum = self.attempts.last().and_then(|attempt| self.quorum(&attempt.parents));
-        let signers = Vec::from_iter(quorum.iter().flat_map(|it| it.votes.keys().cloned()));
-        for (name, remote) in &mut self.servers {
-            let is_silent = remote.is_witness && !signers.contains(name);
-            if !is_first || is_silent || remote.is_witness && doubt != Doubt::Unvouched {
-                remote.request.repeat();
-            }
-        }
-        self.search.wants_signed = doubt == Doubt::Unvouched && !is_first;
+        self.servers.values_mut().for_each(|remote| remote.request.repeat());
+        self.search.wants_signed = doubt == Doubt::Unvouched;
         self.search.next_round =
             self.clock.now.time + self.search.rounds.fail(&mut self.config.random);
         self.clock.has_reached(self.search.next_round);
     }
 
-    /// Asks the contacts for templates again, for the sake of the residents that those name.
-    pub(crate) fn ask_contacts_again(&mut self) {
-        if self.clock.has_reached(self.search.next_names) {
-            let contacts = self.servers.values_mut().filter(|remote| remote.contact_of.is_some());
-            contacts.for_each(|remote| remote.request.repeat());
-            self.search.next_names =
-                self.clock.now.time + self.config.timers.join.template_patience / 2;
-            self.clock.has_reached(self.search.next_names);
-        }
+    /// Whether there has been such a round.
+    pub(crate) fn has_searched(&self) -> bool {
+        self.search.rounds.failures() > 0
+    }
+
+    /// Whether the witnesses that have signed have answered the first round, or the next has begun.
+    pub(in crate::join) fn has_heard_from_signers(&self, quorum: &Quorum) -> bool {
+        let has_answered = |name| !self.servers[name].request.is_unanswered();
+        self.has_searched() && quorum.votes.keys().all(has_answered)
+            || self.search.rounds.failures() > 1
     }
 
     /// The servers whose templates could be the second, the most trustworthy first.
@@ -225,6 +220,29 @@ impl Newcomer {
         quorum.upheld().is_some_and(|upheld| {
             !self.is_stale(quorum, upheld, "") || has_nothing() && self.is_out_of_patience()
         })
+    }
+
+    /// The residents that have rightly welcomed a join, if each of them is needed as its witness.
+    fn needed_senders<'a>(&self, attempt: &'a Attempt) -> Vec<&'a ServerName> {
+        let Some(quorum) = self.quorum(&attempt.parents) else { return Vec::new() };
+        let right = attempt.welcomes().filter(|(_, statement)| quorum.upholds(statement, ""));
+        let senders = Vec::from_iter(right.map(|(name, _)| name));
+        if senders.iter().any(|name| quorum.is_met_without(name)) { Vec::new() } else { senders }
+    }
+
+    /// Whether some resident could take a join on a server's template without being needed as its
+    /// witness. Otherwise the last join event would be spent on parents that cannot be verified.
+    fn has_sender(&self, proposer: &ServerName) -> bool {
+        let Some(template) = self.template_of(proposer) else { return false };
+        let Some(quorum) = self.quorum(&template.parents()) else { return false };
+        let needed = Vec::from_iter(self.attempts.iter().flat_map(|it| self.needed_senders(it)));
+        // Other residents are being sent the first join, which is as good for them.
+        if !needed.is_empty() {
+            return needed.iter().any(|name| quorum.is_met_without(name));
+        }
+        self.contacts().any(|(name, it)| it.template.is_some() && quorum.is_met_without(name))
+            || !self.helpers_named_by(template).is_empty()
+            || self.needs_history()
     }
 
     fn is_upheld(&self, attempt: &Attempt) -> bool {
