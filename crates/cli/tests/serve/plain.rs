@@ -23,6 +23,7 @@ struct Line {
     /// The events that its history visibility hides, which come whole only in a state.
     hidden: HashSet<EventId>,
     refuses_states: bool,
+    tells_the_true_state: bool,
     /// The events that it was sent in transactions.
     received: Vec<Value>,
     refuses_transactions: bool,
@@ -73,11 +74,13 @@ async fn make_join(
     Json(json!({"room_version": "12", "event": value(&template.build(RoomVersion::V12).unwrap())}))
 }
 
-/// It takes any join, and claims a state of just the create event.
+/// It takes any join, and by default claims a state of just the create event.
 async fn send_join(State(line): State<Shared>, body: axum::body::Bytes) -> Json<Value> {
-    let events = &mut line.lock().unwrap().events;
+    let Line { events, tells_the_true_state, .. } = &mut *line.lock().unwrap();
+    let entries = if *tells_the_true_state { events.len() } else { 1 };
+    let state = Vec::from_iter(events[..entries].iter().map(value));
     events.push(Pdu::parse(&body, RoomVersion::V12).unwrap());
-    Json(json!({"state": [value(&events[0])], "auth_chain": []}))
+    Json(json!({"state": state, "auth_chain": []}))
 }
 
 async fn backfill(State(line): State<Shared>, query: Query<Vec<(String, String)>>) -> Json<Value> {
@@ -277,6 +280,40 @@ fn a_witness_joins_by_itself_and_then_shows_up_the_false_state_of_a_matrix_serve
     let refusal = home.join(&node, "unverified").json;
     let error = refusal["error"].as_str().unwrap_or_default();
     assert!(error.contains("not the one that is proven"), "{refusal}");
+}
+
+#[test]
+fn a_proven_join_makes_a_resident_if_nobody_could_feed_it_and_otherwise_a_member() {
+    let (home, witness) = (Homeserver::new("public"), Node::new().started());
+    home.line.lock().unwrap().tells_the_true_state = true;
+    last_status(&home.join(&witness, "resident"));
+    let mut running = Vec::new();
+    for can_be_fed in [false, true] {
+        let node = Node::new().with("--witness", &witness.name).started();
+        let before = home.events().len();
+        let status = std::thread::scope(|scope| {
+            scope.spawn(|| {
+                eventually(|| home.events().len() > before);
+                witness.save(&home.events()[before..]);
+            });
+            last_status(&home.join(&node, "verified"))
+        });
+        assert_eq!(status["basis"], "witnesses");
+        assert_eq!(status["advice"].is_null(), can_be_fed);
+        let news = home.add_topics(1, 1);
+        witness.save(&news);
+        let present = || node.get(&room_path(&home.room_id, "state")).json;
+        eventually(|| present()["heads"] == json!([news[0].id()]));
+        eventually(|| present()["member"].is_object() == can_be_fed);
+        if !can_be_fed {
+            let place = json!({"join": home.events()[1].id()});
+            let path = roomstate_node::room_path(&home.room_id, "place");
+            let ask =
+                || home.stranger.ask(home.stranger.client.post(&witness.name, &path).json(&place));
+            eventually(|| ask().is_ok_and(|it| it.to_string().contains(&node.name)));
+        }
+        running.push(node);
+    }
 }
 
 #[test]

@@ -94,6 +94,20 @@ fn a_member_with_a_replica_makes_the_very_event_again_that_no_witness_lists() {
 }
 
 #[test]
+fn the_witnesses_are_asked_for_used_transaction_ids_before_the_join_is_answered() {
+    let cast = Cast::new(room_of(20), 0, &[None; 2]);
+    let [contact, witness] = &cast.rogues[..] else { panic!() };
+    let script = witness.script.clone();
+    contact.on("join", move |exchange| {
+        let script = script.clone();
+        exchange.changed(async move |_| script.until_asked("sent").await)
+    });
+    let member = cast.newcomer(&[&witness.name], 1);
+    cast.assert_right(&cast.join(&member, &[&contact.name], "verified"), "verified");
+    event_id(&patiently(|| send(&cast, &member, "new", "first")));
+}
+
+#[test]
 fn a_feeder_s_word_acknowledges_nothing() {
     let cast = Cast::new(room_of(20), 0, &[None; 2]);
     let [feeder, witness] = &cast.rogues[..] else { panic!() };

@@ -12,6 +12,7 @@ mod automatic;
 pub mod client;
 mod erasure;
 mod error;
+mod feeders;
 mod history;
 mod history_memory;
 mod membership;

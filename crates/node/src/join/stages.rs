@@ -11,11 +11,11 @@ use roomstate_protocol::{Backoff, Timers};
 use roomstate_store::remove_if_there;
 use tokio::time::{sleep, timeout};
 
-use super::erasure;
 use super::newcomer::holders_of;
 use super::{
     Join, JoinError, JoinRequest, JoinStatus, Joins, SavedJoin, Stage, VerifiedJoin, Withdrawal,
 };
+use super::{erasure, feeders};
 use super::{membership, newcomer, refusals, residency, unwitnessed, upkeep, whole_state};
 use crate::member::{Beginning, Member, Seed, remove_whole_state, seed_while_there};
 use crate::{JobError, errors};
@@ -23,6 +23,8 @@ use crate::{JobError, errors};
 const HISTORY_ADVICE: &str = "No witnesses vouched, so this server must recompute the room before \
     its user can talk. To talk at once, name witnesses that hold the room (--witness, or \
     [witnesses] in the settings), and join through a server that is not one of them.";
+const FEEDER_ADVICE: &str = "The room's only roomstate servers are the witnesses that this server \
+    needs, so none can feed it. It must recompute the room, and follows it from then on.";
 
 /// What joining needs of the support for servers that speak only Matrix.
 pub trait PlainJoins: Send + Sync {
@@ -106,8 +108,16 @@ impl NewJoin {
                 let mut saved = joining.await.map_err(JobError::from)?;
                 let verified = saved.verified_join().ok();
                 let clocks = Some(parts.witnesses.clocks());
-                beginning = verified.and_then(|it| membership::beginning(&it, clocks));
+                beginning = verified.as_ref().and_then(|it| membership::beginning(it, clocks));
                 saved.until = last_stage(&saved.status, request.until);
+                if let Some(verified) = verified.filter(|_| saved.until < Stage::Resident) {
+                    let feeders = feeders::find(&parts.client, &verified).await;
+                    if feeders.is_empty() {
+                        (saved.until, saved.stands_in_for_member) = (Stage::Resident, true);
+                        saved.status.advice = Some(FEEDER_ADVICE.into());
+                    }
+                    saved.residents.splice(..0, feeders);
+                }
                 saved
             }
             Err(outcome) => {

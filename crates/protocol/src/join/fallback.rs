@@ -1,6 +1,8 @@
 //! What a newcomer does when its contacts and witnesses are not enough: it turns to other residents,
 //! or checks the whole history.
 
+use roomstate_event::ServerName;
+
 use super::attempt::{Attempt, Sender};
 use super::request::Request;
 use super::{Action, Failure, MAX_REFERRALS, Newcomer};
