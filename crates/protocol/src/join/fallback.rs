@@ -33,7 +33,11 @@ impl Newcomer {
     /// The signers that the quorum can spare, and the residents that templates name, the signers' first.
     fn further_helpers(&self, attempt: &Attempt) -> Vec<ServerName> {
         let Some(quorum) = self.quorum(&attempt.parents) else { return Vec::new() };
-        let is_spare = |name: &&ServerName| attempt.is_lacked() && quorum.is_met_without(name);
+        // Witnesses have enough to do, so they are the last resort.
+        let is_overdue = attempt.is_lacked()
+            && !attempt.is_welcomed()
+            && self.clock.has_reached(attempt.began + self.config.timers.join.contact_overdue);
+        let is_spare = |name: &&ServerName| is_overdue && quorum.is_met_without(name);
         let mut helpers = Vec::from_iter(quorum.votes.keys().filter(is_spare).cloned());
         let mut templates = Vec::from_iter(self.templates());
         templates.sort_by_key(|(name, ..)| !quorum.votes.contains_key(*name));
