@@ -240,6 +240,21 @@ async fn a_stapled_key_saves_the_fetch() {
 }
 
 #[tokio::test]
+async fn a_server_without_a_notary_has_its_witnesses_fetch_its_key_beforehand() {
+    let (newcomer, witness) = (node(1, &[], trial()), node(2, &[], trial()));
+    let witnesses = vec![witness.name.as_str().into()];
+    newcomer
+        .keyring
+        .borrow_from(roomstate_federation::KeySources { witnesses, ..Default::default() });
+    let mut learnt = witness.keyring.learnt();
+    tokio::spawn(newcomer.keyring.clone().keep_stapled());
+    tokio::time::timeout(Duration::from_secs(60), learnt.changed()).await.unwrap().unwrap();
+    let before = newcomer.key_requests.load(SeqCst);
+    echo(&newcomer.client, &witness.name).await.unwrap();
+    assert_eq!(newcomer.key_requests.load(SeqCst), before);
+}
+
+#[tokio::test]
 async fn notaries_are_spared_while_a_key_s_own_server_answers() {
     let notary = node(1, &[], trial());
     let (newcomer, resident) = (node(2, &[], trial()), node(3, &[&notary], trial()));

@@ -4,14 +4,14 @@
 
 use std::num::NonZeroUsize;
 
-use futures::future::{FutureExt, select_all};
+use futures::future::{FutureExt, join_all, select_all};
 use lru::LruCache;
 use parking_lot::Mutex;
 use roomstate_protocol::{Backoff, Timers};
 use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
 
-use super::notary::QUERY_PATH;
+use super::notary::{QUERY_PATH, Query};
 use super::{KeyDocument, Keyring};
 use crate::now_ms;
 
@@ -54,7 +54,7 @@ impl Keyring {
         self.0.stapling.seen.lock().peek(server).cloned()
     }
 
-    /// Keeps our key stapled. It runs for as long as it is polled, unless there are no notaries.
+    /// Keeps our key stapled. Without notaries, it keeps the key known to our witnesses instead.
     pub async fn keep_stapled(self) {
         // Others' stapled keys are of use only with the keys of whichever notary signed them.
         for notary in self.notaries().filter(|notary| !self.keys().knows(notary)) {
@@ -70,6 +70,23 @@ impl Keyring {
             self.0.client.staple(&document.with_signatures_under(&signers).unwrap_or(document));
             self.0.stapling.is_done.send_replace(true);
             sleep(Timers::DEFAULT.keys.staple_lifetime).await;
+        }
+        let witnesses = self.0.lenders.get().map_or(&[][..], |it| &it.witnesses);
+        join_all(witnesses.iter().map(|witness| self.keep_known_to(witness))).await;
+    }
+
+    /// A witness that has our key gives a template at once, while the contacts still fetch that key.
+    async fn keep_known_to(&self, witness: &str) {
+        let query =
+            Query::for_keys(&[(self.own_name().into(), self.signing_key().key_id().into())]);
+        let timers = Timers::DEFAULT.keys;
+        let mut backoff = Backoff::new(&(timers.key_fetch..=timers.staple_lifetime));
+        while witness != self.own_name() {
+            let answer = self.query(witness, QUERY_PATH, &query).await;
+            let has_it = answer.is_some_and(|it| !it.documents.is_empty());
+            let pause =
+                if has_it { timers.staple_lifetime } else { backoff.fail(&mut rand::rng()) };
+            sleep(pause).await;
         }
     }
 
