@@ -95,7 +95,7 @@ fn a_member_with_a_replica_makes_the_very_event_again_that_no_witness_lists() {
 
 #[test]
 fn the_witnesses_are_asked_for_used_transaction_ids_before_the_join_is_answered() {
-    let cast = Cast::new(room_of(20), 0, &[None; 2]);
+    let cast = Cast::new(room_of(20), 1, &[None; 2]);
     let [contact, witness] = &cast.rogues[..] else { panic!() };
     let script = witness.script.clone();
     contact.on("join", move |exchange| {
