@@ -5,6 +5,7 @@
 
 use roomstate_event::EventId;
 use roomstate_resolve::{Event, Roots, StateId};
+use roomstate_trie::ThreadPool;
 
 use super::MOST_CHANGES;
 use crate::commitments::{COST_OF_UNFOLDING, Purpose};
@@ -12,6 +13,21 @@ use crate::room::Dag;
 use crate::{Log, Room, RoomError};
 
 impl<L: Log> Room<L> {
+    /// From now on, a state that is far from all others is hashed on these threads. It changes no answer.
+    pub fn hash_on(&mut self, threads: &'static ThreadPool) {
+        self.dag.commitments.hash_on(threads);
+    }
+
+    /// Whether the next large merge would first have to read much of the history.
+    pub fn is_unready_for_merges(&self) -> bool {
+        self.dag.history.lacks_columns()
+    }
+
+    /// Does a few milliseconds of that reading. It changes no answer.
+    pub fn prepare_for_merges(&mut self) {
+        self.dag.history.extend_columns();
+    }
+
     /// About how many leaves must be hashed for a child of these resolved events. It merges them,
     /// but hashes nothing. A leaf of a trie that is read from the log counts several times.
     pub fn hashing_work(&mut self, parents: &[EventId]) -> Result<usize, RoomError> {
