@@ -1,12 +1,9 @@
 //! A room on a real data folder, for tests.
 #![expect(clippy::disallowed_methods, reason = "these events need no door")]
 
-use std::sync::Arc;
-
 use roomstate_event::{EventId, RoomVersion, SigningKey, Template};
 use tempfile::TempDir;
 
-use super::live::untaken::tests::NoGaps;
 use super::{Context, LiveRoom, RoomHandle, Rooms, Standing};
 use crate::Settings;
 
@@ -19,7 +16,7 @@ pub fn open(replicas: &[&str]) -> (TempDir, RoomHandle, SigningKey) {
     let replicas = replicas.iter().map(|it| (*it).into()).collect();
     let settings = Settings { name, data, replicas, ..Settings::default() };
     let (context, client) = Context::open(settings, None).unwrap();
-    let rooms = Rooms::find(context, Arc::new(NoGaps), |_| false).unwrap();
+    let rooms = Rooms::find(context, |_| false).unwrap();
     let create = draft(ADMIN, "m.room.create", Some(""), r#"{"room_version":"12"}"#);
     let create = create.build(RoomVersion::V12).unwrap().sign(client.signing_key());
     let room = rooms.add(create, Standing::Current).unwrap();
