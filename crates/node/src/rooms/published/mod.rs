@@ -44,9 +44,11 @@ pub(crate) struct Published {
     statements: Option<Statements>,
 }
 
-/// What a job can change of the present without adding an event.
+/// What a job can change without adding an event.
 #[derive(PartialEq)]
 struct Basis {
+    /// Who has lately asked for a template, and whether a question was repeated.
+    demand: (Option<Joiner>, bool),
     access_version: u64,
     is_amid_backlog: bool,
 }
@@ -88,20 +90,10 @@ impl Published {
     }
 
     fn of(room: &mut LiveRoom, last: Option<&Self>) -> Result<Option<Self>, JobError> {
-        // During a backlog a job waits longest, so the room is then ready for the first that asks.
-        let interest = match room.present().is_amid_backlog() {
-            true => TIMERS.witness.witness_demand,
-            false => TIMERS.parents.idle_choice,
-        };
+        let Some(basis) = Basis::of(room)? else { return Ok(None) };
+        let (joiner, is_asked) = basis.demand;
         let Demand { requests, questions } = room.slot().0;
         let (requests, questions) = (requests.clone(), questions.clone());
-        let is_recent = |at: Time| now().since(at) < interest;
-        let joiner = requests.lock().last.filter(|(_, at)| is_recent(*at)).map(|(it, _)| it);
-        let is_asked = questions.lock().last.is_some_and(is_recent);
-        if joiner.is_none() && !is_asked {
-            return Ok(None);
-        }
-        let Some(basis) = Basis::of(room)? else { return Ok(None) };
         let templates = joiner.and_then(|it| Templates::of(room, it, requests));
         let last = last.and_then(|it| it.statements.as_ref());
         let statements = is_asked.then(|| Statements::of(room, questions, last)).transpose()?;
@@ -117,13 +109,26 @@ impl Published {
 }
 
 impl Basis {
-    /// There is none while the room may offer no parents, and sign no fresh time.
+    /// There is none while nobody asks, or the room may offer no parents and sign no fresh time.
     fn of(room: &mut LiveRoom) -> Result<Option<Self>, JobError> {
-        if room.require_may_witness().is_err() || is_stuck(room)? || is_out(room)? {
+        // During a backlog a job waits longest, so the room is then ready for the first that asks.
+        let is_amid_backlog = room.present().is_amid_backlog();
+        let interest = if is_amid_backlog {
+            TIMERS.witness.witness_demand
+        } else {
+            TIMERS.parents.idle_choice
+        };
+        let is_recent = |at: Time| now().since(at) < interest;
+        let Demand { requests, questions } = room.slot().0;
+        let joiner = requests.lock().last.filter(|(_, at)| is_recent(*at)).map(|(it, _)| it);
+        let demand = (joiner, questions.lock().last.is_some_and(is_recent));
+        if demand == (None, false)
+            || room.require_may_witness().is_err()
+            || is_stuck(room)?
+            || is_out(room)?
+        {
             return Ok(None);
         }
-        let mut present = room.present();
-        let access_version = present.access_version();
-        Ok(Some(Self { access_version, is_amid_backlog: present.is_amid_backlog() }))
+        Ok(Some(Self { demand, access_version: room.present().access_version(), is_amid_backlog }))
     }
 }
