@@ -15,9 +15,9 @@ const BULK_LANE: usize = 3;
 /// One remote server or address may fill this fraction of the queue.
 const SHARE_DIVISOR: usize = 4;
 
-/// The join rate is high if this many jobs of joins arrive within `ParentTimers::high_join_rate`. Each join
-/// has two jobs.
-const HIGH_JOIN_RATE_JOBS: usize = 64;
+/// The join rate is high if this many jobs of joins arrive within `ParentTimers::high_join_rate`. Most joins
+/// have one job.
+const HIGH_JOIN_RATE_JOBS: usize = 20;
 
 /// What kind of work a job is. Each kind has its own bound in a room's queue.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

@@ -44,8 +44,8 @@ struct Store {
     keyring: Keyring,
     client: Client,
     records: Records,
-    /// Held by a join that has new keys saved.
-    saving: tokio::sync::Mutex<()>,
+    /// Held by a join that has new keys saved. It has the earliest time for the next.
+    saving: tokio::sync::Mutex<roomstate_protocol::Time>,
     believes_room_notaries: bool,
     rooms_on_own_sources: Vec<RoomId>,
     /// The notaries that a room which we create names, beside this server.

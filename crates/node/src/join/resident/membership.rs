@@ -73,6 +73,8 @@ pub async fn take_membership<T: Send + 'static>(
     }
     require_user_of(&sender.name, event.sender())?;
     let event = room.keys().verify_seeking(event, None).await?;
+    // While many joins wait here, no further ones begin.
+    let _turn = room.template_turn().ok();
     room.keys().wait_until_saved(&event).await;
 
     // Anybody who has seen a join can send it again, so a request's cost goes to its address and to

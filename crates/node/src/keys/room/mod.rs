@@ -8,7 +8,8 @@ use std::sync::{Arc, Weak};
 
 use parking_lot::{Mutex, RwLock};
 use roomstate_event::{EventId, Keys, Pdu, RoomId, ServerName, Signature, SignatureError};
-use roomstate_federation::{KeyDocument, now};
+use roomstate_federation::{KeyDocument, now, sleep_until};
+use roomstate_protocol::Timers;
 use roomstate_protocol::keys::{Appointment, MissingKeys, NotarisedKeys, spare_limit};
 use roomstate_store::Database;
 use sha2::{Digest, Sha256};
@@ -283,8 +284,11 @@ impl RoomKeys {
     /// Waits until the keys of an event are durable, so that its room's thread need not.
     pub(crate) async fn wait_until_saved(&self, event: &Pdu) {
         if self.has_unsaved_signer(event) {
-            let _turn = self.store.0.saving.lock().await;
+            let mut next = self.store.0.saving.lock().await;
             if self.has_unsaved_signer(event) {
+                // On a fast disk, each join would otherwise have three fsyncs to itself.
+                sleep_until(Some(*next)).await;
+                *next = now().time + Timers::DEFAULT.parents.shared_choice;
                 self.store.0.records.flush().await;
             }
         }

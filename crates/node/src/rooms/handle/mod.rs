@@ -36,7 +36,7 @@ use crate::JobError;
 use crate::keys::RoomKeys;
 use crate::pace::Pace;
 
-/// How many templates may be on their way through a room's queue and back. It is reached when the
+/// How many templates and joins may be on their way through a room's queue and back. It is reached when the
 /// core is behind, or the room has stood still for a second of a storm.
 const MAX_TEMPLATES: usize = 128;
 const MAX_RECALL_JOBS: usize = 8;
