@@ -24,9 +24,9 @@ pub(crate) use self::statements::note_question;
 use self::statements::{Questions, Statements};
 use self::templates::{Requests, Templates};
 pub(crate) use self::templates::{kept_statements, note_template};
-use super::LiveRoom;
 use super::own_place::is_out;
 use super::stuck::is_stuck;
+use super::{Joiner, LiveRoom};
 use crate::JobError;
 
 const TIMERS: &Timers = &Timers::DEFAULT;
