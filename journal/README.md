@@ -121,6 +121,8 @@ These are in the order in which they happened.
 - [collapse-with-attackers.md](collapse-with-attackers.md): how the full storm collapsed once it had attackers.
 - [full-size.md](full-size.md): 4,000 simulated servers in one process, and three more collapses that they showed.
 - [merges-beside-the-room.md](merges-beside-the-room.md): moving large merges to another thread, and why that was not enough.
+- [who-merges.md](who-merges.md): today's rules against ranked mergers and a probation, under attack among 1,000 simulated residents.
+- [storm-tails.md](storm-tails.md): where the storm's slowest messages waited, and why a restart took a minute.
 - [merge-budget.md](merge-budget.md): one queue for far events, and why a server still leaves some out of its parents.
 - [heal-in-slices.md](heal-in-slices.md): what ended the collapse, and the seconds in which every resident stood still.
 
