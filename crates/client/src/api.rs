@@ -5,7 +5,7 @@ use std::sync::Arc;
 use roomstate_event::{RoomId, ServerName};
 use roomstate_federation::{Client, MatrixError};
 use roomstate_node::rooms::Context;
-use roomstate_node::{JobError, Replicas, copied, errors};
+use roomstate_node::{JobError, Replicas, copied};
 use roomstate_users::{Membership, Reader, Users};
 use serde::{Deserialize, Serialize};
 
@@ -81,7 +81,7 @@ impl Api {
 
     /// A user's way into a room.
     pub async fn reader(&self, user: &str, room_id: &RoomId) -> Result<Reader, MatrixError> {
-        self.require_history(room_id)?;
+        self.limits.reads.take(user, 1)?;
         Ok(self.users.reader(user, room_id).await?)
     }
 
@@ -97,7 +97,6 @@ impl Api {
 
     /// Refuses a user who is not joined, in the same words whether or not there is such a room.
     pub async fn require_joined(&self, user: &str, room_id: &RoomId) -> Result<(), MatrixError> {
-        self.require_history(room_id)?;
         match self.membership(user, room_id).await? {
             Membership::Join => Ok(()),
             _ => Err(roomstate_users::not_in_room().into()),
@@ -117,14 +116,5 @@ impl Api {
         Err(MatrixError::forbidden(format!(
             "this server has no place for a further room of a user who has been in {own}"
         )))
-    }
-
-    fn require_history(&self, room_id: &RoomId) -> Result<(), MatrixError> {
-        match self.host.lacks_history_of(room_id) {
-            true => Err(errors::unavailable(
-                "clients can use a room only once this server has its history. Joining the room fetches that",
-            )),
-            false => Ok(()),
-        }
     }
 }

@@ -22,16 +22,13 @@ pub trait Host: Send + Sync + 'static {
     /// Sends a join that changes a user's profile, unless that user is no longer joined.
     fn send_profile(&self, room_id: RoomId, join: Draft) -> Outcome<()>;
 
-    /// Joins a room, through one of `via` unless this server is in it. It returns once the server
-    /// is the room's resident, or has been on its way to that for some time.
+    /// Joins a room, through one of `via` unless this server is in it. It returns once the user
+    /// can talk, or the server has been on its way to that for some time.
     fn join(&self, room_id: RoomId, draft: Draft, via: Vec<ServerName>) -> Outcome<JoinBasis>;
 
     /// Leaves a room, or declines an invite.
     fn leave(&self, room_id: RoomId, draft: Draft) -> Outcome<()>;
 
-    /// Whether this server is in a room, or is joining it, and does not hold its history.
-    fn lacks_history_of(&self, room_id: &RoomId) -> bool;
-
-    /// Whether a user has a membership in one of those rooms.
+    /// Whether a user has a membership in a room that this server is joining, or is only a member of.
     fn has_user_without_history(&self, user: String) -> Outcome<bool>;
 }

@@ -17,11 +17,13 @@ mod wire;
 use std::sync::Arc;
 
 use axum::Router;
-use axum::http::{Method, Uri};
+use axum::http::{Method, Request, Uri};
 use axum::response::Response;
+use roomstate_event::RoomId;
 use roomstate_federation::MatrixError;
 use roomstate_node::JobError;
 use roomstate_node::copied::Row;
+use ruma::api::auth_scheme::extract_bearer_or_query_token;
 
 use self::api::Api;
 pub use self::api::Parts;
@@ -47,6 +49,24 @@ impl ClientApi {
     /// Answers another server's request to one of the [`QUERY_PATHS`].
     pub fn answer_query(&self, uri: &Uri) -> Result<Response, MatrixError> {
         routes::answer_query(&self.0, uri)
+    }
+
+    /// Whether a request comes from a user who has or has had a membership in a room. Nobody else may
+    /// learn that this server has that room.
+    pub fn is_from_user_in<B>(
+        &self,
+        request: &Request<B>,
+        room_id: &RoomId,
+    ) -> impl Future<Output = bool> + use<B> {
+        let token = extract_bearer_or_query_token(request).ok().flatten();
+        let session = token.and_then(|it| self.0.accounts.session(&it).ok());
+        let (api, room_id) = (self.0.clone(), room_id.clone());
+        async move {
+            let Some(session) = session.filter(|_| api.host.require_records().is_ok()) else {
+                return false;
+            };
+            api.users.is_known_in(&session.user, &room_id).await
+        }
     }
 
     /// Takes up an account or an alias that a replica has handed back.

@@ -10,6 +10,8 @@ use roomstate_protocol::budget::{Budget, Cost, Rates};
 
 /// Ten seconds' worth of logins or of sends may come at once.
 const BURST: Duration = Duration::from_secs(10);
+/// A user may read this many times as often as send.
+const READS_PER_SEND: u32 = 5;
 /// After the first wrong guesses, one is allowed in this time.
 const GUESS_INTERVAL: Duration = Duration::from_secs(6);
 const FREE_GUESSES_FROM_AN_ADDRESS: u32 = 10;
@@ -19,6 +21,8 @@ const FREE_GUESSES_AT_A_SECRET: u32 = 30;
 pub(crate) struct Limits {
     /// Whatever writes, by user.
     pub sends: Limit,
+    /// Whatever reads a room, and each sync that gives whole states, by user.
+    pub reads: Limit,
     /// Logins and registrations, by address.
     pub logins: Limit,
     /// Questions that go to other servers, by address.
@@ -43,6 +47,10 @@ impl Limits {
         };
         Self {
             sends: per_second(settings.sends_per_second, "you are sending too fast"),
+            reads: per_second(
+                settings.sends_per_second.saturating_mul(READS_PER_SEND),
+                "you are reading too fast",
+            ),
             logins: per_second(settings.logins_per_second, "too many logins from your address"),
             queries: per_second(settings.sends_per_second, "too many questions for other servers"),
             guesses_from: guesses(FREE_GUESSES_FROM_AN_ADDRESS),

@@ -54,7 +54,7 @@ pub use self::backfill::mend_from_state;
 pub use self::followers::{compare_followers, follower_names};
 pub use self::gaps::{fetch_missing, fetch_with_ancestors};
 pub use self::handshake::{change_through, takers_of_leave};
-pub use self::invites::{Invite, Stripped, preview_for};
+pub use self::invites::{Invite, Stripped, preview_for, preview_on_member};
 pub use self::members::change_as_member;
 pub use self::remote_history::RemoteHistory;
 pub use self::roster::followers_digest;

@@ -159,6 +159,8 @@ pub struct ClientApiSettings {
     pub sends_per_second: u32,
     /// The logins and registrations from one address each second. Ten times as many may come at once.
     pub logins_per_second: u32,
+    /// The MiB of events in one answer to `/sync`. Beyond that, rooms come with their essential state alone.
+    pub sync_mib: usize,
 }
 
 impl Default for ClientApiSettings {
@@ -169,6 +171,7 @@ impl Default for ClientApiSettings {
             connections: 4096,
             sends_per_second: 20,
             logins_per_second: 5,
+            sync_mib: 32,
         }
     }
 }

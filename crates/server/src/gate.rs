@@ -20,6 +20,8 @@ use roomstate_protocol::Timers;
 use crate::Server;
 
 const CATCHING_UP: &str = "this server is catching up with the room";
+const MAY_HAVE_LOST: &str =
+    "this server may have lost that: see `roomstate status`, and `roomstate accept-loss`";
 const ROOM: &str = "/_roomstate/v1/rooms/{room_id}";
 
 /// The routes below [`ROOM`] by which a room catches up, and lets others do so. Their 404 says only
@@ -70,6 +72,12 @@ pub(crate) async fn guard(
     }
     let mut parameters = path.iter().flatten();
     let room_id = parameters.find(|(name, _)| *name == "room_id").map(|(_, id)| RoomId::from(id));
+    if let Some((room_id, clients)) = room_id.as_ref().zip(server.client_api.get())
+        && route.as_str().starts_with("/_matrix/client/")
+        && !clients.is_from_user_in(&request, room_id).await
+    {
+        return guard_stranger(&server, next.run(request).await);
+    }
     let gated = || gated_room(&server, room_id.as_ref()?);
     if let Some(room) = gated().filter(|_| !is_among(&REPAIRS) && !is_among(&AT_AN_EVENT)) {
         room.wait_briefly_until_serving().await;
@@ -89,9 +97,19 @@ pub(crate) async fn guard(
     let is_about_join = request_method == Method::GET && is_among(&["/join", "/join/state"]);
     let is_denial = response.status() == StatusCode::NOT_FOUND;
     match is_denial && may_have_lost(&server, room_id.as_ref(), is_about_join) {
-        true => Err(errors::unavailable(
-            "this server may have lost that: see `roomstate status`, and `roomstate accept-loss`",
-        )),
+        true => Err(errors::unavailable(MAY_HAVE_LOST)),
+        false => Ok(response),
+    }
+}
+
+/// A client that is not known in a room gets the same answer whichever room it names. Any open loss may
+/// have taken its join, so it is then denied none.
+fn guard_stranger(server: &Server, response: Response) -> Result<Response, MatrixError> {
+    let is_denial = matches!(response.status(), StatusCode::FORBIDDEN | StatusCode::NOT_FOUND);
+    match is_denial
+        && (!server.losses().outstanding().is_empty() || may_have_lost(server, None, false))
+    {
+        true => Err(errors::unavailable(MAY_HAVE_LOST)),
         false => Ok(response),
     }
 }

@@ -1,24 +1,17 @@
 //! A room's events, as users are shown them.
 
-use std::collections::HashSet;
-use std::ops::Range;
-
-use futures::future::OptionFuture;
+use futures::stream::BoxStream;
+use futures::{FutureExt, TryStreamExt};
 use roomstate_event::{EventId, Pdu};
 use roomstate_matrix::MEMBER;
-use roomstate_node::timeline::judge_between;
-use roomstate_node::{JobError, LiveRoom, Priority, RoomHandle};
-use roomstate_room::{Position, StateId};
-use tokio::sync::Semaphore;
+use roomstate_node::{JobError, LiveRoom};
+use roomstate_room::StateId;
 
-use crate::mark::Extent;
-use crate::visibility::Audience;
+use crate::audience::Audience;
+use crate::extent::Extent;
+use crate::view::{Found, Key, Part, Slice, Source, View, key_of};
+use crate::visibility::{are_visible, audiences};
 
-/// How many state events one job reads, so that a large state does not hold up its room.
-const EVENTS_PER_JOB: usize = 2048;
-/// A larger read takes much memory, so such reads take turns.
-const LARGE_READ_EVENTS: usize = 20_000;
-const LARGE_READS_AT_ONCE: usize = 2;
 /// How many events one request looks at in search of those that it wants.
 pub(crate) const MAX_SEARCHED: usize = 2048;
 /// How many of those are read at once.
@@ -39,7 +32,7 @@ pub struct ShownEvent {
     pub redacted_because: Option<Pdu>,
     /// In the stream's timeline: whether it is an entry of the state after that timeline.
     pub is_in_force: bool,
-    pub(crate) position: Position,
+    pub(crate) position: usize,
     pub(crate) audience: Audience,
 }
 
@@ -77,15 +70,13 @@ fn matches(pattern: &str, text: &str) -> bool {
 }
 
 impl ShownEvent {
-    /// An event, for a user who may see the first `end` events. A redaction that is later, or that not
-    /// every member may see, comes without its reason.
-    pub(crate) fn new(room: &mut LiveRoom, pdu: Pdu, end: usize) -> Result<Self, JobError> {
-        let unresolved = || JobError::Unresolved(pdu.id());
-        let position = room.position(&pdu.id()).ok_or_else(unresolved)?;
-        let mut redacted_because = None;
-        if let Some(at) = room.redaction_of(&pdu) {
-            let redaction = room.event_at(at)?;
-            let is_open = at.index() < end && Audience::of(room, &redaction)? == Audience::Shared;
+    /// An event, for a user who may see an extent. A redaction that is later, or that not every member may
+    /// see, comes without its reason.
+    async fn new(view: &mut dyn View, found: Found, extent: &Extent) -> Result<Self, JobError> {
+        let (Found { pdu, position, redaction, .. }, mut redacted_because) = (found, None);
+        if let Some((redaction, at)) = redaction {
+            let is_open =
+                at < extent.end && audiences(view, &[&redaction]).await? == [Audience::Shared];
             redacted_because = Some(if is_open { redaction } else { redaction.redacted() });
         }
         let audience = Audience::default();
@@ -96,55 +87,53 @@ impl ShownEvent {
         let beside = self.replaced.iter().chain(&self.redacted_because);
         beside.chain([&self.pdu]).map(Pdu::size_bytes).sum()
     }
-
-    /// Whether a user may see it, whose last stay has not ended before it.
-    pub(crate) fn is_for(&self, room: &mut LiveRoom, user: &str) -> Result<bool, JobError> {
-        self.audience.has(room, &self.pdu, user)
-    }
 }
 
-/// The events in a part of an extent that belong in a timeline and are wanted, oldest first.
+/// Those of an extent's events that belong in a timeline and are wanted. With a user, only those which
+/// that user may see, whose last stay must not have ended before them.
 ///
 /// A message whose content has not come yet is left out, so that it is given once, with that content.
-pub(crate) fn timeline_in(
-    room: &mut LiveRoom,
-    extent: &Extent,
-    positions: Range<Position>,
+pub(crate) async fn timeline_of(
+    view: &mut dyn View,
+    (extent, events): (&Extent, Vec<Found>),
     filter: &EventFilter,
+    user: Option<&str>,
 ) -> Result<Vec<ShownEvent>, JobError> {
-    let (late, mut shown) = (HashSet::<_>::from_iter(room.made_whole(extent.made_whole)), vec![]);
-    let judged = judge_between(room, positions.start, positions.end)?;
-    for (event, position) in judged.into_iter().zip(positions.start.until(positions.end)) {
-        let pdu = event.pdu;
-        let awaits_content = pdu.state_key().is_none()
-            && (room.lacks_content_at(position) || late.contains(&position));
-        if !event.is_shown
-            || awaits_content
+    let mut shown = Vec::new();
+    for found in events {
+        let pdu = &found.pdu;
+        let is_left_out = found.lacks_content && pdu.state_key().is_none()
             || pdu.event_type() == DUMMY_EVENT
-            || !filter.allows(&pdu)
-            || is_ignored_redaction(room, &pdu, position)?
-        {
-            continue;
+            || !filter.allows(pdu)
+            // A client obeys every redaction that it is given.
+            || pdu.event_type() == REDACTION && !view.is_obeyed(&found).await?;
+        if !is_left_out {
+            shown.push(ShownEvent::new(view, found, extent).await?);
         }
-        let audience =
-            if extent.is_narrowed { Audience::of(room, &pdu)? } else { Audience::Shared };
-        let replaced = room.replaced_at(position).map(|it| room.event_at(it)).transpose()?;
-        shown.push(ShownEvent { replaced, audience, ..ShownEvent::new(room, pdu, extent.end)? });
     }
+    if extent.is_narrowed {
+        let audiences = audiences(view, &Vec::from_iter(shown.iter().map(|it| &it.pdu))).await?;
+        shown.iter_mut().zip(audiences).for_each(|(event, it)| event.audience = it);
+    }
+    if let Some(user) = user {
+        let mut are_visible = are_for(view, &shown, user).await?.into_iter();
+        shown.retain(|_| are_visible.next() == Some(true));
+    }
+    let keys = Vec::from_iter(shown.iter().filter_map(|it| Some((it.pdu.id(), key_of(&it.pdu)?))));
+    let replaced = view.entries_before(keys).await?;
+    let state_events = shown.iter_mut().filter(|it| it.pdu.state_key().is_some());
+    state_events.zip(replaced).for_each(|(event, it)| event.replaced = it);
     Ok(shown)
 }
 
-/// A client obeys every redaction that it is given.
-fn is_ignored_redaction(
-    room: &mut LiveRoom,
-    event: &Pdu,
-    position: Position,
-) -> Result<bool, JobError> {
-    if event.event_type() != REDACTION {
-        return Ok(false);
-    }
-    let target = room.target_at(position)?.map(|id| room.event(&id)).transpose()?.flatten();
-    Ok(!target.is_some_and(|it| room.is_erased(&it)))
+/// Whether a user may see each event of a timeline.
+pub(crate) async fn are_for(
+    view: &mut dyn View,
+    timeline: &[ShownEvent],
+    user: &str,
+) -> Result<Vec<bool>, JobError> {
+    let events = Vec::from_iter(timeline.iter().map(|it| (&it.pdu, it.audience)));
+    are_visible(view, &events, user).await
 }
 
 /// The entries of a state that have one type, in no particular order.
@@ -159,26 +148,53 @@ pub fn entries_of_type(room: &mut LiveRoom, state: StateId, event_type: &str) ->
     ids
 }
 
-/// Reads state events in short jobs, and hands each slice to `take`. The user may see the first `end` events.
-pub async fn read_events(
-    room: &RoomHandle,
-    ids: &[EventId],
-    end: usize,
-    mut take: impl FnMut(Vec<ShownEvent>),
-) -> Result<(), JobError> {
-    let priority = if ids.len() > EVENTS_PER_JOB { Priority::Bulk } else { Priority::Live };
-    static LARGE_READS: Semaphore = Semaphore::const_new(LARGE_READS_AT_ONCE);
-    let is_large = ids.len() > LARGE_READ_EVENTS;
-    let _turn = OptionFuture::from(is_large.then(|| LARGE_READS.acquire())).await;
-    for slice in ids.chunks(EVENTS_PER_JOB).map(Vec::from) {
-        let read = move |room: &mut LiveRoom| {
-            room.require_redactions()?;
-            let show = |id| room.held(id).and_then(|pdu| ShownEvent::new(room, pdu, end));
-            slice.iter().map(show).collect()
-        };
-        take(room.run_admitted(priority, read).await?);
+/// The entries in some slices of an extent's state.
+pub(crate) fn read_state(
+    source: &Source,
+    extent: &Extent,
+    slices: Vec<Slice>,
+) -> BoxStream<'static, Result<Vec<ShownEvent>, JobError>> {
+    source
+        .read_slices(extent, slices, |view, extent, slice| read_slice(view, extent, slice).boxed())
+}
+
+async fn read_slice(
+    view: &mut dyn View,
+    extent: Extent,
+    slice: Slice,
+) -> Result<(Vec<ShownEvent>, Vec<Slice>), JobError> {
+    view.require_fit(&extent)?;
+    let ((entries, rest), mut shown) = (view.read(&extent, slice).await?, Vec::new());
+    for found in entries {
+        shown.push(ShownEvent::new(view, found, &extent).await?);
     }
-    Ok(())
+    Ok((shown, rest))
+}
+
+/// The slices that have a part of an extent's state.
+pub(crate) async fn slices_of(
+    source: &Source,
+    extent: &Extent,
+    part: Part,
+) -> Result<Vec<Slice>, JobError> {
+    let extent = extent.clone();
+    source
+        .run(move |view| {
+            async move { view.require_fit(&extent).and_then(|()| view.slices(&extent, part)) }
+                .boxed()
+        })
+        .await
+}
+
+/// A few entries of an extent's state.
+pub(crate) async fn read_entries(
+    source: &Source,
+    extent: &Extent,
+    keys: Vec<Key>,
+) -> Result<Vec<ShownEvent>, JobError> {
+    read_state(source, extent, slices_of(source, extent, Part::Only(keys)).await?)
+        .try_concat()
+        .await
 }
 
 #[cfg(test)]

@@ -4,18 +4,22 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
+use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use roomstate_event::RoomId;
+use roomstate_node::member::{Member, Snapshot};
 use roomstate_node::rooms::Claim;
 use roomstate_node::rooms::{Rooms, idle};
-use roomstate_node::{JobError, LiveRoom, Priority, RoomHandle, Summary};
+use roomstate_node::{JobError, RoomHandle, Summary};
 use roomstate_store::Cause;
 use tokio::sync::{Notify, Semaphore, watch};
 use tokio::time::sleep;
 
-use crate::host::{Host, Present};
+use crate::host::{Host, Present, Status};
 use crate::index::{Change, Index};
-use crate::mark::{Extent, Mark};
+use crate::mark::{Mark, measure};
+use crate::view::{Source, Sources};
 
 /// How many rooms are read from disk at once, in order to be measured.
 const LOADED_AT_ONCE: usize = 16;
@@ -31,6 +35,7 @@ pub(crate) struct Following {
     pub index: Index,
     rooms: Rooms,
     host: Arc<dyn Host>,
+    sources: Sources,
     progress: Arc<Mutex<HashMap<RoomId, watch::Sender<Progress>>>>,
     loading: Arc<Semaphore>,
     /// A membership in a held room may have ended an invite.
@@ -51,30 +56,33 @@ struct Progress {
 }
 
 /// What changes whenever a room may need a new mark.
-#[derive(Clone, Copy, PartialEq)]
-struct Version {
-    is_serving: bool,
-    resolved: usize,
-    waiting: usize,
-    made_whole: usize,
+#[derive(Clone, PartialEq)]
+enum Version {
+    Held { is_serving: bool, resolved: usize, waiting: usize, made_whole: usize },
+    Fed { snapshot: Option<Snapshot>, is_caught_up: bool },
 }
 
 impl Version {
     fn of(room: RoomHandle) -> Self {
         let Summary { standing, resolved, waiting, made_whole, .. } = room.summary();
-        Self { is_serving: standing.is_serving(), resolved, waiting, made_whole }
+        Self::Held { is_serving: standing.is_serving(), resolved, waiting, made_whole }
     }
 
     /// The version that a mark is still good for, if its room had nothing to wait for.
     fn marked_by(Mark { extent, status, is_skipped, .. }: &Mark) -> Option<Self> {
         let (resolved, made_whole) = (extent.end, extent.made_whole);
-        let version = Self { is_serving: true, resolved, waiting: status.waiting, made_whole };
-        (status.caught_up && !is_skipped).then_some(version)
+        let version =
+            Self::Held { is_serving: true, resolved, waiting: status.waiting, made_whole };
+        (status.caught_up && !is_skipped && extent.fed.is_none()).then_some(version)
     }
 }
 
 impl Following {
-    pub async fn start(rooms: Rooms, host: Arc<dyn Host>) -> Result<Self, JobError> {
+    pub async fn start(
+        rooms: Rooms,
+        host: Arc<dyn Host>,
+        sources: Sources,
+    ) -> Result<Self, JobError> {
         let context = rooms.context();
         let losses = context.losses.all();
         let is_damaged = losses.iter().any(|it| it.room_id.is_none() && it.cause == Cause::Damaged);
@@ -82,17 +90,27 @@ impl Following {
             index: Index::open(context.records.clone(), is_damaged).await?,
             rooms: rooms.clone(),
             host,
+            sources,
             progress: Arc::default(),
             loading: Arc::new(Semaphore::new(LOADED_AT_ONCE)),
             invites_may_have_ended: Arc::default(),
         };
         let listener = following.clone();
         rooms.for_each_room(move |room| listener.clone().keep_noticing(room));
-        let held = rooms.all().into_iter().map(|room| room.room_id().clone());
-        held.chain(following.index.marked_rooms()).for_each(|it| following.notice(&it));
+        following
+            .room_ids()
+            .into_iter()
+            .chain(following.index.marked_rooms())
+            .for_each(|it| following.notice(&it));
         context.stop.spawn(following.clone().follow_invites());
         context.stop.spawn(following.clone().follow_hearings());
         Ok(following)
+    }
+
+    /// The rooms that this server holds, or is a member of.
+    pub fn room_ids(&self) -> Vec<RoomId> {
+        let held = self.rooms.all().into_iter().map(|room| room.room_id().clone());
+        held.chain(self.host.member_rooms()).collect()
     }
 
     /// Says that a room may have changed, or may be gone.
@@ -102,18 +120,16 @@ impl Following {
 
     /// Waits until a room's mark has all that the room has committed by now.
     pub async fn settle(&self, room_id: &RoomId) {
-        let Some(version) = self.version_of(room_id) else { return };
+        let version @ Some(_) = self.version_of(room_id) else { return };
         let mut progress = self.progress_of(room_id).subscribe();
-        if progress.borrow().marked == Some(version) {
+        if progress.borrow().marked == version {
             return;
         }
         // A look that is under way may have begun before that commit.
         let enough = progress.borrow().looks + 2;
         self.notice(room_id);
         let has_all = |it: &Progress| {
-            it.looks >= enough
-                || it.marked == Some(version)
-                || it.marked == self.version_of(room_id)
+            it.looks >= enough || it.marked == version || it.marked == self.version_of(room_id)
         };
         let _ = progress.wait_for(has_all).await;
     }
@@ -130,7 +146,16 @@ impl Following {
     }
 
     fn version_of(&self, room_id: &RoomId) -> Option<Version> {
-        self.rooms.get(room_id).map(Version::of)
+        match self.member(room_id) {
+            Some(it) => {
+                Some(Version::Fed { snapshot: it.snapshot(), is_caught_up: is_caught_up(&it) })
+            }
+            None => self.rooms.get(room_id).map(Version::of),
+        }
+    }
+
+    fn member(&self, room_id: &RoomId) -> Option<Member> {
+        self.host.member(room_id).filter(Member::is_in_charge)
     }
 
     fn progress_of(&self, room_id: &RoomId) -> watch::Sender<Progress> {
@@ -158,6 +183,7 @@ impl Following {
         let (mut notices, mut pause) = (progress.subscribe(), FIRST_RECHECK);
         let mut is_due = self.rooms.get(&room_id).is_none();
         loop {
+            let moved = OptionFuture::from(self.member(&room_id).map(|it| it.until_moved()));
             let version = self.version_of(&room_id);
             if is_due || progress.borrow().marked != version {
                 progress.send_modify(|it| it.is_outdated = false);
@@ -167,7 +193,9 @@ impl Following {
             }
             let is_unavailable =
                 self.index.latest_mark(&room_id).is_some_and(|it| it.status.unavailable.is_some());
-            let is_in_doubt = is_unavailable && self.index.has_joined_user(&room_id);
+            // A member's look fails with its residents, and nothing here changes when they are back.
+            let has_failed = progress.borrow().is_unread && self.member(&room_id).is_some();
+            let is_in_doubt = has_failed || is_unavailable && self.index.has_joined_user(&room_id);
             let changed =
                 async { drop(notices.wait_for(|it| it.marked != self.version_of(&room_id)).await) };
             let recheck = async {
@@ -176,7 +204,8 @@ impl Following {
             };
             (is_due, pause) = tokio::select! {
                 () = changed => (false, FIRST_RECHECK),
-                () = recheck => (true, if is_unavailable { LONGEST_RECHECK.min(2 * pause) } else { FIRST_RECHECK }),
+                Some(()) = moved => (false, FIRST_RECHECK),
+                () = recheck => (true, if is_unavailable || has_failed { LONGEST_RECHECK.min(2 * pause) } else { FIRST_RECHECK }),
             };
         }
     }
@@ -192,7 +221,7 @@ impl Following {
             false => Change::Unavailable { room_id, reason: reason_of(error), is_skipped: false },
         });
         let is_read = !matches!(change, Change::Unavailable { .. });
-        let has_own = matches!(&change, Change::Measured { own, .. } if !own.changed.is_empty());
+        let has_own = matches!(&change, Change::Measured { own, .. } if !own.is_empty());
         // Only the disk can fail here, and that stops the server.
         let _ = self.index.save(change).await;
         if has_own {
@@ -203,17 +232,28 @@ impl Following {
 
     /// A room that cannot be read is not held either, but that is a known loss.
     fn is_gone(&self, room_id: &RoomId) -> bool {
+        if let Some(member) = self.member(room_id) {
+            return member.snapshot().is_none() && member.is_in_charge();
+        }
         self.rooms.get(room_id).is_none()
             && self.rooms.context().losses.unreadable(room_id).is_none()
     }
 
     async fn measure(&self, room_id: &RoomId) -> Result<Change, JobError> {
-        let Present { room, heads, status } = self.host.present(room_id.clone()).await?;
-        let earlier = self.index.latest_mark(room_id);
-        let measure = move |room: &mut LiveRoom| {
-            Extent::measure(room, &heads, earlier.as_ref().map(|it| &it.extent))
+        let (source, heads, status) = match self.sources.of(room_id)? {
+            ref source @ Source::Member(ref member, _) => {
+                let (caught_up, join) = (is_caught_up(member), self.host.basis_of(room_id));
+                (source.clone(), Vec::new(), Status { caught_up, join, ..Status::default() })
+            }
+            Source::Resident(..) => {
+                let Present { room, heads, status } = self.host.present(room_id.clone()).await?;
+                (Source::Resident(room, None), heads, status)
+            }
         };
-        let (extent, own) = room.run_admitted(Priority::Live, measure).await?;
+        let earlier = self.index.latest_mark(room_id).map(|it| it.extent.clone());
+        let known = self.index.users_in(room_id);
+        let (extent, own) =
+            source.run(move |view| measure(view, heads, earlier, known).boxed()).await?;
         Ok(Change::Measured { room_id: room_id.clone(), extent, status, own })
     }
 
@@ -225,7 +265,11 @@ impl Following {
         };
         loop {
             sleep(HEARING_CHECK).await;
-            let rooms = self.index.marked_rooms();
+            self.host.member_rooms().iter().for_each(|it| self.notice(it));
+            let mut rooms = self.index.marked_rooms();
+            rooms.retain(|it| self.member(it).is_none());
+            // A membership may have been forgotten.
+            rooms.iter().filter(|it| self.rooms.get(it).is_none()).for_each(|it| self.notice(it));
             rooms
                 .iter()
                 .filter(|it| is_outdated(it) == Some(true))
@@ -249,6 +293,11 @@ impl Following {
             }
         }
     }
+}
+
+fn is_caught_up(member: &Member) -> bool {
+    let status = member.status();
+    !(status.stale || status.removed || member.snapshot().is_none_or(|it| it.has_gap))
 }
 
 /// The words of an error, without its status.

@@ -3,6 +3,7 @@
 use futures::future::BoxFuture;
 use roomstate_event::{EventId, RoomId, ServerName};
 use roomstate_matrix::Invite;
+use roomstate_node::member::Member;
 use roomstate_node::{JobError, RoomHandle};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
@@ -13,10 +14,19 @@ pub trait Host: Send + Sync + 'static {
     /// A room, or why it cannot be asked.
     fn room(&self, room_id: &RoomId) -> Result<RoomHandle, JobError>;
 
+    /// This server's membership of a room, also one that has ended.
+    fn member(&self, room_id: &RoomId) -> Option<Member>;
+
+    /// The rooms for which a membership answers.
+    fn member_rooms(&self) -> Vec<RoomId>;
+
+    /// How this server has verified its join of a room.
+    fn basis_of(&self, room_id: &RoomId) -> JoinBasis;
+
     /// Refuses while the server may lack whole rooms.
     fn require_room_list(&self) -> Result<(), JobError>;
 
-    /// A room's current state.
+    /// A held room's current state.
     fn present(&self, room_id: RoomId) -> BoxFuture<'static, Result<Present, JobError>>;
 
     /// The open invites from other servers.

@@ -6,10 +6,14 @@
 //!   are numbered across all rooms, and are durable before anybody hears of them.
 //! - A [`StreamToken`] is one such number. What is new for a user lies between two marks of each room.
 //! - A [`Reader`] is one user's way into one room, and applies the history visibility.
+//! - All of it reads a room through one *view*, which a resident fills from its log and a member from proofs.
 //!
 //! Nothing is followed or stored before the first question, and waiting for news keeps no room loaded.
 
+mod allowance;
+mod audience;
 mod events;
+mod extent;
 mod following;
 mod host;
 mod index;
@@ -18,12 +22,13 @@ mod reader;
 mod span;
 mod token;
 mod users;
+mod view;
 mod visibility;
 
-pub use self::events::{EventFilter, ShownEvent, entries_of_type, read_events};
+pub use self::events::{EventFilter, ShownEvent, entries_of_type};
 pub use self::host::{Host, JoinBasis, Present, Status};
 pub use self::index::{Membership, UserRoom};
-pub use self::reader::{Direction, Page, Reader, not_in_room};
+pub use self::reader::{Direction, Entries, Page, Reader, not_in_room};
 pub use self::span::{Span, SpanOptions};
 pub use self::token::{PageToken, StreamToken};
 pub use self::users::{News, RoomNews, Users};

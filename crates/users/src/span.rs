@@ -1,30 +1,46 @@
 //! What has happened in a room between two of its marks.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 
+use futures::{FutureExt, TryStreamExt};
 use parking_lot::Mutex;
-use roomstate_event::{EventId, Pdu, RoomId};
-use roomstate_matrix::MEMBER;
-use roomstate_node::{JobError, LiveRoom, Priority, RoomHandle};
-use roomstate_room::{Membership, Position, StateId};
+use roomstate_event::{Pdu, RoomId};
+use roomstate_node::JobError;
+use roomstate_node::member::Member;
 use tokio::sync::OnceCell;
 
+use crate::allowance::Allowance;
+use crate::audience::Audience;
 use crate::events::{
-    EventFilter, MAX_SEARCHED, MAX_TIMELINE_BYTES, SEARCHED_AT_ONCE, ShownEvent, read_events,
-    timeline_in,
+    EventFilter, MAX_SEARCHED, MAX_TIMELINE_BYTES, SEARCHED_AT_ONCE, ShownEvent, are_for,
+    read_entries, read_state, timeline_of,
 };
-use crate::mark::{Extent, MAX_CHANGED_ENTRIES, Mark};
+use crate::extent::Extent;
+use crate::mark::Mark;
 use crate::token::PageToken;
-use crate::visibility::{Audience, membership_event};
+use crate::view::{Key, Part, Slice, Source, View, key_of, member_key};
 
+/// The entries without which a client cannot show a room. A partial state has them.
+const ESSENTIALS: [&str; 10] = [
+    "m.room.create",
+    "m.room.power_levels",
+    "m.room.join_rules",
+    "m.room.history_visibility",
+    "m.room.encryption",
+    "m.room.name",
+    "m.room.topic",
+    "m.room.avatar",
+    "m.room.canonical_alias",
+    "m.room.tombstone",
+];
 /// The members after whom a client names a room without a name. One more is kept, since a user is left out.
 const HEROES: usize = 6;
 /// Finding them takes the whole state, so a larger room has none.
 const MAX_ENTRIES_WITH_HEROES: u64 = 10_000;
 const MAX_CACHED: usize = 64;
-/// A span with more events than this is not kept for others.
-const MAX_CACHED_EVENTS: usize = 1024;
+/// A larger span is not kept for others.
+const MAX_CACHED_BYTES: usize = 1 << 20;
 
 /// What a user wants of each room.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -37,9 +53,12 @@ pub struct SpanOptions {
     pub lazy_members: bool,
     /// Whether the whole state is wanted, and not only its changes.
     pub whole_state: bool,
+    /// How many bytes of events one answer may have, beyond the essentials of each room.
+    pub max_bytes: Option<usize>,
 }
 
 /// What has happened in a room.
+#[derive(Default)]
 pub struct Span {
     /// The newest events, oldest first.
     pub timeline: Vec<ShownEvent>,
@@ -50,6 +69,8 @@ pub struct Span {
     pub state: Vec<ShownEvent>,
     /// Whether the state that the user has is unknown, so that `state` replaces it.
     pub is_whole_state: bool,
+    /// Whether `state` was too large, and has only the essentials and the senders of the timeline.
+    pub is_partial_state: bool,
     /// The entries that the user has, and for which the state now has none.
     pub removed: Vec<Pdu>,
     /// Some of the members, if the room has no name and its state is given or has changed.
@@ -57,16 +78,30 @@ pub struct Span {
     extent: Extent,
 }
 
+/// A span without its state, and where that is.
+struct Outline {
+    span: Span,
+    state: Vec<Slice>,
+    /// The members who are needed to show the timeline.
+    needed: Vec<Key>,
+    removed: Option<(Extent, Vec<Slice>)>,
+}
+
 impl Span {
     /// The place from which to page back, to get what comes before the timeline's event with this index.
     pub fn token_before(&self, index: usize) -> PageToken {
         let position = self.timeline.get(index).map(|it| it.position);
-        self.extent.token(position.unwrap_or(Position::new(self.extent.end)))
+        self.extent.token(position.unwrap_or(self.extent.end))
     }
 
-    /// How many users are joined, and how many are invited.
-    pub fn member_counts(&self) -> (u64, u64) {
-        (self.extent.joined, self.extent.invited)
+    /// How many users are joined, and how many are invited. A member server does not know.
+    pub fn member_counts(&self) -> Option<(u64, u64)> {
+        self.extent.fed.is_none().then_some((self.extent.joined, self.extent.invited))
+    }
+
+    pub(crate) fn size_bytes(&self) -> usize {
+        let shown = self.timeline.iter().chain(&self.state).map(ShownEvent::size_bytes);
+        shown.chain(self.removed.iter().map(Pdu::size_bytes)).sum()
     }
 
     /// Whether there is nothing to tell.
@@ -80,213 +115,203 @@ impl Span {
     /// The span up to an extent. Without `from`, the user has nothing of the room. Whatever only `user`
     /// needs is in it too, and nothing in it depends on events that the history visibility keeps from `user`.
     pub(crate) async fn read(
-        room: &RoomHandle,
-        (from, to): (Option<Extent>, Extent),
-        options: &SpanOptions,
+        source: &Source,
+        extents: (Option<Extent>, Extent),
+        (options, allowance): (&SpanOptions, &Allowance),
         user: Option<&str>,
     ) -> Result<Self, JobError> {
-        let (options, user) = (options.clone(), user.map(String::from));
-        let job = move |room: &mut LiveRoom| Self::outline(room, from, to, &options, user);
-        let (mut span, ids) = room.run_admitted(Priority::Live, job).await?;
-        read_events(room, &ids, span.extent.end, |events| span.state.extend(events)).await?;
+        let limit = if allowance.is_spent() { 0 } else { options.limit };
+        let (options, user) = (SpanOptions { limit, ..options.clone() }, user.map(String::from));
+        let former = source.former();
+        let outline =
+            source.run(move |view| Outline::of(view, extents, options, user, former).boxed());
+        let Outline { mut span, state, mut needed, removed } = outline.await?;
+        allowance.spend(span.size_bytes());
+        let state = read_within(source, (&span.extent, state), allowance).await?;
+        let removed = match removed {
+            Some((from, slices)) => read_within(source, (&from, slices), allowance).await?,
+            None => Some(Vec::new()),
+        };
+        span.is_partial_state = state.is_none() || removed.is_none();
+        span.removed = removed.into_iter().flatten().map(|it| it.pdu).collect();
+        span.state = match state {
+            Some(state) => state,
+            None => {
+                needed.extend(ESSENTIALS.map(|it| (it.into(), String::new())));
+                let mut state = read_entries(source, &span.extent, needed).await?;
+                state.retain(|it| allowance.spend_on_essential(it.size_bytes()));
+                state
+            }
+        };
         Ok(span)
-    }
-
-    /// The span without its state, and the IDs of that.
-    fn outline(
-        room: &mut LiveRoom,
-        from: Option<Extent>,
-        to: Extent,
-        options: &SpanOptions,
-        user: Option<String>,
-    ) -> Result<(Self, Vec<EventId>), JobError> {
-        room.require_redactions()?;
-        to.require_fit(room)?;
-        let is_lost = from.as_ref().is_some_and(|it| !it.fits(room));
-        let (from, state) = (from.filter(|_| !is_lost), to.state(room)?);
-        let (mut timeline, is_limited) =
-            newest_events(room, (from.as_ref(), &to), options, user.as_deref())?;
-        for event in &mut timeline {
-            event.is_in_force = room.is_entry_of(state, event.position);
-        }
-        let changes = from.map(|it| changes(room, &it, (&to, state))).transpose()?.flatten();
-        let is_whole_state = changes.is_none() || options.whole_state;
-        let (mut ids, removed) = changes.unwrap_or_default();
-        if is_whole_state {
-            ids = match options.lazy_members {
-                true => room.state_ids_without_members(state),
-                false => room.state_ids(state),
-            };
-        }
-        let has_changed = is_whole_state || !ids.is_empty() || !removed.is_empty();
-        let heroes = if has_changed { heroes(room, state) } else { None };
-        if options.lazy_members {
-            let senders = timeline.iter().map(|it| it.pdu.sender());
-            let others = heroes.iter().flatten().chain(&user).filter(|_| is_whole_state);
-            let needed = BTreeSet::from_iter(senders.chain(others.map(String::as_str)));
-            ids.extend(needed.into_iter().filter_map(|it| room.get(state, MEMBER, it)));
-        }
-        // A log is read fastest in its own order.
-        ids.sort_by_cached_key(|id| room.position(id));
-        ids.dedup();
-        let (is_limited, state) = (is_limited || is_lost, Vec::new());
-        Ok((Self { timeline, is_limited, state, is_whole_state, removed, heroes, extent: to }, ids))
     }
 
     /// Whether a span that was read for nobody in particular is also this user's. Its members and `is_limited`
     /// would tell of the events that the user may not see, so it is not enough to take those out.
     pub(crate) async fn suits(
         self: &Arc<Self>,
-        room: &RoomHandle,
+        source: &Source,
         user: &str,
     ) -> Result<bool, JobError> {
-        if self.is_limited && self.extent.is_narrowed {
+        if self.is_limited && self.extent.is_narrowed || self.is_partial_state {
             return Ok(false);
         }
         if self.timeline.iter().all(|it| it.audience == Audience::Shared) {
             return Ok(true);
         }
         let (span, user) = (self.clone(), user.to_owned());
-        let judge = move |room: &mut LiveRoom| {
-            span.timeline.iter().try_fold(true, |all, it| Ok(all && it.is_for(room, &user)?))
-        };
-        room.run_admitted(Priority::Live, judge).await
-    }
-
-    /// The span of a user who may see nothing of a room.
-    pub(crate) fn empty(extent: &Extent) -> Self {
-        let (timeline, state, removed, heroes) = Default::default();
-        // Not even the length of the log is told.
-        let extent = Extent { end: 0, print: 0, joined: 0, invited: 0, ..extent.clone() };
-        Self { timeline, is_limited: false, state, is_whole_state: false, removed, heroes, extent }
+        let judged = source
+            .run(move |view| async move { are_for(view, &span.timeline, &user).await }.boxed());
+        Ok(!judged.await?.contains(&false))
     }
 }
 
-/// The newest events between two extents that `user` may see, and whether there may be more.
-fn newest_events(
-    room: &mut LiveRoom,
-    (from, to): (Option<&Extent>, &Extent),
+impl Outline {
+    async fn of(
+        view: &mut dyn View,
+        (from, to): (Option<Extent>, Extent),
+        options: SpanOptions,
+        user: Option<String>,
+        former: Option<Member>,
+    ) -> Result<Self, JobError> {
+        view.require_fit(&to)?;
+        let resumed = from.as_ref().and_then(|it| view.resume(it, &to, former.as_ref()));
+        let is_lost = from.is_some() && resumed.is_none();
+        let (from, late) = resumed.unzip();
+        let given = (from.as_ref().map(|it| it.end), late.unwrap_or_default());
+        let (mut timeline, is_limited) =
+            newest_events(view, given, &to, &options, user.as_deref()).await?;
+        let keys = Vec::from_iter(timeline.iter().filter_map(|it| key_of(&it.pdu)));
+        let entries = view.entry_ids(&to, &keys).await?;
+        let state_events = timeline.iter_mut().filter(|it| it.pdu.state_key().is_some());
+        state_events
+            .zip(entries)
+            .for_each(|(it, entry)| it.is_in_force = entry == Some(it.pdu.id()));
+
+        let (mut changed, mut removed) = (None, None);
+        if let Some(from) = from
+            && let Some(keys) = view.changed_keys(&from, &to).await?
+        {
+            let entries = view.entry_ids(&to, &keys).await?;
+            let gone = keys.iter().zip(entries).filter(|it| it.1.is_none()).map(|it| it.0.clone());
+            let gone = view.slices(&from, Part::Only(gone.collect()))?;
+            (changed, removed) = (Some(keys), Some((from, gone)));
+        }
+        let is_whole_state = changed.is_none() || options.whole_state;
+        let changed = changed.unwrap_or_default();
+        let has_changed = is_whole_state || !changed.is_empty();
+        let heroes = if has_changed { heroes(view, &to).await? } else { None };
+        let senders = timeline.iter().map(|it| it.pdu.sender());
+        let others = heroes.iter().flatten().chain(&user).filter(|_| is_whole_state);
+        let needed = Vec::from_iter(senders.chain(others.map(String::as_str)).map(member_key));
+        let part = match (is_whole_state, options.lazy_members) {
+            (true, true) => Part::Settings(needed.clone()),
+            (true, false) => Part::All,
+            (false, true) => Part::Only([changed, needed.clone()].concat()),
+            (false, false) => Part::Only(changed),
+        };
+        let (state, is_limited) = (view.slices(&to, part)?, is_limited || is_lost);
+        let span =
+            Span { timeline, is_limited, is_whole_state, heroes, extent: to, ..Span::default() };
+        Ok(Self { span, state, needed, removed })
+    }
+}
+
+/// The entries in some slices, unless they are too large for what is left of an answer.
+async fn read_within(
+    source: &Source,
+    (extent, slices): (&Extent, Vec<Slice>),
+    allowance: &Allowance,
+) -> Result<Option<Vec<ShownEvent>>, JobError> {
+    let (mut slices, mut entries, mut spent) = (read_state(source, extent, slices), Vec::new(), 0);
+    while let Some(slice) = slices.try_next().await? {
+        let bytes = slice.iter().map(ShownEvent::size_bytes).sum();
+        allowance.spend(bytes);
+        spent += bytes;
+        if allowance.is_spent() {
+            allowance.refund(spent);
+            return Ok(None);
+        }
+        entries.extend(slice);
+    }
+    Ok(Some(entries))
+}
+
+/// The newest events of an extent that `user` may see, and whether there may be more. The user has those
+/// before the position `given`, except for the `late` ones.
+async fn newest_events(
+    view: &mut dyn View,
+    (given, mut late): (Option<usize>, Vec<usize>),
+    to: &Extent,
     SpanOptions { limit, filter, .. }: &SpanOptions,
     user: Option<&str>,
 ) -> Result<(Vec<ShownEvent>, bool), JobError> {
-    let (first, end) = (Position::new(from.map_or(0, |it| it.end)), Position::new(to.end));
-    let (earliest, mut start) = (first.max(end.back(MAX_SEARCHED)), end);
-    let (mut events, mut bytes, mut is_cut) = (Vec::new(), 0, false);
-    // Returns whether an event was left out.
-    let mut take = |room: &mut LiveRoom, positions| -> Result<bool, JobError> {
-        for event in timeline_in(room, to, positions, filter)?.into_iter().rev() {
-            if user.map_or(Ok(true), |user| event.is_for(room, user))? {
-                if events.len() == *limit || bytes >= MAX_TIMELINE_BYTES {
-                    return Ok(true);
-                }
-                bytes += event.size_bytes();
-                events.push(event);
+    let (first, mut start) = (given.unwrap_or_default(), to.end);
+    let (mut events, mut bytes, mut searched, mut is_cut) = (Vec::new(), 0, 0, false);
+    // A member's timeline begins at its join, and the room before that.
+    let mut has_holes = given.is_none() && to.fed.is_some();
+    while searched < MAX_SEARCHED && !is_cut {
+        let positions = if start > first {
+            let step = (limit + 1).max(searched).min(SEARCHED_AT_ONCE).min(start - first);
+            start -= step;
+            start..start + step
+        } else if let Some(position) = late.pop() {
+            position..position + 1
+        } else {
+            break;
+        };
+        searched += positions.len();
+        let (found, lacks_some) = view.events(to, positions).await?;
+        has_holes |= lacks_some;
+        for event in timeline_of(view, (to, found), filter, user).await?.into_iter().rev() {
+            is_cut = events.len() == *limit || bytes >= MAX_TIMELINE_BYTES;
+            if is_cut {
+                break;
             }
-        }
-        Ok(false)
-    };
-    while start > earliest && !is_cut {
-        let earlier = earliest.max(start.back((limit + 1).max(end - start).min(SEARCHED_AT_ONCE)));
-        is_cut = take(room, earlier..start)?;
-        start = earlier;
-    }
-    if let Some(from) = from.filter(|_| start <= first) {
-        let late = late_events(room, from, to).filter(|&it| room.key_at(it).is_none());
-        for position in Vec::from_iter(late.take(MAX_SEARCHED)).into_iter().rev() {
-            is_cut = is_cut || take(room, position..position + 1)?;
+            bytes += event.size_bytes();
+            events.push(event);
         }
     }
     events.reverse();
-    Ok((events, is_cut || start > first))
+    Ok((events, is_cut || has_holes || start > first || !late.is_empty()))
 }
 
-/// The events of the earlier extent that have got their content between the two.
-fn late_events(room: &LiveRoom, from: &Extent, to: &Extent) -> impl Iterator<Item = Position> {
-    let late = room.made_whole(from.made_whole).take(to.made_whole.saturating_sub(from.made_whole));
-    let end = from.end.min(to.end);
-    late.filter(move |it| it.index() < end)
-}
-
-/// The new entries of a state, and the removed ones.
-type Changes = (Vec<EventId>, Vec<Pdu>);
-
-/// The changes between two extents, unless they are too many.
-fn changes(
-    room: &mut LiveRoom,
-    from: &Extent,
-    (to, state): (&Extent, StateId),
-) -> Result<Option<Changes>, JobError> {
-    let before = from.state(room)?;
-    let Some(keys) = room.differing_keys([before, state], MAX_CHANGED_ENTRIES) else {
-        return Ok(None);
-    };
-    let (mut new, mut removed) = (Vec::new(), Vec::new());
-    for (event_type, state_key) in keys {
-        match [state, before].map(|it| room.get(it, &event_type, &state_key)) {
-            [Some(id), _] => new.push(id),
-            [None, Some(id)] => removed.push(room.held(&id)?),
-            [None, None] => {}
-        }
+async fn heroes(view: &mut dyn View, extent: &Extent) -> Result<Option<Vec<String>>, JobError> {
+    match view.entry_ids(extent, &[("m.room.name".into(), String::new())]).await?[..] {
+        [None] => view.some_members(extent, HEROES, MAX_ENTRIES_WITH_HEROES).await,
+        _ => Ok(None),
     }
-    for position in Vec::from_iter(late_events(room, from, to)) {
-        new.extend(room.is_entry_of(state, position).then(|| room.id_at(position)));
-    }
-    Ok(Some((new, removed)))
-}
-
-fn heroes(room: &mut LiveRoom, state: StateId) -> Option<Vec<String>> {
-    let has_name = room.get(state, "m.room.name", "").is_some();
-    if has_name || room.entries(state) > MAX_ENTRIES_WITH_HEROES {
-        return None;
-    }
-    let entries = room.state_ids(state).into_iter().filter_map(|id| room.position(&id));
-    let mut members = Vec::from_iter(entries.filter(|&it| {
-        matches!(room.membership_at(it), Some(Membership::Join | Membership::Invite))
-    }));
-    members.sort_unstable();
-    Some(
-        members.into_iter().take(HEROES).filter_map(|it| Some(room.key_at(it)?.1.into())).collect(),
-    )
-}
-
-/// A user's own entry in the state of an extent, with its position.
-pub(crate) fn own_event(
-    room: &mut LiveRoom,
-    extent: &Extent,
-    user: &str,
-) -> Result<Option<ShownEvent>, JobError> {
-    let state = extent.state(room)?;
-    let Some(position) = membership_event(room, state, user) else { return Ok(None) };
-    let event = room.event_at(position)?;
-    Ok(Some(ShownEvent { is_in_force: true, ..ShownEvent::new(room, event, position.index())? }))
 }
 
 /// The latest spans. All who wait for a room's next message want the same one.
 #[derive(Default)]
-pub(crate) struct Cache(Mutex<VecDeque<(Key, Cell)>>);
+pub(crate) struct Cache(Mutex<VecDeque<(CacheKey, Cell)>>);
 
-type Key = (RoomId, [u64; 2], SpanOptions);
+type CacheKey = (RoomId, [u64; 2], SpanOptions);
 type Cell = Arc<OnceCell<Arc<Span>>>;
 
 impl Cache {
     /// The span between two marks. A redaction makes a new mark, so nothing that it erases is given from here.
     pub async fn get(
         &self,
-        room: &RoomHandle,
+        source: &Source,
         [from, to]: [&Mark; 2],
         options: &SpanOptions,
     ) -> Result<Arc<Span>, JobError> {
-        let cell = self.cell((room.room_id().clone(), [from.serial, to.serial], options.clone()));
+        let cell = self.cell((source.room_id().clone(), [from.serial, to.serial], options.clone()));
         let extents = || (Some(from.extent.clone()), to.extent.clone());
-        let read = || async { Span::read(room, extents(), options, None).await.map(Arc::new) };
+        let allowance = Allowance::new(options.max_bytes.map(|_| MAX_CACHED_BYTES));
+        let read = || async {
+            Span::read(source, extents(), (options, &allowance), None).await.map(Arc::new)
+        };
         let span = cell.get_or_try_init(read).await?.clone();
-        if span.timeline.len() + span.state.len() > MAX_CACHED_EVENTS {
+        if span.size_bytes() > MAX_CACHED_BYTES {
             self.0.lock().retain(|it| !Arc::ptr_eq(&it.1, &cell));
         }
         Ok(span)
     }
 
-    fn cell(&self, key: Key) -> Cell {
+    fn cell(&self, key: CacheKey) -> Cell {
         let mut cells = self.0.lock();
         if let Some((_, cell)) = cells.iter().rfind(|it| it.0 == key) {
             return cell.clone();

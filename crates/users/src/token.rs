@@ -4,6 +4,7 @@ use std::fmt;
 use std::str::FromStr;
 
 use roomstate_node::JobError;
+use roomstate_node::timeline::Token;
 
 /// How far a user has followed the stream. It outlasts a restart.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -14,7 +15,7 @@ pub struct StreamToken {
 }
 
 /// A place between two of a room's events.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum PageToken {
     /// After the first `position` events of a log.
     Log {
@@ -27,6 +28,26 @@ pub enum PageToken {
     },
     /// Where the room ended at this point of the stream.
     Stream(StreamToken),
+    /// After the first `position` events of a member's timeline.
+    Fed {
+        /// How many events come before it.
+        position: usize,
+        /// The timeline's length when the token was given.
+        end: usize,
+        /// Its epoch then.
+        epoch: u32,
+    },
+    /// In the history that a member has not stored.
+    Old(Token),
+}
+
+impl PageToken {
+    pub(crate) fn position(&self) -> Option<usize> {
+        match self {
+            Self::Log { position, .. } | Self::Fed { position, .. } => Some(*position),
+            _ => None,
+        }
+    }
 }
 
 impl fmt::Display for StreamToken {
@@ -51,7 +72,9 @@ impl fmt::Display for PageToken {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Log { position, end, print } => write!(f, "t{position}_{end}_{print:x}"),
+            Self::Fed { position, end, epoch } => write!(f, "f{position}_{end}_{epoch:x}"),
             Self::Stream(token) => token.fmt(f),
+            Self::Old(token) => token.fmt(f),
         }
     }
 }
@@ -61,11 +84,18 @@ impl FromStr for PageToken {
 
     fn from_str(text: &str) -> Result<Self, JobError> {
         let parse = || {
-            let (position, rest) = text.strip_prefix('t')?.split_once('_')?;
+            let (position, rest) = text.strip_prefix(['t', 'f'])?.split_once('_')?;
             let (end, print) = rest.split_once('_')?;
             let print = u32::from_str_radix(print, 16).ok()?;
-            Some(Self::Log { position: position.parse().ok()?, end: end.parse().ok()?, print })
+            let (position, end) = (position.parse().ok()?, end.parse().ok()?);
+            Some(match text.starts_with('t') {
+                true => Self::Log { position, end, print },
+                false => Self::Fed { position, end, epoch: print },
+            })
         };
+        if let Ok(token @ (Token::Below(_) | Token::Kept(_))) = text.parse() {
+            return Ok(Self::Old(token));
+        }
         parse().map_or_else(|| text.parse().map(Self::Stream), Ok)
     }
 }

@@ -1,84 +1,69 @@
 //! Which of a room's events a user may see: Matrix's history visibility.
 
-use std::iter::successors;
+use roomstate_event::{EventId, Pdu};
+use roomstate_node::JobError;
+use roomstate_node::rooms::membership_of;
+use roomstate_room::Membership;
 
-use roomstate_event::{Pdu, json};
-use roomstate_matrix::MEMBER;
-use roomstate_node::{JobError, LiveRoom};
-use roomstate_room::{Membership, Position, StateId};
+use crate::audience::{Audience, HISTORY_VISIBILITY};
+use crate::extent::Extent;
+use crate::view::{Step, View, key_of, member_key};
 
-const HISTORY_VISIBILITY: &str = "m.room.history_visibility";
-
-/// Who may see an event, the widest audience first.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Audience {
-    /// Whoever is joined at any later time. Nobody looks on from outside, so `world_readable` is this too.
-    #[default]
-    Shared,
-    /// Whoever was invited or joined.
-    Invited,
-    /// Whoever was joined.
-    Joined,
+/// The audiences of accepted events. A change of the visibility has the wider of the two.
+pub(crate) async fn audiences(
+    view: &mut dyn View,
+    events: &[&Pdu],
+) -> Result<Vec<Audience>, JobError> {
+    let key = (HISTORY_VISIBILITY.to_owned(), String::new());
+    let settings =
+        view.entries_before(events.iter().map(|it| (it.id(), key.clone())).collect()).await?;
+    let audience = |(event, setting): (&&Pdu, Option<Pdu>)| {
+        let before = setting.as_ref().map_or(Audience::Shared, Audience::set_by);
+        if key_of(event).as_ref() == Some(&key) {
+            before.min(Audience::set_by(event))
+        } else {
+            before
+        }
+    };
+    Ok(events.iter().zip(settings).map(audience).collect())
 }
 
-impl Audience {
-    /// The audience of an accepted event. A change of the visibility has the wider of the two.
-    pub fn of(room: &mut LiveRoom, event: &Pdu) -> Result<Self, JobError> {
-        let before = room.state_before(&event.id())?;
-        let setting = room.get(before, HISTORY_VISIBILITY, "").map(|id| room.held(&id));
-        let before = setting.transpose()?.as_ref().map_or(Self::Shared, Self::set_by);
-        let is_setting = (event.event_type(), event.state_key()) == (HISTORY_VISIBILITY, Some(""));
-        Ok(if is_setting { before.min(Self::set_by(event)) } else { before })
-    }
-
-    /// The spec takes a value that it does not know for `shared`.
-    fn set_by(setting: &Pdu) -> Self {
-        match json::get(setting.content(), "history_visibility").and_then(json::string).as_deref() {
-            Some("invited") => Self::Invited,
-            Some("joined") => Self::Joined,
-            _ => Self::Shared,
-        }
-    }
-
-    /// Whether a user is among this audience of an event from before the end of that user's last stay.
-    pub fn has(self, room: &mut LiveRoom, event: &Pdu, user: &str) -> Result<bool, JobError> {
-        if self == Self::Shared || (event.event_type(), event.state_key()) == (MEMBER, Some(user)) {
-            return Ok(true);
-        }
-        let before = room.state_before(&event.id())?;
-        Ok(match membership_event(room, before, user).and_then(|it| room.membership_at(it)) {
-            Some(Membership::Join) => true,
-            Some(Membership::Invite) => self == Self::Invited,
-            _ => false,
-        })
-    }
-}
-
-/// Whether any of these events narrows the audience.
-pub(crate) fn is_narrowed_among(
-    room: &mut LiveRoom,
-    positions: impl Iterator<Item = Position>,
-) -> Result<bool, JobError> {
-    for position in room.positions_of(HISTORY_VISIBILITY, "", positions) {
-        if Audience::set_by(&room.event_at(position)?) != Audience::Shared {
-            return Ok(true);
-        }
-    }
-    Ok(false)
-}
-
-/// The position of a user's entry in a state.
-pub(crate) fn membership_event(
-    room: &mut LiveRoom,
-    state: StateId,
+/// Whether a user is among the audience of each of some events from before the end of that user's last stay.
+pub(crate) async fn are_visible(
+    view: &mut dyn View,
+    events: &[(&Pdu, Audience)],
     user: &str,
-) -> Option<Position> {
-    room.get(state, MEMBER, user).and_then(|id| room.position(&id))
+) -> Result<Vec<bool>, JobError> {
+    let own = member_key(user);
+    let is_open = |(event, audience): &(&Pdu, _)| {
+        *audience == Audience::Shared || key_of(event).as_ref() == Some(&own)
+    };
+    let others =
+        Vec::from_iter(events.iter().filter(|it| !is_open(it)).map(|it| (it.0.id(), own.clone())));
+    let mut entries = view.entries_before(others).await?.into_iter();
+    let is_visible = |event: &(&Pdu, _)| {
+        is_open(event)
+            || match entries.next().flatten().as_ref().and_then(membership_of).as_deref() {
+                Some("join") => true,
+                Some("invite") => event.1 == Audience::Invited,
+                _ => false,
+            }
+    };
+    Ok(events.iter().map(is_visible).collect())
 }
 
-/// A membership event, and then each that the one before has replaced.
-pub(crate) fn line_of(room: &LiveRoom, entry: Position) -> impl Iterator<Item = Position> {
-    successors(Some(entry), |&it| room.replaced_at(it))
+/// What a user may read: all of an extent, or the part up to the end of that user's last stay.
+pub(crate) async fn seen_by(
+    view: &mut dyn View,
+    extent: &Extent,
+    user: &str,
+) -> Result<Option<Extent>, JobError> {
+    view.require_fit(extent)?;
+    Ok(match Stay::of(&view.memberships(extent, &[user.into()]).await?.pop().unwrap_or_default()) {
+        Stay::Lasts => Some(extent.clone()),
+        Stay::EndedBy(event) => Some(view.up_to(extent, event).await?),
+        Stay::Never => None,
+    })
 }
 
 /// How a user stands to a room's history.
@@ -86,21 +71,18 @@ pub(crate) enum Stay {
     /// Joined now.
     Lasts,
     /// This leave, kick or ban has ended the last stay. Nothing after it may be seen.
-    EndedBy(Position),
+    EndedBy(EventId),
     /// Never joined.
     Never,
 }
 
 impl Stay {
-    pub fn of(room: &mut LiveRoom, state: StateId, user: &str) -> Self {
-        let Some(entry) = membership_event(room, state, user) else { return Self::Never };
-        let mut stay = Self::Lasts;
-        for event in line_of(room, entry) {
-            if room.membership_at(event) == Some(Membership::Join) {
-                return stay;
-            }
-            stay = Self::EndedBy(event);
+    /// The stay of a user with these memberships, the newest first.
+    pub fn of(line: &[Step]) -> Self {
+        match line.iter().position(|it| it.membership == Membership::Join) {
+            Some(0) => Self::Lasts,
+            Some(join) => Self::EndedBy(line[join - 1].id),
+            None => Self::Never,
         }
-        Self::Never
     }
 }

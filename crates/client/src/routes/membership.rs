@@ -111,9 +111,7 @@ pub(super) async fn leave(
 ) -> Answer {
     let room_id = RoomId::from(request.room_id.as_str());
     let membership = api.membership(&user, &room_id).await?;
-    if matches!(membership, Membership::Leave | Membership::Ban)
-        && !api.host.lacks_history_of(&room_id)
-    {
+    if matches!(membership, Membership::Leave | Membership::Ban) {
         // A retry finds the user gone.
         return api
             .users

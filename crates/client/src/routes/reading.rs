@@ -1,11 +1,14 @@
 //! A room's history, its state and its members.
 
+use axum::body::Body;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
+use futures::{StreamExt, TryStreamExt, stream};
 use roomstate_event::{RoomId, json};
 use roomstate_federation::MatrixError;
+use roomstate_node::JobError;
 use roomstate_node::rooms::membership_of;
-use roomstate_users::{Direction, Membership, Reader, ShownEvent};
+use roomstate_users::{Direction, Entries, Membership, Reader, ShownEvent};
 use ruma::api::client::config::get_room_account_data;
 use ruma::api::client::membership::{get_member_events, joined_members, joined_rooms};
 use ruma::api::client::message::get_message_events;
@@ -18,7 +21,7 @@ use serde_json::json;
 use super::filters;
 use super::sync::{MAX_LIMIT, STATUS};
 use crate::accounts::Session;
-use crate::events::{ClientEvent, MEMBER};
+use crate::events::ClientEvent;
 use crate::wire::{Answer, Call, reply_json};
 
 #[derive(Serialize)]
@@ -118,7 +121,7 @@ pub(super) async fn state(
     request: get_state_events::v3::Request,
 ) -> Answer {
     let reader = reader(&call, &session, &request.room_id).await?;
-    list(reader, None, ["[", "]"], as_json).await
+    list((&call, &session), reader.state(), ["[", "]"], as_json).await
 }
 
 /// `at` is ignored. The stream brings a client whatever has changed since, so it ends with the same members.
@@ -128,14 +131,14 @@ pub(super) async fn members(
     request: get_member_events::v3::Request,
 ) -> Answer {
     let reader = reader(&call, &session, &request.room_id).await?;
-    let write = |event: &ShownEvent| {
+    let write = move |event: &ShownEvent| {
         let membership = membership_of(&event.pdu)?;
         let is_wanted = request.membership.as_ref().map(|it| it.as_str() == membership);
         let is_not_unwanted = request.not_membership.as_ref().map(|it| it.as_str() != membership);
         // The spec asks for either, if both are given.
         is_wanted.max(is_not_unwanted).unwrap_or(true).then(|| as_json(event))?
     };
-    list(reader, Some(MEMBER), [r#"{"chunk":["#, "]}"], write).await
+    list((&call, &session), reader.members(), [r#"{"chunk":["#, "]}"], write).await
 }
 
 pub(super) async fn joined_members(
@@ -150,30 +153,31 @@ pub(super) async fn joined_members(
         let member = json!({"display_name": text("displayname"), "avatar_url": text("avatar_url")});
         Some(format!("{}:{member}", json::quoted(user)))
     };
-    list(
-        reader(&call, &session, &request.room_id).await?,
-        Some(MEMBER),
-        [r#"{"joined":{"#, "}}"],
-        write,
-    )
-    .await
+    let reader = reader(&call, &session, &request.room_id).await?;
+    list((&call, &session), reader.members(), [r#"{"joined":{"#, "}}"], write).await
 }
 
-/// Writes a state's entries as they are read, since there may be a million.
+/// Sends a state's entries as they are read, since there may be a million. A failure after the first
+/// slice breaks the connection, so that no part passes for the whole.
 async fn list(
-    reader: Reader,
-    event_type: Option<&'static str>,
-    [opening, closing]: [&str; 2],
-    write: impl Fn(&ShownEvent) -> Option<String>,
+    (call, session): (&Call, &Session),
+    entries: impl Future<Output = Result<Entries, JobError>>,
+    [opening, closing]: [&'static str; 2],
+    write: impl Fn(&ShownEvent) -> Option<String> + Send + 'static,
 ) -> Answer {
-    let mut body = String::from(opening);
-    let append = |events: Vec<ShownEvent>| {
-        for element in events.iter().filter_map(&write) {
-            body.extend([if body.len() > opening.len() { "," } else { "" }, &element]);
+    let turn = call.api.users.turn_of(&session.user).await?;
+    let (mut entries, mut separator) = (entries.await?.fuse(), "");
+    let first = entries.try_next().await?;
+    let elements = stream::iter(first.map(Ok)).chain(entries).map_ok(move |slice| {
+        let (_turn, mut text) = (&turn, String::new());
+        for element in slice.iter().filter_map(&write) {
+            text.extend([std::mem::replace(&mut separator, ","), &element]);
         }
-    };
-    reader.entries(event_type, append).await?;
-    Ok(([(CONTENT_TYPE, "application/json")], body + closing).into_response())
+        text
+    });
+    let [opening, closing] = [opening, closing].map(|it| stream::iter([Ok(it.to_owned())]));
+    let body = opening.chain(elements).chain(closing).map_err(|it| MatrixError::from(it).message);
+    Ok(([(CONTENT_TYPE, "application/json")], Body::from_stream(body)).into_response())
 }
 
 fn as_json(event: &ShownEvent) -> Option<String> {

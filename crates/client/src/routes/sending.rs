@@ -76,9 +76,7 @@ async fn send_once(
     txn_id: &str,
 ) -> Answer {
     // The rules refuse a former member's new event, but a retry must still get the event that it has made.
-    if !api.host.lacks_history_of(&room_id) {
-        api.users.require_has_been_joined(&session.user, &room_id).await?;
-    }
+    api.users.require_has_been_joined(&session.user, &room_id).await?;
     api.limits.sends.take(&session.user, 1)?;
     if draft.event_type == REDACTION {
         let target = json::get(&draft.content, "redacts")

@@ -48,6 +48,8 @@ struct Room<'a> {
     #[serde(skip_serializing_if = "Option::is_none")]
     summary: Option<Value>,
     account_data: Events<Value>,
+    #[serde(rename = "org.roomstate.partial_state", skip_serializing_if = "std::ops::Not::not")]
+    is_partial_state: bool,
 }
 
 #[derive(Serialize)]
@@ -98,8 +100,12 @@ pub(super) async fn sync(Call { api, .. }: Call, session: Session, request: Requ
         filter: filters::of_events(&filter.timeline)?,
         lazy_members: !filter.state.lazy_load_options.is_disabled(),
         whole_state: request.full_state,
+        max_bytes: Some(api.context.settings.client.sync_mib.saturating_mul(1 << 20)),
     };
     let since = request.since.as_deref().filter(|it| !it.is_empty()).map(str::parse).transpose()?;
+    if since.is_none() || request.full_state {
+        api.limits.reads.take(&session.user, 1)?;
+    }
     let deadline = Instant::now() + request.timeout.unwrap_or_default().min(LONGEST_WAIT);
     let wanted = |room: &UserRoom| {
         let has_left = matches!(room.membership(), Membership::Leave | Membership::Ban);
@@ -150,7 +156,7 @@ impl Writer<'_> {
                 limited: span.is_limited || first > 0,
                 prev_batch: Some(span.token_before(first).to_string()),
             };
-            state = self.state(span, timeline);
+            (state, room.is_partial_state) = (self.state(span, timeline), span.is_partial_state);
             room.summary = (news.membership == Membership::Join).then(|| self.summary(span));
         }
         let place = if self.use_state_after { &mut room.state_after } else { &mut room.state };
@@ -171,9 +177,12 @@ impl Writer<'_> {
     }
 
     fn summary(&self, span: &Span) -> Value {
-        let (joined, invited) = span.member_counts();
-        let mut summary =
-            json!({"m.joined_member_count": joined, "m.invited_member_count": invited});
+        let mut summary = match span.member_counts() {
+            Some((joined, invited)) => {
+                json!({"m.joined_member_count": joined, "m.invited_member_count": invited})
+            }
+            None => json!({}),
+        };
         if let Some(heroes) = &span.heroes {
             summary["m.heroes"] =
                 heroes.iter().filter(|it| **it != self.session.user).take(5).cloned().collect();

@@ -10,11 +10,14 @@ use axum::Json;
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use parking_lot::Mutex;
+use roomstate_certificate::At;
+use roomstate_certificate::frame::SealedEvent;
 use roomstate_event::json::Raw;
 use roomstate_event::{EventId, Pdu, RoomId, RoomVersion, ServerName, is_user_of, json, server_of};
 use roomstate_federation::{ClientError, MatrixError, Signed, escape, now_ms};
 use roomstate_node::author::Planner;
 use roomstate_node::copied::{self, INVITES};
+use roomstate_node::member::Member;
 use roomstate_node::rooms::Context;
 use roomstate_node::{Draft, JobError, LiveRoom, Memberships, Priority, RoomHandle, errors};
 use roomstate_protocol::Timers;
@@ -255,10 +258,31 @@ pub fn preview_for(room: &mut LiveRoom, invite: &EventId) -> Result<Vec<Stripped
     room.require_redactions()?;
     let (event, before) = (room.held(invite)?, room.state_before(invite)?);
     let preview = super::membership::preview(room, before, Some(event.sender()))?;
-    let [preview, own] = [&preview[..], std::slice::from_ref(&event)]
+    Ok(ending_with(&preview, &event))
+}
+
+/// The same on a member server.
+pub async fn preview_on_member(
+    member: &Member,
+    invite: EventId,
+) -> Result<Vec<Stripped>, JobError> {
+    let SealedEvent { pdu, record, .. } = member.event(invite).await?;
+    let keys = super::membership::PREVIEW
+        .map(|it| (it, ""))
+        .into_iter()
+        .chain([(crate::MEMBER, pdu.sender())]);
+    let keys = Vec::from_iter(keys.map(|(kind, key)| (kind.into(), key.into())));
+    let mut preview = member.proven_entries(&At::Event(invite), record.before.state, &keys).await?;
+    let erased = member.redactions_of(preview.clone()).await?;
+    preview.retain(|it| !erased.contains_key(&it.id()));
+    Ok(ending_with(&preview, &pdu))
+}
+
+fn ending_with(preview: &[Pdu], event: &Pdu) -> Vec<Stripped> {
+    let [preview, own] = [preview, std::slice::from_ref(event)]
         .map(|it| stripped(&Vec::from_iter(it.iter().map(Raw::from))));
     let bare = || Stripped::invite(event.sender(), event.state_key()?);
-    Ok(preview.into_iter().chain(own.into_iter().next().or_else(bare)).collect())
+    preview.into_iter().chain(own.into_iter().next().or_else(bare)).collect()
 }
 
 /// As many of these events as there is room for.

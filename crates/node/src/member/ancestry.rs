@@ -39,7 +39,7 @@ impl Member {
 
 impl Inner {
     /// Those of `events` that are among `of`, or ancestors of those by `prev_events`.
-    pub(super) async fn ancestors_among(
+    pub async fn ancestors_among(
         &self,
         events: &[EventId],
         of: &[EventId],

@@ -253,7 +253,7 @@ impl Member {
     }
 
     /// The events of some entries of a state, as far as it has them.
-    pub(crate) async fn proven_entries(
+    pub async fn proven_entries(
         &self,
         at: &At,
         state_hash: Hash,

@@ -21,6 +21,8 @@ pub(super) struct Entry {
     pub is_unmerged: bool,
     /// Whether an earlier entry has it without its content.
     pub is_repeat: bool,
+    /// Whether it has filled a gap, so that newer events lie before it.
+    pub is_backfilled: bool,
 }
 
 /// An event's row, whose header tells enough for most purposes. Decoding the event means hashing it.
@@ -40,6 +42,7 @@ const REDACTED: u8 = 1;
 const UNMERGED: u8 = 2;
 const BLANK: u8 = 4;
 const REPEAT: u8 = 8;
+const BACKFILLED: u8 = 16;
 
 impl Row {
     /// The row of an event. After a loss, its position may have gone to another.
@@ -83,6 +86,7 @@ impl Row {
             is_redacted: self.bytes[FLAGS_AT] & REDACTED != 0,
             is_unmerged: self.is_unmerged(),
             is_repeat: self.bytes[FLAGS_AT] & REPEAT != 0,
+            is_backfilled: self.bytes[FLAGS_AT] & BACKFILLED != 0,
         })
     }
 }
@@ -131,13 +135,14 @@ pub(super) fn store(
     position: u64,
     entry: &Entry,
 ) -> io::Result<()> {
-    let Entry { event, anchor, is_redacted, is_unmerged, is_repeat } = entry;
+    let Entry { event, anchor, is_redacted, is_unmerged, is_repeat, is_backfilled } = entry;
     let is_blank = event.is_shown && !event.pdu.is_whole() && !is_redacted;
     let flags = [
         (*is_redacted, REDACTED),
         (*is_unmerged, UNMERGED),
         (is_blank, BLANK),
         (*is_repeat, REPEAT),
+        (*is_backfilled, BACKFILLED),
     ];
     let flags = flags.into_iter().filter(|(is_set, _)| *is_set).map(|(_, flag)| flag).sum();
     let id = event.pdu.id();

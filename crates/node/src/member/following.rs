@@ -470,8 +470,13 @@ fn take(
     let blank = events.iter().filter(|event| event.is_shown && !event.pdu.is_whole());
     let blank = Vec::from_iter(blank.map(|event| event.record.link()));
     let old = view.progress.cited_only_before_join(&events);
-    let mut lacking =
-        timeline::append(member, database, view, (events, reaches), Some(&certificate))?;
+    let mut lacking = timeline::append(
+        member,
+        database,
+        view,
+        (events, reaches),
+        timeline::Arrival::Frame(&certificate),
+    )?;
     lacking.extend(timeline::unknown_among(member, database, seals.iter().copied())?);
     lacking.retain(|link: &Link| !held.contains(&link.id));
     for link in blank {

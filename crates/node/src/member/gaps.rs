@@ -303,7 +303,8 @@ fn narrow_gap(
     gap.from.seals.retain(|link| !settled.contains(&link.id));
     gap.fetched += events.len();
     let old = view.progress.cited_only_before_join(&events);
-    let mut lacking = timeline::append(member, database, view, (events, reaches), None)?;
+    let mut lacking =
+        timeline::append(member, database, view, (events, reaches), timeline::Arrival::Gap)?;
     lacking.retain(|link| !gap.held.contains(&link.id) && !gap.from.seals.contains(link));
     if part == Part::Recent {
         view.progress.widen(Part::Old, &lacking & &old, (&gap.held, gap.opened_at));

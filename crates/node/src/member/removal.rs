@@ -67,7 +67,13 @@ pub(super) async fn read_to_the_end(member: &Member, mut last_readable: Vec<Vec<
             };
         };
         let held = view.progress.head_ids();
-        let mut lacking = timeline::append(member, database, view, (frame.events, &reaches), None)?;
+        let mut lacking = timeline::append(
+            member,
+            database,
+            view,
+            (frame.events, &reaches),
+            timeline::Arrival::LastPage,
+        )?;
         lacking.extend(timeline::unknown_among(member, database, heads.iter().copied())?);
         lacking.retain(|link| !held.contains(&link.id));
         view.progress.widen_gaps(lacking, &BTreeSet::new(), &held);

@@ -120,7 +120,7 @@ impl Member {
 }
 
 /// An event comes a second time only for its content, which a redaction may have erased since.
-fn as_clients_see_it(Entry { event, is_repeat, .. }: Entry) -> SealedEvent {
+pub(super) fn as_clients_see_it(Entry { event, is_repeat, .. }: Entry) -> SealedEvent {
     SealedEvent { is_shown: event.is_shown && (!is_repeat || event.pdu.is_whole()), ..event }
 }
 
@@ -217,6 +217,17 @@ fn end_timeline(
     Ok(())
 }
 
+/// How some events have come.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Arrival<'a> {
+    /// In the feed, under this certificate.
+    Frame(&'a [u8]),
+    /// With this server's removal.
+    LastPage,
+    /// In a page for a gap.
+    Gap,
+}
+
 /// Appends those of the proven `events` that are new, and carries out the redactions among them.
 /// Returns the `prev_events` of the new ones that the timeline does not have.
 pub(super) fn append(
@@ -224,7 +235,7 @@ pub(super) fn append(
     database: &mut Database,
     view: &mut View,
     (events, reaches): (Vec<SealedEvent>, &Reaches),
-    certificate: Option<&[u8]>,
+    arrival: Arrival,
 ) -> io::Result<BTreeSet<Link>> {
     let (mut new, mut merged, mut repeats) = (Vec::new(), Vec::new(), HashSet::new());
     for event in events {
@@ -254,13 +265,16 @@ pub(super) fn append(
     view.confirm(member, database, |id| ids.contains(id) || cited.iter().any(|it| it.id == *id))?;
 
     let anchor = (view.progress.timeline.next + new.len() as u64).saturating_sub(1);
-    if let Some(certificate) = certificate.filter(|_| !new.is_empty()) {
+    if let Arrival::Frame(certificate) = arrival
+        && !new.is_empty()
+    {
         database.put(ANCHORS, &member.tables.key(anchor.to_be_bytes()), certificate)?;
     }
     merged.into_iter().try_for_each(|(row, _)| row.mark_merged(member, database, anchor))?;
     let entry = |event: SealedEvent| {
         let is_repeat = repeats.contains(&event.pdu.id());
-        Entry { event, anchor, is_redacted: false, is_unmerged: false, is_repeat }
+        let is_backfilled = arrival == Arrival::Gap && !is_repeat;
+        Entry { event, anchor, is_redacted: false, is_unmerged: false, is_repeat, is_backfilled }
     };
     push(member, database, view, new.into_iter().map(entry), reaches)?;
     unknown_among(member, database, cited)
@@ -310,6 +324,7 @@ pub(super) fn append_unmerged(
                 is_redacted: false,
                 is_unmerged: true,
                 is_repeat: false,
+                is_backfilled: false,
             });
         }
     }
@@ -444,6 +459,7 @@ mod tests {
                 is_redacted: false,
                 is_unmerged: false,
                 is_repeat,
+                is_backfilled: false,
             })
             .is_shown
         };

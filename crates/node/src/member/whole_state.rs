@@ -151,7 +151,7 @@ impl Member {
         with(copy, move |copy| copy.commit(mark, has_redactions)).await
     }
 
-    async fn ask_for_changes(
+    pub(super) async fn ask_for_changes(
         &self,
         from: &[EventId],
         to: &At,
@@ -187,8 +187,8 @@ impl Member {
         Ok(())
     }
 
-    /// A failure costs all that was fetched since the last commit, so one is not the end.
-    async fn chunks_patiently(
+    /// Ranges for a long download. A failure would cost all that has come so far, so one is not the end.
+    pub async fn chunks_patiently(
         &self,
         at: &At,
         state_hash: Hash,

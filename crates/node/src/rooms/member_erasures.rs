@@ -4,6 +4,7 @@
 //! A row's key is a tag of the room's ID, the target, and the server that the target must be from.
 //! Its value is the redaction's ID.
 
+use std::collections::{HashMap, HashSet};
 use std::io;
 
 use roomstate_event::{EventId, Pdu};
@@ -15,6 +16,8 @@ use crate::JobError;
 
 const TABLE: &str = "member erasures";
 const TAG_BYTES: usize = 16;
+/// For more events than this, all of a room's rows are read in one pass.
+const MOST_LOOKED_UP: usize = 256;
 /// Stands for the target's server in a moderator's redaction, which holds for any.
 pub(crate) const ANY_ORIGIN: &str = "";
 
@@ -30,12 +33,45 @@ pub(crate) fn note(
 
 /// Whether one of them erases an event.
 pub(crate) fn cover(records: &mut Database, event: &Pdu) -> io::Result<bool> {
+    Ok(redaction_of(records, event)?.is_some())
+}
+
+/// Whether one of them erases `target` if that is from the server `origin`.
+pub(crate) fn is_noted(
+    records: &mut Database,
+    room_id: &str,
+    target: &EventId,
+    origin: &str,
+) -> io::Result<bool> {
+    Ok(records.get(TABLE, &key(room_id, target, origin))?.is_some())
+}
+
+/// By its target, each of them that erases one of a room's events.
+pub(crate) fn redactions_of(
+    records: &mut Database,
+    events: &[Pdu],
+) -> io::Result<HashMap<EventId, EventId>> {
+    let (mut suspects, mut found) = (Vec::from_iter(events), HashMap::new());
+    if events.len() > MOST_LOOKED_UP {
+        let rows = rows(records, events[0].room_id())?;
+        let targets = rows.iter().filter_map(|(key, _)| key[TAG_BYTES..].first_chunk());
+        let targets = HashSet::<_>::from_iter(targets.map(|it| EventId::from_bytes(*it)));
+        suspects.retain(|it| targets.contains(&it.id()));
+    }
+    for event in suspects {
+        found.extend(redaction_of(records, event)?.map(|it| (event.id(), it)));
+    }
+    Ok(found)
+}
+
+fn redaction_of(records: &mut Database, event: &Pdu) -> io::Result<Option<EventId>> {
     for origin in [ANY_ORIGIN, event.origin()] {
-        if records.get(TABLE, &key(event.room_id(), &event.id(), origin))?.is_some() {
-            return Ok(!is_kept_whole(event));
+        if let Some(row) = records.get(TABLE, &key(event.room_id(), &event.id(), origin))? {
+            let redaction = EventId::from_bytes(row.try_into().unwrap_or_default());
+            return Ok((!is_kept_whole(event)).then_some(redaction));
         }
     }
-    Ok(false)
+    Ok(None)
 }
 
 /// Has the room obey them too. That has got its events in another order, and may have ignored some.

@@ -4,11 +4,12 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures::future::BoxFuture;
-use futures::{FutureExt, StreamExt};
+use futures::{FutureExt, StreamExt, stream};
 use roomstate_event::{EventId, RoomId, ServerName, server_of};
 use roomstate_federation::{HostPort, MatrixError};
 use roomstate_matrix::{Change, Invite, MEMBER, change_through};
 use roomstate_node::join::{JoinError, JoinRequest, JoinStatus, MAX_CONTACTS, Stage};
+use roomstate_node::member::{Member, MemberError};
 use roomstate_node::rooms::remaining_without_us;
 use roomstate_node::{Draft, JobError, LiveRoom, NewRoom, Priority, RoomHandle, errors};
 use roomstate_users::{JoinBasis, Present, Status};
@@ -18,7 +19,7 @@ use super::place::Place;
 use super::rooms::send_event;
 use crate::Server;
 
-/// A client's join waits this long for the room's history. After that, the room comes with a later sync.
+/// Without witnesses, a client's join waits this long for the room's history. After that, the room comes with a later sync.
 const PATIENCE_FOR_HISTORY: Duration = Duration::from_secs(20);
 
 type Outcome<T> = BoxFuture<'static, Result<T, MatrixError>>;
@@ -42,6 +43,19 @@ impl UserHost {
 impl roomstate_users::Host for UserHost {
     fn room(&self, room_id: &RoomId) -> Result<RoomHandle, JobError> {
         Ok(self.server()?.room(room_id)?)
+    }
+
+    fn member(&self, room_id: &RoomId) -> Option<Member> {
+        self.server().ok()?.members.get(room_id)
+    }
+
+    fn member_rooms(&self) -> Vec<RoomId> {
+        let members = self.server().into_iter().flat_map(|it| it.members.all());
+        members.filter(Member::is_in_charge).map(|it| it.room_id().clone()).collect()
+    }
+
+    fn basis_of(&self, room_id: &RoomId) -> JoinBasis {
+        self.server().map(|it| basis_of(&it, room_id)).unwrap_or_default()
     }
 
     fn require_room_list(&self) -> Result<(), JobError> {
@@ -94,7 +108,11 @@ impl roomstate_client::Host for UserHost {
 
     fn send(&self, room_id: RoomId, draft: Draft, txn_id: Option<String>) -> Outcome<EventId> {
         self.with_server(async move |server| {
-            Ok(send_event(&server, &room_id, draft, txn_id.as_deref(), true).await?.0.id())
+            let (event, ..) = send_event(&server, &room_id, draft, txn_id.as_deref(), true).await?;
+            if event.state_key().is_some() {
+                until_in_force(&server, &room_id, event.sender()).await;
+            }
+            Ok(event.id())
         })
     }
 
@@ -109,15 +127,13 @@ impl roomstate_client::Host for UserHost {
 
     fn leave(&self, room_id: RoomId, draft: Draft) -> Outcome<()> {
         self.with_server(async move |server| {
-            super::members::change_to(&server, &room_id, draft, Vec::new(), None, None)
-                .await
-                .map(drop)
+            let user = draft.sender.clone();
+            drop(
+                super::members::change_to(&server, &room_id, draft, Vec::new(), None, None).await?,
+            );
+            until_in_force(&server, &room_id, &user).await;
+            Ok(())
         })
-    }
-
-    fn lacks_history_of(&self, room_id: &RoomId) -> bool {
-        self.server().is_ok_and(|server| server.members.taking_part(room_id).is_some())
-            || roomstate_users::Host::is_joining(self, room_id)
     }
 
     fn has_user_without_history(&self, user: String) -> Outcome<bool> {
@@ -146,7 +162,20 @@ async fn present(server: &Server, room_id: &RoomId) -> Result<Present, MatrixErr
     Ok(Present { heads: place.at.events().into(), room: place.room, status })
 }
 
+/// A member's state has its own events only once its feed has brought them back.
+async fn until_in_force(server: &Server, room_id: &RoomId, sender: &str) {
+    if let Some(member) = server.members.taking_part(room_id) {
+        member.until_events_are_fed(sender).await;
+    }
+}
+
 async fn send_profile(server: &Server, room_id: &RoomId, join: Draft) -> Result<(), MatrixError> {
+    if let Some(member) = server.members.in_charge(room_id) {
+        match member.send_profile(join.clone()).await {
+            Err(MemberError::Resident) => {}
+            sent => return Ok(sent?),
+        }
+    }
     let room = server.room(room_id)?;
     room.wait_briefly_until_serving().await;
     Ok(server.author().send_profile(&room, join).await?)
@@ -179,8 +208,18 @@ async fn join(
         Some(room) => room.run(Priority::Join, remaining_without_us).await?,
         None => Vec::new(),
     };
-    let is_in_room = held.is_some() && remaining.is_empty();
+    let is_in_room =
+        held.is_some() && remaining.is_empty() || server.members.taking_part(&room_id).is_some();
     via.extend(server.matrix.inviters(&room_id, &draft.sender).into_iter().chain(remaining));
+    via.extend(
+        server
+            .joins
+            .get(&room_id)
+            .ok()
+            .and_then(|it| it.saved())
+            .into_iter()
+            .flat_map(|it| it.contacts),
+    );
     via.extend(server_of(&room_id).map(Into::into));
     let mut contacts = Vec::new();
     for name in via.into_iter().filter(|it| it != server.name() && HostPort::parse(it).is_some()) {
@@ -193,7 +232,11 @@ async fn join(
             Err(error) if error.errcode.starts_with("M_UNABLE_TO_") && !contacts.is_empty() => {
                 false
             }
-            sent => sent.map(|_| true)?,
+            sent => {
+                sent?;
+                until_in_force(&server, &room_id, &draft.sender).await;
+                true
+            }
         },
         false => join_as_newcomer(&server, &room_id, &draft, &contacts).await?,
     };
@@ -221,11 +264,7 @@ async fn join_as_newcomer(
     via: &[ServerName],
 ) -> Result<bool, MatrixError> {
     server.rooms.require_not_deleted(room_id)?;
-    let request = JoinRequest {
-        user: Some(draft.sender.clone()),
-        via: via.into(),
-        until: Some(Stage::Resident),
-    };
+    let request = JoinRequest { user: Some(draft.sender.clone()), via: via.into(), until: None };
     let statuses = match server.joins.join(Arc::new(server.matrix.clone()), room_id, request).await
     {
         Err(JoinError::Held) => return Ok(false),
@@ -236,13 +275,16 @@ async fn join_as_newcomer(
         }
         Err(JoinError::OtherUser { .. }) => {
             send_event(server, room_id, draft.clone(), None, false).await?;
-            server.joins.go_on(room_id, Stage::Resident).await?.boxed()
+            server.joins.go_on(room_id, Stage::Verified).await?.boxed()
         }
         statuses => statuses?.boxed(),
     };
     server.replicas().save_records(None).await?;
     let (server, room_id, draft) = (server.clone(), room_id.clone(), draft.clone());
+    let is_member = server.members.taking_part(&room_id).is_some();
     let finishing = errors::detached(async move {
+        // A member's user can talk at once.
+        let statuses = if is_member { stream::empty().boxed() } else { statuses };
         let last =
             statuses.take_until(server.stop().requested()).fold(None, async |_, it| Some(it)).await;
         if let Some(JoinStatus { error: Some(reason), .. }) = last {

@@ -19,8 +19,8 @@ use crate::Server;
 #[derive(Serialize, ToSchema)]
 pub(super) struct UserRooms {
     rooms: Vec<UserRoom>,
-    /// The rooms in which this server takes part without their history. Neither this list nor the
-    /// stream covers them, so ask each for its `entry` and its `timeline`.
+    /// Rooms of which this server is only a member, and in which it may have missed this user's membership.
+    /// Ask each for its `entry` and its `timeline`.
     #[schema(value_type = Vec<String>)]
     not_covered: Vec<RoomId>,
 }
@@ -118,7 +118,10 @@ pub(super) async fn rooms(
         status: room.status().cloned(),
         room_id: room.room_id,
     });
-    Ok(Json(UserRooms { rooms: rooms.collect(), not_covered: not_covered(&server) }))
+    Ok(Json(UserRooms {
+        rooms: rooms.collect(),
+        not_covered: server.users()?.not_covered(&user_id).await?,
+    }))
 }
 
 /// Follow all of a user's rooms
@@ -149,12 +152,11 @@ pub(super) async fn stream(
     let news =
         server.users()?.news(&user_id, (from, timeout.deadline()), &options, |_| true).await?;
     let rooms = news.rooms.into_iter().map(RoomUpdate::from).collect();
-    Ok(Json(Stream { next: news.next.to_string(), rooms, not_covered: not_covered(&server) }))
-}
-
-fn not_covered(server: &Server) -> Vec<RoomId> {
-    let members = server.members.all().into_iter().filter(|it| it.ending().is_none());
-    members.map(|it| it.room_id().clone()).collect()
+    Ok(Json(Stream {
+        next: news.next.to_string(),
+        rooms,
+        not_covered: server.users()?.not_covered(&user_id).await?,
+    }))
 }
 
 impl From<RoomNews> for RoomUpdate {

@@ -17,8 +17,9 @@ use self::entry::Entry;
 pub use self::entry::Membership;
 use self::step::Step;
 use self::tables::Clock;
+use crate::extent::Extent;
 use crate::host::Status;
-use crate::mark::{Extent, Mark, OwnEntries};
+use crate::mark::{Mark, OwnEntries};
 use crate::token::StreamToken;
 
 /// How many of a room's marks are in memory. That serves whoever is in a long poll.
@@ -157,6 +158,11 @@ impl Index {
     pub fn inviting_rooms(&self) -> BTreeSet<RoomId> {
         let memory = self.0.memory.read();
         memory.entries().filter(|it| it.1.invite.is_some()).map(|it| it.0.1.clone()).collect()
+    }
+
+    /// Our users who have an entry in a room's state.
+    pub fn users_in(&self, room_id: &RoomId) -> BTreeSet<String> {
+        self.0.memory.read().users_by_room.get(room_id).cloned().unwrap_or_default()
     }
 
     pub fn has_joined_user(&self, room_id: &RoomId) -> bool {

@@ -7,8 +7,9 @@ use roomstate_matrix::Invite;
 
 use super::entry::{Entry, Membership};
 use super::{Change, Memory};
+use crate::extent::Extent;
 use crate::host::Status;
-use crate::mark::{Extent, Mark, OwnEntries};
+use crate::mark::{Mark, OwnEntries};
 
 /// Strangers can make and withdraw invites without end, so only this many that have ended are remembered.
 const MAX_ENDED_INVITES: usize = 8192;
@@ -56,7 +57,8 @@ impl Step {
                 }
             }
             Change::Gone(room_id) => {
-                self.set_own(memory, &room_id, OwnEntries { changed: Vec::new(), are_all: true });
+                let users = memory.users_by_room.get(&room_id).into_iter().flatten();
+                self.set_own(memory, &room_id, users.map(|user| (user.clone(), None)).collect());
                 if self.last_mark(memory, &room_id).is_some() {
                     self.marks.insert(room_id, None);
                 }
@@ -86,12 +88,18 @@ impl Step {
     }
 
     fn set_own(&mut self, memory: &Memory, room_id: &RoomId, own: OwnEntries) {
-        let known = memory.users_by_room.get(room_id).filter(|_| own.are_all).into_iter().flatten();
-        let mut entries = BTreeMap::from_iter(known.map(|user| (user.clone(), None)));
-        entries.extend(own.changed);
-        for (user, own) in entries {
+        for (user, own) in own {
+            let before =
+                memory.entry(&user, room_id).filter(|it| it.has_acted).and_then(|it| it.held);
+            let key = (user, room_id.clone());
+            if before.is_some()
+                && before.map(|it| it.1) == own.as_ref().map(|it| it.event_id)
+                && !self.entries.contains_key(&key)
+            {
+                continue;
+            }
             let serial = self.serial;
-            self.entry(memory, (user, room_id.clone())).set_held(own, serial);
+            self.entry(memory, key).set_held(own, serial);
         }
     }
 

@@ -2,15 +2,17 @@
 
 mod stream;
 
-use std::sync::Arc;
+use std::collections::HashMap;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures::future::join_all;
+use parking_lot::Mutex;
 use roomstate_event::RoomId;
 use roomstate_matrix::MEMBER;
 use roomstate_node::rooms::Rooms;
 use roomstate_node::{JobError, LiveRoom, Priority};
-use tokio::sync::OnceCell;
+use tokio::sync::{OnceCell, OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
 pub use self::stream::{News, RoomNews};
@@ -19,15 +21,21 @@ use crate::host::Host;
 use crate::index::{Change, UserRoom};
 use crate::reader::{Reader, not_in_room};
 use crate::span;
+use crate::view::Sources;
 
 /// How long a question about all rooms waits for those that have changed since their last mark.
 const PATIENCE_FOR_ALL_ROOMS: Duration = Duration::from_secs(10);
+
+/// How many large answers one user may have in the making.
+const ANSWERS_AT_ONCE: usize = 4;
 
 /// The rooms of a server, as its users see them. Cheap to clone.
 #[derive(Clone)]
 pub struct Users {
     rooms: Rooms,
     host: Arc<dyn Host>,
+    sources: Sources,
+    turns: Arc<Mutex<HashMap<String, Weak<Semaphore>>>>,
     following: Arc<OnceCell<Following>>,
     spans: Arc<span::Cache>,
 }
@@ -35,7 +43,14 @@ pub struct Users {
 impl Users {
     /// It reads nothing yet.
     pub fn new(rooms: Rooms, host: Arc<dyn Host>) -> Self {
-        Self { rooms, host, following: Arc::default(), spans: Arc::default() }
+        Self {
+            sources: Sources::new(host.clone()),
+            turns: Arc::default(),
+            rooms,
+            host,
+            following: Arc::default(),
+            spans: Arc::default(),
+        }
     }
 
     /// Every room in which a user has or has had a membership, in the order of their IDs.
@@ -73,10 +88,54 @@ impl Users {
 
     /// A user's way into a room, or 403 if that user has never been in it, whether or not there is such a room.
     pub async fn reader(&self, user: &str, room_id: &RoomId) -> Result<Reader, JobError> {
-        let known = self.room_of(user, room_id).await?.filter(|it| it.entry.has_been_joined());
-        let mark = known.and_then(|it| it.mark).ok_or_else(not_in_room)?;
-        let index = self.following().await?.index.clone();
-        Reader::open(self.host.room(room_id)?, index, mark, user).await
+        self.require_has_been_joined(user, room_id).await?;
+        let member = self.host.member(room_id).filter(|it| it.is_in_charge());
+        if let Some(member) = &member {
+            member.until_events_are_fed(user).await;
+        }
+        let open = || async {
+            let mark = self.room_of(user, room_id).await?.and_then(|it| it.mark);
+            let (mark, index) =
+                (mark.ok_or_else(not_in_room)?, self.following().await?.index.clone());
+            Reader::open(self.sources.of(room_id)?, index, mark, user).await
+        };
+        match open().await {
+            Err(_) if member.is_some_and(|it| !it.is_in_charge()) => open().await,
+            outcome => outcome,
+        }
+    }
+
+    /// Waits until a user may have one more large answer made.
+    pub async fn turn_of(&self, user: &str) -> Result<OwnedSemaphorePermit, JobError> {
+        let turns = {
+            let mut all = self.turns.lock();
+            if all.len() == all.capacity() {
+                all.retain(|_, it| it.strong_count() > 0);
+            }
+            let turns = all.get(user).and_then(Weak::upgrade);
+            let turns = turns.unwrap_or_else(|| Semaphore::new(ANSWERS_AT_ONCE).into());
+            all.insert(user.into(), Arc::downgrade(&turns));
+            turns
+        };
+        turns.acquire_owned().await.map_err(JobError::unavailable)
+    }
+
+    /// Whether a user has or has had a membership in a room, as of its last mark.
+    pub async fn is_known_in(&self, user: &str, room_id: &RoomId) -> bool {
+        self.following().await.is_ok_and(|it| it.index.room_of(user, room_id).is_some())
+    }
+
+    /// The rooms of which this server is a member, and in which it may have missed a membership of a user.
+    pub async fn not_covered(&self, user: &str) -> Result<Vec<RoomId>, JobError> {
+        let (index, mut rooms) = (&self.following().await?.index, self.host.member_rooms());
+        rooms.retain(|room_id| {
+            let mark = index.latest_mark(room_id);
+            let may_lack =
+                mark.is_none_or(|it| it.extent.fed.as_ref().is_none_or(|it| it.may_lack_users));
+            let takes_part = self.host.member(room_id).is_some_and(|it| it.ending().is_none());
+            may_lack && takes_part && index.room_of(user, room_id).is_none()
+        });
+        Ok(rooms)
     }
 
     /// Refuses a user who has never been in a room.
@@ -99,14 +158,15 @@ impl Users {
         Ok(rooms.iter().filter(|it| it.entry.has_been_joined() && it.mark.is_some()).count())
     }
 
-    /// How many rooms this server holds.
+    /// How many rooms this server holds, or is a member of.
     pub fn count_held(&self) -> usize {
-        self.rooms.count()
+        self.rooms.count() + self.host.member_rooms().len()
     }
 
-    /// Whether this server holds a room.
+    /// Whether this server holds a room, or is a member of it.
     pub fn holds(&self, room_id: &RoomId) -> bool {
         self.rooms.get(room_id).is_some()
+            || self.host.member(room_id).is_some_and(|it| it.ending().is_none())
     }
 
     /// Whether a user has ever joined, knocked on or left a room that this server has held.
@@ -154,14 +214,15 @@ impl Users {
     }
 
     async fn following(&self) -> Result<&Following, JobError> {
-        let start = || Following::start(self.rooms.clone(), self.host.clone());
+        let start =
+            || Following::start(self.rooms.clone(), self.host.clone(), self.sources.clone());
         self.following.get_or_try_init(start).await
     }
 
     async fn settle_all(&self, following: &Following) -> Result<(), JobError> {
         self.host.require_room_list()?;
-        let rooms = self.rooms.all();
-        let settling = join_all(rooms.iter().map(|room| following.settle(room.room_id())));
+        let rooms = following.room_ids();
+        let settling = join_all(rooms.iter().map(|room_id| following.settle(room_id)));
         let refusal = |_| JobError::unavailable("this server is still reading its rooms");
         timeout(PATIENCE_FOR_ALL_ROOMS, settling).await.map(drop).map_err(refusal)
     }

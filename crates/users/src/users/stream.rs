@@ -4,19 +4,23 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use futures::{StreamExt, stream};
+use futures::{FutureExt, StreamExt, stream};
 use roomstate_event::RoomId;
-use roomstate_matrix::{Stripped, preview_for};
-use roomstate_node::{JobError, LiveRoom, Priority};
+use roomstate_matrix::Stripped;
+use roomstate_node::JobError;
 use tokio::time::{Instant, sleep_until, timeout};
 
 use super::Users;
+use crate::allowance::Allowance;
+use crate::events::read_entries;
 use crate::following::{Following, reason_of};
 use crate::host::Status;
 use crate::index::{Change, Index, Membership, UserRoom};
 use crate::mark::Mark;
-use crate::span::{Span, SpanOptions, own_event};
+use crate::span::{Span, SpanOptions};
 use crate::token::StreamToken;
+use crate::view::member_key;
+use crate::visibility::seen_by;
 
 /// How long a request waits for a room that has changed since its last mark. The rest comes with the next.
 const PATIENCE: Duration = Duration::from_secs(1);
@@ -79,13 +83,18 @@ impl Users {
         let (mut changes, mut failures) = (index.watch(user), 0);
         loop {
             changes.mark_unchanged();
+            let turn = self.turn_of(user).await?;
             let (next, mut rooms) =
                 index.changed_since(user, since.serial().filter(|_| !options.whole_state));
             rooms.retain(&wanted);
+            let allowance = Allowance::new(options.max_bytes);
             let reads = Vec::from_iter(
-                rooms.iter().map(|it| self.read_or_skip(index, user, it, since, options)),
+                rooms
+                    .iter()
+                    .map(|it| self.read_or_skip(index, user, it, since, (options, &allowance))),
             );
             let outcomes: Vec<_> = stream::iter(reads).buffered(ROOMS_READ_AT_ONCE).collect().await;
+            drop(turn);
             let Some(rooms) = outcomes.into_iter().collect::<Result<Option<Vec<_>>, _>>()? else {
                 // The token must come after the marks that say so.
                 failures += 1;
@@ -111,7 +120,7 @@ impl Users {
     async fn settle_rooms_of(&self, following: &Following, user: &str, since: Since) {
         let rooms = match since {
             Since::Serial(_) => following.index.room_ids_of(user),
-            _ => self.rooms.all().iter().map(|it| it.room_id().clone()).collect(),
+            _ => following.room_ids(),
         };
         let _ = timeout(PATIENCE, join_all(rooms.iter().map(|it| following.settle(it)))).await;
     }
@@ -124,10 +133,11 @@ impl Users {
         user: &str,
         room: &UserRoom,
         since: Since,
-        options: &SpanOptions,
+        options: (&SpanOptions, &Allowance),
     ) -> Result<Option<Option<RoomNews>>, JobError> {
         match self.read(index, user, room, since, options).await {
             Ok(news) => Ok(Some(news)),
+            Err(_) if self.has_become_resident(room).await? => Ok(None),
             Err(error) => {
                 let (room_id, reason) = (room.room_id.clone(), reason_of(error));
                 index.save(Change::Unavailable { room_id, reason, is_skipped: true }).await?;
@@ -137,13 +147,26 @@ impl Users {
         }
     }
 
+    /// Whether a member's mark has been followed by a resident's.
+    async fn has_become_resident(&self, room: &UserRoom) -> Result<bool, JobError> {
+        let is_members = |mark: Option<Arc<Mark>>| mark.is_some_and(|it| it.extent.fed.is_some());
+        if !is_members(room.mark.clone())
+            || self.host.member(&room.room_id).is_none_or(|it| it.is_in_charge())
+        {
+            return Ok(false);
+        }
+        let following = self.following().await?;
+        following.settle(&room.room_id).await;
+        Ok(!is_members(following.index.latest_mark(&room.room_id)))
+    }
+
     async fn read(
         &self,
         index: &Index,
         user: &str,
         room @ UserRoom { room_id, entry, mark }: &UserRoom,
         since: Since,
-        options: &SpanOptions,
+        wishes @ (options, allowance): (&SpanOptions, &Allowance),
     ) -> Result<Option<RoomNews>, JobError> {
         let (membership, is_new) = (entry.membership(), Some(entry.changed) > since.serial());
         let mut news = RoomNews {
@@ -168,20 +191,23 @@ impl Users {
         };
         match (membership, mark.as_ref().filter(|it| !it.is_skipped)) {
             (Membership::Join, Some(mark)) => {
-                let handle = self.host.room(room_id)?;
+                let source = self.sources.of(room_id)?;
                 let shared = match earlier.as_ref().filter(|_| !options.whole_state) {
                     Some(earlier) if earlier.extent == mark.extent => {
                         return Ok(news.status.is_some().then_some(news));
                     }
-                    Some(earlier) => Some(self.spans.get(&handle, [earlier, mark], options).await?),
+                    Some(earlier) => Some(self.spans.get(&source, [earlier, mark], options).await?),
                     None => None,
                 };
-                let span = match shared {
-                    Some(span) if span.suits(&handle, user).await? => span,
+                let span = match shared.filter(|_| !allowance.is_spent()) {
+                    Some(span) if span.suits(&source, user).await? => {
+                        allowance.spend(span.size_bytes());
+                        span
+                    }
                     _ => {
                         let extents =
                             (earlier.as_ref().map(|it| it.extent.clone()), mark.extent.clone());
-                        let mut span = Span::read(&handle, extents, options, Some(user)).await?;
+                        let mut span = Span::read(&source, extents, wishes, Some(user)).await?;
                         span.is_limited |= earlier.is_none() && has_had_events;
                         Arc::new(span)
                     }
@@ -195,12 +221,18 @@ impl Users {
                 let has_news = Some(entry.left.unwrap_or_default()) > since.serial();
                 let marks = (earlier, mark.clone());
                 let mut span =
-                    self.last_span(user, room_id, marks, has_news.then_some(options)).await?;
+                    self.last_span(user, room_id, marks, has_news.then_some(wishes)).await?;
                 // An invite may have taken the place of the last stay's end.
                 span.is_limited |= (span.is_whole_state || !has_news) && has_had_events;
                 news.span = Some(Arc::new(span));
             }
-            (_, _) => {}
+            // The end of the last stay cannot be read, so the user is told that something is missing.
+            _ if entry.left > since.serial() => {
+                let mut span = Span::default();
+                span.is_limited = true;
+                news.span = Some(span.into());
+            }
+            _ => {}
         }
         let has_news =
             membership != Membership::Join || news.span.is_some() || news.status.is_some();
@@ -213,28 +245,31 @@ impl Users {
         user: &str,
         room_id: &RoomId,
         (earlier, mark): (Option<Arc<Mark>>, Arc<Mark>),
-        options: Option<&SpanOptions>,
+        options: Option<(&SpanOptions, &Allowance)>,
     ) -> Result<Span, JobError> {
-        let (room, name, latest) = (self.host.room(room_id)?, user.to_owned(), mark.clone());
-        let look = move |room: &mut LiveRoom| {
-            room.require_redactions()?;
-            latest.extent.require_fit(room)?;
-            Ok((latest.extent.seen_by(room, &name)?, own_event(room, &latest.extent, &name)?))
+        let (source, name, latest) = (self.sources.of(room_id)?, user.to_owned(), mark.clone());
+        let (from, own_key) = (earlier.map(|it| it.extent.clone()), member_key(user));
+        let seen = source
+            .run(move |view| async move { seen_by(view, &latest.extent, &name).await }.boxed());
+        let mut span = match seen.await?.zip(options) {
+            Some((to, options)) => {
+                Span::read(&source, (from.clone(), to), options, Some(user)).await?
+            }
+            None => Span::default(),
         };
-        let (seen, own) = room.run_admitted(Priority::Live, look).await?;
-        let from = earlier.map(|it| it.extent.clone());
-        let given = from.as_ref().map_or(0, |it| it.end);
-        let mut span = match seen.zip(options) {
-            Some((to, options)) => Span::read(&room, (from, to), options, Some(user)).await?,
-            None => Span::empty(&mark.extent),
-        };
-        if let Some(own) =
-            own.filter(|own| span.timeline.iter().all(|it| it.position != own.position))
+        let own = read_entries(&source, &mark.extent, vec![own_key]).await?.pop();
+        if let Some(mut own) =
+            own.filter(|own| span.timeline.iter().all(|it| it.pdu.id() != own.pdu.id()))
         {
+            (own.is_in_force, own.redacted_because) =
+                (true, own.redacted_because.map(|it| it.redacted()));
+            let is_given = from.is_some_and(|it| {
+                it.fed.is_none() && mark.extent.fed.is_none() && own.position < it.end
+            });
             span.state.retain(|it| {
                 it.pdu.state_key() != Some(user) || it.pdu.event_type() != own.pdu.event_type()
             });
-            span.timeline.extend((own.position.index() >= given).then(|| own.clone()));
+            span.timeline.extend((!is_given).then(|| own.clone()));
             span.state.push(own);
         }
         Ok(span)
@@ -249,8 +284,7 @@ impl Users {
         match (&entry.invite, entry.held.filter(|_| mark.is_some())) {
             (Some(invite), _) => Ok(invite.preview()),
             (None, Some((_, invite))) => {
-                let read = move |room: &mut LiveRoom| preview_for(room, &invite);
-                self.host.room(room_id)?.run_admitted(Priority::Live, read).await
+                self.sources.of(room_id)?.run(move |view| view.preview(invite)).await
             }
             (None, None) => Ok(Vec::from_iter(Stripped::invite(user, user))),
         }

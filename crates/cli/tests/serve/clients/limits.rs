@@ -48,6 +48,31 @@ fn large_events_come_in_several_answers_and_none_is_lost() {
 }
 
 #[test]
+fn a_state_that_is_too_large_for_a_sync_comes_in_part_and_says_so() {
+    let node = with_clients(Node::new()).with("--set", "client.sync_mib=1").started();
+    let mut ada = Person::register(&node, "ada");
+    let room_id = ada.create(json!({"name": "Large"}));
+    for key in 0..40 {
+        ada.set(&room_id, &format!("filler/{key}"), json!({"text": "x".repeat(60_000)}));
+    }
+    let answer = ada.sync(0);
+    assert_eq!(answer["rooms"]["join"][&room_id]["org.roomstate.partial_state"], true);
+    assert!(!answer["rooms"]["join"][&room_id]["state"].to_string().contains("filler"));
+    assert_eq!(ada.rooms[&room_id].content("m.room.name", "")["name"], "Large");
+    let state = ok(ada.get(&in_room(&room_id, "state")));
+    assert_eq!(state.as_array().unwrap().iter().filter(|it| it["type"] == "filler").count(), 40);
+}
+
+#[test]
+fn a_user_who_reads_too_fast_is_refused_and_others_are_not() {
+    let node = with_clients(Node::new()).with("--set", "client.sends_per_second=1").started();
+    let [ada, bob] = ["ada", "bob"].map(|name| Person::register(&node, name));
+    let state = in_room(&ada.create(json!({})), "state");
+    assert!((0..10_000).any(|_| bob.get(&state).status == 429));
+    ok(ada.get(&state));
+}
+
+#[test]
 fn a_filter_in_the_url_is_no_larger_than_a_stored_one() {
     let node = server();
     let ada = Person::register(&node, "ada");

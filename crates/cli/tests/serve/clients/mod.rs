@@ -2,8 +2,10 @@
 
 mod accounts;
 mod limits;
+mod members;
 mod privacy;
 mod rooms;
+mod site;
 mod syncing;
 
 use std::collections::BTreeMap;

@@ -7,7 +7,8 @@ use std::collections::BTreeSet;
 use roomstate_federation::escape;
 use serde_json::{Value, json};
 
-use super::{Person, V3, bodies, in_room, ok, server};
+use super::site::Site;
+use super::{Person, V3, bodies, in_room, ok, server, text};
 use crate::harness::room_path;
 
 const SECRET: &str = "secret";
@@ -42,6 +43,8 @@ fn requests(
             Past,
         ),
         ("GET", "messages", "?dir=b&from={page}", none.clone(), Past),
+        ("GET", "messages", "?dir=b&from={next_page}", none.clone(), Past),
+        ("GET", "messages", "?dir=f&from={since}&limit=99", none.clone(), Past),
         ("GET", "messages", "?dir=f&to={page}&limit=99", none.clone(), Past),
         ("GET", "event/{event_id}", "", none.clone(), Past),
         ("GET", "state", "", none.clone(), Past),
@@ -108,32 +111,48 @@ fn requests(
 
 #[test]
 fn no_route_shows_a_stranger_a_leaver_or_a_banned_user_anything_new_or_lets_them_act() {
-    let node = server();
-    let [mut ada, mut stranger, mut leaver, mut banned, mut declined, late] =
-        ["ada", "stranger", "leaver", "banned", "declined", "late"]
-            .map(|it| Person::register(&node, it));
-    let invite = [&leaver.user, &banned.user, &declined.user];
-    let room_id = ada.create(json!({"room_alias_name": "home", "invite": invite}));
+    walk_all_routes(&Site::alone());
+}
+
+#[test]
+fn nor_does_any_route_of_a_member() {
+    walk_all_routes(&Site::with_member());
+}
+
+fn walk_all_routes(site: &Site) {
+    let (node, ada) = (site.guests(), Person::register(&site.home, "ada"));
+    let [mut stranger, mut leaver, mut banned, mut declined, mut late] =
+        ["stranger", "leaver", "banned", "declined", "late"].map(|it| Person::register(node, it));
+    let room_id = ada.create(json!({}));
+    site.bring_into(&room_id, &ada);
+    [&leaver, &banned, &declined].iter().for_each(|it| ada.act(&room_id, "invite", it));
     let old = ada.say(&room_id, "old");
+    site.settle(&room_id);
     [&leaver, &banned].iter().for_each(|it| drop(it.join(&room_id)));
     [&mut stranger, &mut leaver, &mut banned, &mut declined]
         .into_iter()
         .for_each(|it| drop(it.sync(0)));
     [&leaver, &declined].iter().for_each(|it| it.act(&room_id, "leave", it));
+    site.settle(&room_id);
     ada.act(&room_id, "ban", &banned);
     ok(late.put(
         &format!("/profile/{}/displayname", escape(&late.user)),
         json!({"displayname": SECRET}),
     ));
     ada.act(&room_id, "invite", &late);
+    site.settle(&room_id);
     late.join(&room_id);
+    let alias = format!("#home:{}", node.name);
+    ok(late.put(&format!("/directory/room/{}", escape(&alias)), json!({"room_id": room_id})));
     ok(ada
         .put(&in_room(&room_id, &format!("redact/{}/1", escape(&old))), json!({"reason": SECRET})));
     let hidden =
         [ada.set(&room_id, "m.room.topic", json!({"topic": SECRET})), ada.say(&room_id, SECRET)];
-    let page = ada.sync(0)["rooms"]["join"][&room_id]["timeline"]["prev_batch"].clone();
-    let page = page.as_str().unwrap().replacen("t0_", "t999_", 1);
-    let export = || node.get(&room_path(&room_id, "export")).bytes;
+    site.settle(&room_id);
+    let page = ok(late.get(&in_room(&room_id, "messages?dir=b&limit=1")));
+    assert_eq!(page["chunk"][0]["event_id"], hidden[1]);
+    let [page, next_page] = ["start", "end"].map(|it| text(&page[it]));
+    let export = || site.home.get(&room_path(&room_id, "export")).bytes;
     let before = export();
 
     let listed = requests(&room_id, &late.user);
@@ -144,7 +163,7 @@ fn no_route_shows_a_stranger_a_leaver_or_a_banned_user_anything_new_or_lets_them
         BTreeSet::from_iter(routes),
         listed.iter().map(|it| (it.0.into(), it.1.clone())).collect()
     );
-    let (alias, nobody) = (format!("#home:{}", node.name), Person::at(&node));
+    let nobody = Person::at(node);
     for (who, was_joined) in
         [(&stranger, false), (&declined, false), (&leaver, true), (&banned, true)]
     {
@@ -161,6 +180,7 @@ fn no_route_shows_a_stranger_a_leaver_or_a_banned_user_anything_new_or_lets_them
                 ("{filter_id}", "e30"),
                 ("{since}", who.since.as_deref().unwrap()),
                 ("{page}", &page),
+                ("{next_page}", &next_page),
             ];
             let path = values.iter().fold(format!("{route}{query}"), |path, (name, it)| {
                 path.replace(name, &escape(it).to_string())
@@ -189,8 +209,17 @@ fn no_route_shows_a_stranger_a_leaver_or_a_banned_user_anything_new_or_lets_them
 
 #[test]
 fn each_history_visibility_holds_in_the_sync_in_pages_and_for_single_events() {
-    let node = server();
-    let [ada, mut bob] = ["ada", "bob"].map(|name| Person::register(&node, name));
+    try_each_visibility(&Site::alone(), &["f", "b"]);
+}
+
+#[test]
+fn each_history_visibility_holds_on_a_member() {
+    try_each_visibility(&Site::with_member(), &["b"]);
+}
+
+fn try_each_visibility(site: &Site, directions: &[&str]) {
+    let ada = Person::register(&site.home, "ada");
+    let mut bob = Person::register(site.guests(), "bob");
     let all = ["before", "invited", "joined", "away", "back", "gone"];
     for (visibility, visible) in [
         ("shared", &all[..5]),
@@ -199,6 +228,7 @@ fn each_history_visibility_holds_in_the_sync_in_pages_and_for_single_events() {
     ] {
         let setting = json!({"type": "m.room.history_visibility", "content": {"history_visibility": visibility}});
         let room_id = ada.create(json!({"preset": "public_chat", "initial_state": [setting]}));
+        site.bring_into(&room_id, &ada);
         let steps = [
             (&ada, "invite"),
             (&bob, "join"),
@@ -209,7 +239,9 @@ fn each_history_visibility_holds_in_the_sync_in_pages_and_for_single_events() {
         ];
         let sent = Vec::from_iter(all.iter().zip(steps).map(|(body, (who, action))| {
             let id = ada.say(&room_id, body);
+            site.settle(&room_id);
             who.act(&room_id, action, &bob);
+            site.settle(&room_id);
             id
         }));
         ada.set(
@@ -217,7 +249,14 @@ fn each_history_visibility_holds_in_the_sync_in_pages_and_for_single_events() {
             "m.room.history_visibility",
             json!({"history_visibility": "world_readable"}),
         );
-        assert_eq!(bodies(&bob.page_through(&room_id, "f", "")), visible, "{visibility}");
+        site.settle(&room_id);
+        for &direction in directions {
+            let mut paged = bodies(&bob.page_through(&room_id, direction, ""));
+            if direction == "b" {
+                paged.reverse();
+            }
+            assert_eq!(paged, visible, "{visibility}");
+        }
         let single = sent
             .iter()
             .map(|id| bob.get(&in_room(&room_id, &format!("event/{}", escape(id)))).json);
@@ -227,6 +266,22 @@ fn each_history_visibility_holds_in_the_sync_in_pages_and_for_single_events() {
         bob.sync(0);
         assert_eq!(bodies(&bob.rooms[&room_id].timeline), visible, "{visibility}");
     }
+}
+
+#[test]
+fn a_room_that_is_catching_up_is_refused_to_a_stranger_like_one_that_does_not_exist() {
+    let (mut node, other) = (server(), Node::new().started());
+    let [ada, stranger] = ["ada", "stranger"].map(|name| Person::register(&node, name));
+    let room_id = other.create_room(json!({"creator": other.user("zoe")}));
+    ok(ada.post(&format!("/join/{}?via={}", escape(&room_id), other.name), json!({})));
+    other.signal("STOP");
+    node.kill();
+    std::fs::write(node.room_file().with_extension("db-wal"), "").unwrap();
+    node.launch();
+    let state = |who: &Person, room_id: &str| who.get(&in_room(room_id, "state"));
+    assert_eq!(state(&ada, &room_id).status, 503);
+    assert_eq!(state(&Person::at(&node), &room_id).status, 401);
+    assert_eq!(state(&stranger, &room_id).json, state(&stranger, "!none:example.org").json);
 }
 
 #[test]

@@ -174,7 +174,7 @@ fn a_deleted_room_is_left() {
     let room_id = ada.create(json!({}));
     ada.sync(0);
     ok(node.try_request("DELETE", &format!("/_roomstate/v1/rooms/{room_id}"), &[], "").unwrap());
-    ada.sync_until(&room_id, |room| room.section == "leave");
+    assert!(ada.sync_until(&room_id, |room| room.section == "leave").was_limited);
     eventually(|| ada.get(&in_room(&room_id, "state")).status == 403);
 }
 

@@ -1,0 +1,135 @@
+//! What a person can do on a server that is only a member of the room.
+
+use roomstate_federation::escape;
+use serde_json::json;
+
+use super::site::Site;
+use super::{Person, bodies, in_room, ok, text};
+use crate::harness::{eventually, room_path};
+use crate::scene::MEMBER;
+
+/// Ada's public room, which Bob has joined on the member.
+fn room_with_bob(site: &Site) -> (String, Person, Person) {
+    let (ada, bob) = (Person::register(&site.home, "ada"), Person::register(site.guests(), "bob"));
+    let levels = json!({"users": {&bob.user: 50}});
+    let room_id = ada.create(
+        json!({"preset": "public_chat", "name": "Home", "power_level_content_override": levels}),
+    );
+    ada.say(&room_id, "old");
+    site.bring_into(&room_id, &ada);
+    assert_eq!(bob.join(&room_id)["org.roomstate.join"]["basis"], "witnesses");
+    (room_id, ada, bob)
+}
+
+#[test]
+fn a_members_user_reads_and_moderates_and_the_server_stays_a_member() {
+    let site = Site::with_member();
+    let (room_id, ada, mut bob) = room_with_bob(&site);
+    let mut carol = Person::register(site.guests(), "carol");
+    bob.say(&room_id, "here");
+    assert_eq!(bob.hear(&room_id, "here").content("m.room.name", "")["name"], "Home");
+    let history = bob.page_through(&room_id, "b", "");
+    assert_eq!(bodies(&history), ["here", "old"]);
+    assert_eq!(history.last().unwrap()["type"], "m.room.create");
+
+    bob.act(&room_id, "invite", &carol);
+    let invite = carol.sync_until(&room_id, |room| room.section == "invite");
+    assert_eq!(invite.content("m.room.name", "")["name"], "Home");
+    carol.join(&room_id);
+    let old = history.iter().find(|it| it["content"]["body"] == "old").unwrap();
+    let [old, spam] = [text(&old["event_id"]), carol.say(&room_id, "spam")];
+    let redact = |who: &Person, id| {
+        who.put(&in_room(&room_id, &format!("redact/{}/1", escape(id))), json!({}))
+    };
+    redact(&carol, &old).assert_error(403, "M_FORBIDDEN");
+    [&old, &spam].into_iter().for_each(|id| drop(ok(redact(&bob, id))));
+    bob.sync_until(&room_id, |room| room.timeline.iter().any(|it| it["redacts"] == old));
+    assert_eq!(bodies(&bob.page_through(&room_id, "b", "")), ["here"]);
+
+    ok(bob
+        .put(&format!("/profile/{}/displayname", escape(&bob.user)), json!({"displayname": "B"})));
+    bob.set(&room_id, "m.room.topic", json!({"topic": "Tea"}));
+    assert_eq!(ok(bob.get(&in_room(&room_id, "state/m.room.topic")))["topic"], "Tea");
+    bob.act(&room_id, "kick", &carol);
+    carol.sync_until(&room_id, |room| room.section == "leave");
+    site.settle(&room_id);
+    let [ours, theirs] = [&bob, &ada].map(|it| ok(it.get(&in_room(&room_id, "joined_members"))));
+    assert_eq!((&ours, &ours["joined"][&bob.user]["display_name"]), (&theirs, &json!("B")));
+    assert_eq!(site.guests().get(&room_path(&room_id, "export")).status, 404);
+}
+
+#[test]
+fn each_message_comes_once_across_a_crash_and_the_step_to_resident() {
+    let mut site = Site::with_member();
+    let (room_id, ada, mut bob) = room_with_bob(&site);
+    bob.sync(0);
+    bob.rooms.clear();
+    let sent = bob.say(&room_id, "0");
+    site.guests_mut().kill();
+    site.settle_residents(&room_id);
+    ada.say(&room_id, "1");
+    site.guests_mut().start();
+    bob.hear(&room_id, "1");
+    assert_eq!(bob.say(&room_id, "0"), sent);
+
+    let (token, member) = (bob.since.clone().unwrap(), site.guests());
+    ada.say(&room_id, "2");
+    ada.set(&room_id, "m.room.topic", json!({"topic": "Tea"}));
+    site.settle(&room_id);
+    ada.say(&room_id, "3");
+    site.join(member, &room_id, "resident");
+    ada.say(&room_id, "4");
+    let room = bob.hear(&room_id, "4");
+    assert_eq!(bodies(&room.timeline), ["0", "1", "2", "3", "4"]);
+    assert_eq!(
+        (room.was_limited, &room.content("m.room.topic", "")["topic"]),
+        (false, &json!("Tea"))
+    );
+    assert_eq!(bodies(&bob.page_through(&room_id, "b", &token)), ["1", "0", "old"]);
+    assert_eq!(bob.say(&room_id, "0"), sent);
+}
+
+#[test]
+fn a_gap_in_the_feed_says_limited_and_is_paged_through_in_order() {
+    let mut site = Site::with_member();
+    let (room_id, ada, mut bob) = room_with_bob(&site);
+    bob.sync(0);
+    bob.rooms.clear();
+    site.guests_mut().kill();
+    let sent = Vec::from_iter((0..12).map(|it| it.to_string()));
+    for body in &sent {
+        let path = in_room(&room_id, &format!("send/m.room.message/{body}"));
+        ok(ada.put(&path, json!({"body": body, "filler": "x".repeat(60_000)})));
+    }
+    site.guests_mut().start();
+    eventually(|| {
+        let timeline = site.guests().get(&room_path(&room_id, "timeline")).json;
+        timeline.to_string().matches("filler").count() == sent.len()
+    });
+    ok(bob.get(&in_room(&room_id, "state")));
+    let timeline = bob.sync(0)["rooms"]["join"][&room_id]["timeline"].clone();
+    assert_eq!(timeline["limited"], true);
+    let mut seen = bodies(&bob.page_through(&room_id, "b", &text(&timeline["prev_batch"])));
+    assert_eq!(seen.pop().unwrap(), "old");
+    seen.reverse();
+    seen.extend(bodies(&bob.rooms[&room_id].timeline));
+    assert_eq!(seen, sent);
+}
+
+#[test]
+fn the_last_user_of_a_member_is_told_of_a_kick_and_can_join_again() {
+    let site = Site::with_member();
+    let (room_id, ada, mut bob) = room_with_bob(&site);
+    bob.sync(0);
+    ok(ada.post(&in_room(&room_id, "kick"), json!({"user_id": site.guests().user("bot")})));
+    ada.say(&room_id, "last");
+    ada.act(&room_id, "kick", &bob);
+    ada.say(&room_id, "after");
+    let room = bob.sync_until(&room_id, |room| room.section == "leave");
+    assert_eq!(bodies(&room.timeline), ["last"]);
+    assert_eq!(room.content(MEMBER, &bob.user)["membership"], "leave");
+    assert_eq!(bodies(&bob.page_through(&room_id, "b", "")), ["last", "old"]);
+    bob.join(&room_id);
+    bob.say(&room_id, "back");
+    assert_eq!(bob.hear(&room_id, "back").section, "join");
+}

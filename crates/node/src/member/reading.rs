@@ -1,0 +1,170 @@
+//! What a member's users read: its place in the feed, its stored events, and its erasures.
+
+use std::collections::HashMap;
+use std::ops::Range;
+
+use roomstate_certificate::frame::SealedEvent;
+use roomstate_event::{EventId, Pdu};
+use roomstate_room::Reach;
+use tokio::time::timeout;
+
+use super::entries::{Entry, entry_at, entry_of};
+use super::progress::Part;
+use super::timeline::as_clients_see_it;
+use super::{Cursor, Ending, Member, MemberError, TIMERS, View};
+use crate::rooms::member_erasures::{self, ANY_ORIGIN};
+use crate::rooms::reach_under;
+
+/// How far a member has followed its room at one moment.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Snapshot {
+    /// The timeline's epoch.
+    pub epoch: u32,
+    /// The positions that the timeline holds.
+    pub positions: Range<u64>,
+    /// The events after which the newest readable state is.
+    pub heads: Vec<EventId>,
+    /// The hash of that state.
+    pub state_hash: String,
+    /// About how many entries it has.
+    pub entries: u64,
+    /// The join that began the membership, while the heads do not lead to it.
+    pub pending_join: Option<EventId>,
+    /// Whether events since that join are missing.
+    pub has_gap: bool,
+}
+
+/// An event in a member's timeline.
+pub struct StoredEvent {
+    /// Its position there.
+    pub position: u64,
+    /// The event.
+    pub event: SealedEvent,
+    /// Whether it has filled a gap, so that newer events lie before it.
+    pub is_backfilled: bool,
+}
+
+impl View {
+    fn snapshot(&self) -> Option<Snapshot> {
+        let progress = &self.progress;
+        let (heads, state_hash) = match progress.ending {
+            None => (progress.head_ids(), progress.state_hash.clone()),
+            Some(Ending::Removed(_)) => progress.last_readable.clone()?,
+            Some(_) => return None,
+        };
+        let is_pending = progress.ending.is_none() && self.outgoing(&progress.join).is_some();
+        Some(Snapshot {
+            epoch: progress.timeline.epoch,
+            positions: progress.timeline.first..progress.timeline.next,
+            entries: progress.entries,
+            pending_join: is_pending.then_some(progress.join),
+            has_gap: progress.gaps[Part::Recent as usize].is_some(),
+            heads,
+            state_hash,
+        })
+    }
+}
+
+impl Member {
+    /// How far it has come, unless the membership has ended with no state that it may read.
+    pub fn snapshot(&self) -> Option<Snapshot> {
+        self.view.borrow().snapshot()
+    }
+
+    /// Waits until the snapshot is another than when this was called.
+    pub fn until_moved(&self) -> impl Future<Output = ()> + use<> {
+        let (member, seen) = (self.clone(), self.snapshot());
+        async move { member.until(|view| (view.snapshot() != seen).then_some(())).await }
+    }
+
+    /// Waits a little for the feed to bring what a user has sent since this server's join.
+    pub async fn until_events_are_fed(&self, user: &str) {
+        let last = self.view.borrow().beyond_heads().rfind(|it| it.sender() == user).map(Pdu::id);
+        let Some(last) = last.filter(|id| *id != self.join()) else { return };
+        let is_fed = |view: &View| view.progress.ending.is_some() || view.outgoing(&last).is_none();
+        let _ = timeout(TIMERS.feed.member_stale, self.until(|it| is_fed(it).then_some(()))).await;
+    }
+
+    /// Whether the timeline has had this length in this epoch.
+    pub fn has_had(&self, epoch: u32, position: u64) -> bool {
+        self.owns(Cursor { epoch, position })
+    }
+
+    /// One of our events that the feed has not brought yet.
+    pub fn unconfirmed_event(&self, id: &EventId) -> Option<Pdu> {
+        self.view.borrow().outgoing(id).map(|it| it.pdu.clone())
+    }
+
+    /// The events that the timeline has at some positions.
+    pub async fn stored_events(
+        &self,
+        positions: Range<u64>,
+    ) -> Result<Vec<StoredEvent>, MemberError> {
+        self.read(move |member, database, view| {
+            let (held, mut events) = (view.progress.timeline, Vec::new());
+            for position in positions.start.max(held.first)..positions.end.min(held.next) {
+                events.extend(entry_at(member, database, position)?.map(|it| stored(position, it)));
+            }
+            Ok(events)
+        })
+        .await
+    }
+
+    /// An event, if the timeline has it.
+    pub async fn stored_event(&self, id: EventId) -> Result<Option<StoredEvent>, MemberError> {
+        let entry = self.read(move |member, database, _| entry_of(member, database, &id)).await?;
+        Ok(entry.map(|(position, entry)| stored(position, entry)))
+    }
+
+    /// By its target, each obeyed redaction that covers one of these events.
+    pub async fn redactions_of(
+        &self,
+        events: Vec<Pdu>,
+    ) -> Result<HashMap<EventId, EventId>, MemberError> {
+        if events.is_empty() {
+            return Ok(HashMap::new());
+        }
+        self.read(move |_, database, _| member_erasures::redactions_of(database, &events)).await
+    }
+
+    /// A resident's word on the entries in which the states after two lists of heads differ, unless they are too many.
+    pub async fn changed_keys(
+        &self,
+        from: &[EventId],
+        to: &[EventId],
+    ) -> Result<Option<Vec<(String, String)>>, MemberError> {
+        let to = roomstate_certificate::At::heads(to.iter().copied());
+        Ok(self.ask_for_changes(from, &to, &[]).await?.1.entries)
+    }
+
+    /// Whether a redaction has erased its target. While that cannot be fetched, only a moderator's counts.
+    pub async fn has_obeyed(&self, redaction: &Pdu) -> Result<bool, MemberError> {
+        let Some(target) = redaction.redacts() else { return Ok(false) };
+        let origins = [ANY_ORIGIN, redaction.origin()].map(String::from);
+        let read = self.read(move |member, database, _| {
+            let mut is_noted =
+                |it| member_erasures::is_noted(database, member.create.room_id(), &target, it);
+            Ok((is_noted(&origins[0])?, is_noted(&origins[1])?))
+        });
+        Ok(match read.await? {
+            (false, true) => {
+                self.event(target).await.is_ok_and(|it| it.pdu.origin() == redaction.origin())
+            }
+            (is_moderators, _) => is_moderators,
+        })
+    }
+
+    /// This server's name.
+    pub fn own_name(&self) -> &str {
+        self.services.client.signing_key().server()
+    }
+
+    /// Whether these power levels let a user redact other users' events.
+    pub fn may_redact_others(&self, levels: Option<&Pdu>, user: &str) -> bool {
+        reach_under(levels, &self.create, user) == Reach::Anybody
+    }
+}
+
+fn stored(position: u64, entry: Entry) -> StoredEvent {
+    StoredEvent { position, is_backfilled: entry.is_backfilled, event: as_clients_see_it(entry) }
+}

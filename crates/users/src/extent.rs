@@ -1,0 +1,52 @@
+//! How much a room had at one moment.
+
+use roomstate_event::EventId;
+use serde::{Deserialize, Serialize};
+
+use crate::token::PageToken;
+
+/// How much a room had, and its state then.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Extent {
+    /// The length of a resident's log, or of a member's timeline.
+    pub end: usize,
+    /// The log's fingerprint there, or the timeline's epoch.
+    pub print: u32,
+    /// How many of the log's events had got their content late.
+    pub made_whole: usize,
+    /// The positions in the log of the heads that give the state.
+    pub heads: Vec<usize>,
+    pub joined: u64,
+    pub invited: u64,
+    /// Whether the history visibility may ever have been narrower than `shared`.
+    pub is_narrowed: bool,
+    /// The state, if this server is a member. It then has no count of the room's users.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub fed: Option<Box<FedState>>,
+}
+
+/// A state that a member's witnesses have signed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct FedState {
+    pub heads: Vec<EventId>,
+    pub state_hash: String,
+    pub entries: u64,
+    /// This server's join counts as an entry before the feed has brought it.
+    pub pending_join: Option<EventId>,
+    /// Whether the timeline lacked events that the heads lead to.
+    pub has_gap: bool,
+    /// Whether the timeline may have events that the heads do not lead to, and that must not be shown.
+    pub ends_at_heads: bool,
+    /// Whether a membership of one of our users may have left the timeline before it was looked at.
+    pub may_lack_users: bool,
+}
+
+impl Extent {
+    /// The token of the place before a position.
+    pub fn token(&self, position: usize) -> PageToken {
+        match self.fed {
+            None => PageToken::Log { position, end: self.end, print: self.print },
+            Some(_) => PageToken::Fed { position, end: self.end, epoch: self.print },
+        }
+    }
+}

@@ -1,0 +1,471 @@
+//! The view of a room of which this server is a member: its own timeline, and what residents prove.
+
+use std::collections::{BTreeSet, HashMap, HashSet};
+use std::ops::Range;
+
+use async_trait::async_trait;
+use futures::{StreamExt, TryStreamExt, stream};
+use roomstate_certificate::frame::SealedEvent;
+use roomstate_certificate::{At, Hash, Link, chunk};
+use roomstate_event::{EventId, Pdu, is_user_of};
+use roomstate_matrix::{MEMBER, Stripped, preview_on_member};
+use roomstate_node::JobError;
+use roomstate_node::member::{Member, MemberError, Snapshot, StoredEvent};
+use roomstate_node::rooms::membership_of;
+use roomstate_node::timeline::{Timeline, Token};
+use roomstate_room::Membership;
+
+use super::facts::{Found, Key, Part, Result, Slice, Step, View, key_of, member_key};
+use super::proofs::Proofs;
+use crate::extent::{Extent, FedState};
+use crate::token::PageToken;
+
+/// Each changed entry costs a proof, so beyond this many a user gets the state anew.
+const MAX_CHANGED_ENTRIES: usize = 1024;
+/// How many memberships of one user are followed back in search of a join.
+const MAX_MEMBERSHIPS: usize = 32;
+const KEYS_PER_SLICE: usize = 32;
+const STATES_ASKED_AT_ONCE: usize = 8;
+/// How many of the timeline's events are read at once.
+const STORED_AT_ONCE: usize = 256;
+/// Scrolling back begins at the branches that the timeline has within this many events of the place.
+const SEARCHED_FOR_BRANCHES: usize = 256;
+
+pub(super) struct MemberView<'a> {
+    member: &'a Member,
+    proofs: &'a Proofs,
+    /// The hash of the state before each event that has been read.
+    states_before: HashMap<EventId, Hash>,
+}
+
+impl<'a> MemberView<'a> {
+    pub fn new(member: &'a Member, proofs: &'a Proofs) -> Self {
+        Self { member, proofs, states_before: HashMap::new() }
+    }
+
+    async fn stored(&self, positions: Range<usize>) -> Result<Vec<StoredEvent>> {
+        Ok(self.member.stored_events(positions.start as u64..positions.end as u64).await?)
+    }
+
+    /// Those keys of the state events at some positions that are `wanted`, and whether events are missing there.
+    async fn keys_at(
+        &self,
+        positions: Range<usize>,
+        wanted: impl Fn(&Key) -> bool,
+    ) -> Result<(BTreeSet<Key>, bool)> {
+        let first = self.member.snapshot().map_or(0, |it| it.positions.start as usize);
+        let (mut keys, mut count) = (BTreeSet::new(), 0);
+        for start in (positions.start.max(first)..positions.end).step_by(STORED_AT_ONCE) {
+            let stored = self.stored(start..positions.end.min(start + STORED_AT_ONCE)).await?;
+            keys.extend(stored.iter().filter_map(|it| key_of(&it.event.pdu)).filter(&wanted));
+            count += stored.len();
+        }
+        Ok((keys, count < positions.len()))
+    }
+
+    async fn own_event(&self, id: EventId) -> Result<Pdu> {
+        match self.member.unconfirmed_event(&id) {
+            Some(event) => Ok(event),
+            None => Ok(self.member.event(id).await?.pdu),
+        }
+    }
+
+    async fn pending_join(&self, fed: &FedState) -> Result<Option<(Key, Pdu)>> {
+        let Some(id) = fed.pending_join else { return Ok(None) };
+        self.own_event(id).await.map(|join| Some((member_key(join.sender()), join)))
+    }
+
+    async fn entries(&self, extent: &Extent, keys: &[Key]) -> Result<HashMap<Key, Pdu>> {
+        let (fed, at, hash) = state_of(extent)?;
+        let join = self.pending_join(fed).await?.filter(|it| keys.contains(&it.0));
+        let mut keys = keys.to_vec();
+        keys.retain(|key| join.as_ref().is_none_or(|it| it.0 != *key));
+        let mut entries = self.proofs.entries(self.member, (&at, hash), &keys).await?;
+        entries.extend(join);
+        Ok(entries)
+    }
+
+    /// The entries in a range, unless it must be asked for in halves.
+    async fn range(&self, extent: &Extent, range: chunk::Range) -> Result<Option<Vec<Pdu>>> {
+        let (fed, at, hash) = state_of(extent)?;
+        let chunk = self.member.chunks_patiently(&at, hash, &[range]).await?.pop().flatten();
+        let Some(mut events) = chunk.map(|it| it.events) else { return Ok(None) };
+        if let Some((key, join)) = self.pending_join(fed).await?
+            && range.contains(chunk::Range::entry(&key.0, &key.1).path())
+        {
+            events.retain(|it| it.state_key() != Some(&key.1));
+            events.push(join);
+        }
+        Ok(Some(events))
+    }
+
+    /// Erases what is redacted, since a resident may lack a redaction or ignore it.
+    async fn found(&self, events: Vec<(Pdu, usize)>) -> Result<Vec<Found>> {
+        let erased =
+            self.member.redactions_of(events.iter().map(|it| it.0.clone()).collect()).await?;
+        let mut found = Vec::new();
+        for (pdu, position) in events {
+            found.push(match erased.get(&pdu.id()) {
+                Some(&id) => {
+                    let redaction = self.member.stored_event(id).await?;
+                    let redaction = redaction.map(|it| (it.event.pdu, it.position as usize));
+                    Found { pdu: pdu.redacted(), position, redaction, lacks_content: false }
+                }
+                None => Found { lacks_content: !pdu.is_whole(), pdu, position, redaction: None },
+            });
+        }
+        Ok(found)
+    }
+
+    async fn shown(
+        &mut self,
+        extent: &Extent,
+        mut events: Vec<(SealedEvent, usize)>,
+    ) -> Result<Vec<Found>> {
+        events.retain(|it| it.0.is_shown);
+        let within = self.within(extent, events.iter().map(|it| it.0.record.id).collect()).await?;
+        events.retain(|it| within.contains(&it.0.record.id));
+        self.states_before
+            .extend(events.iter().map(|it| (it.0.record.id, it.0.record.before.state)));
+        self.found(events.into_iter().map(|(event, at)| (event.pdu, at)).collect()).await
+    }
+
+    /// Those of some events that are not beyond a former member's extent. A timeline is not in the
+    /// order of the room's history, so positions cannot tell.
+    async fn within(&self, extent: &Extent, ids: Vec<EventId>) -> Result<BTreeSet<EventId>> {
+        match state_of(extent)?.0 {
+            fed if fed.ends_at_heads => Ok(self.member.ancestors_among(&ids, &fed.heads).await?),
+            _ => Ok(ids.into_iter().collect()),
+        }
+    }
+
+    /// The newest events on each branch, once those at some positions are taken away.
+    async fn branches_before(&self, extent: &Extent, given: Range<usize>) -> Result<Vec<Link>> {
+        let (fed, _, _) = state_of(extent)?;
+        let (mut links, mut passed) = (BTreeSet::new(), HashSet::new());
+        let first = given.start.saturating_sub(SEARCHED_FOR_BRANCHES);
+        let stored = self.stored(first..given.end.min(given.start + SEARCHED_FOR_BRANCHES)).await?;
+        for StoredEvent { position, event, .. } in stored.iter().filter(|it| !it.is_backfilled) {
+            let (own, parents) = ([event.record.link()], &event.record.prev[..]);
+            let is_given = given.contains(&(*position as usize));
+            let [wanted, unwanted] = if is_given { [parents, &own] } else { [&own, parents] };
+            links.extend(wanted.iter().copied());
+            passed.extend(unwanted.iter().map(|it| it.id));
+        }
+        links.retain(|it: &Link| !passed.contains(&it.id));
+        if links.is_empty() || fed.ends_at_heads && given.is_empty() {
+            for &head in &fed.heads {
+                links.insert(self.member.event(head).await?.record.link());
+            }
+        }
+        let within = self.within(extent, links.iter().map(|it| it.id).collect()).await?;
+        Ok(links.into_iter().filter(|it| within.contains(&it.id)).collect())
+    }
+
+    /// An event of an extent, with its position.
+    async fn sealed(&self, extent: &Extent, id: EventId) -> Result<Option<(SealedEvent, usize)>> {
+        let heads = &state_of(extent)?.0.heads;
+        Ok(match self.member.stored_event(id).await? {
+            Some(it) if (it.position as usize) < extent.end => {
+                Some((it.event, it.position as usize))
+            }
+            _ => match self.member.event(id).await {
+                Err(MemberError::UnknownEvent) => None,
+                Ok(_) if self.member.ancestors_among(&[id], heads).await?.is_empty() => None,
+                event => Some((event?, 0)),
+            },
+        })
+    }
+
+    async fn state_before(&self, id: EventId) -> Result<Hash> {
+        match self.states_before.get(&id) {
+            Some(hash) => Ok(*hash),
+            None => Ok(self.member.event(id).await?.record.before.state),
+        }
+    }
+}
+
+#[async_trait]
+impl View for MemberView<'_> {
+    fn fits(&self, extent: &Extent) -> bool {
+        extent.fed.is_some() && self.member.has_had(extent.print, extent.end as u64)
+    }
+
+    fn require_serving(&self) -> Result<()> {
+        self.member.is_in_charge().then_some(()).ok_or_else(|| MemberError::Resident.into())
+    }
+
+    async fn measure(
+        &mut self,
+        _: &[EventId],
+        earlier: Option<&Extent>,
+        mut users: BTreeSet<String>,
+    ) -> Result<(Extent, BTreeSet<String>)> {
+        let Snapshot { epoch, positions, heads, state_hash, entries, pending_join, has_gap } =
+            self.member.snapshot().ok_or(MemberError::Resident)?;
+        let earlier = earlier.filter(|it| self.fits(it));
+        let (before, end) = (earlier.and_then(|it| it.fed.as_deref()), positions.end as usize);
+        // No resident's word on what has changed may decide who reads on.
+        match before {
+            Some(it) if (&it.state_hash, it.pending_join) == (&state_hash, pending_join) => {
+                users.clear()
+            }
+            Some(_) => {}
+            None => drop(users.insert(self.own_event(self.member.join()).await?.sender().into())),
+        }
+        let is_own = |key: &Key| key.0 == MEMBER && is_user_of(self.member.own_name(), &key.1);
+        let (named, has_holes) = self.keys_at(earlier.map_or(0, |it| it.end)..end, is_own).await?;
+        users.extend(named.into_iter().map(|it| it.1));
+        let may_lack_users = has_holes || before.is_some_and(|it| it.may_lack_users);
+        let fed = FedState {
+            heads,
+            state_hash,
+            entries,
+            pending_join,
+            has_gap,
+            ends_at_heads: false,
+            may_lack_users,
+        };
+        Ok((
+            Extent {
+                end,
+                print: epoch,
+                is_narrowed: true,
+                fed: Some(fed.into()),
+                ..Extent::default()
+            },
+            users,
+        ))
+    }
+
+    async fn up_to(&mut self, extent: &Extent, last: EventId) -> Result<Extent> {
+        let (fed, _, _) = state_of(extent)?;
+        // Nothing that follows this server's own removal has been given to it.
+        if fed.heads == [last] && self.member.ending().is_some() {
+            return Ok(extent.clone());
+        }
+        let finding = self.member.state_at(&At::heads([last])).await?.finding;
+        let stored = self.member.stored_event(last).await?.filter(|it| !it.is_backfilled);
+        let end = stored.map_or(extent.end, |it| extent.end.min(it.position as usize + 1));
+        let (state_hash, entries) = (finding.state_hash.to_string(), finding.entries);
+        let fed = FedState {
+            heads: vec![last],
+            state_hash,
+            entries,
+            pending_join: None,
+            ends_at_heads: true,
+            ..*fed
+        };
+        Ok(Extent { end, fed: Some(fed.into()), ..extent.clone() })
+    }
+
+    fn resume(
+        &self,
+        from: &Extent,
+        _: &Extent,
+        _: Option<&Member>,
+    ) -> Option<(Extent, Vec<usize>)> {
+        self.fits(from).then(|| (from.clone(), Vec::new()))
+    }
+
+    async fn events(
+        &mut self,
+        extent: &Extent,
+        positions: Range<usize>,
+    ) -> Result<(Vec<Found>, bool)> {
+        let (count, stored) = (positions.len(), self.stored(positions).await?);
+        // A handover empties the timeline.
+        self.require_serving()?;
+        let in_order = stored.into_iter().filter(|it| !it.is_backfilled);
+        let events = Vec::from_iter(in_order.map(|it| (it.event, it.position as usize)));
+        let has_holes = events.len() < count;
+        Ok((self.shown(extent, events).await?, has_holes))
+    }
+
+    async fn events_before(
+        &mut self,
+        extent: &Extent,
+        (from, to): (&PageToken, Option<&PageToken>),
+        count: usize,
+    ) -> Result<(Vec<Found>, Option<PageToken>)> {
+        let from = match from {
+            PageToken::Old(token) => token.clone(),
+            &PageToken::Fed { position, end, .. } => {
+                Token::Below(self.branches_before(extent, position..end).await?)
+            }
+            _ => return Ok((Vec::new(), None)),
+        };
+        let mut page = Timeline::Member(self.member.clone()).backward(Some(from), count).await?;
+        let mut events = Vec::new();
+        for event in page.events {
+            let stored = self.member.stored_event(event.record.id).await?;
+            let position = stored.map(|it| it.position as usize);
+            let is_beyond = match to {
+                Some(PageToken::Old(Token::Below(links))) => links.contains(&event.record.link()),
+                to => position < to.and_then(PageToken::position),
+            };
+            if is_beyond {
+                page.next = None;
+                break;
+            }
+            events.push((event, position.unwrap_or_default()));
+        }
+        Ok((self.shown(extent, events).await?, page.next.map(PageToken::Old)))
+    }
+
+    async fn event(&mut self, extent: &Extent, id: EventId) -> Result<Option<Found>> {
+        let event = self.sealed(extent, id).await?;
+        Ok(self.shown(extent, Vec::from_iter(event)).await?.pop())
+    }
+
+    async fn sender_of(&mut self, extent: &Extent, id: EventId) -> Result<Option<String>> {
+        Ok(self.sealed(extent, id).await?.map(|it| it.0.pdu.sender().into()))
+    }
+
+    fn adopt(&self, extent: &Extent, token: PageToken, _: Option<&Member>) -> Option<PageToken> {
+        match token {
+            PageToken::Fed { position, end, epoch } if self.member.has_had(epoch, end as u64) => {
+                let [position, end] = [position, end].map(|it| it.min(extent.end));
+                Some(PageToken::Fed { position, end, epoch })
+            }
+            PageToken::Log { position: 0, end: 0, .. } | PageToken::Old(_) => Some(token),
+            _ => None,
+        }
+    }
+
+    async fn is_obeyed(&mut self, redaction: &Found) -> Result<bool> {
+        Ok(self.member.has_obeyed(&redaction.pdu).await?)
+    }
+
+    async fn entries_before(&mut self, wanted: Vec<(EventId, Key)>) -> Result<Vec<Option<Pdu>>> {
+        let (mut hashes, mut by_state) = (Vec::new(), HashMap::<_, (_, Vec<Key>)>::new());
+        for (id, key) in &wanted {
+            let hash = self.state_before(*id).await?;
+            hashes.push(hash);
+            by_state.entry(hash).or_insert((At::Event(*id), Vec::new())).1.push(key.clone());
+        }
+        let (member, proofs) = (self.member, self.proofs);
+        let asking = Vec::from_iter(by_state.into_iter().map(|(hash, (at, keys))| async move {
+            proofs.entries(member, (&at, hash), &keys).await.map(|it| (hash, it))
+        }));
+        let states: HashMap<_, _> =
+            stream::iter(asking).buffer_unordered(STATES_ASKED_AT_ONCE).try_collect().await?;
+        let entries =
+            hashes.iter().zip(&wanted).map(|(hash, (_, key))| states.get(hash)?.get(key).cloned());
+        let entries = Vec::from_iter(entries);
+        let erased = member.redactions_of(entries.iter().flatten().cloned().collect()).await?;
+        let erase = |it: Pdu| if erased.contains_key(&it.id()) { it.redacted() } else { it };
+        Ok(entries.into_iter().map(|it| it.map(erase)).collect())
+    }
+
+    async fn entry_ids(&mut self, extent: &Extent, keys: &[Key]) -> Result<Vec<Option<EventId>>> {
+        let entries = self.entries(extent, keys).await?;
+        Ok(keys.iter().map(|key| entries.get(key).map(Pdu::id)).collect())
+    }
+
+    async fn memberships(&mut self, extent: &Extent, users: &[String]) -> Result<Vec<Vec<Step>>> {
+        let keys = Vec::from_iter(users.iter().map(|it| member_key(it)));
+        let (mut entries, mut lines) = (self.entries(extent, &keys).await?, Vec::new());
+        for key in keys {
+            let (mut entry, mut line) = (entries.remove(&key), Vec::new());
+            while let Some(step) = entry.take().as_ref().and_then(step_of) {
+                if step.membership != Membership::Join && line.len() < MAX_MEMBERSHIPS {
+                    entry =
+                        self.entries_before(vec![(step.id, key.clone())]).await?.pop().flatten();
+                }
+                line.push(step);
+            }
+            lines.push(line);
+        }
+        Ok(lines)
+    }
+
+    async fn changed_keys(&mut self, from: &Extent, to: &Extent) -> Result<Option<Vec<Key>>> {
+        let (before, after) = (state_of(from)?.0, state_of(to)?.0);
+        if before.state_hash == after.state_hash {
+            return Ok(Some(Vec::new()));
+        }
+        let Some(named) = self.member.changed_keys(&before.heads, &after.heads).await? else {
+            return Ok(None);
+        };
+        // Nothing proves that list, so it can add to what the timeline shows, and take nothing away.
+        let (mut keys, _) = self.keys_at(from.end..to.end, |_| true).await?;
+        keys.extend(named);
+        Ok((keys.len() <= MAX_CHANGED_ENTRIES).then(|| keys.into_iter().collect()))
+    }
+
+    async fn some_members(
+        &mut self,
+        extent: &Extent,
+        count: usize,
+        most_entries: u64,
+    ) -> Result<Option<Vec<String>>> {
+        let entries = state_of(extent)?.0.entries;
+        let Some(range) = chunk::Range::cover(entries).pop().filter(|_| entries <= most_entries)
+        else {
+            return Ok(None);
+        };
+        let Some(mut events) = self.range(extent, range).await? else { return Ok(None) };
+        events.retain(|it| matches!(membership_of(it).as_deref(), Some("join" | "invite")));
+        events.sort_by_key(Pdu::depth);
+        Ok(events.iter().take(count).map(|it| it.state_key().map(Into::into)).collect())
+    }
+
+    fn slices(&mut self, extent: &Extent, part: Part) -> Result<Vec<Slice>> {
+        // The first range has all but the members.
+        let cover = chunk::Range::cover(state_of(extent)?.0.entries);
+        let (ranges, mut keys) = match part {
+            Part::All => (&cover[..], Vec::new()),
+            Part::Members => (&cover[1..], Vec::new()),
+            Part::Settings(keys) => (&cover[..1], keys),
+            Part::Only(keys) => (&[][..], keys),
+        };
+        keys.sort_unstable();
+        keys.dedup();
+        let keys = keys.chunks(KEYS_PER_SLICE).map(|it| Slice::Keys(it.into()));
+        Ok(ranges.iter().copied().map(Slice::Proven).chain(keys).collect())
+    }
+
+    async fn read(&mut self, extent: &Extent, slice: Slice) -> Result<(Vec<Found>, Vec<Slice>)> {
+        let events = match slice {
+            Slice::Keys(keys) => self.entries(extent, &keys).await?.into_values().collect(),
+            Slice::Proven(range) => match self.range(extent, range).await? {
+                Some(events) => events,
+                None => {
+                    return Ok((
+                        Vec::new(),
+                        range.halves().into_iter().flatten().map(Slice::Proven).collect(),
+                    ));
+                }
+            },
+            Slice::Log(_) => return Err(JobError::internal("a resident's slice")),
+        };
+        Ok((self.found(events.into_iter().map(|it| (it, 0)).collect()).await?, Vec::new()))
+    }
+
+    async fn may_redact_others(&mut self, extent: &Extent, user: &str) -> Result<bool> {
+        let levels = self.entries(extent, &[("m.room.power_levels".into(), String::new())]).await?;
+        Ok(self.member.may_redact_others(levels.values().next(), user))
+    }
+
+    async fn preview(&mut self, invite: EventId) -> Result<Vec<Stripped>> {
+        preview_on_member(self.member, invite).await
+    }
+}
+
+fn state_of(extent: &Extent) -> Result<(&FedState, At, Hash)> {
+    let fed = extent.fed.as_deref().ok_or_else(|| JobError::internal("a resident's extent"))?;
+    let hash = fed.state_hash.parse().map_err(JobError::internal)?;
+    Ok((fed, At::heads(fed.heads.iter().copied()), hash))
+}
+
+fn step_of(event: &Pdu) -> Option<Step> {
+    let membership = match &*membership_of(event)? {
+        "join" => Membership::Join,
+        "invite" => Membership::Invite,
+        "knock" => Membership::Knock,
+        "ban" => Membership::Ban,
+        _ => Membership::Leave,
+    };
+    Some(Step { id: event.id(), membership, is_own: event.state_key() == Some(event.sender()) })
+}

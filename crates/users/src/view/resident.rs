@@ -1,0 +1,388 @@
+//! The view of a room that this server holds.
+
+use std::collections::{BTreeSet, HashSet};
+use std::iter::successors;
+use std::ops::Range;
+
+use async_trait::async_trait;
+use roomstate_event::{EventId, Pdu, is_user_of};
+use roomstate_matrix::{MEMBER, Stripped, preview_for};
+use roomstate_node::member::{Ending, Member};
+use roomstate_node::rooms::may_redact_others;
+use roomstate_node::timeline::{Token, fingerprint, judge_between};
+use roomstate_node::{JobError, LiveRoom};
+use roomstate_room::{Membership, Position, StateId};
+
+use super::facts::{Found, Key, Part, Result, Slice, Step, View};
+use crate::audience::{Audience, HISTORY_VISIBILITY};
+use crate::extent::Extent;
+use crate::token::PageToken;
+
+/// Beyond this many changed entries, looking at the whole state costs no more.
+const MAX_CHANGED_ENTRIES: usize = 10_000;
+/// How much of a state one job reads, so that a large one does not hold up its room.
+const EVENTS_PER_SLICE: usize = 2048;
+const BYTES_PER_SLICE: usize = 2 << 20;
+
+pub(super) struct ResidentView<'a> {
+    room: &'a mut LiveRoom,
+    /// The heads that were last asked about, and their state.
+    resolved: Option<(Vec<usize>, StateId)>,
+}
+
+impl<'a> ResidentView<'a> {
+    pub fn new(room: &'a mut LiveRoom) -> Self {
+        Self { room, resolved: None }
+    }
+
+    fn state(&mut self, extent: &Extent) -> Result<StateId> {
+        if let Some((_, state)) = self.resolved.as_ref().filter(|it| it.0 == extent.heads) {
+            return Ok(*state);
+        }
+        let heads = extent.heads.iter().map(|&head| self.room.id_at(Position::new(head)));
+        let heads = Vec::from_iter(heads);
+        let state = self.room.state_after(&heads)?;
+        self.resolved = Some((extent.heads.clone(), state));
+        Ok(state)
+    }
+
+    fn entry(&mut self, state: StateId, event_type: &str, key: &str) -> Option<Position> {
+        self.room.get(state, event_type, key).and_then(|id| self.room.position(&id))
+    }
+
+    fn has_log(&self, end: usize, print: u32) -> bool {
+        end <= self.room.len() && fingerprint(self.room, Position::new(end)) == print
+    }
+
+    fn found(&mut self, pdu: Pdu, position: Position) -> Result<Found> {
+        let redaction = match self.room.redaction_of(&pdu) {
+            Some(at) => Some((self.room.event_at(at)?, at.index())),
+            None => None,
+        };
+        let lacks_content = self.room.lacks_content_at(position);
+        Ok(Found { pdu, position: position.index(), redaction, lacks_content })
+    }
+
+    fn count(&self, extent: &mut Extent, entry: Option<Position>, step: i64) {
+        let count = match entry.and_then(|it| self.room.membership_at(it)) {
+            Some(Membership::Join) => &mut extent.joined,
+            Some(Membership::Invite) => &mut extent.invited,
+            _ => return,
+        };
+        *count = count.saturating_add_signed(step);
+    }
+
+    /// Counts the members from an earlier count. Returns those who have changed, unless they are too many.
+    fn count_since(
+        &mut self,
+        extent: &mut Extent,
+        earlier: &Extent,
+        state: StateId,
+    ) -> Result<Option<BTreeSet<String>>> {
+        let before = self.state(earlier)?;
+        let Some(keys) = self.room.differing_keys([before, state], MAX_CHANGED_ENTRIES) else {
+            return Ok(None);
+        };
+        (extent.joined, extent.invited) = (earlier.joined, earlier.invited);
+        let users =
+            BTreeSet::from_iter(keys.into_iter().filter(|it| it.0 == MEMBER).map(|it| it.1));
+        for user in &users {
+            for (state, step) in [(state, 1), (before, -1)] {
+                let entry = self.entry(state, MEMBER, user);
+                self.count(extent, entry, step);
+            }
+        }
+        Ok(Some(users))
+    }
+
+    /// The events of the earlier extent that have got their content between the two.
+    fn late_events(&self, from: &Extent, to: &Extent) -> Vec<Position> {
+        let late = self.room.made_whole(from.made_whole);
+        let late = late.take(to.made_whole.saturating_sub(from.made_whole));
+        late.filter(|it| it.index() < from.end.min(to.end)).collect()
+    }
+
+    /// Where the log ended at a member's handover, and those of its events which that member's timeline
+    /// had from a position on, or lacked.
+    fn handed_over(
+        &self,
+        former: Option<&Member>,
+        epoch: u32,
+        position: usize,
+    ) -> Option<(usize, Vec<usize>)> {
+        let member = former.filter(|it| it.has_had(epoch, position as u64))?;
+        let Ending::Resident(handover) = member.ending()? else { return None };
+        let events = handover.events.get(position.checked_sub(handover.first as usize)?..)?;
+        let positions = events.iter().map(|id| self.room.position(id).map(Position::index));
+        let positions = positions.collect::<Option<BTreeSet<_>>>()?;
+        // The create event stands for events that were missing.
+        let is_whole = !handover.is_limited && !positions.contains(&0);
+        let end = self.room.position(&handover.newest)?.index() + 1;
+        is_whole.then(|| (end, positions.into_iter().collect()))
+    }
+}
+
+#[async_trait]
+impl View for ResidentView<'_> {
+    fn fits(&self, extent: &Extent) -> bool {
+        extent.fed.is_none()
+            && self.has_log(extent.end, extent.print)
+            && extent.made_whole <= self.room.made_whole(0).len()
+    }
+
+    fn require_serving(&self) -> Result<()> {
+        self.room.require_serving()
+    }
+
+    async fn measure(
+        &mut self,
+        heads: &[EventId],
+        earlier: Option<&Extent>,
+        known: BTreeSet<String>,
+    ) -> Result<(Extent, BTreeSet<String>)> {
+        let (state, earlier) = (self.room.state_after(heads)?, earlier.filter(|it| self.fits(it)));
+        let heads = heads.iter().filter_map(|id| self.room.position(id)).map(Position::index);
+        let (heads, start) = (Vec::from_iter(heads), earlier.map_or(0, |it| it.end));
+        // The room may have grown since the heads were found.
+        let end = heads.iter().map(|head| head + 1).fold(start, usize::max);
+        let mut extent = Extent {
+            is_narrowed: earlier.is_some_and(|it| it.is_narrowed),
+            print: fingerprint(self.room, Position::new(end)),
+            made_whole: self.room.made_whole(0).len(),
+            heads,
+            end,
+            ..Extent::default()
+        };
+        let new = Position::new(start).until(Position::new(end));
+        for position in self.room.positions_of(HISTORY_VISIBILITY, "", new) {
+            extent.is_narrowed = extent.is_narrowed
+                || Audience::set_by(&self.room.event_at(position)?) != Audience::Shared;
+        }
+        let own_name = self.room.context.settings.name.clone();
+        let changed = earlier.map(|it| self.count_since(&mut extent, it, state)).transpose()?;
+        let mut users = changed.flatten().unwrap_or_else(|| {
+            for id in self.room.state_ids(state) {
+                self.count(&mut extent, self.room.position(&id), 1);
+            }
+            let own = self.room.memberships_of(state, &own_name).into_iter();
+            own.filter_map(|it| Some(self.room.key_at(it)?.1.into())).chain(known).collect()
+        });
+        users.retain(|user| is_user_of(&own_name, user));
+        Ok((extent, users))
+    }
+
+    async fn up_to(&mut self, extent: &Extent, last: EventId) -> Result<Extent> {
+        let last = self.room.position(&last).ok_or(JobError::Unresolved(last))?;
+        let (end, print) = (last.index() + 1, fingerprint(self.room, last + 1));
+        Ok(Extent {
+            end,
+            print,
+            heads: vec![last.index()],
+            joined: 0,
+            invited: 0,
+            fed: None,
+            ..*extent
+        })
+    }
+
+    fn resume(
+        &self,
+        from: &Extent,
+        to: &Extent,
+        former: Option<&Member>,
+    ) -> Option<(Extent, Vec<usize>)> {
+        let Some(fed) = &from.fed else {
+            let late = || {
+                self.late_events(from, to).into_iter().filter(|&it| self.room.key_at(it).is_none())
+            };
+            return self.fits(from).then(|| (from.clone(), late().map(Position::index).collect()));
+        };
+        let (end, mut unseen) =
+            self.handed_over(former, from.print, from.end).filter(|_| !fed.has_gap)?;
+        unseen.retain(|&it| it < end.min(to.end));
+        let heads = fed.pending_join.map_or_else(|| fed.heads.clone(), |join| vec![join]);
+        let heads = heads.iter().map(|id| self.room.position(id).map(Position::index));
+        let print = fingerprint(self.room, Position::new(end));
+        Some((
+            Extent { end, print, heads: heads.collect::<Option<_>>()?, fed: None, ..*to },
+            unseen,
+        ))
+    }
+
+    async fn events(
+        &mut self,
+        extent: &Extent,
+        positions: Range<usize>,
+    ) -> Result<(Vec<Found>, bool)> {
+        let [start, end] = [positions.start, positions.end].map(Position::new);
+        let (late, mut shown) =
+            (HashSet::<_>::from_iter(self.room.made_whole(extent.made_whole)), vec![]);
+        let judged = judge_between(self.room, start, end)?.into_iter().zip(start.until(end));
+        for (event, position) in judged.filter(|it| it.0.is_shown) {
+            let mut found = self.found(event.pdu, position)?;
+            found.lacks_content |= late.contains(&position);
+            shown.push(found);
+        }
+        Ok((shown, false))
+    }
+
+    async fn events_before(
+        &mut self,
+        extent: &Extent,
+        (from, to): (&PageToken, Option<&PageToken>),
+        count: usize,
+    ) -> Result<(Vec<Found>, Option<PageToken>)> {
+        let end = from.position().unwrap_or_default();
+        let goal = to.and_then(PageToken::position).unwrap_or_default().min(end);
+        let start = goal.max(end.saturating_sub(count));
+        let (mut events, _) = self.events(extent, start..end).await?;
+        events.reverse();
+        Ok((events, (start > goal).then(|| extent.token(start))))
+    }
+
+    async fn event(&mut self, extent: &Extent, id: EventId) -> Result<Option<Found>> {
+        let at = self.room.position(&id).map(Position::index).filter(|&it| it < extent.end);
+        let Some(at) = at else { return Ok(None) };
+        Ok(self.events(extent, at..at + 1).await?.0.pop())
+    }
+
+    async fn sender_of(&mut self, extent: &Extent, id: EventId) -> Result<Option<String>> {
+        let at = self.room.position(&id).filter(|it| it.index() < extent.end);
+        Ok(at.map(|it| self.room.sender_at(it).into()))
+    }
+
+    fn adopt(
+        &self,
+        extent: &Extent,
+        token: PageToken,
+        former: Option<&Member>,
+    ) -> Option<PageToken> {
+        let position = match token {
+            PageToken::Log { position, end, print } if end == 0 || self.has_log(end, print) => {
+                position
+            }
+            PageToken::Fed { position, epoch, .. } => {
+                let (end, later) = self.handed_over(former, epoch, position)?;
+                later.first().copied().unwrap_or(end)
+            }
+            PageToken::Old(Token::Below(links)) => {
+                links.iter().filter_map(|it| self.room.position(&it.id)).max()?.index() + 1
+            }
+            _ => return None,
+        };
+        Some(extent.token(position.min(extent.end)))
+    }
+
+    async fn is_obeyed(&mut self, redaction: &Found) -> Result<bool> {
+        let target = self.room.target_at(Position::new(redaction.position))?;
+        let target = target.map(|id| self.room.event(&id)).transpose()?.flatten();
+        Ok(target.is_some_and(|it| self.room.is_erased(&it)))
+    }
+
+    async fn entries_before(&mut self, wanted: Vec<(EventId, Key)>) -> Result<Vec<Option<Pdu>>> {
+        let find = |(id, (event_type, key)): (EventId, Key)| {
+            let event = self.room.position(&id).ok_or(JobError::Unresolved(id))?;
+            let entry = if self.room.key_at(event) == Some((&event_type, &key)) {
+                self.room.replaced_at(event)
+            } else {
+                let before = self.room.state_before(&id)?;
+                self.entry(before, &event_type, &key)
+            };
+            Ok(entry.map(|it| self.room.event_at(it)).transpose()?)
+        };
+        wanted.into_iter().map(find).collect()
+    }
+
+    async fn entry_ids(&mut self, extent: &Extent, keys: &[Key]) -> Result<Vec<Option<EventId>>> {
+        let state = self.state(extent)?;
+        Ok(keys.iter().map(|(event_type, key)| self.room.get(state, event_type, key)).collect())
+    }
+
+    async fn memberships(&mut self, extent: &Extent, users: &[String]) -> Result<Vec<Vec<Step>>> {
+        let state = self.state(extent)?;
+        let line_of = |user: &String| {
+            let (entry, room) = (self.entry(state, MEMBER, user), &*self.room);
+            let is_join = |it| room.membership_at(it) == Some(Membership::Join);
+            let line = successors(entry, |&it| room.replaced_at(it).filter(|_| !is_join(it)));
+            Vec::from_iter(line.map_while(|it| {
+                let (id, is_own) = (room.id_at(it), room.sender_at(it) == user);
+                Some(Step { id, membership: room.membership_at(it)?, is_own })
+            }))
+        };
+        Ok(users.iter().map(line_of).collect())
+    }
+
+    async fn changed_keys(&mut self, from: &Extent, to: &Extent) -> Result<Option<Vec<Key>>> {
+        let states = [self.state(from)?, self.state(to)?];
+        let Some(mut keys) = self.room.differing_keys(states, MAX_CHANGED_ENTRIES) else {
+            return Ok(None);
+        };
+        for position in self.late_events(from, to) {
+            if self.room.is_entry_of(states[1], position) {
+                keys.extend(self.room.key_at(position).map(|it| (it.0.into(), it.1.into())));
+            }
+        }
+        Ok(Some(keys))
+    }
+
+    async fn some_members(
+        &mut self,
+        extent: &Extent,
+        count: usize,
+        most_entries: u64,
+    ) -> Result<Option<Vec<String>>> {
+        let (state, room) = (self.state(extent)?, &mut *self.room);
+        if room.entries(state) > most_entries {
+            return Ok(None);
+        }
+        let entries = room.state_ids(state).into_iter().filter_map(|id| room.position(&id));
+        let members = BTreeSet::from_iter(entries.filter(|&it| {
+            matches!(room.membership_at(it), Some(Membership::Join | Membership::Invite))
+        }));
+        Ok(members.into_iter().take(count).map(|it| Some(room.key_at(it)?.1.into())).collect())
+    }
+
+    fn slices(&mut self, extent: &Extent, part: Part) -> Result<Vec<Slice>> {
+        let (state, room) = (self.state(extent)?, &mut *self.room);
+        let (mut ids, keys) = match &part {
+            Part::All | Part::Members => (room.state_ids(state), &[][..]),
+            Part::Settings(keys) => (room.state_ids_without_members(state), &keys[..]),
+            Part::Only(keys) => (Vec::new(), &keys[..]),
+        };
+        ids.extend(keys.iter().filter_map(|(event_type, key)| room.get(state, event_type, key)));
+        let mut positions = Vec::from_iter(ids.iter().filter_map(|id| room.position(id)));
+        if let Part::Members = part {
+            positions.retain(|&it| room.key_at(it).is_some_and(|it| it.0 == MEMBER));
+        }
+        // A log is read fastest in its own order.
+        positions.sort_unstable();
+        positions.dedup();
+        Ok(positions.chunks(EVENTS_PER_SLICE).map(|it| Slice::Log(it.into())).collect())
+    }
+
+    async fn read(&mut self, _: &Extent, slice: Slice) -> Result<(Vec<Found>, Vec<Slice>)> {
+        let Slice::Log(positions) = slice else {
+            return Err(JobError::internal("a member's slice"));
+        };
+        let (mut found, mut bytes) = (Vec::new(), 0);
+        for &position in &positions {
+            if bytes >= BYTES_PER_SLICE {
+                let rest = Slice::Log(positions[found.len()..].into());
+                return Ok((found, vec![rest]));
+            }
+            let event = self.room.event_at(position)?;
+            bytes += event.size_bytes();
+            found.push(self.found(event, position)?);
+        }
+        Ok((found, Vec::new()))
+    }
+
+    async fn may_redact_others(&mut self, extent: &Extent, user: &str) -> Result<bool> {
+        let state = self.state(extent)?;
+        may_redact_others(self.room, state, user)
+    }
+
+    async fn preview(&mut self, invite: EventId) -> Result<Vec<Stripped>> {
+        preview_for(self.room, &invite)
+    }
+}
