@@ -5,7 +5,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import * as sdk from "matrix-js-sdk";
 import { logger } from "matrix-js-sdk/lib/logger.js";
 
-const [baseUrl, token, alias, synapseUser] = process.argv.slice(2);
+const [baseUrl, token, alias, synapseUser, basis] = process.argv.slice(2);
 const [username, password] = ["jess", "correct horse"];
 logger.disableAll();
 
@@ -33,8 +33,9 @@ const events = () => room.getLiveTimeline().getEvents();
 const withBody = (body) => events().filter((event) => event.getContent().body === body);
 
 await room.loadMembersIfNeeded();
-assert.deepEqual(room.getJoinedMembers().map((member) => member.name).sort(), ["Ada", "Bob", "Sam", "jess"]);
-assert.equal(room.getAccountData("org.roomstate.status").getContent().join.basis, "history");
+const people = room.getJoinedMembers().filter((member) => !member.userId.startsWith("@roomstate:"));
+assert.deepEqual(people.map((member) => member.name).sort(), ["Ada", "Bob", "Sam", "jess"]);
+assert.equal(room.getAccountData("org.roomstate.status").getContent().join.basis, basis);
 
 await client.sendTextMessage(roomId, "hello from the js-sdk");
 await until("it hears Synapse's user", () => withBody("hello, js-sdk")[0]?.getSender() === synapseUser);

@@ -1,8 +1,9 @@
-"""Times the client API on one server: many long polls in one room, a user of many rooms, and a long member list."""
+"""Times the client API: many long polls in one room, a user of many rooms, and a newcomer to a large room."""
 
 import argparse
 import asyncio
 import json
+import shutil
 import subprocess
 import tempfile
 import time
@@ -16,6 +17,16 @@ from servers import REGISTRATION_TOKEN, Roomstate
 UNLIMITED = ["client.sends_per_second=100000", "client.logins_per_second=100000"]
 LAZY = quote(json.dumps({"room": {"state": {"lazy_load_members": True}}}))
 MESSAGES = 10
+
+
+async def read_body(reader: asyncio.StreamReader, head: bytes) -> bytes:
+    if b"content-length: " in head:
+        return await reader.readexactly(int(head.split(b"content-length: ")[1].split(b"\r")[0]))
+    chunks: list[bytes] = []
+    while not chunks or chunks[-1]:
+        chunks.append(await reader.readexactly(int(await reader.readline(), 16)))
+        await reader.readline()
+    return b"".join(chunks)
 
 
 class Client:
@@ -32,7 +43,7 @@ class Client:
         headers = f"Host: x\r\nAuthorization: Bearer {self.token}\r\nContent-Length: {len(data)}"
         writer.write(f"{method} /_matrix/client/v3{path} HTTP/1.1\r\n{headers}\r\n\r\n{data}".encode())
         head = await reader.readuntil(b"\r\n\r\n")
-        answer = await reader.readexactly(int(head.split(b"content-length: ")[1].split(b"\r")[0]))
+        answer = await read_body(reader, head)
         self.answered_at = time.monotonic()
         if int(head.split()[1]) != status:
             raise RuntimeError(f"{method} {path}: {answer[:300]!r}")
@@ -101,15 +112,49 @@ async def first_sync(server: Roomstate, rooms: int) -> dict[str, Any]:
     return times
 
 
-async def member_list(server: Roomstate, room: str) -> dict[str, Any]:
-    """On a server that holds a large room: from the join to a message in the sync, and then the members."""
-    user, began = await register(server, "visitor"), time.monotonic()
-    await user.call("POST", f"/join/{room}", {})
-    await user.call("PUT", f"/rooms/{room}/send/m.room.message/1", {"body": "hello"})
-    assert b'"hello"' in await user.exchange("GET", f"/sync?filter={LAZY}")
-    joined = user.answered_at
-    members = len((await user.call("GET", f"/rooms/{room}/members"))["chunk"])
-    return {"join_ms": round(1000 * (joined - began)), "members": members, "list_ms": round(1000 * (user.answered_at - joined))}
+async def newcomer(server: Roomstate, room: str, contact: Roomstate) -> dict[str, Any]:
+    """On a new server: from the join to an acknowledged message and the room in the sync, and then the members."""
+    user, times = await register(server, "visitor"), {}
+    await user.call("PUT", f"/profile/@visitor:{server.name}/displayname", {"displayname": "Visitor"})
+    since, began = (await user.call("GET", "/sync"))["next_batch"], time.monotonic()
+    joined = await user.call("POST", f"/join/{room}?via={contact.name}", {})
+    assert joined["org.roomstate.join"]["basis"] == "witnesses"
+    times["joined_ms"] = user.answered_at - began
+    sent = await user.call("PUT", f"/rooms/{room}/send/m.room.message/1", {"body": "hello"})
+    times["acknowledged_ms"] = user.answered_at - began
+    while "echoed_ms" not in times:
+        answer = await user.call("GET", f"/sync?filter={LAZY}&since={since}&timeout=30000")
+        since, news = answer["next_batch"], answer["rooms"]["join"][room]
+        if any(it["type"] == "m.room.create" for it in news["state"]["events"]):
+            times.setdefault("in_sync_ms", user.answered_at - began)
+        if any(it["event_id"] == sent["event_id"] for it in news["timeline"]["events"]):
+            times["echoed_ms"] = user.answered_at - began
+    began = time.monotonic()
+    members = {it["state_key"] for it in (await user.call("GET", f"/rooms/{room}/members"))["chunk"]}
+    times["list_ms"] = user.answered_at - began
+    assert f"@visitor:{server.name}" in members
+    return {**{name: round(1000 * it) for name, it in times.items()}, "members": len(members)}
+
+
+def newcomers(stack: ExitStack, folder: Path, program: Path, generated: Path, count: int) -> None:
+    """A contact and a witness hold the room. It is imported once, into `data` beside its events."""
+    keys, data = generated / "keys.json", generated / "data"
+    room = json.loads((generated / "manifest.json").read_text())["room_id"]
+    if not data.exists():
+        subprocess.run([program, "import", generated / "events.jsonl", "--keys", keys, "--data", data], check=True)
+    residents: list[Roomstate] = []
+    for name in "contact", "witness":
+        shutil.copytree(data, folder / name / "data")
+        server = Roomstate(stack, folder / name, program, f"keys={keys}")
+        server.wait_for(f"{server.api}/ready")
+        join = {"user_id": f"@bot:{server.name}", "membership": "join", "via": [it.name for it in residents]}
+        server.post(f"rooms/{room}/membership", join)
+        residents.append(server)
+    contact, witness = residents
+    for number in range(count):
+        server = Roomstate(stack, folder / f"new{number}", program, f'witnesses.servers=["{witness.name}"]')
+        print(json.dumps(asyncio.run(newcomer(server, room, contact))), flush=True)
+        server.kill()
 
 
 def main() -> None:
@@ -118,7 +163,8 @@ def main() -> None:
     parser.add_argument("--polls", type=int, help="so many clients wait in one room")
     parser.add_argument("--visibility", default="shared", help="that room's history visibility")
     parser.add_argument("--rooms", type=int, help="one user has so many rooms")
-    parser.add_argument("--generated", type=Path, help="the members of this room from `roomstate-lab generate`")
+    parser.add_argument("--generated", type=Path, help="new servers join this room from `roomstate-lab generate`")
+    parser.add_argument("--newcomers", type=int, default=3, help="so many of them, one after the other")
     args = parser.parse_args()
     program = args.program.absolute()
     with ExitStack() as stack:
@@ -129,12 +175,7 @@ def main() -> None:
         if args.rooms:
             print(json.dumps(asyncio.run(first_sync(Roomstate(stack, folder / "rooms", program, *UNLIMITED), args.rooms))))
         if args.generated:
-            room, keys = args.generated.absolute(), args.generated.absolute() / "keys.json"
-            (folder / "large").mkdir()
-            subprocess.run([program, "import", room / "events.jsonl", "--keys", keys, "--data", folder / "large/data"], check=True)
-            server = Roomstate(stack, folder / "large", program, f"keys={keys}")
-            server.wait_for(f"{server.api}/ready")
-            print(json.dumps(asyncio.run(member_list(server, json.loads((room / "manifest.json").read_text())["room_id"]))))
+            newcomers(stack, folder, program, args.generated.absolute(), args.newcomers)
 
 
 if __name__ == "__main__":

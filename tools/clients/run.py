@@ -1,4 +1,4 @@
-"""Unchanged matrix-nio and matrix-js-sdk on two roomstate servers, in rooms with a user of a real Synapse."""
+"""Unchanged matrix-nio and matrix-js-sdk on two residents and a member, in rooms with a user of a real Synapse."""
 
 import argparse
 import asyncio
@@ -69,9 +69,12 @@ class Person:
         await self.until(f"{self.client.user_id} hears {body!r}", lambda: body in self.heard(room_id))
 
 
-async def in_a_room_of_ours(ada: Person, bob: Person, sam: Person) -> str:
-    created = await ada.client.room_create(name="Home", alias="home", preset=nio.RoomPreset.public_chat)
-    room_id, alias = str(ok(created).room_id), f"#home:{ada.server.name}"
+async def create_home(ada: Person, name: str) -> tuple[str, str]:
+    created = await ada.client.room_create(name="Home", alias=name, preset=nio.RoomPreset.public_chat)
+    return str(ok(created).room_id), f"#{name}:{ada.server.name}"
+
+
+async def in_a_room_of_ours(ada: Person, bob: Person, sam: Person, room_id: str, alias: str) -> None:
     spoken = []
     for person in (ada, bob, sam):
         check("the alias leads to the room", ok(await person.client.join(alias)).room_id, room_id)
@@ -82,8 +85,9 @@ async def in_a_room_of_ours(ada: Person, bob: Person, sam: Person) -> str:
     await sam.hear(room_id, spoken[-1])
     for person in (ada, bob):
         room = person.client.rooms[room_id]
-        names = sorted(user.display_name for user in room.users.values())
-        check("name and members", (room.name, names, room.joined_count), ("Home", ["Ada", "Bob", "Sam"], 3))
+        bots = [user for user in room.users if user.startswith("@roomstate:")]
+        names = sorted(user.display_name for user in room.users.values() if user.user_id not in bots)
+        check("name and members", (room.name, names, room.joined_count - len(bots)), ("Home", ["Ada", "Bob", "Sam"], 3))
         check("each message once", person.heard(room_id), spoken)
     check("Synapse gets our profile", ok(await sam.client.get_displayname(bob.client.user_id)).displayname, "Bob")
     check("we get Synapse's profile", ok(await bob.client.get_displayname(sam.client.user_id)).displayname, "Sam")
@@ -102,7 +106,6 @@ async def in_a_room_of_ours(ada: Person, bob: Person, sam: Person) -> str:
         await person.until("the redaction arrives", has_redaction(person, sent))
     ok(await ada.client.room_put_state(room_id, "m.room.topic", {"topic": "Tea"}))
     await bob.until("the topic arrives", lambda: bob.client.rooms[room_id].topic == "Tea")
-    return room_id
 
 
 def has_redaction(person: Person, target: str) -> Callable[[], bool]:
@@ -132,9 +135,9 @@ async def in_rooms_of_synapse(ada: Person, bob: Person, sam: Person) -> None:
     check("a banned user cannot send", getattr(refusal, "status_code", None), "M_FORBIDDEN")
 
 
-async def with_the_js_sdk(bob: Person, sam: Person, room_id: str, alias: str) -> None:
+async def with_the_js_sdk(server: Server, basis: str, sam: Person, room_id: str, alias: str) -> None:
     script = Path(__file__).with_name("js_sdk.js")
-    arguments = [bob.server.url, REGISTRATION_TOKEN, alias, sam.client.user_id]
+    arguments = [server.url, REGISTRATION_TOKEN, alias, sam.client.user_id, basis]
     node = await asyncio.create_subprocess_exec("node", script, *arguments, stdin=subprocess.DEVNULL)
     try:
         await sam.hear(room_id, "hello from the js-sdk")
@@ -145,13 +148,25 @@ async def with_the_js_sdk(bob: Person, sam: Person, room_id: str, alias: str) ->
             node.kill()
 
 
-async def play(servers: list[Server]) -> None:
+async def on_a_member(ada: Person, bob: Person, sam: Person, witness: Roomstate, member: Roomstate) -> None:
+    room_id, alias = await create_home(ada, "far")
+    for server, until in (witness, "resident"), (member, "verified"):
+        server.post(f"rooms/{room_id}/join?stream=false", {"via": [ada.server.name], "until": until})
+    await in_a_room_of_ours(ada, bob, sam, room_id, alias)
+    await with_the_js_sdk(member, "witnesses", sam, room_id, alias)
+    status = member.post(f"rooms/{room_id}/join?stream=false", {"via": [ada.server.name], "until": "verified"})
+    check("the server is still only a member", status["stage"], "verified")
+
+
+async def play(home: Roomstate, witness: Roomstate, member: Roomstate, synapse: Synapse) -> None:
     async with AsyncExitStack() as stack:
-        ada, bob, sam = people = [Person(stack, server) for server in servers]
-        for person, name in zip(people, ["ada", "bob", "sam"], strict=True):
+        ada, bob, far_bob, sam = people = [Person(stack, server) for server in (home, witness, member, synapse)]
+        for person, name in zip(people, ["ada", "bob", "bob", "sam"], strict=True):
             await person.register(name)
-        room_id = await in_a_room_of_ours(ada, bob, sam)
-        await with_the_js_sdk(bob, sam, room_id, f"#home:{ada.server.name}")
+        room_id, alias = await create_home(ada, "home")
+        await in_a_room_of_ours(ada, bob, sam, room_id, alias)
+        await with_the_js_sdk(witness, "history", sam, room_id, alias)
+        await on_a_member(ada, far_bob, sam, witness, member)
         await in_rooms_of_synapse(ada, bob, sam)
         ok(await ada.client.room_kick(room_id, sam.client.user_id))
         ok(await ada.client.room_leave(room_id))
@@ -165,10 +180,11 @@ def main() -> None:
     args = parser.parse_args()
     with ExitStack() as stack:
         folder = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="roomstate-clients-")))
-        servers: list[Server] = [Roomstate(stack, folder / name, args.program.absolute()) for name in "ab"]
-        servers.append(Synapse(stack, folder / "synapse", args.synapse_python.absolute()))
+        home, witness = (Roomstate(stack, folder / name, args.program.absolute()) for name in "ab")
+        member = Roomstate(stack, folder / "member", args.program.absolute(), f'witnesses.servers=["{witness.name}"]')
+        servers = home, witness, member, Synapse(stack, folder / "synapse", args.synapse_python.absolute())
         try:
-            asyncio.run(play(servers))
+            asyncio.run(play(*servers))
         except BaseException:
             for server in servers:
                 print(f"The end of {server.name}'s log:\n{(server.folder / 'log').read_text()[-3000:]}")

@@ -66,6 +66,13 @@ class Roomstate(Server):
             self.command += ["--set", setting]
         self.start()
 
+    def post(self, path: str, body: object) -> Any:
+        """A request to the local API."""
+        headers = {"Content-Type": "application/json"}
+        request = urllib.request.Request(f"{self.api}/_roomstate/v1/{path}", json.dumps(body).encode(), headers)
+        with WITHOUT_PROXY.open(request) as response:
+            return json.load(response)
+
 
 class Synapse(Server):
     def __init__(self, stack: ExitStack, folder: Path, python: Path) -> None:
