@@ -68,6 +68,7 @@ mod scene;
 mod sending;
 mod settling;
 mod simulated;
+mod stalling;
 mod strangers;
 mod succession;
 #[allow(dead_code, reason = "other tests use the rest")]

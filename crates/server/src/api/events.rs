@@ -23,7 +23,8 @@ use crate::Server;
 
 /// A body with more bad lines than this is not a file of events.
 const MAX_REFUSED: usize = 100_000;
-const EXPORTED_PER_JOB: usize = 512;
+/// An export that nobody reads keeps a few such chunks in memory.
+const EXPORTED_BYTES_PER_JOB: usize = 128 << 10;
 const HASHED_PER_JOB: usize = 16_384;
 const NEXT_HEADER: &str = "roomstate-next";
 
@@ -183,24 +184,26 @@ pub(super) async fn export(
             return Err(MatrixError::invalid_param(hint));
         }
     };
-    let slices = futures::stream::iter((from..length).step_by(EXPORTED_PER_JOB));
-    let chunks = futures::StreamExt::then(slices, move |first| {
+    let chunks = futures::stream::try_unfold(from, move |first| {
         let room = room.clone();
         async move {
             let job = room.run_admitted(Priority::Bulk, move |room| {
                 room.require_incarnation(incarnation)?;
-                let positions = (first..length.min(first + EXPORTED_PER_JOB)).map(Position::new);
-                let read = |at| {
-                    let event = room.event_at(at)?;
-                    Ok((room.is_ignored_unseen(&event)?, event))
-                };
-                positions.map(read).collect::<Result<Vec<_>, JobError>>()
+                let (mut events, mut bytes) = (Vec::new(), 0);
+                while first + events.len() < length && bytes < EXPORTED_BYTES_PER_JOB {
+                    let event = room.event_at(Position::new(first + events.len()))?;
+                    bytes += event.size_bytes();
+                    events.push((room.is_ignored_unseen(&event)?, event));
+                }
+                Ok(events)
             });
             let line = |(is_ignored, event): &(bool, Pdu)| {
                 let json = room.keys().json_with_mark(event);
                 (if *is_ignored { mark_ignored(&json) } else { json }) + "\n"
             };
-            job.await.map(|events| events.iter().map(line).collect::<String>())
+            let events = job.await?;
+            let chunk = String::from_iter(events.iter().map(line));
+            Ok::<_, JobError>((!events.is_empty()).then_some((chunk, first + events.len())))
         }
     });
     Ok((waiting, next, [(header::CONTENT_TYPE, "application/x-ndjson")], Body::from_stream(chunks)))

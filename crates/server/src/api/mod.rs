@@ -15,6 +15,7 @@ mod inspector;
 mod joins;
 mod keys;
 mod lines;
+mod long_polls;
 mod losses;
 mod member;
 mod members;
@@ -100,6 +101,7 @@ pub(crate) fn routes(server: &Arc<Server>) -> Router<AppState> {
     let description = openapi::complete(description);
     guarded
         .route_layer(middleware::from_fn_with_state(server.clone(), unresolvable::never_deny_known))
+        .route_layer(middleware::from_fn_with_state(long_polls::places(server), long_polls::limit))
         .route("/openapi.json", get(async move || Json(description)))
         .route("/inspector/verifier.wasm", get(inspector::verifier))
         .merge(inspector::routes())

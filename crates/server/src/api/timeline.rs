@@ -156,6 +156,10 @@ fn timeline_of(server: &Server, room_id: &RoomId) -> Result<Timeline, MatrixErro
 }
 
 impl TimeoutQuery {
+    pub fn may_wait(&self) -> bool {
+        self.timeout > 0
+    }
+
     pub fn deadline(&self) -> Instant {
         Instant::now() + LONGEST_WAIT.min(Duration::from_millis(self.timeout))
     }
