@@ -36,12 +36,21 @@ impl Progress {
 
 impl Member {
     /// Up to `limit` of the events `from` and their ancestors, the newest first, and where the next
-    /// page begins. Without `from`, it begins at the heads.
+    /// page begins. Without `from`, it begins at the heads, which a removed server has no longer.
     pub async fn scroll_back(
         &self,
         from: Option<Vec<Link>>,
         limit: usize,
     ) -> Result<(Vec<SealedEvent>, Vec<Link>), MemberError> {
+        let last_readable = self.view.borrow().progress.last_readable.clone();
+        if let Some((from, (last, state_hash))) = from.clone().zip(last_readable) {
+            let (at, state_hash) =
+                (&At::heads(last.clone()), state_hash.parse().map_err(MemberError::unanswered)?);
+            let mut page =
+                self.page(Wanted { from: &from, held: &[], limit, at, state_hash }).await?;
+            self.judge_last_page(&last, &mut page).await?;
+            return Ok(going_back(from, page.events));
+        }
         let progress = self.current_view().await?.progress;
         let from = from.unwrap_or_else(|| progress.heads.seals.clone());
         let (at, state_hash) = (&progress.at(), progress.parsed_state_hash()?);

@@ -13,7 +13,7 @@ use roomstate_node::keys::RoomKeys;
 use roomstate_node::member::Chunk;
 use roomstate_node::{JobError, LiveRoom, Priority, errors};
 use roomstate_room::StateId;
-use roomstate_users::{entries_of_type, read_events};
+use roomstate_users::entries_of_type;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -240,11 +240,12 @@ async fn page_of_type(
         ids.truncate(ENTRIES_PER_PAGE);
     }
     ids.sort_unstable();
-    let mut events = Vec::new();
-    read_events(&room, &ids, usize::MAX, |it| {
-        events.extend(it.iter().map(|it| it.pdu.unsigned_copy()))
-    })
-    .await?;
+    let listed = ids.clone();
+    let read = move |room: &mut LiveRoom| {
+        room.require_redactions()?;
+        listed.iter().map(|id| Ok(room.held(id)?.unsigned_copy())).collect()
+    };
+    let events: Vec<_> = room.run_admitted(Priority::Live, read).await?;
     let suspects = suspects_among(room.keys(), &events);
     let mut page = wishes.page(answer, &same, Range::ALL, Chunk { events, proof: Vec::new() })?;
     let next = |last| format!("{same}&from={last}&events={}", wishes.events == Some(true));

@@ -218,7 +218,7 @@ async fn join(
             .ok()
             .and_then(|it| it.saved())
             .into_iter()
-            .flat_map(|it| it.contacts),
+            .flat_map(|it| [it.status.sender].into_iter().chain(it.status.held_by)),
     );
     via.extend(server_of(&room_id).map(Into::into));
     let mut contacts = Vec::new();

@@ -125,7 +125,7 @@ fn the_last_user_of_a_member_is_told_of_a_kick_and_can_join_again() {
     ada.say(&room_id, "last");
     ada.act(&room_id, "kick", &bob);
     ada.say(&room_id, "after");
-    let room = bob.sync_until(&room_id, |room| room.section == "leave");
+    let room = bob.sync_until(&room_id, |room| room.section == "leave").clone();
     assert_eq!(bodies(&room.timeline), ["last"]);
     assert_eq!(room.content(MEMBER, &bob.user)["membership"], "leave");
     assert_eq!(bodies(&bob.page_through(&room_id, "b", "")), ["last", "old"]);

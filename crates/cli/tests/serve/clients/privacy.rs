@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 
 use super::site::Site;
 use super::{Person, V3, bodies, in_room, ok, server, text};
-use crate::harness::room_path;
+use crate::harness::{Node, room_path};
 
 const SECRET: &str = "secret";
 
@@ -121,7 +121,7 @@ fn nor_does_any_route_of_a_member() {
 
 fn walk_all_routes(site: &Site) {
     let (node, ada) = (site.guests(), Person::register(&site.home, "ada"));
-    let [mut stranger, mut leaver, mut banned, mut declined, mut late] =
+    let [mut stranger, mut leaver, mut banned, mut declined, late] =
         ["stranger", "leaver", "banned", "declined", "late"].map(|it| Person::register(node, it));
     let room_id = ada.create(json!({}));
     site.bring_into(&room_id, &ada);
