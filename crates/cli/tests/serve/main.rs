@@ -70,6 +70,7 @@ mod settling;
 mod simulated;
 mod stalling;
 mod strangers;
+mod stuck;
 mod succession;
 #[allow(dead_code, reason = "other tests use the rest")]
 #[path = "../support/mod.rs"]

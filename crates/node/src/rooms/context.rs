@@ -4,13 +4,14 @@ use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use roomstate_event::{EventId, RoomId, ServerName};
+use roomstate_event::{EventId, Pdu, RoomId, ServerName};
 use roomstate_federation::{Carrier, Client, ClientSettings, Proxies, now};
 use roomstate_protocol::Timers;
 use roomstate_protocol::admission::{Sender, Source};
 use roomstate_protocol::allowance::Allowance;
 use roomstate_protocol::budget::{Account, Budget, Cost};
 use roomstate_store::{Cause, Folder, Loss, Losses, PartialRooms, RoomFiles, Store};
+use tokio::sync::Semaphore;
 
 use super::{Hearings, Priority};
 use crate::keys::KeyStore;
@@ -24,6 +25,9 @@ const DOCUMENT_TIME: Duration = Duration::from_micros(100);
 pub(crate) trait ParkedEvents: Send + Sync {
     fn holds(&self, room_id: &RoomId, id: &EventId) -> bool;
     fn cites(&self, id: &EventId) -> bool;
+    fn has_any(&self, room_id: &RoomId) -> bool;
+    /// The copy that the operator has posted. It blocks.
+    fn posted(&self, room_id: &RoomId, id: &EventId) -> Result<Option<Pdu>, JobError>;
 }
 
 /// What every room needs from the server.
@@ -44,6 +48,8 @@ pub struct Context {
     pub partial_rooms: PartialRooms,
     /// Held while a posted room is added, so that a loss which is taken over does not miss it.
     pub(super) posting: Mutex<()>,
+    /// A merge beside a room copies its columns, so there is one at a time.
+    pub(super) detached_merge: Arc<Semaphore>,
     /// The intake fills this in.
     pub(crate) parked: OnceLock<Weak<dyn ParkedEvents>>,
     pub(crate) allowance: Mutex<Allowance>,
@@ -122,6 +128,7 @@ impl Context {
             room_files,
             partial_rooms,
             posting: Mutex::default(),
+            detached_merge: Arc::new(Semaphore::new(1)),
             parked: OnceLock::new(),
             keys,
             allowance,
