@@ -18,6 +18,10 @@ pub(crate) async fn audiences(
     let settings =
         view.entries_before(events.iter().map(|it| (it.id(), key.clone())).collect()).await?;
     let audience = |(event, setting): (&&Pdu, Option<Pdu>)| {
+        // An outlier has no state to tell by.
+        if view.is_outlier(&event.id()) {
+            return Audience::Joined;
+        }
         let before = setting.as_ref().map_or(Audience::Shared, Audience::set_by);
         if key_of(event).as_ref() == Some(&key) {
             before.min(Audience::set_by(event))

@@ -122,6 +122,11 @@ pub(crate) trait View: Send {
     /// Whether a redaction has erased its target.
     async fn is_obeyed(&mut self, redaction: &Found) -> Result<bool>;
 
+    /// Whether an event has no state before it, because it lies behind a gap.
+    fn is_outlier(&self, _id: &EventId) -> bool {
+        false
+    }
+
     /// For each event, one entry of the state before it.
     async fn entries_before(&mut self, wanted: Vec<(EventId, Key)>) -> Result<Vec<Option<Pdu>>>;
 

@@ -217,8 +217,10 @@ impl View for ResidentView<'_> {
         let [start, end] = [positions.start, positions.end].map(Position::new);
         let (late, mut shown) =
             (HashSet::<_>::from_iter(self.room.made_whole(extent.made_whole)), vec![]);
-        let judged = judge_between(self.room, start, end)?.into_iter().zip(start.until(end));
-        for (event, position) in judged.filter(|it| it.0.is_shown) {
+        let judged = judge_between(self.room, start, end)?.into_iter();
+        for event in judged.filter(|it| it.is_shown) {
+            let id = event.pdu.id();
+            let position = self.room.position(&id).ok_or(JobError::Unresolved(id))?;
             let mut found = self.found(event.pdu, position)?;
             found.lacks_content |= late.contains(&position);
             shown.push(found);
@@ -279,10 +281,16 @@ impl View for ResidentView<'_> {
         Ok(target.is_some_and(|it| self.room.is_erased(&it)))
     }
 
+    fn is_outlier(&self, id: &EventId) -> bool {
+        self.room.position(id).is_some_and(|it| self.room.is_outlier_at(it))
+    }
+
     async fn entries_before(&mut self, wanted: Vec<(EventId, Key)>) -> Result<Vec<Option<Pdu>>> {
         let find = |(id, (event_type, key)): (EventId, Key)| {
             let event = self.room.position(&id).ok_or(JobError::Unresolved(id))?;
-            let entry = if self.room.key_at(event) == Some((&event_type, &key)) {
+            let entry = if self.room.is_outlier_at(event) {
+                None
+            } else if self.room.key_at(event) == Some((&event_type, &key)) {
                 self.room.replaced_at(event)
             } else {
                 let before = self.room.state_before(&id)?;
