@@ -29,6 +29,9 @@ const SLICES_FETCHED_AT_ONCE: usize = 4;
 
 type Outcome<'a, T> = BoxFuture<'a, Result<T, JobError>>;
 
+/// Reads a slice, and also returns what is left of it.
+type ReadSlice<T> = for<'a> fn(&'a mut dyn View, Extent, Slice) -> Outcome<'a, (T, Vec<Slice>)>;
+
 /// Finds each room's source. Cheap to clone.
 #[derive(Clone)]
 pub(crate) struct Sources {
@@ -99,13 +102,13 @@ impl Source {
         }
     }
 
-    /// What `read` makes of each slice of a state. It also returns what is left of its slice. Slices are read
+    /// What `read` makes of each slice of a state. Slices are read
     /// only as they are asked for, so a large state takes little memory.
     pub fn read_slices<T: Send + 'static>(
         &self,
         extent: &Extent,
         slices: Vec<Slice>,
-        read: for<'a> fn(&'a mut dyn View, Extent, Slice) -> Outcome<'a, (T, Vec<Slice>)>,
+        read: ReadSlice<T>,
     ) -> BoxStream<'static, Result<T, JobError>> {
         let priority = if slices.len() > 1 { Priority::Bulk } else { Priority::Live };
         let at_once = if matches!(self, Self::Member(..)) { SLICES_FETCHED_AT_ONCE } else { 1 };
