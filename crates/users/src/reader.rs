@@ -76,7 +76,7 @@ impl Reader {
         let name = user.to_owned();
         let seen = source.run(move |view| {
             Box::pin(async move {
-                view.require_serving()?;
+                view.require_ready()?;
                 seen_by(view, &mark.extent, &name).await
             })
         });

@@ -65,7 +65,7 @@ pub(crate) trait View: Send {
     }
 
     /// Refuses while the room catches up.
-    fn require_serving(&self) -> Result<()>;
+    fn require_ready(&self) -> Result<()>;
 
     /// The room as it is now, and those of our users whose memberships may have changed since an earlier
     /// extent. `known` had one then. A resident's state is the one after `heads`.

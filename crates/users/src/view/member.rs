@@ -191,7 +191,7 @@ impl View for MemberView<'_> {
         extent.fed.is_some() && self.member.has_had(extent.print, extent.end as u64)
     }
 
-    fn require_serving(&self) -> Result<()> {
+    fn require_ready(&self) -> Result<()> {
         self.member.is_in_charge().then_some(()).ok_or_else(|| MemberError::Resident.into())
     }
 
@@ -275,7 +275,7 @@ impl View for MemberView<'_> {
     ) -> Result<(Vec<Found>, bool)> {
         let (count, stored) = (positions.len(), self.stored(positions).await?);
         // A handover empties the timeline.
-        self.require_serving()?;
+        self.require_ready()?;
         let in_order = stored.into_iter().filter(|it| !it.is_backfilled);
         let events = Vec::from_iter(in_order.map(|it| (it.event, it.position as usize)));
         let has_holes = events.len() < count;

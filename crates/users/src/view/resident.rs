@@ -130,7 +130,7 @@ impl View for ResidentView<'_> {
             && extent.made_whole <= self.room.made_whole(0).len()
     }
 
-    fn require_serving(&self) -> Result<()> {
+    fn require_ready(&self) -> Result<()> {
         self.room.require_serving()
     }
 
