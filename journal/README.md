@@ -157,6 +157,7 @@ These are in the order in which they happened.
 Each entry says how a bug showed, who found it, what caused it, how it was fixed, which test shows it, and what the fix cost. Those that are still open are among
 [the page of limits](../docs/limits.md).
 
+- [A proxy's 404 ended the wait after a loss, and an emptied server's 404 made another caught up](bugs/a-404-passed-for-a-server-s-word.md).
 - [`audit` reported no reset when a banned user undid the ban by a backdated join](bugs/a-backdated-join-hid-an-undone-ban.md).
 - [A demoted moderator's backdated kick shut an honest server out](bugs/a-backdated-kick-shut-an-honest-server-out.md).
 - [A backup lacked rooms, failed for an unreadable one, or brought back a deleted one](bugs/a-backup-had-the-wrong-rooms.md).
@@ -395,6 +396,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [One member could leave minutes of work waiting, with merges of history that had yet to come](bugs/a-room-grew-while-its-merges-waited.md).
 - [A room that an earlier version had imported still sent to no Synapse](bugs/a-room-imported-earlier-sent-to-no-synapse.md).
 - [A room that was read from disk again said that it had caught up, although its join was denied](bugs/a-room-that-was-read-again-forgot-its-doubts.md).
+- [A room that was put back together with its count passed for current](bugs/a-room-was-put-back-with-its-count.md).
 - [A lost join under a second name wins after the ban, and that name reads on](bugs/a-second-name-s-lost-join-comes-back.md).
 - [One member's second of sending left residents many minutes of merges to work out](bugs/a-second-of-sending-left-hours-of-merges.md).
 - [A server name could have any number of zeros before its port](bugs/a-server-name-could-be-endless.md).
@@ -480,6 +482,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [The explanation of the current state left out a ban that the state showed](bugs/an-explanation-lacked-a-ban.md).
 - [Any member of a room of version 6 to 10 could make its export useless](bugs/an-export-could-not-be-imported.md).
 - [With the module, an honest join of a busy room stayed partial for ever](bugs/an-honest-join-stayed-partial.md).
+- [A replica without a user said `caught_up: false` while its room was unloaded](bugs/an-idle-replica-heard-nobody.md).
 - [After an export and an import, redacted words came back](bugs/an-import-brought-back-redacted-words.md).
 - [An import beside a leftover write-ahead log succeeded, and was then thrown away](bugs/an-import-was-undone-by-an-old-log.md).
 - [A notary's retired key vouched for any server once an import had brought it](bugs/an-imported-key-of-a-notary-vouched.md).
@@ -579,6 +582,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [One member could leave minutes of work waiting, with messages whose parents grew old while they waited](bugs/parents-grew-old-while-their-children-waited.md).
 - [Plans stayed for good, and a replica kept redacted words in one](bugs/plans-stayed-behind.md).
 - [After pruning, `audit` reported a reset that never happened, or missed one and exited with 0](bugs/pruning-invented-or-hid-a-reset-at-a-merges-own-key.md).
+- [During a loss, a join's status and a member with replicas showed words that may have been redacted](bugs/redacted-words-passed-the-gate-in-two-places.md).
 - [A long chain of rejected ancestors split a room for ten minutes and more](bugs/rejected-ancestors-split-a-room.md).
 - [Gossip that was costly to read used up the budget for all of a neighbour's events](bugs/relayed-gossip-used-up-an-honest-relay-s-budget.md).
 - [Replicas of one operator disagreed for good about an acknowledged redaction](bugs/replicas-disagreed-about-a-redaction.md).

@@ -11,6 +11,7 @@ use axum::extract::{MatchedPath, RawPathParams, Request, State};
 use axum::http::{Method, StatusCode};
 use axum::middleware::Next;
 use axum::response::Response;
+use futures::FutureExt;
 use roomstate_event::RoomId;
 use roomstate_federation::MatrixError;
 use roomstate_node::member::Member;
@@ -96,6 +97,18 @@ pub(crate) async fn guard(
     }
 }
 
+/// Whether a loss may have taken a redaction of what is stored about a room.
+pub(crate) fn may_lack_redactions(server: &Server, room_id: &RoomId) -> bool {
+    match server.members.in_charge(room_id) {
+        Some(_) => restored_member(server, Some(room_id))
+            .is_some_and(|it| it.until_up_to_date().now_or_never().is_none()),
+        None => match server.rooms.get(room_id) {
+            Some(room) => is_gated(server, &room),
+            None => !server.directory.knows_all_rooms(),
+        },
+    }
+}
+
 /// A membership answers from what its witnesses sign, whatever the room's own file has.
 fn gated_room(server: &Server, room_id: &RoomId) -> Option<RoomHandle> {
     let room = server.rooms.get(room_id).filter(|room| is_gated(server, room))?;
@@ -105,7 +118,7 @@ fn gated_room(server: &Server, room_id: &RoomId) -> Option<RoomHandle> {
 /// After a loss, a membership has to hear its witnesses again.
 fn restored_member(server: &Server, room_id: Option<&RoomId>) -> Option<Member> {
     let member = server.members.in_charge(room_id?)?;
-    server.losses().outstanding().iter().any(|it| it.room_id.is_none()).then_some(member)
+    server.replicas().may_have_old_memberships().then_some(member)
 }
 
 /// A room that cannot be read has a refusal of its own.

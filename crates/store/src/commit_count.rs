@@ -16,6 +16,9 @@
 //! the folder, if there is a place for that. A note is synced like the count, or a power cut
 //! could leave it as old as a copy of the folder. One that is missing only fails to tell.
 //!
+//! Without such a place, a room's note is in the folder but not among that room's files, which may be
+//! put back together. That note is not synced, so a power cut may leave it some seconds behind.
+//!
 //! A note never goes down, or the next copy would pass. An old database counts on from its note.
 
 use std::fs::File;
@@ -35,6 +38,7 @@ pub(crate) struct CommitCount {
     file: File,
     /// `None` if the file was missing, or has no intact copy.
     recorded: Option<u64>,
+    is_synced: bool,
     note: Option<Box<Self>>,
 }
 
@@ -45,22 +49,26 @@ impl CommitCount {
     }
 
     pub fn open(database: &Path) -> io::Result<Self> {
+        Self::open_with(database, true)
+    }
+
+    fn open_with(database: &Path, is_synced: bool) -> io::Result<Self> {
         let path = Self::path(database);
         let file = private_file().read(true).write(true).create(true).open(&path)?;
         let mut bytes = Vec::new();
         (&file).take(2 * COPY_BYTES as u64).read_to_end(&mut bytes)?;
-        if bytes.is_empty() {
+        if bytes.is_empty() && is_synced {
             sync_folder_of(&path)?;
         }
         let intact = |copy| checksum::unwrap(CHECKSUM_SEED, copy).ok()?.try_into().ok();
         let recorded = bytes.chunks(COPY_BYTES).filter_map(intact).map(u64::from_le_bytes).max();
-        Ok(Self { file, recorded, note: None })
+        Ok(Self { file, recorded, is_synced, note: None })
     }
 
     /// Like [`open`](Self::open), with the note that the folder has for this database.
     pub fn open_in(folder: &Folder, database: &Path) -> io::Result<Self> {
-        let note =
-            folder.age_note(database).and_then(|note| Self::open(&note).inspect_err(warn).ok());
+        let open = |note: PathBuf| Self::open_with(&note, folder.has_notes_outside());
+        let note = folder.age_note(database).and_then(|note| open(note).inspect_err(warn).ok());
         Ok(Self { note: note.map(Box::new), ..Self::open(database)? })
     }
 
@@ -107,7 +115,9 @@ impl CommitCount {
         #[cfg(not(unix))]
         io::Seek::rewind(&mut self.file)
             .and_then(|()| io::Write::write_all(&mut self.file, &bytes))?;
-        self.file.sync_data()?;
+        if self.is_synced {
+            self.file.sync_data()?;
+        }
         self.recorded = Some(commits);
         self.note.take_if(|note| note.write(commits).inspect_err(warn).is_err());
         Ok(())
@@ -131,7 +141,8 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let mut count = CommitCount::open(&folder.path().join("room.db")).unwrap();
         let file = File::options().write(true).open("/dev/null").unwrap();
-        count.note = Some(Box::new(CommitCount { file, recorded: None, note: None }));
+        count.note =
+            Some(Box::new(CommitCount { file, recorded: None, is_synced: true, note: None }));
         count.write(2).unwrap();
         assert!(!count.is_older_than_noted(1));
     }

@@ -7,6 +7,7 @@
 //! rooms/HASH.db     one room's events, and whatever was signed about them
 //! *.db-wal          SQLite's write-ahead log, which holds a database's newest commits
 //! *.count           how many commits the database of the same name must have
+//! counts/HASH.count  a room's count again, unless it is noted outside the folder
 //! rooms/HASH.residents  the room's known residents, unless they are noted outside the folder
 //! joins/HASH        the state at a join, until the room has been recomputed
 //! states/HASH.db    a member's copy of the current state, if it keeps one
@@ -46,7 +47,8 @@ impl Folder {
     pub(crate) fn create(path: &Path) -> io::Result<Self> {
         files::create_private_folder(path)?;
         files::create_private_folder(&path.join("rooms"))?;
-        Ok(Self { path: path.into(), age_notes: None })
+        let folder = Self { path: path.into(), age_notes: None };
+        files::create_private_folder(&folder.place_of_notes()).map(|()| folder)
     }
 
     /// Has the folder's age noted somewhere below `place`. Servers behind a load balancer share a
@@ -122,9 +124,18 @@ impl Folder {
         }
     }
 
-    /// The note that goes with one of the databases.
+    /// The note that goes with one of the databases. Inside the folder, only rooms have one.
     pub(crate) fn age_note(&self, database: &Path) -> Option<PathBuf> {
-        Some(self.age_notes.as_ref()?.join(database.file_name()?).with_extension("count"))
+        let note = self.place_of_notes().join(database.file_name()?).with_extension("count");
+        (self.has_notes_outside() || database != self.server_file()).then_some(note)
+    }
+
+    pub(crate) fn has_notes_outside(&self) -> bool {
+        self.age_notes.is_some()
+    }
+
+    fn place_of_notes(&self) -> PathBuf {
+        self.age_notes.clone().unwrap_or_else(|| self.path.join("counts"))
     }
 
     /// The replicas that can list all rooms of this folder, if that is noted beside its age.
@@ -169,13 +180,13 @@ impl Folder {
 
     pub(crate) fn residents_note_file(&self, room_id: &RoomId) -> PathBuf {
         let file = self.room_file(room_id);
-        self.age_note(&file).unwrap_or(file).with_extension("residents")
+        let outside = self.age_note(&file).filter(|_| self.has_notes_outside());
+        outside.unwrap_or(file).with_extension("residents")
     }
 
     /// Removes the notes of all rooms' ages, which are about another folder than this one.
     pub(crate) fn remove_age_notes_of_rooms(&self) -> io::Result<()> {
-        let Some(notes) = &self.age_notes else { return Ok(()) };
-        for entry in fs::read_dir(notes)? {
+        for entry in fs::read_dir(self.place_of_notes())? {
             let note = Some(entry?.path())
                 .filter(|it| it.extension().is_some_and(|it| it == "count"))
                 .filter(|it| self.age_note(&self.server_file()).as_ref() != Some(it));

@@ -5,6 +5,7 @@ use std::process::Command;
 
 use roomstate_event::base64;
 use roomstate_federation::{Identity, Limits, Listener};
+use roomstate_lab::loopback::copy_folder;
 use serde_json::{Value, json};
 
 use crate::catching_up::{
@@ -12,7 +13,7 @@ use crate::catching_up::{
     with_key_outside,
 };
 use crate::harness::{BINARY, Node, Reply, eventually, room_path};
-use crate::replicating::{create, has, join, say};
+use crate::replicating::{create, has, join, restart, say};
 use crate::restoring::start_until_ready;
 
 const UNKNOWN_ROOM: &str = "!unknown:x.invalid";
@@ -103,6 +104,23 @@ fn no_route_of_the_local_api_passes_the_gate_after_a_known_loss() {
     accept_loss(&node);
     node.wait_until_ready();
     assert_eq!([&room_id, UNKNOWN_ROOM].map(|it| present(&node, it).status), [200, 404]);
+}
+
+#[test]
+fn a_room_whose_files_are_all_put_back_is_a_known_loss_without_any_notes_outside() {
+    let mut node = Node::new().started();
+    let room_id = create(&node, "public");
+    redact_after_a_snapshot(&mut node, &room_id);
+    node.kill();
+    fs::remove_dir_all(node.path("data/rooms")).unwrap();
+    copy_folder(&node.path("snapshot/rooms"), &node.path("data/rooms")).unwrap();
+    node.start();
+    eventually(|| losses(&node)[0]["room_id"] == room_id);
+    assert_eq!(present(&node, &room_id).status, 503);
+    accept_loss(&node);
+    restart(&mut node);
+    node.wait_until_ready();
+    assert_eq!((losses(&node), present(&node, &room_id).status), (json!([]), 200));
 }
 
 #[test]
@@ -230,6 +248,36 @@ fn a_member_gives_no_content_after_a_loss_until_it_has_heard_its_witnesses() {
     assert_eq!([timeline(&member).status, present(&member, &room_id).status], [503; 2]);
     witness.start();
     eventually(|| shows_secret(&timeline(&member)));
+}
+
+#[test]
+fn replicas_do_not_open_the_gate_for_a_member_or_for_the_status_of_its_join() {
+    let [contact, mut witness] = [(); 2].map(|()| Node::new().started());
+    let room_id = create(&contact, "public");
+    let content = json!({"join_rule": "public", "note": "secret"});
+    send(
+        &contact,
+        &room_id,
+        json!({"type": "m.room.join_rules", "state_key": "", "content": content}),
+    );
+    join(&witness, &room_id, &contact);
+    let member = Node::new().with("--witness", &witness.name);
+    let [mut member, _replica] = start_until_ready(paired(member, Node::new()));
+    let request = json!({"user": member.user("ada"), "via": [contact.name], "until": "verified"});
+    assert_eq!(member.in_room(&room_id, "join", request).status, 200);
+    send(&contact, &room_id, json!({"type": "m.room.message", "content": {"body": "secret"}}));
+    let shown = |member: &Node| {
+        ["timeline", "join"].map(|it| shows_secret(&member.get(&room_path(&room_id, it))))
+    };
+    eventually(|| shown(&member) == [true; 2]);
+    member.kill();
+    witness.kill();
+    fs::write(member.path("data/rebuilding"), "").unwrap();
+    member.start();
+    member.wait_until_ready();
+    assert_eq!(shown(&member), [false; 2]);
+    witness.start();
+    eventually(|| shown(&member) == [true; 2]);
 }
 
 #[test]

@@ -3,12 +3,14 @@
 use std::fs;
 
 use axum::Router;
+use roomstate_protocol::Timers;
 use roomstate_protocol::sync::idle_rooms::Tag;
 use serde_json::{Value, json};
 
 use crate::catching_up::{accept_loss, losses, paired, present, wipe, with_key_outside};
 use crate::harness::{Node, Reply, eventually, room_path};
 use crate::replicating::{has, join, restart};
+use crate::restoring::start_until_ready;
 use crate::scene::Scene;
 use crate::strangers::Stranger;
 
@@ -260,4 +262,24 @@ fn a_server_that_is_short_of_descriptors_refuses_rooms_and_starts_again() {
     node.wait_until_ready();
     rooms.iter().for_each(|it| eventually(|| say(&node, it).status == 200));
     assert_eq!(losses(&node), json!([]));
+}
+
+#[test]
+fn a_replica_without_a_user_is_told_who_was_heard_while_its_room_is_unloaded() {
+    let other = unloading(Node::new()).started();
+    let [node, replica] = start_until_ready(paired(Node::new(), Node::new()).map(unloading));
+    let room_id = create(&node);
+    let content = json!({"history_visibility": "joined"});
+    let event = json!({"sender": node.user("ada"), "type": "m.room.history_visibility", "state_key": "", "content": content});
+    assert_eq!(node.in_room(&room_id, "send", event).status, 200);
+    join(&other, &room_id, &node);
+    let listed = || replica.get("/_roomstate/v1/rooms").json["rooms"][0].take();
+    eventually(|| events(&replica, &room_id) == events(&other, &room_id));
+    eventually(|| present(&replica, &room_id).json["caught_up"] == true);
+    until_unloaded([&replica]);
+    std::thread::sleep(Timers::DEFAULT.sync.hearing);
+    eventually(|| {
+        let room = listed();
+        room["caught_up"] == true && room["loaded"] == false
+    });
 }

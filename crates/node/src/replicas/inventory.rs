@@ -88,8 +88,6 @@ pub(super) struct Driver {
     /// Whether the note outside the folder names all replicas or none, if this run has decided that.
     are_noted: Option<bool>,
     new_runs: watch::Receiver<()>,
-    /// The number of the server's memberships, once a feed has confirmed each since the start.
-    memberships: Option<usize>,
 }
 
 impl Driver {
@@ -103,7 +101,6 @@ impl Driver {
             requests: JoinSet::new(),
             seen: HashMap::new(),
             loss: None,
-            memberships: None,
         }
     }
 
@@ -136,8 +133,8 @@ impl Driver {
                 () = replicas.0.wake.notified() => {}
                 () = self.replicas.0.syncing.a_room_recovered() => {}
                 _ = losses.changed() => {}
-                count = &mut confirming, if self.memberships.is_none() => {
-                    self.memberships = Some(count);
+                count = &mut confirming, if replicas.0.memberships.get().is_none() => {
+                    replicas.0.memberships.get_or_init(|| count);
                 }
             }
         }
@@ -271,7 +268,7 @@ impl Driver {
             _ if loss.room_id.is_some() && rooms.is_empty() => false,
             true if loss.room_id.is_some() => true,
             // Residents have saved all that a member has acknowledged.
-            true => self.memberships.is_some_and(|memberships| {
+            true => self.replicas.0.memberships.get().is_some_and(|memberships| {
                 memberships + rooms.len() > 0
                     || matches!(loss.cause, Cause::Restored | Cause::OldDisk)
             }),

@@ -58,6 +58,8 @@ struct Shared {
     /// Whether the operator has just given up the replicas that are awaited.
     is_giving_up: AtomicBool,
     is_scrub_due: AtomicBool,
+    /// The number of the server's memberships, once a feed has confirmed each since the start.
+    memberships: OnceLock<usize>,
     agreement: Agreement,
     fence: Fence,
     generations: Generations,
@@ -118,6 +120,7 @@ impl Replicas {
             agreement: Agreement::load(context.clone()),
             is_giving_up: AtomicBool::new(false),
             is_scrub_due: AtomicBool::new(false),
+            memberships: OnceLock::new(),
             syncing,
             rooms,
             client,
@@ -223,6 +226,16 @@ impl Replicas {
     pub fn has_room_list(&self) -> bool {
         let losses = self.0.context.losses.outstanding();
         *self.0.are_heard.borrow() && losses.iter().all(|it| it.room_id.is_some())
+    }
+
+    /// Whether a membership may be older than what this server has shown of it. Replicas can tell
+    /// of such a loss, but only the membership's own feed makes it good.
+    pub fn may_have_old_memberships(&self) -> bool {
+        let Shared { context, memberships, are_heard, .. } = &*self.0;
+        let are_unconfirmed = memberships.get().is_none() && !self.all().is_empty();
+        let losses =
+            if are_unconfirmed { context.losses.all() } else { context.losses.outstanding() };
+        are_unconfirmed && !*are_heard.borrow() || losses.iter().any(|it| it.room_id.is_none())
     }
 
     /// Reads every replica's list of rooms again, because a room on it may no longer be refused.

@@ -4,10 +4,12 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use rand::seq::IndexedRandom;
 use roomstate_event::{EventId, RoomId, ServerName};
 use roomstate_federation::{ClientError, now};
+use roomstate_protocol::Time;
 use roomstate_protocol::hearing::{Hearing, MAX_ASKED, Reply};
 use roomstate_protocol::sync::Input;
 use roomstate_protocol::sync::wire::Heard;
@@ -63,6 +65,15 @@ pub(super) fn to_pass_on(context: &Context, room_id: &RoomId) -> Vec<Heard> {
     // Rounding must not make a time younger each time that it is passed on.
     let age_ms = |at| now.since(at).as_millis() as u64 + 1;
     heard.map(|(server, at)| Heard { server, age_ms: age_ms(at) }).collect()
+}
+
+/// Notes a server that a replica had heard when it was `asked_at`.
+pub(super) fn take_passed_on(hearing: &mut Hearing, heard: &Heard, asked_at: Time) {
+    let age = Duration::from_millis(heard.age_ms);
+    // A time before our own start cannot be told.
+    if age <= asked_at.since(Time::ZERO) {
+        hearing.note_passed_on(&heard.server, asked_at - age);
+    }
 }
 
 /// What it means if a roomstate server does not say what it has.

@@ -7,7 +7,6 @@ use std::time::Duration;
 use futures::{StreamExt, stream};
 use roomstate_event::{EventId, ServerName};
 use roomstate_federation::{ClientError, HostPort, now};
-use roomstate_protocol::Time;
 use roomstate_protocol::hearing::Reply;
 use roomstate_protocol::readiness::Outcome;
 use roomstate_protocol::sync::chunk::MAX_EVENTS;
@@ -72,13 +71,7 @@ pub(super) async fn sync_with(syncing: &Syncing, sync: &RoomSync, request: &Requ
     }
     syncing.context().hearings.with(sync.room.room_id(), |hearing| {
         hearing.note(&request.name, reply.unwrap_or(Reply::Silence), asked_at);
-        for Heard { server, age_ms } in passed_on {
-            let age = Duration::from_millis(age_ms);
-            // A time before our own start cannot be told.
-            if age <= asked_at.since(Time::ZERO) {
-                hearing.note_passed_on(&server, asked_at - age);
-            }
-        }
+        passed_on.iter().for_each(|it| hearing::take_passed_on(hearing, it, asked_at));
     });
     report
 }

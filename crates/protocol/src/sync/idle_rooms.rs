@@ -11,12 +11,15 @@ use roomstate_event::{RoomId, ServerName, base64};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
-use super::wire::Heads;
+use super::wire::{Heads, Heard};
 
 /// The most changes of a list that one question has.
 pub const MAX_CHANGES: usize = 4096;
 /// A room with more servers than this stays loaded.
 pub const MAX_SERVERS: usize = 128;
+
+/// Rooms in which a server was heard within the same so many milliseconds are passed on together.
+const AGE_STEP_MS: u64 = 2000;
 
 /// A hash of 128 bits, since a room's members can choose what goes into it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize, Serialize)]
@@ -79,6 +82,18 @@ pub struct Answer {
     /// By room, why the answer is not yes.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub rooms: BTreeMap<RoomId, Difference>,
+    /// For a replica, whom the server had heard before it compared the rooms.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub heard: Vec<HeardInRooms>,
+}
+
+/// A server that a replica has heard in some rooms of a list.
+#[derive(Clone, Debug, PartialEq, Deserialize, Serialize)]
+pub struct HeardInRooms {
+    /// The server, with the oldest of its times.
+    pub heard: Heard,
+    /// Runs of rooms in the order of their IDs, each as its first place and its length.
+    rooms: Vec<(usize, usize)>,
 }
 
 /// Why a server does not confirm a room.
@@ -116,6 +131,31 @@ impl Tag {
 
     fn from_hash(hash: Sha256) -> Self {
         Self(u128::from_le_bytes(hash.finalize().as_chunks().0[0]))
+    }
+}
+
+impl HeardInRooms {
+    /// Gathers whom each room of a list has heard. One question confirms all idle rooms, so few entries result.
+    pub fn gather(by_room: impl Iterator<Item = Vec<Heard>>) -> Vec<Self> {
+        let mut groups = BTreeMap::new();
+        for (place, all) in by_room.enumerate() {
+            for heard in all {
+                let (key, age_ms) =
+                    ((heard.server.clone(), heard.age_ms / AGE_STEP_MS), heard.age_ms);
+                let group = groups.entry(key).or_insert(Self { heard, rooms: Vec::new() });
+                group.heard.age_ms = group.heard.age_ms.max(age_ms);
+                match group.rooms.last_mut() {
+                    Some((first, length)) if *first + *length == place => *length += 1,
+                    _ => group.rooms.push((place, 1)),
+                }
+            }
+        }
+        groups.into_values().collect()
+    }
+
+    /// Its rooms, out of the whole list's.
+    pub fn among<'a, T>(&'a self, list: &'a [T]) -> impl Iterator<Item = &'a T> {
+        self.rooms.iter().flat_map(|&(first, length)| list.iter().skip(first).take(length))
     }
 }
 
@@ -234,6 +274,22 @@ mod tests {
     }
 
     #[test]
+    fn a_server_is_passed_on_for_just_the_rooms_that_heard_it_and_never_as_fresher() {
+        let list = [("a", 10), ("a", 30), ("b", 10), ("a", 20), ("a", 25_000)];
+        let heard = list.iter().map(|&(name, age_ms)| vec![Heard { server: name.into(), age_ms }]);
+        let groups = HeardInRooms::gather(heard);
+        let found = groups.iter().map(|it| {
+            (
+                &*it.heard.server,
+                it.heard.age_ms,
+                Vec::from_iter(it.among(&[0, 1, 2, 3, 4]).copied()),
+            )
+        });
+        let expected = [("a", 30, vec![0, 1, 3]), ("a", 25_000, vec![4]), ("b", 10, vec![2])];
+        assert_eq!(Vec::from_iter(found), expected);
+    }
+
+    #[test]
     fn a_question_has_only_what_has_changed() {
         let (mut wanted, mut list) = (rooms(MAX_CHANGES + 10), List::default());
         let mut ask = |wanted: &_| {
@@ -270,7 +326,7 @@ mod tests {
             let asked_about = theirs.rooms.clone();
             let changed = asked_about.keys().filter(|_| random.random_ratio(1, 8));
             let rooms = changed.map(|it| (it.clone(), Difference::Changed)).collect();
-            let answer = Answer { is_list_lost, rooms };
+            let answer = Answer { is_list_lost, rooms, ..Answer::default() };
             theirs.follow(&answer);
             if random.random_ratio(7, 8) {
                 ours.apply(&question);

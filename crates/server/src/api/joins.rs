@@ -60,6 +60,7 @@ pub(super) async fn join(
 ) -> Result<Response, MatrixError> {
     let request: JoinRequest = json_body(body).await?;
     let until = request.until.unwrap_or(Stage::Verified);
+    let old_join = server.joins.get(&room_id).ok().and_then(|it| Some(it.status()?.event_id));
     let joining = server.joins.join(Arc::new(server.matrix.clone()), &room_id, request);
     let (statuses, further) = match joining.await {
         Err(JoinError::OtherUser { further, .. }) => {
@@ -68,6 +69,9 @@ pub(super) async fn join(
         }
         statuses => (statuses?.boxed(), None),
     };
+    let host = server.clone();
+    let statuses = statuses
+        .map(move |it| if Some(it.event_id) == old_join { safe_to_show(&host, it) } else { it });
     let statuses = match further {
         Some(further) => statuses.map(move |it| further.clone().with_progress_of(it)).boxed(),
         None => with_copies_of_the_record(server.clone(), statuses).boxed(),
@@ -84,6 +88,14 @@ pub(super) async fn join(
         Ok::<_, Infallible>(serde_json::to_string(&status).unwrap_or_default() + "\n")
     });
     Ok(([(CONTENT_TYPE, "application/x-ndjson")], Body::from_stream(lines)).into_response())
+}
+
+/// A stored status quotes events, whose redaction may have gone with a loss.
+fn safe_to_show(server: &Server, status: JoinStatus) -> JoinStatus {
+    match crate::gate::may_lack_redactions(server, &status.room_id) {
+        true => status.without_evidence(),
+        false => status,
+    }
 }
 
 /// A join claims only the copies that its record has too. Without that, a server that has lost its
@@ -125,7 +137,7 @@ pub(super) async fn status(
     server
         .joins
         .status_of(&*server.join_of(&room_id)?)
-        .map(Json)
+        .map(|status| Json(safe_to_show(&server, status)))
         .ok_or_else(|| errors::unavailable("the join is not verified yet"))
 }
 

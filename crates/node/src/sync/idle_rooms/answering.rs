@@ -12,7 +12,7 @@ use roomstate_protocol::Time;
 use roomstate_protocol::admission::Sender;
 use roomstate_protocol::budget::Cost;
 use roomstate_protocol::sync::idle_rooms::{
-    Answer, Difference, IdleRoom, List, MAX_CHANGES, Question, Tag, Tagged,
+    Answer, Difference, HeardInRooms, IdleRoom, List, MAX_CHANGES, Question, Tag, Tagged,
 };
 use roomstate_protocol::sync::wire::Heads;
 use tokio::time::timeout;
@@ -20,7 +20,7 @@ use tokio::time::timeout;
 use crate::errors::blocking;
 use crate::sync::heads::{heads_for, renewed};
 use crate::sync::log::Reader;
-use crate::sync::{Syncing, TIMERS};
+use crate::sync::{Syncing, TIMERS, hearing};
 use crate::{JobError, LiveRoom, Priority, RoomHandle};
 
 /// How many entries all lists together may have that no room has vouched for. Anybody can make those up.
@@ -49,6 +49,7 @@ struct Findings {
     vouched: usize,
     /// The rooms that have to answer for themselves.
     loaded: Vec<(RoomHandle, Tag)>,
+    heard: Vec<HeardInRooms>,
 }
 
 impl Lists {
@@ -115,7 +116,7 @@ pub(in crate::sync) async fn serve(
         return Ok(Json(Answer { is_list_lost: true, ..Answer::default() }));
     };
     ask_loaded_rooms(&syncing, &asker, &mut findings).await;
-    let answer = Answer { is_list_lost: false, rooms: findings.differences };
+    let answer = Answer { is_list_lost: false, rooms: findings.differences, heard: findings.heard };
     list.follow(&answer);
     syncing.idle_lists.keep(asker.name, list, findings.vouched);
     Ok(Json(answer))
@@ -150,6 +151,18 @@ fn noted_answer<'a>(
 /// A server that may not read a room learns only what its refusal would tell it: that the room is held.
 fn look_through(syncing: &Syncing, asker: &ServerName, list: &List) -> Findings {
     let (mut findings, knows_all_rooms) = (Findings::default(), *syncing.replicas_heard.borrow());
+    // This comes first, since a server that is heard later may have brought events.
+    if syncing.context().is_replica(asker) {
+        let heard_in = |(room_id, tag): (_, &Option<Tag>)| {
+            let mut heard =
+                tag.map(|_| hearing::to_pass_on(syncing.context(), room_id)).unwrap_or_default();
+            heard.retain(|it| {
+                it.server != *asker && u128::from(it.age_ms) < TIMERS.sync.hearing.as_millis()
+            });
+            heard
+        };
+        findings.heard = HeardInRooms::gather(list.rooms().iter().map(heard_in));
+    }
     let mut due = 0;
     for (room_id, expected) in list.rooms() {
         let room = syncing.rooms.get_unheld(room_id).filter(|it| !it.is_removed());

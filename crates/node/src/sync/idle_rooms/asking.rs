@@ -15,7 +15,7 @@ use tokio::time::{sleep, timeout};
 
 use super::PATH;
 use crate::rooms::IdleNote;
-use crate::sync::{Syncing, TIMERS};
+use crate::sync::{Syncing, TIMERS, hearing};
 use crate::{RoomHandle, Standing};
 
 /// How many servers are asked at once.
@@ -181,6 +181,7 @@ impl Asker {
             self.list.apply(&question);
             if !answer.is_list_lost {
                 self.take(&answer, asked_at);
+                self.take_heard(&answer, asked_at);
             } else if !std::mem::take(&mut may_begin_anew) {
                 self.list = List::default();
                 return Round::Failed;
@@ -225,6 +226,38 @@ impl Asker {
             if entry.room.is_idle() {
                 hearings.note(room_id, &self.name, reply, asked_at);
                 entry.end_consulting();
+            }
+        }
+    }
+
+    /// Notes whom a replica has heard, in the rooms in which it has nothing that we lack.
+    fn take_heard(&self, answer: &Answer, asked_at: Time) {
+        let context = self.syncing.context();
+        if !context.is_replica(&self.name) {
+            return;
+        }
+        let (list, mut unread) = (Vec::from_iter(self.list.rooms()), Vec::new());
+        for group in &answer.heard {
+            for &(room_id, tag) in group.among(&list) {
+                let is_confirmed = tag.is_some() && !answer.rooms.contains_key(room_id);
+                let entry =
+                    self.entries.get(room_id).filter(|it| it.tag == *tag && it.room.is_idle());
+                let Some(entry) = entry.filter(|_| is_confirmed) else { continue };
+                context.hearings.with(room_id, |it| {
+                    hearing::take_passed_on(it, &group.heard, asked_at);
+                    unread.extend(
+                        (!it.facts.servers.contains_key(&group.heard.server))
+                            .then_some(&entry.room),
+                    );
+                });
+            }
+        }
+        // Only the room's state tells whether such a server counts.
+        for room in unread {
+            if !context.hearings.with(room.room_id(), |it| {
+                it.has_evidence(now().time + TIMERS.sync.hearing / 3, &TIMERS)
+            }) {
+                sync_soon(&self.syncing, room, &self.name);
             }
         }
     }
