@@ -25,6 +25,7 @@ mod output;
 mod place;
 mod progress;
 mod prove;
+mod replicas;
 mod resolve;
 mod send;
 mod serve;
@@ -66,6 +67,8 @@ enum Command {
     Key(vouch::KeyArgs),
     /// Run a server.
     Serve(serve::Args),
+    /// Run three servers on this machine that copy each other, and write their settings.
+    Replicas(replicas::Args),
     /// Show how a running server is doing.
     Status(status::Args),
     /// Join a room as a new server, and verify its state.
@@ -118,6 +121,7 @@ fn main() -> ExitCode {
         Command::Checkpoint(args) => vouch::checkpoint(args),
         Command::Key(args) => vouch::key(args),
         Command::Serve(args) => serve::run(args),
+        Command::Replicas(args) => replicas::run(args),
         Command::Status(args) => status::run(args),
         Command::Join(args) => join::run(args),
         Command::ForgetJoin(args) => forget_join::run(args),

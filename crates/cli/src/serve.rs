@@ -92,9 +92,13 @@ pub fn settings(args: Args) -> Result<Settings> {
         ("limits.proxies", args.trial.then(|| "127.0.0.1,::1".to_owned())),
     ];
     let flags = flags.into_iter().filter_map(|(key, value)| Some((key.to_owned(), value?)));
-    let environment = std::env::vars_os()
-        .filter_map(|(name, value)| Some((name.into_string().ok()?, value.into_string().ok()?)));
-    Settings::load(args.config.as_deref(), environment, flags.chain(args.set))
+    Settings::load(args.config.as_deref(), environment(), flags.chain(args.set))
+}
+
+/// The variables that could be settings.
+pub fn environment() -> impl Iterator<Item = (String, String)> {
+    std::env::vars_os()
+        .filter_map(|(name, value)| Some((name.into_string().ok()?, value.into_string().ok()?)))
 }
 
 /// How a server's end is reported.
