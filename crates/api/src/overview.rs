@@ -32,6 +32,10 @@ pub struct Overview {
     /// If its disk has lost events: the replicas that it has yet to hear from.
     #[schema(value_type = Vec<String>)]
     pub awaited_peers: Vec<ServerName>,
+    /// The silent replica that the others have taken out. A restart does not wait for it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub out_of_sync: Option<ServerName>,
     /// Up to 100 rooms that only their known residents can bring back after a loss, each with those
     /// that have yet to hand over. If none is left, or one is gone for good, accept the loss.
     #[serde(default)]

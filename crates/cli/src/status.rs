@@ -104,6 +104,8 @@ impl Display for Report {
 
         let awaited = &self.server.awaited_peers;
         list(f, "until `roomstate accept-loss` it waits to hear from", awaited, awaited.len())?;
+        let out = self.server.out_of_sync.as_slice();
+        list(f, "this replica is silent, and is out until it answers", out, out.len())?;
 
         let held = Vec::from_iter(&self.server.awaited_residents);
         if !held.is_empty() {

@@ -40,6 +40,12 @@ fn a_hostile_feeder_costs_members_only_time() {
 }
 
 #[test]
+fn two_replicas_restart_without_a_third_that_is_long_gone() {
+    let summary = simulate(1, 4, &["--replica-gone"]);
+    assert_eq!(summary["faults"]["old-disk"], 4, "{summary}");
+}
+
+#[test]
 fn a_server_that_comes_back_with_less_catches_up_before_it_answers() {
     let summary = simulate(1, 8, &["--comebacks"]);
     assert_eq!(

@@ -229,6 +229,8 @@ pub struct Limits {
     pub ancient_merge_s: u64,
     /// How long an acknowledgement may wait for its copies.
     pub copy_timeout_ms: u64,
+    /// How long a replica may be silent before the others take it out. It must be the same on all.
+    pub replica_silence_ms: u64,
 }
 
 /// The `[log]` table.
@@ -513,6 +515,7 @@ impl Default for Limits {
             ancient_entries: 32_768,
             ancient_merge_s: 3600,
             copy_timeout_ms: 5000,
+            replica_silence_ms: 30_000,
         }
     }
 }

@@ -2,7 +2,8 @@
 //!
 //! It is asked for each room, and once more for the server's list of rooms, which only replicas can
 //! give back. The numbers are those of the rules in `docs/protocol/federation.md`. No timer ends a
-//! known loss or excuses a replica: only the operator does. Without a loss, any other server can
+//! known loss: only the operator does. A restart hears the replicas that are
+//! [in sync](crate::replicas::in_sync). Without a loss, any other server can
 //! prolong a wait only up to a bound, so nothing that a stranger does keeps a restart from ending.
 
 use std::time::Duration;

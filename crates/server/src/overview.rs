@@ -69,6 +69,7 @@ pub(crate) async fn overview(server: &Arc<Server>, only: Option<&RoomId>) -> Ove
         ready: server.is_ready(),
         losses: server.losses().all().into_iter().map(KnownLoss::from).collect(),
         awaited_peers: server.replicas().awaited(),
+        out_of_sync: server.replicas().out_of_sync(),
         awaited_residents,
         rooms: join_all(listed).await,
         more_rooms: rooms.len().saturating_sub(MOST_LISTED),

@@ -29,6 +29,7 @@ mod handing_back;
 mod handing_over;
 mod harness;
 mod idle_rooms;
+mod in_sync;
 mod inviting;
 mod joining;
 mod keeping;
@@ -74,6 +75,7 @@ mod succession;
 #[path = "../support/mod.rs"]
 mod support;
 mod syncing;
+mod three_replicas;
 mod unmerged;
 mod verifying;
 mod vouching;

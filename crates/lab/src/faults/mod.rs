@@ -118,6 +118,9 @@ pub struct Args {
     /// Residents, half of them without replicas, come back with folders that were put back in secret.
     #[arg(long, conflicts_with_all = ["only", "long_partition", "overload", "resident", "hostile", "members"])]
     comebacks: bool,
+    /// One of three replicas stays away, and the others restart. Then one is put back to that time.
+    #[arg(long, conflicts_with_all = ["only", "long_partition", "overload", "resident", "hostile", "members", "comebacks", "many_rooms"])]
+    replica_gone: bool,
     /// The usual faults among many more rooms, which the servers unload between two writes.
     #[arg(long, conflicts_with_all = ["overload", "resident", "hostile", "members", "comebacks"])]
     many_rooms: bool,
@@ -178,11 +181,11 @@ fn trial(args: &Args) -> Result<Report> {
         .enable_all()
         .build()?;
     let trial = Trial { args, seed, folder: &folder.path().canonicalize()?, runtime: &runtime };
-    let (clients, findings) = match args.hostile {
-        true => trial.attack()?,
-        false if args.members => trial.feed()?,
-        false if args.comebacks => trial.come_back()?,
-        false => {
+    let (clients, findings) = match comebacks::Script::chosen(args.comebacks, args.replica_gone) {
+        Some(script) => trial.come_back(script)?,
+        None if args.hostile => trial.attack()?,
+        None if args.members => trial.feed()?,
+        None => {
             let is_here = args.elsewhere.resident.is_empty();
             let clients = if is_here { trial.fail_here()? } else { trial.fail_elsewhere()? };
             let findings = scenario::judge(&clients)?;
@@ -223,9 +226,13 @@ impl Trial<'_> {
         self.runtime.block_on(feeding::run(testbed.clone(), Random::seed_from_u64(self.seed)))
     }
 
-    fn come_back(&self) -> Result<(Arc<Clients>, Findings)> {
+    fn come_back(&self, script: comebacks::Script) -> Result<(Arc<Clients>, Findings)> {
         let testbed = self.testbed(comebacks::NAMES)?;
-        self.runtime.block_on(comebacks::run(testbed.clone(), Random::seed_from_u64(self.seed)))
+        self.runtime.block_on(comebacks::run(
+            testbed.clone(),
+            script,
+            Random::seed_from_u64(self.seed),
+        ))
     }
 
     fn fail_here(&self) -> Result<Arc<Clients>> {

@@ -39,6 +39,9 @@ pub struct Args {
     /// A hostile server sends merges of the whole room, which take time, while residents restart.
     #[arg(long, conflicts_with_all = ["hostile", "members", "comebacks"])]
     merges: bool,
+    /// One of three replicas stays away, and the others restart. Then one is put back to that time.
+    #[arg(long, conflicts_with_all = ["hostile", "members", "comebacks", "merges"])]
+    replica_gone: bool,
     /// Run each seed a second time, and fail unless the two traces are the same.
     #[arg(long)]
     twice: bool,
@@ -122,6 +125,7 @@ fn launch(
     let mut command = Command::new(program);
     command.args(["simulate", "--inside", &seed.to_string()]).current_dir(folder);
     command.args(args.hostile.then_some("--hostile")).args(args.members.then_some("--members"));
+    command.args(args.replica_gone.then_some("--replica-gone"));
     command.args(args.comebacks.then_some("--comebacks")).args(args.merges.then_some("--merges"));
     platform::install(&mut command, library, seed);
     let output = command.output()?;

@@ -58,9 +58,9 @@ pub fn run(seed: u64, args: &super::Args) -> Result<Outcome> {
             let (clients, findings) = feeding::run(testbed, random).await?;
             Ok((Report::new(seed, &clients.record(), findings), 1))
         })
-    } else if args.comebacks {
+    } else if let Some(script) = comebacks::Script::chosen(args.comebacks, args.replica_gone) {
         simulate(comebacks::NAMES, &mut clock, async |testbed| {
-            let (clients, findings) = comebacks::run(testbed, random).await?;
+            let (clients, findings) = comebacks::run(testbed, script, random).await?;
             Ok((Report::new(seed, &clients.record(), findings), 1))
         })
     } else if args.merges {

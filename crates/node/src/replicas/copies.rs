@@ -18,6 +18,7 @@ use roomstate_room::Inserted;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
+use super::in_sync::SenderQuery;
 use super::past::{held_room, pull_until_resolved};
 use super::{Replicas, not_listed};
 use crate::{JobError, Priority, Source, errors};
@@ -160,8 +161,9 @@ impl Replicas {
         body: &Bytes,
     ) -> Result<Receipt, ClientError> {
         let (fence, joint) = (&self.0.fence, if path.contains('?') { '&' } else { '?' });
+        let certainty = self.0.in_sync.query_for(name).await?;
         let post = |ticket: u32| {
-            let path = format!("{path}{joint}ticket={ticket}");
+            let path = format!("{path}{joint}ticket={ticket}&{certainty}");
             self.0.client.post(name, path).bytes(body.clone()).send()
         };
         let mut response = post(fence.ticket_from(name)).await;
@@ -252,6 +254,7 @@ struct Receipt {
 async fn save(
     State(replicas): State<Replicas>,
     Query(CopyQuery { with_past, awaits_whole, ticket }): Query<CopyQuery>,
+    Query(sender): Query<SenderQuery>,
     request: Signed,
 ) -> Result<Json<Receipt>, MatrixError> {
     if !replicas.0.context.settings.is_replica(&request.origin) {
@@ -300,6 +303,7 @@ async fn save(
         room_id_of(event).unwrap_or_else(|| saved.id.to_string().replacen('$', "!", 1).into())
     });
     let partial = keep_partial(&replicas, &request.origin, rooms.collect(), awaits_whole).await;
+    replicas.0.in_sync.require_counted(&request.origin, sender).await?;
     Ok(Json(Receipt { partial }))
 }
 

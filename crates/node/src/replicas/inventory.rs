@@ -11,9 +11,10 @@ use axum::{Json, Router};
 use roomstate_event::json::Raw;
 use roomstate_event::{Pdu, RoomVersion, ServerName};
 use roomstate_federation::{ClientError, MatrixError, Signed, escape, now, sleep_until};
-use roomstate_protocol::Timers;
 use roomstate_protocol::readiness::{Need, Outcome};
+use roomstate_protocol::replicas::in_sync::{InSync, View};
 use roomstate_protocol::replicas::{DiskGeneration, InventoryAction, InventoryInput};
+use roomstate_protocol::{Time, Timers};
 use roomstate_store::{Cause, Loss};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
@@ -21,7 +22,7 @@ use tokio::task::JoinSet;
 
 use super::generations::OwnLoss;
 use super::{Replicas, copies};
-use crate::{LiveRoom, Priority, RoomHandle, Standing, errors};
+use crate::{JobError, LiveRoom, Priority, RoomHandle, Standing, errors};
 
 const PATH: &str = "/_roomstate/v1/rooms";
 const ROOMS_PER_PAGE: usize = 64;
@@ -44,6 +45,8 @@ struct PageQuery {
     lost_ms: Option<u64>,
     #[serde(default)]
     is_unnoted: bool,
+    /// The asker's [`View`], as JSON.
+    view: Option<String>,
 }
 
 #[derive(Default, Deserialize, Serialize)]
@@ -71,6 +74,12 @@ struct Page {
     /// For a replica, what its copies have to [show](super::fence).
     #[serde(default, skip_serializing_if = "Option::is_none")]
     ticket: Option<u32>,
+    /// For a replica, whom the answering server takes to be in sync.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    view: Option<View>,
+    /// Whether this page or an earlier one has a room that is deleted here.
+    #[serde(skip)]
+    lists_deleted_room: bool,
 }
 
 /// Carries out what the inventory decides.
@@ -146,6 +155,7 @@ impl Driver {
             self.new_runs.borrow_and_update().has_changed() && !*self.replicas.0.are_heard.borrow();
         if starts_over {
             self.requests = JoinSet::new();
+            self.replicas.tell(InventoryInput::Excused(self.replicas.out_of_sync()));
             self.replicas.tell(InventoryInput::NewRun);
         }
         starts_over
@@ -154,7 +164,7 @@ impl Driver {
     async fn agree(&mut self) {
         let room_files = self.replicas.0.context.room_files.clone();
         let _ = crate::blocking::spawn(move || room_files.settle_early(None)).await;
-        if self.has_given_up {
+        if self.has_given_up || self.replicas.out_of_sync().is_some() {
             return self.replicas.0.agreement.waive();
         }
         self.has_agreed = true;
@@ -197,6 +207,7 @@ impl Driver {
             let mut inventory = replicas.0.inventory.lock();
             let stale = Vec::from_iter(std::iter::from_fn(|| inventory.poll_action()));
             inventory.handle(now(), InventoryInput::CatchUp(need));
+            inventory.handle(now(), InventoryInput::Excused(None));
             drop(inventory);
             stale
                 .into_iter()
@@ -284,6 +295,28 @@ impl Driver {
     }
 }
 
+/// Takes all that a replica has beside the events of its rooms, or fails.
+pub(super) async fn hold_every_room_of(
+    replicas: &Replicas,
+    replica: &ServerName,
+) -> Result<(), ClientError> {
+    match hold_rooms_of(replicas, replica, UNSEEN, Standing::Joining).await? {
+        Page { version: UNSEEN, .. } => Err(lacks_key(replica)),
+        Page { lists_deleted_room: true, .. } => {
+            Err(ClientError::BadResponse("a room that is deleted here, but not there".into()))
+        }
+        _ => Ok(()),
+    }
+}
+
+/// Has a replica name its run and its [`View`].
+pub(super) async fn ask_for_run(
+    replicas: &Replicas,
+    replica: &ServerName,
+) -> Result<(), ClientError> {
+    read_page(replicas, replica, UNSEEN, "").await.map(drop)
+}
+
 /// Holds every room that a replica lists, takes back what it has parked, and returns its last page.
 async fn hold_rooms_of(
     replicas: &Replicas,
@@ -304,10 +337,12 @@ async fn hold_rooms_of(
     }
     // The pages come last, because they tell whether the run is still the same.
     let (mut after, mut version, mut is_whole) = (String::new(), None, true);
+    let mut lists_deleted_room = false;
     loop {
         let mut page = read_page(replicas, replica, seen, &after).await?;
         page.version = *version.get_or_insert(page.version);
-        is_whole &= hold_listed(replicas, replica, &page, standing).await;
+        is_whole &= hold_listed(replicas, replica, &mut page, standing).await;
+        lists_deleted_room |= page.lists_deleted_room;
         if let Some(next) = page.next.take() {
             if next <= after {
                 return Err(ClientError::BadResponse("a list that does not end".into()));
@@ -325,7 +360,11 @@ async fn hold_rooms_of(
             replicas.0.generations.keep_first(replica.clone(), generation).await?;
         }
         // A key that is lacking may turn up, so the list is then to be read again.
-        return Ok(Page { version: if is_whole { page.version } else { UNSEEN }, ..page });
+        return Ok(Page {
+            version: if is_whole { page.version } else { UNSEEN },
+            lists_deleted_room,
+            ..page
+        });
     }
 }
 
@@ -333,12 +372,14 @@ async fn hold_rooms_of(
 async fn hold_listed(
     replicas: &Replicas,
     replica: &ServerName,
-    page: &Page,
+    page: &mut Page,
     standing: Standing,
 ) -> bool {
     let mut creates = Vec::from_iter(page.creates.iter().filter_map(parse_create));
     creates.retain(|create| replicas.0.rooms.get(&create.room_id().into()).is_none());
+    let lacking = creates.len();
     creates.retain(|create| replicas.0.rooms.require_not_deleted(&create.room_id().into()).is_ok());
+    page.lists_deleted_room = creates.len() < lacking;
     creates.is_empty() || replicas.host().hold_rooms(replica, creates, standing).await
 }
 
@@ -355,8 +396,11 @@ async fn read_page(
     let term = replicas.0.syncing.runs.own;
     let loss = generations.own_loss_for(name).await?;
     let loss = loss.map(|it| format!("&lost_ms={}&is_unnoted={}", it.noticed_ms, it.is_unnoted));
+    let asked = replicas.0.in_sync.step(|it, now| it.ask(now)).await?;
+    let view = serde_json::to_string(&asked.view).map_err(JobError::internal)?;
+    let view = escape(&view);
     let path = format!(
-        "{PATH}?seen={seen}&term={term}&after={}{}{}",
+        "{PATH}?seen={seen}&term={term}&view={view}&after={}{}{}",
         escape(after),
         generation.unwrap_or_default(),
         loss.unwrap_or_default()
@@ -377,8 +421,23 @@ async fn read_page(
         replicas.0.context.note_unaware(name).await?;
     }
     replicas.0.syncing.runs.note(name, page.run);
+    let view = page.view.clone().unwrap_or_default();
+    take_view(replicas, |it, now| it.answered(now, name, asked, page.run, view)).await?;
     page.ticket.inspect(|ticket| replicas.0.fence.receive(name, *ticket));
     Ok(page)
+}
+
+/// Runs a step that may change which replica a restart need not hear.
+async fn take_view<T>(
+    replicas: &Replicas,
+    step: impl FnOnce(&mut InSync, Time) -> T,
+) -> Result<T, JobError> {
+    let step = |machine: &mut InSync, now| {
+        let result = step(machine, now);
+        replicas.0.syncing.runs.excuse(machine.excused().cloned());
+        result
+    };
+    replicas.0.in_sync.step(step).await
 }
 
 /// The error for a replica's room whose create event cannot be checked. Becoming ready without such
@@ -408,7 +467,7 @@ pub(super) fn routes() -> Router<Replicas> {
 /// Lists the rooms that the asker may read: for a replica, all of them.
 async fn serve_rooms(
     State(replicas): State<Replicas>,
-    Query(PageQuery { after, seen, run, tick, term, lost_ms, is_unnoted }): Query<PageQuery>,
+    Query(PageQuery { after, seen, run, tick, term, lost_ms, is_unnoted, view }): Query<PageQuery>,
     request: Signed,
 ) -> Result<Json<Page>, MatrixError> {
     let (sender, origin) = (request.sender(), request.origin);
@@ -434,6 +493,8 @@ async fn serve_rooms(
         page.version = hasher.finish();
         page.has_lost = replicas.0.context.losses.may_lack_anything();
         page.own_loss = generations.own_loss_for(&origin).await?;
+        let theirs = view.and_then(|json| serde_json::from_str(&json).ok()).unwrap_or_default();
+        page.view = Some(take_view(&replicas, |it, now| it.answer(now, &origin, &theirs)).await?);
         let new = run.zip(tick).map(|(run, tick)| DiskGeneration { run, tick });
         page.generation = generations.swap(origin.clone(), new).await?;
         if seen == UNSEEN {

@@ -7,9 +7,11 @@ mod agreement;
 pub mod copies;
 mod fence;
 mod generations;
+mod in_sync;
 mod inventory;
 mod past;
 mod records;
+mod watching;
 
 use std::collections::{BTreeSet, HashSet};
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -33,6 +35,7 @@ use tokio::sync::{Notify, watch};
 use self::agreement::Agreement;
 use self::fence::Fence;
 use self::generations::Generations;
+use self::in_sync::StoredInSync;
 use crate::rooms::{Context, Rooms};
 use crate::sync::Syncing;
 use crate::{JobError, Outcomes, Priority, Source, Standing};
@@ -62,6 +65,7 @@ struct Shared {
     memberships: OnceLock<usize>,
     agreement: Agreement,
     fence: Fence,
+    in_sync: StoredInSync,
     generations: Generations,
     taken: records::Taken,
     /// The replicas whose lists of rooms are to be read again, although they have not changed.
@@ -118,6 +122,7 @@ impl Replicas {
             fence: Fence::new(syncing.runs.own, context.settings.replica_names()),
             generations: Generations::new(context.clone(), syncing.runs.own),
             agreement: Agreement::load(context.clone()),
+            in_sync: StoredInSync::load(context.clone()),
             is_giving_up: AtomicBool::new(false),
             is_scrub_due: AtomicBool::new(false),
             memberships: OnceLock::new(),
@@ -153,6 +158,7 @@ impl Replicas {
     pub fn start(&self, host: impl Host) {
         self.0.host.get_or_init(|| Box::new(host));
         self.0.context.stop.spawn(inventory::Driver::new(self.clone()).run());
+        self.0.context.stop.spawn(watching::keep_watching(self.clone()));
         for Replica { name, .. } in self.all() {
             self.0.context.stop.spawn(records::keep_telling(self.clone(), name));
         }
@@ -171,12 +177,19 @@ impl Replicas {
 
     /// The replicas that have yet to hand over, since the start or a known loss. They may hold what
     /// this server's disk lacks, so while there are any, no other disk should be given up.
+    /// A replica that has yet to let a returning one back in is awaited too.
     pub fn awaited(&self) -> Vec<ServerName> {
         let Shared { rooms, syncing, inventory, .. } = &*self.0;
         let mut names = BTreeSet::from_iter(inventory.lock().awaited().cloned());
         let behind = rooms.all().into_iter().filter(|it| it.summary().standing == Standing::Behind);
         names.extend(behind.flat_map(|room| syncing.room(&room).awaited()));
+        self.0.in_sync.peek(|it| names.extend(it.awaited().cloned()));
         names.into_iter().collect()
+    }
+
+    /// The replica that all others have taken out, so that a restart does not wait for it.
+    pub fn out_of_sync(&self) -> Option<ServerName> {
+        self.0.in_sync.peek(|it| it.excused().cloned())
     }
 
     /// The replicas whose last answer had another list of replicas than ours.
@@ -190,6 +203,7 @@ impl Replicas {
         let awaited = self.awaited();
         if !awaited.is_empty() {
             tracing::warn!(replicas = ?awaited, "the operator has given up replicas for this run");
+            self.0.in_sync.give_up();
             self.0.is_giving_up.store(true, Ordering::Release);
             self.0.wake.notify_one();
         }

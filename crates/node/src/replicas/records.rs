@@ -6,7 +6,7 @@
 use std::collections::HashMap;
 use std::sync::atomic::Ordering;
 
-use axum::extract::State;
+use axum::extract::{Query, State};
 use axum::routing::post;
 use axum::{Json, Router};
 use bytes::Bytes;
@@ -20,6 +20,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
 
 use super::Replicas;
+use super::in_sync::SenderQuery;
 use crate::{JobError, Priority, errors};
 
 const ROWS_PATH: &str = "/_roomstate/v1/records/rows";
@@ -362,6 +363,7 @@ async fn serve_pinned(
 /// Succeeds once all that the sender had changed before it asked is durable here.
 async fn take_changes(
     State(replicas): State<Replicas>,
+    Query(sender): Query<SenderQuery>,
     request: Signed,
 ) -> Result<&'static str, MatrixError> {
     if !replicas.0.context.is_replica(&request.origin) {
@@ -381,6 +383,7 @@ async fn take_changes(
         room.keys().take_kept_from(&request.origin).await.map_err(errors::unavailable)?;
         room.run_admitted(Priority::Live, |_| Ok(())).await?;
     }
+    replicas.0.in_sync.require_counted(&request.origin, sender).await?;
     Ok("{}")
 }
 

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering;
 use rand::seq::IteratorRandom;
 use roomstate_event::ServerName;
 use roomstate_federation::{HostPort, now, sleep_until};
-use roomstate_protocol::readiness::{Need, Situation};
+use roomstate_protocol::readiness::{Need, Outcome, Situation};
 use roomstate_protocol::residents::Residents;
 use roomstate_protocol::sync::{Action, Input, Lost, Report};
 use roomstate_store::{Cause, Loss};
@@ -14,7 +14,7 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 
 use super::room::{RoomSync, newest_loss};
-use super::{Syncing, gossip, pull};
+use super::{Syncing, gossip, hand_over};
 use crate::rooms::{
     KnownResidents, excuse_own_events, has_had_user, idle_if, join_contacts, note_resident,
     renew_residents,
@@ -285,8 +285,15 @@ impl Driver {
     async fn act(&mut self, action: Action) {
         let (syncing, sync) = (self.syncing.clone(), self.sync.clone());
         match action {
+            // A replica that is out has nothing to hand over which the others lack.
+            Action::SyncWith(request)
+                if matches!(self.need, Some((Need::Restart, _)))
+                    && syncing.runs.excuses(&request.name) =>
+            {
+                sync.tell(Input::Synced(Report::new(&request, Outcome::Absent)));
+            }
             Action::SyncWith(request) => drop(self.tasks.spawn(async move {
-                let report = pull::sync_with(&syncing, &sync, &request).await;
+                let report = hand_over::sync_with(&syncing, &sync, &request).await;
                 let is_linked = sync
                     .mesh()
                     .is_none_or(|it| it.neighbours().iter().any(|it| request.name == **it));

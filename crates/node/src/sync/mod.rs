@@ -8,6 +8,7 @@ mod client;
 mod driver;
 mod entrants;
 mod gossip;
+mod hand_over;
 mod heads;
 mod hearing;
 mod hidden_redactions;
@@ -72,6 +73,7 @@ pub struct Shared {
     syncs: Mutex<HashMap<RoomId, Arc<RoomSync>>>,
     meshes: Mutex<Meshes>,
     idle_lists: idle_rooms::Lists,
+    hand_overs: hand_over::HandOvers,
     places: places::Places,
     uploads: Semaphore,
     /// Backlogs have their own places, so that whole histories cannot take them all.
@@ -175,6 +177,7 @@ impl Syncing {
             meshes: Mutex::new(Meshes::new(settings.limits.gossip_rooms)),
             places: places::Places::default(),
             idle_lists: Default::default(),
+            hand_overs: Default::default(),
             uploads: Semaphore::new(MAX_UPLOADS),
             backlogs: Semaphore::new(MAX_UPLOADS),
             readers: Mutex::default(),

@@ -2,7 +2,7 @@
 //!
 //! A copy may move from one replica to another that we have asked already, and then leave the first
 //! with its disk. So a server that is catching up counts only the answers that it has asked for since
-//! it last learnt of a new run.
+//! it last learnt of a new run, or of a change in who is in sync.
 
 use std::collections::HashMap;
 
@@ -14,13 +14,19 @@ pub(crate) struct Runs {
     /// A random number for this start of our own.
     pub own: u32,
     known: Mutex<HashMap<ServerName, u32>>,
+    excused: Mutex<Option<ServerName>>,
     /// Changes with each run that is new to us.
     news: watch::Sender<()>,
 }
 
 impl Runs {
     pub fn new() -> Self {
-        Self { own: rand::random(), known: Mutex::default(), news: watch::Sender::new(()) }
+        Self {
+            own: rand::random(),
+            known: Mutex::default(),
+            excused: Mutex::default(),
+            news: watch::Sender::new(()),
+        }
     }
 
     /// Notes the run that a replica has named in an answer.
@@ -31,12 +37,25 @@ impl Runs {
         }
     }
 
+    /// Notes the replica that a restart need not hear.
+    pub fn excuse(&self, replica: Option<ServerName>) {
+        let mut excused = self.excused.lock();
+        if std::mem::replace(&mut *excused, replica) != *excused {
+            self.news.send_replace(());
+        }
+    }
+
+    /// Whether a restart need not hear this replica.
+    pub fn excuses(&self, replica: &ServerName) -> bool {
+        self.excused.lock().as_ref() == Some(replica)
+    }
+
     /// Whether a replica has named any run.
     pub fn knows(&self, replica: &ServerName) -> bool {
         self.known.lock().contains_key(replica)
     }
 
-    /// Changes whenever a replica names a run that is new to us.
+    /// Changes whenever a replica names a run that is new to us, or another one is excused.
     pub fn watch(&self) -> watch::Receiver<()> {
         self.news.subscribe()
     }

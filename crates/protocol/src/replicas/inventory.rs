@@ -19,6 +19,7 @@ pub struct Inventory {
     /// Why the list of rooms may be incomplete.
     need: Option<Need>,
     last_need: Need,
+    excused: Option<ServerName>,
     now: Now,
     actions: VecDeque<InventoryAction>,
 }
@@ -38,6 +39,8 @@ pub enum InventoryInput {
     /// answered already, so earlier answers no longer count. The driver has dropped the requests
     /// that were under way.
     NewRun,
+    /// The replica that is [excused](super::in_sync::InSync::excused) has changed.
+    Excused(Option<ServerName>),
     /// The time of [`Inventory::poll_timeout`] has come.
     Timeout,
 }
@@ -91,6 +94,7 @@ impl Inventory {
             replicas,
             need: None,
             last_need: need,
+            excused: None,
             now,
             actions: VecDeque::new(),
         };
@@ -116,6 +120,7 @@ impl Inventory {
                 // The list may have been complete a moment ago, without the driver having heard so.
                 self.start_over(self.last_need);
             }
+            InventoryInput::Excused(name) => self.excused = name,
             InventoryInput::Timeout => {}
         }
         self.check_caught_up();
@@ -141,8 +146,16 @@ impl Inventory {
     /// The replicas that have yet to hand over their rooms.
     pub fn awaited(&self) -> impl Iterator<Item = &ServerName> {
         let awaits = self.need.is_some_and(Need::awaits_replicas);
-        let is_awaited = move |it: &Asking| awaits && !readiness::has_handed_over(it.outcome);
-        self.replicas.iter().filter(move |(_, it)| is_awaited(it)).map(|(name, _)| name)
+        self.outcomes().filter(move |it| awaits && !readiness::has_handed_over(it.1)).map(|it| it.0)
+    }
+
+    /// Those of the replicas that have to be heard.
+    fn outcomes(&self) -> impl Iterator<Item = (&ServerName, Option<Outcome>)> {
+        let excused = self.excused.as_ref().filter(|_| self.need == Some(Need::Restart));
+        self.replicas
+            .iter()
+            .filter(move |it| Some(it.0) != excused)
+            .map(|(name, it)| (name, it.outcome))
     }
 
     fn start_over(&mut self, need: Need) {
@@ -181,7 +194,7 @@ impl Inventory {
 
     fn check_caught_up(&mut self) {
         let Some(need) = self.need else { return };
-        let replicas = &Vec::from_iter(self.replicas.values().map(|replica| replica.outcome));
+        let replicas = &Vec::from_iter(self.outcomes().map(|it| it.1));
         let evidence = Evidence {
             need,
             replicas,

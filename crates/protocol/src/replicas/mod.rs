@@ -2,7 +2,9 @@
 //!
 //! They alone hold the copies that an acknowledgement requires ([`Placement`]), and they alone can
 //! say which rooms a server should hold and whether its disk has gone back in time ([`Inventory`]).
+//! One that stays silent is taken out of those that are [`in_sync`].
 
+pub mod in_sync;
 mod inventory;
 mod placement;
 

@@ -5,6 +5,8 @@
 //! interrupted. No operator helps. A server may refuse, but must never deny an event that it has
 //! acknowledged, nor give a present that lacks one.
 
+mod replica_gone;
+
 use std::fs;
 use std::ops::Range;
 use std::path::Path;
@@ -24,7 +26,7 @@ use super::check::Findings;
 use super::clients::{Clients, Wanted};
 use super::fault::Fault;
 use super::promise::Promise;
-use super::record::{Got, Injected};
+use super::record::{Got, Injected, Micros};
 use super::supervisor::Supervisor;
 use super::waiting::{rest, within};
 use crate::testbed::{Machine, Setup, Testbed, disk};
@@ -36,6 +38,15 @@ const GROUP: Range<usize> = 0..3;
 const ROOM: usize = 0;
 /// How long servers may take to join, and to agree once a fault is over.
 const PATIENCE: Duration = Duration::from_secs(120);
+
+/// What happens to the servers.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Script {
+    /// Each kind of loss, once.
+    Losses,
+    /// One replica stays away while the other two restart.
+    ReplicaGone,
+}
 
 /// What a server comes back with.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -72,6 +83,7 @@ struct Story {
 /// Plays the story, and judges it.
 pub async fn run(
     testbed: Arc<dyn Testbed>,
+    script: Script,
     mut random: Random,
 ) -> Result<(Arc<Clients>, Findings)> {
     let setup = |server| {
@@ -96,13 +108,13 @@ pub async fn run(
         findings: Findings::default(),
         saved: Vec::new(),
     };
-    supervisor.during(story.play(&mut random)).await?;
+    supervisor.during(story.play(script, &mut random)).await?;
     clients.record().crashes.iter().for_each(|it| story.findings.add(Promise::StaysUp, it));
     Ok((clients, story.findings))
 }
 
 impl Story {
-    async fn play(&mut self, random: &mut Random) -> Result<()> {
+    async fn play(&mut self, script: Script, random: &mut Random) -> Result<()> {
         for server in GROUP {
             self.rename(server, random).await?;
         }
@@ -113,6 +125,9 @@ impl Story {
                 matches!(clients.join(server, ROOM, &via, PATIENCE).await, Got::State(_))
             };
             ensure!(within(PATIENCE, joins).await, "server {server} does not join");
+        }
+        if script == Script::ReplicaGone {
+            return self.do_without_a_replica(random).await;
         }
         let mut deck = DECK;
         deck.shuffle(random);
@@ -129,11 +144,15 @@ impl Story {
             } else {
                 Fault::EmptyDisk
             };
-            let (servers, time) = (vec![server], began..self.clients.now());
-            self.clients.record().faults.push(Injected { fault, servers, time });
+            self.note_fault(fault, vec![server], began);
         }
         self.converge().await;
         Ok(())
+    }
+
+    fn note_fault(&self, fault: Fault, servers: Vec<usize>, began: Micros) {
+        let time = began..self.clients.now();
+        self.clients.record().faults.push(Injected { fault, servers, time });
     }
 
     async fn come_back(&mut self, server: usize, loss: Loss, random: &mut Random) -> Result<()> {
@@ -144,6 +163,17 @@ impl Story {
             machine.with_disk(&mut disk::back_up)?;
             machine.start()?;
         }
+        self.lose(server, machine, loss, random).await
+    }
+
+    /// Has a server acknowledge some events, and come back without them.
+    async fn lose(
+        &mut self,
+        server: usize,
+        machine: &dyn Machine,
+        loss: Loss,
+        random: &mut Random,
+    ) -> Result<()> {
         // One replica hears of nothing, and so cannot tell that the disk is old.
         let stale = GROUP.filter(|it| *it != server && GROUP.contains(&server)).choose(random);
         within(PATIENCE, || self.clients.says_yes(server, "/ready")).await;
@@ -263,6 +293,13 @@ impl Story {
             }
         }
         None
+    }
+}
+
+impl Script {
+    /// The one that the flags of `faults` and `simulate` name, if any.
+    pub fn chosen(comebacks: bool, replica_gone: bool) -> Option<Self> {
+        comebacks.then_some(Self::Losses).or(replica_gone.then_some(Self::ReplicaGone))
     }
 }
 

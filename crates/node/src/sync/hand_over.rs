@@ -1,0 +1,69 @@
+//! Taking all that a replica has of each room, as a start does, while the rooms go on serving.
+
+use std::collections::HashMap;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Weak};
+
+use futures::{StreamExt, stream};
+use parking_lot::Mutex;
+use roomstate_event::{RoomId, ServerName};
+use roomstate_protocol::readiness::has_handed_over;
+use roomstate_protocol::sync::{Report, Request};
+use tokio::sync::Notify;
+use tokio::time::timeout;
+
+use super::room::RoomSync;
+use super::{Syncing, TIMERS, pull};
+
+/// How many rooms are kept loaded for this at a time.
+const ROOMS_AT_ONCE: usize = 16;
+
+/// The rooms that replicas are handing over.
+#[derive(Default)]
+pub(super) struct HandOvers(Mutex<HashMap<(RoomId, ServerName), Weak<HandOver>>>);
+
+#[derive(Default)]
+struct HandOver {
+    has_begun: AtomicBool,
+    done: Notify,
+}
+
+impl Syncing {
+    /// Returns once every room has all that the replica had when this was called.
+    pub(crate) async fn take_all_rooms_from(&self, replica: &ServerName) {
+        let rooms = Vec::from_iter(self.rooms.all().iter().map(|it| it.room_id().clone()));
+        let take = |room_id| self.take_room_from(room_id, replica);
+        stream::iter(rooms).for_each_concurrent(ROOMS_AT_ONCE, take).await;
+    }
+
+    async fn take_room_from(&self, room_id: RoomId, replica: &ServerName) {
+        let hand_over = Arc::<HandOver>::default();
+        {
+            let mut all = self.hand_overs.0.lock();
+            all.retain(|_, it| it.strong_count() > 0);
+            all.insert((room_id.clone(), replica.clone()), Arc::downgrade(&hand_over));
+        }
+        while let Some(room) = self.rooms.get(&room_id) {
+            self.room(&room).heard_from(replica, true);
+            if timeout(TIMERS.sync.sync_request, hand_over.done.notified()).await.is_ok() {
+                return;
+            }
+        }
+    }
+}
+
+/// An ordinary sync, or one that leaves nothing out if the server is handing over.
+pub(super) async fn sync_with(syncing: &Syncing, sync: &RoomSync, request: &Request) -> Report {
+    let key = (sync.room.room_id().clone(), request.name.clone());
+    let hand_over = syncing.hand_overs.0.lock().get(&key).and_then(Weak::upgrade);
+    let mut request = request.clone();
+    if let Some(hand_over) = &hand_over {
+        request.is_after_loss = true;
+        if !hand_over.has_begun.swap(true, Ordering::AcqRel) {
+            (request.cursor, request.goal) = (None, None);
+        }
+    }
+    let report = pull::sync_with(syncing, sync, &request).await;
+    hand_over.filter(|_| has_handed_over(Some(report.outcome))).inspect(|it| it.done.notify_one());
+    report
+}
