@@ -129,6 +129,9 @@ pub fn hide_no_gap(record: &Record, calls: &[&Call], oracle: &Oracle, findings: 
                 format!("{} events wait, and the answer says {:?}", held.len(), state.waiting);
             findings.blame(Promise::NoGuess, call, what);
         }
+        if state.caught_up == Some(true) && state.waiting > Some(0) {
+            findings.blame(Promise::NoGuess, call, "it says `caught_up` while events wait");
+        }
     }
 }
 

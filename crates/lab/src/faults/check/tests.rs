@@ -139,13 +139,17 @@ fn a_join_that_is_withdrawn_without_a_cause_is_noticed() {
 
 #[test]
 fn a_current_state_that_hides_a_gap_is_noticed() {
-    for (waiting, broken) in [(1, &[][..]), (0, &[Promise::NoGuess])] {
+    let guess = &[Promise::NoGuess][..];
+    for (waiting, caught_up, broken) in
+        [(1, false, &[][..]), (0, false, guess), (0, true, guess), (1, true, guess)]
+    {
         expect(broken, |it| {
             let (later, (create, last)) =
                 (it.record.calls.split_off(0), (it.events[0].id(), it.last()));
             let saved = Got::Saved { saved: vec![create, last], refused: Vec::new(), copies: 1 };
             it.call(0, Asked::Save(vec![create, last]), saved);
-            it.answer(0, Place::After(vec![create])).waiting = Some(waiting);
+            let state = it.answer(0, Place::After(vec![create]));
+            (state.waiting, state.caught_up) = (Some(waiting), Some(caught_up));
             let delay =
                 |call: Call| Call { time: call.time.start + 20..call.time.end + 20, ..call };
             it.record.calls.extend(later.into_iter().map(delay));

@@ -9,9 +9,11 @@ use rand::Rng;
 use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng as Random;
 
-use super::{GROUP, Loss, PATIENCE, Story};
+use super::{GROUP, Loss, NAMES, PATIENCE, ROOM, Story};
+use crate::faults::clients::Wanted;
 use crate::faults::fault::Fault;
 use crate::faults::promise::Promise;
+use crate::faults::record::Got;
 use crate::faults::waiting::{rest, within};
 use crate::testbed::disk;
 
@@ -40,6 +42,16 @@ impl Story {
         while tokio::time::Instant::now() < end {
             self.rename(roles[random.random_range(0..2)], random).await?;
             rest(0..4000, random).await;
+        }
+        if self.says_caught_up(gone).await {
+            self.findings
+                .add(Promise::NoGuess, format!("server {gone} is cut off, and says `caught_up`"));
+        }
+        for server in (0..NAMES).filter(|it| *it != gone) {
+            if !within(PATIENCE, || self.says_caught_up(server)).await {
+                self.findings
+                    .add(Promise::Converges, format!("server {server} never says `caught_up`"));
+            }
         }
         for servers in [vec![one], vec![other], vec![one, other]] {
             let (began, last) = (self.clients.now(), self.rename(one, random).await?);
@@ -73,5 +85,10 @@ impl Story {
             self.converge().await;
         }
         Ok(())
+    }
+
+    async fn says_caught_up(&self, server: usize) -> bool {
+        let present = self.clients.ask(server, ROOM, None, Wanted::None).await;
+        matches!(present, Got::State(state) if state.caught_up == Some(true))
     }
 }
