@@ -63,6 +63,7 @@ Both sides of a trade-off were built and measured for [the store](store.md), [st
 - [two-round-trips.md](two-round-trips.md): one join for all contacts, on `prev_events` that are a second old.
 - [live-or-stapled.md](live-or-stapled.md): who should ask the witnesses. Having the contact do it doubled the p99.
 - [two-join-events.md](two-join-events.md): why a join leaves two events at most.
+- [the-join-s-waits.md](the-join-s-waits.md): where joins and first messages waited, and why a newcomer without a notary needs four round trips.
 - [join-from-the-proposal.md](join-from-the-proposal.md): a second verifier of joins, written from the proposal's text, and what that text lacked.
 - [join-under-attack.md](join-under-attack.md): the holes that three hostile readings found.
 - [stage-2.md](stage-2.md): fetching the whole state in half the time.
@@ -152,6 +153,7 @@ These are in the order in which they happened.
 - [mutants.md](mutants.md): what each crate's own tests missed, among them seals that could all be zero.
 - [layout.md](layout.md): cutting the server into crates, and the size that was not reached.
 - [build-cost.md](build-cost.md): a program under 50 MB, and why the first build is no quicker without link-time optimisation.
+- [Tests on a slow machine](tests-on-a-slow-machine.md): seven tests assumed which of two things is faster.
 
 ## Bugs
 
@@ -160,6 +162,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 
 - [A proxy's 404 ended the wait after a loss, and an emptied server's 404 made another caught up](bugs/a-404-passed-for-a-server-s-word.md).
 - [`audit` reported no reset when a banned user undid the ban by a backdated join](bugs/a-backdated-join-hid-an-undone-ban.md).
+- [A stuck room kept out the one server that had its missing events](bugs/a-stuck-room-kept-out-the-server-with-its-cure.md).
 - [A demoted moderator's backdated kick shut an honest server out](bugs/a-backdated-kick-shut-an-honest-server-out.md).
 - [A backup lacked rooms, failed for an unreadable one, or brought back a deleted one](bugs/a-backup-had-the-wrong-rooms.md).
 - [A backup listed a room without its file or its deletion](bugs/a-backup-listed-a-room-without-its-file.md).

@@ -16,7 +16,9 @@ mod idle_rooms;
 mod log;
 mod missing;
 mod offer;
+mod pipeline;
 mod places;
+mod posted;
 mod pull;
 mod redactions;
 mod room;
@@ -75,6 +77,7 @@ pub struct Shared {
     idle_lists: idle_rooms::Lists,
     hand_overs: hand_over::HandOvers,
     places: places::Places,
+    posted_readers: posted::Readers,
     uploads: Semaphore,
     /// Backlogs have their own places, so that whole histories cannot take them all.
     backlogs: Semaphore,
@@ -176,6 +179,7 @@ impl Syncing {
             syncs: Mutex::default(),
             meshes: Mutex::new(Meshes::new(settings.limits.gossip_rooms)),
             places: places::Places::default(),
+            posted_readers: Default::default(),
             idle_lists: Default::default(),
             hand_overs: Default::default(),
             uploads: Semaphore::new(MAX_UPLOADS),

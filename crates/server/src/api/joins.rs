@@ -61,6 +61,7 @@ pub(super) async fn join(
     let request: JoinRequest = json_body(body).await?;
     let until = request.until.unwrap_or(Stage::Verified);
     let old_join = server.joins.get(&room_id).ok().and_then(|it| Some(it.status()?.event_id));
+    server.sync.share_posted(&room_id, &request.via);
     let joining = server.joins.join(Arc::new(server.matrix.clone()), &room_id, request);
     let (statuses, further) = match joining.await {
         Err(JoinError::OtherUser { further, .. }) => {

@@ -316,7 +316,9 @@ impl LiveRoom {
             has_crowded_feed: self.present.has_crowded_feed(),
             wants_current_state: self.present.wants_current_state(),
             needs_scrub: self.room.log().needs_scrub(),
-            is_warming_up: self.is_folded() || self.room.log().has_unchecked_records(),
+            is_warming_up: self.is_folded()
+                || self.room.log().has_unchecked_records()
+                || self.standing != Standing::Joining && self.is_unready_for_merges(),
         }
     }
 
