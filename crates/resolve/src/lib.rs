@@ -19,8 +19,8 @@ pub use closure::apply;
 pub use commitment::{ClosureLeaf, Roots, closure_path, state_hash, state_leaf, state_path};
 pub use history::{
     Algorithm, Change, ClaimedHistory, DetachedMerge, DetachedState, FalseClaim, FinishedMerge,
-    Fork, History, HistoryError, Hosted, Moment, Past, Saved, SegmentResolver, Snapshot, StateId,
-    begins_room, check_copy,
+    Fork, History, HistoryError, Hosted, Label, Moment, Past, Saved, SegmentResolver, Snapshot,
+    StateId, Trust, Trusted, begins_room, check_copy,
 };
 pub use merge::{SETTINGS, power_order, resolve};
 pub use seal::{Link, RULE_SET, Record};
