@@ -13,7 +13,7 @@ use crate::scene::Scene;
 use crate::strangers::Stranger;
 
 /// A server that unloads every room as soon as it can.
-fn unloading(node: Node) -> Node {
+pub fn unloading(node: Node) -> Node {
     node.with("--set", "limits.rooms_kept_loaded=0").with("--set", "limits.idle_room_ms=40")
 }
 
@@ -23,12 +23,12 @@ fn metric(node: &Node, name: &str) -> usize {
     values.map(|line| line.rsplit(' ').next().unwrap().parse::<usize>().unwrap()).sum()
 }
 
-fn until_unloaded<'a>(nodes: impl IntoIterator<Item = &'a Node> + Copy) {
+pub fn until_unloaded<'a>(nodes: impl IntoIterator<Item = &'a Node> + Copy) {
     eventually(|| nodes.into_iter().all(|node| metric(node, "loaded_rooms") == 0));
 }
 
 /// Stops a server cleanly, so that it has stored the notes of its idle rooms.
-fn stop(node: &mut Node) {
+pub fn stop(node: &mut Node) {
     until_unloaded([&*node]);
     node.signal("TERM");
     assert!(node.exit_status().success());
@@ -36,7 +36,7 @@ fn stop(node: &mut Node) {
 }
 
 /// How many jobs its rooms have run. Every load has one.
-fn jobs(node: &Node) -> usize {
+pub fn jobs(node: &Node) -> usize {
     metric(node, "job_seconds_count")
 }
 

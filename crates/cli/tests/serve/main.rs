@@ -49,6 +49,7 @@ mod planning;
 mod proving;
 mod prying;
 mod questioning;
+mod quiet_rooms;
 mod reading;
 mod rebuilding;
 mod redacting;

@@ -29,9 +29,15 @@ pub struct Reader {
 
 impl Harbor {
     pub fn new(residents: usize, version: &str) -> Self {
+        Self::of(residents, version, |node| node)
+    }
+
+    /// With residents that `set_up` has given further settings.
+    pub fn of(residents: usize, version: &str, set_up: impl Fn(Node) -> Node) -> Self {
         let network = Network::new(|_, _| Duration::ZERO).unwrap();
-        let residents =
-            Vec::from_iter((0..residents).map(|_| through(&network, Node::new()).started()));
+        let residents = Vec::from_iter(
+            (0..residents).map(|_| through(&network, set_up(Node::new())).started()),
+        );
         let host = &residents[0];
         let room =
             host.create_room(json!({"creator": host.user("alice"), "room_version": version}));

@@ -151,6 +151,7 @@ fn requests(subject: &Subject, key: &SigningKey) -> Vec<(String, Method, Audienc
         ("/_roomstate/v1", "records/changed", Post(json!({})), Others),
         ("/_roomstate/v1", "rooms", get(""), Others),
         ("/_roomstate/v1", "idle_rooms", Post(json!({"list": "A".repeat(22)})), Others),
+        ("/_roomstate/v1", "quiet_rooms", Post(json!({"id": "a"})), Others),
         ("/_roomstate/v1", "copies", get(""), Others),
         ("/_roomstate/v1", "copies", PostBytes(event.to_string().into()), Others),
     ];

@@ -104,7 +104,7 @@ pub enum Suite {
     Past,
     /// Real members and their feeder: following the room, a heal, and witnesses that fail.
     Members,
-    /// Two real residents of 10,000 rooms, a few of them busy, and one of those servers with the whole room.
+    /// Two real residents of 10,000 rooms, a few of them busy, one of those servers with the whole room, and a member of 5,000.
     Rooms,
     /// Two servers against one, behind HAProxy.
     Balancer,

@@ -3,6 +3,7 @@
 
 mod packing;
 mod publishing;
+mod quiet;
 mod requests;
 mod shown;
 
@@ -43,6 +44,7 @@ pub struct Feeds {
     publishers: Arc<Mutex<HashMap<RoomId, mpsc::Sender<Application>>>>,
     /// By witness, until when members have paid for the connection to it.
     paid_connections: Arc<Mutex<HashMap<ServerName, Time>>>,
+    quiet_lists: Arc<quiet::Lists>,
 }
 
 impl Feeds {
@@ -55,13 +57,24 @@ impl Feeds {
         syncs: Syncing,
         proving: Proving,
     ) -> Self {
-        let (publishers, paid_connections) = Default::default();
-        Self { rooms, client, witnesses, replicas, syncs, proving, publishers, paid_connections }
+        let (publishers, paid_connections, quiet_lists) = Default::default();
+        Self {
+            rooms,
+            client,
+            witnesses,
+            replicas,
+            syncs,
+            proving,
+            publishers,
+            paid_connections,
+            quiet_lists,
+        }
     }
 
     /// The endpoints that members use. Their events go on to Matrix servers through `relay`.
     pub fn routes<S>(&self, relay: Arc<dyn MatrixRelay>) -> Router<S> {
         Router::new()
+            .route("/_roomstate/v1/quiet_rooms", post(quiet::serve))
             .route("/_roomstate/v1/rooms/{room_id}/feed", post(requests::feed))
             .route("/_roomstate/v1/rooms/{room_id}/page", post(requests::page))
             .route("/_roomstate/v1/rooms/{room_id}/chunks", post(requests::chunks))

@@ -44,6 +44,8 @@ const TIMERS: Timers = Timers::DEFAULT;
 const CHECK_COST: Duration = Duration::from_micros(100);
 /// The most entries in which a member's heads may differ, if it makes us resolve them.
 const MAX_NEW_CONFLICT: usize = 1 << 15;
+/// Without this header nginx would hold a stream back.
+pub(super) const UNBUFFERED: [(&str, &str); 1] = [("x-accel-buffering", "no")];
 
 /// Streams the feed, for as long as the member reads it and may.
 pub(super) async fn feed(
@@ -51,7 +53,7 @@ pub(super) async fn feed(
     Path(room_id): Path<RoomId>,
     request: Signed,
 ) -> Result<impl IntoResponse, MatrixError> {
-    let Subscription { join, held, witnesses, threshold, since_ms } = request.json()?;
+    let Subscription { join, held, witnesses, threshold, since_ms, can_rest } = request.json()?;
     require_at_most(witnesses.len(), MAX_WITNESSES, "witnesses")?;
     require_at_most(held.len(), MAX_QUESTION_HEADS, "heads")?;
     let (room, sender) = (feeds.room(&room_id)?, request.sender());
@@ -78,7 +80,12 @@ pub(super) async fn feed(
     let (witnesses, joined_ms) = room.run_as(sender.clone(), Priority::Live, those_in_room).await?;
     let are_too_few =
         witnesses.len() < named && witnesses.len() + usize::from(is_witness) < threshold;
-    let notice = are_too_few.then(|| wire::Message::TooFewWitnesses.to_bytes().into());
+    let should_rest = can_rest && feeds.rooms.unloads() && !room.summary().is_large();
+    let notices = [
+        (are_too_few, wire::Message::TooFewWitnesses),
+        (should_rest, wire::Message::RestWhenQuiet),
+    ];
+    let notices = notices.into_iter().filter(|it| it.0).map(|it| it.1.to_bytes().into());
 
     let address = sender.address.unwrap_or(IpAddr::V6(Ipv6Addr::UNSPECIFIED));
     let subscriber = Subscriber { address, witnesses, threshold: threshold.max(1) };
@@ -92,9 +99,8 @@ pub(super) async fn feed(
     };
     let pieces = stream::poll_fn(move |context| messages.poll_recv(context)).flat_map(stream::iter);
     let pieces = pieces.filter(|piece| std::future::ready(!piece.is_empty()));
-    let body = Body::from_stream(stream::iter(notice).chain(pieces).map(Ok::<_, Infallible>));
-    // Without this header nginx would hold the stream back.
-    Ok(([("x-accel-buffering", "no")], body))
+    let body = Body::from_stream(stream::iter(notices).chain(pieces).map(Ok::<_, Infallible>));
+    Ok((UNBUFFERED, body))
 }
 
 /// Answers with a frame of old events.
@@ -500,7 +506,7 @@ fn require_readable(room: &mut LiveRoom, sender: &Sender, at: &At) -> Result<(),
     }
 }
 
-fn require_at_most(count: usize, most: usize, what: &str) -> Result<(), JobError> {
+pub(super) fn require_at_most(count: usize, most: usize, what: &str) -> Result<(), JobError> {
     match count <= most {
         true => Ok(()),
         false => Err(JobError::invalid(format!("the request names more than {most} {what}"))),

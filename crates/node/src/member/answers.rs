@@ -43,9 +43,9 @@ type Way = (Anchor, Vec<Record>);
 impl Member {
     /// The current state, which is the state after the heads of the feed.
     pub async fn current(&self) -> Result<Proven, MemberError> {
-        let View { progress, recency, .. } = self.current_view().await?;
-        let certificate = progress.certificate.as_deref().and_then(base64::decode);
-        let age = recency.age(now().time).longest();
+        let view = self.current_view().await?;
+        let certificate = view.progress.certificate.as_deref().and_then(base64::decode);
+        let age = self.recency(&view).age(now().time).longest();
         Ok(Proven { age: known(age), ..self.read_certificate(certificate.unwrap_or_default())? })
     }
 
@@ -132,7 +132,7 @@ impl Member {
         event_type: &str,
         key: &str,
     ) -> Result<Option<Pdu>, MemberError> {
-        if self.view.borrow().recency.is_stale(now().time, &TIMERS) {
+        if self.recency(&self.view.borrow()).is_stale(now().time, &TIMERS) {
             return Err(Hold::Stale.into());
         }
         Ok(self.entries(&[(event_type, key)]).await?.pop())

@@ -76,12 +76,13 @@ impl View {
 impl Member {
     /// Asks those signers of a refused update that are no known holders whether they have our bans.
     pub(super) fn look_for_ban_holders(&self, mut signers: BTreeSet<ServerName>) {
-        let View { progress, recency, ban_holders, .. } = &*self.view.borrow();
+        let view @ View { progress, ban_holders, .. } = &*self.view.borrow();
         signers.retain(|signer| !ban_holders.contains(signer));
         if signers.is_empty() || progress.ban_heads.is_empty() {
             return;
         }
-        self.contacts.lock().needs_ban_holders = recency.is_read_only(now().time, &TIMERS);
+        self.contacts.lock().needs_ban_holders =
+            self.recency(view).is_read_only(now().time, &TIMERS);
         for witness in signers {
             self.spawn(self.clone().ask_whether_it_holds(witness, progress.ban_heads.clone()));
         }

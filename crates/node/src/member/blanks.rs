@@ -50,7 +50,8 @@ pub(super) async fn keep_fetching(member: &Member) {
             && let Some(link) = blanks.next(&asked)
         {
             asked.insert(link.id);
-            let has_helped = ask_witnesses(member, link, &mut asked).await.unwrap_or(false);
+            let has_helped =
+                Box::pin(ask_witnesses(member, link, &mut asked)).await.unwrap_or(false);
             pages_left -= usize::from(!has_helped);
         }
         for (link, tries) in blanks.events.values_mut() {

@@ -259,7 +259,7 @@ pub(super) async fn keep_offering(member: Member) {
         let is_brought = member.until(|view| view.outgoing(&oldest).is_none().then_some(()));
         tokio::select! {
             () = is_brought => backoff.reset(),
-            () = sleep(backoff.fail(&mut random)) => offer_again(&member).await,
+            () = sleep(backoff.fail(&mut random)) => Box::pin(offer_again(&member)).await,
         }
     }
 }
@@ -301,9 +301,16 @@ pub(super) fn leave_over(member: &Inner, database: &mut Database, view: &View) -
     })
 }
 
+/// Has those events offered, if there are any.
+pub(super) async fn look_for_left_over(member: Member) {
+    if member.read(left_over).await.is_ok_and(|events| !events.is_empty()) {
+        member.spawn(offer_left_over(member.clone()));
+    }
+}
+
 /// Offers those events until enough witnesses have them. No new event cites them, since they lie
 /// before the removal.
-pub(super) async fn offer_left_over(member: Member) {
+async fn offer_left_over(member: Member) {
     let (mut backoff, mut random) =
         (Backoff::new(&TIMERS.feed.member_offer), Random::from_rng(&mut rand::rng()));
     let mut witnesses = Vec::from_iter(member.witnesses());

@@ -32,6 +32,7 @@ use super::bans::Restrictions;
 use super::entries::Row;
 use super::redactions::Reaches;
 use super::residents::Miss;
+use super::resting::Rest;
 use super::unmerged::LastUpdate;
 use super::{Inner, Member, TIMERS, View, removal, timeline};
 use crate::witness::Inquiry;
@@ -68,29 +69,44 @@ enum Outcome {
 /// Follows the room, but for the times in which this server has lost its place.
 pub(super) async fn follow_whenever_in_the_room(member: &Member) {
     loop {
-        removal::come_back(member).await;
+        Box::pin(removal::come_back(member)).await;
         tokio::select! {
             biased;
             _ = member.ended() => {}
-            () = keep_following(member) => {}
+            () = follow_unless_quiet(member) => {}
         }
     }
 }
 
-/// Follows the room until the witnesses say that this server is no longer in it.
-async fn keep_following(member: &Member) {
+/// Follows the room until this server is no longer in it. What only a feed needs is freed while the room rests.
+async fn follow_unless_quiet(member: &Member) {
+    let rest = Rest::new(member);
+    let mut place = rest.begin().await;
+    let last_readable = loop {
+        tokio::select! {
+            biased;
+            () = Box::pin(rest.until_feed_can_close(place)) => {}
+            last_readable = Box::pin(keep_following(member)) => break last_readable,
+        }
+        place = rest.until_feed_is_needed().await;
+    };
+    Box::pin(removal::read_to_the_end(member, last_readable)).await;
+}
+
+/// Keeps a feed until the witnesses say that this server is out of the room. Returns what each lets it read.
+async fn keep_following(member: &Member) -> Vec<Vec<EventId>> {
     let witnesses = member.policy.witnesses().iter().cloned();
     let (policy, random) =
         ((witnesses.collect(), member.policy.threshold()), Random::from_rng(&mut rand::rng()));
     let residents = member.contacts.lock().residents.clone();
-    let last_feeder = member.contacts.lock().proven_feeder.clone();
+    let last_feeder = member.first_feeder();
     let mut follower = Follower::new(now().time, TIMERS, random, policy, residents, last_feeder);
     let (news, mut heard) = mpsc::unbounded_channel();
     let (mut feeds, mut last_readable) = (HashMap::<_, AbortHandle>::new(), Vec::new());
     let mut requests = FuturesUnordered::<BoxFuture<Outcome>>::new();
     let mut tried = HashSet::new();
     let (began, mut clocks_learnt_at) = (now().time, HashMap::new());
-    if member.view.borrow().recency.is_read_only(now().time, &TIMERS) {
+    if member.recency(&member.view.borrow()).is_read_only(now().time, &TIMERS) {
         member.witnesses().for_each(|it| requests.push(Box::pin(learn_clock(member, it))));
     }
     loop {
@@ -104,7 +120,8 @@ async fn keep_following(member: &Member) {
                     requests.push(Box::pin(async { feed.await.unwrap_or(Outcome::Nothing) }));
                 }
                 Action::Close(resident) => {
-                    feeds.remove(&resident).iter().for_each(AbortHandle::abort)
+                    feeds.remove(&resident).iter().for_each(AbortHandle::abort);
+                    member.note_failed_feeder(resident);
                 }
                 Action::Probe(residents) => {
                     residents.into_iter().for_each(|it| requests.push(Box::pin(probe(member, it))))
@@ -120,10 +137,7 @@ async fn keep_following(member: &Member) {
                         requests.push(Box::pin(ask_for_place(member, witness)));
                     }
                 }
-                Action::Removed => {
-                    drop(requests);
-                    return removal::read_to_the_end(member, last_readable).await;
-                }
+                Action::Removed => return last_readable,
             }
         }
         member.note_residents(&follower);
@@ -186,7 +200,34 @@ impl Inner {
             witnesses,
             threshold,
             since_ms: fed_until_ms.filter(|until_ms| *until_ms > progress.joined_ms),
+            can_rest: true,
         }
+    }
+
+    /// The feeder from before the room's rest, unless another room has had to leave that one since.
+    fn first_feeder(&self) -> Option<ServerName> {
+        let (contacts, failed) = (self.contacts.lock(), self.services.failed_feeders.lock());
+        let has_failed = |name: &&ServerName| {
+            failed
+                .iter()
+                .any(|(it, at)| it == *name && now().since(*at) < TIMERS.feed.member_read_only)
+        };
+        let last = contacts.proven_feeder.as_ref();
+        if !last.map_or_else(
+            || contacts.residents.iter().any(|it| has_failed(&it)),
+            |it| has_failed(&it),
+        ) {
+            return last.cloned();
+        }
+        let others = contacts.residents.iter().filter(|it| !has_failed(it));
+        others.min_by_key(|it| self.policy.witnesses().contains(*it)).cloned()
+    }
+
+    fn note_failed_feeder(&self, feeder: ServerName) {
+        let mut failed = self.services.failed_feeders.lock();
+        failed.retain(|(it, _)| *it != feeder);
+        failed.truncate(MOST_TRIED - 1);
+        failed.push_front((feeder, now().time));
     }
 
     fn note_residents(&self, follower: &Follower) {
@@ -293,6 +334,7 @@ async fn read_feed(
                     last.as_mut().ok_or("it has sent no heads yet")?.add(signatures, unmerged);
                 }
                 Message::TooFewWitnesses => member.contacts.lock().lacks_witnesses = true,
+                Message::RestWhenQuiet => member.contacts.lock().is_asked_to_rest = true,
                 Message::Heartbeat => {}
             }
             if let Some(last) = &mut last {
@@ -500,6 +542,7 @@ fn take(
     progress.unmerged = unmerged;
     progress.certificate = Some(base64::encode(certificate));
     progress.residents = member.contacts.lock().in_order(&[]);
+    view.updates += 1;
     view.note_signers(signers_of(&signatures), brought);
     Ok(Some(age))
 }
@@ -513,6 +556,7 @@ fn try_move(
 ) -> Option<Age> {
     let (now, signers) = (now(), signers_of(signatures));
     let mut clocks = member.services.witnesses.clocks();
+    view.recency = member.recency(view);
     // By a clock that is ahead, heads which have long lacked a ban look as if they lacked nothing.
     let knows_their_times = signers.iter().all(|signer| clocks.knows(signer));
     let knows_the_time = clocks.assume_the_worst_of(member.policy.witnesses());

@@ -143,7 +143,9 @@ pub(super) async fn keep_filling(member: &Member, part: Part) {
             sleep(TIMERS.feed.member_old_gap.mul_f64(random.random_range(0.5..1.0))).await;
         }
         let (mut source, mut began) = (None, now().time);
-        while let Some(bytes) = fill_some(member, part, &mut source, &mut has_failed).await {
+        while let Some(bytes) =
+            Box::pin(fill_some(member, part, &mut source, &mut has_failed)).await
+        {
             let rest = match part {
                 Part::Recent => Duration::ZERO,
                 Part::Old => {

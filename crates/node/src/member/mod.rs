@@ -1,7 +1,7 @@
 //! Being a member of a room: taking part by checking proofs, without holding the history.
 //!
 //! A server is a member from the moment that its join is verified. It then follows one resident's
-//! feed (`following`), keeps the newest events (`timeline`), fills the gaps in them (`gaps`),
+//! feed (`following`) unless the room is quiet (`resting`), keeps the newest events (`timeline`), fills the gaps in them (`gaps`),
 //! makes its users' events (`sending`, `delivery`), and answers for states (`answers`). `docs/protocol/members.md` has
 //! the whole picture, and `feed` is the resident's side.
 
@@ -26,11 +26,13 @@ mod paging;
 mod parents;
 mod plans;
 mod progress;
+mod quiet;
 mod reach;
 mod redactions;
 mod relay;
 mod removal;
 mod residents;
+mod resting;
 mod sending;
 mod timeline;
 mod transactions;
@@ -39,7 +41,7 @@ mod whole_state;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -89,6 +91,12 @@ struct Services {
     client: Client,
     witnesses: WitnessClient,
     convictions: Convictions,
+    /// How many rooms this server is, or was, a member of.
+    memberships: AtomicUsize,
+    quiet: quiet::QuietList,
+    places: resting::Places,
+    /// The feeders that some room has lately hung up on, and when, newest first.
+    failed_feeders: Mutex<VecDeque<(ServerName, Time)>>,
 }
 
 /// What a verified join has established.
@@ -153,6 +161,9 @@ pub struct Inner {
     whole_state: Mutex<Weak<Mutex<WholeState>>>,
     /// Rung when content has been erased from the timeline.
     erased: tokio::sync::Notify,
+    /// Whoever holds a receiver waits for the feed. The bell is rung for each new one.
+    feed_users: watch::Sender<()>,
+    has_feed_user: tokio::sync::Notify,
     closed: CancellationToken,
 }
 
@@ -160,7 +171,10 @@ pub struct Inner {
 #[derive(Clone)]
 struct View {
     progress: Progress,
+    /// By the feed alone. [`Inner::recency`] has all that is known.
     recency: Recency,
+    /// How many updates it has taken since the start.
+    updates: u64,
     ban_holders: BanHolders,
     /// By witness, when it last found that our heads lacked nothing.
     heard: BTreeMap<ServerName, Time>,
@@ -171,7 +185,7 @@ struct View {
 /// How this server stands in a room of which it is a member.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct MemberStatus {
-    /// The resident whose feed it follows, if one is audible.
+    /// The resident whose feed it follows, if one is audible. A quiet room may have none.
     #[schema(value_type = Option<String>)]
     pub feeder: Option<ServerName>,
     /// How long ago its witnesses last found that its heads lacked nothing, if that is known.
@@ -220,7 +234,18 @@ impl Members {
             context.records.transact(progress::recover_from_damage)?;
         }
         let stored = context.records.transact(progress::load_all)?;
-        let services = Arc::new(Services { context, client, witnesses, convictions });
+        let policy = context.settings.witnesses.policy().ok().flatten();
+        let (count, threshold) = policy.map_or((0, 1), |it| (it.witnesses().len(), it.threshold()));
+        let services = Arc::new(Services {
+            context,
+            client,
+            witnesses,
+            convictions,
+            memberships: AtomicUsize::new(0),
+            quiet: quiet::QuietList::new(count, threshold),
+            places: resting::Places::default(),
+            failed_feeders: Mutex::default(),
+        });
         let members = Self { services, by_room: Arc::default(), suspended: Arc::default() };
         for (create, mut progress, outbox) in stored {
             let Some(policy) = members.policy() else {
@@ -239,19 +264,35 @@ impl Members {
             if losses.iter().any(|loss| loss.room_id.is_none()) {
                 (progress.timeline.epoch, progress.earlier_epochs) = (rand::random(), Vec::new());
             }
-            let (records, tables) = (&members.services.context.records, Tables::of(&create));
-            records.transact(|database| tables.store_progress(database, &progress))?;
             let view = members.restored_view(progress, outbox, &policy);
-            let member = Member::new(members.services.clone(), policy, create, view);
-            records.transact(|database| redactions::move_earlier_rows(&member, database))?;
-            members.insert(member);
+            members.insert(Member::new(members.services.clone(), policy, create, view));
         }
+        members.services.context.records.transact(|database| {
+            members.all().iter().try_for_each(|member| {
+                member.tables.store_progress(database, &member.view.borrow().progress)?;
+                redactions::move_earlier_rows(member, database)
+            })
+        })?;
         Ok(members)
     }
 
     /// Sets the memberships that were read from disk to work.
     pub fn start(&self) {
-        self.all().iter().for_each(Member::start);
+        let (services, all) = (&self.services, self.all());
+        all.iter().for_each(Member::start);
+        // One after another, since each takes a thread to read its rows.
+        services.context.stop.spawn(async move {
+            for member in all {
+                delivery::look_for_left_over(member).await;
+            }
+        });
+        for (index, witness) in self.policy().iter().flat_map(Policy::witnesses).enumerate() {
+            services.context.stop.spawn(quiet::keep_asking(
+                services.clone(),
+                index,
+                witness.clone(),
+            ));
+        }
     }
 
     /// Makes this server a member, unless it is one already by this join or has no witnesses.
@@ -292,6 +333,7 @@ impl Members {
         member.store_beginning();
         self.insert(member.clone());
         member.start();
+        member.spawn(delivery::look_for_left_over(member.clone()));
         member
     }
 
@@ -302,6 +344,7 @@ impl Members {
             return Ok(true);
         }
         let Some(member) = self.by_room.write().remove(room_id) else { return Ok(false) };
+        self.services.memberships.fetch_sub(1, Ordering::Relaxed);
         let drop_left_over = |member: &Inner, database: &mut Database, _: &View| {
             member.tables.retain(database, progress::LEFT_OVER, |_| false)
         };
@@ -345,6 +388,7 @@ impl Members {
         View {
             progress,
             recency: Recency::restored(now().time, age),
+            updates: 0,
             ban_holders,
             heard: BTreeMap::new(),
             outbox,
@@ -356,7 +400,9 @@ impl Members {
     }
 
     fn insert(&self, member: Member) {
-        self.by_room.write().insert(member.room_id().into(), member);
+        if self.by_room.write().insert(member.room_id().into(), member).is_none() {
+            self.services.memberships.fetch_add(1, Ordering::Relaxed);
+        }
     }
 }
 
@@ -365,6 +411,7 @@ impl View {
         Self {
             progress,
             recency,
+            updates: 0,
             ban_holders: BanHolders::default(),
             heard: BTreeMap::new(),
             outbox,
@@ -402,6 +449,8 @@ impl Member {
             refusals: Refusals::default(),
             whole_state: Mutex::default(),
             erased: tokio::sync::Notify::new(),
+            feed_users: watch::Sender::default(),
+            has_feed_user: tokio::sync::Notify::new(),
             services,
             policy,
             create,
@@ -425,9 +474,9 @@ impl Member {
 
     /// Waits until a feed has shown this member to be up to date, or the membership has ended.
     pub async fn until_up_to_date(&self) {
-        let is_settled = |View { progress, recency, .. }: &View| {
-            let now = now().time;
-            progress.ending.is_some()
+        let is_settled = |view: &View| {
+            let (now, recency) = (now().time, self.recency(view));
+            view.progress.ending.is_some()
                 || !recency.is_read_only(now, &TIMERS) && !recency.is_stale(now, &TIMERS)
         };
         self.closed.run_until_cancelled(self.until(|view| is_settled(view).then_some(()))).await;
@@ -507,8 +556,13 @@ impl Member {
     pub fn status(&self) -> MemberStatus {
         let (view, contacts, now) = (self.view.borrow(), self.contacts.lock(), now().time);
         let removed = matches!(view.progress.ending, Some(Ending::Removed(_) | Ending::Refuted));
+        let (recency, mut heard) = (self.recency(&view), view.heard.clone());
+        for (witness, at) in self.confirmations(&view) {
+            let heard_at = heard.entry(witness).or_default();
+            *heard_at = at.max(*heard_at);
+        }
         let (stale, read_only) =
-            (view.recency.is_stale(now, &TIMERS), view.recency.is_read_only(now, &TIMERS));
+            (recency.is_stale(now, &TIMERS), recency.is_read_only(now, &TIMERS));
         let residents = contacts.residents.len();
         let warnings = [
             (removed, "This server is no longer in the room."),
@@ -530,9 +584,9 @@ impl Member {
         ];
         MemberStatus {
             feeder: contacts.feeder.clone(),
-            age_ms: view.recency.age(now).longest().as_millis().try_into().ok(),
+            age_ms: recency.age(now).longest().as_millis().try_into().ok(),
             stale: stale || view.progress.unmerged > 0,
-            heard: view.heard.iter().map(|(name, at)| Heard::new(name.clone(), *at)).collect(),
+            heard: heard.into_iter().map(|(name, at)| Heard::new(name, at)).collect(),
             read_only: read_only || removed,
             removed,
             has_gap: view.progress.gaps.iter().any(Option::is_some),
@@ -561,13 +615,13 @@ impl Member {
         };
         self.spawn(taking_part);
         self.spawn(delivery::keep_offering(self.clone()));
-        self.spawn(delivery::offer_left_over(self.clone()));
         self.spawn(redactions::keep_scrubbing(self.clone()));
     }
 
     /// Runs a task until it ends, the membership is forgotten or the server stops.
     pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
-        tokio::spawn(self.closed.clone().run_until_cancelled_owned(task));
+        // Unboxed, the task would take its size twice.
+        tokio::spawn(self.closed.clone().run_until_cancelled_owned(Box::pin(task)));
     }
 
     /// Waits until the view has something that `find` is looking for.

@@ -41,6 +41,8 @@ pub(super) struct Contacts {
     pub fed_until_ms: Option<i64>,
     /// Whether a feeder has said, since the last update, that too few of our witnesses are in the room.
     pub lacks_witnesses: bool,
+    /// Whether a feeder has asked for its feed to be closed when the room is quiet.
+    pub is_asked_to_rest: bool,
     /// Whether the next feed should be signed by witnesses that are known to hold our bans.
     pub needs_ban_holders: bool,
     /// Feeders, each with a witness whose signature it has sent and we could not use, newest first.

@@ -143,9 +143,10 @@ impl Member {
 
     /// Waits until the heads lead to an event, and lack nothing that the witnesses had at `since`.
     pub async fn until_confirmed(&self, event: &EventId, since: Time) -> Result<(), MemberError> {
-        if self.view.borrow().recency.is_stale(now().time, &TIMERS) {
+        if self.recency(&self.view.borrow()).is_stale(now().time, &TIMERS) {
             return Err(Hold::Stale.into());
         }
+        let _fed = self.keep_fed();
         let confirmed = self.until(|view| {
             let age = view.recency.age(now().time);
             let is_fresh = age.complete.max(age.restrictions) <= now().since(since);
@@ -216,7 +217,7 @@ impl Member {
     async fn view_that_allows(&self, event: &Pdu) -> Result<View, MemberError> {
         let check = |view: &View| match &view.progress.ending {
             Some(ending) => Err(ending.into()),
-            None => Ok(view.recency.allows(event, now().time, &TIMERS)?),
+            None => Ok(self.recency(view).allows(event, now().time, &TIMERS)?),
         };
         let is_settled = |view: &View| !matches!(check(view), Err(MemberError::Held(_)));
         let _ =

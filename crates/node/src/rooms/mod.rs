@@ -247,7 +247,7 @@ impl Rooms {
     }
 
     /// Whether there are so many rooms that the idle ones are unloaded.
-    fn unloads(&self) -> bool {
+    pub(crate) fn unloads(&self) -> bool {
         self.count() > self.kept_loaded()
     }
 

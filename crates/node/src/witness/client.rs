@@ -13,6 +13,7 @@ use roomstate_federation::{Client, ClientError, Keyring, Lane, escape, now};
 use roomstate_protocol::witness::{
     Clocks, JoinProofResponse, MAX_REPLY_BYTES, Question, WitnessReply,
 };
+use roomstate_protocol::{Now, Time};
 
 use super::Convictions;
 use crate::metrics::ByOutcome;
@@ -96,7 +97,7 @@ impl WitnessClient {
         }
         self.keyring.obtain_witness_key(witness, &signature.key_id).await;
         reply.signed.check(&self.keyring.witness_keys([witness.as_str()])).map_err(bad_response)?;
-        self.clocks.write().learn(witness, reply.unix_ms, asked, received);
+        self.learn_clock(witness, reply.unix_ms, asked, received);
         Ok(reply)
     }
 
@@ -238,6 +239,11 @@ impl WitnessClient {
 
     pub(crate) fn own_name(&self) -> &str {
         self.client.signing_key().server()
+    }
+
+    /// Notes what a witness's clock showed between a question and its reply.
+    pub(crate) fn learn_clock(&self, witness: &str, unix_ms: u64, asked: Time, received: Now) {
+        self.clocks.write().learn(witness, unix_ms, asked, received);
     }
 
     /// The clocks of the witnesses that this server has asked, for reading the times they sign.

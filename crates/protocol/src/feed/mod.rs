@@ -1,11 +1,12 @@
 //! The feed, by which a member takes part in a room without holding its history.
 //!
 //! `docs/protocol/members.md` has the whole picture. The [`publisher`] is the resident's side, and the
-//! [`follower`] is the member's.
+//! [`follower`] is the member's. A [`quiet`] room needs neither.
 
 pub mod follower;
 mod holders;
 pub mod publisher;
+pub mod quiet;
 mod recency;
 pub mod wire;
 

@@ -63,6 +63,16 @@ impl Recency {
         Self { is_proven: false, is_doubted: true, ..Self::proven(now, age) }
     }
 
+    /// The same heads, which enough witnesses have also found to lack nothing at some time.
+    pub fn confirmed(self, at: Time) -> Self {
+        let latest =
+            self.dated.filter(|_| self.is_proven).map_or(at, |(proven_at, _)| proven_at.max(at));
+        let (ours, span) = (self.age(latest), latest.since(at));
+        let age =
+            Age { complete: ours.complete.min(span), restrictions: ours.restrictions.min(span) };
+        Self { dated: Some((latest, age)), is_proven: true, is_doubted: false, ..self }
+    }
+
     /// Says that the age in the last move was read without the witnesses' clocks.
     pub fn doubt_age(&mut self) {
         self.is_doubted = true;

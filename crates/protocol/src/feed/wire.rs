@@ -30,6 +30,7 @@ const LENGTH_BYTES: usize = 4;
 const UPDATE: u8 = 0;
 const UNMERGED: u8 = 1;
 const TOO_FEW_WITNESSES: u8 = 2;
+const REST_WHEN_QUIET: u8 = 3;
 
 /// The body of `POST …/feed`. The response is a stream of [`Message`]s.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -46,12 +47,15 @@ pub struct Subscription {
     /// it, that is the time of the join.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub since_ms: Option<i64>,
+    /// Whether the member understands [`Message::RestWhenQuiet`].
+    #[serde(default)]
+    pub can_rest: bool,
 }
 
 /// One piece of a feed. Its length is little-endian, and a heartbeat is empty.
 ///
 /// ```text
-/// message  = length[4]  (0 list(signature) update | 1 list(signature) unmerged | 2)?
+/// message  = length[4]  (0 list(signature) update | 1 list(signature) unmerged | 2 | 3)?
 /// update   = bytes(certificate)  bytes(frame)  varint(unmerged)?     absent if 0
 /// unmerged = seals  bytes(frame)
 /// ```
@@ -65,6 +69,8 @@ pub enum Message {
     Unmerged(Vec<SealsSignature>, Unmerged),
     /// No update will come, because too few of the member's witnesses have a user in the room.
     TooFewWitnesses,
+    /// The resident unloads idle rooms, so the member should close this feed when the room is [quiet](super::quiet).
+    RestWhenQuiet,
 }
 
 /// The part of a message that is the same for all members that had the same heads.
@@ -279,6 +285,7 @@ impl Message {
         match self {
             Self::Heartbeat => Self::HEARTBEAT.into(),
             Self::TooFewWitnesses => [&1_u32.to_le_bytes()[..], &[TOO_FEW_WITNESSES]].concat(),
+            Self::RestWhenQuiet => [&1_u32.to_le_bytes()[..], &[REST_WHEN_QUIET]].concat(),
             Self::Update(signatures, update) => {
                 let rest = update.to_bytes();
                 [Self::header(signatures.iter(), rest.len()), rest].concat()
@@ -307,6 +314,7 @@ impl Message {
                 Unmerged { seals: Seals::read(input)?, frame: input.bytes()?.into() },
             ),
             TOO_FEW_WITNESSES => Self::TooFewWitnesses,
+            REST_WHEN_QUIET => Self::RestWhenQuiet,
             _ => return Err(DecodeError("a message of the feed is of no known kind")),
         };
         input.finish().map(|()| message)
@@ -417,6 +425,7 @@ mod tests {
         for message in [
             Message::Heartbeat,
             Message::TooFewWitnesses,
+            Message::RestWhenQuiet,
             Message::Update(Vec::new(), update),
             Message::Unmerged(Vec::new(), unmerged),
         ] {

@@ -39,8 +39,14 @@ impl Audience {
         let held: Vec<EventId> = serde_json::from_value(heads)?;
         let [feeder, witnesses @ ..] = &scene.resident_keys;
         let witnesses = witnesses.iter().map(|key| key.server().into()).collect();
-        let subscription =
-            Subscription { join: held[0], held, witnesses, threshold: 2, since_ms: None };
+        let subscription = Subscription {
+            join: held[0],
+            held,
+            witnesses,
+            threshold: 2,
+            since_ms: None,
+            can_rest: false,
+        };
         let path = format!("/_roomstate/v1/rooms/{}/feed", escape(&scene.room_id));
         for key in keys.iter().take_while(|_| audience.len() < most) {
             let _inside = audience.runtime.enter();

@@ -1,0 +1,137 @@
+//! A member's quiet rooms have no feed, and stay as fresh as its witnesses find them.
+
+use roomstate_event::EventId;
+use serde_json::{Value, json};
+
+use crate::harness::{Node, eventually};
+use crate::idle_rooms::{jobs, stop, unloading, until_unloaded};
+use crate::members::Harbor;
+use crate::replicating::restart;
+use crate::scene::Scene;
+use crate::strangers::Stranger;
+
+/// A feeder and two witnesses that have unloaded their room, and a member whose feed is closed.
+fn resting(member: impl Fn(Node) -> Node) -> (Harbor, Node) {
+    let harbor = Harbor::of(3, "12", unloading);
+    let member = member(harbor.newcomer()).started();
+    harbor.join(&member, "verified");
+    until_resting(&harbor, &member);
+    (harbor, member)
+}
+
+fn until_resting(harbor: &Harbor, member: &Node) {
+    harbor.until_all_agree(&[member]);
+    until_unloaded(&harbor.residents);
+    eventually(|| {
+        let standing = harbor.standing(member);
+        standing["feeder"].is_null() && standing["stale"] == false
+    });
+}
+
+#[test]
+fn a_room_with_a_member_is_unloaded_and_messages_still_go_both_ways() {
+    let (harbor, member) = resting(|it| it.with("--set", "limits.idle_room_ms=40"));
+    harbor.reader().until(&member, &harbor.alice_says("wake up"));
+    until_resting(&harbor, &member);
+    harbor.reader().until(&member, &harbor.say(&member, "new", "I am awake"));
+}
+
+#[test]
+fn a_quiet_room_is_fresh_after_restarts_and_a_ban_in_the_meantime_is_noticed() {
+    let (mut harbor, mut member) = resting(unloading);
+    member.kill();
+    stop(&mut harbor.residents[1]);
+    harbor.residents[1].start();
+    harbor.residents[1].wait_until_ready();
+    member.start();
+    eventually(|| harbor.standing(&member)["stale"] == false);
+    assert_eq!(harbor.standing(&member)["read_only"], false);
+
+    member.kill();
+    harbor.change(&harbor.residents[0], "alice", &member.user("new"), "ban");
+    harbor.until_all_agree(&[]);
+    member.start();
+    eventually(|| {
+        let standing = harbor.standing(&member);
+        assert_ne!(standing["stale"], false);
+        standing["removed"] == true
+    });
+}
+
+#[test]
+fn a_quiet_room_is_stale_while_a_needed_witness_hangs() {
+    let (harbor, member) = resting(unloading);
+    harbor.residents[2].signal("STOP");
+    eventually(|| harbor.standing(&member)["stale"] == true);
+    let missed = harbor.alice_says("meanwhile");
+    harbor.residents[2].signal("CONT");
+    harbor.reader().until(&member, &missed);
+    until_resting(&harbor, &member);
+}
+
+#[test]
+fn a_member_has_more_rooms_than_a_resident_takes_requests() {
+    let limited = |node| unloading(node).with("--set", "limits.requests_per_address=16");
+    let mut harbor = Harbor::of(3, "12", limited);
+    let (member, mut rooms) = (unloading(harbor.newcomer()).started(), Vec::new());
+    for _ in 0..20 {
+        let host = &harbor.residents[0];
+        harbor.room = host.create_room(json!({"creator": host.user("alice")}));
+        harbor.residents[1..].iter().for_each(|it| drop(harbor.join(it, "resident")));
+        rooms.push(harbor.room.clone());
+    }
+    let is_resting = |standing: Value| {
+        standing["feeder"].is_null() && standing["stale"] == false && standing["unconfirmed"] == 0
+    };
+    for some in rooms.chunks(7) {
+        for room in some {
+            harbor.room.clone_from(room);
+            harbor.join(&member, "verified");
+        }
+        for room in some {
+            harbor.room.clone_from(room);
+            eventually(|| is_resting(harbor.standing(&member)));
+        }
+    }
+    eventually(|| {
+        rooms.iter().all(|room| {
+            harbor.room.clone_from(room);
+            is_resting(harbor.standing(&member))
+        })
+    });
+    harbor.reader().until(&member, &harbor.say(&member, "new", "the last room"));
+}
+
+#[test]
+fn a_witness_confirms_only_its_own_heads_and_only_to_servers_in_the_room() {
+    let mut scene = Scene::new(1);
+    let (player, banned) = (scene.add_player(), scene.add_player());
+    let (old, head) = (scene.set_membership(0, &banned.user, "ban"), scene.say(0));
+    let (name, room_id) = (scene.residents[0].name.clone(), scene.room_id.to_string());
+    let ask = |asker: &Stranger, room_id: &str, head: EventId| {
+        let question = json!({"id": "a", "add": [[room_id, [head]]]});
+        let mut said = Value::Null;
+        eventually(|| {
+            let request = asker.client.post(&name, "/_roomstate/v1/quiet_rooms").json(&question);
+            let line = asker.runtime.block_on(async { request.send().await?.chunk().await });
+            let signed: Value = serde_json::from_slice(&line.unwrap().unwrap()).unwrap();
+            said = json!([signed["answer"]["rooms"][room_id], signed["answer"]["listed"]]);
+            said[0] != "busy"
+        });
+        said
+    };
+    let check = || {
+        eventually(|| ask(&player.server, &room_id, head) == json!(["current", 1]));
+        assert_eq!(ask(&player.server, &room_id, old), json!(["changed", 0]));
+        for (room_id, head) in [(&*room_id, head), (&room_id, old), ("!absent", head)] {
+            assert_eq!(ask(&banned.server, room_id, head), json!([null, 0]));
+        }
+    };
+    check();
+    let mut node = unloading(scene.residents.remove(0));
+    restart(&mut node);
+    until_unloaded([&node]);
+    let before = jobs(&node);
+    check();
+    assert_eq!(jobs(&node), before);
+}
