@@ -24,6 +24,7 @@ pub mod metrics;
 pub mod pace;
 mod paths;
 pub mod proving;
+mod recent_failures;
 mod records;
 pub mod renewal;
 pub mod replicas;

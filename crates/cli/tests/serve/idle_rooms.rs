@@ -36,7 +36,7 @@ pub fn stop(node: &mut Node) {
 }
 
 /// How many jobs its rooms have run. Every load has one.
-pub fn jobs(node: &Node) -> usize {
+fn jobs(node: &Node) -> usize {
     metric(node, "job_seconds_count")
 }
 

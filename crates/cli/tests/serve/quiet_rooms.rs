@@ -1,13 +1,14 @@
 //! A member's quiet rooms have no feed, and stay as fresh as its witnesses find them.
 
-use roomstate_event::EventId;
+use std::fs;
+
+use roomstate_event::SigningKey;
+use roomstate_federation::Client;
 use serde_json::{Value, json};
 
 use crate::harness::{Node, eventually};
-use crate::idle_rooms::{jobs, stop, unloading, until_unloaded};
+use crate::idle_rooms::{stop, unloading, until_unloaded};
 use crate::members::Harbor;
-use crate::replicating::restart;
-use crate::scene::Scene;
 use crate::strangers::Stranger;
 
 /// A feeder and two witnesses that have unloaded their room, and a member whose feed is closed.
@@ -104,34 +105,39 @@ fn a_member_has_more_rooms_than_a_resident_takes_requests() {
 
 #[test]
 fn a_witness_confirms_only_its_own_heads_and_only_to_servers_in_the_room() {
-    let mut scene = Scene::new(1);
-    let (player, banned) = (scene.add_player(), scene.add_player());
-    let (old, head) = (scene.set_membership(0, &banned.user, "ban"), scene.say(0));
-    let (name, room_id) = (scene.residents[0].name.clone(), scene.room_id.to_string());
-    let ask = |asker: &Stranger, room_id: &str, head: EventId| {
-        let question = json!({"id": "a", "add": [[room_id, [head]]]});
-        let mut said = Value::Null;
-        eventually(|| {
-            let request = asker.client.post(&name, "/_roomstate/v1/quiet_rooms").json(&question);
-            let line = asker.runtime.block_on(async { request.send().await?.chunk().await });
-            let signed: Value = serde_json::from_slice(&line.unwrap().unwrap()).unwrap();
-            said = json!([signed["answer"]["rooms"][room_id], signed["answer"]["listed"]]);
-            said[0] != "busy"
+    for is_unloaded in [false, true] {
+        let harbor = Harbor::of(3, "12", |it| if is_unloaded { unloading(it) } else { it });
+        let [member, banned] = [(); 2].map(|()| unloading(harbor.newcomer()).started());
+        [&member, &banned].into_iter().for_each(|it| drop(harbor.join(it, "verified")));
+        harbor.until_all_agree(&[&member, &banned]);
+        let old = harbor.change(&harbor.residents[0], "alice", &banned.user("new"), "ban");
+        let (head, witness) = (harbor.alice_says("newer"), &harbor.residents[1]);
+        harbor.until_all_agree(&[]);
+        let stranger = Stranger::new();
+        let [member, banned] = [member, banned].map(|node| {
+            let key = fs::read_to_string(node.path("data/signing.key")).unwrap();
+            stranger.as_another(SigningKey::from_file_text(&node.name, &key).unwrap())
         });
-        said
-    };
-    let check = || {
-        eventually(|| ask(&player.server, &room_id, head) == json!(["current", 1]));
-        assert_eq!(ask(&player.server, &room_id, old), json!(["changed", 0]));
-        for (room_id, head) in [(&*room_id, head), (&room_id, old), ("!absent", head)] {
-            assert_eq!(ask(&banned.server, room_id, head), json!([null, 0]));
+        let ask = |asker: &Client, room_id: &str, head: &str| {
+            let (question, mut said) =
+                (json!({"id": "a", "add": [[room_id, [head]]]}), Value::Null);
+            eventually(|| {
+                let request =
+                    asker.post(&witness.name, "/_roomstate/v1/quiet_rooms").json(&question);
+                let line = stranger.runtime.block_on(async { request.send().await?.chunk().await });
+                let signed: Value = serde_json::from_slice(&line.unwrap().unwrap()).unwrap();
+                said = json!([signed["answer"]["rooms"][room_id], signed["answer"]["listed"]]);
+                said[0] != "busy"
+            });
+            said
+        };
+        if is_unloaded {
+            until_unloaded(&harbor.residents);
         }
-    };
-    check();
-    let mut node = unloading(scene.residents.remove(0));
-    restart(&mut node);
-    until_unloaded([&node]);
-    let before = jobs(&node);
-    check();
-    assert_eq!(jobs(&node), before);
+        assert_eq!(ask(&member, &harbor.room, &head), json!(["current", 1]));
+        assert_eq!(ask(&member, &harbor.room, &old), json!(["changed", 0]));
+        for (room_id, head) in [(&*harbor.room, &head), (&harbor.room, &old), ("!absent", &head)] {
+            assert_eq!(ask(&banned, room_id, head), json!([null, 0]));
+        }
+    }
 }

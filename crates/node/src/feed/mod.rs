@@ -22,6 +22,7 @@ use tokio::sync::mpsc;
 use self::publishing::Application;
 use crate::join::resident::MatrixRelay;
 use crate::proving::Proving;
+use crate::recent_failures::RecentFailures;
 use crate::replicas::Replicas;
 use crate::rooms::Rooms;
 use crate::sync::Syncing;
@@ -44,6 +45,7 @@ pub struct Feeds {
     publishers: Arc<Mutex<HashMap<RoomId, mpsc::Sender<Application>>>>,
     /// By witness, until when members have paid for the connection to it.
     paid_connections: Arc<Mutex<HashMap<ServerName, Time>>>,
+    failed_witnesses: Arc<RecentFailures>,
     quiet_lists: Arc<quiet::Lists>,
 }
 
@@ -57,7 +59,7 @@ impl Feeds {
         syncs: Syncing,
         proving: Proving,
     ) -> Self {
-        let (publishers, paid_connections, quiet_lists) = Default::default();
+        let (publishers, paid_connections, failed_witnesses, quiet_lists) = Default::default();
         Self {
             rooms,
             client,
@@ -67,6 +69,7 @@ impl Feeds {
             proving,
             publishers,
             paid_connections,
+            failed_witnesses,
             quiet_lists,
         }
     }

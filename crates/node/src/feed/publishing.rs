@@ -136,7 +136,8 @@ impl Publishing {
     }
 
     fn consider(&mut self, application: Application) {
-        let Application { sender, subscriber, held, since_ms, granted } = application;
+        let Application { sender, mut subscriber, held, since_ms, granted } = application;
+        subscriber.witnesses.sort_by_cached_key(|it| self.feeds.failed_witnesses.contains(it));
         // A server needs one feed. It asks again when it has given up on the old connection.
         let earlier = self.outlets.iter().find(|(_, outlet)| outlet.sender.name == sender.name);
         earlier.map(|(id, _)| *id).into_iter().for_each(|id| self.end(id));
@@ -192,9 +193,10 @@ impl Publishing {
             let (took, error) = (now().since(began), reply.as_ref().err());
             tracing::debug!(?id, %witness, ?took, ?error, "a question for the feed has ended");
             let agreeing = reply.ok().filter(|reply| reply.signed.statement == round.statement);
-            for payer in payers.iter().filter(|_| agreeing.is_none()) {
-                let share = Cost { time: CONNECTION_COST / payers.len() as u32, bytes: 0 };
-                feeds.rooms.context().charge(payer, share);
+            if agreeing.is_none() {
+                let share = Cost { time: CONNECTION_COST / payers.len().max(1) as u32, bytes: 0 };
+                payers.iter().for_each(|payer| feeds.rooms.context().charge(payer, share));
+                feeds.failed_witnesses.note(&witness);
             }
             let signatures =
                 agreeing.map(|it| Signatures { heads: it.signed.signature, unmerged: it.unmerged });

@@ -121,7 +121,7 @@ async fn keep_following(member: &Member) -> Vec<Vec<EventId>> {
                 }
                 Action::Close(resident) => {
                     feeds.remove(&resident).iter().for_each(AbortHandle::abort);
-                    member.note_failed_feeder(resident);
+                    member.services.failed_feeders.note(&resident);
                 }
                 Action::Probe(residents) => {
                     residents.into_iter().for_each(|it| requests.push(Box::pin(probe(member, it))))
@@ -206,28 +206,16 @@ impl Inner {
 
     /// The feeder from before the room's rest, unless another room has had to leave that one since.
     fn first_feeder(&self) -> Option<ServerName> {
-        let (contacts, failed) = (self.contacts.lock(), self.services.failed_feeders.lock());
-        let has_failed = |name: &&ServerName| {
-            failed
-                .iter()
-                .any(|(it, at)| it == *name && now().since(*at) < TIMERS.feed.member_read_only)
-        };
-        let last = contacts.proven_feeder.as_ref();
-        if !last.map_or_else(
-            || contacts.residents.iter().any(|it| has_failed(&it)),
-            |it| has_failed(&it),
-        ) {
-            return last.cloned();
+        let contacts = self.contacts.lock();
+        let has_failed = |name: &ServerName| self.services.failed_feeders.contains(name);
+        match &contacts.proven_feeder {
+            Some(last) if !has_failed(last) => Some(last.clone()),
+            None if !contacts.residents.iter().any(has_failed) => None,
+            _ => {
+                let others = contacts.residents.iter().filter(|it| !has_failed(it));
+                others.min_by_key(|it| self.policy.witnesses().contains(*it)).cloned()
+            }
         }
-        let others = contacts.residents.iter().filter(|it| !has_failed(it));
-        others.min_by_key(|it| self.policy.witnesses().contains(*it)).cloned()
-    }
-
-    fn note_failed_feeder(&self, feeder: ServerName) {
-        let mut failed = self.services.failed_feeders.lock();
-        failed.retain(|(it, _)| *it != feeder);
-        failed.truncate(MOST_TRIED - 1);
-        failed.push_front((feeder, now().time));
     }
 
     fn note_residents(&self, follower: &Follower) {

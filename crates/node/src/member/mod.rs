@@ -69,6 +69,7 @@ use self::whole_state::WholeState;
 pub(crate) use self::whole_state::{Seed, remove_whole_state, seed_while_there};
 use crate::author::retries::{Refusals, Turns};
 use crate::keys::RoomKeys;
+use crate::recent_failures::RecentFailures;
 use crate::rooms::{Context, Heard, member_erasures};
 use crate::witness::{Convictions, WitnessClient};
 
@@ -95,8 +96,8 @@ struct Services {
     memberships: AtomicUsize,
     quiet: quiet::QuietList,
     places: resting::Places,
-    /// The feeders that some room has lately hung up on, and when, newest first.
-    failed_feeders: Mutex<VecDeque<(ServerName, Time)>>,
+    /// The feeders that some room has lately hung up on.
+    failed_feeders: RecentFailures,
 }
 
 /// What a verified join has established.
@@ -244,7 +245,7 @@ impl Members {
             memberships: AtomicUsize::new(0),
             quiet: quiet::QuietList::new(count, threshold),
             places: resting::Places::default(),
-            failed_feeders: Mutex::default(),
+            failed_feeders: RecentFailures::default(),
         });
         let members = Self { services, by_room: Arc::default(), suspended: Arc::default() };
         for (create, mut progress, outbox) in stored {

@@ -15,7 +15,7 @@ use super::membership::{Change, require_user_of};
 use crate::directory::Directory;
 use crate::restricted;
 use crate::rooms::{
-    Published, freshness_of, kept_statements, note_template, require_not_left_behind,
+    Published, freshness_of, idle, kept_statements, note_template, require_not_left_behind,
     require_not_stuck,
 };
 use crate::witness::{Inquiry, WitnessClient};
@@ -50,7 +50,7 @@ pub async fn offer_template(
         let signed = kept()?.for_template(&query, witnesses.own_name(), now(), &Timers::DEFAULT);
         let template = signed.is_none().then(|| published.template(joiner, user))??;
         if kept()?.note_named(&query.witnesses, now()) {
-            room.spawn(keep_statements(room.clone(), witnesses.clone()));
+            room.spawn(keep_statements(room.unheld(), witnesses.clone()));
         }
         Some(((template, Vec::new()), published.events_in_use))
     };
@@ -65,7 +65,7 @@ pub async fn offer_template(
         };
         note_template(room, joiner);
         if kept_statements(room).lock().note_named(&query.witnesses, now()) {
-            handle.spawn(keep_statements(handle.clone(), client));
+            handle.spawn(keep_statements(handle.unheld(), client));
         }
         Ok((made, room.present().events_in_use()))
     };
@@ -152,7 +152,8 @@ async fn keep_statements(room: RoomHandle, client: WitnessClient) {
                 tracing::debug!(room = room.room_id().as_str(), %error, "no statements are kept")
             }
         }
-        sleep_until(next_round).await;
+        // One join must not keep a small room loaded here and at all its witnesses.
+        idle(sleep_until(next_round)).await;
     }
 }
 
