@@ -113,8 +113,8 @@ fn a_witness_confirms_only_its_own_heads_and_only_to_servers_in_the_room() {
         let old = harbor.change(&harbor.residents[0], "alice", &banned.user("new"), "ban");
         let (head, witness) = (harbor.alice_says("newer"), &harbor.residents[1]);
         harbor.until_all_agree(&[]);
-        let stranger = Stranger::new();
-        let [member, banned] = [member, banned].map(|node| {
+        let stranger = Stranger::serving(axum::Router::new());
+        let [member, banned] = [&member, &banned].map(|node| {
             let key = fs::read_to_string(node.path("data/signing.key")).unwrap();
             stranger.as_another(SigningKey::from_file_text(&node.name, &key).unwrap())
         });
