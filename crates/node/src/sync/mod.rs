@@ -15,7 +15,9 @@ mod idle_rooms;
 mod log;
 mod missing;
 mod offer;
+mod pipeline;
 mod places;
+mod posted;
 mod pull;
 mod redactions;
 mod room;
@@ -73,6 +75,7 @@ pub struct Shared {
     meshes: Mutex<Meshes>,
     idle_lists: idle_rooms::Lists,
     places: places::Places,
+    posted_readers: posted::Readers,
     uploads: Semaphore,
     /// Backlogs have their own places, so that whole histories cannot take them all.
     backlogs: Semaphore,
@@ -174,6 +177,7 @@ impl Syncing {
             syncs: Mutex::default(),
             meshes: Mutex::new(Meshes::new(settings.limits.gossip_rooms)),
             places: places::Places::default(),
+            posted_readers: Default::default(),
             idle_lists: Default::default(),
             uploads: Semaphore::new(MAX_UPLOADS),
             backlogs: Semaphore::new(MAX_UPLOADS),
