@@ -63,6 +63,7 @@ Both sides of a trade-off were built and measured for [the store](store.md), [st
 - [two-round-trips.md](two-round-trips.md): one join for all contacts, on `prev_events` that are a second old.
 - [live-or-stapled.md](live-or-stapled.md): who should ask the witnesses. Having the contact do it doubled the p99.
 - [two-join-events.md](two-join-events.md): why a join leaves two events at most.
+- [the-join-s-waits.md](the-join-s-waits.md): where joins and first messages waited, and why a newcomer without a notary needs four round trips.
 - [join-from-the-proposal.md](join-from-the-proposal.md): a second verifier of joins, written from the proposal's text, and what that text lacked.
 - [join-under-attack.md](join-under-attack.md): the holes that three hostile readings found.
 - [stage-2.md](stage-2.md): fetching the whole state in half the time.
@@ -130,6 +131,7 @@ These are in the order in which they happened.
 - [slow-servers.md](slow-servers.md): timeouts that let in what Synapse lets in, and remembering delegations.
 - [synapse-module.md](synapse-module.md): making forks cheap and joins verified inside an unmodified Synapse.
 - [race.md](race.md): timing joins against Synapse fairly.
+- [across-gaps.md](across-gaps.md): assumptions in the one history, and following a named server across gaps.
 - [assumed.md](assumed.md): answers across a gap, and the one place where they leaked into real ones.
 - [real-rooms.md](real-rooms.md): reading dumps and Synapse's database, with thousands of gaps.
 - [audit.md](audit.md): finding every state reset and every wrong stored state.

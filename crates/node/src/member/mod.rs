@@ -27,6 +27,7 @@ mod parents;
 mod plans;
 mod progress;
 mod quiet;
+mod quorum;
 mod reach;
 mod redactions;
 mod relay;
@@ -41,7 +42,7 @@ mod whole_state;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -147,8 +148,7 @@ pub struct Inner {
     restricting: Turns,
     /// The last events that were dropped from the outbox unsaved, and why.
     given_up: Mutex<VecDeque<(EventId, MemberError)>>,
-    /// Whether the witnesses have listed in this run all transaction IDs that have been used.
-    knows_transactions: AtomicBool,
+    listing: Mutex<transactions::Listing>,
     /// The events of entries that were proven lately: the power levels and our users' joins.
     known_entries: Mutex<BTreeMap<(String, String), Pdu>>,
     /// Our users' joins from before the heads last moved to another branch, which may lack them.
@@ -442,7 +442,7 @@ impl Member {
             planning: tokio::sync::Mutex::default(),
             restricting: Turns::default(),
             given_up: Mutex::default(),
-            knows_transactions: AtomicBool::new(false),
+            listing: Mutex::default(),
             known_entries: Mutex::default(),
             blank_entries: Mutex::default(),
             doubted_joins: Mutex::default(),
