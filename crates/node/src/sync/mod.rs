@@ -8,6 +8,7 @@ mod client;
 mod driver;
 mod entrants;
 mod gossip;
+mod hand_over;
 mod heads;
 mod hearing;
 mod hidden_redactions;
@@ -74,6 +75,7 @@ pub struct Shared {
     syncs: Mutex<HashMap<RoomId, Arc<RoomSync>>>,
     meshes: Mutex<Meshes>,
     idle_lists: idle_rooms::Lists,
+    hand_overs: hand_over::HandOvers,
     places: places::Places,
     posted_readers: posted::Readers,
     uploads: Semaphore,
@@ -179,6 +181,7 @@ impl Syncing {
             places: places::Places::default(),
             posted_readers: Default::default(),
             idle_lists: Default::default(),
+            hand_overs: Default::default(),
             uploads: Semaphore::new(MAX_UPLOADS),
             backlogs: Semaphore::new(MAX_UPLOADS),
             readers: Mutex::default(),
