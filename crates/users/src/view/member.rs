@@ -28,7 +28,7 @@ const KEYS_PER_SLICE: usize = 32;
 const STATES_ASKED_AT_ONCE: usize = 8;
 /// How many of the timeline's events are read at once.
 const STORED_AT_ONCE: usize = 256;
-/// Scrolling back begins at the branches that the timeline has within this many events of the place.
+/// Scrolling back begins at the branches that the timeline has within this many of the feed's events before the place.
 const SEARCHED_FOR_BRANCHES: usize = 256;
 
 pub(super) struct MemberView<'a> {
@@ -43,6 +43,10 @@ impl<'a> MemberView<'a> {
         Self { member, proofs, states_before: HashMap::new() }
     }
 
+    fn first_position(&self) -> usize {
+        self.member.snapshot().map_or(0, |it| it.positions.start as usize)
+    }
+
     async fn stored(&self, positions: Range<usize>) -> Result<Vec<StoredEvent>> {
         Ok(self.member.stored_events(positions.start as u64..positions.end as u64).await?)
     }
@@ -53,7 +57,7 @@ impl<'a> MemberView<'a> {
         positions: Range<usize>,
         wanted: impl Fn(&Key) -> bool,
     ) -> Result<(BTreeSet<Key>, bool)> {
-        let first = self.member.snapshot().map_or(0, |it| it.positions.start as usize);
+        let first = self.first_position();
         let (mut keys, mut count) = (BTreeSet::new(), 0);
         for start in (positions.start.max(first)..positions.end).step_by(STORED_AT_ONCE) {
             let stored = self.stored(start..positions.end.min(start + STORED_AT_ONCE)).await?;
@@ -143,19 +147,27 @@ impl<'a> MemberView<'a> {
     async fn branches_before(&self, extent: &Extent, given: Range<usize>) -> Result<Vec<Link>> {
         let (fed, _, _) = state_of(extent)?;
         let (mut links, mut passed) = (BTreeSet::new(), HashSet::new());
-        let first = given.start.saturating_sub(SEARCHED_FOR_BRANCHES);
-        let stored = self.stored(first..given.end.min(given.start + SEARCHED_FOR_BRANCHES)).await?;
-        for StoredEvent { position, event, .. } in stored.iter().filter(|it| !it.is_backfilled) {
-            let (own, parents) = ([event.record.link()], &event.record.prev[..]);
-            let is_given = given.contains(&(*position as usize));
-            let [wanted, unwanted] = if is_given { [parents, &own] } else { [&own, parents] };
-            links.extend(wanted.iter().copied());
-            passed.extend(unwanted.iter().map(|it| it.id));
+        let (oldest, mut end) = (self.first_position(), given.end);
+        let mut searched = 0;
+        while end > oldest && searched < SEARCHED_FOR_BRANCHES {
+            let start = end.saturating_sub(STORED_AT_ONCE);
+            for StoredEvent { position, event, is_backfilled } in self.stored(start..end).await? {
+                let (own, parents) = ([event.record.link()], &event.record.prev[..]);
+                // The stream has left out what filled a gap, and no later event need cite that.
+                let is_given = given.contains(&(position as usize)) && !is_backfilled;
+                let [wanted, unwanted] = if is_given { [parents, &own] } else { [&own, parents] };
+                links.extend(wanted.iter().copied());
+                passed.extend(unwanted.iter().map(|it| it.id));
+                searched += usize::from(!is_given && !is_backfilled);
+            }
+            end = start;
         }
         links.retain(|it: &Link| !passed.contains(&it.id));
-        if links.is_empty() || fed.ends_at_heads && given.is_empty() {
+        if links.is_empty() || given.end == extent.end {
             for &head in &fed.heads {
-                links.insert(self.member.event(head).await?.record.link());
+                if !passed.contains(&head) {
+                    links.insert(self.member.event(head).await?.record.link());
+                }
             }
         }
         let within = self.within(extent, links.iter().map(|it| it.id).collect()).await?;
