@@ -24,7 +24,6 @@ use crate::loopback::{Network, copy_folder};
 /// How the lines of power levels and of join rules end.
 const SETTINGS: [&str; 2] = [r#""type":"m.room.power_levels"}"#, r#""type":"m.room.join_rules"}"#];
 
-const ROUND_TRIPS_MS: [u64; 3] = [0, 100, 200];
 const LINES_IN_A_REQUEST: usize = 1000;
 const EVENTS: &str = "/_roomstate/v1/events";
 const POLLING: Duration = Duration::from_millis(10);
@@ -42,10 +41,16 @@ struct Scene<'a> {
 }
 
 /// Cuts two residents off from each other, gives each its side of the partition, and heals that.
-pub fn run(harbor: &Harbor, stock: &Path, seed: u64, report: &mut Report) -> Result<()> {
+pub fn run(
+    harbor: &Harbor,
+    stock: &Path,
+    round_trips_ms: &[u64],
+    seed: u64,
+    report: &mut Report,
+) -> Result<()> {
     let Partition { sides, .. } = prepare(harbor, stock)?;
     report.figure("a backlog", sides[0].lines.len() as f64, "events");
-    for round_trip in ROUND_TRIPS_MS {
+    for &round_trip in round_trips_ms {
         let scene = &Scene::new(harbor, Duration::from_millis(round_trip), seed)?;
         let residents = scene.start_residents(stock)?;
         scene.network.split([scene.name(0)]);

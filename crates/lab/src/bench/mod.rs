@@ -62,6 +62,9 @@ pub struct Args {
     /// Where the backlog and residency suites keep their residents' data folder, to make it only once.
     #[arg(long, value_name = "FOLDER", requires = "room")]
     pub stock: Option<PathBuf>,
+    /// The round trips between the backlog suite's residents, in milliseconds.
+    #[arg(long, value_name = "MS", value_delimiter = ',', default_value = "0,100,200")]
+    pub round_trips: Vec<u64>,
     /// A Python that has `matrix-synapse` installed. Without it, Synapse is not timed.
     #[arg(long)]
     pub python: Option<PathBuf>,
@@ -109,7 +112,7 @@ pub enum Suite {
     Cost,
     /// A real resident: its restart, its memory, and states at old events, alone and beside joins.
     Past,
-    /// Two real residents: their start, and the backlog of a heal at three distances.
+    /// Two real residents: their start, and the backlog of a heal.
     Backlog,
     /// A real newcomer that fetches and resolves the whole history.
     Residency,
@@ -175,7 +178,9 @@ pub fn run(args: Args) -> Result<ExitCode> {
             }
             Suite::Cost => cost::run(&harbor()?, args.seed, &mut report)?,
             Suite::Past => past::run(&harbor()?, args.seed, &mut report)?,
-            Suite::Backlog => backlog::run(&harbor()?, &stock, args.seed, &mut report)?,
+            Suite::Backlog => {
+                backlog::run(&harbor()?, &stock, &args.round_trips, args.seed, &mut report)?
+            }
             Suite::Residency => backlog::run_residency(&harbor()?, &stock, args.seed, &mut report)?,
             Suite::Members => members::run(&harbor()?, args.seed, &args.settings, &mut report)?,
             Suite::Rooms => many_rooms::run(&harbor()?, args.scale, args.seed, &mut report)?,
