@@ -236,3 +236,18 @@ async fn attempts_to_connect_that_nobody_waits_for_do_not_pile_up() {
     let tasks = tokio::runtime::Handle::current().metrics().num_alive_tasks();
     assert!(tasks < 150, "{tasks}");
 }
+
+#[tokio::test]
+async fn a_join_s_attempt_to_connect_is_repeated_while_the_first_has_no_answer() {
+    let proxy = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = proxy.local_addr().unwrap().to_string();
+    let settings = ClientSettings {
+        allow_private_addresses: true,
+        proxy: Some(format!("http://{address}")),
+        ..ClientSettings::default()
+    };
+    let client = Client::new(SigningKey::from_seed("a", "a", [1; 32]), &settings).unwrap();
+    client.preconnect(&address, Lane::Join);
+    let _unanswered = proxy.accept().await.unwrap();
+    assert!(timeout(PATIENCE, proxy.accept()).await.is_ok());
+}

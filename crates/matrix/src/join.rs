@@ -58,7 +58,12 @@ pub(super) async fn make_join(
             let query = TemplateQuery::from_pairs(&query);
             let mut residents = query.referrals(|count| sync.near_residents(count));
             if residents.is_empty() {
-                residents = query.referrals(|count| sync.last_heard(count));
+                // One may only just have turned up. It is sent the join, so it must still be in the room.
+                for name in query.referrals(|count| sync.last_heard(count)) {
+                    if room.require_full_access(&name).await.is_ok() {
+                        residents.push(name);
+                    }
+                }
             }
             (Joiner::Verifying { is_wide: sync.is_wide() }, query, residents)
         }

@@ -247,6 +247,22 @@ fn a_contact_that_is_a_needed_witness_refers_the_newcomer_to_another_resident() 
 }
 
 #[test]
+fn a_template_does_not_go_on_naming_a_banned_server_for_want_of_other_residents() {
+    let (host, guest) = (Node::new().started(), Node::new().started());
+    let room = host.create_room(json!({"creator": host.user("alice")}));
+    let join = json!({"user": guest.user("new"), "via": [host.name], "until": "resident"});
+    last_status(&guest.in_room(&room, "join", join));
+    let asker = crate::strangers::Stranger::serving(axum::Router::new());
+    let path = format!("/_matrix/federation/v1/make_join/{room}/@u:{}?ver=11&ver=12", asker.name);
+    let named = || asker.ask(asker.client.get(&host.name, &path)).map(|it| it["residents"].clone());
+    eventually(|| named() == Ok(json!([guest.name])));
+    let ban =
+        json!({"sender": host.user("alice"), "user_id": guest.user("new"), "membership": "ban"});
+    assert_eq!(host.in_room(&room, "membership", ban).status, 200);
+    eventually(|| named() == Ok(Value::Null));
+}
+
+#[test]
 fn metrics_tell_of_joins_and_witnesses_and_the_version() {
     let federation = Federation::new(2, "12");
     let (newcomer, contact) = (federation.newcomer(1), federation.residents[0].name.as_str());

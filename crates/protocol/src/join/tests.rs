@@ -561,6 +561,15 @@ fn a_contact_that_is_a_needed_witness_gets_a_helper_from_any_witness_or_else_its
 }
 
 #[test]
+fn a_liar_s_template_does_not_delay_the_history_of_a_contact_that_is_a_needed_witness() {
+    let mut liar = offering(50, AUTH, honest(5));
+    liar.fails[1] = Some(refusal(403));
+    let world = World { threshold: 1, ..World::default() }.witness("c", honest(0));
+    let run = world.contact("c", honest(50)).contact("liar", liar).run();
+    assert!((run.sender(), run.histories) == ("c", 1) && run.ms < 2000, "{}", run.ms);
+}
+
+#[test]
 fn refusals_do_not_cut_off_a_contact_whose_first_answer_takes_seconds() {
     let world = |failure: Failure| {
         let no = || failing(failure.clone(), honest(10));

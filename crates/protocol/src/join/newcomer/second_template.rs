@@ -231,7 +231,7 @@ impl Newcomer {
     }
 
     /// Whether some resident could take a join on a server's template without being needed as its
-    /// witness. Otherwise the last join event would be spent on parents that cannot be verified.
+    /// witness. Otherwise the last join event would be spent on parents that cannot be verified. If only the history can verify it, any sender will do.
     fn has_sender(&self, proposer: &ServerName) -> bool {
         let Some(template) = self.template_of(proposer) else { return false };
         let Some(quorum) = self.quorum(&template.parents()) else { return false };
@@ -242,6 +242,8 @@ impl Newcomer {
         }
         self.contacts().any(|(name, it)| it.template.is_some() && quorum.is_met_without(name))
             || !self.helpers_named_by(template).is_empty()
+            || !self.contacts().any(|(name, _)| quorum.is_possible_without(name))
+                && !quorum.questions.is_empty()
             || self.needs_history()
     }
 
