@@ -180,6 +180,8 @@ pub struct ClientApiSettings {
     pub sends_per_second: u32,
     /// The logins and registrations from one address each second. Ten times as many may come at once.
     pub logins_per_second: u32,
+    /// The MiB of events in one answer to `/sync`. Beyond that, rooms come with their essential state alone.
+    pub sync_mib: usize,
 }
 
 impl Default for ClientApiSettings {
@@ -190,6 +192,7 @@ impl Default for ClientApiSettings {
             connections: 4096,
             sends_per_second: 20,
             logins_per_second: 5,
+            sync_mib: 32,
         }
     }
 }
@@ -250,6 +253,8 @@ pub struct Limits {
     pub ancient_merge_s: u64,
     /// How long an acknowledgement may wait for its copies.
     pub copy_timeout_ms: u64,
+    /// How long a replica may be silent before the others take it out. It must be the same on all.
+    pub replica_silence_ms: u64,
 }
 
 /// The `[log]` table.
@@ -536,6 +541,7 @@ impl Default for Limits {
             ancient_entries: 32_768,
             ancient_merge_s: 0,
             copy_timeout_ms: 5000,
+            replica_silence_ms: 30_000,
         }
     }
 }
