@@ -63,6 +63,7 @@ Both sides of a trade-off were built and measured for [the store](store.md), [st
 - [two-round-trips.md](two-round-trips.md): one join for all contacts, on `prev_events` that are a second old.
 - [live-or-stapled.md](live-or-stapled.md): who should ask the witnesses. Having the contact do it doubled the p99.
 - [two-join-events.md](two-join-events.md): why a join leaves two events at most.
+- [the-join-s-waits.md](the-join-s-waits.md): where joins and first messages waited, and why a newcomer without a notary needs four round trips.
 - [join-from-the-proposal.md](join-from-the-proposal.md): a second verifier of joins, written from the proposal's text, and what that text lacked.
 - [join-under-attack.md](join-under-attack.md): the holes that three hostile readings found.
 - [stage-2.md](stage-2.md): fetching the whole state in half the time.
@@ -75,6 +76,7 @@ Both sides of a trade-off were built and measured for [the store](store.md), [st
 
 - [members.md](members.md): taking part in a room by checking proofs.
 - [client-api.md](client-api.md): Matrix's client API, and one stream for all of a user's rooms.
+- [clients-on-members.md](clients-on-members.md): One view of a room, so that clients work on members too.
 - [sealed-and-step-frames.md](sealed-and-step-frames.md): following a room while the witnesses are down, and why that was removed.
 - [unmerged-events.md](unmerged-events.md): why timelines lost and delayed the messages of a burst.
 - [delivery-to-members.md](delivery-to-members.md): where a message waits on its way to members, and what still misses the target.
@@ -91,6 +93,7 @@ Both sides of a trade-off were built and measured for [the store](store.md), [st
 - [replicas-and-readiness.md](replicas-and-readiness.md): why only replicas hold copies and delay readiness.
 - [caught-up-on-evidence.md](caught-up-on-evidence.md): saying whom a server has heard, in place of a list of doubts.
 - [no-timer-ends-a-loss.md](no-timer-ends-a-loss.md): whom a room waits for after a known loss, and how a key tells a first start from a lost machine.
+- [in-sync-replicas.md](in-sync-replicas.md): restarting without a dead replica, although any disk may be old.
 - [known-losses.md](known-losses.md): counting commits outside each database, so that damage is never silent.
 - [retries.md](retries.md): transaction IDs that outlive a disk.
 - [redactions.md](redactions.md): erasing redacted content from the disk.
@@ -130,6 +133,7 @@ These are in the order in which they happened.
 - [slow-servers.md](slow-servers.md): timeouts that let in what Synapse lets in, and remembering delegations.
 - [synapse-module.md](synapse-module.md): making forks cheap and joins verified inside an unmodified Synapse.
 - [race.md](race.md): timing joins against Synapse fairly.
+- [across-gaps.md](across-gaps.md): assumptions in the one history, and following a named server across gaps.
 - [assumed.md](assumed.md): answers across a gap, and the one place where they leaked into real ones.
 - [real-rooms.md](real-rooms.md): reading dumps and Synapse's database, with thousands of gaps.
 - [audit.md](audit.md): finding every state reset and every wrong stored state.
@@ -158,6 +162,7 @@ These are in the order in which they happened.
 Each entry says how a bug showed, who found it, what caused it, how it was fixed, which test shows it, and what the fix cost. Those that are still open are among
 [the page of limits](../docs/limits.md).
 
+- [A proxy's 404 ended the wait after a loss, and an emptied server's 404 made another caught up](bugs/a-404-passed-for-a-server-s-word.md).
 - [`audit` reported no reset when a banned user undid the ban by a backdated join](bugs/a-backdated-join-hid-an-undone-ban.md).
 - [A stuck room kept out the one server that had its missing events](bugs/a-stuck-room-kept-out-the-server-with-its-cure.md).
 - [A demoted moderator's backdated kick shut an honest server out](bugs/a-backdated-kick-shut-an-honest-server-out.md).
@@ -397,6 +402,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [One member could leave minutes of work waiting, with merges of history that had yet to come](bugs/a-room-grew-while-its-merges-waited.md).
 - [A room that an earlier version had imported still sent to no Synapse](bugs/a-room-imported-earlier-sent-to-no-synapse.md).
 - [A room that was read from disk again said that it had caught up, although its join was denied](bugs/a-room-that-was-read-again-forgot-its-doubts.md).
+- [A room that was put back together with its count passed for current](bugs/a-room-was-put-back-with-its-count.md).
 - [A lost join under a second name wins after the ban, and that name reads on](bugs/a-second-name-s-lost-join-comes-back.md).
 - [One member's second of sending left residents many minutes of merges to work out](bugs/a-second-of-sending-left-hours-of-merges.md).
 - [A server name could have any number of zeros before its port](bugs/a-server-name-could-be-endless.md).
@@ -482,6 +488,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [The explanation of the current state left out a ban that the state showed](bugs/an-explanation-lacked-a-ban.md).
 - [Any member of a room of version 6 to 10 could make its export useless](bugs/an-export-could-not-be-imported.md).
 - [With the module, an honest join of a busy room stayed partial for ever](bugs/an-honest-join-stayed-partial.md).
+- [A replica without a user said `caught_up: false` while its room was unloaded](bugs/an-idle-replica-heard-nobody.md).
 - [After an export and an import, redacted words came back](bugs/an-import-brought-back-redacted-words.md).
 - [An import beside a leftover write-ahead log succeeded, and was then thrown away](bugs/an-import-was-undone-by-an-old-log.md).
 - [A notary's retired key vouched for any server once an import had brought it](bugs/an-imported-key-of-a-notary-vouched.md).
@@ -581,6 +588,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [One member could leave minutes of work waiting, with messages whose parents grew old while they waited](bugs/parents-grew-old-while-their-children-waited.md).
 - [Plans stayed for good, and a replica kept redacted words in one](bugs/plans-stayed-behind.md).
 - [After pruning, `audit` reported a reset that never happened, or missed one and exited with 0](bugs/pruning-invented-or-hid-a-reset-at-a-merges-own-key.md).
+- [During a loss, a join's status and a member with replicas showed words that may have been redacted](bugs/redacted-words-passed-the-gate-in-two-places.md).
 - [A long chain of rejected ancestors split a room for ten minutes and more](bugs/rejected-ancestors-split-a-room.md).
 - [Gossip that was costly to read used up the budget for all of a neighbour's events](bugs/relayed-gossip-used-up-an-honest-relay-s-budget.md).
 - [Replicas of one operator disagreed for good about an acknowledged redaction](bugs/replicas-disagreed-about-a-redaction.md).

@@ -32,6 +32,10 @@ pub struct Overview {
     /// If its disk has lost events: the replicas that it has yet to hear from.
     #[schema(value_type = Vec<String>)]
     pub awaited_peers: Vec<ServerName>,
+    /// The silent replica that the others have taken out. A restart does not wait for it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub out_of_sync: Option<ServerName>,
     /// Up to 100 rooms that only their known residents can bring back after a loss, each with those
     /// that have yet to hand over. If none is left, or one is gone for good, accept the loss.
     #[serde(default)]
@@ -137,8 +141,19 @@ pub struct RoomDetail {
     /// How many of the waiting events lack nothing, and are put off because their parents are so
     /// old.
     pub postponed: usize,
-    /// How many assumptions the operator has made.
+    /// How many assumptions have been made.
     pub assumptions: usize,
+    /// The servers on whose word the current state rests. Null stands for the operator's own.
+    #[serde(default)]
+    #[schema(value_type = Vec<Option<String>>)]
+    pub sources: Vec<Option<ServerName>>,
+    /// How many saved events the room has gone on without, across a gap.
+    #[serde(default)]
+    pub skipped: usize,
+    /// The setting `assume.from`. Unless it names a server, a gap that nobody can fill stops the room.
+    #[serde(default)]
+    #[schema(value_type = Vec<String>)]
+    pub assume_from: Vec<ServerName>,
     /// How many events are resolved from a redacted copy, which will do for them.
     pub redacted: usize,
     /// The bans, kicks, ACLs, join rules and power levels that are in force, but not merged yet.

@@ -104,6 +104,8 @@ impl Display for Report {
 
         let awaited = &self.server.awaited_peers;
         list(f, "until `roomstate accept-loss` it waits to hear from", awaited, awaited.len())?;
+        let out = self.server.out_of_sync.as_slice();
+        list(f, "this replica is silent, and is out until it answers", out, out.len())?;
 
         let held = Vec::from_iter(&self.server.awaited_residents);
         if !held.is_empty() {
@@ -222,6 +224,23 @@ impl Report {
         if detail.postponed > 0 {
             let events = Count(detail.postponed, "event");
             write!(f, "\n    {events} on very old parents put off, since each is a huge merge")?;
+        }
+        let lacks_some = detail.stuck
+            || !detail.missing.is_empty()
+            || !detail.missing_whole.is_empty()
+            || !detail.missing_keys.is_empty();
+        if lacks_some && detail.assume_from.is_empty() {
+            write!(
+                f,
+                "\n    if what it lacks never comes: name a server to follow in `assume.from`"
+            )?;
+        }
+        for source in &detail.sources {
+            let name = Printable(source.as_ref().map_or("the operator", |it| it.as_str()));
+            write!(f, "\n    its state is assumed, on the word of {name}")?;
+        }
+        if detail.skipped > 0 {
+            write!(f, "\n    {} skipped across a gap", Count(detail.skipped, "event"))?;
         }
         if detail.assumptions > 0 {
             write!(

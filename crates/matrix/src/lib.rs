@@ -5,6 +5,7 @@
 //! its state, and fills in the traits by which the node asks for a plain join or an invite.
 
 mod answers;
+mod assuming;
 mod backfill;
 mod devices;
 mod event_finder;
@@ -54,7 +55,7 @@ pub use self::backfill::mend_from_state;
 pub use self::followers::{compare_followers, follower_names};
 pub use self::gaps::{fetch_missing, fetch_with_ancestors};
 pub use self::handshake::{change_through, takers_of_leave};
-pub use self::invites::{Invite, Stripped, preview_for};
+pub use self::invites::{Invite, Stripped, preview_for, preview_on_member};
 pub use self::members::change_as_member;
 pub use self::remote_history::RemoteHistory;
 pub use self::roster::followers_digest;
@@ -133,6 +134,8 @@ impl Matrix {
         self.rooms.for_each_room(move |room| followers::keep_watching(matrix.clone(), room));
         let matrix = self.clone();
         self.rooms.for_each_room(move |room| newcomers::keep_meeting(matrix.clone(), room));
+        let matrix = self.clone();
+        self.rooms.for_each_room(move |room| assuming::keep_following(matrix.clone(), room));
         self.spawn(greetings::start(self.clone(), self.rooms.all()));
         let matrix = self.clone();
         self.rooms.for_each_room(move |room| {

@@ -81,6 +81,8 @@ pub struct Settings {
     pub federation: FederationSettings,
     /// Whose word this server takes when it joins a room.
     pub witnesses: WitnessSettings,
+    /// Whose word this server takes across a gap in a room's history.
+    pub assume: AssumeSettings,
     /// The listener for Matrix clients.
     pub client: ClientApiSettings,
     /// Bounds on queues, memory and disk.
@@ -142,6 +144,25 @@ pub struct WitnessSettings {
     pub threshold: usize,
 }
 
+/// The `[assume]` table.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct AssumeSettings {
+    /// The servers whose state is taken where a room's history has a gap. The first that answers is used.
+    // With one, a room's timeline and sends go on after a purge, a redacted invite or a lost key. There
+    // is none by default, since a room is then as wrong as that server, and has no certificates from
+    // there on. Name your own Synapse if you share rooms with it. See journal/across-gaps.md.
+    pub from: Vec<ServerName>,
+    /// For how many seconds no missing ancestor must have come, before a room's first assumption.
+    pub patience_s: u64,
+}
+
+impl Default for AssumeSettings {
+    fn default() -> Self {
+        Self { from: Vec::new(), patience_s: 30 }
+    }
+}
+
 /// The `[client]` table.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -159,6 +180,8 @@ pub struct ClientApiSettings {
     pub sends_per_second: u32,
     /// The logins and registrations from one address each second. Ten times as many may come at once.
     pub logins_per_second: u32,
+    /// The MiB of events in one answer to `/sync`. Beyond that, rooms come with their essential state alone.
+    pub sync_mib: usize,
 }
 
 impl Default for ClientApiSettings {
@@ -169,6 +192,7 @@ impl Default for ClientApiSettings {
             connections: 4096,
             sends_per_second: 20,
             logins_per_second: 5,
+            sync_mib: 32,
         }
     }
 }
@@ -225,10 +249,12 @@ pub struct Limits {
     pub history_check_mib: usize,
     /// A parent is ancient if its state lacks this many entries. Events on those take turns.
     pub ancient_entries: u64,
-    /// It has no effect: a branch on an ancient parent is merged like any other that lags.
+    /// Retired. Settings that were copied from an earlier example have it, and get a warning.
     pub ancient_merge_s: u64,
     /// How long an acknowledgement may wait for its copies.
     pub copy_timeout_ms: u64,
+    /// How long a replica may be silent before the others take it out. It must be the same on all.
+    pub replica_silence_ms: u64,
 }
 
 /// The `[log]` table.
@@ -294,6 +320,7 @@ impl Settings {
             .chain(&self.replicas)
             .chain(&self.federation.notaries)
             .chain(&self.witnesses.servers)
+            .chain(&self.assume.from)
         {
             ensure!(HostPort::parse(name).is_some(), "{name:?} is not a server name (HOST:PORT)");
         }
@@ -454,6 +481,7 @@ impl Default for Settings {
             threads: 0,
             federation: FederationSettings::default(),
             witnesses: WitnessSettings::default(),
+            assume: AssumeSettings::default(),
             client: ClientApiSettings::default(),
             limits: Limits::default(),
             log: LogSettings::default(),
@@ -511,8 +539,9 @@ impl Default for Limits {
             parked_mib: 256,
             history_check_mib: 1024,
             ancient_entries: 32_768,
-            ancient_merge_s: 3600,
+            ancient_merge_s: 0,
             copy_timeout_ms: 5000,
+            replica_silence_ms: 30_000,
         }
     }
 }

@@ -2,6 +2,7 @@
 #![cfg(unix)]
 
 mod abusing;
+mod across_gaps;
 mod admitting;
 mod assuming;
 mod attacker;
@@ -29,6 +30,7 @@ mod handing_back;
 mod handing_over;
 mod harness;
 mod idle_rooms;
+mod in_sync;
 mod inviting;
 mod joining;
 mod keeping;
@@ -49,6 +51,7 @@ mod planning;
 mod proving;
 mod prying;
 mod questioning;
+mod quiet_rooms;
 mod reading;
 mod rebuilding;
 mod redacting;
@@ -68,6 +71,7 @@ mod scene;
 mod sending;
 mod settling;
 mod simulated;
+mod stalling;
 mod strangers;
 mod stuck;
 mod succession;
@@ -75,6 +79,7 @@ mod succession;
 #[path = "../support/mod.rs"]
 mod support;
 mod syncing;
+mod three_replicas;
 mod unmerged;
 mod verifying;
 mod vouching;

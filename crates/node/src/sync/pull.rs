@@ -7,7 +7,6 @@ use std::time::Duration;
 use futures::{StreamExt, stream};
 use roomstate_event::{EventId, ServerName};
 use roomstate_federation::{ClientError, HostPort, now};
-use roomstate_protocol::Time;
 use roomstate_protocol::hearing::Reply;
 use roomstate_protocol::readiness::Outcome;
 use roomstate_protocol::sync::chunk::MAX_EVENTS;
@@ -74,13 +73,7 @@ pub(super) async fn sync_with(syncing: &Syncing, sync: &RoomSync, request: &Requ
     }
     syncing.context().hearings.with(sync.room.room_id(), |hearing| {
         hearing.note(&request.name, reply.unwrap_or(Reply::Silence), asked_at);
-        for Heard { server, age_ms } in passed_on {
-            let age = Duration::from_millis(age_ms);
-            // A time before our own start cannot be told.
-            if age <= asked_at.since(Time::ZERO) {
-                hearing.note_passed_on(&server, asked_at - age);
-            }
-        }
+        passed_on.iter().for_each(|it| hearing::take_passed_on(hearing, it, asked_at));
     });
     report
 }
@@ -159,6 +152,7 @@ async fn compare_and_pull(
     }
 
     let (is_serving, heard) = (theirs.caught_up, theirs.heard.clone());
+    let request = &log::skip_held_prefix(room, request, &theirs).await;
     let mut driver = Driver::new(leader, sync, request, theirs);
     driver.payer = is_metered.then(|| leader.name.into());
     let outcome = driver.run().await;
@@ -314,13 +308,15 @@ impl<'a> Driver<'a> {
     }
 
     async fn run(&mut self) -> Outcome {
-        let outcome = match self.take_all().await {
+        let ending = self.take_all().await;
+        let has_read_all = matches!(ending, Ok(Ending::UpToDate | Ending::FarEventsLeft));
+        let outcome = match ending {
             Ok(Ending::UpToDate) => {
                 let claims =
                     self.theirs.caught_up || self.request.is_replica && self.theirs.is_whole;
                 Outcome::UpToDate { is_whole: claims && self.is_believed().await }
             }
-            Ok(Ending::Later) => Outcome::Ahead,
+            Ok(Ending::Later | Ending::FarEventsLeft) => Outcome::Ahead,
             Err(StepError::Room(error)) => {
                 tracing::debug!(from = %self.leader.name, %error, "the room has put a pull off");
                 Outcome::Ahead
@@ -330,8 +326,7 @@ impl<'a> Driver<'a> {
         };
         // All that the leader had may be only the half of a backlog that it has got so far.
         // A server on the other side is amid a backlog too, but its events lead up to the present.
-        let has_all = matches!(outcome, Outcome::UpToDate { .. })
-            && (!self.theirs.amid_backlog || self.has_reached_present());
+        let has_all = has_read_all && (!self.theirs.amid_backlog || self.has_reached_present());
         if self.pull.has_transfer() && has_all {
             let end = |room: &mut LiveRoom| {
                 room.present().note_backlog(false);
@@ -455,6 +450,8 @@ impl<'a> Driver<'a> {
         let compare = move |room: &mut LiveRoom| {
             // Postponed events are not in our log yet, so its digest says nothing of what we lack.
             let is_comparable = room.postponed().is_empty() || room.require_serving().is_err();
+            // Servers that cross a gap keep different events of what lies behind it.
+            let is_comparable = is_comparable && room.assumptions().is_empty();
             Ok((
                 keep_lacking(room, heads),
                 if is_comparable { log::log_summary(room) } else { theirs },
@@ -528,7 +525,7 @@ impl<'a> Driver<'a> {
         let mut by_id = if is_overtaken { 0 } else { MAX_ANCESTORS_BY_ID };
         let (mut inserted, mut result) = (0, Fetched::All);
         while let Some(Ok(chunk)) = timed(&mut self.spent.fetching, chunks.next()).await {
-            let (new, fetched) = self.insert(chunk?, &mut by_id).await?;
+            let (new, fetched) = self.insert(chunk?, chunks_left, &mut by_id).await?;
             (inserted, chunks_left) = (inserted + new, chunks_left - 1);
             if fetched == Fetched::AncestorsMissing {
                 return Ok(Answer::Fetched { inserted, result: fetched });
@@ -548,6 +545,7 @@ impl<'a> Driver<'a> {
     async fn insert(
         &mut self,
         chunk: Chunk,
+        chunks_left: usize,
         by_id: &mut usize,
     ) -> Result<(usize, Fetched), StepError> {
         let mut insertion =
@@ -564,6 +562,8 @@ impl<'a> Driver<'a> {
         while !insertion.events.is_empty() {
             let priority = priority(insertion.events.len());
             let before = insertion.inserted;
+            insertion.passes_far_events |= room.summary().standing.is_serving()
+                && self.spent.merging >= TIMERS.sync.far_events_patience * chunks_left as u32;
             let (absent, waited);
             let asked = now().time;
             let job = move |room: &mut LiveRoom| {
@@ -599,6 +599,9 @@ impl<'a> Driver<'a> {
             }
         }
         let (inserted, unusable) = (insertion.inserted, insertion.unusable.len());
+        if result == Fetched::All && !insertion.passed_over.is_empty() {
+            result = Fetched::AllButFar;
+        }
         self.insertion = Some(insertion);
         let metrics = &self.leader.syncing.context().metrics;
         metrics.events.get_or_create(&[("outcome", "pulled")]).inc_by(inserted as u64);
@@ -712,6 +715,11 @@ struct Insertion {
     last_timestamp: Option<i64>,
     /// Whether the last slice ended at an event that needs a turn in the room's queue.
     awaits_turn: bool,
+    /// Whether it has waited long enough for such turns. The leader's log may have hours
+    /// of an attacker's merges before the next honest event.
+    passes_far_events: bool,
+    /// The events that it has left to the next pull since, with their descendants.
+    passed_over: HashSet<EventId>,
 }
 
 impl Insertion {
@@ -724,6 +732,8 @@ impl Insertion {
             inserted: 0,
             last_timestamp: None,
             awaits_turn: false,
+            passes_far_events: false,
+            passed_over: HashSet::new(),
         }
     }
 
@@ -746,14 +756,20 @@ impl Insertion {
             let (id, timestamp, before) = (event.id(), event.origin_server_ts(), room.len());
             match self.delivery.first_unknown(room, &event) {
                 Some(absent) if self.unusable.contains(&absent) => drop(self.unusable.insert(id)),
+                Some(absent) if self.passed_over.contains(&absent) => {
+                    self.passed_over.insert(id);
+                }
                 Some(absent) => {
                     self.events.push_front(event);
                     return Ok(Some(absent));
                 }
-                None if self.delivery.must_wait_for(room, &event)? => {
-                    self.events.push_front(event);
-                    self.awaits_turn = true;
-                    break;
+                None if self.delivery.must_wait_for(room, &event, !self.passes_far_events)? => {
+                    if !self.passes_far_events {
+                        self.events.push_front(event);
+                        self.awaits_turn = true;
+                        break;
+                    }
+                    self.passed_over.insert(id);
                 }
                 None => match self.delivery.admit(room, event)? {
                     Ok(Inserted::Waiting) => self.inserted += 1,

@@ -14,6 +14,7 @@ use super::committer::{self, Group};
 use super::open_rooms::has_spare_descriptors;
 use super::{Job, Loaded, RoomHandle, Shared};
 use crate::pace::Pace;
+use crate::rooms::live::door::withdraw_if_asked;
 use crate::rooms::own_events::expect_own_events;
 use crate::rooms::{LiveRoom, Standing, Summary, freshness, noting_residents, published};
 
@@ -62,13 +63,15 @@ fn work_at(handle: &RoomHandle, pace: Pace) -> ControlFlow<()> {
         };
         let as_damage = |error| io::Error::new(io::ErrorKind::InvalidData, error);
         let outcome = catch_unwind(AssertUnwindSafe(|| FalseTop::catch(run).map_err(as_damage)?));
-        if !matches!(outcome, Ok(Ok(()))) {
-            // The room in memory may now be ahead of the disk, or half updated, so it is read
-            // again.
+        // After a failure the room in memory may be ahead of the disk, or half updated.
+        let has_failed = !matches!(outcome, Ok(Ok(())));
+        if has_failed || slot.as_ref().is_some_and(|it| it.room.wants_reload()) {
             committer::finish(handle);
             *shared.published.lock() = None;
             *slot = None;
             *shared.unloading.lock() = None;
+        }
+        if has_failed {
             match outcome.ok().and_then(Result::err) {
                 Some(error) if is_loading && lacks_descriptors(shared, &error) => {
                     tracing::warn!(room = shared.room_id.as_str(), %error, "cannot open a room yet");
@@ -128,6 +131,7 @@ fn run_job(handle: &RoomHandle, loaded: &mut Loaded, job: Job) -> io::Result<()>
     let stays_open = job.is_short
         && room.log_mut().needs_commit()
         && !room.log_mut().has_failed()
+        && !room.wants_reload()
         && (shared.committer.will_call_back()
             || loaded.began.elapsed() < GROUPING && is_short_next());
     if stays_open { Ok(()) } else { end_group(handle, loaded) }
@@ -154,9 +158,7 @@ fn end_group(handle: &RoomHandle, loaded: &mut Loaded) -> io::Result<()> {
         let _ = noting_residents::strike_off(room, &gone);
     }
     let summary = room.summary();
-    if summary.waiting < std::mem::replace(&mut loaded.before, summary).waiting {
-        shared.gaps.have_narrowed(room);
-    }
+    loaded.before = summary;
     let group = Group {
         commit,
         summary,
@@ -216,10 +218,12 @@ fn load(shared: &Shared) -> io::Result<LiveRoom> {
         fall_behind(shared);
     }
     // This is done before the room counts as loaded, and not in the first client's time.
-    room.make_present_tries().map_err(|error| match error {
+    let as_io = |error| match error {
         RoomError::Log(error) => error,
         error => io::Error::other(error),
-    })?;
+    };
+    let mut room = withdraw_if_asked(room).map_err(as_io)?;
+    room.make_present_tries().map_err(as_io)?;
     let took_ms = start.elapsed().as_millis() as u64;
     match events {
         None => tracing::info!(room = room_id.as_str(), events = room.len(), took_ms, "loaded"),
@@ -229,7 +233,6 @@ fn load(shared: &Shared) -> io::Result<LiveRoom> {
         room,
         shared.summary.borrow().standing,
         shared.context.clone(),
-        shared.gaps.clone(),
         memory.unwrap_or_default(),
     )?;
     judge_redactions(&mut room);
