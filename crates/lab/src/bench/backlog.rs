@@ -66,6 +66,7 @@ pub fn run(
         })?;
         let name = format!("from the first byte to both backlogs, {round_trip} ms apart");
         report.aim(&name, times[0].max(times[1]).as_secs_f64(), "s", Target::AtMost(2.0));
+        report.time("to the first, while the other may be reconnecting", times[0].min(times[1]));
         report_costs(&residents[0], busy, report);
         let heads = sides.iter().flat_map(|side| &side.heads);
         report.check("both have the same seals", scene.agree(residents.each_ref(), heads)?);
