@@ -32,7 +32,7 @@ The price is that `position(id).is_some()` no longer means "resolved". So the re
 A round asks the source for its forward extremities, and waits until the set of their missing ancestors stops changing.
 Counting the room's waiting events instead would let any member put that off. Asking whether our own pull still brings
 something would end too early beside a join's backfill, which brings the same events. A needless assumption costs a room
-its certificates, so the first waits 30 s.
+its certificates, so the first waits 10 s, or 30 s for a key. With 30 s for every gap, one odd message silenced a room for that long.
 
 Events behind the cut would have kept `waiting` above 0 for ever. Dropping them would lose acknowledged events, and making
 them outliers would accept state events that nobody vouches for. They are *skipped*: kept, and not counted.
@@ -40,8 +40,16 @@ them outliers would accept state events that nobody vouches for. They are *skipp
 Replicas are not handed each other's assumptions. They name each other in `assume.from`, which needs no new message, and
 also refills a lost disk.
 
+## What it costs
+
+A join through a stand-in Matrix server, to a room of 100,000 members with 100 purged messages, on a busy machine and in
+a debug build, with the 30 s wait: serving after 41 s, of which 5 s were that server's `send_join`. It took one `state_ids`
+and one `state`, and 284 MB at most. A restart took 0.8 s. That is one run.
+
 ## Wrong guesses
 
+- The first round measured progress only during its wait, and not during its own pull. A source with slow pages would
+  have had its state assumed across a gap that it could have filled.
 - The property test first demanded that our forward extremities equal the source's after each round. They do not: an
   assumption can wake a branch that ends in another gap. What holds is that no extremity from before the gaps remains.
 - Giving an outlier the empty state looked harmless. The check for revived joins would then have found that nobody was

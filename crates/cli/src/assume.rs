@@ -18,8 +18,8 @@ use crate::output::print_gaps;
 use crate::output::{Printable, Printer};
 
 const EXAMPLES: &str = "\
-Answers that rest on an assumption are labelled \"assumed\", are never signed, and give way once what
-was missing has come. Exit code 3 means that a new assumption is kept, but is not in force.
+Answers that rest on an assumption are labelled \"assumed\", are never signed, and stay until it is
+withdrawn. Exit code 3 means that a new assumption is kept, but is not in force.
 
 Examples:
   roomstate assume gaps '!room' '$…'

@@ -154,12 +154,13 @@ pub struct AssumeSettings {
     // there on. Name your own Synapse if you share rooms with it. See journal/across-gaps.md.
     pub from: Vec<ServerName>,
     /// For how many seconds no missing ancestor must have come, before a room's first assumption.
+    /// A missing key gets three times as long.
     pub patience_s: u64,
 }
 
 impl Default for AssumeSettings {
     fn default() -> Self {
-        Self { from: Vec::new(), patience_s: 30 }
+        Self { from: Vec::new(), patience_s: 10 }
     }
 }
 

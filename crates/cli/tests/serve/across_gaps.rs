@@ -16,6 +16,8 @@ use crate::attacker::Attacker;
 use crate::harness::{BINARY, Node, eventually, room_path};
 use crate::strangers::Stranger;
 
+/// How many events a source gives at once.
+const PAGE: usize = 3;
 const MEMBER: &str = "m.room.member";
 const POWER_LEVELS: &str = "m.room.power_levels";
 
@@ -107,6 +109,15 @@ fn a_flawed_event_that_nothing_follows_is_taken_on_the_source_s_word() {
     drop(send(&source.server, &node, std::slice::from_ref(&last)));
     eventually(|| node.state_at(&last).json["status"] == "assumed");
     source.assert_followed_by(&node, "a lost key");
+}
+
+#[test]
+fn a_gap_that_the_source_can_fill_is_filled() {
+    let (node, source) = node_and_source(true);
+    (0..10 * PAGE).for_each(|_| drop(source.say()));
+    let last = source.say_to(&node);
+    eventually(|| node.state_at(&last).json["state_hash"].is_string());
+    assert_eq!((node.state_at(&last).status, source.line().states_asked), (200, 0));
 }
 
 #[test]
@@ -426,7 +437,7 @@ impl Line {
             "backfill" => {
                 let older =
                     self.events.iter().rev().map(Pdu::id).skip_while(|id| !named.contains(id));
-                json!({"pdus": Vec::from_iter(older.map_while(|id| self.copy(id)))})
+                json!({"pdus": Vec::from_iter(older.map_while(|id| self.copy(id)).take(PAGE))})
             }
             "state_ids" => json!({"pdu_ids": state, "auth_chain_ids": chain}),
             "state" => json!({"pdus": copies(&state), "auth_chain": copies(&chain)}),

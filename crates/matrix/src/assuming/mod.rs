@@ -25,6 +25,8 @@ use super::{Matrix, RemoteHistory};
 const TIMERS: Timers = Timers::DEFAULT;
 /// After crossing a gap, a room rests this many times as long as that took. Any member can make gaps.
 const REST_FACTOR: u32 = 10;
+/// A key is waited for this many times as long as an event, since its own server may have to time out first.
+const KEY_PATIENCE_FACTOR: u32 = 3;
 
 /// One look at a source.
 struct Round<'a> {
@@ -83,7 +85,7 @@ async fn sources_to_ask(
     if join.as_ref().is_some_and(|it| matches!(it.stage, Stage::Verified | Stage::WholeState)) {
         return Ok(Default::default());
     }
-    let has_parked = !matrix.intake.parked.overview(|it| it == room.room_id(), 1, 0).is_empty();
+    let has_parked = has_parked(matrix, room);
     let look = move |room: &mut LiveRoom| {
         let (context, mut sources) = (room.context.clone(), Vec::new());
         let lacks_some = has_parked || room.waiting_len() > 0 || is_stuck(room)?;
@@ -103,6 +105,10 @@ async fn sources_to_ask(
         Ok((sources, user.or(joining.map(|it| it.user))))
     };
     room.run(Priority::Bulk, look).await
+}
+
+fn has_parked(matrix: &Matrix, room: &RoomHandle) -> bool {
+    !matrix.intake.parked.overview(|it| it == room.room_id(), 1, 0).is_empty()
 }
 
 impl Round<'_> {
@@ -145,26 +151,33 @@ impl Round<'_> {
     /// that leaves a gap, it returns where the room ended before the last wait.
     async fn pull_towards(&self, tips: Vec<EventId>) -> Result<Option<Position>, JobError> {
         let RemoteHistory { matrix, room, .. } = self.history;
-        let pause = *TIMERS.matrix.gap_rounds.start();
-        let first = Duration::from_secs(matrix.rooms.context().settings.assume.patience_s);
-        let patience = if room.summary().has_assumptions { pause.min(first) } else { first };
         let (began, mut last) = (Instant::now(), self.progress(&tips).await?.0);
         while !last.missing.is_empty() {
             let is_put_off = self.pull(&last).await;
-            let (looked, (before, settled)) = (Instant::now(), self.progress(&tips).await?);
-            if before.missing.is_empty() {
-                break;
-            }
+            let (looked, (pulled, settled)) = (Instant::now(), self.progress(&tips).await?);
+            let is_overdue = began.elapsed() > TIMERS.matrix.gap_descent;
+            let is_exhausted = pulled == last || is_overdue;
+            let patience = if is_exhausted { self.patience() } else { Duration::ZERO };
             sleep(patience.max(REST_FACTOR * looked.elapsed())).await;
             last = self.progress(&tips).await?.0;
-            let is_at_rest = last == before && !is_put_off;
-            let is_overdue = began.elapsed() > TIMERS.matrix.gap_descent;
-            let is_gap = (is_at_rest || is_overdue) && !matrix.sync.room(room).is_transferring();
-            if is_gap && !last.missing.is_empty() {
+            let is_gap = is_overdue || is_exhausted && last == pulled && !is_put_off;
+            if is_gap && !last.missing.is_empty() && !matrix.sync.room(room).is_transferring() {
                 return Ok(Some(settled));
             }
         }
         Ok(None)
+    }
+
+    /// How long others get to bring what the source cannot. A room's first assumption costs it its
+    /// certificates, and later ones cost nothing.
+    fn patience(&self) -> Duration {
+        let RemoteHistory { matrix, room, .. } = self.history;
+        let first = Duration::from_secs(matrix.rooms.context().settings.assume.patience_s);
+        match room.summary().has_assumptions {
+            true => first.min(*TIMERS.matrix.gap_rounds.start()),
+            false if has_parked(matrix, room) => first.saturating_mul(KEY_PATIENCE_FACTOR),
+            false => first,
+        }
     }
 
     /// Asks the source for what is missing, and says whether the room could not take all of it yet.

@@ -308,7 +308,7 @@ impl LiveRoom {
             waiting,
             postponed: self.postponed().len(),
             made_whole: self.made_whole(0).len(),
-            has_assumptions: !self.assumptions().is_empty(),
+            has_assumptions: self.has_assumed_events(),
             turns_taken: self.door.turns_taken,
             wants_dummy_event: self.present.wants_dummy_event(),
             has_crowded_feed: self.present.has_crowded_feed(),

@@ -35,6 +35,11 @@ impl<L: Log> Room<L> {
         &self.dag.assumptions.made
     }
 
+    /// Whether any event is assumed. After a repair, outliers may be all that is left of an assumption.
+    pub fn has_assumed_events(&self) -> bool {
+        self.dag.history.first_assumed().is_some()
+    }
+
     /// How many events rest on an assumption. It looks at every event since the first of them.
     pub fn assumed_len(&self) -> usize {
         let first = self.dag.history.first_assumed().map_or(self.end(), Position::of);
