@@ -134,15 +134,20 @@ impl Waiting {
     /// Notes where the log has an event. Returns its slot.
     pub fn move_to(&mut self, id: &EventId, place: u64) -> u32 {
         let slot = self.slot(id);
-        self.slots[slot as usize].place = place;
+        if std::mem::replace(&mut self.slots[slot as usize].place, place) != place {
+            self.named = HashMap::new();
+        }
         self.absent.remove(&slot);
-        self.named = HashMap::new();
         slot
     }
 
     /// Forgets an event that is now resolved, and adds the places of its waiters to `woken`.
     pub fn release(&mut self, id: &EventId, woken: &mut Vec<u64>) {
-        self.named = HashMap::new();
+        // One that was here and lacked nothing changes no answer, so a long line is not read again at each step.
+        let lacked = self.place(id).map(|place| self.named.remove(&place).unwrap_or_default());
+        if lacked.is_none_or(|missing| !missing.is_empty()) {
+            self.named = HashMap::new();
+        }
         let entry =
             self.by_id.find_entry(self.hasher.hash_one(id), |&s| self.slots[s as usize].id == *id);
         let Ok(entry) = entry else { return };
