@@ -119,7 +119,7 @@ async fn follow(
         Err(error) => return refuse(&error.to_string()),
     };
     let (mut printed, mut told, mut missing) = (None, (0, 0), Vec::new());
-    let mut keys = Vec::new();
+    let (mut keys, mut is_assumed) = (Vec::new(), false);
     while let Some(status) = statuses.next().await {
         if let Some(error) = &status.error {
             return refuse(error);
@@ -137,6 +137,7 @@ async fn follow(
             ));
         }
         keys.clone_from(&status.missing_keys);
+        is_assumed = status.basis == "assumed";
         let progress = (status.entries_fetched, status.events_fetched);
         if printed.replace(status.stage) != Some(status.stage) {
             let mut printer = Printer::new(json);
@@ -151,7 +152,7 @@ async fn follow(
         }
         told = progress;
     }
-    Ok(ExitCode::SUCCESS)
+    Ok(if is_assumed { crate::NOT_YET_RESOLVABLE.into() } else { ExitCode::SUCCESS })
 }
 
 impl fmt::Display for Report {

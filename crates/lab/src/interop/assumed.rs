@@ -101,7 +101,7 @@ pub fn unattended(lab: &Lab) -> Result<()> {
     };
     lab.step("we join after a purge, on Synapse's word, and talk", || {
         join_assumed(lab, &ada, room).and_then(|()| talk())?;
-        Ok(String::new())
+        Ok("the same state".into())
     })
 }
 

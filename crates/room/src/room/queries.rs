@@ -5,7 +5,7 @@ use roomstate_resolve::{DetachedState, Event, History, Snapshot, StateId, Verdic
 use roomstate_rules::{Key, Membership, check};
 use roomstate_trie::Hash;
 
-use crate::{Log, Position, Room, RoomError, RoomView};
+use crate::{Log, Position, Room, RoomError};
 
 /// What is known of an event.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -251,7 +251,9 @@ impl<L: Log> Room<L> {
 impl<L: Log> Room<L> {
     /// The state before a resolved or an assumed event. An outlier has none.
     pub fn state_before(&self, id: &EventId) -> Result<StateId, RoomError> {
-        Ok(self.dag.history.before(self.with_state(id)?))
+        let history = &self.dag.history;
+        let event = history.find(id).filter(|&it| !history.is_outlier(it));
+        event.map(|it| history.before(it)).ok_or(RoomError::Unresolved(*id))
     }
 
     /// The resolution of the states after some resolved events. For the heads, the current state.

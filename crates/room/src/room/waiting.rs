@@ -184,6 +184,7 @@ impl Waiting {
 
     /// Has a waiting event wait for nothing, and cite nothing. It must be released next.
     pub fn detach(&mut self, event: &Pdu) {
+        self.named = HashMap::new();
         for parent in event.prev_events().iter().chain(event.auth_events()) {
             self.unlink(&event.id(), parent);
             self.uncite(parent);
