@@ -143,7 +143,9 @@ pub(super) async fn keep_filling(member: &Member, part: Part) {
             sleep(TIMERS.feed.member_old_gap.mul_f64(random.random_range(0.5..1.0))).await;
         }
         let (mut source, mut began) = (None, now().time);
-        while let Some(bytes) = fill_some(member, part, &mut source, &mut has_failed).await {
+        while let Some(bytes) =
+            Box::pin(fill_some(member, part, &mut source, &mut has_failed)).await
+        {
             let rest = match part {
                 Part::Recent => Duration::ZERO,
                 Part::Old => {
@@ -303,7 +305,8 @@ fn narrow_gap(
     gap.from.seals.retain(|link| !settled.contains(&link.id));
     gap.fetched += events.len();
     let old = view.progress.cited_only_before_join(&events);
-    let mut lacking = timeline::append(member, database, view, (events, reaches), None)?;
+    let mut lacking =
+        timeline::append(member, database, view, (events, reaches), timeline::Arrival::Gap)?;
     lacking.retain(|link| !gap.held.contains(&link.id) && !gap.from.seals.contains(link));
     if part == Part::Recent {
         view.progress.widen(Part::Old, &lacking & &old, (&gap.held, gap.opened_at));

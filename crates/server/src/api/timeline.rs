@@ -159,6 +159,10 @@ pub(super) fn timeline_of(server: &Server, room_id: &RoomId) -> Result<Timeline,
 }
 
 impl TimeoutQuery {
+    pub fn may_wait(&self) -> bool {
+        self.timeout > 0
+    }
+
     pub fn deadline(&self) -> Instant {
         Instant::now() + LONGEST_WAIT.min(Duration::from_millis(self.timeout))
     }
