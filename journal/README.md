@@ -70,6 +70,7 @@ Both sides of a trade-off were built and measured for [the store](store.md), [st
 - [stage-3.md](stage-3.md): fetching the history in idle time, and strict batches of signatures.
 - [joins-a-second.md](joins-a-second.md): how many joins one core serves.
 - [one-core.md](one-core.md): making one core serve more, and what did not help.
+- [committer.md](committer.md): fsyncs, templates and repeated questions off the room's thread, and what that costs one core.
 - [long-jobs.md](long-jobs.md): the jobs that held a room after a restart and while it served newcomers, and why the targets for one core stay missed.
 
 ## Member servers

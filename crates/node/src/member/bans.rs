@@ -18,7 +18,7 @@ use roomstate_store::Database;
 
 use super::progress::Progress;
 use super::{Inner, Member, TIMERS, View, timeline};
-use crate::rooms::membership_of;
+use crate::rooms::restricts;
 
 /// The restrictions between a member's heads and new ones.
 #[derive(PartialEq)]
@@ -102,20 +102,6 @@ impl Member {
             };
             let _ = self.write(add).await;
         }
-    }
-}
-
-/// Whether an event is a ban, a kick, an unban, an ACL, a join rule or power levels.
-pub(super) fn restricts(event: &Pdu) -> bool {
-    match event.event_type() {
-        "m.room.member" => {
-            event.state_key() != Some(event.sender())
-                && matches!(membership_of(event).as_deref(), Some("ban" | "leave"))
-        }
-        "m.room.power_levels" | "m.room.join_rules" | "m.room.server_acl" => {
-            event.state_key().is_some()
-        }
-        _ => false,
     }
 }
 

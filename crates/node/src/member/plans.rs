@@ -9,11 +9,11 @@ use roomstate_event::{EventId, Pdu};
 use roomstate_protocol::feed::wire::MAX_HEADS;
 use tokio::sync::MutexGuard;
 
-use super::bans::restricts;
 use super::sending::Made;
 use super::{Member, MemberError, Proven, View};
 use crate::JobError;
 use crate::author::{Elsewhere, Plan, Planner, draft_of, supersedes};
+use crate::rooms::restricts;
 use crate::rooms::{Levels, membership_of};
 
 impl Member {

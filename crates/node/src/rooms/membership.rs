@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 
 use roomstate_event::{Pdu, json};
-use roomstate_room::{Room, StateId};
+use roomstate_room::{Room, StateId, is_restriction};
 use roomstate_store::Database;
 
 use crate::JobError;
@@ -14,6 +14,12 @@ const MEMBER: &str = "m.room.member";
 pub fn membership_of(event: &Pdu) -> Option<Cow<'_, str>> {
     let membership = json::get(event.content(), "membership");
     membership.filter(|_| event.event_type() == MEMBER).and_then(json::string)
+}
+
+/// Whether an event [is a restriction](is_restriction).
+pub(crate) fn restricts(event: &Pdu) -> bool {
+    let removes = || matches!(membership_of(event).as_deref(), Some("ban" | "leave"));
+    is_restriction((event.event_type(), event.state_key()), event.sender(), removes)
 }
 
 /// A user's membership in a state, if there is any.

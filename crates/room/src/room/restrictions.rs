@@ -298,17 +298,35 @@ impl<L: Log> Room<L> {
     }
 }
 
+/// Whether an event is a ban, a kick, an unban, an ACL, a join rule or power levels. `removes` says
+/// whether its `membership` is `ban` or `leave`.
+pub fn is_restriction(
+    (event_type, state_key): (&str, Option<&str>),
+    sender: &str,
+    removes: impl FnOnce() -> bool,
+) -> bool {
+    match (event_type, state_key) {
+        ("m.room.power_levels" | "m.room.join_rules" | SERVER_ACL, Some("")) => true,
+        ("m.room.member", Some(user)) => user != sender && removes(),
+        _ => false,
+    }
+}
+
 fn effect(history: &History, event: Event) -> Effect {
     if history.verdict(event).is_err() {
         return Effect::Rejected;
     }
     let Some(key) = history.key_at(event) else { return Effect::Message };
-    let auth_fields = history.auth_fields_at(event);
-    match auth_fields.membership() {
-        Some(Membership::Join) => Effect::Joins,
-        _ if auth_fields.is_power_event() && key != Key::CREATE => Effect::Restricts,
-        None if history.names().name(key) == (SERVER_ACL, "") => Effect::Restricts,
-        _ => Effect::SetsState,
+    let membership = history.auth_fields_at(event).membership();
+    if membership == Some(Membership::Join) {
+        return Effect::Joins;
+    }
+    let [(event_type, state_key), (_, sender)] =
+        [key, history.sender_at(event)].map(|it| history.names().name(it));
+    let removes = || matches!(membership, Some(Membership::Ban | Membership::Leave));
+    match is_restriction((event_type, Some(state_key)), sender, removes) {
+        true => Effect::Restricts,
+        false => Effect::SetsState,
     }
 }
 

@@ -2,8 +2,7 @@
 
 use roomstate_event::{EventId, MAX_PREV_EVENTS, Pdu, Template, json, server_of};
 use roomstate_federation::{now, now_ms};
-use roomstate_room::{Position, StateId};
-use serde::Deserialize;
+use roomstate_room::{Position, StateId, is_restriction};
 
 use super::{Joiner, Present, held};
 use crate::JobError;
@@ -28,17 +27,17 @@ pub struct Draft {
 impl Draft {
     /// Whether it is a ban, a kick, an unban, an ACL, a join rule or power levels.
     pub(crate) fn restricts(&self) -> bool {
-        #[derive(Deserialize)]
+        #[derive(serde::Deserialize)]
         struct Content {
             membership: String,
         }
 
-        match (&*self.event_type, self.state_key.as_deref()) {
-            ("m.room.power_levels" | "m.room.join_rules" | "m.room.server_acl", Some("")) => true,
-            ("m.room.member", Some(user)) if user != self.sender => json::from_str(&self.content)
-                .is_ok_and(|it: Content| matches!(&*it.membership, "ban" | "leave")),
-            _ => false,
-        }
+        let removes = || {
+            json::from_str(&self.content)
+                .is_ok_and(|it: Content| matches!(&*it.membership, "ban" | "leave"))
+        };
+        let key = (&*self.event_type, self.state_key.as_deref());
+        is_restriction(key, &self.sender, removes)
     }
 
     /// Whether it may take the power of a user who has restricted others, under any of these power levels.
@@ -157,5 +156,43 @@ impl Present<'_> {
         let version = self.room.version();
         template.auth_events = self.room.auth_events_for(state, &template.build(version)?);
         Ok((template.build_for_sending(version)?, state))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use roomstate_room::Effect;
+
+    use super::*;
+    use crate::rooms::test_room::{ADMIN, append, ban, draft, membership, open, opening};
+    use crate::rooms::{LiveRoom, Priority, restricts};
+
+    #[tokio::test]
+    async fn a_resident_a_member_and_an_author_agree_on_what_restricts() {
+        let setting = |event_type, key| draft(ADMIN, event_type, Some(key), "{}");
+        let user = "@user:b.example";
+        let cases = [
+            (membership(user, "join"), false),
+            (membership(user, "leave"), false),
+            (ban(user), true),
+            (setting("m.room.power_levels", ""), true),
+            (setting("m.room.power_levels", "other"), false),
+            (setting("m.room.server_acl", ""), true),
+            (setting("m.room.server_acl", "other"), false),
+            (setting("m.room.topic", ""), false),
+        ];
+        let (_folder, room, key) = open(&[]);
+        let job = move |room: &mut LiveRoom| {
+            for (event, expected) in opening().into_iter().zip([false, true]).chain(cases) {
+                let id = append(room, &key, event.clone());
+                let Template { sender, event_type, state_key, content, .. } = event;
+                let draft = Draft { sender, event_type, state_key, content };
+                let is_effect = room.effect_at(room.end().back(1)) == Effect::Restricts;
+                let found = [is_effect, restricts(&room.held(&id)?), draft.restricts()];
+                assert_eq!(found, [expected; 3], "{draft:?}");
+            }
+            Ok(())
+        };
+        room.run(Priority::Live, job).await.unwrap();
     }
 }
