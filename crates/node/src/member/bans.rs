@@ -8,7 +8,7 @@ use std::io;
 
 use roomstate_certificate::frame::SealedEvent;
 use roomstate_certificate::{Link, Policy};
-use roomstate_event::{EventId, Pdu, ServerName};
+use roomstate_event::{EventId, ServerName};
 use roomstate_federation::now;
 use roomstate_protocol::Time;
 use roomstate_protocol::feed::BanHolders;

@@ -76,8 +76,8 @@ pub(super) fn hand_over(handle: &RoomHandle, group: Group) {
     line.waiting.push_back(group);
     if !std::mem::replace(&mut line.is_busy, true) {
         drop(line);
-        let handle = handle.unheld();
-        crate::blocking::spawn(move || finish(&handle));
+        let room = handle.unheld();
+        handle.0.start(move || finish(&room));
     }
 }
 
@@ -163,6 +163,15 @@ mod tests {
     #[tokio::test]
     async fn jobs_run_while_a_commit_is_in_flight_and_are_answered_after_it() {
         assert_eq!(after_a_hanging_disk(false).await, (vec![true; 3], 3));
+    }
+
+    #[tokio::test]
+    async fn a_room_in_the_background_commits_too() {
+        let (_folder, room, key) = open(&[]);
+        room.set_in_background(true);
+        let job = move |room: &mut LiveRoom| Ok(append(room, &key, opening().remove(0)));
+        room.run(Priority::Live, job).await.unwrap();
+        assert_eq!(room.summary().resolved, 2);
     }
 
     #[tokio::test]

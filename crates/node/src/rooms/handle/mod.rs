@@ -6,8 +6,8 @@ mod open_rooms;
 mod phase;
 mod worker;
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
@@ -19,6 +19,7 @@ use roomstate_protocol::budget::Cost;
 use roomstate_protocol::queue::{Queue, Ticket};
 use roomstate_protocol::{Time, Timers};
 use roomstate_store::PartialRooms;
+use tokio::runtime;
 use tokio::sync::{Semaphore, SemaphorePermit, oneshot, watch};
 use tokio_util::sync::CancellationToken;
 
@@ -57,6 +58,8 @@ pub(super) struct Shared {
     /// Locked by the worker for as long as it runs. Empty until loaded, and after a failure.
     room: Mutex<Option<Box<Loaded>>>,
     committer: Committer,
+    /// That of the first job.
+    runtime: OnceLock<runtime::Handle>,
     published: Mutex<Option<Arc<Published>>>,
     open_rooms: Arc<OpenRooms>,
     phase: Mutex<Phase>,
@@ -77,6 +80,15 @@ pub(super) struct Shared {
 }
 
 impl Shared {
+    /// Starts the worker or the committer. A worker at a lower [`Pace`] is outside the runtime, and a
+    /// thread that it added to the pool would inherit its priority. So a task does that for it.
+    fn start(&self, work: impl FnOnce() + Send + 'static) {
+        match (runtime::Handle::try_current(), self.runtime.get_or_init(runtime::Handle::current)) {
+            (Ok(_), _) => drop(crate::blocking::spawn(work)),
+            (Err(_), runtime) => drop(runtime.spawn(async { drop(crate::blocking::spawn(work)) })),
+        }
+    }
+
     pub fn pace(&self) -> Pace {
         if self.is_in_background.load(Ordering::Relaxed) { Pace::Idle } else { Pace::Full }
     }
@@ -166,6 +178,7 @@ impl RoomHandle {
             has_job: Condvar::new(),
             room: Mutex::new(None),
             committer: Committer::default(),
+            runtime: OnceLock::new(),
             published: Mutex::default(),
             summary,
             templates: Semaphore::new(MAX_TEMPLATES),
@@ -505,7 +518,7 @@ impl RoomHandle {
             self.0.has_job.notify_one();
         } else {
             let room = self.unheld();
-            crate::blocking::spawn(move || worker::work(&room));
+            self.0.start(move || worker::work(&room));
         }
     }
 }
