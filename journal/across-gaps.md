@@ -44,7 +44,11 @@ also refills a lost disk.
 
 A join through a stand-in Matrix server, to a room of 100,000 members with 100 purged messages, on a busy machine and in
 a debug build, with the 30 s wait: serving after 41 s, of which 5 s were that server's `send_join`. It took one `state_ids`
-and one `state`, and 284 MB at most. A restart took 0.8 s. That is one run.
+and one `state`, and 284 MB at most. A restart took 0.8 s. With the 10 s wait it served after 19 s. Each is one run.
+
+Two residents were sent 366 messages in 45 s, each with a parent that never existed. Each resident made 6 assumptions and
+used 5.9 s of processor time in all. Their 18 sends succeeded, they showed the last message 6.6 s after it came, and they
+ended on the same state. The source got about 6,000 requests for the missing parents.
 
 ## Wrong guesses
 
