@@ -13,7 +13,7 @@ None of the losers was built.
 - **The newcomer pushes what it has parked to its contacts.** It has no state, so it cannot tell whether a contact may read the room. A mistyped name would get all of it.
 - **The refusal names the missing events.** That tells event IDs to anybody who asks for a template.
 - **Residents fetch them by ID, as they do any missing ancestor.** Chosen. The asker must know each ID, and must be a contact that the operator has named
-  in a request to join that room. A client's `via` does not count. The resident asks its known residents that no longer sync, in a loop of its own, so that dead ones delay nothing else.
+  in a request to join that room. A client's `via` does not count. Nor does `auto_join`, which at first did: there an alias or a tombstone lets another server choose both the room and the contact. The resident asks its known residents that no longer sync, in a loop of its own, so that dead ones delay nothing else.
 
 ## What remains
 

@@ -88,7 +88,6 @@ async fn attempt(
     joins.rooms.require_not_deleted(&room_id)?;
     via.retain(|name| name != joins.name() && HostPort::parse(name).is_some());
     via.truncate(MAX_CONTACTS);
-    joins.residency.sync.share_posted(&room_id, &via);
     let request = JoinRequest { user: None, via, until: Some(Stage::Resident) };
     match joins.join(plain, &room_id, request).await {
         Ok(_) | Err(JoinError::Held) => Ok(room_id),
