@@ -67,7 +67,7 @@ Huge pages cost 16 MiB, which a resident does not have to spare.
   have to work on events that have no seal yet. It is still the largest gain that we know of.
 - **Dropping `PRAGMA quick_check` from the start.** A wrong count of cells hides the last records, and a wrong free page gets a live one overwritten. So the check
   stays, and nothing is written or served before it has passed. A start still reads 2.6 GB. What is left of its time is the restore, whose profile is flat.
-- **The invite chain** has a flat profile too: no pass of the dense merge has over 6%. It stays quadratic.
+- **The invite chain** has a flat profile too: no pass of the dense merge has a tenth of it. It stays quadratic.
 
 ## Hashing on threads
 
