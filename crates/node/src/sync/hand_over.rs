@@ -14,6 +14,7 @@ use tokio::time::timeout;
 
 use super::room::RoomSync;
 use super::{Syncing, TIMERS, pull};
+use crate::{LiveRoom, Priority};
 
 /// How many rooms are kept loaded for this at a time.
 const ROOMS_AT_ONCE: usize = 16;
@@ -64,6 +65,12 @@ pub(super) async fn sync_with(syncing: &Syncing, sync: &RoomSync, request: &Requ
         }
     }
     let report = pull::sync_with(syncing, sync, &request).await;
-    hand_over.filter(|_| has_handed_over(Some(report.outcome))).inspect(|it| it.done.notify_one());
+    if let Some(hand_over) = hand_over.filter(|_| has_handed_over(Some(report.outcome))) {
+        // A room that serves takes a postponed event as held, but would not hand it on yet.
+        let is_settled = |room: &mut LiveRoom| Ok(room.postponed().is_empty());
+        if matches!(sync.room.run_admitted(Priority::Live, is_settled).await, Ok(true)) {
+            hand_over.done.notify_one();
+        }
+    }
     report
 }
