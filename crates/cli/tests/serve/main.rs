@@ -71,6 +71,7 @@ mod scene;
 mod sending;
 mod settling;
 mod simulated;
+mod stalling;
 mod strangers;
 mod stuck;
 mod succession;
