@@ -63,3 +63,39 @@ A quarter of a resident's processor time went to looking up the room's 4,000 dea
   [an old attack](bugs/slow-names-froze-every-room.md) in a new place. So resolvers are kept for reuse, and each serves one lookup at a time.
 - A round of greetings took a minute, and the pauses needed twenty rounds to grow beyond that. A silent server now waits half a second
   for each silent server of its room. In such a room, a Synapse that was down and sends us nothing is found half an hour later.
+
+## What was measured
+
+All on one shared machine, one run each unless it says otherwise. Before is `4be2f044`. After has the changes up to `7e41af89`, and
+other work of that day too, so only the simulation shows the state machine's gain nearly by itself.
+
+`roomstate-lab scale --residents 16 --newcomers 160 --duration 180`, seeds 1 to 24. It takes three seconds, and has the real storm's slow joins.
+
+| | Before | After |
+|---|---|---|
+| Seeds with a p99 over 1 s | 5 | 1 |
+| Seeds with a join over 3 s | 6 | 0 |
+| The slowest join | 9.6 s | 1.8 s |
+| Join events for each join | 1.05 | **1.16** |
+
+Six joins over TCP, with 200 ms between all servers and residents that have replicas. Medians, in ms.
+
+| Join / first message | Before | After |
+|---|---|---|
+| With a notary | 1,053 / 1,698 | 1,040 / 1,462 |
+| Without, and the room's notary is a witness | 1,670 / 2,300 | 1,041 / 1,464 (slowest 1,454 / 1,881) |
+| Without, and it is not | 1,662 / 2,290 | 1,071 / 1,503 (slowest 1,479 / 1,921) |
+
+The last two gained more than the one round trip that we had worked out. We did not find out why.
+
+| Storms, p50 / p99 in s | Before | After |
+|---|---|---|
+| A hundredth of the room, 60 newcomers, seed 77: join | 0.41 / 1.15 | 0.44 / 1.11 |
+| … first message with a quorum | 1.10 / 4.43 | 0.64 / 1.20 |
+| Standard, seed 9877: join | 0.47 / 1.6 | **0.94 / 3.6** |
+| … first message with a quorum | 1.27 / 5.8 | **2.36 / 12.3** |
+| … the slowest message after a quorum's return | 4.6 | 1.0 |
+
+The second standard storm ran at a load of 80 to 130 on 32 cores, so it shows overload, and neither that the targets are met nor what
+the resolvers save. Its logs showed a fault of ours: once everything took over 300 ms, a join went to twelve helpers and all spare witnesses,
+twice. Slowness alone now brings no further helpers, and there are six and one witness at most. That was not measured again.

@@ -10,7 +10,7 @@ use super::{Action, Failure, MAX_REFERRALS, Newcomer};
 /// A history of up to this many events is checked in about a second.
 const SMALL_ROOM_EVENTS: usize = 100_000;
 /// How many residents one join is sent to that only templates have named.
-const MAX_HELPERS: usize = 4 * MAX_REFERRALS;
+const MAX_HELPERS: usize = 2 * MAX_REFERRALS;
 
 impl Newcomer {
     /// Sends each join that needs it to the residents that its proposer has named, and once it is in
@@ -22,7 +22,9 @@ impl Newcomer {
                 continue;
             }
             let mut helpers = attempt.helpers.clone();
-            if helpers.is_empty() || self.has_searched() {
+            // Residents that are merely slow may all be overloaded, and more requests would add to that.
+            let is_answered = attempt.is_lacked() || attempt.is_welcomed();
+            if helpers.is_empty() || self.has_searched() && is_answered {
                 helpers.extend(self.further_helpers(attempt));
             }
             let attempt = &mut self.attempts[index];
@@ -30,7 +32,7 @@ impl Newcomer {
         }
     }
 
-    /// The signers that the quorum can spare, and the residents that templates name, the signers' first.
+    /// A signer that the quorum can spare, and the residents that templates name, the signers' first.
     fn further_helpers(&self, attempt: &Attempt) -> Vec<ServerName> {
         let Some(quorum) = self.quorum(&attempt.parents) else { return Vec::new() };
         // Witnesses have enough to do, so they are the last resort.
@@ -38,7 +40,7 @@ impl Newcomer {
             && !attempt.is_welcomed()
             && self.clock.has_reached(attempt.began + self.config.timers.join.contact_overdue);
         let is_spare = |name: &&ServerName| is_overdue && quorum.is_met_without(name);
-        let mut helpers = Vec::from_iter(quorum.votes.keys().filter(is_spare).cloned());
+        let mut helpers = Vec::from_iter(quorum.votes.keys().find(is_spare).cloned());
         let mut templates = Vec::from_iter(self.templates());
         templates.sort_by_key(|(name, ..)| !quorum.votes.contains_key(*name));
         let named = templates.into_iter().flat_map(|(.., it)| self.helpers_named_by(it));
