@@ -15,6 +15,9 @@ None of the losers was built.
 - **Residents fetch them by ID, as they do any missing ancestor.** Chosen. The asker must know each ID, and must be a contact that the operator has named
   in a request to join that room. A client's `via` does not count. Nor does `auto_join`, which at first did: there an alias or a tombstone lets another server choose both the room and the contact. The resident asks its known residents that no longer sync, in a loop of its own, so that dead ones delay nothing else.
 
+The first version handed out whole events. A tester then read the words of a message whose redaction was parked beside it. The copies are now redacted,
+which is enough to resolve them, and the words follow once this server has the room.
+
 ## What remains
 
 A server that was never a known resident of the room is not asked. The residents say that they are stuck, and name the events, which the operator can post to them.

@@ -1,6 +1,7 @@
 //! A stuck resident offers no join, and the server that wants one may have what it lacks.
 
 use roomstate_event::EventId;
+use roomstate_node::sync::chunk::unpack;
 use serde_json::json;
 
 use crate::abusing::Member;
@@ -23,6 +24,7 @@ fn an_emptied_server_joins_again_although_it_alone_has_what_its_contact_is_stuck
     let first = eve.message(vec![eve.join.id()]);
     let second = eve.message(vec![first.id()]);
     let third = eve.message(vec![second.id()]);
+    let words = room_path(&room_id, &format!("events/{}", first.id()));
     node.save(&[first, second]);
     host.save(std::slice::from_ref(&third));
     eventually(|| is_stuck(&host));
@@ -30,6 +32,9 @@ fn an_emptied_server_joins_again_although_it_alone_has_what_its_contact_is_stuck
     let request = json!({"user": node.user("ada"), "via": [host.name], "until": "resident"});
     eventually(|| node.in_room(&room_id, "join", request.clone()).status == 200);
     eventually(|| [&host, &node].iter().all(|it| it.state_at(&third).status == 200));
+    eventually(|| {
+        [&host, &node].iter().all(|it| it.get(&words).json["content"]["body"].is_string())
+    });
 }
 
 #[test]
@@ -48,7 +53,9 @@ fn posted_events_of_a_room_that_is_not_held_go_only_to_the_operator_s_contacts()
 
     let request = json!({"user": node.user("ada"), "via": [named.stranger.name]});
     assert_ne!(node.in_room(&room_id, "join", request).status, 200);
-    assert!(!named.stranger.fetch(fetch(&named, event.id())).unwrap().is_empty());
+    let chunk = named.stranger.fetch(fetch(&named, event.id())).unwrap();
+    let copy = unpack(&chunk, event.version(), &event.room_id().into()).unwrap().remove(0);
+    assert_eq!((copy.id(), copy.content()), (event.id(), "{}"));
     assert!(named.stranger.fetch(fetch(&named, other.join.id())).unwrap().is_empty());
     assert!(refusal(&other).contains("M_NOT_FOUND"));
 }

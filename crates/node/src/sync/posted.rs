@@ -2,12 +2,14 @@
 //!
 //! The room's residents may be stuck for want of just those, and then offer no join by which this server
 //! could get the room. So the contacts that the operator names for that join may fetch them by ID.
+//! They get redacted copies, since only the room could tell who may read the words, and which are redacted.
 
 use std::collections::HashMap;
 
 use parking_lot::Mutex;
 use roomstate_event::{EventId, RoomId, ServerName};
 use roomstate_protocol::sync::chunk::Packer;
+use roomstate_room::is_kept_whole;
 
 use super::Syncing;
 use super::missing::ASKED;
@@ -40,7 +42,8 @@ impl Syncing {
         errors::blocking_job(move || {
             let mut packer = Packer::default();
             for id in &ids {
-                parked.posted(&room_id, id)?.inspect(|event| packer.push(event));
+                let Some(event) = parked.posted(&room_id, id)? else { continue };
+                packer.push(&if is_kept_whole(&event) { event } else { event.redacted() });
             }
             Ok(Some(packer.finish()))
         })
