@@ -174,7 +174,7 @@ fn a_folder_of_store_format_2_is_upgraded_in_place_without_a_loss() {
         node.kill();
     }
     let mut records = Database::open(&node.path("data/server.db")).unwrap();
-    assert_eq!(records.get("format", b"").unwrap(), Some(stamp(4)));
+    assert_eq!(records.get("format", b"").unwrap(), Some(stamp(5)));
 }
 
 #[test]
