@@ -47,3 +47,8 @@ On an idle 32-core EPYC machine and its disk, three runs each, in turn. The resi
 **The guess that less waiting means more joins was wrong for one core,** which was never idle. Three things had depended on the old design. Joins gathered
 before a commit only above a rate of *jobs*, which had now halved. An overrun refused templates that waited in the queue, where none waited any more.
 And keys were synced without a pause. `86df4afd` mends those.
+
+## Published templates in a crowd
+
+At first up to eight templates were published, and the last served all further requests. Among 200 forward extremities, twelve joins then shared
+one choice of parents and merged hardly any, which an older test noticed. Now one template is published, and none while a join could not merge all forward extremities.

@@ -126,6 +126,12 @@ impl Parents {
         self.has_overdue_restriction(now, room)
     }
 
+    /// Whether a verifying server's template may serve others too. Among more forward extremities than
+    /// one join can merge, each template is dealt its own.
+    pub fn may_share_template(&self, now: Time, room: &impl Graph) -> bool {
+        self.pre_heal(now, room).is_some() || self.extremities(room).len() <= MAX_PREV_EVENTS
+    }
+
     /// Says that a remote server's join has just been let in here.
     pub fn note_join(&mut self, now: Time) {
         self.templates.joins.push_front(now);

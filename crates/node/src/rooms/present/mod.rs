@@ -358,6 +358,12 @@ impl Present<'_> {
         self.memory.parents.is_amid_backlog(now().time)
     }
 
+    /// Whether one verifying server's template may serve others too.
+    pub(crate) fn may_share_template(&mut self) -> bool {
+        let (parents, graph) = self.parts();
+        parents.may_share_template(now().time, &graph)
+    }
+
     /// About how many events templates are built on.
     pub fn events_in_use(&mut self) -> usize {
         let (parents, graph) = self.parts();

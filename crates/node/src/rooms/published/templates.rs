@@ -18,14 +18,9 @@ use super::{Demand, Published};
 use crate::rooms::present::acl;
 use crate::rooms::{Draft, Joiner, LiveRoom};
 
-/// At a high join rate, templates get different parents so that together they merge all.
-const MOST_TEMPLATES: usize = 8;
-
 #[derive(Default)]
 pub(super) struct Requests {
     pub last: Option<(Joiner, Time)>,
-    /// How many templates have been taken since the last were made.
-    taken: usize,
     known: KnownServers,
 }
 
@@ -43,8 +38,7 @@ pub(super) struct Templates {
     joiner: Joiner,
     version: RoomVersion,
     acls: Arc<[(Position, String)]>,
-    /// Each is for one request, and the last for all further ones.
-    in_turn: Vec<Template>,
+    shared: Template,
 }
 
 /// Says that a job has made a template, so that the next may need none.
@@ -60,7 +54,8 @@ pub(crate) fn kept_statements(room: &mut LiveRoom) -> Arc<Mutex<KeptStatements>>
 }
 
 impl Templates {
-    /// There are none if a stranger may not join, or if a template takes a large merge.
+    /// There are none if a stranger may not join, if a template takes a large merge, or if each
+    /// needs parents of its own.
     pub fn of(room: &mut LiveRoom, joiner: Joiner, requests: Arc<Mutex<Requests>>) -> Option<Self> {
         let stranger = Draft {
             sender: format!("@_:{:032x}.invalid", rand::random::<u128>()),
@@ -69,28 +64,22 @@ impl Templates {
             content: r#"{"membership":"join"}"#.into(),
         };
         let stranger = Draft { state_key: Some(stranger.sender.clone()), ..stranger };
-        let wanted = std::mem::take(&mut requests.lock().taken).clamp(1, MOST_TEMPLATES);
-        let mut in_turn = Vec::<Template>::new();
-        while in_turn.len() < wanted {
-            let parents = room.present().parents_for_template(joiner).ok()?;
-            if in_turn.last().is_some_and(|it| it.prev_events == parents) {
-                break;
-            }
-            room.is_large_merge(&parents).ok().filter(|is_large| !is_large)?;
-            let join = room.present().draft_on(parents, stranger.clone()).ok()?;
-            in_turn.push(Template {
-                room_id: join.room_id().into(),
-                event_type: stranger.event_type.clone(),
-                content: stranger.content.clone(),
-                prev_events: join.prev_events().into(),
-                auth_events: join.auth_events().into(),
-                depth: join.depth(),
-                ..Template::default()
-            });
-        }
+        room.present().may_share_template().then_some(())?;
+        let parents = room.present().parents_for_template(joiner).ok()?;
+        room.is_large_merge(&parents).ok().filter(|is_large| !is_large)?;
+        let join = room.present().draft_on(parents, stranger.clone()).ok()?;
+        let shared = Template {
+            room_id: join.room_id().into(),
+            event_type: stranger.event_type,
+            content: stranger.content,
+            prev_events: join.prev_events().into(),
+            auth_events: join.auth_events().into(),
+            depth: join.depth(),
+            ..Template::default()
+        };
         requests.lock().known.catch_up(room);
         let (acls, kept) = (room.present().acls().ok()?, kept_statements(room));
-        Some(Self { requests, kept, joiner, version: room.version(), acls, in_turn })
+        Some(Self { requests, kept, joiner, version: room.version(), acls, shared })
     }
 }
 
@@ -117,17 +106,16 @@ impl Published {
         let templates = self.templates.as_ref().filter(|it| it.joiner == joiner)?;
         let server = server_of(user)?;
         templates.acls.iter().all(|(_, content)| acl::allows(content, server)).then_some(())?;
-        let turn = {
+        {
             let mut requests = templates.requests.lock();
             (!requests.known.may_have(server)).then_some(())?;
-            (requests.last, requests.taken) = (Some((joiner, now().time)), requests.taken + 1);
-            requests.taken.min(templates.in_turn.len()) - 1
-        };
+            requests.last = Some((joiner, now().time));
+        }
         let template = Template {
             sender: user.into(),
             state_key: Some(user.into()),
             origin_server_ts: now_ms(),
-            ..templates.in_turn[turn].clone()
+            ..templates.shared.clone()
         };
         template.build_for_sending(templates.version).ok()
     }
