@@ -99,7 +99,7 @@ impl Server {
         let questions = context.metrics.witness_questions.clone();
         let witness_client =
             witness::WitnessClient::new(client.clone(), keyring.clone(), convictions, questions);
-        let unfinished = join::unfinished_rooms(&context.losses)?;
+        let unfinished = join::unfinished_rooms(&context.records)?;
         let rooms = Rooms::find(context.clone(), |room_id| unfinished.contains(room_id))?;
         let disputes = witness::Disputes::new(client.clone(), rooms.clone(), witness.clone());
         let join_parts = join::Parts {

@@ -37,7 +37,7 @@ pub(super) fn beginning(verified: &VerifiedJoin, clocks: Option<Clocks>) -> Opti
 
 /// The same for a saved join, unless the room has taken over.
 pub(super) fn saved_beginning(saved: &SavedJoin) -> Option<Beginning> {
-    beginning(&saved.verified_join().ok()?, None).filter(|_| saved.status.stage < Stage::Resident)
+    (saved.status.stage < Stage::Resident).then(|| beginning(&saved.verified_join().ok()?, None))?
 }
 
 /// Keeps a join and its member in step, until the room has taken over from the member.
@@ -66,7 +66,7 @@ pub(super) async fn look_after(member: &Member, join: &Join, rooms: &Rooms) {
             let room = rooms.once_held(&join.room_id).await.held();
             let is_same = room.create().id() == member.create().id();
             tokio::select! {
-                () = member.hand_over_to(&room), if is_same => return,
+                () = Box::pin(member.hand_over_to(&room)), if is_same => return,
                 () = room.closed() => {}
             }
         }

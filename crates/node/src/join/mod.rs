@@ -290,7 +290,9 @@ impl Joins {
                 crate::member::remove_whole_state(&copy).map_err(JobError::unavailable)?;
             }
             // A known loss ends once the memberships that are there from the start are confirmed.
-            if let Some(beginning) = membership::saved_beginning(&saved) {
+            if self.members.get(&saved.status.room_id).is_none()
+                && let Some(beginning) = membership::saved_beginning(&saved)
+            {
                 self.members.begin_if_lost(beginning);
             }
             self.take_up(plain.clone(), saved);
@@ -350,7 +352,8 @@ impl Joins {
         self.parts.stop.spawn(async move {
             // A replica may have a later record, which would lose against any that is stored now.
             let waiting = join.put_off_saving(joins.residency.replicas.until_heard());
-            tokio::join!(waiting, stages::carry_on(joins.clone(), plain, join.clone()));
+            let carrying_on = stages::carry_on(joins.clone(), plain, join.clone());
+            tokio::join!(Box::pin(waiting), Box::pin(carrying_on));
         });
     }
 

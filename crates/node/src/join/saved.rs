@@ -195,8 +195,21 @@ pub(super) fn all(losses: &Losses) -> Result<Vec<SavedJoin>, JobError> {
 
 /// The rooms whose history a join is still fetching. They have yet to catch up, whether or not this
 /// server has replicas, and since that may never end, they do not keep it from being ready.
-pub fn unfinished_rooms(losses: &Losses) -> Result<HashSet<RoomId>, JobError> {
-    let mut joins = all(losses)?;
+pub fn unfinished_rooms(records: &crate::Records) -> Result<HashSet<RoomId>, JobError> {
+    // Reading all of each record a second time would add a sixth to the start.
+    #[derive(Deserialize)]
+    struct Stages {
+        until: Stage,
+        status: Reached,
+    }
+    #[derive(Deserialize)]
+    struct Reached {
+        room_id: RoomId,
+        stage: Stage,
+    }
+    let mut joins = Vec::<Stages>::new();
+    records
+        .transact(|it| it.each(JOINS, |_, json| joins.extend(serde_json::from_slice(json).ok())))?;
     joins.retain(|it| it.until == Stage::Resident && it.status.stage < Stage::Resident);
     Ok(joins.into_iter().map(|it| it.status.room_id).collect())
 }

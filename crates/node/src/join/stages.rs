@@ -215,24 +215,24 @@ fn stage_for(residence: Residence, wish: Option<Stage>) -> Stage {
 ///
 /// That may be for good, so each part has an allocation of its own, which is freed when it ends.
 pub(super) async fn carry_on(joins: Arc<Joins>, plain: Arc<dyn PlainJoins>, join: Arc<Join>) {
-    let Some(saved) = join.saved() else { return };
-    let parts = &joins.parts;
+    let Some((stage, id)) = join.status().map(|it| (it.stage, it.event_id)) else { return };
+    let (parts, unfinished) = (&joins.parts, || (stage < Stage::Resident).then(|| join.saved())?);
     let stages = async {
         Box::pin(later_stages(&joins, &*plain, &join)).await;
-        let is_sound = |it: SavedJoin| {
+        let is_sound = |it: &SavedJoin| {
             it.status.stage == Stage::Resident && it.status.withdrawn != Some(Withdrawal::Refuted)
         };
-        if let Ok((event, _)) = saved.events()
-            && join.saved().is_some_and(is_sound)
-        {
-            watch_as_resident(&joins, &join, &event).await;
+        let event = join.saved().filter(is_sound).and_then(|it| Some(it.events().ok()?.0));
+        if let Some(event) = event {
+            Box::pin(watch_as_resident(&joins, &join, &event)).await;
         }
     };
     let upkeep = async {
-        if let Ok(verified) = saved.verified_join() {
+        let verified = unfinished().and_then(|it| it.verified_join().ok());
+        if let Some(verified) = verified {
             let fraud = upkeep::watch_for_fraud(parts.disputes.convictions(), &join, &verified);
             let fate = async {
-                if verified.sealed.is_none() && saved.status.stage < Stage::Resident {
+                if verified.sealed.is_none() {
                     let loss = unwitnessed::watch_for_loss(parts, &join, &verified);
                     tokio::join!(
                         loss,
@@ -241,14 +241,21 @@ pub(super) async fn carry_on(joins: Arc<Joins>, plain: Arc<dyn PlainJoins>, join
                 }
             };
             let denial = refusals::watch_as_member(parts, &joins.members, &join, &verified.join);
-            tokio::join!(upkeep::spread(parts, &join, &verified), fraud, fate, denial);
+            let spread = upkeep::spread(parts, &join, &verified);
+            join_all([spread.boxed(), fraud.boxed(), fate.boxed(), denial.boxed()]).await;
         }
     };
     let membership = async {
         let members = &joins.members;
-        if let Some(beginning) = membership::saved_beginning(&saved)
-            && let Ok(Some(member)) = members.begin(beginning).await
-        {
+        let mut member =
+            members.get(&join.room_id).filter(|it| it.join() == id && stage < Stage::Resident);
+        if member.is_none() {
+            let beginning = unfinished().and_then(|it| membership::saved_beginning(&it));
+            if let Some(begin) = beginning.map(|it| members.begin(it).boxed()) {
+                member = begin.await.ok().flatten();
+            }
+        }
+        if let Some(member) = member {
             let erase = async {
                 erasure::follow_member(&join, &member, &parts.records).await;
                 std::future::pending().await
@@ -258,7 +265,7 @@ pub(super) async fn carry_on(joins: Arc<Joins>, plain: Arc<dyn PlainJoins>, join
                 () = membership::look_after(&member, &join, &joins.rooms) => {}
                 () = reside_if_never_fed(&member, &join) => {}
             }
-            watch_after_early_handover(&joins, &join, &member).await;
+            Box::pin(watch_after_early_handover(&joins, &join, &member)).await;
         }
     };
     let erase = erasure::follow_room(&join, &joins.rooms);
@@ -325,9 +332,17 @@ async fn later_stages(joins: &Joins, plain: &dyn PlainJoins, join: &Join) {
     loop {
         join.until(|it| it.status.stage == Stage::Resident || !it.status.may_be_reinstated()).await;
         let Some(saved) = join.saved().filter(goes_on) else { return };
+        // A member may wait for good, so it keeps nothing meanwhile.
+        if saved.until < Stage::WholeState && saved.status.stage == Stage::Verified {
+            drop(saved);
+            join.until(|saved| saved.until >= Stage::WholeState).await;
+            continue;
+        }
         let outcome = match saved.status.stage {
             Stage::Unverified => plain.finish(join, &saved).await.map_err(JobError::from),
-            _ => async { stages_2_and_3(joins, join, &saved.verified_join()?).await }.await,
+            _ => {
+                Box::pin(async { stages_2_and_3(joins, join, &saved.verified_join()?).await }).await
+            }
         };
         let Err(error) = outcome else { return };
         // The error may pass, as a full disk does. What has been fetched is not lost.
