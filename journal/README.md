@@ -86,6 +86,8 @@ Both sides of a trade-off were built and measured for [the store](store.md), [st
 
 - [store.md](store.md): SQLite or redb, and how many files.
 - [idle-rooms.md](idle-rooms.md): unloading idle rooms without races, and comparing all of them in one exchange.
+- [quiet-rooms.md](quiet-rooms.md): a member of thousands of rooms asks each witness once, and has no feed for the quiet ones.
+- [feed-rounds.md](feed-rounds.md): rounds that start at once, within a budget, and finding a feeder in a partition.
 - [server.md](server.md): rooms, acknowledgements and overload.
 - [spread.md](spread.md): gossip, healing a partition and refilling a disk.
 - [lost-disks-and-keys.md](lost-disks-and-keys.md): how a server notices that its disk went back, and whom it believes about a vanished server's key.
