@@ -24,3 +24,4 @@ took 0.8% without the member. Servers of `3609784` with 70 rooms were upgraded o
 - Rooms still stayed loaded for a minute after each join, because the contact went on keeping its witnesses' statements for further newcomers.
 - The start and the memory missed their targets. A heap profile of 4,500 joined rooms had 26 MiB in the joins' tasks and 14 MiB in copies of their records, of 124 MiB.
   A seventh of the start read every record a second time, and another seventh parsed events only to drop them. Those were removed after the run, which has not been repeated.
+  Started alone on that run's folders, a development build then had 198 MiB (the resident) and 233 MiB (the member), without the program's 54 MiB of pages.
