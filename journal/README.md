@@ -67,15 +67,18 @@ Both sides of a trade-off were built and measured for [the store](store.md), [st
 - [join-from-the-proposal.md](join-from-the-proposal.md): a second verifier of joins, written from the proposal's text, and what that text lacked.
 - [join-under-attack.md](join-under-attack.md): the holes that three hostile readings found.
 - [stage-2.md](stage-2.md): fetching the whole state in half the time.
+- [backlog.md](backlog.md): a pull that does not wait for the disk, far states on four threads, and what still misses its target.
 - [stage-3.md](stage-3.md): fetching the history in idle time, and strict batches of signatures.
 - [joins-a-second.md](joins-a-second.md): how many joins one core serves.
 - [one-core.md](one-core.md): making one core serve more, and what did not help.
+- [committer.md](committer.md): fsyncs, templates and repeated questions off the room's thread, and what that costs one core.
 - [long-jobs.md](long-jobs.md): the jobs that held a room after a restart and while it served newcomers, and why the targets for one core stay missed.
 
 ## Member servers
 
 - [members.md](members.md): taking part in a room by checking proofs.
 - [client-api.md](client-api.md): Matrix's client API, and one stream for all of a user's rooms.
+- [clients-on-members.md](clients-on-members.md): One view of a room, so that clients work on members too.
 - [sealed-and-step-frames.md](sealed-and-step-frames.md): following a room while the witnesses are down, and why that was removed.
 - [unmerged-events.md](unmerged-events.md): why timelines lost and delayed the messages of a burst.
 - [delivery-to-members.md](delivery-to-members.md): where a message waits on its way to members, and what still misses the target.
@@ -124,6 +127,8 @@ These are in the order in which they happened.
 - [collapse-with-attackers.md](collapse-with-attackers.md): how the full storm collapsed once it had attackers.
 - [full-size.md](full-size.md): 4,000 simulated servers in one process, and three more collapses that they showed.
 - [merges-beside-the-room.md](merges-beside-the-room.md): moving large merges to another thread, and why that was not enough.
+- [who-merges.md](who-merges.md): today's rules against ranked mergers and a probation, under attack among 1,000 simulated residents.
+- [storm-tails.md](storm-tails.md): where the storm's slowest messages waited, and why a restart took a minute.
 - [merge-budget.md](merge-budget.md): one queue for far events, and why a server still leaves some out of its parents.
 - [heal-in-slices.md](heal-in-slices.md): what ended the collapse, and the seconds in which every resident stood still.
 

@@ -154,12 +154,13 @@ pub struct AssumeSettings {
     // there on. Name your own Synapse if you share rooms with it. See journal/across-gaps.md.
     pub from: Vec<ServerName>,
     /// For how many seconds no missing ancestor must have come, before a room's first assumption.
+    /// A missing key gets three times as long.
     pub patience_s: u64,
 }
 
 impl Default for AssumeSettings {
     fn default() -> Self {
-        Self { from: Vec::new(), patience_s: 30 }
+        Self { from: Vec::new(), patience_s: 10 }
     }
 }
 
@@ -180,6 +181,8 @@ pub struct ClientApiSettings {
     pub sends_per_second: u32,
     /// The logins and registrations from one address each second. Ten times as many may come at once.
     pub logins_per_second: u32,
+    /// The MiB of events in one answer to `/sync`. Beyond that, rooms come with their essential state alone.
+    pub sync_mib: usize,
 }
 
 impl Default for ClientApiSettings {
@@ -190,6 +193,7 @@ impl Default for ClientApiSettings {
             connections: 4096,
             sends_per_second: 20,
             logins_per_second: 5,
+            sync_mib: 32,
         }
     }
 }
