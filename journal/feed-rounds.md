@@ -8,6 +8,8 @@ and a member's processor time from 3.8 to 22 ms a second. We chose a budget inst
 worth can be saved up. A quiet room pays nothing for that.
 
 - A witness that has missed the hedge gets one question a second, as before. Otherwise a lagging one would get five times the load.
+  At first each slow witness rested a second by its own clock. They then signed different rounds, and a member that needed several got nothing
+  for as long as they were slow. In one storm on a busy machine, 49 members went over 35 s without a message. Now one round a second is for all witnesses.
 - Members paid 5 ms for each question, most of it for the connection. At five rounds, one busy room would have taken over a third of a lone member's budget.
   They now pay that once a second for each witness, across all rooms, and again for each question that fails.
 - A member whose feed is silent probes the next eight residents together. Opening eight feeds would have made each start a round.

@@ -85,6 +85,8 @@ pub struct Publisher<S, H = Heads> {
     round_began: Option<Time>,
     /// When the rounds so far will have been paid for, at one for each `feed_busy_round`.
     paid_off_at: Time,
+    /// From when a round is for all witnesses again.
+    for_all_at: Time,
     has_news: bool,
     /// Whether the last round had news. Members then expect the next one promptly.
     had_news: bool,
@@ -114,6 +116,8 @@ struct Round<S, H> {
     id: RoundId,
     heads: H,
     began: Time,
+    /// Whether slow witnesses are asked too. Each is spared the other rounds, and all must sign the same.
+    is_for_all: bool,
     /// When other witnesses are next asked in place of the slow ones.
     hedge_at: Option<Time>,
     questions: BTreeMap<ServerName, Question<S>>,
@@ -141,6 +145,7 @@ impl<S: Clone, H: Clone> Publisher<S, H> {
             next_round: RoundId(0),
             round_began: None,
             paid_off_at: Time::ZERO,
+            for_all_at: Time::ZERO,
             has_news: false,
             had_news: false,
             is_choosing: false,
@@ -241,6 +246,7 @@ impl<S: Clone, H: Clone> Publisher<S, H> {
             Some(_) if self.has_news => {
                 self.paid_off_at - timers.feed_round.saturating_sub(timers.feed_busy_round)
             }
+            Some(began) if self.had_news && began < self.for_all_at => self.for_all_at,
             Some(began) if self.had_news => began + timers.feed_round,
             Some(began) => began + timers.feed_idle_round,
         })
@@ -269,16 +275,26 @@ impl<S: Clone, H: Clone> Publisher<S, H> {
             self.rounds.pop_front();
         }
         let (began, outdated_by) = (now, BTreeSet::new());
-        self.rounds.push_back(Round { id, heads, began, hedge_at: None, questions, outdated_by });
+        let is_for_all = self.for_all_at <= now;
+        if is_for_all {
+            self.for_all_at = now + self.timers.feed.feed_round;
+        }
+        self.rounds.push_back(Round {
+            id,
+            heads,
+            began,
+            is_for_all,
+            hedge_at: None,
+            questions,
+            outdated_by,
+        });
         self.ask_enough(now, self.rounds.len() - 1);
     }
 
     fn hedge(&mut self, now: Time, index: usize) {
-        let rested_at = self.rounds[index].began + self.timers.feed.feed_round;
         for (name, question) in &mut self.rounds[index].questions {
             if let (Question::Open, Some(witness)) = (&question, self.witnesses.get_mut(name)) {
                 (*question, witness.is_slow) = (Question::Late, true);
-                witness.rests_until = witness.rests_until.max(rested_at);
             }
         }
         self.ask_enough(now, index);
@@ -288,7 +304,7 @@ impl<S: Clone, H: Clone> Publisher<S, H> {
     /// Asks more witnesses, until each member that waits for this round can expect enough
     /// signatures, or has no more witnesses to ask.
     fn ask_enough(&mut self, now: Time, index: usize) {
-        let is_newest = index + 1 == self.rounds.len();
+        let is_recent = now < self.rounds[index].began + self.timers.feed.feed_round;
         let round = &mut self.rounds[index];
         for member in self.members.values().filter(|it| it.sealed_from <= round.id) {
             let threshold = member.subscriber.threshold;
@@ -302,22 +318,15 @@ impl<S: Clone, H: Clone> Publisher<S, H> {
             }
             let unasked = witnesses.filter(|name| !round.questions.contains_key(*name));
             let mut unasked: Vec<_> = unasked.map(|name| (name, &self.witnesses[name])).collect();
-            unasked.retain(|(_, witness)| witness.rests_until <= now);
+            unasked.retain(|(_, witness)| round.may_ask(now, witness));
             unasked
                 .sort_by_key(|(_, it)| (it.backoff.failures(), it.is_slow, Reverse(it.named_by)));
             for (name, _) in unasked.into_iter().take(lacking) {
                 round.questions.insert(name.clone(), Question::Open);
-                if is_newest {
+                if is_recent {
                     round.hedge_at.get_or_insert(now + self.timers.feed.feed_hedge);
                 }
                 self.actions.push_back(Action::Ask(round.id, name.clone(), round.heads.clone()));
-            }
-        }
-        // A witness that is overloaded must not get the questions of all the rounds that it lags behind.
-        for (name, _) in round.questions.iter().filter(|it| matches!(it.1, Question::Open)) {
-            if let Some(witness) = self.witnesses.get_mut(name).filter(|it| it.is_slow) {
-                let rested_at = round.began + self.timers.feed.feed_round;
-                witness.rests_until = witness.rests_until.max(rested_at);
             }
         }
     }
@@ -334,12 +343,8 @@ impl<S: Clone, H: Clone> Publisher<S, H> {
         let answer = signature.map_or(Question::Failed, Question::Signed);
         let question = self.rounds[index].questions.insert(name, answer);
         witness.is_slow = !matches!(question, Some(Question::Open));
-        let is_back = is_signed && !witness.is_slow && now < witness.rests_until;
-        if is_back {
-            witness.rests_until = now;
-        }
         let has_new_dissent = self.note_dissent(index);
-        if !is_signed || has_new_dissent || is_back {
+        if !is_signed || has_new_dissent {
             self.ask_enough(now, self.rounds.len() - 1);
         }
         self.send_sealed(now, index);
@@ -384,6 +389,10 @@ impl<S: Clone, H: Clone> Publisher<S, H> {
 }
 
 impl<S, H> Round<S, H> {
+    fn may_ask(&self, now: Time, witness: &Witness) -> bool {
+        witness.rests_until <= now && (self.is_for_all || !witness.is_slow)
+    }
+
     /// The witnesses that serve a member in this round. Those that dissent do only if the others are too few.
     fn witnesses_for<'a>(
         &self,
@@ -393,7 +402,7 @@ impl<S, H> Round<S, H> {
     ) -> impl Iterator<Item = &'a ServerName> + Clone + use<'a, S, H> {
         let can_sign = |name: &&ServerName| match self.questions.get(*name) {
             Some(question) => matches!(question, Question::Open | Question::Signed(_)),
-            None => all[*name].rests_until <= now,
+            None => self.may_ask(now, &all[*name]),
         };
         let others = member.witnesses.iter().filter(|name| !all[*name].dissents);
         let needs_all = others.filter(can_sign).count() < member.threshold;
@@ -416,6 +425,7 @@ mod tests {
         down: Vec<&'static str>,
         /// These call all heads outdated.
         gloomy: Vec<&'static str>,
+        delay_ms: u64,
         answers: BTreeMap<(Time, u64), Input<ServerName>>,
         actions: Vec<Action<ServerName>>,
     }
@@ -431,7 +441,7 @@ mod tests {
         fn with(timers: Timers, places: usize) -> Self {
             let publisher = Publisher::new(timers, Random::seed_from_u64(1), places);
             let (down, gloomy, answers, actions) = Default::default();
-            Self { publisher, now: Time::ZERO, down, gloomy, answers, actions }
+            Self { publisher, now: Time::ZERO, down, gloomy, delay_ms: 50, answers, actions }
         }
 
         fn subscribe(&mut self, id: u64, address: u8, witnesses: &[&str], threshold: usize) {
@@ -474,7 +484,9 @@ mod tests {
                 Action::Ask(round, name, _) if self.down.contains(&&*name) => {
                     (3000, Input::Answer(round, name, None))
                 }
-                Action::Ask(round, name, _) => (50, Input::Answer(round, name.clone(), Some(name))),
+                Action::Ask(round, name, _) => {
+                    (self.delay_ms, Input::Answer(round, name.clone(), Some(name)))
+                }
                 _ => return,
             };
             let at = self.now + Duration::from_millis(delay_ms);
@@ -533,6 +545,20 @@ mod tests {
         bench.run(10);
         assert_eq!((bench.questions_to("b"), bench.sealed_for(2).len()), (50, 50));
         assert!((1..=10).contains(&bench.questions_to("a")));
+    }
+
+    #[test]
+    fn witnesses_that_have_become_slow_at_different_times_sign_the_same_rounds() {
+        let mut bench = Bench::with(Timers::DEFAULT, 10);
+        bench.delay_ms = 700;
+        bench.subscribe(1, 1, &["a"], 1);
+        bench.run_for(Duration::from_millis(2500));
+        bench.subscribe(2, 2, &["b"], 1);
+        bench.run_for(Duration::from_millis(2300));
+        bench.subscribe(3, 3, &["a", "b", "c"], 3);
+        bench.run(5);
+        bench.run(10);
+        assert_eq!((bench.sealed_for(3).len(), bench.questions_to("a")), (10, 10));
     }
 
     #[test]
