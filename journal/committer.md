@@ -46,4 +46,22 @@ On an idle 32-core EPYC machine and its disk, three runs each, in turn. The resi
 
 **The guess that less waiting means more joins was wrong for one core,** which was never idle. Three things had depended on the old design. Joins gathered
 before a commit only above a rate of *jobs*, which had now halved. An overrun refused templates that waited in the queue, where none waited any more.
-And keys were synced without a pause. `86df4afd` mends those.
+And keys were synced without a pause. `86df4afd` changed all three, **and that brought no gain that could be seen.**
+
+These three runs are of `2e4c48bb`, which has other work too. The three benchmarks shared one disk at the same time, and the old commit could not run beside them,
+since the harness now writes a newer store format. So they do not compare exactly with the table above. The last run waited for its host's processors.
+
+| | Three runs | Target |
+|---|---|---|
+| One core: joins a second with p99 under 50 ms | **250, 250, 250** | 1,000 |
+| … processor time for each, at 250 | 2.58, 2.72, 2.91 ms | |
+| … at 500 | **387 served; p99 of 1.2 s; 430 served** | |
+| `--cores 8`: joins a second with p99 under 50 ms | **500, 750, 250** | 3,000 |
+| … p99 at 1,250 | 98 ms, 76 ms, not reached | |
+| `--visitors askers`, one core: new servers a second, each with a handshake, a template, a key and a question | **250, 500, 250** | 700 |
+
+Each change's gain by itself was not measured, nor was the wait of a join during a backlog or on a slow disk, which is what the design is for.
+
+One profile of an overrun on a busy machine gave the room's thread 29% of the processor, and a third of that was making templates to publish, mostly their merges.
+Syncs took 7%, and `malloc` 7%. Most of the rest was handshakes and HTTP. So one core cannot reach its target by any change to the room's thread alone.
+The next thing to try is to publish templates only while jobs have to wait.
