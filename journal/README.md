@@ -67,6 +67,7 @@ Both sides of a trade-off were built and measured for [the store](store.md), [st
 - [join-from-the-proposal.md](join-from-the-proposal.md): a second verifier of joins, written from the proposal's text, and what that text lacked.
 - [join-under-attack.md](join-under-attack.md): the holes that three hostile readings found.
 - [stage-2.md](stage-2.md): fetching the whole state in half the time.
+- [backlog.md](backlog.md): a pull that does not wait for the disk, far states on four threads, and what still misses its target.
 - [stage-3.md](stage-3.md): fetching the history in idle time, and strict batches of signatures.
 - [joins-a-second.md](joins-a-second.md): how many joins one core serves.
 - [one-core.md](one-core.md): making one core serve more, and what did not help.
@@ -124,6 +125,8 @@ These are in the order in which they happened.
 - [collapse-with-attackers.md](collapse-with-attackers.md): how the full storm collapsed once it had attackers.
 - [full-size.md](full-size.md): 4,000 simulated servers in one process, and three more collapses that they showed.
 - [merges-beside-the-room.md](merges-beside-the-room.md): moving large merges to another thread, and why that was not enough.
+- [who-merges.md](who-merges.md): today's rules against ranked mergers and a probation, under attack among 1,000 simulated residents.
+- [storm-tails.md](storm-tails.md): where the storm's slowest messages waited, and why a restart took a minute.
 - [merge-budget.md](merge-budget.md): one queue for far events, and why a server still leaves some out of its parents.
 - [heal-in-slices.md](heal-in-slices.md): what ended the collapse, and the seconds in which every resident stood still.
 
