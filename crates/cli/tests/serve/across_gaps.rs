@@ -113,7 +113,10 @@ fn a_flawed_event_that_nothing_follows_is_taken_on_the_source_s_word() {
 
 #[test]
 fn a_gap_that_the_source_can_fill_is_filled() {
-    let (node, source) = node_and_source(true);
+    let mut source = Source::new();
+    let node = naming(Node::new(), &source.server.name);
+    let node = node.with("--set", "assume.patience_s=10").started();
+    source.join(&node, &create(&node, &source));
     (0..10 * PAGE).for_each(|_| drop(source.say()));
     let last = source.say_to(&node);
     eventually(|| node.state_at(&last).json["state_hash"].is_string());

@@ -33,8 +33,13 @@ fn an_assumed_state_survives_a_crash_stays_here_and_gives_way_when_withdrawn() {
     let peer = peer.with("--replica", &names[0]).started();
     [&node, &peer].into_iter().for_each(Node::wait_until_ready);
     node.save(&Vec::from_iter(events.iter().filter(|&event| event != topic).cloned()));
-    let public =
-        |node: &Node| node.get(&room_path(room, &format!("state/{}?inline=false", ban.id()))).json;
+    let public = |node: &Node| {
+        [&story.create, &story.alice, &story.power, &story.rules, &story.bob, ban].map(|event| {
+            let answer = node.get(&room_path(room, &format!("state/{}?inline=false", event.id())));
+            assert_eq!(answer.status, 200, "{}", answer.json);
+            answer.json
+        })
+    };
     eventually(|| node.get(&room_path(room, "state")).status == 200);
     let before = public(&node);
 

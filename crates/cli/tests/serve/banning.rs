@@ -203,10 +203,11 @@ fn an_honest_backlog_with_bans_is_merged_and_no_ban_of_either_side_lapses() {
     let (mut ours, mut theirs) = (scene.sketch(0), scene.sketch(0));
     let fork = ours.head();
     let their_ban = theirs.set_membership(&moderator, fork, &banned_there.user, "ban");
-    let mut tip = their_ban;
+    let (mut tip, mut last_ban) = (their_ban, their_ban);
     for number in 0..2400 {
-        tip = theirs.set_membership(&moderator, tip, &format!("@spam{number}:far.invalid"), "ban");
-        tip = theirs.messages(&talker, tip, 9);
+        let spammer = format!("@spam{number}:far.invalid");
+        last_ban = theirs.set_membership(&moderator, tip, &spammer, "ban");
+        tip = theirs.messages(&talker, last_ban, 9);
     }
     let tip = theirs.messages(&banned_here, tip, 1000);
     scene.split(&[1]);
@@ -221,11 +222,12 @@ fn an_honest_backlog_with_bans_is_merged_and_no_ban_of_either_side_lapses() {
         scene.residents[resident].get(&scene.path(&format!("state/{event}"))).status == 200
     };
     // The backlog may take any time. Each resident's templates count from when it has the other's ban.
-    let (mut held_since, mut overdue) = ([None; 2], Vec::new());
+    let (mut held_since, mut overdue) = ([None; 3], Vec::new());
     let mut note_overdue_templates = || {
-        for (resident, ban) in [(0, their_ban), (1, our_ban)] {
+        let bans = [(0, their_ban), (0, last_ban), (1, our_ban)];
+        for (number, (resident, ban)) in bans.into_iter().enumerate() {
             if holds(resident, ban)
-                && held_since[resident].get_or_insert_with(Instant::now).elapsed() >= PROMISE
+                && held_since[number].get_or_insert_with(Instant::now).elapsed() >= PROMISE
             {
                 overdue.push((scene.template_parents(resident), ban));
             }

@@ -368,7 +368,10 @@ fn a_pull_takes_an_event_that_its_leader_lists_after_a_thousand_large_merges_bef
     let message = eve.message(&[present], &join, 0);
     let log = Vec::from_iter((0..1000).map(|it| merge(it * 387 % 1000)).chain([message]));
     leader.be_pulled_from(node, &log);
-    assert!(!holds(node, &log[999]));
+    let [last_merge, message] = [999, 1000].map(|it| log[it].id());
+    let resolved = export(node, join.room_id());
+    let first = resolved.iter().map(Pdu::id).find(|id| [last_merge, message].contains(id));
+    assert_eq!(first, Some(message));
 }
 
 #[test]

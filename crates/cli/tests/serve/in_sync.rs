@@ -25,7 +25,7 @@ fn until_the_last_is_out(nodes: &[Node]) {
 /// Three replicas with a room, of which the last is dead and out.
 fn with_one_out() -> (Vec<Node>, String) {
     let nodes = federation(3, &Keys::default(), |_, _| true).into_iter();
-    let mut nodes = start(nodes.map(|it| it.with("--set", "limits.replica_silence_ms=2000")));
+    let mut nodes = start(nodes.map(|it| it.with("--set", "limits.replica_silence_ms=8000")));
     let room_id = create(&nodes[0], "public");
     nodes[2].kill();
     until_the_last_is_out(&nodes);
@@ -88,8 +88,10 @@ fn an_old_disk_is_not_believed_that_a_replica_is_out() {
     nodes[2].start();
     nodes[2].wait_until_ready();
     let sent = acknowledged(&nodes[0], &room_id);
-    put_back(&mut nodes[0]);
+    // Two that run during a slow copy would take the first out.
+    nodes[0].kill();
     nodes[2].kill();
+    put_back(&mut nodes[0]);
     nodes[0].start();
     assert_waits_for_the_last(&mut nodes, &room_id, &sent);
 }

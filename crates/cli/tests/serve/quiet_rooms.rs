@@ -9,6 +9,7 @@ use serde_json::{Value, json};
 use crate::harness::{Node, eventually};
 use crate::idle_rooms::{stop, unloading, until_unloaded};
 use crate::members::Harbor;
+use crate::sending::say_once;
 use crate::strangers::Stranger;
 
 /// A feeder and two witnesses that have unloaded their room, and a member whose feed is closed.
@@ -34,7 +35,7 @@ fn a_room_with_a_member_is_unloaded_and_messages_still_go_both_ways() {
     let (harbor, member) = resting(|it| it.with("--set", "limits.idle_room_ms=40"));
     harbor.reader().until(&member, &harbor.alice_says("wake up"));
     until_resting(&harbor, &member);
-    harbor.reader().until(&member, &harbor.say(&member, "new", "I am awake"));
+    harbor.reader().until(&member, &say_once(&harbor, &member, "I am awake"));
 }
 
 #[test]
@@ -45,8 +46,10 @@ fn a_quiet_room_is_fresh_after_restarts_and_a_ban_in_the_meantime_is_noticed() {
     harbor.residents[1].start();
     harbor.residents[1].wait_until_ready();
     member.start();
-    eventually(|| harbor.standing(&member)["stale"] == false);
-    assert_eq!(harbor.standing(&member)["read_only"], false);
+    eventually(|| {
+        let standing = harbor.standing(&member);
+        standing["stale"] == false && standing["read_only"] == false
+    });
 
     member.kill();
     harbor.change(&harbor.residents[0], "alice", &member.user("new"), "ban");
@@ -100,7 +103,7 @@ fn a_member_has_more_rooms_than_a_resident_takes_requests() {
             is_resting(harbor.standing(&member))
         })
     });
-    harbor.reader().until(&member, &harbor.say(&member, "new", "the last room"));
+    harbor.reader().until(&member, &say_once(&harbor, &member, "the last room"));
 }
 
 #[test]

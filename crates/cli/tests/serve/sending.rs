@@ -28,7 +28,7 @@ pub fn patiently(mut request: impl FnMut() -> Reply) -> Reply {
     reply.unwrap()
 }
 
-fn say_once(harbor: &Harbor, member: &Node, body: &str) -> String {
+pub fn say_once(harbor: &Harbor, member: &Node, body: &str) -> String {
     let message = message(&member.user("new"), body);
     event_id(&patiently(|| member.in_room(&harbor.room, "send", message.clone())))
 }

@@ -32,7 +32,13 @@ fn randomly_cut_partitions_give_the_uncut_states() {
 
 #[test]
 fn redacted_copies_give_the_answers_of_a_room_that_has_those() {
-    let answers: usize = seeds(100).map(check_copies).sum();
+    let answers: usize = seeds(100).map(|seed| check_copies(seed, 0.0)).sum();
+    assert!(answers > 1000, "only {answers} answers were assumed");
+}
+
+#[test]
+fn redacted_copies_among_gaps_give_the_answers_of_an_uncut_room_that_has_those() {
+    let answers: usize = seeds(100).map(|seed| check_copies(seed, 0.25)).sum();
     assert!(answers > 1000, "only {answers} answers were assumed");
 }
 
@@ -40,7 +46,7 @@ fn redacted_copies_give_the_answers_of_a_room_that_has_those() {
 #[test]
 fn what_an_assumed_copy_refutes_is_not_held_against_the_whole_one() {
     for seed in [2232, 4048, 4613, 4919, 5385, 5962] {
-        check_copies(seed);
+        check_copies(seed, 0.0);
     }
 }
 
@@ -191,7 +197,8 @@ fn check(seed: u64, events: &[Pdu]) -> usize {
     let (rng, reference) =
         (&mut ChaCha8Rng::seed_from_u64(seed), Reference::of(events, Variant::Right));
     let share = rng.random_range(1..=4) * events.len() as u32 / 8;
-    let hidden = events.iter().filter(|_| rng.random_ratio(1, share)).map(Pdu::id);
+    let one_in = |event: &Pdu| if event.state_key().is_some() { share } else { 4 };
+    let hidden = events.iter().filter(|it| rng.random_ratio(1, one_in(it))).map(Pdu::id);
     let hidden = HashSet::<_>::from_iter(hidden);
     let copies = Unchecked::from_iter(events.iter().map(|it| (it.id(), it.clone())));
     // What an accepted event cites is accepted, so no outlier gets another verdict than its own.
@@ -223,9 +230,11 @@ fn check(seed: u64, events: &[Pdu]) -> usize {
         let is_before_gaps = |id: &EventId| !tips.contains(id) && room.link(id).is_some();
         assert!(!room.heads().iter().any(is_before_gaps), "seed {seed}");
         if rng.random_ratio(1, 4) {
+            assert_all_true(seed, &mut room, events, &reference);
             room = Room::restore(room.into_log()).unwrap();
         }
     }
+    assert_all_true(seed, &mut room, events, &reference);
     let mut room = Room::restore(room.into_log()).unwrap();
     let assumed = assert_all_true(seed, &mut room, events, &reference);
     for id in events.iter().map(Pdu::id) {
@@ -240,24 +249,48 @@ fn check(seed: u64, events: &[Pdu]) -> usize {
     assumed
 }
 
-/// The same for a room that has only redacted copies of some events.
-fn check_copies(seed: u64) -> usize {
+/// The same for a room that has only redacted copies of some events, and lacks this share of its
+/// messages. The operator assumes the true state after each gap.
+fn check_copies(seed: u64, hidden_share: f64) -> usize {
     let (rng, events) = (&mut ChaCha8Rng::seed_from_u64(seed), hostile::room_of(seed).pdus);
     let (mut room, mut copies) = (room_of(&events[..1]), events.clone());
+    let mut needed = HashSet::<EventId>::new();
     for event in &mut copies[1..] {
         let is_chosen = event.event_type() == "m.room.third_party_invite" || rng.random_ratio(1, 8);
         if is_chosen && event.redacted().is_too_redacted() {
             *event = event.redacted();
+            // Right after a gap, this copy would be accepted unjudged.
+            needed.extend(event.prev_events());
+        }
+        needed.extend(event.auth_events());
+    }
+    let messages = events.iter().filter(|it| it.state_key().is_none()).map(Pdu::id);
+    let hidden = messages.filter(|id| !needed.contains(id) && rng.random_bool(hidden_share));
+    let (hidden, reference) =
+        (HashSet::<_>::from_iter(hidden), Reference::of(&copies, Variant::Right));
+    for (event, id) in copies[1..].iter().map(|it| (it, it.id())) {
+        if hidden.contains(&id) {
+            continue;
+        } else if event.is_too_redacted() {
             assert_eq!(room.assume_copy(event, &OPERATOR).unwrap(), Standing::InForce);
         } else {
             room.insert(event).unwrap();
         }
+        if event.prev_events().iter().any(|it| hidden.contains(it)) {
+            let assumption = by_operator(id, reference.state_before(&id).into_values().collect());
+            let standing = room.assume_state(&assumption, &Unchecked::new()).unwrap();
+            assert_eq!(standing, Standing::InForce, "seed {seed}");
+        }
+        assert!(room.has_state(&id), "seed {seed}");
     }
     // The whole copies come too late to change anything.
-    events.iter().for_each(|event| _ = room.insert(event).unwrap());
+    events
+        .iter()
+        .filter(|it| !hidden.contains(&it.id()))
+        .for_each(|event| _ = room.insert(event).unwrap());
+    assert_all_true(seed, &mut room, &events, &reference);
     let mut room = Room::restore(room.into_log()).unwrap();
-    let assumed =
-        assert_all_true(seed, &mut room, &events, &Reference::of(&copies, Variant::Right));
+    let assumed = assert_all_true(seed, &mut room, &events, &reference);
     assert_heals(seed, room.without_assumptions().unwrap(), &events);
     assumed
 }
@@ -278,7 +311,14 @@ fn assert_all_true(seed: u64, room: &mut TestRoom, events: &[Pdu], reference: &R
                 );
                 count += 1;
             }
-            Answer::Waiting { missing } => assert_ne!(missing, [], "seed {seed}"),
+            Answer::Waiting { missing } => {
+                assert_ne!(missing, [], "seed {seed}");
+                let is_absent = |id: &EventId| room.position(id).is_none();
+                let has_reason = room.is_outlier(&id)
+                    || event.prev_events().iter().any(|it| is_absent(it) || room.is_outlier(it))
+                    || event.auth_events().iter().any(is_absent);
+                assert!(has_reason, "seed {seed}: {id} waits for nothing");
+            }
             Answer::Unknown => {}
         }
         if room.position(&id).is_some_and(|it| room.is_assumed_at(it)) {
@@ -305,11 +345,15 @@ fn assert_all_true(seed: u64, room: &mut TestRoom, events: &[Pdu], reference: &R
 fn assert_heals(seed: u64, mut room: TestRoom, events: &[Pdu]) {
     events.iter().for_each(|event| _ = room.insert(event).unwrap());
     resume_all(&mut room);
-    let (mut room, mut uncut) = (Room::restore(room.into_log()).unwrap(), room_of(events));
-    for id in events.iter().map(Pdu::id) {
-        assert_eq!(resolved(&mut room, &id), resolved(&mut uncut, &id), "seed {seed}");
-    }
-    assert_eq!(room.waiting_len(), 0, "seed {seed}");
+    let mut uncut = room_of(events);
+    let mut assert_whole = |room: &mut TestRoom| {
+        for id in events.iter().map(Pdu::id) {
+            assert_eq!(resolved(room, &id), resolved(&mut uncut, &id), "seed {seed}");
+        }
+        assert_eq!(room.waiting_len(), 0, "seed {seed}");
+    };
+    assert_whole(&mut room);
+    assert_whole(&mut Room::restore(room.into_log()).unwrap());
 }
 
 fn resume_all(room: &mut TestRoom) {

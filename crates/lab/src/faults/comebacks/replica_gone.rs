@@ -8,6 +8,7 @@ use anyhow::Result;
 use rand::Rng;
 use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng as Random;
+use serde_json::{Value, json};
 
 use super::{GROUP, Loss, NAMES, PATIENCE, ROOM, Story};
 use crate::faults::clients::Wanted;
@@ -78,6 +79,13 @@ impl Story {
             // This is acknowledged only once the replica counts again.
             self.rename(gone, random).await?;
             rest(10_000..15_000, random).await;
+            for server in roles {
+                if !within(PATIENCE, || self.counts_all_replicas(server)).await {
+                    let what = format!("server {server} never lets server {gone} back in");
+                    self.findings.add(Promise::Converges, what);
+                    return Ok(());
+                }
+            }
             let began = self.clients.now();
             self.lose(one, &*machines[one], Loss::Machine, random).await?;
             self.note_fault(Fault::OldDisk, vec![one], began);
@@ -85,6 +93,13 @@ impl Story {
             self.converge().await;
         }
         Ok(())
+    }
+
+    async fn counts_all_replicas(&self, server: usize) -> bool {
+        let body = self.clients.fetch(server, "/_roomstate/v1/status", None).await;
+        let status = body.ok().and_then(|it| serde_json::from_slice::<Value>(&it).ok());
+        // A replica on its way back is no longer out, but counts only once nobody is awaited.
+        status.is_some_and(|it| it["out_of_sync"].is_null() && it["awaited_peers"] == json!([]))
     }
 
     async fn says_caught_up(&self, server: usize) -> bool {
