@@ -259,7 +259,9 @@ fn check_copies(seed: u64, hidden_share: f64) -> usize {
         let is_chosen = event.event_type() == "m.room.third_party_invite" || rng.random_ratio(1, 8);
         if is_chosen && event.redacted().is_too_redacted() {
             *event = event.redacted();
-            // Right after a gap, this copy would be accepted unjudged.
+        }
+        // Right after a gap, such a copy is accepted unjudged, and a second create event is not taken.
+        if event.is_too_redacted() || event.is_create() {
             needed.extend(event.prev_events());
         }
         needed.extend(event.auth_events());
