@@ -58,3 +58,10 @@ ended on the same state. The source got about 6,000 requests for the missing par
   assumption can wake a branch that ends in another gap. What holds is that no extremity from before the gaps remains.
 - Giving an outlier the empty state looked harmless. The check for revived joins would then have found that nobody was
   joined at a ban behind a gap, and shut that user's whole server out of a private room.
+- An older extremity, or one that the source had been sent, was taken to lie behind the gap. A source can answer 200 and
+  drop a ban, and a stored assumption can predate its delivery. The banned server then read on. Now the two states are
+  compared, and an extremity with a restriction that the assumed state has missed stays.
+- A join that vanished at a gap was treated as one that a merge removes, whose server may read up to that merge. So a
+  server that had left behind the gap read what came after it. It now reads up to its join.
+- After a withdrawal, one cut above all gaps seemed enough. Our own undelivered ban between two gaps was then skipped.
+  Such restrictions now get a cut of their own.

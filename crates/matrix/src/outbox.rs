@@ -314,6 +314,7 @@ fn batch(
             || !is_allowed
             || room.verdict_at(position).is_err()
             || room.is_outlier_at(position)
+            || room.is_unverified_at(position)?
         {
             continue;
         }

@@ -59,6 +59,7 @@ mod refilling;
 mod refusing;
 mod rejoining;
 mod relaying;
+mod removals_at_gaps;
 mod renewing;
 mod replicating;
 mod restoring;

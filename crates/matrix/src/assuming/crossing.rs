@@ -1,7 +1,10 @@
 //! Choosing where to assume a source's state, and doing so.
 
+use std::collections::HashSet;
+
 use roomstate_event::{EventId, Pdu, ServerName, server_of};
 use roomstate_federation::{ClientError, now_ms};
+use roomstate_node::rooms::restricts;
 use roomstate_node::{JobError, LiveRoom, Priority};
 use roomstate_room::Position;
 use roomstate_room::assumed::{Assumption, Origin, Source, Standing, Unchecked};
@@ -29,6 +32,10 @@ pub(super) async fn cross(
     if states.is_empty() {
         return Ok(());
     }
+    let known = Vec::from_iter(states.iter().flat_map(|it| &it.1).copied());
+    let stranded = stranded_restrictions(source, tips.to_vec(), known).await?;
+    // The room goes on even if the source has no state for them.
+    let earlier = states_at_cut(source, stranded, &mut copies).await.unwrap_or_default();
     let (name, tips) = (source.holder.clone(), tips.to_vec());
     let assume = move |room: &mut LiveRoom| {
         // A template with ten parents may leave out an extremity that is one of ours.
@@ -37,9 +44,15 @@ pub(super) async fn cross(
             false => Vec::new(),
         };
         stand_ins.retain(|id| !tips.contains(id));
-        for (at, state) in states {
+        let assumption_of = |(at, state)| {
             let origin = Origin { source: Source::Named(name.clone()), made_at_ms: now_ms() };
-            let assumption = Assumption { at, state, stand_ins: stand_ins.clone(), origin };
+            Assumption { at, state, stand_ins: stand_ins.clone(), origin }
+        };
+        for assumption in earlier.into_iter().map(assumption_of) {
+            room.assume_state(&assumption, &copies)?;
+        }
+        for assumption in states.into_iter().map(assumption_of) {
+            let at = assumption.at;
             match room.assume_state(&assumption, &copies)? {
                 Standing::InForce => {
                     let is_taken =
@@ -57,6 +70,31 @@ pub(super) async fn cross(
     source.room.run(Priority::Bulk, assume).await?;
     source.matrix.sync.room(source.room).tell_partners();
     Ok(())
+}
+
+/// Our own bans and other restrictions that wait, and are neither `known` to the source nor behind its
+/// `tips`. A withdrawal leaves such events, and they count only once they have a state again.
+async fn stranded_restrictions(
+    source: RemoteHistory<'_>,
+    tips: Vec<EventId>,
+    known: Vec<EventId>,
+) -> Result<Vec<Pdu>, JobError> {
+    let look = move |room: &mut LiveRoom| {
+        let mut stranded = Vec::new();
+        if room.require_serving().is_err() {
+            return Ok(stranded);
+        }
+        let behind = room.waiting_ancestors(&tips)?;
+        let known = HashSet::<_>::from_iter(known.into_iter().chain(behind).chain(tips));
+        let is_open = |id: &EventId| !known.contains(id) && !room.skipped().contains(id);
+        for id in Vec::from_iter(room.waiting().filter(is_open)) {
+            let event = room.held(&id)?;
+            let is_ours = room.context.settings.name == event.origin();
+            stranded.extend((is_ours && restricts(&event)).then_some(event));
+        }
+        Ok(stranded)
+    };
+    source.room.run(Priority::Bulk, look).await
 }
 
 /// Our forward extremities among the events before `settled`, as far as the source has been sent them.

@@ -17,7 +17,7 @@ pub fn membership_of(event: &Pdu) -> Option<Cow<'_, str>> {
 }
 
 /// Whether an event [is a restriction](is_restriction).
-pub(crate) fn restricts(event: &Pdu) -> bool {
+pub fn restricts(event: &Pdu) -> bool {
     let removes = || matches!(membership_of(event).as_deref(), Some("ban" | "leave"));
     is_restriction((event.event_type(), event.state_key()), event.sender(), removes)
 }

@@ -73,7 +73,7 @@ pub(crate) use self::live::door::{
     close_way_in, entrant, is_in_room, is_join, is_removed_behind_gap, join_contacts, ways_in,
 };
 pub(crate) use self::live::untaken::MAX_NAMED;
-pub(crate) use self::membership::restricts;
+pub use self::membership::restricts;
 pub use self::membership::{membership_in, membership_of};
 pub(crate) use self::noting_residents::{is_resident, note_resident, renew_residents};
 pub(crate) use self::own_events::{excuse_own_events, was_stored_here};

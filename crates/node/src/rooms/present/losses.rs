@@ -103,6 +103,10 @@ impl Present<'_> {
             let server = server_of(self.room.sender_at(join)).unwrap_or_default();
             removed.entry(server.to_owned()).or_default().push((join, remover));
         }
+        let mut assumed =
+            self.room.assumptions().iter().filter_map(|it| self.room.position(&it.0.event()));
+        let crosses_gap = !removed.is_empty()
+            && assumed.any(|it| self.room.is_after_gap_at(it) && is_merged(it) && !was_merged(it));
         for (server, joins) in removed {
             if self.room.has_joined_member(new.state, &server) {
                 continue;
@@ -111,7 +115,12 @@ impl Present<'_> {
             let mut tips = BTreeSet::new();
             for (join, remover) in joins {
                 if self.revived(join, &removals)?.is_none() {
-                    tips.extend(remover.map_or_else(|| new.parents.clone(), |it| vec![it]));
+                    tips.extend(match remover {
+                        // Nothing shows where in the gap the server lost its place.
+                        _ if crosses_gap => vec![join],
+                        Some(remover) => vec![remover],
+                        None => new.parents.clone(),
+                    });
                 }
             }
             if !tips.is_empty() {

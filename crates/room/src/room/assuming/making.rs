@@ -13,7 +13,7 @@ use crate::assumed::on_trust::OnTrust;
 use crate::assumed::{Assumption, Flaw, Origin, Source, Standing, Unchecked};
 use crate::entry::{self, Entry};
 use crate::room::waiting::MOST_NAMED;
-use crate::{Log, Room, RoomError};
+use crate::{Log, Position, Room, RoomError};
 
 /// An event has at most 255 edges of a kind.
 const MAX_STAND_INS: usize = 200;
@@ -48,6 +48,16 @@ impl<L: Log> Room<L> {
         assumption: &Assumption,
         copies: &Unchecked,
     ) -> Result<Standing, RoomError> {
+        self.assume_state_sparing(assumption, copies, |_, _, _| false)
+    }
+
+    /// The same, but a stand-in stays a forward extremity if it `is_spared`, given the assumed state.
+    pub fn assume_state_sparing(
+        &mut self,
+        assumption: &Assumption,
+        copies: &Unchecked,
+        is_spared: impl Fn(&mut Self, Position, StateId) -> bool,
+    ) -> Result<Standing, RoomError> {
         let Assumption { at, state, stand_ins, origin } = assumption;
         if self.position(at).is_some() {
             return Ok(Standing::Superseded { was_right: self.is_state_before(at, state)? });
@@ -80,14 +90,16 @@ impl<L: Log> Room<L> {
             prev = Events::from_slice(&[self.take_on_trust(&outlier, taking)?]);
         }
         let history = &mut self.dag.history;
-        let parents = event.prev_events().iter().chain(stand_ins.iter().take(MAX_STAND_INS));
-        prev.extend(BTreeSet::from_iter(parents.filter_map(|id| history.find(id))));
         let entries = entries.iter().filter_map(|id| history.find(id));
         let entries = entries.filter_map(|it| Some((history.key_at(it)?, it))).collect();
         history.tidy();
+        let assumed = history.state_of(&entries).id();
+        let mut stand_ins = Vec::from_iter(stand_ins.iter().take(MAX_STAND_INS));
+        stand_ins.retain(|id| self.position(id).is_some_and(|it| !is_spared(self, it, assumed)));
+        let parents = event.prev_events().iter().chain(stand_ins);
+        prev.extend(BTreeSet::from_iter(parents.filter_map(|id| self.dag.history.find(id))));
         // Redaction can change a verdict, so a copy that is too redacted cannot be judged.
-        let (before, is_vouched_for) =
-            (Some(history.state_of(&entries).id()), event.is_too_redacted());
+        let (before, is_vouched_for) = (Some(assumed), event.is_too_redacted());
         self.take_on_trust(
             &event,
             Taking { trusted: Trusted::State, origin, prev, before, is_vouched_for },

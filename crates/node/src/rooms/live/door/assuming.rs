@@ -14,12 +14,16 @@ const WITHDRAWAL_TABLE: &str = "withdraw assumptions";
 
 impl LiveRoom {
     /// Like [`Room::assume_state`]. The events that wake are treated as any others that do.
+    ///
+    /// A stand-in with a restriction that the state's source has missed stays, to be merged.
     pub fn assume_state(
         &mut self,
         assumption: &Assumption,
         copies: &Unchecked,
     ) -> Result<Standing, JobError> {
-        self.assume(|room| room.assume_state(assumption, copies))
+        self.assume(|room| {
+            room.assume_state_sparing(assumption, copies, Room::has_restriction_unknown_to)
+        })
     }
 
     /// The same for [`Room::assume_copy`].
