@@ -13,6 +13,7 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/file.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
@@ -20,6 +21,9 @@
 #include <unistd.h>
 
 struct switches { int64_t skew_seconds, disk_full, fsync_fails, fsync_ms; };
+/* An undo log begins with this: which of the bytes after it count. Both ends only grow, in one
+ * small write, so a kill leaves the log whole and a position stays valid while others use it. */
+struct unsynced { int64_t start, end; };
 /* In the undo log, `length` bytes follow: what the file had at `offset` before a write. */
 struct undo { int64_t offset, length, file_size; };
 
@@ -45,42 +49,73 @@ static int is_data(int fd, struct stat *file) {
            !strncmp(path, data, strlen(data)) && !fstat(fd, file);
 }
 
-static int open_undo_log(const struct stat *file, int flags) {
+/* The log is locked until it is closed. */
+static int open_undo_log(const struct stat *file, int flags, struct unsynced *unsynced) {
     char path[PATH_MAX];
     snprintf(path, sizeof path, "%s/%lu", control, (unsigned long)file->st_ino);
-    return open(path, O_WRONLY | flags, 0600);
+    *unsynced = (struct unsynced){0, 0};
+    int log = open(path, O_RDWR | O_CLOEXEC | flags, 0600);
+    if (log < 0) return log;
+    if (TEMP_FAILURE_RETRY(flock(log, LOCK_EX)) || pread(log, unsynced, sizeof *unsynced, 0) < 0) abort();
+    return log;
 }
 
-static void forget_writes(const struct stat *file) {
-    int log = open_undo_log(file, O_TRUNC);
+static void write_undo_log(int log, const void *bytes, ssize_t length, int64_t offset) {
+    if (syscall(SYS_pwrite64, log, bytes, length, offset) != length) abort();
+}
+
+static int64_t end_of_undo_log(const struct stat *file) {
+    struct unsynced unsynced;
+    int log = open_undo_log(file, 0, &unsynced);
     if (log >= 0) close(log);
+    return unsynced.end;
+}
+
+static void forget_writes_before(const struct stat *file, int64_t position) {
+    struct unsynced unsynced;
+    int log = open_undo_log(file, 0, &unsynced);
+    if (log < 0) return;
+    if (position > unsynced.start) {
+        unsynced.start = position;
+        write_undo_log(log, &unsynced, sizeof unsynced, 0);
+        /* This only frees space, so it may fail. */
+        fallocate(log, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, sizeof unsynced, position);
+    }
+    close(log);
 }
 
 ssize_t pwrite64(int fd, const void *bytes, size_t length, off64_t offset) {
     struct stat file;
-    if (is_data(fd, &file)) {
-        if (switches->disk_full) return errno = ENOSPC, -1;
-        struct undo *undo = calloc(1, sizeof *undo + length);
-        *undo = (struct undo){offset, length, file.st_size};
-        int log = open_undo_log(&file, O_CREAT | O_APPEND);
-        if (pread(fd, undo + 1, length, offset) < 0 || write(log, undo, sizeof *undo + length) < 0) abort();
-        close(log);
-        free(undo);
-    }
-    return syscall(SYS_pwrite64, fd, bytes, length, offset);
+    if (!is_data(fd, &file)) return syscall(SYS_pwrite64, fd, bytes, length, offset);
+    if (switches->disk_full) return errno = ENOSPC, -1;
+    struct unsynced unsynced;
+    struct undo *undo = calloc(1, sizeof *undo + length);
+    /* The lock covers the write itself, so the log has the order of the writes. */
+    int log = open_undo_log(&file, O_CREAT, &unsynced);
+    if (fstat(fd, &file) || pread(fd, undo + 1, length, offset) < 0) abort();
+    *undo = (struct undo){offset, length, file.st_size};
+    write_undo_log(log, undo, sizeof *undo + length, sizeof unsynced + unsynced.end);
+    unsynced.end += sizeof *undo + length;
+    write_undo_log(log, &unsynced, sizeof unsynced, 0);
+    free(undo);
+    ssize_t written = syscall(SYS_pwrite64, fd, bytes, length, offset);
+    close(log);
+    return written;
 }
 
 ssize_t pwrite(int fd, const void *bytes, size_t length, off_t offset) {
     return pwrite64(fd, bytes, length, offset);
 }
 
-/* The harness decides what survives, so the real disk need not be waited for. */
+/* The harness decides what survives, so the real disk need not be waited for.
+ * A sync covers only the writes that were made before it began. */
 int fsync(int fd) {
     struct stat file;
     if (!is_data(fd, &file)) return syscall(SYS_fsync, fd);
+    int64_t covered = end_of_undo_log(&file);
     usleep(400 + 1000 * switches->fsync_ms);
     if (switches->fsync_fails) return errno = EIO, -1;
-    forget_writes(&file);
+    forget_writes_before(&file, covered);
     return 0;
 }
 
@@ -89,7 +124,7 @@ int fdatasync(int fd) { return fsync(fd); }
 /* Changes to folders count as durable at once. The next file may get the same inode. */
 int unlink(const char *path) {
     struct stat file;
-    if (!stat(path, &file)) forget_writes(&file);
+    if (!stat(path, &file)) forget_writes_before(&file, end_of_undo_log(&file));
     return syscall(SYS_unlinkat, AT_FDCWD, path, 0);
 }
 

@@ -54,12 +54,11 @@ impl Hardware {
         Ok(self.switches.write_all_at(switches.map(i64::to_ne_bytes).as_flattened(), 0)?)
     }
 
-    /// Takes back each write that no fsync has followed, with this probability.
+    /// Takes back each write that no whole fsync has followed, with this probability.
     pub fn cut_power(&self, share: f64, random: &mut impl Rng) -> Result<()> {
         for path in files(&self.data)? {
             let file = File::options().write(true).open(path)?;
-            let log = fs::read(self.control.join(file.metadata()?.ino().to_string()));
-            let log = log.unwrap_or_default();
+            let log = unsynced(&self.control.join(file.metadata()?.ino().to_string()))?;
             for undo in Undo::all(&log).iter().rev() {
                 // A torn write keeps some of its sectors.
                 for (number, sector) in (0..).zip(undo.old.chunks(512)) {
@@ -82,6 +81,20 @@ impl Hardware {
     }
 }
 
+/// The entries of an undo log that no sync has covered.
+fn unsynced(log: &Path) -> Result<Vec<u8>> {
+    let mut header = [[0; 8]; 2];
+    if !fs::metadata(log).is_ok_and(|it| it.len() > 0) {
+        return Ok(Vec::new());
+    }
+    let log = File::open(log)?;
+    log.read_exact_at(header.as_flattened_mut(), 0)?;
+    let [start, end] = header.map(u64::from_ne_bytes);
+    let mut entries = vec![0; usize::try_from(end - start)?];
+    log.read_exact_at(&mut entries, size_of_val(&header) as u64 + start)?;
+    Ok(entries)
+}
+
 /// What a file had before one write.
 struct Undo<'a> {
     offset: u64,
@@ -90,7 +103,6 @@ struct Undo<'a> {
 }
 
 impl<'a> Undo<'a> {
-    /// A last entry that is cut short belongs to a write that never began.
     fn all(mut log: &'a [u8]) -> Vec<Self> {
         let next = || {
             let (head, rest) = log.split_first_chunk::<24>()?;
@@ -100,5 +112,42 @@ impl<'a> Undo<'a> {
             Some(Self { offset: field(0), file_size: field(2), old })
         };
         std::iter::from_fn(next).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+
+    use super::*;
+
+    /// The library's fsync sleeps, so this `usleep` writes in the middle of it.
+    const WRITER: &str = r#"
+        #include <fcntl.h>
+        #include <unistd.h>
+        static int file;
+        int usleep(useconds_t time) { return pwrite(file, "during", 6, 3) != 6; }
+        int main(int count, char **arguments) {
+            file = open(arguments[1], O_RDWR | O_CREAT, 0600);
+            return pwrite(file, "before", 6, 0) != 6 || fsync(file);
+        }"#;
+
+    #[test]
+    fn a_power_cut_takes_back_a_write_that_was_made_during_a_sync() -> Result<()> {
+        let folder = tempfile::tempdir()?;
+        let (source, program) = (folder.path().join("writer.c"), folder.path().join("writer"));
+        fs::write(&source, WRITER)?;
+        let mut compiler = Command::new("cc");
+        assert!(compiler.args(["-rdynamic", "-o"]).args([&program, &source]).status()?.success());
+        let hardware = Hardware::new(&folder.path().canonicalize()?)?;
+        fs::create_dir(&hardware.data)?;
+        let (mut writer, file) = (Command::new(program), hardware.data.join("file"));
+        hardware.install(&mut writer, &compile(folder.path())?);
+        assert!(writer.arg(&file).status()?.success());
+        assert_eq!(fs::read_to_string(&file)?, "befduring");
+
+        hardware.cut_power(1.0, &mut rand_chacha::ChaCha8Rng::seed_from_u64(1))?;
+        assert_eq!(fs::read_to_string(&file)?, "before");
+        Ok(())
     }
 }
