@@ -1,7 +1,7 @@
 //! `roomstate replicas`: three servers on one machine that copy each other.
 
 use std::fs::{self, File};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitCode, Stdio};
 use std::time::Duration;
 
@@ -49,8 +49,12 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     runtime.block_on(async {
         let stop = termination()?;
-        let start = |number| Replica::start(write_settings(&args, number)?);
-        let mut replicas = (0..COUNT).map(start).collect::<Result<Vec<_>>>()?;
+        let folders = (0..COUNT).map(|number| write_settings(&args, number));
+        let folders = folders.collect::<Result<Vec<_>>>()?;
+        let settings = folders.iter().map(|it| read_settings(it)).collect::<Result<Vec<_>>>()?;
+        let start = |(folder, settings)| Replica::start(folder, settings);
+        let mut replicas =
+            folders.into_iter().zip(&settings).map(start).collect::<Result<Vec<_>>>()?;
         tokio::select! {
             biased;
             () = stop => Ok(ExitCode::SUCCESS),
@@ -111,14 +115,35 @@ fn write_settings(args: &Args, number: u16) -> Result<PathBuf> {
     Ok(folder)
 }
 
+/// Refuses the settings of a folder that was moved or copied, since they name its old place.
+fn read_settings(folder: &Path) -> Result<Settings> {
+    let file = folder.join("roomstate.toml");
+    let settings = Settings::load(Some(&file), crate::serve::environment(), [])?;
+    let paths = std::iter::once(&settings.data).chain(&settings.signing_key);
+    let is_here_too = |path: &&PathBuf| path.file_name().is_some_and(|it| folder.join(it).exists());
+    let parents = paths.filter(is_here_too).filter_map(|it| it.parent());
+    for old in parents.filter(|it| it.file_name() == folder.file_name()) {
+        let is_another_replica =
+            old.join("roomstate.toml").exists() && old.canonicalize()? != folder.canonicalize()?;
+        if !old.exists() || is_another_replica {
+            let (file, old, folder) = (file.display(), old.display(), folder.display());
+            bail!(
+                "{folder} seems to have been moved or copied: its settings still name {old}. \
+                 Change `data` and `signing_key` in {file} to the new place, and do the same for \
+                 the other replicas"
+            );
+        }
+    }
+    Ok(settings)
+}
+
 fn first_port() -> impl clap::builder::TypedValueParser<Value = u16> {
     clap::value_parser!(u16).range(1..=i64::from(u16::MAX - COUNT + 1))
 }
 
 impl Replica {
-    fn start(folder: PathBuf) -> Result<Self> {
+    fn start(folder: PathBuf, settings: &Settings) -> Result<Self> {
         let file = folder.join("roomstate.toml");
-        let settings = Settings::load(Some(&file), crate::serve::environment(), [])?;
         let url = format!("http://{}", settings.api_listen);
         let api = Api::new(&url, settings.api_token.as_deref()).with_timeout(20 * BETWEEN_LOOKS);
         let log = File::options().create(true).append(true).open(folder.join("log"))?;

@@ -73,3 +73,31 @@ fn a_port_that_is_taken_stops_all_three_and_is_named() {
     assert!(TcpStream::connect(("127.0.0.1", port)).is_err());
     assert!(fs::exists(folder.path().join("replica-3/roomstate.toml")).unwrap());
 }
+
+#[test]
+fn a_folder_that_was_moved_is_refused_until_its_settings_name_the_new_place() {
+    let (parent, port) = (tempfile::tempdir().unwrap(), free_ports());
+    let (old, new) = (parent.path().join("old"), parent.path().join("new"));
+    drop(until_ready(command(&old).args(on_ports(port))));
+    fs::rename(&old, &new).unwrap();
+    let assert_refused = || {
+        // Replicas that start after all end at once, instead of running for ever.
+        let _taken = TcpListener::bind(("127.0.0.1", port)).unwrap();
+        let output = command(&new).output().unwrap();
+        let error = String::from_utf8(output.stderr).unwrap();
+        assert!(error.contains("moved") && error.contains(old.to_str().unwrap()), "{error}");
+        assert_eq!(output.status.code(), Some(2));
+    };
+    assert_refused();
+    assert!(!old.exists());
+
+    // Nor may it run on the data of other replicas that have taken the old place.
+    drop(until_ready(command(&old).args(on_ports(port))));
+    for number in 1..=3 {
+        assert_refused();
+        let file = new.join(format!("replica-{number}/roomstate.toml"));
+        let settings = fs::read_to_string(&file).unwrap();
+        fs::write(file, settings.replace(old.to_str().unwrap(), new.to_str().unwrap())).unwrap();
+    }
+    until_ready(&mut command(&new));
+}
