@@ -5,6 +5,7 @@ use std::io::{BufRead, BufReader};
 use std::net::{TcpListener, TcpStream};
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
+use std::time::Duration;
 
 use roomstate_api::Api;
 use serde_json::{Value, json};
@@ -31,6 +32,13 @@ fn free_ports() -> u16 {
     let next = |()| free_address().rsplit(':').next().unwrap().parse::<u16>().unwrap();
     let mut rows = std::iter::repeat_with(|| [(); 6].map(next));
     rows.find(|row| row[5] == row[0] + 5).unwrap()[0]
+}
+
+/// A process that another test is starting may briefly hold the socket that found the port free.
+fn occupy(port: u16) -> TcpListener {
+    let pause = |_: &_| std::thread::sleep(Duration::from_millis(100));
+    let bind = |_| TcpListener::bind(("127.0.0.1", port)).inspect_err(pause).ok();
+    (0..300).find_map(bind).expect("the port stays in use")
 }
 
 fn on_ports(first: u16) -> [String; 2] {
@@ -62,7 +70,7 @@ fn one_command_starts_three_replicas_and_starts_them_again_from_their_files() {
 #[test]
 fn a_port_that_is_taken_stops_all_three_and_is_named() {
     let (folder, port) = (tempfile::tempdir().unwrap(), free_ports());
-    let _taken = TcpListener::bind(("127.0.0.1", port + 2)).unwrap();
+    let _taken = occupy(port + 2);
     let output = command(folder.path()).args(on_ports(port)).output().unwrap();
     let error = String::from_utf8(output.stderr).unwrap();
     assert!(
@@ -82,7 +90,7 @@ fn a_folder_that_was_moved_is_refused_until_its_settings_name_the_new_place() {
     fs::rename(&old, &new).unwrap();
     let assert_refused = || {
         // Replicas that start after all end at once, instead of running for ever.
-        let _taken = TcpListener::bind(("127.0.0.1", port)).unwrap();
+        let _taken = occupy(port);
         let output = command(&new).output().unwrap();
         let error = String::from_utf8(output.stderr).unwrap();
         assert!(error.contains("moved") && error.contains(old.to_str().unwrap()), "{error}");
