@@ -170,6 +170,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 
 - [A proxy's 404 ended the wait after a loss, and an emptied server's 404 made another caught up](bugs/a-404-passed-for-a-server-s-word.md).
 - [`audit` reported no reset when a banned user undid the ban by a backdated join](bugs/a-backdated-join-hid-an-undone-ban.md).
+- [A member showed events twice after its `server.db` was deleted](bugs/a-salvaged-timeline-showed-events-twice.md).
 - [A stuck room kept out the one server that had its missing events](bugs/a-stuck-room-kept-out-the-server-with-its-cure.md).
 - [A demoted moderator's backdated kick shut an honest server out](bugs/a-backdated-kick-shut-an-honest-server-out.md).
 - [A backup lacked rooms, failed for an unreadable one, or brought back a deleted one](bugs/a-backup-had-the-wrong-rooms.md).

@@ -20,6 +20,9 @@ use crate::{Database, Records};
 const TABLE: &str = "losses";
 const LIST: &[u8] = b"list";
 const LAST_SERIAL: &[u8] = b"last serial";
+/// How a loss's detail begins if the server's records were salvaged. Its cause does not tell: a file
+/// that is gone or cut short lacks commits, and so does a whole one without its count.
+pub(crate) const RECORDS_SET_ASIDE: &str = "server.db was set aside";
 
 /// One known loss.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -71,6 +74,12 @@ pub enum Cause {
 }
 
 impl Loss {
+    /// Whether the server's records were salvaged, so that any of their rows may be missing.
+    pub fn has_salvaged_records(&self) -> bool {
+        self.room_id.is_none()
+            && (self.cause == Cause::Damaged || self.detail.starts_with(RECORDS_SET_ASIDE))
+    }
+
     /// Whether a replica has come only after it, and so may have a copy of any age.
     pub fn is_older_than(&self, replica: &ServerName) -> bool {
         self.later_replicas.contains(replica)

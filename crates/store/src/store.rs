@@ -10,7 +10,7 @@ use crate::copied::DELETED_ROOMS;
 use crate::files::{self, sync_folder_of};
 use crate::format::{self, Format};
 use crate::lock::Lock;
-use crate::losses::{has_lost_everywhere, record_in};
+use crate::losses::{RECORDS_SET_ASIDE, has_lost_everywhere, record_in};
 use crate::repair::{cause_of, open_undamaged, repair};
 use crate::{Cause, Database, Folder, Losses, Records, RoomFiles, StoreError, is_damage};
 
@@ -167,7 +167,7 @@ fn open_or_repair(folder: &Folder) -> io::Result<Database> {
     let file = folder.server_file();
     match open_undamaged(folder, &file, |_| ()) {
         Err(damage) if is_damage(&damage) => {
-            let detail = format!("server.db was set aside, because {damage}");
+            let detail = format!("{RECORDS_SET_ASIDE}, because {damage}");
             repair(folder, &file, |_, mut rescued| {
                 record_in(&mut rescued, None, cause_of(&damage), detail)?;
                 forget_open_deletions(folder, &mut rescued)?;

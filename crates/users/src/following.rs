@@ -12,7 +12,7 @@ use roomstate_node::member::{Member, Snapshot};
 use roomstate_node::rooms::Claim;
 use roomstate_node::rooms::{Rooms, idle};
 use roomstate_node::{JobError, RoomHandle, Summary};
-use roomstate_store::Cause;
+use roomstate_store::Loss;
 use tokio::sync::{Notify, Semaphore, watch};
 use tokio::time::sleep;
 
@@ -85,7 +85,7 @@ impl Following {
     ) -> Result<Self, JobError> {
         let context = rooms.context();
         let losses = context.losses.all();
-        let is_damaged = losses.iter().any(|it| it.room_id.is_none() && it.cause == Cause::Damaged);
+        let is_damaged = losses.iter().any(Loss::has_salvaged_records);
         let following = Self {
             index: Index::open(context.records.clone(), is_damaged).await?,
             rooms: rooms.clone(),

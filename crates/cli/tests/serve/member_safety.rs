@@ -496,6 +496,22 @@ fn member_without_progress() -> (Harbor, Node, String) {
 }
 
 #[test]
+fn a_member_shows_no_timeline_that_was_salvaged_from_the_log_of_a_deleted_file() {
+    let harbor = Harbor::new(3, "12");
+    let mut member = harbor.member();
+    let earlier = harbor.alice_says("earlier");
+    harbor.reader().until(&member, &earlier);
+    member.kill();
+    fs::remove_file(member.path("data/server.db")).unwrap();
+    member.start();
+    // A salvaged row may lack its position, and its event would then be shown again.
+    let mut reader = harbor.reader();
+    reader.until(&member, &harbor.alice_says("later"));
+    assert_eq!(reader.bodies(), ["later"]);
+    eventually(|| harbor.get(&member, "messages").to_string().contains(&earlier));
+}
+
+#[test]
 fn a_member_that_has_lost_its_progress_gets_ready_without_its_operator() {
     let (_harbor, member, _) = member_without_progress();
     member.wait_until_ready();

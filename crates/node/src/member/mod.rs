@@ -55,7 +55,7 @@ use roomstate_federation::{Client, now};
 use roomstate_protocol::feed::{BanHolders, Recency};
 use roomstate_protocol::witness::Age;
 use roomstate_protocol::{Time, Timers};
-use roomstate_store::{Cause, Database};
+use roomstate_store::{Database, Loss};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
@@ -234,7 +234,7 @@ impl Members {
         convictions: Convictions,
     ) -> anyhow::Result<Self> {
         let losses = context.losses.outstanding();
-        if losses.iter().any(|loss| loss.room_id.is_none() && loss.cause == Cause::Damaged) {
+        if losses.iter().any(Loss::has_salvaged_records) {
             context.records.transact(progress::recover_from_damage)?;
         }
         let stored = context.records.transact(progress::load_all)?;
