@@ -27,3 +27,11 @@ Stored cursors would have done too, but a log's order holds only for one run of 
 
 So the wait after the last events has shrunk, and the wait for those events has grown. The runs had different loads, and other changes lie between them. Seven residents also lacked one honest newcomer's key
 for up to a minute, which may have stopped their pulls. Neither that nor the load has been ruled in or out.
+
+## On an idle machine
+
+Seed 9877 at `800c8546` gave a delivery p99 of 14.9 s and a last merge after 9.6 s, against 96 and 41 s at `040f26af` under a load of 80 to 130.
+So most of that run's tail was the load, which also shows how badly the system takes a shortage of processor time. The slowest messages are now those
+sent in the first 1.5 s of the heal, which wait for the backlog. The missing key was probably an attacker's badly signed copy, and was not traced.
+
+`3609784e` was to run alternately on the same seeds, and did not start: this lab stamps the servers' folders with store format 5. So there is no comparison with it.
