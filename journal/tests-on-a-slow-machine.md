@@ -13,3 +13,6 @@ each assumed which of two things is faster.
 The causes of the last two were found by reading, since the log of that run was cut. The other four tests pinned timers of the server itself.
 
 `806621a6` also ran `cargo test` beside five other lanes. That saved about six minutes on an idle machine. It now runs alone again, as at `3609784e`.
+
+A later run failed `accepting_a_loss_ends_the_wait_even_for_the_only_replica`, which then passed 96 of 96 runs alone. Its log showed a race in the server: the loss was accepted while the
+room was still being read, and that reading recorded it a second time. `accept-loss` now waits for such a room to be read.

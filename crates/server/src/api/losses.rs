@@ -62,6 +62,10 @@ pub(super) async fn accept_losses(
     for room in
         server.rooms().into_iter().filter(|it| is_for_all || room_id.as_ref() == Some(it.room_id()))
     {
+        if losses.outstanding_in(room.room_id()).iter().any(|loss| loss.room_id.is_some()) {
+            // Reading the file can show more of the same loss. One that cannot be read is accepted too.
+            let _ = room.load().await;
+        }
         if room.is_idle() && !server.rooms.context().hearings.awaits_witnesses(room.room_id()) {
             continue;
         } else if room.summary().standing.is_caught_up() {
