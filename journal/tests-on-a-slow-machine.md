@@ -16,3 +16,6 @@ The causes of the last two were found by reading, since the log of that run was 
 
 A later run failed `accepting_a_loss_ends_the_wait_even_for_the_only_replica`, which then passed 96 of 96 runs alone. Its log showed a race in the server: the loss was accepted while the
 room was still being read, and that reading recorded it a second time. `accept-loss` now waits for such a room to be read.
+
+The next run failed `a_member_erases_a_target_that_comes_after_its_redaction` in its set-up, which waited for a fixed number of events. Its join had taken 316 ms,
+and so had probably left a second event. The set-up now waits until the witnesses have as many events as the host.

@@ -110,8 +110,8 @@ fn a_member_erases_a_target_that_comes_after_its_redaction() {
     let redaction = send("m.room.redaction", json!({"redacts": target.id()}));
     cast.rogues.iter().for_each(|rogue| ignore_the_redaction_of(rogue, target.clone()));
     let has_it = |rogue: &Rogue| rogue.server().rooms()[0].summary().resolved;
-    let all = cast.room.events.len() + 14;
-    eventually(|| cast.rogues.iter().all(|rogue| has_it(rogue) == all));
+    // The count is the host's, since a join that takes over 300 ms may leave two events.
+    eventually(|| cast.rogues.iter().all(|it| crate::federating::resolved(host) == has_it(it)));
     member.start();
 
     let timeline = || member.get(&cast.path("timeline?limit=100"));
