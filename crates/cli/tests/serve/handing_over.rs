@@ -7,7 +7,6 @@ use axum::response::{IntoResponse, Response};
 use roomstate_event::Pdu;
 use roomstate_federation::MatrixError;
 use roomstate_node::{LiveRoom, Priority, RoomHandle};
-use tokio::runtime::Runtime;
 
 use crate::harness::eventually;
 use crate::rogue::{Asked, Cast, room_of};
@@ -41,7 +40,7 @@ fn failure() -> Response {
 #[test]
 fn a_restarted_server_does_not_wait_for_what_its_replica_has_got_since_it_asked() {
     let (mut cast, room, [earlier, later]) = before_a_restart();
-    Runtime::new().unwrap().block_on(insert(room.clone(), earlier.clone()));
+    crate::harness::block_on(insert(room.clone(), earlier.clone()));
     // Learning the replica's run starts the wait over, so the first few pulls do not count.
     let (script, grows) = (cast.rogues[0].script.clone(), later.clone());
     cast.rogues[0].on("packed", move |exchange| {
@@ -64,7 +63,7 @@ fn a_restarted_server_does_not_wait_for_what_its_replica_has_got_since_it_asked(
 #[test]
 fn it_does_not_call_its_present_complete_without_what_its_replica_has_named_since() {
     let (mut cast, room, [earlier, later]) = before_a_restart();
-    Runtime::new().unwrap().block_on(insert(room.clone(), earlier));
+    crate::harness::block_on(insert(room.clone(), earlier));
     let (script, grows) = (cast.rogues[0].script.clone(), later.clone());
     let (give, is_given) = tokio::sync::watch::channel(false);
     cast.rogues[0].on("packed", move |exchange| {
@@ -97,7 +96,7 @@ fn it_does_not_call_its_present_complete_without_what_its_replica_has_named_sinc
 #[test]
 fn it_does_wait_for_an_event_that_has_resolved_there_since() {
     let (mut cast, room, [parent, waiting]) = before_a_restart();
-    Runtime::new().unwrap().block_on(insert(room.clone(), waiting.clone()));
+    crate::harness::block_on(insert(room.clone(), waiting.clone()));
     // Once the server knows the replica's run, the event is neither in the log that was named to it,
     // nor among the waiting ones.
     let script = cast.rogues[0].script.clone();

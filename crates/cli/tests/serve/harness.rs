@@ -3,12 +3,14 @@
 use std::fs::{self, File};
 use std::path::PathBuf;
 use std::process::{Child, Command, ExitStatus};
+use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
 use roomstate_event::{EventId, Keys, Pdu};
 use roomstate_room::{Answer, MemoryLog, Room};
 use serde_json::{Value, json};
 use tempfile::TempDir;
+use tokio::runtime::Runtime;
 
 pub const BINARY: &str = env!("CARGO_BIN_EXE_roomstate");
 /// Only so that a broken server fails its test and does not hang it.
@@ -33,6 +35,13 @@ pub struct Reply {
     pub waiting: Option<ureq::http::HeaderValue>,
     pub bytes: Vec<u8>,
     pub json: Value,
+}
+
+/// Waits for a future on a runtime that never ends. A room's worker and its commits run on the runtime
+/// of the job that started it, and go on after that job.
+pub fn block_on<T>(future: impl Future<Output = T>) -> T {
+    static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| Runtime::new().unwrap());
+    RUNTIME.block_on(future)
 }
 
 pub fn free_address() -> String {

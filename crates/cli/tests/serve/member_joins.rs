@@ -14,7 +14,6 @@ use roomstate_protocol::Timers;
 use roomstate_protocol::join::Welcome;
 use roomstate_room::Log;
 use serde_json::{Value, json};
-use tokio::runtime::Runtime;
 use tokio::sync::watch;
 
 use crate::federating::resolved;
@@ -302,13 +301,13 @@ fn remove(cast: &Cast, status: &Value, membership: &str) {
     };
     let room = cast.rogues[0].server().rooms().remove(0);
     let drafting = room.run(Priority::Live, |room| room.present().draft(draft));
-    let event = Runtime::new().unwrap().block_on(drafting).unwrap();
+    let event = crate::harness::block_on(drafting).unwrap();
     save_at_rogue(cast, vec![signed_by_creator(cast, event)]);
 }
 
 fn save_at_rogue(cast: &Cast, events: Vec<Pdu>) {
     let saving = cast.rogues[0].server().intake().submit(Source::Operator, Priority::Live, events);
-    assert!(Runtime::new().unwrap().block_on(saving).unwrap().iter().all(Result::is_ok));
+    assert!(crate::harness::block_on(saving).unwrap().iter().all(Result::is_ok));
 }
 
 fn signed_by_creator(cast: &Cast, event: Pdu) -> Pdu {
@@ -536,7 +535,7 @@ fn a_join_is_not_taken_for_undone_because_its_check_cannot_read_the_invite() {
         Ok::<_, roomstate_node::JobError>(room.log_mut().replace(place.unwrap(), &[0])?)
     };
     let room = cast.rogues[0].server().rooms().remove(0);
-    Runtime::new().unwrap().block_on(room.run(Priority::Live, spoil)).unwrap();
+    crate::harness::block_on(room.run(Priority::Live, spoil)).unwrap();
     let answer = ask();
     assert!(
         matches!(&answer, Err(ClientError::Refused(it)) if it.status.is_server_error()),
