@@ -5,25 +5,30 @@
 
 use std::io;
 use std::net::{IpAddr, Ipv4Addr};
+use std::sync::Arc;
 use std::time::SystemTime;
 
-use hickory_resolver::config::{LookupIpStrategy, NameServerConfig, ResolverConfig};
+use hickory_resolver::config::{LookupIpStrategy, NameServerConfig, ResolveHosts, ResolverConfig};
 use hickory_resolver::lookup::Lookup;
 use hickory_resolver::net::runtime::TokioRuntimeProvider;
 use hickory_resolver::{Resolver, TokioResolver};
 use parking_lot::Mutex;
 
-const SETTINGS: [&str; 2] = ["/etc/resolv.conf", "/etc/hosts"];
+use super::hosts_file::HostsFile;
+
+const HOSTS_FILE: &str = "/etc/hosts";
+const SETTINGS: [&str; 2] = ["/etc/resolv.conf", HOSTS_FILE];
 const MAX_IDLE: usize = 32;
 
 /// When each of the [`SETTINGS`] was last changed, and its size.
 type Version = [Option<(SystemTime, u64)>; 2];
 
-/// Resolvers that are kept for reuse, since building one costs more than a lookup. Each serves one
-/// lookup at a time, so that no name waits behind a slow one on a connection to the name server.
 #[derive(Default)]
 pub(super) struct Dns {
+    /// Resolvers that are kept for reuse, since building one costs more than a lookup. Each serves one
+    /// lookup at a time, so that no name waits behind a slow one on a connection to the name server.
     idle: Mutex<Vec<(Version, TokioResolver)>>,
+    hosts: Mutex<Option<(Version, Arc<HostsFile>)>>,
 }
 
 impl Dns {
@@ -32,10 +37,8 @@ impl Dns {
         if let Ok(address) = host.parse() {
             return Ok(vec![address]);
         }
-        let (version, resolver) = self.take(settings_version())?;
-        let found = resolver.lookup_ip(host).await.map_err(io::Error::other);
-        self.give_back(version, resolver);
-        let (v4, v6): (Vec<_>, Vec<_>) = found?.iter().partition(IpAddr::is_ipv4);
+        let found = self.look_up(host, settings_version()).await?;
+        let (v4, v6): (Vec<_>, Vec<_>) = found.into_iter().partition(IpAddr::is_ipv4);
         let turns = 0..v4.len().max(v6.len());
         Ok(turns.flat_map(|turn| [v4.get(turn), v6.get(turn)]).flatten().copied().collect())
     }
@@ -46,6 +49,26 @@ impl Dns {
         let found = resolver.srv_lookup(name).await;
         self.give_back(version, resolver);
         found.ok()
+    }
+
+    /// As in the C library, no name server is asked about a name that the hosts file has.
+    async fn look_up(&self, host: &str, version: Version) -> io::Result<Vec<IpAddr>> {
+        if let Some(listed) = self.hosts_file(version).addresses(host) {
+            return Ok(listed.to_vec());
+        }
+        let (version, resolver) = self.take(version)?;
+        let found = resolver.lookup_ip(host).await.map_err(io::Error::other);
+        self.give_back(version, resolver);
+        Ok(found?.iter().collect())
+    }
+
+    fn hosts_file(&self, version: Version) -> Arc<HostsFile> {
+        let mut hosts = self.hosts.lock();
+        hosts.take_if(|(read_for, _)| *read_for != version);
+        // A failure, such as a lack of file descriptors, is not remembered.
+        let read = || Some((version, HostsFile::parse(&std::fs::read(HOSTS_FILE).ok()?).into()));
+        *hosts = hosts.take().or_else(read);
+        hosts.as_ref().map(|(_, file)| Arc::clone(file)).unwrap_or_default()
     }
 
     fn take(&self, version: Version) -> io::Result<(Version, TokioResolver)> {
@@ -68,7 +91,7 @@ fn settings_version() -> Version {
     })
 }
 
-/// A resolver that goes by the [`SETTINGS`] as they are now.
+/// A resolver that asks the name servers that are set now.
 fn resolver() -> io::Result<TokioResolver> {
     let mut builder = Resolver::builder_tokio().unwrap_or_else(|_| {
         // This is what the C library does if no name server is set.
@@ -77,6 +100,8 @@ fn resolver() -> io::Result<TokioResolver> {
         Resolver::builder_with_config(config, TokioRuntimeProvider::default())
     });
     builder.options_mut().ip_strategy = LookupIpStrategy::Ipv4AndIpv6;
+    // Each resolver would parse and keep a copy of its own.
+    builder.options_mut().use_hosts_file = ResolveHosts::Never;
     // The pool remembers the routes that work. A stranger would choose what else is remembered.
     builder.options_mut().cache_size = 0;
     builder.build().map_err(io::Error::other)
@@ -84,7 +109,18 @@ fn resolver() -> io::Result<TokioResolver> {
 
 #[cfg(test)]
 mod tests {
+    use futures::FutureExt;
+
     use super::*;
+
+    #[tokio::test]
+    async fn a_name_with_only_one_family_in_the_hosts_file_waits_for_no_name_server() {
+        let (dns, version) = (Dns::default(), [None; 2]);
+        *dns.hosts.lock() = Some((version, HostsFile::parse(b"127.0.0.7 replica").into()));
+        let found = dns.look_up("replica", version).now_or_never().expect("it waits");
+        assert_eq!(found.unwrap(), [Ipv4Addr::new(127, 0, 0, 7)]);
+        assert!(dns.idle.lock().is_empty(), "a resolver was built");
+    }
 
     #[tokio::test]
     async fn a_resolver_is_used_again_unless_it_is_busy_or_the_settings_have_changed() {

@@ -4,6 +4,7 @@ mod connection;
 mod dial;
 mod discovery;
 mod dns;
+mod hosts_file;
 mod pool;
 mod request;
 mod well_known;
