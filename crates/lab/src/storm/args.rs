@@ -117,6 +117,9 @@ pub struct Args {
     /// Check and report the records that hosts have left in these folders.
     #[arg(long, value_name = "DIR", num_args = 1.., group = "instead", help_heading = "Instead of a storm")]
     pub(super) report: Vec<PathBuf>,
+    /// Be one of the processes that carry a storm's connections.
+    #[arg(long, group = "instead", hide = true)]
+    pub(super) serve_proxies: bool,
 }
 
 impl Args {

@@ -5,6 +5,7 @@ use std::net::IpAddr;
 
 use anyhow::{Context, Result};
 use roomstate_event::{Keys, SigningKey};
+use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
 use super::schedule::Schedule;
@@ -14,7 +15,7 @@ const PORTS_PER_SERVER: usize = 3;
 
 /// The servers' names and keys. They are the same on every machine of a storm, so that none has to
 /// tell another anything.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Cast {
     pub schedule: Schedule,
     places: Vec<(String, u16)>,

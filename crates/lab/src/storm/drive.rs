@@ -118,7 +118,9 @@ impl Driver<'_> {
             }
             sleep(RETRY).await;
         }
-        join.downloaded_bytes = self.network.map(|it| it.received_bytes(server));
+        if let Some(network) = self.network {
+            join.downloaded_bytes = network.traffic(server).await.ok().map(|it| it.received);
+        }
     }
 
     /// One request for a join. Asking again takes up the join that is there.

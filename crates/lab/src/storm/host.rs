@@ -53,6 +53,9 @@ impl Host<'_> {
         eprintln!("starting {} servers", servers.len());
         let fleet = Arc::new(self.yard.launch(&servers).await?);
         let clock = self.await_start(&fleet).await;
+        if let Some(network) = &network {
+            network.begin(clock).await?;
+        }
         let sent_before = sent_by_machine_mib();
 
         eprintln!("the storm begins, and lasts {} s", schedule.duration_ms / 1000);
@@ -68,10 +71,10 @@ impl Host<'_> {
             }
         });
         let readers = Readers::new(cast);
-        let observers = self.play(&fleet, clock, network.as_deref(), &readers).await;
+        let observers = self.play(&fleet, clock, network.as_ref(), &readers).await;
         drop(measuring);
 
-        self.record_usage(&fleet, network.as_deref());
+        self.record_usage(&fleet, network.as_ref()).await?;
         let sent_mib = sent_by_machine_mib().zip(sent_before).map(|(now, before)| now - before);
         readers.inboxes().into_iter().for_each(|it| self.recorder.write(&Record::Inbox(it)));
         self.record_endings(&fleet).await;
@@ -91,15 +94,11 @@ impl Host<'_> {
     }
 
     async fn await_start(&self, fleet: &Fleet) -> Clock {
-        let wait = self.share.map_or(Ok(WARM_UP), |(_, at)| at.duration_since(SystemTime::now()));
-        let start = match wait {
-            Ok(wait) => Instant::now() + wait,
-            Err(late) => {
-                let late = late.duration();
-                self.recorder.trouble(format!("a host was ready {late:.0?} after the start"));
-                Instant::now().checked_sub(late).unwrap_or_else(Instant::now)
-            }
-        };
+        let start = self.share.map_or(SystemTime::now() + WARM_UP, |(_, at)| at);
+        if let Some(late) = self.share.and(start.elapsed().ok()) {
+            self.recorder.trouble(format!("a host was ready {late:.0?} after the start"));
+        }
+        let Clock { start } = Clock::starting_at(start);
         eprintln!("ready, with {:.0?} to spare", start - Instant::now());
         sleep_until(start - Duration::from_secs(1)).await;
         let Yard { cast, stock, .. } = self.yard;
@@ -125,7 +124,6 @@ impl Host<'_> {
         let deadline = clock.at(schedule.duration_ms) + self.patience;
         let (recorder, goals) = (self.recorder, self.goals);
         let driver = Driver { cast, fleet, recorder, clock, goals, network, readers, deadline };
-        network.inspect(|network| network.begin(clock));
         let attacks = schedule.attacks.iter().filter(|it| self.is_here(it.server));
         let attacking = join_all(attacks.map(async |attack| {
             sleep_until(clock.at(attack.at_ms)).await;
@@ -226,14 +224,18 @@ impl Host<'_> {
         fleet.iter().filter(|(server, _)| self.yard.cast.schedule.is_honest(**server))
     }
 
-    fn record_usage(&self, fleet: &Fleet, network: Option<&Network>) {
+    async fn record_usage(&self, fleet: &Fleet, network: Option<&Network>) -> Result<()> {
         for (&server, process) in fleet {
             if let Some(crash) = process.crash() {
                 self.recorder.trouble(format!("server {server} has crashed: {crash}"));
             }
-            let sent_mib = network.map(|it| it.sent_bytes(server) as f64 / f64::from(1 << 20));
+            let sent_mib = match network {
+                Some(it) => Some(it.traffic(server).await?.sent as f64 / f64::from(1 << 20)),
+                None => None,
+            };
             self.recorder.write(&Record::Usage(Usage { server, sent_mib, ..process.measure() }));
         }
+        Ok(())
     }
 
     async fn record_endings(&self, fleet: &Fleet) {

@@ -2,7 +2,7 @@
 //!
 //! 1. `harborline` draws a `schedule`, and `cast` gives its servers names. `stock` is the room.
 //! 2. Each `host` starts its `fleet`, `drive`s it and `observe`s it, and writes `records`. Each
-//!    newcomer's user keeps an `inbox`. On one machine, `network` stands in for the distances and the partition.
+//!    newcomer's user keeps an `inbox`. On one machine, a `network` of `proxies` stands in for the distances and the partition.
 //! 3. `outcome` checks all records against the `oracle`, and `report` and `delivery` set them
 //!    against the targets. `reach` says which servers could have answered, and `split` which
 //!    residents have ended apart.
@@ -24,6 +24,7 @@ mod oracle;
 mod outcome;
 mod probe;
 mod process;
+mod proxies;
 mod reach;
 mod records;
 mod report;
@@ -50,6 +51,11 @@ use self::stock::Stock;
 
 /// Runs the subcommand.
 pub fn run(args: Args) -> Result<ExitCode> {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+    if args.serve_proxies {
+        return proxies::run().map(|()| ExitCode::SUCCESS);
+    }
     if let Some(folder) = &args.prepare {
         let mut notaries = Keys::default();
         if !args.no_room_notaries {
@@ -156,8 +162,6 @@ fn play(args: &Args, hosts: Option<Vec<String>>, folder: &Path) -> Result<PathBu
     let (goals, patience, share) = (args.goals(), args.patience(), args.host_index.zip(start));
     let host = Host { yard, recorder: &recorder, goals, patience, share };
 
-    let maximum = getrlimit(Resource::Nofile).maximum;
-    let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
     let played = runtime.block_on(async {
         tokio::select! {
             biased;

@@ -1,108 +1,95 @@
 //! A wide-area network on one machine: each server connects through a proxy of its own.
 //!
-//! It models the round trip, TCP's handshake, the speed of each machine's uplink, the
-//! partition and the cuts. It does not model loss or TCP's slow start.
+//! A proxy needs two file descriptors for each connection, so they are divided among processes.
 
-use std::collections::HashMap;
-use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, OnceLock};
-use std::time::Duration;
+use std::os::fd::OwnedFd;
+use std::process::{Child, Command};
+use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use parking_lot::Mutex;
-use tokio::net::TcpListener;
-use tokio::time::Instant;
+use futures::future::try_join_all;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+use tokio::net::UnixStream;
+use tokio::sync::Mutex;
 
 use super::cast::Cast;
 use super::clock::Clock;
-use crate::loopback::{Fate, Hop, Links, serve_proxy};
+use super::proxies::{Request, Traffic};
 
-/// 200 Mbit/s.
-const NANOSECONDS_PER_BYTE: u64 = 40;
+/// The processes do not share their uplinks, so they are as few as 20,000 descriptors each allow.
+const SERVERS_PER_PROCESS: usize = 200;
 
-pub struct Network {
-    cast: Cast,
-    by_name: HashMap<String, usize>,
-    /// It is set when the storm begins.
-    clock: OnceLock<Clock>,
-    /// By machine, when its uplink will have sent all that it has been given.
-    uplinks: Vec<Mutex<Instant>>,
-    sent_bytes: Vec<AtomicU64>,
-    received_bytes: Vec<AtomicU64>,
+/// Dropping it ends the processes.
+pub struct Network(Vec<ProxyProcess>);
+
+struct ProxyProcess {
+    child: Child,
+    /// Its standard input and output.
+    stream: Arc<Mutex<BufReader<UnixStream>>>,
 }
 
 impl Network {
     /// Opens these servers' proxies. If the schedule has a partition, it is in force.
-    pub async fn start(cast: &Cast, local: &[usize]) -> Result<Arc<Self>> {
-        let servers = 0..cast.schedule.servers.len();
-        let network = Arc::new(Self {
-            cast: cast.clone(),
-            by_name: servers.clone().map(|server| (cast.name(server), server)).collect(),
-            clock: OnceLock::new(),
-            uplinks: (0..cast.schedule.machines).map(|_| Mutex::new(Instant::now())).collect(),
-            sent_bytes: servers.clone().map(|_| AtomicU64::new(0)).collect(),
-            received_bytes: servers.map(|_| AtomicU64::new(0)).collect(),
-        });
-        for &server in local {
-            let address = cast.proxy_address(server);
-            let listener = TcpListener::bind(&address).await;
-            let listener = listener.with_context(|| format!("cannot listen on {address}"))?;
-            tokio::spawn(serve_proxy(listener, cast.name(server), network.clone()));
-        }
-        Ok(network)
+    pub async fn start(cast: &Cast, local: &[usize]) -> Result<Self> {
+        let count = local.len().div_ceil(SERVERS_PER_PROCESS);
+        // Residents come first and have the most connections, so each process gets some of them.
+        let share = |first| local[first..].iter().step_by(count).copied().collect();
+        try_join_all((0..count).map(|it: usize| ProxyProcess::start(cast, share(it))))
+            .await
+            .map(Self)
     }
 
     /// From now on the partition and the cuts follow the schedule.
-    pub fn begin(&self, clock: Clock) {
-        self.clock.get_or_init(|| clock);
+    pub async fn begin(&self, clock: Clock) -> Result<()> {
+        self.ask_all::<()>(Request::Begin(clock.system_start())).await.map(drop)
     }
 
-    fn now_ms(&self) -> u64 {
-        self.clock.get().map_or(0, |clock| clock.now_ms() as u64)
+    pub async fn traffic(&self, server: usize) -> Result<Traffic> {
+        let parts = self.ask_all::<Traffic>(Request::Count(server)).await?;
+        Ok(Traffic {
+            sent: parts.iter().map(|it| it.sent).sum(),
+            received: parts.iter().map(|it| it.received).sum(),
+        })
     }
 
-    pub fn received_bytes(&self, server: usize) -> u64 {
-        self.received_bytes[server].load(Ordering::Relaxed)
-    }
-
-    pub fn sent_bytes(&self, server: usize) -> u64 {
-        self.sent_bytes[server].load(Ordering::Relaxed)
+    async fn ask_all<T: DeserializeOwned>(&self, request: Request) -> Result<Vec<T>> {
+        try_join_all(self.0.iter().map(|process| process.ask(&request))).await
     }
 }
 
-impl Links for Network {
-    /// A connection's window is then as large as Linux lets it grow.
-    const SEGMENT_BYTES: usize = 16 << 10;
-
-    fn round_trip(&self, from: &str, to: &str) -> Option<Duration> {
-        let (from, to) = (self.by_name.get(from)?, self.by_name.get(to)?);
-        Some(Duration::from_millis(self.cast.schedule.round_trip_ms(*from, *to)))
+impl ProxyProcess {
+    async fn start(cast: &Cast, servers: Vec<usize>) -> Result<Self> {
+        let (ours, theirs) = std::os::unix::net::UnixStream::pair()?;
+        ours.set_nonblocking(true)?;
+        let stream = Arc::new(Mutex::new(BufReader::new(UnixStream::from_std(ours)?)));
+        let theirs = OwnedFd::from(theirs);
+        let child = Command::new(std::env::current_exe()?)
+            .args(["storm", "--serve-proxies"])
+            .stdin(theirs.try_clone()?)
+            .stdout(theirs)
+            .spawn()?;
+        let process = Self { child, stream };
+        process.ask(&(cast, servers)).await.map(|()| process)
     }
 
-    fn connects(&self, from: &str, to: &str) -> bool {
-        self.cast.schedule.connects(self.by_name[from], self.by_name[to], self.now_ms())
+    async fn ask<T: DeserializeOwned>(&self, request: &impl Serialize) -> Result<T> {
+        let (request, stream) = (serde_json::to_string(request)? + "\n", self.stream.clone());
+        // In a task of its own, so that a caller that gives up leaves no answer for the next.
+        let exchange = tokio::spawn(async move {
+            let (mut stream, mut answer) = (stream.lock().await, String::new());
+            stream.write_all(request.as_bytes()).await?;
+            stream.read_line(&mut answer).await.map(|_| answer)
+        });
+        let answer = exchange.await?.unwrap_or_default();
+        serde_json::from_str(&answer).ok().context("a process with proxies has ended")
     }
+}
 
-    /// TCP sends again what a cut has lost, so it arrives once the cut is over.
-    fn fate(&self, hop: Hop, _bytes: usize) -> Fate {
-        let now_ms = self.now_ms();
-        match self.cast.schedule.cut(self.by_name[hop.from], self.by_name[hop.to], now_ms) {
-            Some(cut) => Fate::Delay(Duration::from_millis(cut.span_ms().end - now_ms)),
-            None => Fate::Pass,
-        }
-    }
-
-    fn departure(&self, hop: Hop, bytes: usize) -> Instant {
-        let (schedule, bytes) = (&self.cast.schedule, bytes as u64);
-        let (sender, receiver) = (self.by_name[hop.from], self.by_name[hop.to]);
-        self.sent_bytes[sender].fetch_add(bytes, Ordering::Relaxed);
-        self.received_bytes[receiver].fetch_add(bytes, Ordering::Relaxed);
-        // Servers without a delay between them share a machine, and need no uplink.
-        if schedule.round_trip_ms(sender, receiver) == 0 {
-            return Instant::now();
-        }
-        let mut free = self.uplinks[schedule.servers[sender].machine].lock();
-        *free = Instant::now().max(*free) + Duration::from_nanos(bytes * NANOSECONDS_PER_BYTE);
-        *free
+impl Drop for ProxyProcess {
+    fn drop(&mut self) {
+        // Both fail only if it is gone already.
+        let _ = self.child.kill().and_then(|()| self.child.wait());
     }
 }
