@@ -10,6 +10,7 @@ use clap::ValueEnum;
 use roomstate_node::join::Stage;
 use roomstate_testkit::generate::parse_scale;
 
+use super::defaults::{LoneNotary, unconfigure};
 use super::harborline::{Hardship, MIN_RESIDENTS, Weather};
 use super::records::{Goals, Script, place_of};
 use crate::loopback::roomstate_binary;
@@ -33,7 +34,8 @@ pub struct Args {
     one_resident_in: NonZeroUsize,
     /// Replay this schedule instead of drawing one.
     #[arg(long, value_name = "FILE", conflicts_with_all = [
-        "residents", "newcomers", "duration", "users_per_hour", "without", "calm"
+        "residents", "newcomers", "duration", "users_per_hour", "without", "calm",
+        "one_default_in", "lone_notary"
     ])]
     schedule: Option<PathBuf>,
     /// The build of the server to measure [default: the one beside this program].
@@ -52,6 +54,13 @@ pub struct Args {
     /// Newcomers have no notaries in their settings, and so have no key signed beforehand.
     #[arg(long)]
     pub(super) unknown_notaries: bool,
+    /// One newcomer in so many has neither witnesses nor notaries in its settings. These are
+    /// reported apart.
+    #[arg(long, value_name = "N")]
+    one_default_in: Option<NonZeroUsize>,
+    /// The room has only one notary.
+    #[arg(long, value_name = "FATE", conflicts_with = "no_room_notaries")]
+    lone_notary: Option<LoneNotary>,
     /// Where to leave the records, and a line for each join.
     #[arg(long, value_name = "DIR")]
     pub(super) out: Option<PathBuf>,
@@ -163,7 +172,7 @@ impl Args {
         let without = if self.calm { Hardship::value_variants() } else { &self.without }.to_vec();
         // Freshness is measured from 30 s after the heal on.
         let shortest = if without.contains(&Hardship::Partition) { 10 } else { 90 };
-        Ok(Script::Drawn(Weather {
+        let weather = Weather {
             seed: self.seed,
             machines: hosts.unwrap_or(residents),
             residents,
@@ -171,6 +180,17 @@ impl Args {
             duration_ms: 1000 * self.duration.unwrap_or(scaled(600.0).max(shortest) as u64),
             users_per_hour: self.users_per_hour.into(),
             without,
-        }))
+        };
+        if self.one_default_in.is_none() && self.lone_notary.is_none() {
+            return Ok(Script::Drawn(weather));
+        }
+        let mut schedule = weather.schedule();
+        if let Some(one_in) = self.one_default_in {
+            unconfigure(&mut schedule, one_in);
+        }
+        if let Some(fate) = self.lone_notary {
+            fate.apply(&mut schedule)?;
+        }
+        Ok(Script::Given(schedule.into()))
     }
 }

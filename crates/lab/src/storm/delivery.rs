@@ -39,6 +39,8 @@ enum Route {
     /// The message was sent on the other side, before all live residents had merged.
     AcrossTheHeal,
     ShortOfWitnesses,
+    /// Its receiver is on default settings.
+    OnDefaults,
 }
 
 impl Outcome {
@@ -74,6 +76,11 @@ impl Outcome {
                 ("  apart: members that are short of witnesses", "ms"),
                 None,
                 times(Route::ShortOfWitnesses),
+            ),
+            Figure::new(
+                ("  apart: to those on default settings", "ms"),
+                None,
+                times(Route::OnDefaults),
             ),
         ]
     }
@@ -189,6 +196,9 @@ impl Outcome {
         let from_ms = if is_across { merged_ms } else { sent_ms };
         self.reach().throughout(join.server, from_ms, from_ms + TARGET_MS)(&&to.server).then_some(
             match (to.is_short_of_witnesses, is_across) {
+                (_, false) if self.schedule.servers[to.server].default_settings => {
+                    Route::OnDefaults
+                }
                 (true, false) => Route::ShortOfWitnesses,
                 (_, true) => Route::AcrossTheHeal,
                 (false, false) => Route::InReach,
@@ -204,6 +214,8 @@ impl Outcome {
 }
 
 /// When a newcomer asked for its first message to be sent, if that was ever acknowledged.
+/// The messages of those on default settings are not timed, since they may wait for the history.
 fn sent_ms(join: &JoinRow) -> Option<f64> {
-    Some(join.at_ms as f64 + join.first_message_ms.and(join.verified_ms)?)
+    let verified_ms = join.first_message_ms.and(join.verified_ms)?;
+    (!join.default_settings).then_some(join.at_ms as f64 + verified_ms)
 }

@@ -20,10 +20,12 @@ use super::clock::Clock;
 use super::fleet::{Fleet, until_ready};
 use super::inbox::Readers;
 use super::network::Network;
-use super::records::{Answer, Goals, Join, Outage, Record, Recorder, User, place_of};
+use super::records::{Answer, Goals, Join, Outage, Record, Recorder, User, Wait, place_of};
 use super::schedule::{Blow, Fault};
 
 const RETRY: Duration = Duration::from_millis(250);
+/// How long after the only notary has gone down its members send an event.
+const AFTER_NOTARY_MS: u64 = 1_000;
 
 pub struct Driver<'a> {
     pub cast: &'a Cast,
@@ -94,33 +96,75 @@ impl Driver<'_> {
             if is_honest && is_verified.wait_for(|it| *it).await.is_ok() {
                 self.readers.start(arrival.server, api, self.clock);
                 self.greet(arrival.server, &mut talk).await;
+                self.talk_without_notary(arrival.server, &mut talk).await;
             }
         };
         let _ = timeout_at(self.deadline, async { tokio::join!(joining, talking) }).await;
-        let Join { message, message_error, downloaded_bytes, .. } = talk;
-        Record::Join(Join { message, message_error, downloaded_bytes, ..join })
+        let Join { message, message_error, downloaded_bytes, without_notary, .. } = talk;
+        Record::Join(
+            Join { message, message_error, downloaded_bytes, without_notary, ..join }.into(),
+        )
     }
 
-    /// Sends a newcomer's first message. Its transaction ID makes asking again safe.
+    /// Sends a newcomer's first message.
     async fn greet(&self, server: usize, join: &mut Join) {
+        join.message = Some(self.send(server, "m.room.message", "first", join).await);
+        if let Some(network) = self.network {
+            join.downloaded_bytes = network.traffic(server).await.ok().map(|it| it.received);
+        }
+    }
+
+    async fn talk_without_notary(&self, server: usize, join: &mut Join) {
+        let schedule = &self.cast.schedule;
+        let Some(outage) = schedule.outage_of_lone_notary() else { return };
+        if schedule.servers[server].default_settings && Instant::now() < self.clock.at(outage.at_ms)
+        {
+            sleep_until(self.clock.at(outage.at_ms + AFTER_NOTARY_MS)).await;
+            let wait = *join.without_notary.insert(Wait::since(self.clock.now_ms()));
+            // Inboxes expect one event of the type `m.room.message` from each newcomer.
+            let (ms, id) = self.send(server, "org.example.storm", "second", join).await;
+            join.without_notary = Some(Wait { until_ms: Some(ms), event_id: Some(id), ..wait });
+        }
+    }
+
+    /// Returns when and as what an event was acknowledged. Its transaction ID makes asking again safe.
+    async fn send(
+        &self,
+        server: usize,
+        event_type: &str,
+        txn_id: &str,
+        join: &mut Join,
+    ) -> (f64, EventId) {
         let request = json!({
             "sender": self.cast.first_user(server),
-            "type": "m.room.message",
+            "type": event_type,
             "content": {"msgtype": "m.text", "body": self.cast.greeting(server)},
-            "txn_id": "first",
+            "txn_id": txn_id,
         });
         loop {
             match self.fleet[&server].api.post("send", &request).await {
-                Ok(Sent { event_id }) => {
-                    break join.message = Some((self.clock.now_ms(), event_id));
-                }
+                Ok(Sent { event_id }) => return (self.clock.now_ms(), event_id),
                 Err(error) => join.message_error = Some(shorten(&error)),
             }
             sleep(RETRY).await;
         }
-        if let Some(network) = self.network {
-            join.downloaded_bytes = network.traffic(server).await.ok().map(|it| it.received);
+    }
+
+    /// The one false answer that breaks no promise: both its sender and the notary who vouched lie.
+    fn is_misled(&self, join: &Join, answer: &Answer) -> bool {
+        let schedule = &self.cast.schedule;
+        let sender = (0..schedule.residents).find(|&it| self.cast.name(it) == answer.sender);
+        answer.basis == "witnesses"
+            && schedule.trusts_a_liar(schedule.arrivals[join.arrival].server)
+            && sender.is_some_and(|it| !schedule.is_honest(it))
+    }
+
+    async fn await_refutation(&self, api: &Api, join: &mut Join) {
+        let wait = join.misled.insert(Wait::since(self.clock.now_ms()));
+        while !api.get::<Value>("join").await.is_ok_and(|it| it["withdrawn"].is_string()) {
+            sleep(RETRY).await;
         }
+        wait.until_ms = Some(self.clock.now_ms());
     }
 
     /// One request for a join. Asking again takes up the join that is there.
@@ -138,6 +182,11 @@ impl Driver<'_> {
             let Status { stage, error } = serde_json::from_slice(&line)?;
             ensure!(stage >= Stage::Verified, "the join is not verified");
             let answer: Answer = serde_json::from_slice(&line)?;
+            // A second false answer is recorded, and so counts as wrong.
+            if join.misled.is_none() && self.is_misled(join, &answer) {
+                self.await_refutation(api, join).await;
+                bail!("the join was false, and has been withdrawn");
+            }
             if !join.answers.contains(&answer) {
                 join.answers.push(answer);
             }

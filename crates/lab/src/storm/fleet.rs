@@ -187,13 +187,16 @@ impl Yard<'_> {
         // Dozens of servers share each machine, and so its address.
         settings.push("limits.proxies=0.0.0.0/0".into());
         settings.extend(list("replicas", &schedule.replicas(server)));
-        if self.newcomers_know_notaries || server < schedule.residents {
+        let is_configured = !schedule.servers[server].default_settings;
+        if is_configured && self.newcomers_know_notaries || server < schedule.residents {
             settings.extend(list("federation.notaries", &schedule.notaries));
         }
         if self.proxied {
             settings.push(format!("federation.proxy=http://{}", cast.proxy_address(server)));
         }
-        if let Some(arrival) = schedule.arrivals.iter().find(|it| it.server == server) {
+        if is_configured
+            && let Some(arrival) = schedule.arrivals.iter().find(|it| it.server == server)
+        {
             settings.extend(list("witnesses.servers", &arrival.witnesses));
             settings.push(format!("witnesses.threshold={}", arrival.threshold));
         }

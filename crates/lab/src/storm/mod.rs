@@ -1,6 +1,7 @@
 //! `roomstate-lab storm`: real servers under a storm of joins. `docs/contributors/storm.md` is the manual.
 //!
-//! 1. `harborline` draws a `schedule`, and `cast` gives its servers names. `stock` is the room.
+//! 1. `harborline` draws a `schedule`, `defaults` may change it, and `cast` gives its servers
+//!    names. `stock` is the room.
 //! 2. Each `host` starts its `fleet`, `drive`s it and `observe`s it, and writes `records`. Each
 //!    newcomer's user keeps an `inbox`. On one machine, a `network` of `proxies` stands in for the distances and the partition.
 //! 3. `outcome` checks all records against the `oracle`, and `report` and `delivery` set them
@@ -11,6 +12,7 @@ mod api;
 mod args;
 mod cast;
 mod clock;
+mod defaults;
 mod delivery;
 mod drive;
 mod figure;

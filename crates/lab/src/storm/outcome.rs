@@ -11,7 +11,7 @@ use super::cast::Cast;
 use super::inbox::{Authors, Inbox};
 use super::oracle::Oracle;
 use super::reach::Reach;
-use super::records::{Ending, Join, Outage, Record, Setup, Timeline, Usage, User};
+use super::records::{Ending, Join, Outage, Record, Setup, Timeline, Usage, User, Wait};
 use super::schedule::Schedule;
 use super::split::Camp;
 use super::stock::VERSION;
@@ -74,6 +74,11 @@ pub struct JoinRow {
     pub requests: usize,
     pub basis: Option<String>,
     pub certificate_bytes: Option<u64>,
+    pub default_settings: bool,
+    /// While it believed a lying notary.
+    pub misled: Option<Wait>,
+    /// While its send waited, with the only notary down.
+    pub without_notary: Option<Wait>,
     pub wrong: Option<&'static str>,
     pub error: Option<String>,
 }
@@ -121,7 +126,9 @@ impl Outcome {
         let users = (0..schedule.users.len()).map(|it| sorted.user_row(it, schedule)).collect();
         let acknowledged = sorted.users.values().filter_map(|user| user.acknowledged);
         let acknowledged = acknowledged.chain(sorted.joins.values().filter_map(|it| it.message));
-        let lost = acknowledged.filter(|(_, id)| !oracle.holds(id)).count();
+        let later = sorted.joins.values().filter_map(|it| it.without_notary?.event_id);
+        let lost =
+            acknowledged.map(|(_, id)| id).chain(later).filter(|id| !oracle.holds(id)).count();
 
         let split = Camp::all(&sorted.endings, &sorted.timelines, oracle.events());
         sorted.check_records_are_whole(&oracle);
@@ -165,7 +172,7 @@ impl Sorted {
         for record in records {
             match record {
                 Record::Setup(setup) => all.setup = Some(setup),
-                Record::Join(join) => drop(all.joins.insert(join.arrival, join)),
+                Record::Join(join) => drop(all.joins.insert(join.arrival, *join)),
                 Record::Inbox(it) => drop(all.inboxes.insert(it.server, it)),
                 Record::User(user) => drop(all.users.insert(user.user, user)),
                 Record::Outage(outage) => all.outages.push(outage),
@@ -262,9 +269,7 @@ impl Sorted {
         let mut in_reach =
             Vec::from_iter(arrival.contacts.iter().filter(reach.on_arrival(arrival)));
         in_reach.retain(|&&contact| self.is_in_room(schedule, contact, at_ms));
-        if !setup.stock.notaries().is_empty()
-            && !schedule.notaries.iter().any(|it| reach.on_arrival(arrival)(&it))
-        {
+        if !setup.stock.notaries().is_empty() && !reach.has_notary(arrival) {
             in_reach.clear();
         }
         let [verified_ms, whole_state_ms, resident_ms] =
@@ -297,6 +302,9 @@ impl Sorted {
             requests: join.requests,
             basis: answer.map(|it| it.basis.clone()),
             certificate_bytes: answer.map(|it| it.certificate_bytes),
+            default_settings: schedule.servers[arrival.server].default_settings,
+            misled: join.misled,
+            without_notary: join.without_notary,
             wrong: oracle.fault_in(join, &cast.first_user(arrival.server))?,
             error: join.message_error.clone().or_else(|| join.error.clone()),
         })

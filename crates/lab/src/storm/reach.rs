@@ -41,6 +41,14 @@ impl<'a> Reach<'a> {
         self.throughout(arrival.server, arrival.at_ms as f64, arrival.at_ms as f64)
     }
 
+    /// Whether a notary could sign a newcomer's key when it arrived. A liar does that too.
+    pub fn has_notary(self, &Arrival { server, at_ms, .. }: &Arrival) -> bool {
+        self.schedule.notaries.iter().any(|&notary| {
+            self.schedule.connects(server, notary, at_ms)
+                && !self.was_down(notary, at_ms as f64, at_ms as f64)
+        })
+    }
+
     /// Whether too few witnesses were in reach on arrival, and no more had been in the 30 s before.
     pub fn was_long_short_of_witnesses(self, arrival: &Arrival) -> bool {
         let seconds = (0..=KEPT_SIGNATURE_MS as u64).step_by(1000);

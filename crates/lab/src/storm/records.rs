@@ -22,7 +22,7 @@ use super::stock::Stock;
 pub enum Record {
     /// Written by the first host alone.
     Setup(Box<Setup>),
-    Join(Join),
+    Join(Box<Join>),
     Inbox(Inbox),
     User(User),
     Outage(Outage),
@@ -122,6 +122,29 @@ pub struct Join {
     pub message_error: Option<String>,
     /// What the newcomer had downloaded by then, where the network is simulated.
     pub downloaded_bytes: Option<u64>,
+    /// From when a lying notary and a lying contact gave it a false state, until it withdrew that.
+    pub misled: Option<Wait>,
+    /// An event that it sent on default settings, just after the room's only notary had gone down.
+    pub without_notary: Option<Wait>,
+}
+
+/// Something that may never have ended.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Wait {
+    pub from_ms: f64,
+    pub until_ms: Option<f64>,
+    /// The event whose acknowledgement ended it.
+    pub event_id: Option<EventId>,
+}
+
+impl Wait {
+    pub fn since(from_ms: f64) -> Self {
+        Self { from_ms, until_ms: None, event_id: None }
+    }
+
+    pub fn ms(self) -> Option<f64> {
+        Some(self.until_ms? - self.from_ms)
+    }
 }
 
 /// The fields of a join's status that are checked or reported.

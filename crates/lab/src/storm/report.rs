@@ -11,7 +11,7 @@ use serde_json::{Value, json};
 
 use super::figure::{Figure, Target, percentile, sorted};
 use super::outcome::{JoinRow, Outcome};
-use super::records::{Usage, place_of};
+use super::records::{Usage, Wait, place_of};
 use super::schedule::Blow;
 use super::split::Camp;
 
@@ -21,6 +21,8 @@ const SPREAD_TARGET_MS: u64 = 2_000;
 /// What has waited for a quorum should finish this soon after its return.
 const AFTER_QUORUM_TARGET_MS: f64 = 3_000.0;
 const MERGE_TARGET_MS: f64 = 10_000.0;
+/// The promise also allows for recomputing the state, which this does not.
+const REFUTATION_TARGET_MS: f64 = 300_000.0;
 
 impl Outcome {
     /// Whether every promise was kept. A missed target is not a broken promise.
@@ -35,6 +37,7 @@ impl Outcome {
             .into_iter()
             .flatten()
             .collect::<Vec<_>>();
+        figures.extend(self.default_figures());
         figures.extend(self.usage_figures());
         figures.retain(|figure| figure.count > 0);
         self.complaints().take(20).for_each(|complaint| eprintln!("{complaint}"));
@@ -94,6 +97,12 @@ impl Outcome {
                 "first_message_p99_ms": percentile(&sorted(self.messages_with_quorum()), 99),
                 "left_out": self.messages_after_quorum().count(),
                 "after_return_worst_ms": percentile(&sorted(after_quorum.chain([Some(0.0)])), 100),
+            },
+            "on_defaults": {
+                "joins": self.on_defaults().count(),
+                "verified_p99_ms": percentile(&sorted(self.on_defaults().map(|it| it.verified_ms)), 99),
+                "first_message_p99_ms": percentile(&sorted(self.on_defaults().map(|it| it.first_message_ms)), 99),
+                "misled": self.misled().count(),
             },
             "delivery_p50_ms": self.delivery_ms(50),
             "delivery_p99_ms": self.delivery_ms(99),
@@ -215,6 +224,37 @@ impl Outcome {
         ]
     }
 
+    fn default_figures(&self) -> [Figure; 5] {
+        let on_history = self.on_defaults().filter(|it| it.basis.as_deref() == Some("history"));
+        [
+            Figure::new(
+                ("on default settings: verified join", "ms"),
+                None,
+                self.on_defaults().map(|it| it.verified_ms),
+            ),
+            Figure::new(
+                ("  that rests on the history", "ms"),
+                None,
+                on_history.map(|it| it.verified_ms),
+            ),
+            Figure::new(
+                ("  the first message is acknowledged", "ms"),
+                None,
+                self.on_defaults().map(|it| it.first_message_ms),
+            ),
+            Figure::new(
+                ("  a send is acknowledged, with the only notary down", "ms"),
+                None,
+                self.joins.iter().filter_map(|it| it.without_notary).map(Wait::ms),
+            ),
+            Figure::new(
+                ("  a join on a lying notary's word is withdrawn", "ms"),
+                Some(Target::Worst(REFUTATION_TARGET_MS)),
+                self.misled().map(Wait::ms),
+            ),
+        ]
+    }
+
     fn event_figures(&self) -> Vec<Figure> {
         let schedule = &self.schedule;
         let users = |in_outage| {
@@ -300,20 +340,24 @@ impl Outcome {
     }
 
     fn usage_figures(&self) -> Vec<Figure> {
-        let stages = BTreeMap::from_iter(self.joins.iter().map(|it| (it.server, it.until)));
+        const KINDS: [&str; 4] =
+            ["a resident", "a member", "a newcomer that goes on", "one on default settings"];
+        let kind_of = |it: &JoinRow| {
+            if it.default_settings { 3 } else { 1 + usize::from(it.until > Stage::Verified) }
+        };
+        let kinds = BTreeMap::from_iter(self.joins.iter().map(|it| (it.server, kind_of(it))));
         let mut figures = Vec::new();
         let mut add = |what: &str,
                        unit,
                        limits: [Option<f64>; 3],
                        value: fn(&Usage) -> Option<f64>| {
-            for (kind, who) in
-                ["a resident", "a member", "a newcomer that goes on"].iter().enumerate()
-            {
-                let kind_of = |server| {
-                    stages.get(server).map_or(0, |it| 1 + usize::from(*it > Stage::Verified))
-                };
-                let usage = self.usage.iter().filter(|it| kind_of(&it.server) == kind);
-                let (name, target) = (format!("{what} {who}"), limits[kind].map(Target::Worst));
+            for (kind, who) in KINDS.iter().enumerate() {
+                let usage =
+                    self.usage.iter().filter(|it| *kinds.get(&it.server).unwrap_or(&0) == kind);
+                let (name, target) = (
+                    format!("{what} {who}"),
+                    limits.get(kind).copied().flatten().map(Target::Worst),
+                );
                 figures.push(Figure::new((&name, unit), target, usage.filter_map(value).map(Some)));
             }
         };
@@ -351,8 +395,17 @@ impl Outcome {
         (all > 0).then(|| fresh as f64 / all as f64)
     }
 
+    /// Without those on default settings, which have figures of their own.
     fn in_reach(&self) -> impl Iterator<Item = &JoinRow> {
-        self.joins.iter().filter(|join| join.in_reach)
+        self.joins.iter().filter(|join| join.in_reach && !join.default_settings)
+    }
+
+    fn on_defaults(&self) -> impl Iterator<Item = &JoinRow> {
+        self.joins.iter().filter(|join| join.in_reach && join.default_settings)
+    }
+
+    fn misled(&self) -> impl Iterator<Item = Wait> {
+        self.joins.iter().filter_map(|join| join.misled)
     }
 
     /// A message that was never sent stays among these, as infinite.
@@ -387,6 +440,7 @@ impl Outcome {
         let has_failed_clearly =
             !join.in_reach && join.verified_ms.is_none() && join.error.is_some();
         time_to(join.until, join).and(join.first_message_ms).is_none() && !has_failed_clearly
+            || [join.misled, join.without_notary].iter().flatten().any(|it| it.until_ms.is_none())
     }
 
     fn unfinished(&self) -> usize {

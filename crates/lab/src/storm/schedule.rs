@@ -48,6 +48,9 @@ pub struct Server {
     /// Whether it is the hostile server, which runs none of roomstate. See `attacks`.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub attacker: bool,
+    /// Whether it is a newcomer with neither witnesses nor notaries in its settings.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub default_settings: bool,
     /// How long each of its fsyncs takes on top.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub fsync_ms: Option<u32>,
@@ -142,9 +145,11 @@ impl Schedule {
         let mut running = (0..self.residents).chain(self.faults.iter().map(|it| it.server));
         ensure!(!running.any(is_attacker), "an attacker is no resident, and has no faults");
         let mut waiting = Vec::from_iter(self.servers.iter().map(|it| !it.attacker));
-        for &Arrival { server, .. } in &self.arrivals {
+        for &Arrival { server, ref witnesses, .. } in &self.arrivals {
             let is_new = waiting.get_mut(server).is_some_and(std::mem::take);
             ensure!(is_new && server >= self.residents, "server {server} cannot arrive");
+            let has_both = self.servers[server].default_settings && !witnesses.is_empty();
+            ensure!(!has_both, "server {server} is on default settings, and so has no witnesses");
         }
         ensure!(self.users.iter().all(|it| it.server < self.residents), "users need a resident");
         ensure!(self.servers.iter().all(|it| it.machine < self.machines), "too few `machines`");
@@ -170,6 +175,16 @@ impl Schedule {
 
     pub fn is_honest(&self, server: usize) -> bool {
         self.servers[server].conduct.is_none() && !self.servers[server].attacker
+    }
+
+    /// Whether a notary's lie can give this newcomer a false state.
+    pub fn trusts_a_liar(&self, server: usize) -> bool {
+        self.servers[server].default_settings && !self.notaries.iter().all(|&it| self.is_honest(it))
+    }
+
+    /// The first outage of the room's notary, if it has only one.
+    pub fn outage_of_lone_notary(&self) -> Option<&Fault> {
+        self.faults.iter().filter(|it| self.notaries == [it.server]).min_by_key(|it| it.at_ms)
     }
 
     /// How many servers are not honest.
