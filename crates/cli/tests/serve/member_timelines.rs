@@ -15,7 +15,7 @@ use roomstate_protocol::feed::wire::{Message, PageRequest};
 use roomstate_room::Position;
 use serde_json::{Value, json};
 
-use crate::federating::{import, through};
+use crate::federating::{import, metric, through};
 use crate::harness::{Node, eventually, resolve};
 use crate::joining::last_status;
 use crate::members::{Harbor, Reader, event_id};
@@ -46,6 +46,39 @@ fn fill_a_frame(sketch: &mut Sketch, player: &Player, parent: EventId) -> EventI
     (0..7).fold(parent, |last, _| {
         sketch.write(player, &[last], ("m.room.message", None), content.clone())
     })
+}
+
+#[test]
+fn redactions_that_cite_no_power_levels_do_not_cost_a_member_a_request_each() {
+    const REDACTIONS: usize = 150;
+    let scene = Scene::new(3);
+    let player = scene.add_player();
+    scene.converge();
+    let (member, mut reader) = (join_as_member(&scene), Reader::new(&scene.room_id));
+    let said = scene.say(0);
+    reader.until(&member, &said.to_string());
+    let membership = scene.membership(0, &player.user)["event_id"].take();
+    let mut template = Template {
+        room_id: scene.room_id.clone(),
+        sender: player.user.clone(),
+        event_type: "m.room.redaction".into(),
+        content: json!({"redacts": said}).to_string(),
+        prev_events: vec![said],
+        auth_events: vec![serde_json::from_value(membership).unwrap()],
+        origin_server_ts: roomstate_federation::now_ms(),
+        ..Template::default()
+    };
+    let (version, key) = (roomstate_event::RoomVersion::V12, player.server.client.signing_key());
+    let redactions = Vec::from_iter((0..REDACTIONS).map(|_| {
+        let redaction = template.build(version).unwrap().sign(key);
+        template.prev_events = vec![redaction.id()];
+        redaction
+    }));
+    import(&scene.residents[0], &redactions);
+    scene.converge();
+    until_in_step(&scene, &member);
+    let pages = scene.residents.iter().map(|it| metric(it, r#"/page",status="200""#)).sum::<u64>();
+    assert!((1..REDACTIONS as u64 / 2).contains(&pages), "{pages} pages");
 }
 
 #[test]

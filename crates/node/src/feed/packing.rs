@@ -10,8 +10,10 @@ use roomstate_certificate::{At, Kind, MAX_SEALS, Seals, Statement};
 use roomstate_event::{EventId, Keys, Pdu, ServerName, SigningKey};
 use roomstate_federation::now_ms;
 use roomstate_protocol::Timers;
+use roomstate_protocol::feed::AncestorCache;
 use roomstate_protocol::feed::publisher::Heads;
 use roomstate_protocol::feed::wire::{PageRequest, Unmerged, Update};
+use roomstate_protocol::parents::Ancestors;
 use roomstate_room::Position;
 
 use crate::rooms::require_not_stuck;
@@ -190,14 +192,17 @@ pub(super) fn page(
     reader: &ServerName,
     PageRequest { from, held, heads, limit }: &PageRequest,
 ) -> Result<Vec<u8>, JobError> {
-    let within = |window| room.events_between(from, held, frame::MAX_EVENTS.min(*limit), window);
-    let mut positions = within(PAGE_WINDOW);
-    // An empty page says that nothing is missing, however old.
-    if positions.is_empty() {
-        positions = within(usize::MAX);
-    }
+    let (held, limits) = (ancestors(room, held), (frame::MAX_EVENTS.min(*limit), PAGE_WINDOW));
+    let positions = room.events_between_unless(from, &[], limits, |it| held.contains(it));
     let events = copies_for(room, reader, positions, Age::Old)?;
     Ok(room.pack_frame(heads, events, Age::Old)?)
+}
+
+/// Some events and all their ancestors by `prev_events`. Unknown IDs are passed over.
+pub(super) fn ancestors(room: &mut LiveRoom, of: &[EventId]) -> Ancestors {
+    let (cache, room) = room.slot::<AncestorCache>();
+    let tips = Vec::from_iter(of.iter().filter_map(|id| room.position(id)));
+    cache.ancestors(&tips, |event| room.prev_events_at(event))
 }
 
 /// The copies that `reader` gets of as many of these events as fit in a frame.

@@ -173,6 +173,8 @@ impl Publishing {
     }
 
     fn choose_heads(&mut self) {
+        let residents = self.feeds.syncs.room(&self.room).last_heard(usize::MAX);
+        self.publisher.note_residents(residents.len());
         let room = self.room.clone();
         self.work.push(Box::pin(async move {
             let round = room.run(Priority::Feed, Round::choose).await;

@@ -279,7 +279,11 @@ pub(super) async fn ancestry(
             {
                 precede_first_loss(room, &events, entry)
             }
-            _ => Ok(room.are_ancestors(&events, &of)),
+            _ => {
+                let ancestors = packing::ancestors(room, &of);
+                let is_one = |id| room.position(id).is_some_and(|it| ancestors.contains(it));
+                Ok(events.iter().map(is_one).collect())
+            }
         }
     };
     Ok(Json(room.run_as(request.sender(), Priority::Live, job).await?))

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::convert::identity;
 
 use roomstate_certificate::Policy;
-use roomstate_event::{EventId, Pdu};
+use roomstate_event::{EventId, Pdu, ServerName};
 use roomstate_federation::Lane;
 use roomstate_protocol::feed::wire::{AncestryRequest, MAX_PAGE_STARTS, Place, PlaceRequest};
 use serde::Serialize;
@@ -67,10 +67,31 @@ impl Inner {
         let mut ancestors = BTreeSet::new();
         for events in events.chunks(MAX_PAGE_STARTS) {
             let request = AncestryRequest { events: events.into(), of: of.into(), of_first_loss };
-            let answers: Vec<bool> = self.agreed_answer("ancestry", &request, identity).await?;
+            let answers = self.ask_prompt_witnesses(&request).await?;
             ancestors.extend(events.iter().zip(answers).filter(|it| it.1).map(|it| *it.0));
         }
         Ok(ancestors)
+    }
+
+    /// One event can have all members ask at once, and nearly all name the same popular witnesses. So the
+    /// others are asked only if those that answered first last time fail, differ or are slow.
+    async fn ask_prompt_witnesses(
+        &self,
+        request: &AncestryRequest,
+    ) -> Result<Vec<bool>, MemberError> {
+        let prompt = self.contacts.lock().prompt_witnesses.clone();
+        let question = (room_path(self.create.room_id(), "ancestry"), request);
+        let named = |witness, answer: Vec<bool>| (witness, answer);
+        let asking = self.services.ask_until_alike(
+            (&self.policy, &prompt),
+            question,
+            named,
+            |one, other| one.1 == other.1,
+        );
+        let ((last, answer), others) = asking.await?;
+        self.contacts.lock().prompt_witnesses =
+            others.into_iter().map(|it| it.0).chain([last]).collect();
+        Ok(answer)
     }
 
     /// The first answer that `threshold` witnesses give alike.
@@ -90,16 +111,29 @@ impl Services {
     pub(super) async fn agreeing_answers<Response: DeserializeOwned, T>(
         &self,
         policy: &Policy,
-        (path, body): (String, &(impl Serialize + Sync)),
+        question: (String, &(impl Serialize + Sync)),
         read: impl Fn(Response) -> T + Sync,
         are_alike: impl Fn(&T, &T) -> bool,
     ) -> Result<(T, Vec<T>), MemberError> {
+        self.ask_until_alike((policy, &[]), question, |_, response| read(response), are_alike).await
+    }
+
+    /// The same, but it begins with the witnesses `first` alone, if those are enough.
+    async fn ask_until_alike<Response: DeserializeOwned, T>(
+        &self,
+        (policy, first): (&Policy, &[ServerName]),
+        (path, body): (String, &(impl Serialize + Sync)),
+        read: impl Fn(ServerName, Response) -> T + Sync,
+        are_alike: impl Fn(&T, &T) -> bool,
+    ) -> Result<(T, Vec<T>), MemberError> {
         let trusted = policy.witnesses().iter().filter(|it| !self.convictions.is_convicted(it));
-        let requests = Requests::new(trusted.cloned().collect(), usize::MAX, |witness| {
+        let (first, others): (Vec<_>, Vec<_>) = trusted.cloned().partition(|it| first.contains(it));
+        let at_once = if first.len() < policy.threshold() { usize::MAX } else { first.len() };
+        let requests = Requests::new([first, others].concat(), at_once, |witness| {
             let request = self.client.post(&witness, &path).json(body).lane(Lane::Join);
             let request = request.timeout(TIMERS.feed.member_stale);
             let sending = request.max_response_bytes(MAX_ANSWER_BYTES).send();
-            async { sending.await?.json().await.map(&read) }
+            async { sending.await?.json().await.map(|response| read(witness, response)) }
         });
         requests.until_alike(policy.threshold(), are_alike).await.ok_or_else(|| {
             MemberError::unanswered("too few of this server's witnesses have answered alike")

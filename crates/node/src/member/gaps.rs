@@ -1,7 +1,7 @@
 //! The gaps that a feed leaves in the timeline, and how they are filled.
 //!
 //! A page proves its events, but not that they are the ones which the member lacks. That a gap ends, and
-//! that a page does not go beyond its end, is believed only of the witnesses.
+//! that a page with old events does not go beyond its end, is believed only of the witnesses.
 
 use std::collections::{BTreeSet, HashSet};
 use std::io;
@@ -18,13 +18,13 @@ use roomstate_store::Database;
 use tokio::time::{sleep, timeout};
 
 use super::ending::Ending;
-use super::entries::{entry_at, entry_of};
+use super::entries::{Row, entry_at, entry_of};
 use super::extent::LARGEST_GAP;
 use super::paging::Wanted;
 use super::progress::{Gap, Part, Progress, ids_of};
 use super::redactions::Reaches;
 use super::residents::Miss;
-use super::{Inner, Member, TIMERS, View, timeline};
+use super::{Inner, Member, MemberError, TIMERS, View, timeline};
 use crate::rooms::membership_of;
 
 /// Gaps are filled no faster than this. After a heal all members have one at the same moment, and
@@ -100,24 +100,50 @@ impl Member {
         resident: ServerName,
         wanted: &Wanted<'_>,
     ) -> Result<GapPage, Miss> {
-        let (frame, bytes) = self.page_from(resident, wanted).await?;
+        let page = self.page_from(resident, wanted).await?;
+        Ok(self.confirm_page(page, wanted).await?.ok_or("its page does not fit the gap")?)
+    }
+
+    /// The first good page of one of these residents. A further one is not asked merely because the
+    /// witnesses are slow, which would multiply the questions to them.
+    async fn gap_page(
+        &self,
+        mut residents: Vec<ServerName>,
+        wanted: &Wanted<'_>,
+    ) -> Result<(ServerName, GapPage), MemberError> {
+        loop {
+            let ask = |resident| self.page_from(resident, wanted);
+            let (source, page) =
+                self.ask_in_order(residents.clone(), TIMERS.feed.member_gap_hedge, ask).await?;
+            match self.confirm_page(page, wanted).await? {
+                Some(page) => return Ok((source, page)),
+                None => residents.retain(|it| *it != source),
+            }
+        }
+    }
+
+    /// Gives nothing for a page that leaves out all of the gap, or has events from before it.
+    async fn confirm_page(
+        &self,
+        (frame, bytes): (Frame, usize),
+        wanted: &Wanted<'_>,
+    ) -> Result<Option<GapPage>, MemberError> {
         if frame.events.is_empty() {
             let asked = ids_of(&wanted.from[..wanted.from.len().min(MAX_PAGE_STARTS)]);
             let older = self.ancestors_among(&asked, wanted.held).await?;
-            return match older.len() < asked.len() {
-                true => Err("it has left out events that the timeline lacks".into()),
-                false => Ok(GapPage { frame, older, bytes }),
-            };
+            return Ok((older.len() >= asked.len()).then_some(GapPage { frame, older, bytes }));
         }
+        let look = |member: &Inner, database: &mut Database, view: &View| {
+            Ok((is_all_news(member, database, &view.progress, &frame)?, frame))
+        };
+        let (is_news, frame) = self.read(look).await?;
         // If any event of the page is older than the gap, then so is one that has no parent in the page.
         let ids = HashSet::<EventId>::from_iter(frame.events.iter().map(|event| event.pdu.id()));
         let events = frame.events.iter().map(|event| &event.pdu);
         let oldest = events.filter(|it| !it.prev_events().iter().any(|id| ids.contains(id)));
         let oldest = Vec::from_iter(oldest.map(|event| event.id()));
-        match self.ancestors_among(&oldest, wanted.held).await?.is_empty() {
-            true => Ok(GapPage { frame, older: BTreeSet::new(), bytes }),
-            false => Err("it has sent events from before the gap".into()),
-        }
+        let fits = is_news || self.ancestors_among(&oldest, wanted.held).await?.is_empty();
+        Ok(fits.then_some(GapPage { frame, older: BTreeSet::new(), bytes }))
     }
 
     /// The feeder has surely resolved the heads, and its connection is open. But it may have made the
@@ -131,6 +157,25 @@ impl Member {
         let is_blank = |event: &SealedEvent| event.is_shown && !event.pdu.is_whole();
         (!page.frame.events.iter().any(is_blank)).then_some(page)
     }
+}
+
+/// Whether every event of a page is dated after the join, and new to the timeline. A feeder may send such
+/// events without the witnesses' word too.
+fn is_all_news(
+    member: &Inner,
+    database: &mut Database,
+    progress: &Progress,
+    page: &Frame,
+) -> io::Result<bool> {
+    for SealedEvent { pdu, .. } in &page.events {
+        if pdu.origin_server_ts() < progress.joined_ms
+            || progress.timeline.may_have_forgotten(pdu)
+            || Row::of(member, database, &pdu.id())?.is_some_and(|row| !row.is_unmerged())
+        {
+            return Ok(false);
+        }
+    }
+    Ok(true)
 }
 
 /// Fills this part of each gap that the feed leaves.
@@ -177,9 +222,7 @@ async fn fill_some(
     if page.is_none() {
         let mut residents = member.before_witnesses(member.contacts.lock().for_a_gap());
         residents.sort_by_key(|name| Some(name) != source.as_ref());
-        let ask = |resident| member.gap_page_from(resident, &wanted);
-        let Ok(answer) = member.ask_in_order(residents, TIMERS.feed.member_gap_hedge, ask).await
-        else {
+        let Ok(answer) = member.gap_page(residents, &wanted).await else {
             *has_failed = true;
             step_back_from_left_branch(member, part, gap, &at).await;
             return None;

@@ -158,7 +158,7 @@ pub struct Inner {
     doubted_joins: Mutex<BTreeMap<String, Pdu>>,
     blank_entries: Mutex<residents::BlankEntries>,
     /// The power levels that redactions have cited lately, newest first.
-    cited_levels: Mutex<VecDeque<Pdu>>,
+    cited: Mutex<reach::Cited>,
     contacts: Mutex<residents::Contacts>,
     refusals: Refusals,
     /// The copy of the whole state, while one is kept.
@@ -449,7 +449,7 @@ impl Member {
             known_entries: Mutex::default(),
             blank_entries: Mutex::default(),
             doubted_joins: Mutex::default(),
-            cited_levels: Mutex::default(),
+            cited: Mutex::default(),
             refusals: Refusals::default(),
             whole_state: Mutex::default(),
             erased: tokio::sync::Notify::new(),

@@ -2,7 +2,7 @@
 //! power levels that it cites allow, unless it evades a demotion or a removal of its sender. A
 //! message that evades one is not shown.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use roomstate_certificate::frame::{Age, Frame, SealedEvent, is_message};
@@ -17,7 +17,16 @@ use crate::rooms::{Levels, reach_under};
 const POWER_LEVELS: &str = "m.room.power_levels";
 /// How many of the power levels that redactions have cited are kept at hand.
 const MOST_CITED: usize = 16;
+/// So many of their other `auth_events` are remembered.
+const MOST_OTHERS: usize = 1024;
 const QUESTIONS_AT_ONCE: usize = 4;
+
+/// The `auth_events` of redactions that were fetched last, newest first. Each fetch holds up the feed.
+#[derive(Default)]
+pub(super) struct Cited {
+    levels: VecDeque<Pdu>,
+    others: VecDeque<EventId>,
+}
 
 impl Member {
     /// The reach of each redaction that a frame shows, under the state after the heads `at`.
@@ -40,7 +49,8 @@ impl Member {
             (self.power_levels_of(at, state_hash, frame).await?, Vec::new());
         for redaction in redactions {
             let (id, sender) = (redaction.pdu.id(), redaction.pdu.sender());
-            let cited = self.cited_levels(at, state_hash, redaction, levels.as_ref()).await?;
+            let cited =
+                self.cited_levels((at, state_hash), frame, redaction, levels.as_ref()).await?;
             let [then, now] =
                 [&cited, &levels].map(|it| reach_under(it.as_ref(), &self.create, sender));
             reaches.insert(id, then.min(now));
@@ -126,25 +136,33 @@ impl Member {
     /// The power levels among a redaction's `auth_events`. Mostly they are the `current` ones.
     async fn cited_levels(
         &self,
-        at: &At,
-        state_hash: Hash,
+        (at, state_hash): (&At, Hash),
+        frame: &Frame,
         SealedEvent { pdu, record, .. }: &SealedEvent,
         current: Option<&Pdu>,
     ) -> Result<Option<Pdu>, MemberError> {
         let is_cited = |levels: &&Pdu| pdu.auth_events().contains(&levels.id());
-        let at_hand = current.into_iter().chain(&*self.cited_levels.lock()).find(is_cited).cloned();
+        let at_hand = current.into_iter().chain(&self.cited.lock().levels).find(is_cited).cloned();
         if at_hand.is_some() {
             return Ok(at_hand);
         }
-        for link in record.auth.iter().filter(|link| link.id != self.create.id()) {
-            let wanted = Wanted { from: &[*link], held: &[], limit: 1, at, state_hash };
-            let cited = self.page(wanted).await?.events.pop().map(|event| event.pdu);
-            if let Some(levels) = cited.filter(|it| it.event_type() == POWER_LEVELS) {
-                let mut kept = self.cited_levels.lock();
-                kept.truncate(MOST_CITED - 1);
-                kept.push_front(levels.clone());
-                return Ok(Some(levels));
+        for link in &record.auth {
+            let mut events = frame.events.iter().map(|it| &it.pdu).chain([&self.create]);
+            if events.any(|it| it.id() == link.id && it.event_type() != POWER_LEVELS)
+                || self.cited.lock().others.contains(&link.id)
+            {
+                continue;
             }
+            let wanted = Wanted { from: &[*link], held: &[], limit: 1, at, state_hash };
+            let event = self.page(wanted).await?.events.pop().map(|event| event.pdu);
+            let Cited { levels, others } = &mut *self.cited.lock();
+            if let Some(event) = event.filter(|it| it.event_type() == POWER_LEVELS) {
+                levels.truncate(MOST_CITED - 1);
+                levels.push_front(event.clone());
+                return Ok(Some(event));
+            }
+            others.truncate(MOST_OTHERS - 1);
+            others.push_front(link.id);
         }
         Ok(None)
     }

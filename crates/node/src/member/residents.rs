@@ -37,6 +37,8 @@ pub(super) struct Contacts {
     pub recipients: Vec<ServerName>,
     /// The resident that answered last. Its connection is open.
     pub helper: Option<ServerName>,
+    /// The witnesses that were the first to agree on the last question about ancestry.
+    pub prompt_witnesses: Vec<ServerName>,
     /// Up to when a feed has surely brought the unmerged events, in milliseconds since 1970.
     pub fed_until_ms: Option<i64>,
     /// Whether a feeder has said, since the last update, that too few of our witnesses are in the room.

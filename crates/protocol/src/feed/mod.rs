@@ -3,6 +3,7 @@
 //! `docs/protocol/members.md` has the whole picture. The [`publisher`] is the resident's side, and the
 //! [`follower`] is the member's. A [`quiet`] room needs neither.
 
+mod ancestry;
 pub mod follower;
 mod holders;
 pub mod publisher;
@@ -10,5 +11,6 @@ pub mod quiet;
 mod recency;
 pub mod wire;
 
+pub use ancestry::AncestorCache;
 pub use holders::BanHolders;
 pub use recency::{Hold, Move, Recency};

@@ -15,6 +15,8 @@ use crate::{Backoff, Random, Time, Timers};
 
 /// How many rounds stay open for late signatures.
 const OPEN_ROUNDS: usize = 20;
+/// So many residents can each have a round for every `feed_busy_round`. More share that many rounds.
+const RESIDENTS_AT_FULL_PACE: u32 = 16;
 
 /// The forward extremities that a round is about. A driver may have more to say about a round.
 pub type Heads = Arc<[EventId]>;
@@ -77,6 +79,8 @@ pub struct Publisher<S, H = Heads> {
     timers: Timers,
     random: Random,
     places: usize,
+    /// How many residents may be asking the same witnesses.
+    residents: u32,
     members: BTreeMap<FeedId, Member>,
     witnesses: BTreeMap<ServerName, Witness>,
     /// The newest is last.
@@ -139,6 +143,7 @@ impl<S: Clone, H: Clone> Publisher<S, H> {
             timers,
             random,
             places,
+            residents: RESIDENTS_AT_FULL_PACE,
             members: BTreeMap::new(),
             witnesses: BTreeMap::new(),
             rounds: VecDeque::new(),
@@ -163,7 +168,7 @@ impl<S: Clone, H: Clone> Publisher<S, H> {
             Input::Heads(heads) => {
                 self.is_choosing = false;
                 self.round_began = Some(now);
-                self.paid_off_at = self.paid_off_at.max(now) + self.timers.feed.feed_busy_round;
+                self.paid_off_at = self.paid_off_at.max(now) + self.cost_of_round();
                 heads.into_iter().for_each(|heads| self.begin_round(now, heads));
             }
             Input::Answer(round, witness, signature) => self.hear(now, round, witness, signature),
@@ -179,6 +184,11 @@ impl<S: Clone, H: Clone> Publisher<S, H> {
         }
     }
 
+    /// Says how many other residents are known. A popular witness gets a question for each round of each.
+    pub fn note_residents(&mut self, count: usize) {
+        self.residents = u16::try_from(count).unwrap_or(u16::MAX).into();
+    }
+
     /// The next thing to do.
     pub fn poll_action(&mut self) -> Option<Action<S, H>> {
         self.actions.pop_front()
@@ -189,6 +199,12 @@ impl<S: Clone, H: Clone> Publisher<S, H> {
         let hedges = self.rounds.iter().filter_map(|round| round.hedge_at);
         let times = hedges.chain(self.next_round_at()).chain([self.heartbeat_at]);
         times.min().filter(|_| !self.members.is_empty())
+    }
+
+    fn cost_of_round(&self) -> std::time::Duration {
+        let timers = &self.timers.feed;
+        let share = timers.feed_busy_round * self.residents / RESIDENTS_AT_FULL_PACE;
+        share.min(timers.feed_round).max(timers.feed_busy_round)
     }
 
     fn subscribe(&mut self, now: Time, id: FeedId, subscriber: Subscriber) {
@@ -545,6 +561,18 @@ mod tests {
         bench.run(10);
         assert_eq!((bench.questions_to("b"), bench.sealed_for(2).len()), (50, 50));
         assert!((1..=10).contains(&bench.questions_to("a")));
+    }
+
+    #[test]
+    fn many_residents_together_ask_a_witness_no_more_than_sixteen_do_down_to_a_round_a_second() {
+        for (residents, questions) in [(3, 100), (16, 100), (32, 50), (64, 25), (1000, 20)] {
+            let mut bench = Bench::with(Timers::DEFAULT, 10);
+            bench.publisher.note_residents(residents);
+            bench.subscribe(1, 1, &["a"], 1);
+            bench.run(3);
+            bench.run(20);
+            assert_eq!(bench.questions_to("a"), questions, "among {residents}");
+        }
     }
 
     #[test]

@@ -62,21 +62,6 @@ impl<L: Log> Room<L> {
         found
     }
 
-    /// For each of `events`, whether it is one of `of` or an ancestor of one by `prev_events`. The walk
-    /// goes no further back than the oldest of them.
-    pub fn are_ancestors(&self, events: &[EventId], of: &[EventId]) -> Vec<bool> {
-        let events = Vec::from_iter(events.iter().map(|id| self.position(id)));
-        let oldest = events.iter().flatten().copied().min().unwrap_or(self.end());
-        let mut is_reached = vec![false; self.end() - oldest];
-        let mut unvisited = Vec::from_iter(of.iter().filter_map(|id| self.position(id)));
-        while let Some(position) = unvisited.pop() {
-            if position >= oldest && !std::mem::replace(&mut is_reached[position - oldest], true) {
-                unvisited.extend(self.prev_events_at(position));
-            }
-        }
-        events.into_iter().map(|it| it.is_some_and(|it| is_reached[it - oldest])).collect()
-    }
-
     /// Packs a frame of resolved events, judged against the state after `heads`. The events are
     /// given with the newest first, and the oldest are left out if the frame would be too large.
     pub fn pack_frame(
