@@ -8,6 +8,6 @@
 
 **Fix.** They count as not named. The join ends early if most of the others refuse, or if there are no others.
 
-**Test.** `contacts_that_have_left_do_not_cut_the_wait_for_a_slow_one_short` in `protocol/src/join/tests.rs`.
+**Test.** `contacts_that_have_left_do_not_cut_the_wait_for_a_slow_one_short` in `protocol/src/join/tests/mod.rs`.
 
 **Cost.** If the only contact that has not left is silent, the join waits for its deadline.

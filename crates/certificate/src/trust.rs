@@ -114,6 +114,12 @@ impl Policy {
     pub fn threshold(&self) -> usize {
         self.threshold
     }
+
+    /// Whether enough of the witnesses are among these servers. Each counts once.
+    pub fn is_met_by(&self, servers: impl IntoIterator<Item = impl AsRef<str>>) -> bool {
+        let witnesses = servers.into_iter().filter_map(|it| self.witnesses.get(it.as_ref()));
+        BTreeSet::from_iter(witnesses).len() >= self.threshold
+    }
 }
 
 impl TryFrom<PolicyFile> for Policy {

@@ -188,6 +188,9 @@ impl fmt::Display for Report {
                         it.witnesses.join(", ")
                     )?;
                 }
+                if it.chosen_by == Some(roomstate_protocol::join::ChosenBy::Room) {
+                    writeln!(f, "   chosen by   the room, whose notaries they are")?;
+                }
                 if it.stale {
                     writeln!(
                         f,

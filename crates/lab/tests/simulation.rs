@@ -40,6 +40,16 @@ fn a_hostile_feeder_costs_members_only_time() {
 }
 
 #[test]
+fn a_notary_that_dies_or_lies_costs_newcomers_on_default_settings_only_time() {
+    let summary = simulate(1, 8, &["--notaries"]);
+    for outcome in
+        ["true join on a notary", "true join on history", "false join", "stayed a member"]
+    {
+        assert!(summary["faults"][outcome].as_u64() > Some(0), "{outcome}: {summary}");
+    }
+}
+
+#[test]
 fn two_replicas_restart_without_a_third_that_is_long_gone() {
     let summary = simulate(1, 4, &["--replica-gone"]);
     assert_eq!(summary["faults"]["old-disk"], 4, "{summary}");

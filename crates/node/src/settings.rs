@@ -12,6 +12,7 @@ use roomstate_event::{RoomId, ServerName};
 use roomstate_federation::HostPort;
 use roomstate_protocol::budget::Rates;
 use roomstate_protocol::join::RoomName;
+use roomstate_protocol::join::residency::LARGE_STATE;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
@@ -132,16 +133,32 @@ pub struct FederationSettings {
 }
 
 /// The `[witnesses]` table.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct WitnessSettings {
-    /// Their server names. Without any, a join checks the whole history.
+    /// Their server names.
     // With them, a join to the full room was verified in 263 ms, where fetching and recomputing it
     // took 7 to 13 minutes. There are none by default, since only the operator can choose whom to
     // believe. Name them before joining large rooms. See journal/members.md.
     pub servers: Vec<ServerName>,
     /// How many of them must agree. 0 means more than half.
     pub threshold: usize,
+    /// Whether a large room's notaries are its witnesses, if too few of `servers` hold it. Otherwise a
+    /// join checks the whole history.
+    pub use_room_notaries: bool,
+    /// How many state entries make a room large enough for that.
+    pub notaries_from_entries: u64,
+}
+
+impl Default for WitnessSettings {
+    fn default() -> Self {
+        Self {
+            servers: Vec::new(),
+            threshold: 0,
+            use_room_notaries: true,
+            notaries_from_entries: LARGE_STATE,
+        }
+    }
 }
 
 /// The `[assume]` table.

@@ -5,6 +5,7 @@ use roomstate_event::{EventId, RoomId, ServerName};
 use roomstate_matrix::Invite;
 use roomstate_node::member::Member;
 use roomstate_node::{JobError, RoomHandle};
+use roomstate_protocol::join::ChosenBy;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use utoipa::ToSchema;
@@ -78,4 +79,8 @@ pub struct JoinBasis {
     /// The witnesses that vouched.
     #[schema(value_type = Vec<String>)]
     pub witnesses: Vec<ServerName>,
+    /// Who has chosen them: "operator", or "room" if they are the room's notaries.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub chosen_by: Option<ChosenBy>,
 }

@@ -7,7 +7,7 @@
 //! After the `ending`, `check` holds the record against `docs/promises.md`. `attack` is a
 //! second scenario, with a hostile server in the place of the faults, and `feeding` a third, in
 //! which members have a hostile feeder. In `comebacks`, a fourth, residents return with old or empty disks.
-//! `merging`, with large merges at a cost, runs only in the simulation.
+//! `merging`, with large merges at a cost, and `notaries`, with newcomers on default settings, run only in the simulation.
 //!
 //! A seed fixes the rooms and the draws of each client and lane of faults. It cannot fix the timing
 //! of real processes, so a failure keeps its record, the servers' logs and their disks.
@@ -28,6 +28,7 @@ pub(crate) mod lone;
 mod many_rooms;
 pub(crate) mod merging;
 pub(crate) mod nemesis;
+pub(crate) mod notaries;
 mod overload;
 pub(crate) mod profile;
 mod promise;

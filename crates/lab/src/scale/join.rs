@@ -257,6 +257,7 @@ impl Joining {
                 "content": {"membership": "join"}, "prev_events": parents, "auth_events": [], "depth": 1,
             })).expect("it is JSON"),
             events: Some(ROOM_EVENTS),
+            entries: None,
             residents,
             create: None,
             statements: Vec::new(),

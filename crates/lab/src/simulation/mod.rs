@@ -42,6 +42,9 @@ pub struct Args {
     /// One of three replicas stays away, and the others restart. Then one is put back to that time.
     #[arg(long, conflicts_with_all = ["hostile", "members", "comebacks", "merges"])]
     replica_gone: bool,
+    /// Newcomers on default settings take the room's notaries as witnesses, which die or lie.
+    #[arg(long, conflicts_with_all = ["hostile", "members", "comebacks", "merges", "replica_gone"])]
+    notaries: bool,
     /// Run each seed a second time, and fail unless the two traces are the same.
     #[arg(long)]
     twice: bool,
@@ -126,6 +129,7 @@ fn launch(
     command.args(["simulate", "--inside", &seed.to_string()]).current_dir(folder);
     command.args(args.hostile.then_some("--hostile")).args(args.members.then_some("--members"));
     command.args(args.replica_gone.then_some("--replica-gone"));
+    command.args(args.notaries.then_some("--notaries"));
     command.args(args.comebacks.then_some("--comebacks")).args(args.merges.then_some("--merges"));
     platform::install(&mut command, library, seed);
     let output = command.output()?;

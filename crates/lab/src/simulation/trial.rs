@@ -18,7 +18,7 @@ use crate::faults::profile::SIMULATION;
 use crate::faults::report::Report;
 use crate::faults::rooms::{MAIN, Rooms, jumbled_schedule};
 use crate::faults::scenario::{Plan, Run, judge};
-use crate::faults::{comebacks, feeding, lone, merging};
+use crate::faults::{comebacks, feeding, lone, merging, notaries};
 use crate::misbehave::Conduct;
 use crate::testbed::Testbed;
 use crate::testbed::simulated::{simulate, simulate_at_cost, trace};
@@ -61,6 +61,11 @@ pub fn run(seed: u64, args: &super::Args) -> Result<Outcome> {
     } else if let Some(script) = comebacks::Script::chosen(args.comebacks, args.replica_gone) {
         simulate(comebacks::NAMES, &mut clock, async |testbed| {
             let (clients, findings) = comebacks::run(testbed, script, random).await?;
+            Ok((Report::new(seed, &clients.record(), findings), 1))
+        })
+    } else if args.notaries {
+        simulate(notaries::NAMES, &mut clock, async |testbed| {
+            let (clients, findings) = notaries::run(testbed, seed, random).await?;
             Ok((Report::new(seed, &clients.record(), findings), 1))
         })
     } else if args.merges {

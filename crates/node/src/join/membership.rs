@@ -32,6 +32,7 @@ pub(super) fn beginning(verified: &VerifiedJoin, clocks: Option<Clocks>) -> Opti
         join_rules: entry("m.room.join_rules"),
         sender: verified.sender.clone(),
         residents: verified.residents.clone(),
+        notary_appointments: verified.notary_appointments.clone(),
     })
 }
 
@@ -58,7 +59,8 @@ pub(super) async fn look_after(member: &Member, join: &Join, rooms: &Rooms) {
         }
     };
     let obey_refutation = async {
-        join.until(|saved| saved.status.withdrawn == Some(Withdrawal::Refuted)).await;
+        join.until(|saved| saved.status.withdrawn.is_some_and(Withdrawal::discredits_stage_1))
+            .await;
         member.refute().await;
     };
     let hand_over = async {

@@ -5,11 +5,12 @@
 //! 3. `residency`: all history is fetched and recomputed, and must give the same hash.
 //!
 //! `stages` takes a join through them, and `upkeep` looks after it meanwhile and afterwards. Until
-//! stage 3 has passed, the server takes part by its `membership`. `denial` finds out about a join that
-//! has lost out of this server's sight. `resident` is the contact's side.
+//! stage 3 has passed, the server takes part by its `membership`. `cross_check` keeps watch on the
+//! room's notaries, if they are its witnesses. `resident` is the contact's side.
 
 mod automatic;
 pub mod client;
+mod cross_check;
 mod erasure;
 mod error;
 mod feeders;
@@ -206,7 +207,9 @@ impl Joins {
         saved: &SavedJoin,
         wish: Option<Stage>,
     ) -> Result<Stage, JoinError> {
-        let until = wish.unwrap_or(stages::last_stage(&saved.status, None).max(saved.until));
+        // Nobody waits for a recomputation that only checks on the notaries.
+        let planned = if saved.rests_on_notaries() { Stage::Verified } else { saved.until };
+        let until = wish.unwrap_or(stages::last_stage(&saved.status, None).max(planned));
         if saved.until < until {
             join.save(|saved| saved.until = until).await?;
         }

@@ -8,11 +8,11 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use rand::SeedableRng;
-use roomstate_certificate::{At, Signed, Trust};
+use roomstate_certificate::{At, Policy, Signed, Trust};
 use roomstate_event::{EventId, Pdu, RoomId, ServerName};
 use roomstate_federation::{KeyDocument, now, sleep_until};
 use roomstate_protocol::join::{
-    Action, Config, Delivery, Failure, Input, Joined, Newcomer, NotJoined, TemplateQuery,
+    Action, ChosenBy, Config, Delivery, Failure, Input, Joined, Newcomer, NotJoined, TemplateQuery,
     TemplateResponse, Welcome,
 };
 use roomstate_protocol::{Random, Timers};
@@ -24,7 +24,7 @@ use super::parts::Parts;
 use super::verified::{Passed, VerifiedJoin, invalid};
 use super::{history, saved};
 use crate::JobError;
-use crate::witness::Inquiry;
+use crate::witness::{Inquiry, RoomWitnesses};
 
 /// The residents that have answered a join event with a welcome.
 pub(super) type Holders = Arc<Mutex<BTreeSet<Delivery>>>;
@@ -35,6 +35,8 @@ struct JoinContext {
     room_id: RoomId,
     user: String,
     holders: Holders,
+    /// From how many entries on the room's notaries may be the witnesses, if at all.
+    notaries_from_entries: Option<u64>,
     /// Resolves once our key is stapled, or has been waited for long enough.
     stapled: Shared<BoxFuture<'static, ()>>,
     evidence: Mutex<Evidence>,
@@ -53,23 +55,29 @@ struct Evidence {
     creates: BTreeMap<ServerName, String>,
     /// Templates whose kept statements have yet to be checked.
     unchecked: Vec<TemplateResponse>,
+    /// The room's notaries, by the appointments of all templates so far.
+    notaries: Option<RoomWitnesses>,
 }
 
 struct Driver {
     context: Arc<JoinContext>,
+    chosen_by: ChosenBy,
     running: FuturesUnordered<BoxFuture<'static, Option<Input>>>,
     template_requests: BTreeMap<ServerName, CancellationToken>,
     /// Cancels the work whose outcome is of no use once stage 1 is over.
     finished: CancellationToken,
 }
 
-/// Runs stage 1. The outer error is this server's own failure.
+/// Runs stage 1, and tells `on_witnesses` whenever it turns to some. The outer error is this server's own failure.
 pub(super) async fn run(
     parts: &Parts,
     (room_id, user): (&RoomId, &str),
     contacts: Vec<ServerName>,
     holders: Holders,
+    notaries_from_entries: Option<u64>,
+    mut on_witnesses: impl FnMut(&Policy),
 ) -> Result<Result<Passed, NotJoined>, JobError> {
+    parts.policy.iter().for_each(&mut on_witnesses);
     let keyring = parts.keys.keyring().clone();
     let stapled = async move {
         drop(timeout(Timers::DEFAULT.join.wait_for_staple, keyring.until_stapled()).await)
@@ -87,15 +95,23 @@ pub(super) async fn run(
         random: Random::seed_from_u64(rand::random()),
     };
     let (parts, room_id, user) = (parts.clone(), room_id.clone(), user.into());
-    let context =
-        JoinContext { parts, room_id, user, holders, stapled, evidence: Mutex::default() };
+    let context = JoinContext {
+        parts,
+        room_id,
+        user,
+        holders,
+        notaries_from_entries,
+        stapled,
+        evidence: Mutex::default(),
+    };
     let mut driver = Driver {
         context: Arc::new(context),
+        chosen_by: ChosenBy::Operator,
         running: FuturesUnordered::new(),
         template_requests: BTreeMap::new(),
         finished: CancellationToken::new(),
     };
-    let outcome = driver.drive(Newcomer::new(config, now())).await?;
+    let outcome = driver.drive(Newcomer::new(config, now()), on_witnesses).await?;
     let context = driver.context.clone();
     context.parts.stop.spawn(driver.collect_late_replies());
     Ok(match outcome {
@@ -113,6 +129,7 @@ impl Driver {
     async fn drive(
         &mut self,
         mut newcomer: Newcomer,
+        mut on_witnesses: impl FnMut(&Policy),
     ) -> Result<Result<Joined, NotJoined>, JobError> {
         loop {
             while let Some(action) = newcomer.poll_action() {
@@ -132,6 +149,20 @@ impl Driver {
             if let Some(input) = input {
                 newcomer.handle(now(), input);
             }
+            if std::mem::replace(&mut self.chosen_by, newcomer.chosen_by()) != self.chosen_by {
+                self.witnesses().iter().for_each(|it| on_witnesses(it));
+            }
+        }
+    }
+
+    /// The witnesses that the state machine means just now.
+    fn witnesses(&self) -> Option<RoomWitnesses> {
+        let JoinContext { parts, evidence, .. } = &*self.context;
+        match self.chosen_by {
+            ChosenBy::Operator => {
+                RoomWitnesses::of_operator(&parts.witnesses, parts.policy.clone())
+            }
+            ChosenBy::Room => evidence.lock().notaries.clone(),
         }
     }
 
@@ -151,15 +182,23 @@ impl Driver {
             Action::AskForTemplate { server, wants_signed } => {
                 let withdrawn = finished.child_token();
                 self.template_requests.insert(server.clone(), withdrawn.clone());
-                withdrawn.run_until_cancelled_owned(context.template(server, wants_signed)).boxed()
+                let query = self.witnesses().map(|policy| TemplateQuery {
+                    witnesses: policy.witnesses().iter().cloned().collect(),
+                    threshold: policy.threshold(),
+                    wants_signed,
+                });
+                let asking = context.template(server, query.unwrap_or_default());
+                withdrawn.run_until_cancelled_owned(asking).boxed()
             }
             Action::AskWitness { witness, at, via } => {
+                let Some(policy) = self.witnesses() else { return };
                 // A task of its own sends the question while this one writes the join to disk.
-                tokio::spawn(context.ask_witness(witness, at, via)).map(Result::ok).boxed()
+                tokio::spawn(context.ask_witness(policy, witness, at, via)).map(Result::ok).boxed()
             }
             Action::SendJoin(sender, join) => context.send_join(sender, *join).map(Some).boxed(),
             Action::CheckWelcome(delivery, statements) => {
-                context.check_welcome(delivery, statements).map(Some).boxed()
+                let Some(policy) = self.witnesses() else { return };
+                context.check_welcome(policy, delivery, statements).map(Some).boxed()
             }
             Action::CheckHistory(delivery) => {
                 finished.run_until_cancelled_owned(context.check_history(delivery)).boxed()
@@ -171,10 +210,13 @@ impl Driver {
 
     /// Finding the key of a witness that is down can take a while, so no template waits for that.
     fn check_kept_statements(&mut self) {
-        for response in std::mem::take(&mut self.context.evidence.lock().unchecked) {
+        let unchecked = std::mem::take(&mut self.context.evidence.lock().unchecked);
+        for response in unchecked {
+            let Some(policy) = self.witnesses() else { return };
             let documents = Arc::new(response.key_documents.clone());
             for signed in response.kept_statements() {
-                let checking = self.context.clone().check_kept(signed, documents.clone());
+                let checking =
+                    self.context.clone().check_kept(policy.clone(), signed, documents.clone());
                 let checking = self.finished.clone().run_until_cancelled_owned(checking);
                 self.running.push(checking.map(Option::flatten).boxed());
             }
@@ -201,18 +243,18 @@ impl JoinContext {
         saved::set_signed_joins(&self.parts.records, &self.room_id, &self.user, joins).await
     }
 
-    async fn template(self: Arc<Self>, server: ServerName, wants_signed: bool) -> Input {
-        let query = self.parts.policy.as_ref().map(|policy| TemplateQuery {
-            witnesses: policy.witnesses().iter().cloned().collect(),
-            threshold: policy.threshold(),
-            wants_signed,
-        });
-        let (subject, query) = (("join", &self.room_id, &*self.user), query.unwrap_or_default());
+    async fn template(self: Arc<Self>, server: ServerName, query: TemplateQuery) -> Input {
+        let subject = ("join", &self.room_id, &*self.user);
         let response = client::ask_for_template(&self.parts.client, &server, subject, &query).await;
         let template = response.map_err(failure).and_then(|response| {
             let content = r#"{"membership":"join"}"#;
-            let template = response.template_for(&server, (&self.room_id, &self.user), content)?;
+            let mut template =
+                response.template_for(&server, (&self.room_id, &self.user), content)?;
             let mut evidence = self.evidence.lock();
+            if let Some(notaries) = self.notaries_in(&response) {
+                template.notaries = Some(Policy::clone(&notaries));
+                evidence.notaries = Some(notaries);
+            }
             evidence.creates.extend(response.create.clone().map(|create| (server.clone(), create)));
             evidence.unchecked.push(response);
             Ok(Box::new(template))
@@ -220,31 +262,42 @@ impl JoinContext {
         Input::Template(server, template)
     }
 
+    /// A contact's word on the room's size decides only how the join is checked.
+    fn notaries_in(&self, response: &TemplateResponse) -> Option<RoomWitnesses> {
+        (response.entries? >= self.notaries_from_entries?).then_some(())?;
+        let keys = self.parts.keys.room(&response.bound_create_event(&self.room_id)?);
+        RoomWitnesses::of_room(&self.parts.witnesses, keys, &response.key_documents)
+    }
+
     async fn check_kept(
         self: Arc<Self>,
+        policy: RoomWitnesses,
         signed: Signed,
         documents: Arc<Vec<String>>,
     ) -> Option<Input> {
         let (keyring, signature) = (self.parts.keys.keyring(), &signed.signature);
-        self.parts
-            .policy
-            .as_ref()
-            .filter(|it| it.witnesses().contains(signature.server.as_str()))?;
-        let keys = || keyring.witness_keys([signature.server.as_str()]);
+        policy.witnesses().get(signature.server.as_str())?;
+        let keys = || policy.client.keys_of([signature.server.as_str()]);
         if keys().get(&signature.server, &signature.key_id).is_none() {
             let mut documents = documents.iter().filter_map(|json| KeyDocument::parse(json));
             if let Some(document) = documents.find(|it| it.server() == signature.server) {
                 keyring.offer(&document).await;
             }
-            keyring.obtain_witness_key(&signature.server, &signature.key_id).await;
+            policy.client.obtain_key(&signature.server, &signature.key_id).await;
         }
         signed.check(&keys()).is_ok().then_some(Input::KeptStatement(signed))
     }
 
-    async fn ask_witness(self: Arc<Self>, witness: ServerName, at: At, via: ServerName) -> Input {
+    async fn ask_witness(
+        self: Arc<Self>,
+        policy: RoomWitnesses,
+        witness: ServerName,
+        at: At,
+        via: ServerName,
+    ) -> Input {
         let timeout = Timers::DEFAULT.join.join_request;
         let inquiry = Inquiry { room_id: &self.room_id, at: &at, via: &via, timeout };
-        let reply = self.parts.witnesses.ask(&witness, inquiry).await.map_err(failure);
+        let reply = policy.client.ask(&witness, inquiry).await.map_err(failure);
         let signed = reply.iter().map(|reply| (at.clone(), reply.signed.clone()));
         self.evidence.lock().statements.extend(signed);
         Input::Reply(witness, at, reply)
@@ -275,25 +328,36 @@ impl JoinContext {
     }
 
     /// Each welcome is checked on a thread of its own, so that none can delay another.
-    async fn check_welcome(self: Arc<Self>, delivery: Delivery, statements: Vec<Signed>) -> Input {
+    async fn check_welcome(
+        self: Arc<Self>,
+        policy: RoomWitnesses,
+        delivery: Delivery,
+        statements: Vec<Signed>,
+    ) -> Input {
         let checked = async {
             let ((join, welcome), parts) = (self.welcome(&delivery)?, self.parts.clone());
             let signers = statements.iter().map(|signed| signed.signature.server.as_str());
             let keyring = parts.keys.keyring();
-            let mut keys = keyring.witness_keys(signers);
+            let mut keys = policy.client.keys_of(signers);
             keys.extend(&keyring.keys().only_of([&delivery.sender]));
             let event_keys = keyring.keys().only_of(join.required_signers());
             let check = move || {
                 let (at, convictions) = (At::Event(join.id()), parts.disputes.convictions().all());
+                let notary_appointments = policy.appointments();
                 let trust = Trust {
-                    policy: parts.policy.as_ref(),
+                    // Notaries count only in the room whose create event names them.
+                    create: notary_appointments.as_ref().and(EventId::from_room_id(join.room_id())),
+                    policy: Some(&policy),
                     statements: &statements,
                     convictions: &convictions,
                     event_keys: Some(&event_keys),
                     ..Trust::new(&at, &keys)
                 };
                 let verified = VerifiedJoin::on_witnesses(join, &welcome, trust)?;
-                Ok((verified, welcome.certificate.len() as u64))
+                Ok((
+                    VerifiedJoin { notary_appointments, ..verified },
+                    welcome.certificate.len() as u64,
+                ))
             };
             crate::blocking::spawn(check).await.map_err(|_| invalid("it cannot be checked"))?
         };

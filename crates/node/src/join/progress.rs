@@ -178,7 +178,8 @@ impl Join {
             _ => tracing::warn!(room, reason, "the join is withdrawn"),
         }
         let error = (withdrawal != Withdrawal::Left).then_some(reason);
-        let record = |SavedJoin { status, .. }: &mut SavedJoin| {
+        let record = |SavedJoin { status, distrusts_notaries, .. }: &mut SavedJoin| {
+            *distrusts_notaries |= withdrawal.discredits_stage_1();
             (status.withdrawn, status.error) = (Some(withdrawal), error.clone());
         };
         let _ = self.save(record).await;

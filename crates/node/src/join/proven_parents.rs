@@ -75,6 +75,7 @@ impl<'a> ProvenParents<'a> {
             },
             residents: witnesses.clone(),
             basis: Basis::Witnesses { witnesses, threshold: policy.threshold() },
+            notary_appointments: None,
             sealed: Some(SealedJoin { seal: parents[0], statements, certificate: Vec::new() }),
             entries: state.iter().filter(is_proven_entry).cloned().collect(),
             sender: self.contact.into(),

@@ -58,7 +58,9 @@ async fn refuses(client: &Client, resident: &ServerName, join: &Pdu) -> bool {
 /// Ends a membership whose join no feed brings, once the witnesses refuse that join. However many
 /// others hold it, they may all have been removed.
 pub(super) async fn watch_as_member(parts: &Parts, members: &Members, join: &Join, event: &Pdu) {
-    let Some(policy) = &parts.policy else { return };
+    // A notary may not be in the room, and must then not be sent the join.
+    let is_operators = join.saved().is_some_and(|it| !it.rests_on_notaries());
+    let Some(policy) = parts.policy.as_ref().filter(|_| is_operators) else { return };
     let mut pauses = Backoff::new(&TIMERS.join.join_spreading);
     loop {
         let pause = pauses.fail(&mut rand::rng());
@@ -67,7 +69,8 @@ pub(super) async fn watch_as_member(parts: &Parts, members: &Members, join: &Joi
         let is_member = join.status().is_some_and(|it| it.stage < Stage::Resident);
         let Some(member) = member.filter(|_| is_member) else { return };
         let offers = policy.witnesses().iter().map(|name| refuses(&parts.client, name, event));
-        if join_all(offers).await.into_iter().filter(|&it| it).count() >= policy.threshold() {
+        let answers = policy.witnesses().iter().zip(join_all(offers).await);
+        if policy.is_met_by(answers.filter_map(|(name, refuses)| refuses.then_some(name))) {
             member.end_if_never_in().await;
         }
     }

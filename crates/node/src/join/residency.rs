@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use futures::future::join_all;
+use roomstate_certificate::At;
 use roomstate_event::{Pdu, ServerName};
 use roomstate_protocol::join::residency::{Acquaintances, Grounds, LARGE_STATE};
 use roomstate_protocol::{Backoff, Timers};
@@ -133,6 +134,15 @@ async fn recompute(
         let verdict = if recomputed.accepted { "accepted" } else { "rejected" };
         let hash = recomputed.state_hash;
         let reason = format!("recomputed, the join is {verdict} and the state before it is {hash}");
+        join.withdraw(Withdrawal::Refuted, reason).await;
+        return Ok(false);
+    }
+    if let Some((heads, believed)) = join.saved().and_then(|saved| saved.contested)
+        && let Ok(finding) =
+            room.run(Priority::Live, move |room| Ok(room.finding(&At::heads(heads))?)).await
+        && finding.state_hash.to_string() != believed
+    {
+        let reason = format!("recomputed, the contested state is {}", finding.state_hash);
         join.withdraw(Withdrawal::Refuted, reason).await;
         return Ok(false);
     }

@@ -8,6 +8,7 @@ use roomstate_certificate::steps::Draft;
 use roomstate_certificate::{At, Basis, Finding, Link, RoomRef, Signed};
 use roomstate_event::json::Raw;
 use roomstate_event::{EventId, Pdu, RoomId, RoomVersion, ServerName};
+use roomstate_protocol::join::ChosenBy;
 use roomstate_room::is_kept_whole;
 use roomstate_store::copied::{self, JOINS};
 use roomstate_store::{Database, Losses};
@@ -15,6 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use super::verified::{Passed, SealedJoin, VerifiedJoin};
 use super::{JoinStatus, Stage};
+use crate::witness::RoomWitnesses;
 use crate::{JobError, Records};
 
 /// For each room ID, the join events that have been signed although none is verified.
@@ -44,6 +46,15 @@ pub struct SavedJoin {
     /// The contacts that our user has named.
     #[serde(default)]
     pub(super) contacts: Vec<ServerName>,
+    /// If the witnesses are the room's notaries, their appointments.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    notary_appointments: Option<Vec<String>>,
+    /// The heads that another server has objected to, and the hash that a notary gave their state.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(super) contested: Option<(Vec<EventId>, String)>,
+    /// Whether this join or an earlier one was refuted or lost, so that the next takes no notary's word.
+    #[serde(default)]
+    pub(super) distrusts_notaries: bool,
 }
 
 impl SavedJoin {
@@ -60,6 +71,9 @@ impl SavedJoin {
             seal: None,
             residents,
             contacts: Vec::new(),
+            notary_appointments: None,
+            contested: None,
+            distrusts_notaries: false,
         }
     }
 
@@ -74,17 +88,31 @@ impl SavedJoin {
 
     /// A join whose state hash is proven.
     pub fn verified(verified: VerifiedJoin) -> Self {
-        let VerifiedJoin { create, join, finding, basis, sealed, entries, sender, residents } =
-            verified;
+        let VerifiedJoin {
+            create,
+            join,
+            finding,
+            basis,
+            notary_appointments,
+            sealed,
+            entries,
+            sender,
+            residents,
+        } = verified;
         let unverified = Self::unverified(&join, &create, &sender, residents);
         let statements = sealed.iter().flat_map(|sealed| &sealed.statements);
+        let (chosen_by, assumes) = match notary_appointments {
+            Some(_) => (ChosenBy::Room, RoomWitnesses::NOTARIES_ASSUME.into()),
+            None => (ChosenBy::Operator, basis.assumes()),
+        };
         let status = JoinStatus {
             stage: Stage::Verified,
             status: "accepted".into(),
             state_hash: finding.state_hash.to_string(),
             entries: finding.entries,
             basis: basis.name().into(),
-            assumes: basis.assumes(),
+            assumes,
+            chosen_by: sealed.as_ref().map(|_| chosen_by),
             witnesses: match basis {
                 Basis::Witnesses { witnesses, .. } => witnesses,
                 _ => Vec::new(),
@@ -94,7 +122,13 @@ impl SavedJoin {
             events: entries.iter().map(Raw::from).collect(),
             ..unverified.status.clone()
         };
-        Self { status, seal: sealed.map(|sealed| sealed.seal.seal.to_string()), ..unverified }
+        let seal = sealed.map(|sealed| sealed.seal.seal.to_string());
+        Self { status, seal, notary_appointments, ..unverified }
+    }
+
+    /// Whether the witnesses are the room's notaries.
+    pub(super) fn rests_on_notaries(&self) -> bool {
+        self.notary_appointments.is_some()
     }
 
     /// The join event and the create event.
@@ -117,6 +151,7 @@ impl SavedJoin {
             threshold => Basis::Witnesses { witnesses: status.witnesses.clone(), threshold },
         };
         Ok(VerifiedJoin {
+            notary_appointments: self.notary_appointments.clone(),
             sealed: self.sealed(),
             entries: status.events.iter().filter_map(|it| self.parse_event(it.get())).collect(),
             sender: status.sender.clone(),

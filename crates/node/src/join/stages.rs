@@ -15,7 +15,7 @@ use super::newcomer::holders_of;
 use super::{
     Join, JoinError, JoinRequest, JoinStatus, Joins, SavedJoin, Stage, VerifiedJoin, Withdrawal,
 };
-use super::{erasure, feeders};
+use super::{cross_check, erasure, feeders};
 use super::{membership, newcomer, refusals, residency, unwitnessed, upkeep, whole_state};
 use crate::member::{Beginning, Member, Seed, remove_whole_state, seed_while_there};
 use crate::{JobError, errors};
@@ -93,9 +93,16 @@ impl NewJoin {
         let parts = &joins.parts;
         let contacts = request.via.clone();
         let subject = (&join.room_id, user.as_str());
-        let transactions = joins.members.list_transactions(&join.room_id);
+        let settings = &joins.rooms.context().settings.witnesses;
+        let distrusts_notaries =
+            earlier.as_ref().and_then(|it| it.saved()).is_some_and(|it| it.distrusts_notaries);
+        let notaries_from = (settings.use_room_notaries && !distrusts_notaries)
+            .then_some(settings.notaries_from_entries);
+        let (mut transactions, holders) = (None, join.holders.clone());
+        let list = |it: &_| transactions = Some(joins.members.list_transactions(&join.room_id, it));
+        let outcome = newcomer::run(parts, subject, contacts, holders, notaries_from, list).await?;
         let beginning;
-        let mut saved = match newcomer::run(parts, subject, contacts, join.holders.clone()).await? {
+        let mut saved = match outcome {
             Ok(passed) => {
                 beginning = membership::beginning(&passed.verified, Some(parts.witnesses.clocks()));
                 self.save_verified(joins, SavedJoin::after_stage_1(passed)).await?
@@ -127,6 +134,7 @@ impl NewJoin {
                 });
             }
         };
+        saved.distrusts_notaries = distrusts_notaries;
         saved.is_until_open = request.until.is_none();
         saved.status.elapsed_ms = join.elapsed_ms();
         let _no_deletion = joins.deleting.read().await;
@@ -185,6 +193,13 @@ impl NewJoin {
         let meant =
             stage_for(Residence::of(has_witnesses, saved.status.entries), self.request.until);
         saved.stands_in_for_member = meant < saved.until;
+        // A contact may have overstated the room's size, and a room that is held already has to go on.
+        let is_cheap = saved.status.entries
+            < joins.rooms.context().settings.witnesses.notaries_from_entries
+            || joins.rooms.get(&self.join.room_id).is_some();
+        if saved.rests_on_notaries() && is_cheap {
+            saved.until = Stage::Resident;
+        }
         Ok(saved)
     }
 }
@@ -238,6 +253,9 @@ pub(super) async fn carry_on(joins: Arc<Joins>, plain: Arc<dyn PlainJoins>, join
                         loss,
                         unwitnessed::watch_for_denials(&parts.client, &join, &verified)
                     );
+                } else if verified.notary_appointments.is_some() {
+                    join.until(|saved| saved.until == Stage::Resident).await;
+                    unwitnessed::watch_for_loss(parts, &join, &verified).await;
                 }
             };
             let denial = refusals::watch_as_member(parts, &joins.members, &join, &verified.join);
@@ -255,17 +273,20 @@ pub(super) async fn carry_on(joins: Arc<Joins>, plain: Arc<dyn PlainJoins>, join
                 member = begin.await.ok().flatten();
             }
         }
-        if let Some(member) = member {
-            let erase = async {
-                erasure::follow_member(&join, &member, &parts.records).await;
+        let check = Box::pin(cross_check::run(parts, &join, member.as_ref()));
+        if let Some(member) = &member {
+            let erase_and_check = async {
+                tokio::join!(erasure::follow_member(&join, member, &parts.records), check);
                 std::future::pending().await
             };
             tokio::select! {
-                () = erase => {}
-                () = membership::look_after(&member, &join, &joins.rooms) => {}
-                () = reside_if_never_fed(&member, &join) => {}
+                () = erase_and_check => {}
+                () = membership::look_after(member, &join, &joins.rooms) => {}
+                () = reside_if_never_fed(member, &join) => {}
             }
-            Box::pin(watch_after_early_handover(&joins, &join, &member)).await;
+            Box::pin(watch_after_early_handover(&joins, &join, member)).await;
+        } else {
+            check.await;
         }
     };
     let erase = erasure::follow_room(&join, &joins.rooms);
@@ -326,11 +347,19 @@ async fn later_stages(joins: &Joins, plain: &dyn PlainJoins, join: &Join) {
     let mut pauses = Backoff::new(&Timers::DEFAULT.retry);
     // The history of a join that is given up as lost may yet come, and then the join holds again.
     let is_lost = |it: &SavedJoin| it.status.withdrawn == Some(Withdrawal::Lost);
+    // So may one that only a notary's word has ended.
+    let is_in_doubt = |it: &SavedJoin| {
+        it.rests_on_notaries() && it.until == Stage::Resident && it.status.may_be_reinstated()
+    };
     let goes_on = |it: &SavedJoin| {
-        (it.status.error.is_none() || is_lost(it)) && it.status.stage < Stage::Resident
+        (it.status.error.is_none() || is_lost(it) || is_in_doubt(it))
+            && it.status.stage < Stage::Resident
     };
     loop {
-        join.until(|it| it.status.stage == Stage::Resident || !it.status.may_be_reinstated()).await;
+        join.until(|it| {
+            it.status.stage == Stage::Resident || !it.status.may_be_reinstated() || is_in_doubt(it)
+        })
+        .await;
         let Some(saved) = join.saved().filter(goes_on) else { return };
         // A member may wait for good, so it keeps nothing meanwhile.
         if saved.until < Stage::WholeState && saved.status.stage == Stage::Verified {
@@ -374,7 +403,11 @@ async fn stages_2_and_3(
         }
     };
     let stage_3 = async {
-        give_stage_2_its_head_start(join).await;
+        tokio::select! {
+            biased;
+            () = join.until(|saved| saved.contested.is_some()) => {}
+            () = give_stage_2_its_head_start(join) => {}
+        }
         join.until(|saved| saved.until >= Stage::Resident).await;
         residency::run(&joins.residency, &joins.parts, join, verified).await
     };
@@ -384,7 +417,10 @@ async fn stages_2_and_3(
     remove_state_files(joins, join).await?;
     if is_right {
         if let Some(member) = joins.members.get(&join.room_id) {
-            member.handed_over().await;
+            cross_check::until_handed_over(join, &member).await;
+        } else if verified.notary_appointments.is_some() {
+            // The operator has turned the notaries off, which has suspended the membership.
+            joins.members.forget(&join.room_id).await?;
         }
         // Whoever waits for this stage hears nothing after it, and the user may be out by now.
         if let Some(room) = joins.rooms.get(&join.room_id)

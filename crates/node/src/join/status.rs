@@ -5,6 +5,7 @@ use roomstate_certificate::Finding;
 use roomstate_event::json::Raw;
 use roomstate_event::{EventId, Pdu, RoomId, ServerName};
 use roomstate_federation::KeyName;
+use roomstate_protocol::join::ChosenBy;
 use roomstate_room::RoomView;
 use roomstate_room::assumed::Source;
 use serde::{Deserialize, Serialize};
@@ -28,7 +29,8 @@ pub struct JoinRequest {
     #[schema(value_type = Vec<String>)]
     pub via: Vec<ServerName>,
     /// How far to go. By default this server becomes a resident of a room with fewer than 20,000
-    /// state entries, and stays a member of a larger one. Without witnesses it is always a resident.
+    /// state entries, and stays a member of a larger one. Without witnesses it is always a resident. With the
+    /// room's notaries as witnesses, it may become one in the background.
     #[serde(default)]
     pub until: Option<Stage>,
 }
@@ -67,6 +69,13 @@ pub enum Withdrawal {
     Left,
 }
 
+impl Withdrawal {
+    /// Whether what stage 1 was told is false, or cannot be shown.
+    pub(super) fn discredits_stage_1(self) -> bool {
+        matches!(self, Self::Refuted | Self::Lost)
+    }
+}
+
 /// Where a join stands.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct JoinStatus {
@@ -102,6 +111,18 @@ pub struct JoinStatus {
     /// The witnesses that vouched.
     #[schema(value_type = Vec<String>)]
     pub witnesses: Vec<ServerName>,
+    /// Who has chosen them: "operator", or "room" if they are the room's notaries.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub chosen_by: Option<ChosenBy>,
+    /// If the room has chosen them: the servers that have since signed the same state as this member holds.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[schema(value_type = Vec<String>)]
+    pub checked_by: Vec<ServerName>,
+    /// Those that have signed another, or lack its events. This server then recomputes the room.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[schema(value_type = Vec<String>)]
+    pub contested_by: Vec<ServerName>,
     /// The contact that saved the join and sent the certificate.
     #[schema(value_type = String)]
     pub sender: ServerName,
@@ -202,6 +223,9 @@ impl JoinStatus {
             basis: "none".into(),
             assumes: format!("{sender} tells the truth, which nothing has shown yet"),
             witnesses: Vec::new(),
+            chosen_by: None,
+            checked_by: Vec::new(),
+            contested_by: Vec::new(),
             sender: sender.into(),
             behind: None,
             stale: false,

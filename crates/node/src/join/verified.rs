@@ -19,6 +19,8 @@ pub struct VerifiedJoin {
     pub finding: Finding,
     /// What the finding rests on.
     pub basis: Basis,
+    /// If its witnesses are the room's notaries, their appointments.
+    pub notary_appointments: Option<Vec<String>>,
     /// What the `witnesses` basis gives beside the finding. The `history` basis computes no seals.
     pub sealed: Option<SealedJoin>,
     /// The create, power-levels, join-rules and own membership events of that state, if any.
@@ -99,6 +101,7 @@ impl VerifiedJoin {
             join: countersigned(join, welcome),
             finding,
             basis,
+            notary_appointments: None,
             sealed: None,
             entries,
             sender: welcome.statement.signature.server.as_str().into(),

@@ -284,6 +284,16 @@ impl RoomKeys {
         Ok(())
     }
 
+    /// Asks a notary for the appointment of a key, unless that is known. It may have replaced its key.
+    pub(crate) async fn seek_appointment(&self, notary: &str, key_id: &str) {
+        if self.notary_keys().get(notary, key_id).is_none() {
+            let wanted = [MissingKey::from((notary.into(), key_id.into()))];
+            let answer = self.store.keyring().ask_notary(notary, &wanted).await.unwrap_or_default();
+            let appointments = answer.appointments.iter().map(Appointment::to_json);
+            self.offer_appointments(&Vec::from_iter(appointments));
+        }
+    }
+
     /// Our answer to another server's query. The caller has checked that it may read the room.
     pub(crate) fn page(&self, query: &DocumentQuery) -> DocumentPage {
         let documents = self.documents(query.servers.as_deref(), query.skip, PAGE_BYTES);

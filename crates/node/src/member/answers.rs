@@ -15,6 +15,7 @@ use roomstate_event::{EventId, Pdu, base64};
 use roomstate_federation::{ClientError, now};
 use roomstate_protocol::feed::Hold;
 use roomstate_protocol::feed::wire::MAX_CHUNKS;
+use roomstate_protocol::join::ChosenBy;
 use roomstate_store::Database;
 use tokio::time::timeout;
 
@@ -35,6 +36,8 @@ pub struct Proven {
     pub checkpoint: Option<Checkpoint>,
     /// How long ago the witnesses last found that the anchor lacked nothing, if that is known.
     pub age: Option<Duration>,
+    /// Who has chosen those witnesses.
+    pub chosen_by: ChosenBy,
 }
 
 /// An anchor, and the records on the way from it down to an event, that event's own last.
@@ -164,7 +167,7 @@ impl Member {
         let witnesses =
             self.policy.witnesses().iter().filter(|it| !self.services.convictions.is_convicted(it));
         let witnesses = Vec::from_iter(witnesses.cloned());
-        let mut replies = self.services.witnesses.ask_all(witnesses, inquiry);
+        let mut replies = self.policy.client.ask_all(witnesses, inquiry);
         let (mut signed, mut refusals) = (Vec::new(), 0);
         while let Some((_, reply)) = replies.next().await {
             // A witness that asks for another try may only be catching up.
@@ -178,7 +181,7 @@ impl Member {
             );
             let agreeing = signed.iter().filter(|(other, _)| *other == claim);
             let signatures = Vec::from_iter(agreeing.map(|(_, signature)| signature.clone()));
-            if signatures.len() >= self.policy.threshold() {
+            if self.policy.is_met_by(signatures.iter().map(|it| &it.server)) {
                 return Ok(Anchor { claim, signatures });
             }
         }
@@ -216,7 +219,8 @@ impl Member {
             (kind == Kind::Checkpoint).then_some(Checkpoint { create: self.create.id(), seals });
         let signatures = plan.anchors.iter().flat_map(|anchor| &anchor.signatures);
         let age = self.services.witnesses.clocks().age(signatures, self.policy.threshold(), now());
-        Ok(Proven { finding, seal: None, certificate, checkpoint, age: known(age.longest()) })
+        let (age, chosen_by) = (known(age.longest()), self.chosen_by());
+        Ok(Proven { finding, seal: None, certificate, checkpoint, age, chosen_by })
     }
 }
 

@@ -70,7 +70,8 @@ impl Member {
                 let recipients = self.contacts.lock().recipients.clone();
                 witnesses.sort_by_key(|name| !recipients.contains(name));
                 let known = witnesses.iter().filter(|name| recipients.contains(name)).count();
-                let at_once = if known < self.policy.threshold() { witnesses.len() } else { known };
+                let at_once =
+                    if self.policy.is_met_by(&recipients) { known } else { witnesses.len() };
                 let offered =
                     self.offer((witnesses, at_once), &outbox[..=index], committed(&outbox));
                 if let Err(error) = offered.await {
@@ -85,8 +86,7 @@ impl Member {
     }
 
     fn is_saved(&self, event: &Outgoing) -> bool {
-        let savers = self.witnesses().filter(|witness| event.saved_by.contains(witness));
-        savers.count() >= self.policy.threshold()
+        self.policy.is_met_by(&event.saved_by)
     }
 
     /// Whether an event was saved or given up, unless it is still on its way.
@@ -132,7 +132,7 @@ impl Member {
             Requests::new(witnesses, at_once, |witness| self.hand_to(witness, events, committed));
         let (mut savers, mut refusals) = (Vec::new(), Vec::<Refusal>::new());
         let mut failure = "the witnesses do not agree".to_owned();
-        while savers.len() < self.policy.threshold() {
+        while !self.policy.is_met_by(&savers) {
             match requests.next().await {
                 Some((witness, Ok(None))) => {
                     self.note_saved(witness.clone(), events).await?;
@@ -171,6 +171,7 @@ impl Member {
         if lacking.is_empty() {
             return Ok(None);
         }
+        self.require_reader(&witness).await?;
         let committed = committed.saturating_sub(events.len() - lacking.len());
         let events = lacking.iter().map(|event| Raw::from(&event.pdu)).collect();
         let request = self.post(&witness, "deliver", &Delivery { events, committed });

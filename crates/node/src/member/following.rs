@@ -21,7 +21,7 @@ use roomstate_protocol::feed::follower::{Action, Follower, Input};
 use roomstate_protocol::feed::wire::{
     MAX_HEADS, MAX_WITNESSES, Message, Messages, Place, PlaceRequest, Subscription, Update,
 };
-use roomstate_protocol::join::Referral;
+use roomstate_protocol::join::{ChosenBy, Referral};
 use roomstate_protocol::witness::Age;
 use roomstate_protocol::{Random, Time};
 use roomstate_store::Database;
@@ -73,24 +73,33 @@ pub(super) async fn follow_whenever_in_the_room(member: &Member) {
         tokio::select! {
             biased;
             _ = member.ended() => {}
-            () = follow_unless_quiet(member) => {}
+            () = follow_to_the_end(member) => {}
         }
     }
 }
 
-/// Follows the room until this server is no longer in it. What only a feed needs is freed while the room rests.
-async fn follow_unless_quiet(member: &Member) {
+/// Follows the room until this server is no longer in it.
+async fn follow_to_the_end(member: &Member) {
+    let last_readable = match member.chosen_by() {
+        ChosenBy::Operator => follow_unless_quiet(member).await,
+        // Only the operator's witnesses are asked about quiet rooms. These rooms are large, and so are few.
+        ChosenBy::Room => Box::pin(keep_following(member)).await,
+    };
+    Box::pin(removal::read_to_the_end(member, last_readable)).await;
+}
+
+/// Like [`keep_following`]. What only a feed needs is freed while the room rests.
+async fn follow_unless_quiet(member: &Member) -> Vec<Vec<EventId>> {
     let rest = Rest::new(member);
     let mut place = rest.begin().await;
-    let last_readable = loop {
+    loop {
         tokio::select! {
             biased;
             () = Box::pin(rest.until_feed_can_close(place)) => {}
             last_readable = Box::pin(keep_following(member)) => break last_readable,
         }
         place = rest.until_feed_is_needed().await;
-    };
-    Box::pin(removal::read_to_the_end(member, last_readable)).await;
+    }
 }
 
 /// Keeps a feed until the witnesses say that this server is out of the room. Returns what each lets it read.
@@ -231,7 +240,7 @@ async fn learn_clock(member: &Member, witness: ServerName) -> Outcome {
     let at = At::Event(member.join());
     let (room_id, timeout) = (member.room_id(), TIMERS.feed.member_stale);
     let inquiry = Inquiry { room_id, at: &at, via: "", timeout };
-    let _ = member.services.witnesses.ask(&witness, inquiry).await;
+    let _ = member.policy.client.ask(&witness, inquiry).await;
     Outcome::Nothing
 }
 
@@ -353,7 +362,7 @@ async fn check(
     let ours =
         signatures.iter().filter(|it| member.policy.witnesses().contains(it.server.as_str()));
     let fetches =
-        ours.take(MAX_WITNESSES).map(|it| keyring.obtain_witness_key(&it.server, &it.key_id));
+        ours.take(MAX_WITNESSES).map(|it| member.policy.client.obtain_key(&it.server, &it.key_id));
     tokio::join!(keyring.prepare_for_answer(feeder), join_all(Vec::from_iter(fetches)));
 
     let (member, feeder) = (member.clone(), feeder.clone());
@@ -383,7 +392,7 @@ impl Inner {
             return Err(DecodeError("the certificate is not about the heads of a feed").into());
         }
         let (create, keyring) = (self.create.id(), self.services.context.keys.keyring());
-        let mut keys = keyring.witness_keys(self.policy.witnesses().iter().map(ServerName::as_str));
+        let mut keys = self.policy.keys();
         keys.extend(&keyring.keys().only_of([feeder]));
         let statement = Statement { create, claim: draft.plan.anchors[0].claim.clone() };
         // Each witness has one signature here, so the ones that count are the ones whose times do.

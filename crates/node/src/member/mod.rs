@@ -21,6 +21,7 @@ mod gaps;
 mod invites;
 mod last_pages;
 mod links;
+mod notaries;
 mod outgoing;
 mod paging;
 mod parents;
@@ -75,7 +76,7 @@ use crate::author::retries::{Refusals, Turns};
 use crate::keys::RoomKeys;
 use crate::recent_failures::RecentFailures;
 use crate::rooms::{Context, Heard, member_erasures};
-use crate::witness::{Convictions, WitnessClient};
+use crate::witness::{Convictions, RoomWitnesses, WitnessClient};
 
 const TIMERS: Timers = Timers::DEFAULT;
 /// A member warns its operator when it knows fewer residents than this.
@@ -126,6 +127,8 @@ pub struct Beginning {
     pub sender: ServerName,
     /// The residents that the member may ask.
     pub residents: Vec<ServerName>,
+    /// If its witnesses are the room's notaries, their appointments.
+    pub notary_appointments: Option<Vec<String>>,
 }
 
 /// This server's membership of one room. It is cheap to clone.
@@ -135,7 +138,7 @@ pub struct Member(Arc<Inner>);
 /// What the clones of a [`Member`] share.
 pub struct Inner {
     services: Arc<Services>,
-    policy: Policy,
+    policy: RoomWitnesses,
     create: Pdu,
     room: RoomRef,
     keys: RoomKeys,
@@ -252,7 +255,7 @@ impl Members {
         });
         let members = Self { services, by_room: Arc::default(), suspended: Arc::default() };
         for (create, mut progress, outbox) in stored {
-            let Some(policy) = members.policy() else {
+            let Some(policy) = members.policy_of(&create, &progress.notary_appointments) else {
                 tracing::warn!(
                     room = create.room_id(),
                     "this server was a member of the room, which needs witnesses: name some, or join again to become a resident"
@@ -290,7 +293,9 @@ impl Members {
                 delivery::look_for_left_over(member).await;
             }
         });
-        for (index, witness) in self.policy().iter().flat_map(Policy::witnesses).enumerate() {
+        for (index, witness) in
+            self.operators_policy().iter().flat_map(|it| it.witnesses()).enumerate()
+        {
             services.context.stop.spawn(quiet::keep_asking(
                 services.clone(),
                 index,
@@ -305,7 +310,8 @@ impl Members {
         if let Some(member) = earlier.clone().filter(|it| it.join() == beginning.join.id()) {
             return Ok(Some(member));
         }
-        let Some(policy) = self.policy() else { return Ok(None) };
+        let policy = self.policy_of(&beginning.create, &beginning.notary_appointments);
+        let Some(policy) = policy else { return Ok(None) };
         if let Some(earlier) = earlier {
             earlier.erase(delivery::leave_over).await?;
         }
@@ -314,13 +320,14 @@ impl Members {
 
     /// Begins a membership again if its rows are lost, and its join is not.
     pub fn begin_if_lost(&self, beginning: Beginning) {
-        if let (None, Some(policy)) = (self.get(&beginning.create.room_id().into()), self.policy())
+        if self.get(&beginning.create.room_id().into()).is_none()
+            && let Some(policy) = self.policy_of(&beginning.create, &beginning.notary_appointments)
         {
             self.begin_under(policy, beginning);
         }
     }
 
-    fn begin_under(&self, policy: Policy, beginning: Beginning) -> Member {
+    fn begin_under(&self, policy: RoomWitnesses, beginning: Beginning) -> Member {
         // The timeline begins anew, so a client is told that it has missed what has passed meanwhile.
         let progress = Progress::new(&beginning);
         let Beginning { create, join, age, power_levels, sender, .. } = beginning;
@@ -399,8 +406,19 @@ impl Members {
         }
     }
 
-    fn policy(&self) -> Option<Policy> {
-        self.services.context.settings.witnesses.policy().ok().flatten()
+    /// A membership keeps the notaries that it began with, unless the operator has turned them off since.
+    fn policy_of(&self, create: &Pdu, appointments: &Option<Vec<String>>) -> Option<RoomWitnesses> {
+        let Services { context, witnesses, .. } = &*self.services;
+        let appointments =
+            appointments.as_ref().filter(|_| context.settings.witnesses.use_room_notaries);
+        appointments
+            .and_then(|it| RoomWitnesses::of_room(witnesses, context.keys.room(create), it))
+            .or_else(|| self.operators_policy())
+    }
+
+    fn operators_policy(&self) -> Option<RoomWitnesses> {
+        let policy = self.services.context.settings.witnesses.policy().ok().flatten();
+        RoomWitnesses::of_operator(&self.services.witnesses, policy)
     }
 
     fn insert(&self, member: Member) {
@@ -432,7 +450,7 @@ impl std::ops::Deref for Member {
 }
 
 impl Member {
-    fn new(services: Arc<Services>, policy: Policy, create: Pdu, view: View) -> Self {
+    fn new(services: Arc<Services>, policy: RoomWitnesses, create: Pdu, view: View) -> Self {
         Self(Arc::new(Inner {
             keys: services.context.keys.room(&create),
             closed: services.context.stop.child_token(),

@@ -74,6 +74,9 @@ pub(super) struct Progress {
     /// By [`Part`].
     pub gaps: [Option<Gap>; 2],
     pub residents: Vec<ServerName>,
+    /// If the witnesses are the room's notaries, their appointments as of the join.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub notary_appointments: Option<Vec<String>>,
     pub ending: Option<Ending>,
     /// After a removal: the last events that this server may read, and the hash of the state after them.
     #[serde(default)]
@@ -133,6 +136,7 @@ impl Progress {
             joined_ms: join.origin_server_ts(),
             gaps: Default::default(),
             residents: [sender].into_iter().chain(residents).cloned().collect(),
+            notary_appointments: beginning.notary_appointments.clone(),
             ending: None,
             last_readable: None,
             earlier_epochs: Vec::new(),

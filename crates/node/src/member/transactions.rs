@@ -9,7 +9,7 @@ use std::io;
 use roomstate_certificate::Policy;
 use roomstate_certificate::frame::SealedEvent;
 use roomstate_event::{EventId, Pdu, RoomId, ServerName};
-use roomstate_federation::now_ms;
+use roomstate_federation::{now, now_ms};
 use roomstate_protocol::feed::wire::{MAX_SENT, Sent, SentPlace};
 use roomstate_store::Database;
 use tokio::time::{Instant, sleep, timeout};
@@ -46,11 +46,10 @@ impl EarlyList {
 
 impl Members {
     /// Asks which transaction IDs this server has used in a room that it is about to join.
-    pub(crate) fn list_transactions(&self, room_id: &RoomId) -> Option<EarlyList> {
-        let (services, policy, room_id) = (self.services.clone(), self.policy()?, room_id.clone());
+    pub(crate) fn list_transactions(&self, room_id: &RoomId, policy: &Policy) -> EarlyList {
+        let (services, policy, room_id) = (self.services.clone(), policy.clone(), room_id.clone());
         let asking = async move { ask(&services, &policy, &room_id, SentPlace::default()).await };
-        let answer = AbortOnDropHandle::new(tokio::spawn(asking));
-        Some(EarlyList { asked_at: Instant::now(), answer })
+        EarlyList { asked_at: Instant::now(), answer: AbortOnDropHandle::new(tokio::spawn(asking)) }
     }
 }
 
@@ -58,7 +57,9 @@ impl Member {
     /// Takes over from the join what lets the first message go in one round trip.
     pub(crate) fn prepare_to_send(&self, list: Option<EarlyList>, recipients: Vec<ServerName>) {
         self.listing.lock().early = list;
-        self.contacts.lock().recipients = recipients;
+        let mut contacts = self.contacts.lock();
+        contacts.join_signers = recipients.iter().map(|name| (name.clone(), now().time)).collect();
+        contacts.recipients = recipients;
     }
 
     /// Whether a transaction has made an event, even one that was refused.

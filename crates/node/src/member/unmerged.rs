@@ -119,14 +119,13 @@ impl Member {
         if seals.create != self.create.id() {
             return Err(DecodeError("the seals are of another room").into());
         }
-        let witnesses = self.policy.witnesses().iter().map(ServerName::as_str);
-        let keys = self.services.context.keys.keyring().witness_keys(witnesses);
+        let keys = self.policy.keys();
         let is_excluded =
             |name: &str| *feeder == *name || self.services.convictions.is_convicted(name);
         for signed in signatures.iter().filter(|it| seals.check(it, &keys).is_err()) {
             self.note_unusable(feeder, &signed.signature.server);
         }
-        let vouched = seals.vouched(signatures, (&self.policy, &keys), is_excluded);
+        let vouched = seals.vouched(signatures, (&*self.policy, &keys), is_excluded);
         let (create, state_hash) = (&self.create, heads.state_hash);
         frame::verify(frame, frame::Context { create, state_hash, age: Age::Unmerged }, &vouched)
     }

@@ -8,7 +8,7 @@ use futures::stream::FuturesUnordered;
 use futures::{Stream, StreamExt};
 use parking_lot::RwLock;
 use roomstate_certificate::{At, JoinProof, Policy, Seals, Signed, Statement};
-use roomstate_event::{RoomId, ServerName, VerifyingKey, base64};
+use roomstate_event::{Keys, RoomId, ServerName, VerifyingKey, base64};
 use roomstate_federation::{Client, ClientError, Keyring, Lane, escape, now};
 use roomstate_protocol::witness::{
     Clocks, JoinProofResponse, MAX_REPLY_BYTES, Question, WitnessReply,
@@ -16,6 +16,7 @@ use roomstate_protocol::witness::{
 use roomstate_protocol::{Now, Time};
 
 use super::Convictions;
+use crate::keys::RoomKeys;
 use crate::metrics::ByOutcome;
 use crate::room_path;
 
@@ -24,6 +25,8 @@ use crate::room_path;
 pub struct WitnessClient {
     client: Client,
     keyring: Keyring,
+    /// If it asks a room's notaries, that room's keys. They then count in place of the keyring's.
+    pub(super) notaries: Option<RoomKeys>,
     convictions: Convictions,
     clocks: Arc<RwLock<Clocks>>,
     questions: ByOutcome,
@@ -50,7 +53,27 @@ impl WitnessClient {
         convictions: Convictions,
         questions: ByOutcome,
     ) -> Self {
-        Self { client, keyring, convictions, clocks: Arc::default(), questions }
+        Self { client, keyring, notaries: None, convictions, clocks: Arc::default(), questions }
+    }
+
+    pub(super) fn for_notaries(&self, keys: RoomKeys) -> Self {
+        Self { notaries: Some(keys), ..self.clone() }
+    }
+
+    /// The keys under which these witnesses' statements count.
+    pub(crate) fn keys_of<'a>(&self, witnesses: impl IntoIterator<Item = &'a str>) -> Keys {
+        match &self.notaries {
+            Some(room) => room.notary_keys().only_of(witnesses),
+            None => self.keyring.witness_keys(witnesses),
+        }
+    }
+
+    /// Seeks one of those, unless it is known.
+    pub(crate) async fn obtain_key(&self, witness: &str, key_id: &str) {
+        match &self.notaries {
+            Some(room) => Box::pin(room.seek_appointment(witness, key_id)).await,
+            None => self.keyring.obtain_witness_key(witness, key_id).await,
+        }
     }
 
     /// Asks one witness, once. The reply is about the right events and bears that witness's good
@@ -74,7 +97,7 @@ impl WitnessClient {
         let ids = unmerged.links.iter().map(|link| link.id).collect();
         let question = Question::Feed { heads: inquiry.at.events().into(), unmerged: ids };
         let mut reply = self.ask_question(question, witness, inquiry).await?;
-        let keys = self.keyring.witness_keys([witness.as_str()]);
+        let keys = self.keys_of([witness.as_str()]);
         reply
             .unmerged
             .take_if(|it| it.signature.server != *witness || unmerged.check(it, &keys).is_err());
@@ -95,8 +118,8 @@ impl WitnessClient {
         if reply.signed.statement.claim.at() != *inquiry.at || signature.server != *witness {
             return Err(bad_response("its statement is not the one that was asked for"));
         }
-        self.keyring.obtain_witness_key(witness, &signature.key_id).await;
-        reply.signed.check(&self.keyring.witness_keys([witness.as_str()])).map_err(bad_response)?;
+        self.obtain_key(witness, &signature.key_id).await;
+        reply.signed.check(&self.keys_of([witness.as_str()])).map_err(bad_response)?;
         self.learn_clock(witness, reply.unix_ms, asked, received);
         Ok(reply)
     }
@@ -127,7 +150,8 @@ impl WitnessClient {
         heard: &mut Vec<(Statement, Option<VerifyingKey>)>,
         Signed { statement, signature }: &Signed,
     ) -> Result<(), ClientError> {
-        let said = (statement.clone(), statement.signer(signature, &self.keyring.keys()));
+        let said =
+            (statement.clone(), statement.signer(signature, &self.keys_of([&*signature.server])));
         if heard.contains(&said) {
             return Err(bad_response("another witness has signed that with the same key"));
         }
@@ -152,9 +176,9 @@ impl WitnessClient {
             let statement = reply.signed.statement.clone();
             replies.push(reply);
             let agrees = |reply: &WitnessReply| reply.signed.statement == statement;
-            if is_wanted(&statement)
-                && replies.iter().filter(|it| agrees(it)).count() >= policy.threshold()
-            {
+            let signers =
+                replies.iter().filter(|it| agrees(it)).map(|it| &it.signed.signature.server);
+            if is_wanted(&statement) && policy.is_met_by(signers) {
                 let (agreeing, others) = replies.into_iter().partition(agrees);
                 return (Some(agreeing), others);
             }
@@ -180,7 +204,9 @@ impl WitnessClient {
             let said = (proof.members, proof.signed.statement.clone());
             let agrees = |it: &JoinProof| (it.members, &it.signed.statement) == (said.0, &said.1);
             proofs.push(proof);
-            if proofs.iter().filter(|it| agrees(it)).count() >= policy.threshold() {
+            let signers =
+                proofs.iter().filter(|it| agrees(it)).map(|it| &it.signed.signature.server);
+            if policy.is_met_by(signers) {
                 return Some(proofs.into_iter().filter(agrees).collect());
             }
         }
@@ -197,10 +223,8 @@ impl WitnessClient {
             serde_json::from_slice(&response).map_err(bad_response)?;
         let proof = base64::decode(&response.proof).unwrap_or_default();
         let proof = JoinProof::from_bytes(&proof).map_err(bad_response)?;
-        self.keyring.obtain_witness_key(witness, &proof.signed.signature.key_id).await;
-        proof
-            .check(inquiry.at, witness, &self.keyring.witness_keys([witness]))
-            .map_err(bad_response)?;
+        self.obtain_key(witness, &proof.signed.signature.key_id).await;
+        proof.check(inquiry.at, witness, &self.keys_of([witness])).map_err(bad_response)?;
         Ok(proof)
     }
 

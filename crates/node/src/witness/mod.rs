@@ -3,6 +3,7 @@
 mod client;
 mod convictions;
 mod disputes;
+mod room_witnesses;
 mod signing;
 
 use roomstate_certificate::steps::Anchor;
@@ -12,6 +13,7 @@ use roomstate_protocol::Timers;
 pub use self::client::{Inquiry, WitnessClient};
 pub use self::convictions::Convictions;
 pub use self::disputes::Disputes;
+pub use self::room_witnesses::RoomWitnesses;
 pub use self::signing::Witness;
 pub use crate::rooms::Observation;
 use crate::{Priority, RoomHandle};

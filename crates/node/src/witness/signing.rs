@@ -16,7 +16,7 @@ use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 
 use super::Convictions;
-use crate::rooms::{BEHIND_WINDOW, Observation, Published, note_question, observe};
+use crate::rooms::{BEHIND_WINDOW, Observation, Published, is_out, note_question, observe};
 use crate::{JobError, LiveRoom, Priority, RoomHandle};
 
 const MAX_WAITING_QUESTIONS: usize = 2048;
@@ -39,7 +39,8 @@ struct Shared {
 
 enum Outcome {
     Observed(Observation),
-    Unresolved,
+    /// It has to wait: for its turn, or for this event, which a room that is caught up lacks.
+    Unresolved(Option<EventId>),
 }
 
 impl Witness {
@@ -146,6 +147,7 @@ impl Witness {
             return Err(JobError::invalid(limit));
         }
         let (mut changes, at, timers) = (room.watch(), Arc::new(at), Timers::DEFAULT);
+        let mut lacking = None;
         let waiting = async {
             let priority = if is_for_feed { Priority::Feed } else { Priority::Join };
             let mut pauses = Backoff::new(&timers.witness.witness_looks);
@@ -168,7 +170,8 @@ impl Witness {
                 };
                 match outcome? {
                     Outcome::Observed(observation) => return Ok(observation),
-                    Outcome::Unresolved => {
+                    Outcome::Unresolved(event) => {
+                        lacking = event;
                         let pause = pauses.fail(&mut rand::rng());
                         let (changed, ()) = tokio::join!(changes.changed(), sleep(pause));
                         changed.map_err(JobError::unavailable)?;
@@ -177,7 +180,8 @@ impl Witness {
             }
         };
         let outcome = timeout(timers.witness.witness_patience, waiting).await;
-        outcome.map_err(|_| JobError::unavailable("those events are not resolved here"))?
+        let is_queued = || JobError::unavailable("those events are not resolved here");
+        outcome.map_err(|_| lacking.map_or_else(is_queued, JobError::Unresolved))?
     }
 }
 
@@ -190,7 +194,10 @@ fn observe_in_turn(
 ) -> Result<Outcome, JobError> {
     room.require_may_witness()?;
     let positions: Option<Vec<_>> = at.events().iter().map(|id| room.position(id)).collect();
-    let Some(positions) = positions else { return Ok(Outcome::Unresolved) };
+    let Some(positions) = positions else {
+        let lacking = at.events().iter().copied().find(|id| room.position(id).is_none());
+        return Ok(Outcome::Unresolved(lacking.filter(|_| is_out(room).is_ok_and(|it| !it))));
+    };
     let observe_now = |room: &mut LiveRoom| {
         let observation = observe(room, at, &positions)?;
         note_question(room, at, &observation, is_for_feed);
@@ -203,7 +210,7 @@ fn observe_in_turn(
     if positions.iter().any(|&it| it + OLD_EVENTS < room.end()) || room.is_costly(heads)? {
         return match room.is_old_state_ready(heads, asker)? {
             true => observe_now(room),
-            false => Ok(Outcome::Unresolved),
+            false => Ok(Outcome::Unresolved(None)),
         };
     }
     let began = now().time;
@@ -216,7 +223,7 @@ fn observe_in_turn(
         return Err(JobError::Overloaded { reason, retry_after });
     }
     let outcome = match room.require_merged(heads, asker) {
-        Err(JobError::Overloaded { .. }) => Ok(Outcome::Unresolved),
+        Err(JobError::Overloaded { .. }) => Ok(Outcome::Unresolved(None)),
         _ => observe_now(room),
     };
     if takes_share {

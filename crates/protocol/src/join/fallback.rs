@@ -5,7 +5,7 @@ use roomstate_event::ServerName;
 
 use super::attempt::{Attempt, Sender};
 use super::request::Request;
-use super::{Action, Failure, MAX_REFERRALS, Newcomer};
+use super::{Action, ChosenBy, Failure, MAX_REFERRALS, Newcomer};
 
 /// A history of up to this many events is checked in about a second.
 const SMALL_ROOM_EVENTS: usize = 100_000;
@@ -41,7 +41,7 @@ impl Newcomer {
             && self.clock.has_reached(attempt.began + self.config.timers.join.contact_overdue);
         let is_spare = |name: &&ServerName| is_overdue && quorum.is_met_without(name);
         let mut helpers = Vec::from_iter(quorum.votes.keys().find(is_spare).cloned());
-        let mut templates = Vec::from_iter(self.templates());
+        let mut templates = Vec::from_iter(self.templates().filter(|it| self.may_propose(it.1)));
         templates.sort_by_key(|(name, ..)| !quorum.votes.contains_key(*name));
         let named = templates.into_iter().flat_map(|(.., it)| self.helpers_named_by(it));
         let enlisted = attempt.senders.keys().filter(|it| !self.servers.contains_key(*it)).count();
@@ -55,10 +55,13 @@ impl Newcomer {
     fn needs_helpers(&self, attempt: &Attempt) -> bool {
         let is_stuck = || {
             let is_busy = attempt.has_failure(|failure| matches!(failure, Failure::Busy(..)));
-            attempt.is_lacked()
-                || (attempt.is_awaited() || is_busy)
+            let is_slow = || {
+                (attempt.is_awaited() || is_busy)
                     && self.contacts().any(|(_, remote)| remote.template.is_some())
                     && self.clock.has_reached(self.began + self.config.timers.join.contact_overdue)
+            };
+            // Beside a notary's statement, no helper's can stand in for a contact's.
+            self.chosen_by() == ChosenBy::Operator && (attempt.is_lacked() || is_slow())
         };
         let quorum = self.quorum(&attempt.parents).filter(|_| self.config.policy.is_some());
         let Some(quorum) = quorum else { return false };
@@ -139,7 +142,10 @@ impl Newcomer {
                 && self.has_heard_from_signers(quorum)
                 && self.further_helpers(attempt).is_empty();
         let mut sizes = self.contacts().filter_map(|(_, remote)| remote.template.as_ref()?.events);
-        is_impossible && sizes.any(|events| events <= SMALL_ROOM_EVENTS)
+        // An operator's witness may be about to get the room.
+        is_impossible
+            && (self.chosen_by() == ChosenBy::Room || sizes.any(|it| it <= SMALL_ROOM_EVENTS))
+            || self.have_notaries_failed(attempt, quorum)
             || self.clock.has_reached(self.began + self.config.timers.join.history_after)
     }
 }

@@ -10,6 +10,7 @@
 //! follows.
 
 mod attempt;
+pub mod cross_check;
 mod failure;
 mod fallback;
 mod kept;
@@ -31,6 +32,7 @@ use std::fmt;
 
 use roomstate_certificate::{At, Policy, Signed, Statement};
 use roomstate_event::{EventId, Pdu, ServerName, SigningKey};
+use serde::{Deserialize, Serialize};
 
 pub use self::failure::{Failure, Referral, Refusal};
 pub use self::kept::{KeptStatements, SignedParents};
@@ -50,7 +52,7 @@ pub struct Config {
     pub key: SigningKey,
     /// The servers that the user has named. None of them is trusted.
     pub contacts: Vec<ServerName>,
-    /// The newcomer's witnesses. Without any, it checks the whole history.
+    /// The operator's witnesses. Without any, the newcomer takes the room's notaries, or checks the whole history.
     pub policy: Option<Policy>,
     /// The servers against which the newcomer holds a fraud proof.
     pub convicted: BTreeSet<ServerName>,
@@ -61,6 +63,17 @@ pub struct Config {
     pub timers: Timers,
     /// The source of jitter.
     pub random: Random,
+}
+
+/// Who has chosen a room's witnesses.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ChosenBy {
+    /// They are in this server's settings.
+    #[default]
+    Operator,
+    /// They are the room's notaries.
+    Room,
 }
 
 /// What has happened.

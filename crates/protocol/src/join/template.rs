@@ -1,6 +1,6 @@
 //! `make_join` with roomstate's additions, and the event that is made of its answer.
 
-use roomstate_certificate::{At, Signed};
+use roomstate_certificate::{At, Policy, Signed};
 use roomstate_event::json::{self, Raw};
 use roomstate_event::{
     EventId, Pdu, RoomId, RoomVersion, ServerName, SigningKey, Template, base64, is_user_of,
@@ -40,6 +40,9 @@ pub struct TemplateResponse {
     /// About how many events the room has. A server that does not run roomstate leaves it out.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub events: Option<usize>,
+    /// How many entries the state before the event has, if the server says.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub entries: Option<u64>,
     /// Other residents, the nearest first.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub residents: Vec<ServerName>,
@@ -49,7 +52,8 @@ pub struct TemplateResponse {
     /// Statements of the newcomer's witnesses on the event's parents, each in base64.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub statements: Vec<String>,
-    /// Notarised key documents of those witnesses, since some cannot be asked for their keys.
+    /// The appointments of further notaries, and notarised key documents of those witnesses, since
+    /// some cannot be asked for their keys.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub key_documents: Vec<String>,
 }
@@ -64,6 +68,9 @@ pub struct JoinTemplate {
     pub events: Option<usize>,
     /// Other residents that its proposer names.
     pub residents: Vec<ServerName>,
+    /// The room's notaries, if they may be its witnesses. The driver fills this in, once it has tied
+    /// them to the room's ID.
+    pub notaries: Option<Policy>,
 }
 
 #[derive(Deserialize)]
@@ -169,7 +176,19 @@ impl TemplateResponse {
             origin_server_ts: 0,
         };
         let event = event.build(self.room_version).map_err(|_| invalid("makes no valid event"))?;
-        Ok(JoinTemplate { event, events: self.events, residents: self.residents.clone() })
+        Ok(JoinTemplate {
+            event,
+            events: self.events,
+            residents: self.residents.clone(),
+            notaries: None,
+        })
+    }
+
+    /// The create event, if the room's ID is its hash. In any other room, a contact could make one up.
+    pub fn bound_create_event(&self, room_id: &str) -> Option<Pdu> {
+        let create = self.create.as_ref().filter(|_| self.room_version.room_id_is_create_id())?;
+        let create = Pdu::parse(create.as_bytes(), self.room_version).ok()?;
+        (create.is_create() && create.room_id() == room_id).then_some(create)
     }
 
     /// Those of the witnesses' statements that can be decoded. Nothing in them has been checked.
@@ -293,6 +312,31 @@ mod tests {
         let query = TemplateQuery { witnesses, ..TemplateQuery::default() };
         let named = query.referrals(|count| all.iter().take(count).cloned().collect());
         assert_eq!(named.join(" "), "near far");
+    }
+
+    #[test]
+    fn only_the_create_event_that_the_room_id_names_can_name_witnesses() {
+        let create = |version: RoomVersion, nonce: u8| {
+            let template = Template {
+                room_id: "!room:a".into(),
+                sender: "@creator:a".into(),
+                event_type: "m.room.create".into(),
+                state_key: Some(String::new()),
+                content: json!({"nonce": nonce, "room_version": version}).to_string(),
+                ..Template::default()
+            };
+            template.build(version).unwrap()
+        };
+        let is_taken = |offered: &Pdu, room: &Pdu| {
+            let response = json!({
+                "room_version": offered.version(), "event": {}, "create": offered.to_json(),
+            });
+            let response: TemplateResponse = json::from_str(&response.to_string()).unwrap();
+            response.bound_create_event(room.room_id()).is_some()
+        };
+        let (real, old) = (create(RoomVersion::V12, 1), create(RoomVersion::V11, 1));
+        assert!(is_taken(&real, &real));
+        assert!(!is_taken(&create(RoomVersion::V12, 2), &real) && !is_taken(&old, &old));
     }
 
     #[test]

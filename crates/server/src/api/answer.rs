@@ -10,6 +10,7 @@ use roomstate_federation::MatrixError;
 use roomstate_node::member::{MemberStatus, Proven};
 use roomstate_node::proving::{InlineError, Start};
 use roomstate_node::{JobError, LiveRoom, RoomHandle};
+use roomstate_protocol::join::ChosenBy;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -59,6 +60,10 @@ pub(super) struct Resolved {
     certificate: Option<String>,
     /// What `certificate` rests on: "witnesses" or "checkpoint".
     basis: Option<&'static str>,
+    /// Only from a member: who has chosen its witnesses, "operator" or "room".
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    chosen_by: Option<ChosenBy>,
     /// The seals that a "checkpoint" certificate starts from, as a `--checkpoint` file. They are
     /// this server's word: the answer is proven only to those who hold the same seals already.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -120,6 +125,7 @@ impl Resolved {
             seal,
             certificate: None,
             basis: None,
+            chosen_by: None,
             checkpoint: None,
             history: sources.is_empty().then(|| place.link("history")),
             sources,
@@ -142,7 +148,7 @@ impl Resolved {
                 "a member holds no history to prove steps `since`",
             ));
         }
-        let Proven { finding, seal, certificate, checkpoint, age } = proven;
+        let Proven { finding, seal, certificate, checkpoint, age, chosen_by } = proven;
         let member = member.map(|status| status.beside(age));
         let (event_id, heads) = match &finding.at {
             At::Event(id) => (Some(*id), None),
@@ -159,6 +165,7 @@ impl Resolved {
             seal: seal.map(|seal| seal.to_string()),
             certificate: Some(padded_base64(&certificate)),
             basis: Some(if checkpoint.is_some() { "checkpoint" } else { "witnesses" }),
+            chosen_by: Some(chosen_by),
             checkpoint,
             history: Some(link(&finding.room.room_id, "history", &finding.at)),
             verdict: None,

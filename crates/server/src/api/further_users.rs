@@ -10,7 +10,9 @@ use roomstate_matrix::{Change, MEMBER};
 use roomstate_node::author::AuthorError;
 use roomstate_node::join::{ComputedJoin, JoinStatus};
 use roomstate_node::rooms::membership_of;
+use roomstate_node::witness::RoomWitnesses;
 use roomstate_node::{LiveRoom, Priority};
+use roomstate_protocol::join::ChosenBy;
 
 use super::answer::padded_base64;
 use super::rooms::send_event;
@@ -46,7 +48,11 @@ pub(super) async fn join(
     let signatures = certificate.plan.anchors.iter().flat_map(|anchor| &anchor.signatures);
     Ok(JoinStatus {
         basis: if proven.checkpoint.is_some() { "checkpoint" } else { "witnesses" }.into(),
-        assumes: "fewer than the threshold of this server's witnesses lie".into(),
+        assumes: match proven.chosen_by {
+            ChosenBy::Operator => "fewer than the threshold of this server's witnesses lie".into(),
+            ChosenBy::Room => RoomWitnesses::NOTARIES_ASSUME.into(),
+        },
+        chosen_by: Some(proven.chosen_by),
         witnesses: signatures.map(|signature| signature.server.as_str().into()).collect(),
         certificate_bytes: proven.certificate.len() as u64,
         certificate: Some(padded_base64(&proven.certificate)),

@@ -182,13 +182,13 @@ async fn send_profile(server: &Server, room_id: &RoomId, join: Draft) -> Result<
 
 fn basis_of(server: &Server, room_id: &RoomId) -> JoinBasis {
     match server.joins.get(room_id).ok().and_then(|join| join.status()) {
-        Some(JoinStatus { basis, assumes, witnesses, .. }) => {
-            JoinBasis { basis, assumes, witnesses }
+        Some(JoinStatus { basis, assumes, witnesses, chosen_by, .. }) => {
+            JoinBasis { basis, assumes, witnesses, chosen_by }
         }
         None => JoinBasis {
             basis: "recomputed".into(),
             assumes: JoinStatus::RECOMPUTED_ASSUMES.into(),
-            witnesses: Vec::new(),
+            ..JoinBasis::default()
         },
     }
 }

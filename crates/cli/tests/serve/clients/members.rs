@@ -4,8 +4,8 @@ use roomstate_federation::escape;
 use serde_json::json;
 
 use super::site::Site;
-use super::{Person, bodies, in_room, ok, text};
-use crate::harness::{eventually, room_path};
+use super::{Person, bodies, in_room, ok, server, text, with_clients};
+use crate::harness::{Node, eventually, room_path};
 use crate::scene::MEMBER;
 
 /// Ada's public room, which Bob has joined on the member.
@@ -19,6 +19,36 @@ fn room_with_bob(site: &Site) -> (String, Person, Person) {
     site.bring_into(&room_id, &ada);
     assert_eq!(bob.join(&room_id)["org.roomstate.join"]["basis"], "witnesses");
     (room_id, ada, bob)
+}
+
+#[test]
+fn a_user_joins_on_the_only_notary_s_word_and_talks_on_after_a_crash_and_without_that_notary() {
+    let (mut home, contact) = (server(), server());
+    let (ada, mut cy) = (Person::register(&home, "ada"), Person::register(&contact, "cy"));
+    let room_id = ada.create(json!({"preset": "public_chat"}));
+    let join = |person: &Person, via: &Node| {
+        let path = format!("/join/{}?via={}", escape(&room_id), escape(&via.name));
+        ok(person.post(&path, json!({})))["org.roomstate.join"].take()
+    };
+    let is_resident =
+        |node: &Node| node.get(&room_path(&room_id, "join")).json["stage"] == "resident";
+    join(&cy, &home);
+    eventually(|| is_resident(&contact));
+
+    let node = with_clients(Node::new()).with("--set", "witnesses.notaries_from_entries=1");
+    let mut node = node.started();
+    let mut bob = Person::register(&node, "bob");
+    let basis = join(&bob, &contact);
+    assert_eq!(json!([basis["witnesses"], basis["chosen_by"]]), json!([[home.name], "room"]));
+    bob.say(&room_id, "at once");
+    node.kill();
+    node.start();
+    eventually(|| is_resident(&node));
+    home.kill();
+    eventually(|| bob.try_say(&room_id, "later").status == 200);
+    for person in [&mut cy, &mut bob] {
+        assert_eq!(bodies(&person.hear(&room_id, "later").timeline), ["at once", "later"]);
+    }
 }
 
 #[test]

@@ -28,6 +28,8 @@ pub struct Script {
     pub vouched: Vec<KeyDocument>,
     /// What it answers to `backfill`.
     pub ancestors: Vec<Pdu>,
+    /// The paths of the requests that it has not understood.
+    pub unrecognized: Vec<String>,
 }
 
 /// A server that speaks only Matrix. All its keys have the same ID, and are known by a number.
@@ -62,13 +64,17 @@ impl Scripted {
             let ancestors = &script.lock().unwrap().ancestors;
             Json(json!({"pdus": Vec::from_iter(ancestors.iter().map(|it| value(&it.to_json())))}))
         };
+        let unrecognized = async |State(script): Shared, uri: axum::http::Uri| {
+            script.lock().unwrap().unrecognized.push(uri.path().into());
+            MatrixError::unrecognized()
+        };
         let script = Arc::<Mutex<Script>>::default();
         let routes = Router::new()
             .route("/_matrix/key/v2/server", get(own_keys))
             .route("/_matrix/key/v2/query", post(vouch))
             .route("/_matrix/federation/v1/backfill/{room}", get(ancestors))
             .route("/_matrix/federation/v1/event/{id}", get(ancestors))
-            .fallback(async || MatrixError::unrecognized())
+            .fallback(unrecognized)
             .with_state(script.clone());
         let stranger = Stranger::listening(|_| routes);
         Self { name: stranger.name.clone(), stranger, script }

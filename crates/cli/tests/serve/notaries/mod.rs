@@ -2,6 +2,7 @@
 
 mod cast;
 mod lifetimes;
+mod witnessing;
 
 use std::fs;
 use std::process::Command;

@@ -21,6 +21,9 @@ use crate::rooms::{
 use crate::witness::{Inquiry, WitnessClient};
 use crate::{Draft, JobError, Joiner, LiveRoom, Priority, RoomHandle};
 
+/// About this much of the appointments comes with a template. A hostile notary can make many more.
+const APPOINTMENT_BYTES: usize = 8 << 10;
+
 /// A request for a template.
 pub struct TemplateRequest {
     /// The server that asks, and its address.
@@ -52,7 +55,7 @@ pub async fn offer_template(
         if kept()?.note_named(&query.witnesses, now()) {
             room.spawn(keep_statements(room.unheld(), witnesses.clone()));
         }
-        Some(((template, Vec::new()), published.events_in_use))
+        Some(((template, Vec::new()), (published.events_in_use, published.entries()?)))
     };
     let published = room.read_published(Some(&sender), read)?;
     let (handle, client) = (room.clone(), witnesses.clone());
@@ -67,19 +70,22 @@ pub async fn offer_template(
         if kept_statements(room).lock().note_named(&query.witnesses, now()) {
             handle.spawn(keep_statements(handle.unheld(), client));
         }
-        Ok((made, room.present().events_in_use()))
+        let size = size_at(room, &made.0)?;
+        Ok((made, size))
     };
     let made = match published {
         Some(made) => Ok(made),
         None => room.run_as(sender, Priority::Join, make).await,
     };
-    let ((template, statements), events) = match made {
+    let ((template, statements), (events, entries)) = match made {
         Ok(made) => made,
         Err(refused) => {
             let draft = authorised(directory, voucher, room, user, refused).await?;
             let make = move |room: &mut LiveRoom| {
                 room.present().check_acl(&origin)?;
-                Ok(((room.present().draft(draft)?, Vec::new()), room.present().events_in_use()))
+                let template = room.present().draft(draft)?;
+                let size = size_at(room, &template)?;
+                Ok(((template, Vec::new()), size))
             };
             room.run(Priority::Join, make).await?
         }
@@ -87,15 +93,25 @@ pub async fn offer_template(
     let (is_roomstate, keyring) = (joiner != Joiner::Trusting, witnesses.keyring());
     let documents =
         statements.iter().filter_map(|it| keyring.notarised(&it.signature.server).pop());
+    let mut key_documents = room.keys().documents(Some(&[]), 0, APPOINTMENT_BYTES);
+    key_documents.retain(|_| is_roomstate);
+    key_documents.extend(documents.map(|document| document.json().into()));
     Ok(TemplateResponse {
         room_version: room.version(),
         event: unhashed(&template)?,
         events: is_roomstate.then_some(events),
+        entries: is_roomstate.then_some(entries),
         residents: Vec::new(),
         create: is_roomstate.then(|| room.create().to_json()),
         statements: statements.iter().map(|signed| base64::encode(signed.to_bytes())).collect(),
-        key_documents: documents.map(|document| document.json().into()).collect(),
+        key_documents,
     })
+}
+
+/// About how many events the room has, and how many entries the state before a template.
+fn size_at(room: &mut LiveRoom, template: &Pdu) -> Result<(usize, u64), JobError> {
+    let state = room.state_after(template.prev_events())?;
+    Ok((room.present().events_in_use(), room.entries(state)))
 }
 
 /// A join that was `refused`, with an authoriser. Synapse takes one only from the server that it has

@@ -19,6 +19,8 @@ use super::{KeyStore, MissingKey, Unverified, Verified};
 
 /// A room's key documents and appointments, in its own file, each under its hash.
 const TABLE: &str = "key documents";
+/// Each may be checked once for every other, since one may have appointed the signer of the next.
+const MAX_APPOINTMENTS_AT_ONCE: usize = 64;
 
 /// The keys that count for one room's events. Clones share everything.
 #[derive(Clone)]
@@ -59,6 +61,21 @@ impl RoomKeys {
     /// Whether the room's events need keys that its notaries have signed.
     pub fn has_notaries(&self) -> bool {
         self.shared.as_ref().is_some_and(|it| it.notarised.is_some())
+    }
+
+    /// The keys of the create event and of the appointments so far. There are none unless we believe them.
+    pub(crate) fn notary_keys(&self) -> Keys {
+        self.notarised().map(|it| it.read().notaries().clone()).unwrap_or_default()
+    }
+
+    /// Takes appointments from anybody, in any order, and passes over all else.
+    pub(crate) fn offer_appointments(&self, documents: &[String]) {
+        let Some(notarised) = self.notarised() else { return };
+        let appointments = documents.iter().filter(|it| Appointment::parse(it).is_some());
+        let mut left = Vec::from_iter(appointments.take(MAX_APPOINTMENTS_AT_ONCE));
+        while left.extract_if(.., |json| notarised.write().offer(json)).count() > 0 {
+            self.store.0.notarised.send_replace(());
+        }
     }
 
     /// Checks an event under the keys that are known now.

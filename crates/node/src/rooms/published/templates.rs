@@ -39,6 +39,8 @@ pub(super) struct Templates {
     version: RoomVersion,
     acls: Arc<[(Position, String)]>,
     shared: Template,
+    /// The size of the state before it.
+    entries: u64,
 }
 
 /// Says that a job has made a template, so that the next may need none.
@@ -67,6 +69,7 @@ impl Templates {
         room.present().may_share_template().then_some(())?;
         let parents = room.present().parents_for_template(joiner).ok()?;
         room.is_large_merge(&parents).ok().filter(|is_large| !is_large)?;
+        let entries = room.state_after(&parents).map(|state| room.entries(state)).ok()?;
         let join = room.present().draft_on(parents, stranger.clone()).ok()?;
         let shared = Template {
             room_id: join.room_id().into(),
@@ -79,7 +82,7 @@ impl Templates {
         };
         requests.lock().known.catch_up(room);
         let (acls, kept) = (room.present().acls().ok()?, kept_statements(room));
-        Some(Self { requests, kept, joiner, version: room.version(), acls, shared })
+        Some(Self { requests, kept, joiner, version: room.version(), acls, shared, entries })
     }
 }
 
@@ -101,6 +104,11 @@ impl KnownServers {
 }
 
 impl Published {
+    /// How many entries the state before a template has.
+    pub fn entries(&self) -> Option<u64> {
+        Some(self.templates.as_ref()?.entries)
+    }
+
     /// The unsigned join of a user, if its server is new to the room and may join.
     pub fn template(&self, joiner: Joiner, user: &str) -> Option<Pdu> {
         let templates = self.templates.as_ref().filter(|it| it.joiner == joiner)?;

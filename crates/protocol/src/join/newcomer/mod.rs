@@ -1,23 +1,30 @@
 //! The state machine of stage 1. After each input it applies all of its rules again.
 
+mod notaries;
 mod second_template;
 
 use std::collections::{BTreeMap, VecDeque};
 
-use roomstate_certificate::{At, Signed, Statement};
+use roomstate_certificate::{At, Policy, Signed, Statement};
 use roomstate_event::ServerName;
 
 use self::second_template::Search;
 use super::attempt::{Attempt, Basis, Sender};
 use super::quorum::{Quorum, Vote};
 use super::request::{Clock, Request};
-use super::{Action, Config, Delivery, Failure, Input, JoinTemplate, MAX_REFERRALS, Referral};
+use super::{
+    Action, ChosenBy, Config, Delivery, Failure, Input, JoinTemplate, MAX_REFERRALS, Referral,
+};
 use crate::witness::{Clocks, WitnessReply};
 use crate::{Now, Time};
 
 /// A server that is joining a room.
 pub struct Newcomer {
     pub(super) config: Config,
+    /// Whose witnesses are in `config.policy`.
+    chosen_by: ChosenBy,
+    /// The notaries of the last template that has named any, until they are taken as witnesses.
+    offered_notaries: Option<Policy>,
     pub(super) clock: Clock,
     pub(super) began: Time,
     /// The contacts and the witnesses.
@@ -51,6 +58,8 @@ impl Newcomer {
         let mut newcomer = Self {
             search: Search::new(&config.timers),
             config,
+            chosen_by: ChosenBy::Operator,
+            offered_notaries: None,
             clock: Clock::at(now),
             began: now.time,
             servers: BTreeMap::new(),
@@ -65,12 +74,7 @@ impl Newcomer {
         for name in newcomer.config.contacts.clone() {
             newcomer.add_contact(&name, &name);
         }
-        let witnesses = newcomer.config.policy.iter().flat_map(|policy| policy.witnesses());
-        for name in Vec::from_iter(witnesses.cloned()) {
-            if newcomer.may_use(&name) {
-                newcomer.remote(&name).is_witness = true;
-            }
-        }
+        newcomer.add_witnesses();
         for join in std::mem::take(&mut newcomer.config.earlier_joins) {
             newcomer.begin_attempt(Attempt::new(join, None, now.time));
         }
@@ -95,6 +99,7 @@ impl Newcomer {
         }
         let lifetime = self.config.timers.join.stale_join;
         self.quorums.iter_mut().for_each(|quorum| quorum.expire_kept(lifetime, now));
+        self.consider_notaries();
         self.check_welcomes();
         if let Some(outcome) = self.joined().map(Ok).or_else(|| self.not_joined().map(Err)) {
             self.is_finished = true;
@@ -130,8 +135,10 @@ impl Newcomer {
         // Only a contact is sent the join, so no other server gets to vouch for a restricted one.
         let is_usable = remote.contact_of.is_some() || !template.has_authoriser();
         remote.request.end();
+        self.offered_notaries = template.notaries.clone().or(self.offered_notaries.take());
         remote.template = Some(template);
         if is_usable && self.attempts.is_empty() {
+            self.consider_notaries();
             self.withdraw_witnesses_template_requests();
             self.sign_template_of(name);
         }
@@ -266,19 +273,24 @@ impl Newcomer {
     }
 
     fn begin_attempt(&mut self, attempt: Attempt) {
-        if let Some(via) = attempt.proposer.as_ref().or(self.config.contacts.first()).cloned() {
-            self.ask_witnesses(attempt.parents.clone(), &via);
-        }
         self.attempts.push(attempt);
+        self.ask_about_attempt(self.attempts.len() - 1);
+    }
+
+    fn ask_about_attempt(&mut self, index: usize) {
+        let Attempt { proposer, parents, .. } = &self.attempts[index];
+        if let Some(via) = proposer.as_ref().or(self.config.contacts.first()).cloned() {
+            self.ask_witnesses(parents.clone(), &via);
+        }
     }
 
     fn ask_witnesses(&mut self, at: At, via: &ServerName) {
         let witnesses = self.servers.iter().filter(|(_, remote)| remote.is_witness);
-        let questions =
-            witnesses.map(|(name, _)| (name.clone(), Request::new(&self.config.timers))).collect();
-        let quorum = self.quorum_mut(at, via);
-        if quorum.questions.is_empty() {
-            quorum.questions = questions;
+        let question =
+            |(name, _): (&ServerName, _)| (name.clone(), Request::new(&self.config.timers));
+        let (all, quorum) = (Vec::from_iter(witnesses.map(question)), self.quorum_mut(at, via));
+        for (witness, question) in all {
+            quorum.questions.entry(witness).or_insert(question);
         }
     }
 
@@ -331,24 +343,29 @@ impl Newcomer {
     /// Has each welcome checked once enough witnesses have signed the statement that it starts
     /// from.
     fn check_welcomes(&mut self) {
-        let mut overruled = Vec::new();
-        for attempt in &mut self.attempts {
-            let Some(quorum) = self.quorums.iter().find(|it| it.at == attempt.parents) else {
-                continue;
-            };
-            for (name, sender) in &mut attempt.senders {
-                let Some(statement) = &sender.statement else { continue };
-                let delivery = Delivery { join: attempt.join.id(), sender: name.clone() };
-                let votes = quorum.supporting(statement, name);
+        let (mut upheld, mut overruled) = (Vec::new(), Vec::new());
+        for attempt in &self.attempts {
+            let Some(quorum) = self.quorum(&attempt.parents) else { continue };
+            for (name, statement) in attempt.welcomes() {
+                let (sender, votes) = (&attempt.senders[name], quorum.supporting(statement, name));
                 if sender.verified_on.is_some() || sender.is_being_checked {
                     continue;
-                } else if quorum.overrules(statement, name) {
-                    overruled.push(delivery);
-                } else if quorum.upholds(statement, name) && votes.len() > sender.checked_under {
-                    (sender.checked_under, sender.is_being_checked) = (votes.len(), true);
-                    let statements = votes.iter().map(|vote| vote.signed.clone()).collect();
-                    self.actions.push_back(Action::CheckWelcome(delivery, statements));
+                } else if self.chosen_by == ChosenBy::Operator && quorum.overrules(statement, name)
+                {
+                    overruled.push(attempt.delivery(name));
+                } else if quorum.upholds(statement, name)
+                    && votes.len() > sender.checked_under
+                    && self.is_backed(attempt, statement)
+                {
+                    let statements = Vec::from_iter(votes.iter().map(|vote| vote.signed.clone()));
+                    upheld.push((attempt.delivery(name), statements));
                 }
+            }
+        }
+        for (delivery, statements) in upheld {
+            if let Some(sender) = self.sender_mut(&delivery) {
+                (sender.checked_under, sender.is_being_checked) = (statements.len(), true);
+                self.actions.push_back(Action::CheckWelcome(delivery, statements));
             }
         }
         overruled.iter().for_each(|delivery| self.fail_sender(delivery, Failure::Overruled));
@@ -365,6 +382,13 @@ impl Newcomer {
         match self.config.convicted.contains(name) {
             true => self.fail_server(name, Failure::Convicted),
             false => self.remote(name).request.repeat(),
+        }
+    }
+
+    fn add_witnesses(&mut self) {
+        let witnesses = self.config.policy.iter().flat_map(Policy::witnesses);
+        for name in Vec::from_iter(witnesses.filter(|name| self.may_use(name)).cloned()) {
+            self.remote(&name).is_witness = true;
         }
     }
 

@@ -206,6 +206,7 @@ impl Newcomer {
     fn untried_templates(&self) -> impl Iterator<Item = (&ServerName, &Remote, &JoinTemplate)> {
         self.templates().filter(|(_, remote, template)| {
             (remote.contact_of.is_some() || !template.has_authoriser())
+                && self.may_propose(remote)
                 && !self.attempts.iter().any(|attempt| template.is_place_of(&attempt.join))
         })
     }

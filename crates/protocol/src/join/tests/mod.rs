@@ -1,5 +1,7 @@
 //! Stage 1 against scripted contacts and witnesses.
 
+mod notaries;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -35,6 +37,8 @@ struct Script {
     /// The witnesses whose statements on [`NEW`] it has kept, and their age in seconds.
     keeps: (Vec<&'static str>, u64),
     events: usize,
+    /// The room's notaries, as its template shows them.
+    notaries: Vec<&'static str>,
     /// How long the checks of its welcome and of its history take, and how they end.
     checks: Option<[(u64, Result<(), Failure>); 2]>,
 }
@@ -69,6 +73,7 @@ fn honest(round_trip_ms: u64) -> Script {
         names: Vec::new(),
         keeps: (Vec::new(), 0),
         events: 1000,
+        notaries: Vec::new(),
         checks: None,
     }
 }
@@ -253,7 +258,9 @@ impl Script {
         let response: TemplateResponse =
             roomstate_event::json::from_str(&response.to_string()).unwrap();
         let content = &content.to_string();
-        Box::new(response.template_for(proposer, ("!room:a", USER), content).unwrap())
+        let mut template = response.template_for(proposer, ("!room:a", USER), content).unwrap();
+        template.notaries = Policy::new(self.notaries.iter().map(|&it| it.into()), 1).ok();
+        Box::new(template)
     }
 
     fn take(&self, join: &Pdu) -> Result<Statement, Failure> {

@@ -1,0 +1,280 @@
+//! Newcomers without witnesses of their own join a room whose notaries die or lie.
+//!
+//! A join must be right unless its link names a liar. A false one must be withdrawn in time if its link
+//! also names an honest server. Users of a true one must be able to talk, also once the notaries are dead.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use futures::future::{join_all, try_join_all};
+use parking_lot::Mutex;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng as Random;
+use roomstate_event::{Keys, RoomVersion};
+use serde_json::{Value, json};
+use tokio::time::{Instant, sleep, sleep_until};
+
+use super::cast::{Cast, Servers};
+use super::check::Findings;
+use super::clients::{Clients, in_time};
+use super::promise::Promise;
+use super::record::Got;
+use super::reply::parse;
+use super::rooms::TestRoom;
+use super::supervisor::Supervisor;
+use super::waiting::{rest, within};
+use crate::api::room_path;
+use crate::misbehave::Conduct;
+use crate::testbed::{Setup, Testbed};
+
+const CAST: Cast = Cast { residents: 3, newcomers: 4, liars: 2 };
+/// How many server names the scenario takes.
+pub const NAMES: usize = CAST.residents + CAST.newcomers + CAST.liars;
+const ROOM: usize = 0;
+/// The resident that is never a notary, and never fails. Its answers are the truth.
+const HONEST: usize = 2;
+/// The two liars tell the same story.
+const LYING_NOTARY: usize = NAMES - 2;
+const LYING_CONTACT: usize = NAMES - 1;
+/// The seeds take turns at these notaries.
+const NOTARIES: [&[usize]; 4] = [&[0], &[0, 1], &[LYING_NOTARY], &[LYING_NOTARY, 0]];
+const LINKS: [&[usize]; 4] = [&[HONEST], &[0], &[HONEST, 1], &[LYING_CONTACT, HONEST]];
+
+/// How long a false join may last. The recomputation of this room takes no time to speak of.
+const REFUTATION: Duration = Duration::from_secs(300);
+/// How long a join and its first message may take among honest servers.
+const FIRST_MESSAGE: Duration = Duration::from_secs(2);
+/// How long anything else may take, such as a message after the notaries' death.
+const PATIENCE: Duration = Duration::from_secs(60);
+
+struct Story {
+    clients: Arc<Clients>,
+    testbed: Arc<dyn Testbed>,
+    supervisor: Arc<Supervisor>,
+    notaries: &'static [usize],
+    findings: Mutex<Findings>,
+}
+
+/// Plays the story, and judges it.
+pub async fn run(
+    testbed: Arc<dyn Testbed>,
+    seed: u64,
+    random: Random,
+) -> Result<(Arc<Clients>, Findings)> {
+    let notaries = NOTARIES[seed as usize % NOTARIES.len()];
+    testbed.note(&format!("the notaries are {notaries:?}"));
+    let setup = |server| {
+        let is_newcomer = CAST.newcomer_numbers().contains(&server);
+        Setup {
+            settings: Vec::from_iter(
+                is_newcomer.then(|| "witnesses.notaries_from_entries=1".into()),
+            ),
+            conduct: CAST.liar_numbers().contains(&server).then_some(Conduct::Forge),
+        }
+    };
+    let Servers { machines, apis } =
+        Servers::start(&*testbed, (0..NAMES).map(setup).collect(), None)?;
+    let mut clients = Clients::new(CAST, apis, Vec::new(), Keys::default()).await?;
+    let names = Vec::from_iter(notaries.iter().map(|it| &testbed.names()[*it]));
+    let request =
+        json!({"creator": clients.user("admin", 0), "join_rule": "public", "notaries": names});
+    let created = clients.post(0, "/_roomstate/v1/rooms", &request).await;
+    let created = created.map_err(|got| anyhow!("no room: {got:?}"))?;
+    let id = created["room_id"].as_str().context("the new room has no ID")?.into();
+    clients.rooms.push(TestRoom {
+        id,
+        version: RoomVersion::V12,
+        events: Vec::new(),
+        home: Some(0),
+    });
+
+    let clients = Arc::new(clients);
+    let supervisor = Supervisor::new(&clients, &testbed, machines);
+    let story = Story { clients, testbed, supervisor, notaries, findings: Mutex::default() };
+    story.supervisor.during(story.play(random)).await?;
+    for crash in story.clients.record().crashes.clone() {
+        story.findings.lock().add(Promise::StaysUp, crash);
+    }
+    Ok((story.clients, story.findings.into_inner()))
+}
+
+impl Story {
+    async fn play(&self, mut random: Random) -> Result<()> {
+        for server in [1, HONEST, LYING_NOTARY, LYING_CONTACT] {
+            let status = self.join(server, &[0], "resident").await;
+            ensure!(status["stage"] == "resident", "server {server} is no resident: {status}");
+        }
+        // The lie begins in the middle of the room, which one more event does not move.
+        for number in 0..20 {
+            let sender = self.clients.user("admin", 0);
+            let entry = json!({"sender": sender, "type": "filler", "state_key": number.to_string(), "content": {}});
+            self.clients.send(0, ROOM, &entry).await;
+        }
+        sleep(Duration::from_secs(10)).await;
+        let mut newcomers = Vec::new();
+        for server in CAST.newcomer_numbers() {
+            newcomers.push(self.be_a_newcomer(server, Random::from_rng(&mut random)));
+        }
+        try_join_all(newcomers).await?;
+
+        let _turns =
+            try_join_all(self.notaries.iter().map(|it| self.supervisor.take_turn(*it))).await?;
+        self.notaries.iter().try_for_each(|it| self.supervisor.machines[*it].kill())?;
+        self.clients.record().healed = self.clients.now();
+        join_all(CAST.newcomer_numbers().map(|server| self.talk(server, PATIENCE))).await;
+        self.clients.record().converged = Some(Ok(self.clients.now()));
+        Ok(())
+    }
+
+    async fn be_a_newcomer(&self, server: usize, mut random: Random) -> Result<()> {
+        // The first is out of reach of its honest contact, so that the liars get their chance.
+        let is_first = server == CAST.residents;
+        let link =
+            if is_first { &LINKS[3] } else { LINKS.choose(&mut random).unwrap_or(&LINKS[0]) };
+        match is_first {
+            true => self
+                .testbed
+                .conditions()
+                .isolated
+                .extend([HONEST].into_iter().filter(|_| self.has_liar())),
+            false => rest(10_000..30_000, &mut random).await,
+        }
+        let began = Instant::now();
+        let status = self.join(server, link, "verified").await;
+        self.testbed.conditions().isolated.clear();
+        let is_true = self.is_true(server, &status).await;
+        if !self.has_liar() {
+            let is_fast = status["basis"] == "witnesses" && status["chosen_by"] == "room";
+            self.require(is_fast, Promise::JoinsInTime, server, &status);
+            self.talk(server, FIRST_MESSAGE.saturating_sub(began.elapsed())).await;
+        }
+        if random.random() {
+            rest(0..[50, 100_000][random.random_range(0..2)], &mut random).await;
+            let _turn = self.supervisor.take_turn(server).await?;
+            self.supervisor.machines[server].kill()?;
+            self.supervisor.machines[server].start()?;
+            self.count("restart");
+        }
+        if is_true {
+            let is_fast = status["basis"] == "witnesses";
+            self.count(if is_fast { "true join on a notary" } else { "true join on history" });
+            self.talk(server, PATIENCE).await;
+            sleep_until(began + REFUTATION).await;
+            self.check_true_join(server, link).await;
+        } else {
+            self.count("false join");
+            let is_excused = self.has_liar() && link.contains(&LYING_CONTACT);
+            self.require(is_excused, Promise::RightState, server, &status);
+            self.check_false_join(server, link, REFUTATION.saturating_sub(began.elapsed())).await;
+        }
+        Ok(())
+    }
+
+    /// It is never withdrawn, and is recomputed exactly if there is a reason.
+    async fn check_true_join(&self, server: usize, link: &[usize]) {
+        let status = self.get(server, "join").await;
+        self.require(status["withdrawn"].is_null(), Promise::Converges, server, &status);
+        let has_reason =
+            self.notaries.len() == 1 || self.has_liar() || link.contains(&LYING_CONTACT);
+        let is_as_expected = match has_reason {
+            true => status["stage"] == "resident",
+            false => {
+                self.count("stayed a member");
+                let checked_by = status["checked_by"].as_array().cloned().unwrap_or_default();
+                status["stage"] == "verified"
+                    && link.iter().all(|it| checked_by.contains(&json!(self.testbed.names()[*it])))
+            }
+        };
+        self.require(is_as_expected, Promise::CostsAreLimited, server, &status);
+    }
+
+    /// It is refuted in time, and the next join through the same link checks the history.
+    async fn check_false_join(&self, server: usize, link: &[usize], patience: Duration) {
+        let is_refuted = async || self.get(server, "join").await["withdrawn"] == "refuted";
+        let is_refuted = within(patience, is_refuted).await;
+        self.require(is_refuted, Promise::RightState, server, &self.get(server, "join").await);
+        let again = self.join(server, link, "resident").await;
+        let is_mended = again["basis"] == "history" && self.is_true(server, &again).await;
+        self.require(is_mended, Promise::RightState, server, &again);
+        self.talk(server, PATIENCE).await;
+    }
+
+    /// A join's last status.
+    async fn join(&self, server: usize, link: &[usize], until: &str) -> Value {
+        let via = Vec::from_iter(link.iter().map(|it| &self.testbed.names()[*it]));
+        let request = json!({"user": self.clients.user("new", server), "via": via, "until": until});
+        let path = room_path(&self.clients.rooms[ROOM].id, "join?stream=false");
+        let joining = async {
+            parse(
+                &self.clients.open(server, &path, Some(request.to_string())).await?.bytes().await?,
+            )
+        };
+        let status =
+            in_time(PATIENCE, joining).await.unwrap_or_else(|got| json!(format!("{got:?}")));
+        self.require(status["status"] == "accepted", Promise::JoinsInTime, server, &status);
+        status
+    }
+
+    async fn is_true(&self, server: usize, status: &Value) -> bool {
+        let truth = self.once_resolved(status["event_id"].as_str().unwrap_or_default()).await;
+        self.require(truth.is_object(), Promise::NothingLost, server, status);
+        self.findings.lock().answers_checked += 1;
+        truth["state_hash"] == status["state_hash"]
+    }
+
+    /// A message must be acknowledged in time, and then reach the honest resident.
+    async fn talk(&self, server: usize, patience: Duration) {
+        let (began, sender) = (Instant::now(), self.clients.user("new", server));
+        let txn_id = self.clients.now().to_string();
+        let message =
+            json!({"sender": sender, "type": "m.room.message", "content": {}, "txn_id": txn_id});
+        let got = loop {
+            let got = self.clients.send(server, ROOM, &message).await;
+            if matches!(got, Got::Saved { .. }) || began.elapsed() > patience {
+                break got;
+            }
+            sleep(Duration::from_millis(250)).await;
+        };
+        let what = json!(format!("after {:?}, a message has got {got:?}", began.elapsed()));
+        self.require(began.elapsed() <= patience, Promise::TakesEvents, server, &what);
+        if let Got::Saved { saved, .. } = got {
+            let is_there = self.once_resolved(&saved[0].to_string()).await["status"] == "accepted";
+            self.require(is_there, Promise::NothingLost, server, &what);
+        }
+    }
+
+    /// What the honest resident says about an event, once it has that.
+    async fn once_resolved(&self, event: &str) -> Value {
+        let path = format!("state/{event}?inline=false");
+        within(PATIENCE, async || self.get(HONEST, &path).await.is_object()).await;
+        self.get(HONEST, &path).await
+    }
+
+    async fn get(&self, server: usize, endpoint: &str) -> Value {
+        let path = room_path(&self.clients.rooms[ROOM].id, endpoint);
+        let body = self.clients.fetch(server, &path, None).await;
+        body.and_then(|body| parse(&body)).unwrap_or_default()
+    }
+
+    fn has_liar(&self) -> bool {
+        self.notaries.contains(&LYING_NOTARY)
+    }
+
+    fn count(&self, outcome: &str) {
+        *self.clients.record().moves.entry(outcome.into()).or_default() += 1;
+    }
+
+    fn require(&self, holds: bool, promise: Promise, server: usize, evidence: &Value) {
+        if !holds {
+            let mut evidence = evidence.clone();
+            let is_bulky = |name: &str| matches!(name, "certificate" | "events" | "statements");
+            evidence
+                .as_object_mut()
+                .into_iter()
+                .for_each(|it| it.retain(|name, _| !is_bulky(name)));
+            self.findings.lock().add(promise, format!("server {server}: {evidence}"));
+        }
+    }
+}

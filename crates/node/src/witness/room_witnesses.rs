@@ -1,0 +1,66 @@
+//! The witnesses of one room: the operator's, or else the room's notaries.
+//!
+//! Notaries count only for a join's stage 1 and for the membership that follows. Whatever else the
+//! operator's witnesses may do, such as lend keys or hold up a resident, is read from the settings.
+
+use roomstate_certificate::Policy;
+use roomstate_event::{Keys, ServerName};
+use roomstate_protocol::join::{ChosenBy, MAX_WITNESSES_NAMED};
+
+use super::WitnessClient;
+use crate::keys::RoomKeys;
+
+/// Whose statements count in one room, how many it takes, and under which keys.
+#[derive(Clone)]
+pub struct RoomWitnesses {
+    policy: Policy,
+    /// Asks them, and checks their replies under those keys.
+    pub(crate) client: WitnessClient,
+}
+
+impl RoomWitnesses {
+    /// What a state assumes that a notary has signed.
+    pub const NOTARIES_ASSUME: &str = "no notary of this room lies";
+
+    /// The operator's, if there are any. They count under the keys that our own sources give for their names.
+    pub(crate) fn of_operator(client: &WitnessClient, policy: Option<Policy>) -> Option<Self> {
+        Some(Self { policy: policy?, client: client.clone() })
+    }
+
+    /// The room's notaries, if we believe any but ourselves. One is enough, since one can forge a history.
+    /// They count only under the keys of the create event and of appointments, so a lapsed domain is worth nothing.
+    pub(crate) fn of_room(
+        client: &WitnessClient,
+        keys: RoomKeys,
+        appointments: &[String],
+    ) -> Option<Self> {
+        keys.offer_appointments(appointments);
+        let mut names = Vec::from_iter(keys.notary_keys().servers().map(ServerName::from));
+        names.retain(|name| name != client.own_name());
+        names.sort_unstable();
+        names.truncate(MAX_WITNESSES_NAMED);
+        Some(Self { policy: Policy::new(names, 1).ok()?, client: client.for_notaries(keys) })
+    }
+
+    pub(crate) fn chosen_by(&self) -> ChosenBy {
+        if self.client.notaries.is_some() { ChosenBy::Room } else { ChosenBy::Operator }
+    }
+
+    /// If they are notaries, what [`of_room`](Self::of_room) needs to find them again.
+    pub(crate) fn appointments(&self) -> Option<Vec<String>> {
+        self.client.notaries.as_ref().map(RoomKeys::appointments)
+    }
+
+    /// The keys under which their statements count.
+    pub(crate) fn keys(&self) -> Keys {
+        self.client.keys_of(self.policy.witnesses().iter().map(ServerName::as_str))
+    }
+}
+
+impl std::ops::Deref for RoomWitnesses {
+    type Target = Policy;
+
+    fn deref(&self) -> &Policy {
+        &self.policy
+    }
+}

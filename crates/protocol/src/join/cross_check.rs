@@ -1,0 +1,96 @@
+//! Holding a state that a room's notary has signed against what other servers sign.
+//!
+//! An objection proves nothing, and silence shows nothing. All that follows from one is that the member
+//! recomputes the room, which decides.
+
+use std::time::Duration;
+
+use roomstate_certificate::{At, Claim, Hash, Link, Statement};
+
+use super::Failure;
+use crate::Timers;
+
+/// Heads that a member has taken on a notary's word.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Believed {
+    /// The heads with their seals, in order.
+    pub heads: Vec<Link>,
+    /// The hash of the state after them.
+    pub state_hash: Hash,
+}
+
+/// What another server's answer says about them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Opinion {
+    /// It has signed the same.
+    Agrees,
+    /// It has signed something else, lacks the heads, or finds that they had long lacked a restriction.
+    Objects,
+    /// It does not hold the room.
+    Absent,
+    /// It is silent, busy or catching up, and may be asked again.
+    Unknown,
+}
+
+impl Believed {
+    /// What to ask about.
+    pub fn at(&self) -> At {
+        At::heads(self.heads.iter().map(|link| link.id))
+    }
+
+    /// Reads an answer about heads that were taken `age` ago, which was time enough for them to spread. A
+    /// statement comes with how long its signer finds that they have lacked a restriction.
+    pub fn opinion(
+        &self,
+        answer: Result<(Statement, Duration), Failure>,
+        age: Duration,
+        timers: &Timers,
+    ) -> Opinion {
+        let (claim, has_lacked) = match answer {
+            Ok((statement, has_lacked)) => (statement.claim, has_lacked),
+            Err(Failure::LacksParents(_)) => return Opinion::Objects,
+            Err(failure) if failure.turns_down() => return Opinion::Absent,
+            Err(_) => return Opinion::Unknown,
+        };
+        let is_same = matches!(claim, Claim::Resolution { parents, roots }
+            if parents == self.heads && roots.state == self.state_hash);
+        let was_stale =
+            (age + *timers.join.cross_check.start()..Duration::MAX).contains(&has_lacked);
+        if is_same && !was_stale { Opinion::Agrees } else { Opinion::Objects }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::join::tests::{id, statement};
+
+    fn opinion(answer: Result<(Statement, Duration), Failure>) -> Opinion {
+        let heads = statement(id(1), false).claim.links().into();
+        let believed = Believed { heads, state_hash: Hash([0; 32]) };
+        believed.opinion(answer, Duration::from_secs(120), &Timers::DEFAULT)
+    }
+
+    #[test]
+    fn another_state_another_seal_and_a_ban_that_was_long_withheld_are_objections() {
+        let (same, mut resealed) = (|| statement(id(1), false), statement(id(1), false));
+        if let Claim::Resolution { parents, .. } = &mut resealed.claim {
+            parents[0].seal = Hash([1; 32]);
+        }
+        for has_lacked in [Duration::ZERO, Duration::from_secs(130), Duration::MAX] {
+            assert_eq!(opinion(Ok((same(), has_lacked))), Opinion::Agrees);
+        }
+        for (statement, seconds) in [(statement(id(1), true), 0), (resealed, 0), (same(), 240)] {
+            assert_eq!(opinion(Ok((statement, Duration::from_secs(seconds)))), Opinion::Objects);
+        }
+    }
+
+    #[test]
+    fn lacking_the_heads_is_an_objection_and_silence_or_overload_is_no_answer() {
+        assert_eq!(opinion(Err(Failure::LacksParents(String::new()))), Opinion::Objects);
+        assert_eq!(opinion(Err(Failure::HasLeft)), Opinion::Absent);
+        for failure in [Failure::TimedOut, Failure::Busy(String::new(), Duration::ZERO)] {
+            assert_eq!(opinion(Err(failure)), Opinion::Unknown);
+        }
+    }
+}

@@ -1,0 +1,79 @@
+//! The room's notaries as a newcomer's witnesses.
+//!
+//! A notary can forge any server's events, so a newcomer that checks the history believes it too. But the
+//! operator has not chosen it, so it may only confirm what a contact says:
+//!
+//! - A welcome counts only if a contact has signed the same statement.
+//! - Only a contact's template is signed, and only the residents in such a one are sent the join.
+//! - A notary overrules nobody. If it contradicts the contacts, the history decides.
+
+use roomstate_certificate::Statement;
+use roomstate_event::ServerName;
+
+use super::Remote;
+use crate::join::attempt::Attempt;
+use crate::join::quorum::Quorum;
+use crate::join::{ChosenBy, Failure, Newcomer};
+
+impl Newcomer {
+    /// Whose witnesses the next actions are about.
+    pub fn chosen_by(&self) -> ChosenBy {
+        self.chosen_by
+    }
+
+    /// Turns to the notaries, unless the operator's witnesses may yet vouch. A later template may
+    /// bring the appointments of more.
+    pub(super) fn consider_notaries(&mut self) {
+        let may_be_vouched = |attempt: &Attempt| {
+            self.quorum(&attempt.parents).is_some_and(|it| it.is_possible_without(""))
+        };
+        if self.chosen_by == ChosenBy::Operator && self.config.policy.is_some() {
+            let is_in_use = self.is_verified() || self.senders().any(|it| it.is_being_checked);
+            if is_in_use || self.attempts.is_empty() || self.attempts.iter().any(may_be_vouched) {
+                return;
+            }
+        }
+        let Some(policy) = self.offered_notaries.take() else { return };
+        if std::mem::replace(&mut self.chosen_by, ChosenBy::Room) == ChosenBy::Operator {
+            self.servers.values_mut().for_each(|remote| remote.is_witness = false);
+            self.quorums.clear();
+        }
+        self.config.policy = Some(policy);
+        self.add_witnesses();
+        (0..self.attempts.len()).for_each(|index| self.ask_about_attempt(index));
+    }
+
+    /// Whether a server may choose the join's parents, or its sender.
+    pub(in crate::join) fn may_propose(&self, remote: &Remote) -> bool {
+        self.chosen_by == ChosenBy::Operator || remote.contact_of.is_some()
+    }
+
+    /// Whether a welcome that starts from this statement may count, once the witnesses have signed it.
+    pub(super) fn is_backed(&self, attempt: &Attempt, statement: &Statement) -> bool {
+        self.chosen_by == ChosenBy::Operator
+            || self.contacts_statements(attempt).any(|it| it == statement)
+    }
+
+    /// Whether it is no use to wait for the notaries: they have left the room, or contradict a contact.
+    pub(in crate::join) fn have_notaries_failed(&self, attempt: &Attempt, quorum: &Quorum) -> bool {
+        let has_left = |name| self.servers[name].request.failure == Some(Failure::HasLeft);
+        let is_contradicted = || {
+            self.contacts_statements(attempt).any(|it| quorum.overrules(it, ""))
+                && self.clock.has_reached(attempt.began + self.config.timers.join.template_patience)
+        };
+        self.chosen_by == ChosenBy::Room
+            && (quorum.questions.keys().all(has_left) || is_contradicted())
+    }
+
+    /// What contacts have signed about a join's parents, as senders or as notaries.
+    fn contacts_statements<'a>(
+        &'a self,
+        attempt: &'a Attempt,
+    ) -> impl Iterator<Item = &'a Statement> {
+        let votes = self.quorum(&attempt.parents).into_iter().flat_map(|it| &it.votes);
+        let all = attempt.welcomes().chain(votes.map(|(name, it)| (name, &it.signed.statement)));
+        let is_contact =
+            |name: &ServerName| self.servers.get(name).is_some_and(|it| it.contact_of.is_some());
+        all.filter(move |(name, _)| is_contact(name)).map(|(_, statement)| statement)
+    }
+}

@@ -1,0 +1,96 @@
+//! Stage 1 with the room's notaries as witnesses.
+
+use super::*;
+
+/// A server of a large room whose only notary is `n`.
+fn resident(round_trip_ms: u64) -> Script {
+    Script { notaries: vec!["n"], events: 2_000_000, ..honest(round_trip_ms) }
+}
+
+fn liar(round_trip_ms: u64) -> Script {
+    Script { lies: true, ..resident(round_trip_ms) }
+}
+
+fn naming(name: &'static str, script: Script) -> Script {
+    Script { names: vec![name], ..script }
+}
+
+fn with_notary(script: Script) -> World {
+    World::default().server("n", script)
+}
+
+#[test]
+fn a_newcomer_without_witnesses_takes_the_notary_s_word_and_checks_no_history() {
+    let run = with_notary(resident(50)).contact("liar", liar(5)).contact("c", resident(60)).run();
+    assert!((run.sender(), run.histories, run.joins.len()) == ("c", 0, 1) && run.ms < 100);
+}
+
+#[test]
+fn a_contact_that_is_the_only_notary_gets_another_sender_or_else_its_history_checked() {
+    let world = || World::default().server("helper", resident(50));
+    let helped = world().contact("n", naming("helper", resident(20))).run();
+    assert!((helped.sender(), helped.histories) == ("helper", 0) && helped.ms < 200);
+    let alone = world().contact("n", resident(20)).run();
+    assert!((alone.sender(), alone.histories) == ("n", 1) && alone.ms < 1000, "{}", alone.ms);
+}
+
+#[test]
+fn a_notary_that_is_absent_leads_to_the_history_at_once_and_a_silent_one_after_15_seconds() {
+    let mut left = failing(Failure::TimedOut, resident(20));
+    left.fails[0] = Some(Failure::HasLeft);
+    for (notary, span_ms) in [
+        (failing(refusal(404), resident(20)), 0..500),
+        (left, 0..1000),
+        (failing(Failure::TimedOut, resident(20)), 15_000..16_000),
+    ] {
+        let run = with_notary(notary).contact("c", resident(50)).run();
+        assert!(span_ms.contains(&run.ms), "{}", run.ms);
+        assert_eq!((run.sender(), run.joins.len(), run.histories), ("c", 1, 1));
+    }
+}
+
+#[test]
+fn a_lying_notary_and_its_accomplice_cannot_take_a_join_from_an_honest_contact() {
+    let mut random = Random::seed_from_u64(3);
+    for round in 0..300 {
+        let parent = [NEW, NEWER, 50][random.random_range(0..3)];
+        let hostile = offering(parent, AUTH, liar(random.random_range(1..400)));
+        let contact = naming("accomplice", resident(random.random_range(1..3000)));
+        let world =
+            with_notary(naming("accomplice", hostile.clone())).server("accomplice", hostile);
+        let run = world.contact("c", contact).run();
+        assert_eq!((run.sender(), run.histories, run.joins.len()), ("c", 1, 1), "{round}");
+        assert!(run.ms < 7000 && run.sent.len() == 1, "{round}: {}", run.ms);
+    }
+}
+
+#[test]
+fn a_helper_and_a_second_notary_cannot_outvote_the_contact_that_has_named_that_helper() {
+    let contact = Script { notaries: vec!["n", "c"], ..naming("helper", resident(100)) };
+    let run = with_notary(liar(5)).server("helper", liar(5)).contact("c", contact).run();
+    assert_eq!((run.sender(), run.histories), ("c", 1));
+    assert!(run.sent.contains_key("helper"));
+}
+
+#[test]
+fn a_contact_that_hides_a_notary_or_the_room_s_size_costs_no_wait_for_the_history() {
+    for hidden in [vec![], vec!["dead"]] {
+        let world = with_notary(resident(50)).server("dead", failing(Failure::TimedOut, honest(0)));
+        let run = (world.contact("liar", Script { notaries: hidden, ..liar(5) }))
+            .contact("c", Script { notaries: vec!["dead", "n"], ..resident(60) })
+            .run();
+        assert!(run.sender() == "c" && run.ms < 150, "{}", run.ms);
+    }
+}
+
+#[test]
+fn the_notaries_stand_in_only_for_witnesses_that_say_that_they_lack_the_room() {
+    let run = |witness| {
+        let world = World { threshold: 1, ..with_notary(resident(5)) };
+        let run = world.witness("w", witness).contact("c", resident(50)).run();
+        (run.histories, run.ms / 1000)
+    };
+    assert_eq!(run(failing(refusal(404), resident(20))), (0, 0));
+    assert_eq!(run(resident(3000)), (0, 3));
+    assert_eq!(run(failing(Failure::TimedOut, resident(20))), (1, 15));
+}
