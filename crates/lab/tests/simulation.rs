@@ -42,9 +42,13 @@ fn a_hostile_feeder_costs_members_only_time() {
 #[test]
 fn a_notary_that_dies_or_lies_costs_newcomers_on_default_settings_only_time() {
     let summary = simulate(1, 8, &["--notaries"]);
-    for outcome in
-        ["true join on a notary", "true join on history", "false join", "stayed a member"]
-    {
+    for outcome in [
+        "true join on a notary",
+        "true join on history",
+        "false join",
+        "lost join",
+        "stayed a member",
+    ] {
         assert!(summary["faults"][outcome].as_u64() > Some(0), "{outcome}: {summary}");
     }
 }

@@ -54,6 +54,8 @@ struct Story {
     testbed: Arc<dyn Testbed>,
     supervisor: Arc<Supervisor>,
     notaries: &'static [usize],
+    /// Whether the liars put the first join on an event that only they have, and then vanish.
+    liars_vanish: bool,
     findings: Mutex<Findings>,
 }
 
@@ -92,7 +94,9 @@ pub async fn run(
 
     let clients = Arc::new(clients);
     let supervisor = Supervisor::new(&clients, &testbed, machines);
-    let story = Story { clients, testbed, supervisor, notaries, findings: Mutex::default() };
+    let liars_vanish = seed % 8 == 7;
+    let story =
+        Story { clients, testbed, supervisor, notaries, liars_vanish, findings: Mutex::default() };
     story.supervisor.during(story.play(random)).await?;
     for crash in story.clients.record().crashes.clone() {
         story.findings.lock().add(Promise::StaysUp, crash);
@@ -107,21 +111,24 @@ impl Story {
             ensure!(status["stage"] == "resident", "server {server} is no resident: {status}");
         }
         // The lie begins in the middle of the room, which one more event does not move.
-        for number in 0..20 {
+        for number in 0..21 {
             let sender = self.clients.user("admin", 0);
             let entry = json!({"sender": sender, "type": "filler", "state_key": number.to_string(), "content": {}});
             self.clients.send(0, ROOM, &entry).await;
         }
         sleep(Duration::from_secs(10)).await;
+        // A liar that has been asked already would keep to an earlier story.
+        for liar in CAST.liar_numbers() {
+            self.restart(liar).await?;
+        }
+        sleep(Duration::from_secs(20)).await;
         let mut newcomers = Vec::new();
         for server in CAST.newcomer_numbers() {
             newcomers.push(self.be_a_newcomer(server, Random::from_rng(&mut random)));
         }
         try_join_all(newcomers).await?;
 
-        let _turns =
-            try_join_all(self.notaries.iter().map(|it| self.supervisor.take_turn(*it))).await?;
-        self.notaries.iter().try_for_each(|it| self.supervisor.machines[*it].kill())?;
+        self.kill(self.notaries)?;
         self.clients.record().healed = self.clients.now();
         join_all(CAST.newcomer_numbers().map(|server| self.talk(server, PATIENCE))).await;
         self.clients.record().converged = Some(Ok(self.clients.now()));
@@ -129,21 +136,30 @@ impl Story {
     }
 
     async fn be_a_newcomer(&self, server: usize, mut random: Random) -> Result<()> {
-        // The first is out of reach of its honest contact, so that the liars get their chance.
-        let is_first = server == CAST.residents;
-        let link =
-            if is_first { &LINKS[3] } else { LINKS.choose(&mut random).unwrap_or(&LINKS[0]) };
-        match is_first {
-            true => self
-                .testbed
-                .conditions()
-                .isolated
-                .extend([HONEST].into_iter().filter(|_| self.has_liar())),
-            false => rest(10_000..30_000, &mut random).await,
+        let (link, is_first) = (LINKS.choose(&mut random), server == CAST.residents);
+        let link = link.filter(|_| !is_first).unwrap_or(&LINKS[3]);
+        // The first is cut off from the honest residents, so that the liars get their chance.
+        let is_trapped = is_first && self.has_liar();
+        if is_trapped {
+            self.testbed.conditions().isolated.extend(0..CAST.residents);
+        } else {
+            rest(10_000..30_000, &mut random).await;
+        }
+        if is_trapped && self.liars_vanish {
+            for _ in 0..2 {
+                self.clients.send(LYING_CONTACT, ROOM, &self.message_on(LYING_CONTACT)).await;
+                sleep(Duration::from_secs(2)).await;
+            }
         }
         let began = Instant::now();
         let status = self.join(server, link, "verified").await;
         self.testbed.conditions().isolated.clear();
+        if is_trapped && self.liars_vanish {
+            self.kill(&[LYING_NOTARY, LYING_CONTACT])?;
+            self.count("lost join");
+            self.check_false_join(server, link, began, "lost").await;
+            return Ok(());
+        }
         let is_true = self.is_true(server, &status).await;
         if !self.has_liar() {
             let is_fast = status["basis"] == "witnesses" && status["chosen_by"] == "room";
@@ -152,9 +168,7 @@ impl Story {
         }
         if random.random() {
             rest(0..[50, 100_000][random.random_range(0..2)], &mut random).await;
-            let _turn = self.supervisor.take_turn(server).await?;
-            self.supervisor.machines[server].kill()?;
-            self.supervisor.machines[server].start()?;
+            self.restart(server).await?;
             self.count("restart");
         }
         if is_true {
@@ -167,7 +181,7 @@ impl Story {
             self.count("false join");
             let is_excused = self.has_liar() && link.contains(&LYING_CONTACT);
             self.require(is_excused, Promise::RightState, server, &status);
-            self.check_false_join(server, link, REFUTATION.saturating_sub(began.elapsed())).await;
+            self.check_false_join(server, link, began, "refuted").await;
         }
         Ok(())
     }
@@ -176,29 +190,46 @@ impl Story {
     async fn check_true_join(&self, server: usize, link: &[usize]) {
         let status = self.get(server, "join").await;
         self.require(status["withdrawn"].is_null(), Promise::Converges, server, &status);
+        let names = |field: &str, server: usize| {
+            status[field]
+                .as_array()
+                .is_some_and(|it| it.contains(&json!(self.testbed.names()[server])))
+        };
+        // A liar may also have taken the join in a contact's place.
+        let has_met = |liar| {
+            link.contains(&liar) || self.notaries.contains(&liar) || names("contested_by", liar)
+        };
         let has_reason =
-            self.notaries.len() == 1 || self.has_liar() || link.contains(&LYING_CONTACT);
-        let is_as_expected = match has_reason {
-            true => status["stage"] == "resident",
-            false => {
-                self.count("stayed a member");
-                let checked_by = status["checked_by"].as_array().cloned().unwrap_or_default();
-                status["stage"] == "verified"
-                    && link.iter().all(|it| checked_by.contains(&json!(self.testbed.names()[*it])))
-            }
+            self.notaries.len() == 1 || !self.liars_vanish && CAST.liar_numbers().any(has_met);
+        let is_as_expected = if has_reason || status["basis"] == "history" {
+            status["stage"] == "resident"
+        } else {
+            self.count("stayed a member");
+            status["stage"] == "verified" && link.iter().all(|it| names("checked_by", *it))
         };
         self.require(is_as_expected, Promise::CostsAreLimited, server, &status);
     }
 
-    /// It is refuted in time, and the next join through the same link checks the history.
-    async fn check_false_join(&self, server: usize, link: &[usize], patience: Duration) {
-        let is_refuted = async || self.get(server, "join").await["withdrawn"] == "refuted";
-        let is_refuted = within(patience, is_refuted).await;
-        self.require(is_refuted, Promise::RightState, server, &self.get(server, "join").await);
+    /// It is withdrawn in time, and the next join through the same link checks the history.
+    async fn check_false_join(&self, server: usize, link: &[usize], began: Instant, fate: &str) {
+        let is_withdrawn = async || self.get(server, "join").await["withdrawn"] == fate;
+        let is_withdrawn = within(REFUTATION.saturating_sub(began.elapsed()), is_withdrawn).await;
+        self.testbed.note(&format!("the join of s{server} is {fate} after {:?}", began.elapsed()));
+        self.require(is_withdrawn, Promise::RightState, server, &self.get(server, "join").await);
         let again = self.join(server, link, "resident").await;
         let is_mended = again["basis"] == "history" && self.is_true(server, &again).await;
         self.require(is_mended, Promise::RightState, server, &again);
         self.talk(server, PATIENCE).await;
+    }
+
+    async fn restart(&self, server: usize) -> Result<()> {
+        let _turn = self.supervisor.take_turn(server).await?;
+        self.supervisor.machines[server].kill()?;
+        self.supervisor.machines[server].start()
+    }
+
+    fn kill(&self, servers: &[usize]) -> Result<()> {
+        servers.iter().try_for_each(|it| self.supervisor.machines[*it].kill())
     }
 
     /// A join's last status.
@@ -226,10 +257,7 @@ impl Story {
 
     /// A message must be acknowledged in time, and then reach the honest resident.
     async fn talk(&self, server: usize, patience: Duration) {
-        let (began, sender) = (Instant::now(), self.clients.user("new", server));
-        let txn_id = self.clients.now().to_string();
-        let message =
-            json!({"sender": sender, "type": "m.room.message", "content": {}, "txn_id": txn_id});
+        let (began, message) = (Instant::now(), self.message_on(server));
         let got = loop {
             let got = self.clients.send(server, ROOM, &message).await;
             if matches!(got, Got::Saved { .. }) || began.elapsed() > patience {
@@ -243,6 +271,11 @@ impl Story {
             let is_there = self.once_resolved(&saved[0].to_string()).await["status"] == "accepted";
             self.require(is_there, Promise::NothingLost, server, &what);
         }
+    }
+
+    fn message_on(&self, server: usize) -> Value {
+        let (sender, txn_id) = (self.clients.user("new", server), self.clients.now().to_string());
+        json!({"sender": sender, "type": "m.room.message", "content": {}, "txn_id": txn_id})
     }
 
     /// What the honest resident says about an event, once it has that.

@@ -1,6 +1,9 @@
 //! A room's notaries as the witnesses of a newcomer that has none. `roomstate-lab simulate --notaries` has
 //! those that die or lie.
 
+use std::fs;
+
+use roomstate_event::SigningKey;
 use serde_json::{Value, json};
 
 use super::cast::*;
@@ -42,7 +45,9 @@ fn stage(node: &Node, room_id: &str) -> Value {
 fn a_member_keeps_its_notaries_across_a_crash_and_their_new_keys_until_they_are_turned_off() {
     let (mut nodes, room_id, mut member) = room_with_a_member();
     member.kill();
-    for notary in &mut nodes[..2] {
+    for (notary, seed) in nodes.iter_mut().zip([1, 2]) {
+        let next = SigningKey::from_seed(&notary.name, "next", [seed; 32]);
+        fs::write(notary.path("next.key"), next.to_file_text()).unwrap();
         let setting = format!("signing_key={}", notary.path("next.key").display());
         restart_with(notary, &setting);
     }
