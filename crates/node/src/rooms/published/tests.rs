@@ -33,6 +33,8 @@ fn template(room: &RoomHandle) -> Option<Pdu> {
 
 #[tokio::test(start_paused = true)]
 async fn a_stranger_gets_the_template_that_a_job_would_make() {
+    // Another test may have started the process's clock after this runtime's was paused.
+    roomstate_federation::sleep_until(Some(Time::ZERO)).await;
     let (_folder, room, key) = open(&[]);
     let levels = draft(ADMIN, "m.room.power_levels", Some(""), "{}");
     for events in [opening(), vec![message()], vec![levels, ban("@other:b.example")]] {
