@@ -14,7 +14,7 @@ seconds() { for i; do cat /proc/${P[i]}/stat; done | awk '{s += $14 + $15} END {
 post() { curl -sfN "$H:2$CORE$1/$ROOM/$2" -d "$3" "${@:4}"; }
 CORE=$(printf %02d "$CORE")
 for i in {11..18}; do
-    cp -r "$G/data" $i && serve $i $(printf -- "--peer $H:1$CORE%s\n" {11..18} | grep -v "$i$")
+    cp -r "$G/data" $i && serve $i $(printf -- "--replica $H:1$CORE%s\n" {11..18} | grep -v "$i$")
 done
 curl -sf --retry 99 --retry-all-errors --retry-delay 1 "$H:2$CORE[11-18]/ready" > ready
 for wave in 2 3 4; do

@@ -7,7 +7,7 @@ ROOM=_roomstate/v1/rooms/$(jq -r .room_id "$G/manifest.json")
 cd "$(mktemp -d)" || exit; trap 'kill ${P[@]}; wait; rm -r "$PWD"' EXIT
 for i in 1 2 3 4 5; do
     role="--witness $H:13102"
-    ((i < 3)) && cp -r "$G/data" $i && role="--peer $H:1310$((3 - i))"
+    ((i < 3)) && cp -r "$G/data" $i && role="--replica $H:1310$((3 - i))"
     taskset -c 1 "$R" serve --trial --name $H:1310$i --listen $H:1310$i --api-listen $H:1320$i \
         --data $i --keys "$G/keys.json" --notary $H:13101 $role 2> log$i & P[i]=$!
 done

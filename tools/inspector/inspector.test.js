@@ -26,12 +26,12 @@ before(async () => {
     names[0],
     "--keys",
     keysFile,
-    "--peer",
+    "--replica",
     names[1],
     "--set",
     `inspector_verifier=${VERIFIER}`,
   );
-  peer = await stage.start(names[1], "--keys", keysFile, "--peer", names[0]);
+  peer = await stage.start(names[1], "--keys", keysFile, "--replica", names[0]);
   [harbor, tangle] = [await hold(server, rooms[0].events), await hold(server, rooms[1].events)];
   await eventually(async () => (await tangle.ask("peers"))[0]?.agreement === "agrees");
   browser = await launchBrowser();

@@ -44,7 +44,7 @@ pub struct Args {
     #[arg(long, value_name = "FILE")]
     signing_key: Option<String>,
     /// A server that holds copies of every room, and lists this one too. May be repeated.
-    #[arg(long = "replica", alias = "peer", value_name = "HOST:PORT")]
+    #[arg(long = "replica", value_name = "HOST:PORT")]
     replicas: Vec<String>,
     /// A server whose word is taken when joining a room. May be repeated.
     #[arg(long = "witness", value_name = "HOST:PORT")]

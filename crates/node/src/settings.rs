@@ -69,7 +69,6 @@ pub struct Settings {
     // With them, an acknowledged event outlives this server's disk. That gain was not measured
     // apart. There are none by default, since they read every room and each start waits for all of
     // them. Name them if you run several servers. See journal/replicas-and-readiness.md.
-    #[serde(alias = "peers")]
     pub replicas: Vec<ServerName>,
     /// How many replicas must have saved an event before it is acknowledged, if there are any.
     pub copies: usize,
@@ -446,7 +445,6 @@ fn apply(tree: &mut Value, dotted_key: &str, text: &str) -> Result<()> {
 }
 
 fn entry<'tree>(tree: &'tree mut Value, dotted_key: &str) -> Option<&'tree mut Value> {
-    let dotted_key = if dotted_key == "peers" { "replicas" } else { dotted_key };
     let found = dotted_key.split('.').try_fold(tree, |table, key| table.get_mut(key))?;
     (!found.is_object()).then_some(found)
 }
@@ -596,7 +594,7 @@ mod tests {
             ("ROOMSTATE_COPIES", "3"),
             ("ROOMSTATE_THREADS", "3"),
             ("ROOMSTATE_API_TOKEN", "123"),
-            ("ROOMSTATE_PEERS", "a:1, b:2"),
+            ("ROOMSTATE_REPLICAS", "a:1, b:2"),
             ("ROOMSTATE_LOG__JSON", "true"),
             ("ROOMSTATE_UNRELATED", "x"),
         ]);

@@ -279,7 +279,7 @@ fn status_tells_a_peer_that_is_behind_from_one_that_is_ahead_or_on_a_fork() {
     let names = peers.each_ref().map(|peer| peer.name.as_str());
     let mut node = holding(&events[..100], &cast.room.servers.keys());
     node.kill();
-    let node = node.with("--set", &format!("peers={}", names.join(","))).started();
+    let node = node.with("--set", &format!("replicas={}", names.join(","))).started();
 
     let (code, text) = run(&["status", "--api", &node.api]);
     let findings = ["is 40 events behind", "is 20 events ahead", "has events that we lack"];

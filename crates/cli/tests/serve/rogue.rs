@@ -76,7 +76,7 @@ impl Cast {
         let names: Vec<_> = nodes.iter().map(|node| node.name.clone()).collect();
         for (number, node) in nodes.into_iter().enumerate() {
             let peers: Vec<_> = names.iter().filter(|it| **it != node.name).cloned().collect();
-            let peers = format!("peers={}", peers.join(","));
+            let peers = format!("replicas={}", peers.join(","));
             copy_folder(cast.stock.path(), &node.path("data")).unwrap();
             match number.checked_sub(honest) {
                 None => cast.honest.push(node.with("--set", &peers).started()),

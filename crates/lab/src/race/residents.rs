@@ -29,7 +29,7 @@ impl<'a> Residents<'a> {
         let mut this = Self { course, servers: Vec::new(), state: course.state.clone() };
         for key in &keys {
             let others = keys.iter().map(|it| it.server()).filter(|&it| it != key.server());
-            let peers = format!("peers={}", Vec::from_iter(others).join(","));
+            let peers = format!("replicas={}", Vec::from_iter(others).join(","));
             this.servers.push(course.start_resident(key.clone(), peers)?);
         }
         for server in &this.servers {

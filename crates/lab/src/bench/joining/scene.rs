@@ -68,7 +68,7 @@ impl Scene {
     /// The resident and its replica, each on a core, which acknowledge nothing that only one has.
     pub fn start_pair(&self, stock: &Path) -> Result<[Server; 2]> {
         let launch = |own: &SigningKey, other: &SigningKey, core| {
-            self.launch(own, stock, core, ["--listen", own.server(), "--peer", other.server()])
+            self.launch(own, stock, core, ["--listen", own.server(), "--replica", other.server()])
         };
         let (resident, peer) =
             (launch(&self.resident, &self.peer, 0)?, launch(&self.peer, &self.resident, 1)?);
