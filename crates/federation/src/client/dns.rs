@@ -3,9 +3,10 @@
 //! Anybody can have us look up names whose servers are slow. The system's `getaddrinfo` takes a thread
 //! for each and cannot be cancelled, so it is not used. A lookup here ends when it is dropped.
 
+use std::collections::HashMap;
 use std::io;
 use std::net::{IpAddr, Ipv4Addr};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::SystemTime;
 
 use hickory_resolver::config::{LookupIpStrategy, NameServerConfig, ResolveHosts, ResolverConfig};
@@ -13,6 +14,7 @@ use hickory_resolver::lookup::Lookup;
 use hickory_resolver::net::runtime::TokioRuntimeProvider;
 use hickory_resolver::{Resolver, TokioResolver};
 use parking_lot::Mutex;
+use tokio::sync::OnceCell;
 
 use super::hosts_file::HostsFile;
 
@@ -22,6 +24,7 @@ const MAX_IDLE: usize = 32;
 
 /// When each of the [`SETTINGS`] was last changed, and its size.
 type Version = [Option<(SystemTime, u64)>; 2];
+type Answer = OnceCell<Result<Vec<IpAddr>, String>>;
 
 #[derive(Default)]
 pub(super) struct Dns {
@@ -29,6 +32,7 @@ pub(super) struct Dns {
     /// lookup at a time, so that no name waits behind a slow one on a connection to the name server.
     idle: Mutex<Vec<(Version, TokioResolver)>>,
     hosts: Mutex<Option<(Version, Arc<HostsFile>)>>,
+    awaited: Mutex<HashMap<String, Weak<Answer>>>,
 }
 
 impl Dns {
@@ -56,10 +60,24 @@ impl Dns {
         if let Some(listed) = self.hosts_file(version).addresses(host) {
             return Ok(listed.to_vec());
         }
-        let (version, resolver) = self.take(version)?;
-        let found = resolver.lookup_ip(host).await.map_err(io::Error::other);
-        self.give_back(version, resolver);
-        Ok(found?.iter().collect())
+        let ask = async || {
+            let (version, resolver) = self.take(version).map_err(|error| error.to_string())?;
+            let found = resolver.lookup_ip(host).await.map_err(|error| error.to_string());
+            self.give_back(version, resolver);
+            Ok(found?.iter().collect())
+        };
+        self.answer_for(host).get_or_init(ask).await.clone().map_err(io::Error::other)
+    }
+
+    /// Further attempts to connect begin beside one that hangs. They all wait for one lookup.
+    fn answer_for(&self, host: &str) -> Arc<Answer> {
+        let mut awaited = self.awaited.lock();
+        if awaited.len() == awaited.capacity() {
+            awaited.retain(|_, answer| answer.strong_count() > 0);
+        }
+        let answer = awaited.get(host).and_then(Weak::upgrade).unwrap_or_default();
+        awaited.insert(host.to_owned(), Arc::downgrade(&answer));
+        answer
     }
 
     fn hosts_file(&self, version: Version) -> Arc<HostsFile> {
@@ -112,6 +130,16 @@ mod tests {
     use futures::FutureExt;
 
     use super::*;
+
+    #[test]
+    fn lookups_of_one_name_share_an_answer_only_while_they_overlap() {
+        let dns = Dns::default();
+        let [first, second, other] = ["a", "a", "b"].map(|host| dns.answer_for(host));
+        first.set(Ok(Vec::new())).unwrap();
+        assert!(second.initialized() && !other.initialized());
+        drop((first, second));
+        assert!(!dns.answer_for("a").initialized());
+    }
 
     #[tokio::test]
     async fn a_name_with_only_one_family_in_the_hosts_file_waits_for_no_name_server() {
