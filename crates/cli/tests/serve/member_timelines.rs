@@ -57,7 +57,7 @@ fn redactions_that_cite_no_power_levels_do_not_cost_a_member_a_request_each() {
     let (member, mut reader) = (join_as_member(&scene), Reader::new(&scene.room_id));
     let said = scene.say(0);
     reader.until(&member, &said.to_string());
-    let membership = scene.membership(0, &player.user)["event_id"].take();
+    let membership = scene.membership(0, &player.user);
     let mut template = Template {
         room_id: scene.room_id.clone(),
         sender: player.user.clone(),
