@@ -11,6 +11,7 @@ use roomstate_room::{Answer, MemoryLog, Room};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 use tokio::runtime::Runtime;
+use tokio::time::timeout;
 
 pub const BINARY: &str = env!("CARGO_BIN_EXE_roomstate");
 /// Only so that a broken server fails its test and does not hang it.
@@ -37,14 +38,15 @@ pub struct Reply {
     pub json: Value,
 }
 
-/// Waits for a future on a runtime that never ends. A room's worker and its commits run on the runtime
-/// of the job that started it, and go on after that job.
+/// Waits for a future on a runtime that never ends, since a server's tasks may outlast that future.
+#[track_caller]
 pub fn block_on<T>(future: impl Future<Output = T>) -> T {
     static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| Runtime::new().unwrap());
-    RUNTIME.block_on(future)
+    RUNTIME.block_on(async { timeout(PATIENCE, future).await }).expect("it never ended")
 }
 
 pub fn free_address() -> String {
+    crate::watchdog::watch_this_test();
     format!("127.0.0.1:{}", roomstate_sandbox::loopback::free_port().unwrap())
 }
 

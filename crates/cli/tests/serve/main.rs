@@ -85,3 +85,4 @@ mod unmerged;
 mod verifying;
 mod vouching;
 mod waiting;
+mod watchdog;

@@ -5,7 +5,6 @@ use std::io::{BufRead, BufReader};
 use std::net::{TcpListener, TcpStream};
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
-use std::time::Duration;
 
 use roomstate_api::Api;
 use serde_json::{Value, json};
@@ -34,11 +33,8 @@ fn free_ports() -> u16 {
     rows.find(|row| row[5] == row[0] + 5).unwrap()[0]
 }
 
-/// A process that another test is starting may briefly hold the socket that found the port free.
 fn occupy(port: u16) -> TcpListener {
-    let pause = |_: &_| std::thread::sleep(Duration::from_millis(100));
-    let bind = |_| TcpListener::bind(("127.0.0.1", port)).inspect_err(pause).ok();
-    (0..300).find_map(bind).expect("the port stays in use")
+    TcpListener::bind(("127.0.0.1", port)).unwrap()
 }
 
 fn on_ports(first: u16) -> [String; 2] {

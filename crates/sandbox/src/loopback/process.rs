@@ -12,6 +12,7 @@ use anyhow::{Context, Result};
 use roomstate_api::Api;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
+use tokio::net::TcpSocket;
 
 /// How long a step may take before it fails instead of hanging.
 pub(super) const PATIENCE: Duration = Duration::from_secs(120);
@@ -112,7 +113,7 @@ impl Ports {
     fn take(&mut self) -> Result<u16> {
         let bind = |port: u16| TcpListener::bind(("127.0.0.1", port)).ok();
         loop {
-            if let Some(port) = self.unused.find(|port| bind(*port).is_some()) {
+            if let Some(port) = self.unused.find(|port| is_free(*port)) {
                 return Ok(port);
             }
             let start = rand::random_range(0..Self::BLOCKS);
@@ -124,6 +125,16 @@ impl Ports {
             self.unused = first + 1..first + Self::PER_BLOCK;
         }
     }
+}
+
+/// It does not listen. A child that another thread is starting shares the socket for a moment, and a
+/// listening one would keep the port from its next user.
+fn is_free(port: u16) -> bool {
+    let bind = |socket: TcpSocket| {
+        socket.set_reuseaddr(true)?;
+        socket.bind(([127, 0, 0, 1], port).into())
+    };
+    TcpSocket::new_v4().and_then(bind).is_ok()
 }
 
 /// A request with a JSON answer. Any status but 200 is an error.
