@@ -245,12 +245,16 @@ fn an_honest_backlog_with_bans_is_merged_and_no_ban_of_either_side_lapses() {
         }
         holds(0, tip) && scene.template_parents(0).contains(&tip)
     });
-    scene.converge();
+    eventually(|| {
+        note_overdue_templates();
+        scene.agree(&[0, 1])
+    });
     let whole = scene.sketch(0);
     eventually(|| {
         note_overdue_templates();
         whole.descends(&scene.template_parents(1), our_ban)
     });
+    assert!([0, 1].iter().all(|it| whole.descends(&scene.template_parents(*it), last_ban)));
     let overdue = BTreeSet::from_iter(overdue);
     assert!(overdue.iter().all(|(parents, ban)| whole.descends(parents, *ban)));
     for restarts in [false, true] {

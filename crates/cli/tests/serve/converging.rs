@@ -757,7 +757,7 @@ fn a_topic_that_the_current_state_has_shown_stays_in_it_however_slow_that_is() {
     eventually(|| is_shown(&node));
     restart(&mut node);
     // Now only the whole state will do.
-    node.eventually_computes(|| is_shown(&node));
+    eventually(|| is_shown(&node));
 }
 
 #[test]

@@ -49,7 +49,7 @@ pub fn assert_converge(nodes: &[Node], events: &[Pdu]) {
     let expected = json!([heads, room.state_hash(state).to_string()]);
     for node in nodes {
         let current = || node.get(&room_path(room.room_id(), "state"));
-        node.eventually_computes(|| resolved(node) == room.len() && current().status == 200);
+        eventually(|| resolved(node) == room.len() && current().status == 200);
         let found = current().json;
         assert_eq!(json!([found["heads"], found["state_hash"]]), expected);
     }

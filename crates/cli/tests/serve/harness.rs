@@ -13,9 +13,9 @@ use tempfile::TempDir;
 use tokio::runtime::Runtime;
 use tokio::time::timeout;
 
+use crate::patience::{self, LONGEST_WAIT};
+
 pub const BINARY: &str = env!("CARGO_BIN_EXE_roomstate");
-/// Only so that a broken server fails its test and does not hang it.
-const PATIENCE: Duration = Duration::from_secs(90);
 
 pub struct Node {
     pub name: String,
@@ -42,11 +42,14 @@ pub struct Reply {
 #[track_caller]
 pub fn block_on<T>(future: impl Future<Output = T>) -> T {
     static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| Runtime::new().unwrap());
-    RUNTIME.block_on(async { timeout(PATIENCE, future).await }).expect("it never ended")
+    let start = Instant::now();
+    let outcome = RUNTIME.block_on(async { timeout(LONGEST_WAIT, future).await });
+    assert!(patience::lasts(start), "it did not end in time");
+    outcome.unwrap()
 }
 
 pub fn free_address() -> String {
-    crate::watchdog::watch_this_test();
+    patience::watch_this_test();
     format!("127.0.0.1:{}", roomstate_sandbox::loopback::free_port().unwrap())
 }
 
@@ -168,25 +171,11 @@ impl Node {
         stat.unwrap().split(' ').skip(13).take(2).map(|ticks| ticks.parse::<u64>().unwrap()).sum()
     }
 
-    /// Like [`eventually`], for one long computation. The time in which its thread could have run, and
-    /// the machine had no core for it, does not count.
-    pub fn eventually_computes(&self, mut condition: impl FnMut() -> bool) {
-        let (start, earlier) = (Instant::now(), self.longest_wait_for_a_core());
-        let mut waited = earlier;
-        while !condition() {
-            waited = waited.max(self.longest_wait_for_a_core());
-            assert!(start.elapsed() < PATIENCE + (waited - earlier), "it never happened");
-            std::thread::sleep(Duration::from_millis(10));
-        }
-    }
-
-    fn longest_wait_for_a_core(&self) -> Duration {
-        let threads = fs::read_dir(format!("/proc/{}/task", self.child.as_ref().unwrap().id()));
-        let waits = threads.unwrap().filter_map(|thread| {
-            let times = fs::read_to_string(thread.ok()?.path().join("schedstat")).ok()?;
-            times.split(' ').nth(1)?.parse().ok()
-        });
-        Duration::from_nanos(waits.max().unwrap_or(0))
+    pub fn has_open_files_in(&self, folder: &str) -> bool {
+        let folder = self.path(folder).canonicalize().unwrap();
+        let open = fs::read_dir(format!("/proc/{}/fd", self.child.as_ref().unwrap().id()));
+        let mut files = open.into_iter().flatten().flat_map(|it| fs::read_link(it?.path()));
+        files.any(|file| file.starts_with(&folder))
     }
 
     pub fn exit_status(&mut self) -> ExitStatus {
@@ -291,14 +280,16 @@ pub fn try_request(
     body: &str,
 ) -> Option<Reply> {
     let config = ureq::Agent::config_builder().http_status_as_error(false).proxy(None);
-    let agent = config.timeout_global(Some(PATIENCE)).build().new_agent();
+    let agent = config.timeout_global(Some(LONGEST_WAIT)).build().new_agent();
     let mut request =
         ureq::http::Request::builder().method(method).uri(format!("http://{address}{path}"));
     for (name, value) in headers {
         request = request.header(*name, *value);
     }
+    let start = Instant::now();
     let mut response = agent.run(request.body(body).unwrap()).ok()?;
     let bytes = response.body_mut().with_config().read_to_vec().ok()?;
+    assert!(patience::lasts(start), "{method} {path} was not answered in time");
     let json = serde_json::from_slice(&bytes).unwrap_or_default();
     let retry_after = response.headers().contains_key("retry-after");
     let waiting = response.headers().get("roomstate-waiting").cloned();
@@ -325,7 +316,7 @@ pub fn resolve(events: &[Pdu]) -> Room<MemoryLog> {
 pub fn eventually(mut condition: impl FnMut() -> bool) {
     let start = Instant::now();
     while !condition() {
-        assert!(start.elapsed() < PATIENCE, "it never happened");
+        assert!(patience::lasts(start), "it never happened");
         std::thread::sleep(Duration::from_millis(10));
     }
 }

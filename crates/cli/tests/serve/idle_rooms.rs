@@ -25,8 +25,10 @@ fn metric(node: &Node, name: &str) -> usize {
     values.map(|line| line.rsplit(' ').next().unwrap().parse::<usize>().unwrap()).sum()
 }
 
+/// A room stops counting as loaded before its file is closed, and closing writes to that file.
 pub fn until_unloaded<'a>(nodes: impl IntoIterator<Item = &'a Node> + Copy) {
-    eventually(|| nodes.into_iter().all(|node| metric(node, "loaded_rooms") == 0));
+    let is_done = |node| metric(node, "loaded_rooms") == 0 && !node.has_open_files_in("data/rooms");
+    eventually(|| nodes.into_iter().all(is_done));
 }
 
 /// Stops a server cleanly, so that it has stored the notes of its idle rooms.

@@ -26,9 +26,18 @@ fn withdrawn(node: &Node, room_id: &str) -> Value {
 
 /// Whether the join names a server as refusing it. That withdraws nothing.
 pub fn is_refused_by(node: &Node, room_id: &str, server: &str) -> bool {
+    shows_refusal(node, room_id, &format!("{server}: "))
+}
+
+/// Whether the room has heard that itself. A late offer of the join can be refused before it asks.
+fn is_denied_by(node: &Node, room_id: &str, server: &str) -> bool {
+    shows_refusal(node, room_id, &format!("{server}: says that this server is not in the room"))
+}
+
+fn shows_refusal(node: &Node, room_id: &str, refusal: &str) -> bool {
     let status = node.get(&room_path(room_id, "join")).json;
     assert!(status["withdrawn"].is_null(), "{}", status["error"]);
-    status["refused_by"].to_string().contains(&format!("{server}: "))
+    status["refused_by"].to_string().contains(refusal)
 }
 
 fn is_caught_up(node: &Node, room_id: &str) -> bool {
@@ -68,7 +77,7 @@ fn joins_through_a_banned_contact(meanwhile: impl FnOnce(&mut Node, &str), then:
     network.split([]);
 
     for node in [&first, &second] {
-        eventually(|| is_refused_by(node, &room_id, &home.name));
+        eventually(|| is_denied_by(node, &room_id, &home.name));
         assert!(!is_caught_up(node, &room_id));
     }
     restart(&mut first);

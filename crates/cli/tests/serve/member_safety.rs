@@ -14,7 +14,7 @@ use roomstate_protocol::feed::wire::PageRequest;
 use serde_json::{Value, json};
 
 use crate::federating::metric;
-use crate::harness::{BINARY, Node, eventually, room_path};
+use crate::harness::{BINARY, Node, block_on, eventually, room_path};
 use crate::members::{Harbor, event_id};
 use crate::redacting::{SECRET, disk_has_secret, has_secret};
 use crate::rogue::{Cast, Rogue, room_of};
@@ -109,9 +109,15 @@ fn a_member_erases_a_target_that_comes_after_its_redaction() {
     (0..10).for_each(|_| drop(send("m.room.message", json!({"body": "x".repeat(50_000)}))));
     let redaction = send("m.room.redaction", json!({"redacts": target.id()}));
     cast.rogues.iter().for_each(|rogue| ignore_the_redaction_of(rogue, target.clone()));
-    let has_it = |rogue: &Rogue| rogue.server().rooms()[0].summary().resolved;
-    // The count is the host's, since a join that takes over 300 ms may leave two events.
-    eventually(|| cast.rogues.iter().all(|it| crate::federating::resolved(host) == has_it(it)));
+    let (id, count) = (redaction.id(), |it: &Rogue| it.server().rooms()[0].summary().resolved);
+    let has_all = |rogue: &Rogue| {
+        let room = rogue.server().rooms().remove(0);
+        let position = room.run(Priority::Live, move |room| Ok(room.position(&id)));
+        block_on(position).unwrap().is_some() && crate::federating::resolved(host) == count(rogue)
+    };
+    eventually(|| cast.rogues.iter().all(has_all));
+    // A slow join may leave two events.
+    assert!((14..=15).contains(&(count(&cast.rogues[0]) - cast.room.events.len())));
     member.start();
 
     let timeline = || member.get(&cast.path("timeline?limit=100"));

@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 use crate::harness::{Node, eventually};
 use crate::idle_rooms::{stop, unloading, until_unloaded};
 use crate::members::Harbor;
-use crate::sending::say_once;
+use crate::sending::{message, say_once};
 use crate::strangers::Stranger;
 
 /// A feeder and two witnesses that have unloaded their room, and a member whose feed is closed.
@@ -30,12 +30,20 @@ fn until_resting(harbor: &Harbor, member: &Node) {
     });
 }
 
+/// The first request must make the event. Only its acknowledgement may need a retry.
+fn say_at_once(harbor: &Harbor, member: &Node, body: &str) -> String {
+    let first = member.in_room(&harbor.room, "send", message(&member.user("new"), body)).json;
+    let id = say_once(harbor, member, body);
+    assert_eq!(first["event_id"], id, "{first}");
+    id
+}
+
 #[test]
 fn a_room_with_a_member_is_unloaded_and_messages_still_go_both_ways() {
     let (harbor, member) = resting(|it| it.with("--set", "limits.idle_room_ms=40"));
     harbor.reader().until(&member, &harbor.alice_says("wake up"));
     until_resting(&harbor, &member);
-    harbor.reader().until(&member, &say_once(&harbor, &member, "I am awake"));
+    harbor.reader().until(&member, &say_at_once(&harbor, &member, "I am awake"));
 }
 
 #[test]
@@ -48,7 +56,8 @@ fn a_quiet_room_is_fresh_after_restarts_and_a_ban_in_the_meantime_is_noticed() {
     member.start();
     eventually(|| {
         let standing = harbor.standing(&member);
-        standing["stale"] == false && standing["read_only"] == false
+        assert!(standing["stale"] != false || standing["read_only"] == false, "{standing}");
+        standing["stale"] == false
     });
 
     member.kill();
@@ -103,7 +112,7 @@ fn a_member_has_more_rooms_than_a_resident_takes_requests() {
             is_resting(harbor.standing(&member))
         })
     });
-    harbor.reader().until(&member, &say_once(&harbor, &member, "the last room"));
+    harbor.reader().until(&member, &say_at_once(&harbor, &member, "the last room"));
 }
 
 #[test]

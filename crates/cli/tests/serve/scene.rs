@@ -163,16 +163,18 @@ impl Scene {
         import(&self.residents[resident], &sketch.take_unsent());
     }
 
-    /// Waits until these residents report the same forward extremities and the same state.
-    pub fn converge_among(&self, residents: &[usize]) {
+    /// Whether these residents report the same forward extremities and the same state.
+    pub fn agree(&self, residents: &[usize]) -> bool {
         let current = |&resident: &usize| {
             let answer = self.residents[resident].get(&self.path("state?inline=false")).json;
             answer["state_hash"].is_string().then(|| json!([answer["heads"], answer["state_hash"]]))
         };
-        eventually(|| {
-            let answers: Vec<_> = residents.iter().map(current).collect();
-            answers.iter().all(|answer| answer.is_some() && *answer == answers[0])
-        });
+        let answers: Vec<_> = residents.iter().map(current).collect();
+        answers.iter().all(|answer| answer.is_some() && *answer == answers[0])
+    }
+
+    pub fn converge_among(&self, residents: &[usize]) {
+        eventually(|| self.agree(residents));
     }
 
     pub fn converge(&self) {

@@ -17,7 +17,7 @@ use crate::rogue::{Cast, room_of};
 use crate::scene::Scene;
 use crate::settling::not_now;
 
-fn message(sender: &str, body: &str) -> Value {
+pub fn message(sender: &str, body: &str) -> Value {
     json!({"sender": sender, "type": "m.room.message", "content": {"body": body}, "txn_id": body})
 }
 
