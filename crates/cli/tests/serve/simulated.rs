@@ -14,7 +14,7 @@ use tokio::runtime::Runtime;
 use tokio::sync::watch;
 
 use crate::federating::assert_converge;
-use crate::harness::{Node, eventually, room_path};
+use crate::harness::{Node, block_on, eventually, room_path};
 use crate::rebuilding::mirrors_with_nine_events;
 use crate::rogue::{Cast, Rogue, room_of};
 use crate::settling::{let_it_go_on, not_now};
@@ -164,6 +164,27 @@ fn no_job_sees_a_room_whose_storage_has_just_failed() {
     });
     assert!(failing.is_err());
     assert!(!next.unwrap());
+}
+
+#[test]
+fn a_room_goes_on_after_the_runtime_of_a_job_has_ended() {
+    let mut room = room_of(20);
+    let event = room.events.pop().unwrap();
+    let (cast, runtime) = (Cast::new(room, 0, &[None]), Runtime::new().unwrap());
+    let (room, id) = (cast.rogues[0].server().rooms().remove(0), event.id());
+    let ((begins, has_begun), (open, gate)) = (mpsc::channel(), mpsc::channel());
+    let insert = move |room: &mut LiveRoom| {
+        begins.send(()).unwrap();
+        gate.recv().unwrap();
+        Ok(room.insert(&event).map(drop)?)
+    };
+    let same = room.clone();
+    runtime.spawn(async move { same.run(Priority::Live, insert).await });
+    has_begun.recv().unwrap();
+    runtime.shutdown_background();
+    open.send(()).unwrap();
+    let position = room.run(Priority::Live, move |room| Ok(room.position(&id)));
+    assert!(block_on(position).unwrap().is_some());
 }
 
 #[test]
