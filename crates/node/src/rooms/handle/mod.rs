@@ -80,12 +80,14 @@ pub(super) struct Shared {
 }
 
 impl Shared {
-    /// Starts the worker or the committer. A worker at a lower [`Pace`] is outside the runtime, and a
-    /// thread that it added to the pool would inherit its priority. So a task does that for it.
+    /// Starts the worker or the committer on the room's runtime, since a caller's may end first. A worker
+    /// at a lower [`Pace`] is outside it too, and a thread that it added to the pool would inherit its
+    /// priority. So a task does that for both.
     fn start(&self, work: impl FnOnce() + Send + 'static) {
-        match (runtime::Handle::try_current(), self.runtime.get_or_init(runtime::Handle::current)) {
-            (Ok(_), _) => drop(crate::blocking::spawn(work)),
-            (Err(_), runtime) => drop(runtime.spawn(async { drop(crate::blocking::spawn(work)) })),
+        let own = self.runtime.get_or_init(runtime::Handle::current);
+        match runtime::Handle::try_current() {
+            Ok(current) if current.id() == own.id() => drop(crate::blocking::spawn(work)),
+            _ => drop(own.spawn(async { drop(crate::blocking::spawn(work)) })),
         }
     }
 
