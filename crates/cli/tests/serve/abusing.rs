@@ -10,7 +10,7 @@ use serde_json::{Value, json};
 use tokio::runtime::Runtime;
 
 use crate::federating::metric;
-use crate::harness::{Node, eventually, room_path};
+use crate::harness::{Node, eventually, free_address, room_path};
 use crate::replicating::say;
 use crate::rogue::{Cast, room_of};
 use crate::strangers::Stranger;
@@ -344,7 +344,8 @@ fn a_restarted_resident_builds_on_the_same_merges_as_the_others_and_they_on_its_
         assert_eq!(builds_on(&second, &room_id, "bob", top), is_built_on);
         let said = export(&second, &room_id).pop().unwrap();
         eventually(|| first.state_at(&said).status == 200);
-        assert!(builds_on(&first, &room_id, "ada", said.id()));
+        let parent = events.iter().position(|it| said.prev_events().contains(&it.id()));
+        assert!(builds_on(&first, &room_id, "ada", said.id()), "its parent is number {parent:?}");
         assert_eq!(builds_on(&first, &room_id, "ada", top), is_built_on);
     }
 }
@@ -416,7 +417,7 @@ fn a_server_in_the_room_may_leave_waiting_events_when_strangers_have_taken_all()
 fn bulky_server(runtime: &Runtime) -> SigningKey {
     let _inside = runtime.enter();
     let tls = Some(Identity::self_signed("127.0.0.1").unwrap());
-    let listener = Listener::bind(([127, 0, 0, 1], 0).into(), tls, Limits::default()).unwrap();
+    let listener = Listener::bind(free_address().parse().unwrap(), tls, Limits::default()).unwrap();
     let name = listener.local_addr().unwrap().to_string();
     let key = SigningKey::from_seed(&name, "ed25519:a", rand::random());
     let mut document = json!({

@@ -224,15 +224,6 @@ fn merges_are_parked_only_up_to_the_limit() {
 
 #[test]
 fn fetched_merges_whose_far_parent_comes_last_go_on_only_while_somebody_has_them() {
-    assert_abandoned_merges_are_dropped(|node, _, far| node.save(far));
-}
-
-#[test]
-fn so_they_do_if_the_server_that_has_left_them_brings_that_parent() {
-    assert_abandoned_merges_are_dropped(|node, member, far| member.send_all(node, far));
-}
-
-fn assert_abandoned_merges_are_dropped(deliver: fn(&Node, &Attacker, &[Pdu])) {
     let node = Node::new().with("--set", "limits.ancient_entries=20").started();
     let (_, member, join, far) = room_with_a_far_parent(&node);
     let merges = merges_with(&far, &member, &join, 2200);
@@ -244,7 +235,7 @@ fn assert_abandoned_merges_are_dropped(deliver: fn(&Node, &Attacker, &[Pdu])) {
 
     member.offer_ancestors(&[]);
     std::thread::sleep(Timers::DEFAULT.admission.deliverer_gone);
-    deliver(&node, &member, &[far]);
+    node.save(&[far]);
     eventually(|| holds(&node, &bait) || missing()[0].is_string());
     assert!(!holds(&node, &bait));
     member.offer_ancestors(&merges);

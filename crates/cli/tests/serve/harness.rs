@@ -42,12 +42,16 @@ pub struct Reply {
 #[track_caller]
 pub fn block_on<T>(future: impl Future<Output = T>) -> T {
     static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| Runtime::new().unwrap());
-    let start = Instant::now();
-    let outcome = RUNTIME.block_on(async { timeout(LONGEST_WAIT, future).await });
-    assert!(patience::lasts(start), "it did not end in time");
-    outcome.unwrap()
+    let (start, mut future) = (Instant::now(), std::pin::pin!(future));
+    loop {
+        match RUNTIME.block_on(async { timeout(Duration::from_secs(1), &mut future).await }) {
+            Ok(outcome) => return outcome,
+            Err(_) => assert!(patience::lasts(start), "it never ended"),
+        }
+    }
 }
 
+/// No other test ever gets it, so none is sent what was meant for a server that has gone.
 pub fn free_address() -> String {
     patience::watch_this_test();
     format!("127.0.0.1:{}", roomstate_sandbox::loopback::free_port().unwrap())

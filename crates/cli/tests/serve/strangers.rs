@@ -15,7 +15,7 @@ use serde_json::{Value, json};
 use tokio::runtime::Runtime;
 
 use crate::federating::assert_converge;
-use crate::harness::{Node, eventually, room_path};
+use crate::harness::{Node, eventually, free_address, room_path};
 use crate::rogue::Cast;
 
 const V1: &str = "/_matrix/federation/v1";
@@ -36,7 +36,8 @@ impl Stranger {
         let runtime = Runtime::new().unwrap();
         let _inside = runtime.enter();
         let tls = Some(Identity::self_signed("127.0.0.1").unwrap());
-        let listener = Listener::bind(([127, 0, 0, 1], 0).into(), tls, Limits::default()).unwrap();
+        let listener =
+            Listener::bind(free_address().parse().unwrap(), tls, Limits::default()).unwrap();
         let name = listener.local_addr().unwrap().to_string();
         let client = trial_client(SigningKey::from_seed(&name, "a", rand::random()));
         let keyring = Keyring::new(client.clone(), Keys::default(), vec![], Box::new(|_, _| ()));

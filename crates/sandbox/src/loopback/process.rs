@@ -106,7 +106,8 @@ struct Ports {
 
 impl Ports {
     const NONE: Self = Self { claims: Vec::new(), unused: 0..0 };
-    const FIRST: u16 = 2_000;
+    /// Where each range of blocks begins. Other tools count upwards from 10,000.
+    const RANGES: [u16; 2] = [2_000, 24_000];
     const BLOCKS: u16 = 250;
     const PER_BLOCK: u16 = 32;
 
@@ -117,8 +118,11 @@ impl Ports {
                 return Ok(port);
             }
             let start = rand::random_range(0..Self::BLOCKS);
-            let (first, claim) = (start..start + Self::BLOCKS)
-                .map(|block| Self::FIRST + block % Self::BLOCKS * Self::PER_BLOCK)
+            let blocks_of = |range: u16| {
+                let blocks = start..start + Self::BLOCKS;
+                blocks.map(move |block| range + block % Self::BLOCKS * Self::PER_BLOCK)
+            };
+            let (first, claim) = (Self::RANGES.into_iter().flat_map(blocks_of))
                 .find_map(|first| Some((first, bind(first)?)))
                 .context("no free port")?;
             self.claims.push(claim);
