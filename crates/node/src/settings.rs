@@ -12,6 +12,7 @@ use roomstate_event::{RoomId, ServerName};
 use roomstate_federation::HostPort;
 use roomstate_protocol::budget::Rates;
 use roomstate_protocol::join::RoomName;
+use roomstate_protocol::join::residency::LARGE_STATE;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
@@ -69,7 +70,6 @@ pub struct Settings {
     // With them, an acknowledged event outlives this server's disk. That gain was not measured
     // apart. There are none by default, since they read every room and each start waits for all of
     // them. Name them if you run several servers. See journal/replicas-and-readiness.md.
-    #[serde(alias = "peers")]
     pub replicas: Vec<ServerName>,
     /// How many replicas must have saved an event before it is acknowledged, if there are any.
     pub copies: usize,
@@ -132,16 +132,32 @@ pub struct FederationSettings {
 }
 
 /// The `[witnesses]` table.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct WitnessSettings {
-    /// Their server names. Without any, a join checks the whole history.
+    /// Their server names.
     // With them, a join to the full room was verified in 263 ms, where fetching and recomputing it
     // took 7 to 13 minutes. There are none by default, since only the operator can choose whom to
     // believe. Name them before joining large rooms. See journal/members.md.
     pub servers: Vec<ServerName>,
     /// How many of them must agree. 0 means more than half.
     pub threshold: usize,
+    /// Whether a large room's notaries are its witnesses, if too few of `servers` hold it. Otherwise a
+    /// join checks the whole history.
+    pub use_room_notaries: bool,
+    /// How many state entries make a room large enough for that.
+    pub notaries_from_entries: u64,
+}
+
+impl Default for WitnessSettings {
+    fn default() -> Self {
+        Self {
+            servers: Vec::new(),
+            threshold: 0,
+            use_room_notaries: true,
+            notaries_from_entries: LARGE_STATE,
+        }
+    }
 }
 
 /// The `[assume]` table.
@@ -446,7 +462,6 @@ fn apply(tree: &mut Value, dotted_key: &str, text: &str) -> Result<()> {
 }
 
 fn entry<'tree>(tree: &'tree mut Value, dotted_key: &str) -> Option<&'tree mut Value> {
-    let dotted_key = if dotted_key == "peers" { "replicas" } else { dotted_key };
     let found = dotted_key.split('.').try_fold(tree, |table, key| table.get_mut(key))?;
     (!found.is_object()).then_some(found)
 }
@@ -596,7 +611,7 @@ mod tests {
             ("ROOMSTATE_COPIES", "3"),
             ("ROOMSTATE_THREADS", "3"),
             ("ROOMSTATE_API_TOKEN", "123"),
-            ("ROOMSTATE_PEERS", "a:1, b:2"),
+            ("ROOMSTATE_REPLICAS", "a:1, b:2"),
             ("ROOMSTATE_LOG__JSON", "true"),
             ("ROOMSTATE_UNRELATED", "x"),
         ]);
