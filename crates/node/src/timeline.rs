@@ -315,7 +315,7 @@ fn judge(
     age: Age,
 ) -> Result<Vec<SealedEvent>, JobError> {
     let positions = Vec::from_iter(positions.into_iter().filter(|&it| !room.is_outlier_at(it)));
-    let events: Result<Vec<_>, _> = positions.into_iter().map(|it| room.event_at(it)).collect();
+    let events: Result<Vec<_>, _> = positions.iter().map(|&it| room.event_at(it)).collect();
     let (events, mut unmerged) = (events?, HashSet::new());
     for message in events.iter().filter(|it| age == Age::New && it.state_key().is_none()) {
         unmerged.extend((!room.present().has_merged(&message.id())?).then(|| message.id()));
@@ -337,6 +337,9 @@ fn judge(
         event.is_shown = forbidden.get(&event.pdu.id()).copied().unwrap_or(event.is_shown);
     }
     show_ahead_of_the_merge(room, &mut events)?;
+    for (event, position) in events.iter_mut().zip(positions) {
+        event.is_shown &= !room.is_unverified_at(position)?;
+    }
     Ok(events)
 }
 

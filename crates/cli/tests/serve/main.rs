@@ -73,6 +73,7 @@ mod sending;
 mod settling;
 mod simulated;
 mod stalling;
+mod source;
 mod strangers;
 mod stuck;
 mod succession;

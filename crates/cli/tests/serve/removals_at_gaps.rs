@@ -6,6 +6,7 @@ use serde_json::json;
 use crate::abusing::export;
 use crate::attacker::Attacker;
 use crate::harness::{Node, eventually, resolve, room_path};
+use crate::source::say;
 
 /// A room with two other servers, of which the `outsider` will lose its place.
 struct Scene {
@@ -26,6 +27,26 @@ fn our_ban_outlasts_an_assumed_state_that_lacks_it() {
         assert_eq!(node.in_room(room_id, "membership", ban).status, 200);
         scene.cross_and_assert_shut_out(events, &state);
     }
+}
+
+#[test]
+fn a_withdrawal_keeps_a_removed_server_out_until_it_is_invited() {
+    let mut scene = Scene::new();
+    let (events, state) = scene.beyond_gap(Some("leave"));
+    let path = scene.cross_and_assert_shut_out(events, &state);
+    assert_eq!(scene.node.try_request("DELETE", &path, &[], "").unwrap().status, 200);
+    scene.assert_shut_out_of(scene.say());
+    scene.node.kill();
+    scene.node.start();
+    let said = scene.say();
+    scene.assert_shut_out_of(said);
+
+    let Scene { node, room_id, outsider: (outsider, _), .. } = &scene;
+    let user = format!("@other:{}", outsider.server.name);
+    let invite = json!({"sender": node.user("ada"), "type": "m.room.member", "state_key": user, "content": {"membership": "invite"}});
+    let invited = node.in_room(room_id, "send", invite);
+    assert_eq!(invited.status, 200, "{}", invited.json);
+    eventually(|| scene.read(outsider, said).is_ok());
 }
 
 #[test]
@@ -66,9 +87,10 @@ impl Scene {
         (Vec::from_iter(change), state)
     }
 
-    /// Assumes the state at a message that is younger and deeper than all that the node has.
-    fn cross_and_assert_shut_out(&self, mut events: Vec<Pdu>, state: &[EventId]) {
-        let Self { node, room_id, member: (member, join), outsider: (outsider, _) } = self;
+    /// Assumes the state at a message that is younger and deeper than all that the node has. Returns the
+    /// assumption's path.
+    fn cross_and_assert_shut_out(&self, mut events: Vec<Pdu>, state: &[EventId]) -> String {
+        let Self { node, room_id, member: (member, join), .. } = self;
         let head = export(node, room_id).pop().unwrap();
         let after_gap = member.sign(Template {
             depth: head.depth() + 10,
@@ -81,20 +103,27 @@ impl Scene {
         let made = node.try_request("PUT", &path, &[], &json!({"state": state}).to_string());
         assert_eq!(made.unwrap().status, 200);
 
-        let read = |server: &Attacker, id: EventId| {
-            server.server.get(node, &format!("/_matrix/federation/v1/event/{id}"))
-        };
         let newcomer = format!("@new:{}", member.server.name);
         eventually(|| {
             let template = member.server.make_join(node, room_id, &newcomer);
             template.is_ok_and(|it| it.prev_events().contains(&after_gap.id()))
         });
-        let message = json!({"sender": node.user("ada"), "type": "m.room.message", "content": {}});
-        let said = node.in_room(room_id, "send", message).json["event_id"].take();
-        for id in [after_gap.id(), serde_json::from_value(said).unwrap()] {
-            eventually(|| read(member, id).is_ok());
-            let refusal = read(outsider, id).unwrap_err();
-            assert!(["403 M_FORBIDDEN", "404 M_NOT_FOUND"].contains(&&*refusal), "{refusal}");
-        }
+        self.assert_shut_out_of(after_gap.id());
+        self.assert_shut_out_of(self.say());
+        path
+    }
+
+    fn say(&self) -> EventId {
+        serde_json::from_value(say(&self.node, &self.room_id)["event_id"].take()).unwrap()
+    }
+
+    fn read(&self, server: &Attacker, id: EventId) -> Result<(), String> {
+        server.server.get(&self.node, &format!("/_matrix/federation/v1/event/{id}")).map(drop)
+    }
+
+    fn assert_shut_out_of(&self, id: EventId) {
+        eventually(|| self.read(&self.member.0, id).is_ok());
+        let refusal = self.read(&self.outsider.0, id).unwrap_err();
+        assert!(["403 M_FORBIDDEN", "404 M_NOT_FOUND"].contains(&&*refusal), "{refusal}");
     }
 }

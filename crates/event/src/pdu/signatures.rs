@@ -73,6 +73,15 @@ impl Pdu {
         self
     }
 
+    /// This copy with the signatures of another copy of the same event, in place of its own.
+    #[must_use]
+    pub fn with_signatures_of(&self, other: &Pdu) -> Pdu {
+        let mut copy = self.unsigned_copy();
+        other.signatures().for_each(|it| copy.set_signature(it.server, &[it.key_id], *it.bytes));
+        copy.signatures.iter_mut().zip(&other.signatures).for_each(|(it, of)| it.hint = of.hint);
+        copy
+    }
+
     /// This copy without any signatures.
     #[must_use]
     pub fn unsigned_copy(&self) -> Pdu {

@@ -2,16 +2,15 @@
 
 use std::collections::HashSet;
 
-use roomstate_event::{EventId, Pdu, ServerName, server_of};
+use roomstate_event::{EventId, Pdu};
 use roomstate_federation::{ClientError, now_ms};
-use roomstate_node::rooms::restricts;
 use roomstate_node::{JobError, LiveRoom, Priority};
 use roomstate_room::Position;
 use roomstate_room::assumed::{Assumption, Origin, Source, Standing, Unchecked};
 
+use super::own_events::{known_extremities, stranded, unknown_settings};
 use super::state::{fetch_one, fetch_state};
 use crate::RemoteHistory;
-use crate::roster::roster;
 
 /// After so many cuts with an event at which the source has no state, its extremities are the cut.
 const MAX_CUTS: usize = 4;
@@ -32,15 +31,16 @@ pub(super) async fn cross(
     if states.is_empty() {
         return Ok(());
     }
-    let known = Vec::from_iter(states.iter().flat_map(|it| &it.1).copied());
-    let stranded = stranded_restrictions(source, tips.to_vec(), known).await?;
-    // The room goes on even if the source has no state for them.
-    let earlier = states_at_cut(source, stranded, &mut copies).await.unwrap_or_default();
+    let known = HashSet::from_iter(states.iter().flat_map(|it| &it.1).copied());
+    let (unknown, mut earlier) = (unknown_settings(source, &known).await?, States::new());
+    for event in stranded(source, tips.to_vec(), known).await? {
+        earlier.extend(states_below(source, event, &mut copies).await?);
+    }
     let (name, tips) = (source.holder.clone(), tips.to_vec());
     let assume = move |room: &mut LiveRoom| {
         // A template with ten parents may leave out an extremity that is one of ours.
         let mut stand_ins = match are_all || room.require_serving().is_err() {
-            true => known_extremities(room, &name, settled)?,
+            true => known_extremities(room, &name, settled, &unknown)?,
             false => Vec::new(),
         };
         stand_ins.retain(|id| !tips.contains(id));
@@ -72,47 +72,23 @@ pub(super) async fn cross(
     Ok(())
 }
 
-/// Our own bans and other restrictions that wait, and are neither `known` to the source nor behind its
-/// `tips`. A withdrawal leaves such events, and they count only once they have a state again.
-async fn stranded_restrictions(
+/// The states that give one of our own waiting events a state, as far as the source has them.
+async fn states_below(
     source: RemoteHistory<'_>,
-    tips: Vec<EventId>,
-    known: Vec<EventId>,
-) -> Result<Vec<Pdu>, JobError> {
+    event: Pdu,
+    copies: &mut Unchecked,
+) -> Result<States, JobError> {
+    let id = event.id();
+    if let Ok(states) = states_at_cut(source, vec![event], copies).await {
+        return Ok(states);
+    }
+    // It may have merged branches, so that no single event lies between it and the gaps.
     let look = move |room: &mut LiveRoom| {
-        let mut stranded = Vec::new();
-        if room.require_serving().is_err() {
-            return Ok(stranded);
-        }
-        let behind = room.waiting_ancestors(&tips)?;
-        let known = HashSet::<_>::from_iter(known.into_iter().chain(behind).chain(tips));
-        let is_open = |id: &EventId| !known.contains(id) && !room.skipped().contains(id);
-        for id in Vec::from_iter(room.waiting().filter(is_open)) {
-            let event = room.held(&id)?;
-            let is_ours = room.context.settings.name == event.origin();
-            stranded.extend((is_ours && restricts(&event)).then_some(event));
-        }
-        Ok(stranded)
+        let ids = room.events_after_gaps(id)?;
+        ids.iter().take(RemoteHistory::MAX_ASKED).map(|id| room.held(id)).collect()
     };
-    source.room.run(Priority::Bulk, look).await
-}
-
-/// Our forward extremities among the events before `settled`, as far as the source has been sent them.
-/// Those that are no extremities of the source's lie behind its own.
-fn known_extremities(
-    room: &mut LiveRoom,
-    source: &ServerName,
-    settled: Position,
-) -> Result<Vec<EventId>, JobError> {
-    let sent = roster(room)?.followers.get(source).map(|it| it.after);
-    let unsent = sent.and_then(|id| room.position(&id)).map_or(settled, |last| last + 1);
-    let is_ours =
-        |&it: &Position| server_of(room.sender_at(it)) == Some(&room.context.settings.name);
-    let unsent =
-        unsent.until(settled.min(room.end())).filter(|&it| !room.is_outlier_at(it)).find(is_ours);
-    let mut heads = room.heads_among_first(unsent.unwrap_or(settled).index());
-    heads.sort_by_cached_key(|id| std::cmp::Reverse(room.position(id)));
-    Ok(heads)
+    let after_gaps = source.room.run(Priority::Bulk, look).await?;
+    Ok(states_at_cut(source, after_gaps, copies).await.unwrap_or_default())
 }
 
 /// The tips that have no position here. One that the room would not take joins `copies`.

@@ -4,6 +4,7 @@
 //! `docs/operators/assumed.md` has the whole picture.
 
 mod crossing;
+mod own_events;
 mod state;
 
 use std::time::Duration;

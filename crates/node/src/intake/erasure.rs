@@ -39,7 +39,7 @@ impl Intake {
         mut events: Vec<Unerased>,
     ) -> Result<bool, JobError> {
         let keep_redacted = move |room: &mut LiveRoom| {
-            events.retain(|it| room.is_within_reach(&it.id, &it.origin));
+            events.retain(|it| room.is_redacted_for_good(&it.id, &it.origin));
             Ok(Vec::from_iter(events.into_iter().map(|it| it.name)))
         };
         let names = room.run(Priority::Live, keep_redacted).await?;

@@ -181,6 +181,7 @@ impl<'a> Reader<'a> {
         let id = self.room.id_at(position);
         let is_shown = match self.removed_by {
             _ if self.room.is_outlier_at(position) => false,
+            _ if !self.is_replica && self.room.is_unverified_at(position)? => false,
             Some(_) => self.room.present().may_read(self.name, &id)?,
             None if self.is_replica || self.room.verdict_at(position).is_ok() => true,
             None => !index(self.room).withheld.contains(position),

@@ -4,8 +4,9 @@ use std::io;
 
 use roomstate_event::codec::{DecodeError, Reader};
 use roomstate_event::{EventId, Pdu, RoomVersion};
-use roomstate_resolve::{Event, History, World};
+use roomstate_resolve::{Event, World};
 
+use super::Dag;
 use crate::{Log, Position, Room, RoomError, entry};
 
 /// An event in the form in which the log has it.
@@ -35,8 +36,12 @@ impl PackedEvent {
         Pdu::unpack_stored(&mut Reader::new(body), version, room_id, prev, auth, *id)
     }
 
-    fn read(record: &[u8], history: &History) -> Result<Self, RoomError> {
+    fn read(record: &[u8], dag: &Dag) -> Result<Self, RoomError> {
+        let history = &dag.history;
         let (entry, body) = entry::read_resolved(record, history)?;
+        if dag.is_targeted(&entry.link.id) {
+            return Ok(Self::from(&dag.shown_copy(entry.unpack(body, history)?)));
+        }
         let ids = |events: &[Event]| Vec::from_iter(events.iter().map(|&it| history.id(it)));
         let cited = match entry.on_trust {
             Some(on_trust) => on_trust.cited,
@@ -59,7 +64,7 @@ impl<L: Log> Room<L> {
         for run in places.chunk_by(|place, next| place + 1 == *next) {
             let mut unread = run[0]..run[0] + run.len() as u64;
             let mut take = |record: &[u8], bytes_left: &mut usize| {
-                let event = PackedEvent::read(record, &self.dag.history)?;
+                let event = PackedEvent::read(record, &self.dag)?;
                 *bytes_left = bytes_left.saturating_sub(event.body.len());
                 events.push(event);
                 Ok::<_, RoomError>(())

@@ -106,8 +106,8 @@ impl<L: Log> Room<L> {
     fn insert_or_postpone(&mut self, pdu: &Pdu, postpones: bool) -> Result<Inserted, RoomError> {
         self.dag.history.check_copy(pdu)?;
         if let Some(event) = self.dag.history.find(&pdu.id()) {
-            self.keep_better_copy(event, pdu)?;
             self.keep_verified_copy(event, pdu)?;
+            self.keep_better_copy(event, pdu)?;
             return Ok(Inserted::Duplicate);
         }
         if let Some(place) = self.dag.waiting.place(&pdu.id()) {
@@ -235,9 +235,24 @@ impl<L: Log> Room<L> {
     }
 
     pub(crate) fn read_pdu(&mut self, event: Event) -> Result<Pdu, RoomError> {
+        let stored = self.read_stored(event)?.1;
+        Ok(self.dag.shown_copy(stored))
+    }
+
+    /// An event as the log has it, with content that may be [hidden](Dag::shown_copy).
+    fn read_stored(&mut self, event: Event) -> Result<(Entry, Pdu), RoomError> {
         self.log.read(self.dag.places.get(event), &mut self.buffer)?;
         let (entry, body) = entry::read_resolved(&self.buffer, &self.dag.history)?;
-        entry.unpack(body, &self.dag.history)
+        let pdu = entry.unpack(body, &self.dag.history)?;
+        Ok((entry, pdu))
+    }
+
+    /// The same for an event that may be waiting.
+    fn stored_copy(&mut self, id: &EventId) -> Result<Option<Pdu>, RoomError> {
+        match self.dag.history.find(id) {
+            Some(event) => Ok(Some(self.read_stored(event)?.1)),
+            None => self.dag.waiting.place(id).map(|place| self.read_waiting(place)).transpose(),
+        }
     }
 }
 

@@ -149,7 +149,7 @@ impl<L: Log> Room<L> {
     pub fn event(&mut self, id: &EventId) -> Result<Option<Pdu>, RoomError> {
         match self.dag.history.find(id) {
             Some(event) => Ok(Some(self.read_again(event)?.1.clone())),
-            None => self.dag.waiting.place(id).map(|place| self.read_waiting(place)).transpose(),
+            None => Ok(self.stored_copy(id)?.map(|it| self.dag.shown_copy(it))),
         }
     }
 

@@ -8,7 +8,7 @@ use hashbrown::HashMap;
 use roomstate_event::Pdu;
 use roomstate_resolve::Event;
 
-use crate::entry::{self, Entry};
+use crate::entry::Entry;
 use crate::{Log, Room, RoomError};
 
 /// How many events, and how many bytes of content, one generation has at most.
@@ -38,12 +38,11 @@ impl<L: Log> Room<L> {
         let read = match recent.old.remove(&place) {
             Some(read) => read,
             None => {
-                self.log.read(place, &mut self.buffer)?;
-                let (entry, body) = entry::read_resolved(&self.buffer, &self.dag.history)?;
-                let pdu = entry.unpack(body, &self.dag.history)?;
-                Arc::new((entry, pdu))
+                let (entry, stored) = self.read_stored(event)?;
+                Arc::new((entry, self.dag.shown_copy(stored)))
             }
         };
+        let recent = &mut self.dag.recent;
         let most = MOST_KEPT.min(self.dag.history.len() / EVENTS_FOR_EACH);
         if recent.young.len() >= most || recent.young_bytes >= MOST_BYTES {
             (recent.old, recent.young_bytes) = (std::mem::take(&mut recent.young), 0);

@@ -3,6 +3,9 @@
 //! A redaction changes no verdict and no state. Whether it is obeyed depends on what had arrived
 //! before it, so the room's owner judges each one, once. The room keeps those judgements in its
 //! log, and from then on holds and hands out only the redacted copy of each target.
+//!
+//! An assumption can be withdrawn, so nothing is lost for one. A redaction that rests on an assumption
+//! only *hides* its target: readers get the redacted copy, and the log keeps the whole one.
 
 use std::collections::BTreeSet;
 
@@ -65,6 +68,10 @@ impl<L: Log> Room<L> {
         entry::write_judgement(&mut self.buffer, &judgement);
         self.log.append(&self.buffer)?;
         self.dag.note_judgement(judgement);
+        if self.is_assumed_at(position) && reach != Reach::Nobody && self.holds(&target) {
+            self.dag.redactions.erasures += 1;
+            self.dag.forget_copies();
+        }
         self.erase(target)
     }
 
@@ -132,7 +139,7 @@ impl<L: Log> Room<L> {
 
     /// Replaces an event with its redacted copy, if an obeyed redaction covers it.
     fn erase(&mut self, target: EventId) -> Result<(), RoomError> {
-        let Some(copy) = self.event(&target)?.and_then(|it| self.erased_copy(&it)) else {
+        let Some(copy) = self.stored_copy(&target)?.and_then(|it| self.erased_copy(&it)) else {
             return Ok(());
         };
         let place = match self.dag.history.find(&target) {
@@ -175,6 +182,12 @@ impl<L: Log> Room<L> {
     /// The same for an event of the server `origin` that need not be here.
     pub fn is_within_reach(&self, target: &EventId, origin: &str) -> bool {
         self.dag.is_within_reach(target, origin)
+    }
+
+    /// Whether that holds without any assumption, so that the event's content may be destroyed.
+    pub fn is_redacted_for_good(&self, target: &EventId, origin: &str) -> bool {
+        let mut redactions = self.dag.redactions.obeyed.get(target).into_iter().flatten();
+        redactions.any(|it| self.dag.reaches(it, origin) && self.dag.history.label(it.0).is_none())
     }
 
     /// Whether any redaction has been obeyed, whether or not its target is here.
@@ -223,7 +236,8 @@ impl<L: Log> Room<L> {
 
     /// The copy to keep in place of `event`, if that has content which is to be erased.
     pub(crate) fn erased_copy(&mut self, event: &Pdu) -> Option<Pdu> {
-        let copy = (event.is_whole() && self.is_erased(event)).then(|| event.redacted());
+        let is_due = self.is_erased(event) && self.is_redacted_for_good(&event.id(), event.origin());
+        let copy = (event.is_whole() && is_due).then(|| event.redacted());
         let copy = copy.filter(|copy| !copy.is_whole())?;
         self.dag.redactions.erasures += 1;
         Some(copy)
@@ -233,6 +247,23 @@ impl<L: Log> Room<L> {
 impl Dag {
     pub fn is_erased(&self, event: &Pdu) -> bool {
         !is_kept_whole(event) && self.is_within_reach(&event.id(), event.origin())
+    }
+
+    /// The copy of a stored event that readers get.
+    pub fn shown_copy(&self, stored: Pdu) -> Pdu {
+        let is_hidden = self.is_targeted(&stored.id()) && self.is_erased(&stored);
+        if is_hidden { stored.redacted() } else { stored }
+    }
+
+    /// Whether an event's content may be hidden.
+    pub fn is_targeted(&self, id: &EventId) -> bool {
+        self.history.first_assumed().is_some() && self.redactions.obeyed.contains_key(id)
+    }
+
+    /// Drops the copies of events that are kept in memory.
+    pub fn forget_copies(&mut self) {
+        self.recent = Default::default();
+        self.packed.clear();
     }
 
     pub fn note_judgement(&mut self, Judgement { redaction, target, reach }: Judgement) {

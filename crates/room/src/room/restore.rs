@@ -174,6 +174,7 @@ impl Restoring {
         };
         dag.ancient.largest = dag.ancient.largest.max(entry.roots.entries);
         dag.note(event, entry.link.seal, place, &pdu);
+        dag.disregard_if_unchecked(event, &entry);
         self.redacted.extend((!pdu.is_whole()).then(|| (pdu.id(), event)));
         Ok(())
     }

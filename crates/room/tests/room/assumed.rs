@@ -8,12 +8,12 @@ use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 use roomstate_certificate::At;
 use roomstate_certificate::frame::Age;
-use roomstate_event::{EventId, Pdu};
+use roomstate_event::{EventId, Pdu, SigningKey, Template};
 use roomstate_resolve::{state_hash, state_path};
 use roomstate_room::assumed::{
     Assumed, Assumption, Flaw, Origin, Place, Source, Standing, Subject, Unchecked,
 };
-use roomstate_room::{Algorithm, Answer, Room, RoomError};
+use roomstate_room::{Algorithm, Answer, Reach, Room, RoomError};
 use roomstate_testkit::compare::{TestRoom, resolved, room_of};
 use roomstate_testkit::reference::{Reference, Variant};
 use roomstate_testkit::{hostile, partition, seeds};
@@ -152,6 +152,63 @@ fn a_state_that_no_room_can_have_gives_no_answers() {
     assert!(matches!(standing_with(replaced), Standing::Unusable(Flaw::Clash(..))));
 }
 
+#[test]
+fn a_redaction_that_rests_on_an_assumption_hides_its_target_and_loses_nothing() {
+    let Gap { mut room, at, state, events, .. } = Gap::new();
+    room.assume_state(&by_operator(at, state), &Unchecked::new()).unwrap();
+    let target = on_top(&room, &events, events[1].id(), "m.room.message", r#"{"body":"a"}"#);
+    let content = format!(r#"{{"redacts":"{}"}}"#, target.id());
+    let redaction = on_top(&room, &events, at, "m.room.redaction", &content);
+    [&target, &redaction].into_iter().for_each(|it| _ = room.insert(it).unwrap());
+    let [position, by] = [&target, &redaction].map(|it| room.position(&it.id()).unwrap());
+    room.judge_naming(by, target.id(), Reach::Anybody).unwrap();
+    for _ in 0..2 {
+        assert_eq!(room.event(&target.id()).unwrap(), Some(target.redacted()));
+        assert_eq!(room.event_at(position).unwrap(), target.redacted());
+        let packed = room.packed_events(&[position], &mut { usize::MAX }).unwrap();
+        assert_eq!(packed, [(&target.redacted()).into()]);
+        room = Room::restore(room.into_log()).unwrap();
+    }
+    assert_eq!(room.without_assumptions().unwrap().event(&target.id()).unwrap(), Some(target));
+}
+
+#[test]
+fn a_checked_copy_lends_its_own_signatures_to_an_unchecked_one() {
+    let events = hostile::room_of(1).pdus;
+    for is_checked_copy_whole in [false, true] {
+        let mut room = room_of(&events[..2]);
+        let real = on_top(&room, &events, events[1].id(), "m.room.message", r#"{"body":"a"}"#);
+        let forged = real.unsigned_copy().with_signature(real.origin(), "ed25519:1", [0; 64]);
+        let assumption = by_source(real.id(), vec![events[0].id(), events[1].id()], Vec::new());
+        room.assume_state(&assumption, &Unchecked::from_iter([(real.id(), forged)])).unwrap();
+        let position = room.position(&real.id()).unwrap();
+        assert!(room.is_unverified_at(position).unwrap());
+        room.insert(&if is_checked_copy_whole { real.clone() } else { real.redacted() }).unwrap();
+        for _ in 0..2 {
+            assert!(!room.is_unverified_at(position).unwrap());
+            assert_eq!(room.event_at(position).unwrap().to_json(), real.to_json());
+            assert_eq!(Vec::from_iter(room.made_whole(0)), [position], "a timeline goes back to it");
+            room = Room::restore(room.into_log()).unwrap();
+        }
+    }
+}
+
+/// An event of the room's creator.
+fn on_top(room: &TestRoom, events: &[Pdu], parent: EventId, kind: &str, content: &str) -> Pdu {
+    let cited = &events[usize::from(room.version().room_id_is_create_id())..2];
+    let template = Template {
+        room_id: room.room_id().to_string(),
+        sender: events[0].sender().into(),
+        event_type: kind.into(),
+        content: content.into(),
+        prev_events: vec![parent],
+        auth_events: cited.iter().map(Pdu::id).collect(),
+        ..Template::default()
+    };
+    let key = SigningKey::from_seed(events[0].origin(), "1", [1; 32]);
+    template.build(room.version()).unwrap().sign(&key)
+}
+
 /// A room that lacks one late message, and the true state before a child of that.
 struct Gap {
     events: Vec<Pdu>,
@@ -240,6 +297,7 @@ fn check(seed: u64, events: &[Pdu]) -> usize {
     for id in events.iter().map(Pdu::id) {
         let expected = room.position(&id).filter(|&it| room.is_assumed_at(it)).map(|_| source());
         assert_eq!(room.sources_of(&[id]), Vec::from_iter(expected), "seed {seed}");
+        assert!(room.holds(&id) || hidden.contains(&id), "seed {seed}: {id} is lost");
     }
     let room = room.without_assumptions().unwrap();
     for id in events[1..].iter().map(Pdu::id) {
@@ -293,6 +351,7 @@ fn check_copies(seed: u64, hidden_share: f64) -> usize {
     assert_all_true(seed, &mut room, &events, &reference);
     let mut room = Room::restore(room.into_log()).unwrap();
     let assumed = assert_all_true(seed, &mut room, &events, &reference);
+    assert!(events.iter().all(|it| room.has_state(&it.id()) != hidden.contains(&it.id())));
     assert_heals(seed, room.without_assumptions().unwrap(), &events);
     assumed
 }

@@ -191,21 +191,24 @@ pub(super) async fn export(
         async move {
             let job = room.run_admitted(Priority::Bulk, move |room| {
                 room.require_incarnation(incarnation)?;
-                let (mut events, mut bytes) = (Vec::new(), 0);
-                while first + events.len() < length && bytes < EXPORTED_BYTES_PER_JOB {
-                    let event = room.event_at(Position::new(first + events.len()))?;
+                let (mut events, mut bytes, mut next) = (Vec::new(), 0, first);
+                while next < length && bytes < EXPORTED_BYTES_PER_JOB {
+                    let event = room.event_at(Position::new(next))?;
                     bytes += event.size_bytes();
-                    events.push((room.is_ignored_unseen(&event)?, event));
+                    if !room.is_unverified_at(Position::new(next))? {
+                        events.push((room.is_ignored_unseen(&event)?, event));
+                    }
+                    next += 1;
                 }
-                Ok(events)
+                Ok((events, next))
             });
             let line = |(is_ignored, event): &(bool, Pdu)| {
                 let json = room.keys().json_with_mark(event);
                 (if *is_ignored { mark_ignored(&json) } else { json }) + "\n"
             };
-            let events = job.await?;
+            let (events, next) = job.await?;
             let chunk = String::from_iter(events.iter().map(line));
-            Ok::<_, JobError>((!events.is_empty()).then_some((chunk, first + events.len())))
+            Ok::<_, JobError>((next > first).then_some((chunk, next)))
         }
     });
     Ok((waiting, next, [(header::CONTENT_TYPE, "application/x-ndjson")], Body::from_stream(chunks)))

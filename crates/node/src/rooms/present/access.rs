@@ -309,6 +309,7 @@ impl Present<'_> {
         }
         let denying_acl = self.denying_acl(server)?;
         let access = match denying_acl {
+            _ if self.is_still_shut_out(server)? => Access::None,
             None if self.is_in_room(server)? => Access::Whole,
             None if visibility(self.room, state)? == WORLD_READABLE => Access::WorldReadable,
             None if self.is_our_mirror(server)? => Access::Whole,
@@ -383,6 +384,13 @@ impl Present<'_> {
         }
         let Some(event) = self.room.event(id)? else { return Ok(None) };
         let is_needed = event.state_key().is_some() || event.needs_whole();
+        // An unchecked copy counts only as state. A replica needs it to cross the same gap.
+        if let Some(position) = self.room.position(id).filter(|_| !is_needed)
+            && !self.context.settings.is_replica(server)
+            && self.room.is_unverified_at(position)?
+        {
+            return Ok(None);
+        }
         let is_sticky = event.is_sticky_at(now_ms()) && self.is_in_room(server)?;
         if is_needed
             || is_sticky

@@ -16,6 +16,7 @@ mod losses;
 mod overruled;
 mod removal;
 mod revived_joins;
+mod withdrawn;
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
@@ -87,6 +88,7 @@ pub(super) struct PresentMemory {
     memberships: leaves::Memberships,
     readers: removal::Readers,
     revived_joins: revived_joins::RevivedJoins,
+    withdrawn: withdrawn::WithdrawnRemovals,
 }
 
 /// The two states that permissions rest on: that of the chosen parents, and the replayed one.
@@ -151,6 +153,7 @@ impl PresentMemory {
             late_removals: late_removals::LateRemovals::default(),
             readers: removal::Readers::default(),
             revived_joins: revived_joins::RevivedJoins::default(),
+            withdrawn: withdrawn::WithdrawnRemovals::load(room),
         }
     }
 }

@@ -127,24 +127,6 @@ impl<L: Log> Room<L> {
         self.wake(event.id()).map(|()| Standing::InForce)
     }
 
-    /// Replaces a copy that was taken on trust with a like one whose signatures have been checked.
-    pub(crate) fn keep_verified_copy(&mut self, event: Event, pdu: &Pdu) -> Result<(), RoomError> {
-        if self.dag.history.label(event).is_none_or(|label| label.own.is_none()) {
-            return Ok(());
-        }
-        let (mut entry, held) = (self.read_entry(event)?, self.read_pdu(event)?);
-        let copy = if held.is_whole() { pdu.clone() } else { pdu.redacted() };
-        if let Some(on_trust) = entry.on_trust.as_mut().filter(|it| !it.is_verified) {
-            on_trust.is_verified = true;
-            // The signatures cover the content's hash, so they hold for a whole copy too.
-            let copy = if copy.is_whole() == held.is_whole() { &copy } else { &held };
-            entry::write_resolved(&mut self.buffer, &entry, copy);
-            self.dag.recent = Default::default();
-            self.log.replace(self.dag.places.get(event), &self.buffer)?;
-        }
-        Ok(())
-    }
-
     fn is_state_before(
         &mut self,
         at: &EventId,
@@ -162,7 +144,7 @@ impl<L: Log> Room<L> {
         let is_of_room =
             |it: &&Pdu| it.room_id() == self.room_id() && it.version() == self.version();
         let offered = copies.get(id).filter(is_of_room).filter(|it| it.id() == *id);
-        Ok(self.event(id)?.or_else(|| offered.cloned()).filter(|it| !it.is_create()))
+        Ok(self.stored_copy(id)?.or_else(|| offered.cloned()).filter(|it| !it.is_create()))
     }
 
     /// Adds these events and their auth chains to `needed`.
@@ -240,6 +222,7 @@ impl<L: Log> Room<L> {
         let entry = Entry { link, roots, edges, saved, on_trust: Some(on_trust.into()) };
         entry::write_resolved(&mut self.buffer, &entry, pdu);
         dag.note(event, link.seal, self.log.append(&self.buffer)?, pdu);
+        dag.disregard_if_unchecked(event, &entry);
         if let Some(place) = waited_at {
             dag.waiting.detach(pdu);
             dag.ancient.postponed.retain(|it| *it != pdu.id());

@@ -8,6 +8,7 @@
 
 mod gaps;
 mod making;
+mod unchecked;
 mod unknown_restrictions;
 mod withdrawing;
 
@@ -70,13 +71,6 @@ impl<L: Log> Room<L> {
     /// Whether the state before the event at a position is somebody's word.
     pub fn is_after_gap_at(&self, position: Position) -> bool {
         self.dag.history.label(position.event()).is_some_and(|it| it.own == Some(Trusted::State))
-    }
-
-    /// Whether the event at a position was taken on trust, and its signatures are still unchecked.
-    pub fn is_unverified_at(&mut self, position: Position) -> Result<bool, RoomError> {
-        let event = position.event();
-        Ok(self.dag.history.label(event).is_some_and(|it| it.own.is_some())
-            && self.read_entry(event)?.on_trust.is_some_and(|it| !it.is_verified))
     }
 
     /// Whose word these events rest on, in order. It is empty unless one of them is assumed.

@@ -24,7 +24,7 @@ impl<L: Log> Room<L> {
 }
 
 /// Whether the entry `newer` may have come of `older`. What an outlier has replaced shows only in its
-/// `auth_events`. Join rules and ACLs cite no earlier ones, so such an outlier counts as the later.
+/// `auth_events`. Join rules and ACLs cite no earlier ones, so there only the timestamps tell.
 fn may_follow(history: &History, key: Key, newer: Option<Event>, older: Event) -> bool {
     let cites_earlier = key == Key::POWER_LEVELS || history.names().name(key).0 == "m.room.member";
     let replaced = |&event: &Event| match history.is_outlier(event) {
@@ -32,5 +32,6 @@ fn may_follow(history: &History, key: Key, newer: Option<Event>, older: Event) -
         false => history.replaced_by(event),
     };
     let mut line = std::iter::successors(newer, replaced).take_while(|&it| it >= older);
-    line.any(|it| it == older || !cites_earlier && history.is_outlier(it))
+    let is_later = |it| history.timestamp_of(it) >= history.timestamp_of(older);
+    line.any(|it| it == older || !cites_earlier && history.is_outlier(it) && is_later(it))
 }

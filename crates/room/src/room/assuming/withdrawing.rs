@@ -32,8 +32,8 @@ impl<L: Log> Room<L> {
         })?;
         let mut sealed = Vec::new();
         for event in (first.index()..self.len()).map(Event::from_index) {
-            if self.read_entry(event)?.on_trust.is_none_or(|it| it.is_verified) {
-                let pdu = self.read_pdu(event)?;
+            let (entry, pdu) = self.read_stored(event)?;
+            if entry.on_trust.is_none_or(|it| it.is_verified) {
                 self.write_waiting(&pdu)?;
                 sealed.extend(self.dag.history.label(event).is_none().then(|| pdu.id()));
             }
