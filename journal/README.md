@@ -140,6 +140,8 @@ These are in the order in which they happened.
 - [synapse-module.md](synapse-module.md): making forks cheap and joins verified inside an unmodified Synapse.
 - [race.md](race.md): timing joins against Synapse fairly.
 - [across-gaps.md](across-gaps.md): assumptions in the one history, and following a named server across gaps.
+- [what-an-assumption-may-do.md](what-an-assumption-may-do.md): four rules that close six faults of rooms which have crossed a gap.
+- [attestations.md](attestations.md): what a witness signs beyond a gap, what that costs, and why members cannot use it yet.
 - [assumed.md](assumed.md): answers across a gap, and the one place where they leaked into real ones.
 - [real-rooms.md](real-rooms.md): reading dumps and Synapse's database, with thousands of gaps.
 - [audit.md](audit.md): finding every state reset and every wrong stored state.

@@ -62,6 +62,9 @@ pub enum Invalid {
     /// It rests on a basis that the verifier does not accept.
     #[error("it rests on the `{0}` basis, for which the verifier has no settings")]
     NoSuchTrust(&'static str),
+    /// It is an attestation, and rests on the word of a server that the verifier has not named.
+    #[error("it rests on the word of {0:?}, which the verifier does not name as a source")]
+    UnnamedSource(String),
     /// It starts from something that is not in the checkpoint.
     #[error("it starts from a seal that the checkpoint does not hold")]
     NotInCheckpoint,

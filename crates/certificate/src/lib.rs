@@ -5,6 +5,7 @@
 //! one entry or many. A [fraud proof](check_fraud) convicts a server that signed a wrong
 //! [`Statement`]. This crate is all that a verifier needs. `docs/protocol/certificates.md` has the format.
 
+mod attestation;
 mod authorship;
 pub mod chunk;
 mod conviction;
@@ -22,6 +23,7 @@ mod trust;
 mod verify;
 mod wire;
 
+pub use attestation::{Attestation, SignedAttestation};
 pub use conviction::Conviction;
 pub use finding::{At, Basis, Finding, MAX_HEADS, Verified};
 pub use index::StateIndex;

@@ -96,6 +96,7 @@ pub(crate) enum Purpose {
     Certificate,
     OriginNote,
     Seals,
+    Attestation,
 }
 
 impl Statement {
@@ -234,18 +235,21 @@ impl Freshness {
     /// What a signer says who does not know how fresh the events are.
     pub const UNKNOWN: Self = Self { complete_until_ms: 0, restrictions_until_ms: 0 };
 
-    fn write(self, out: &mut Vec<u8>) {
+    pub(crate) fn write(self, out: &mut Vec<u8>) {
         out.put_varint(self.complete_until_ms);
         out.put_varint(self.restrictions_until_ms);
     }
 }
 
 impl StatementSignature {
-    fn new(Signature { server, key_id, bytes }: Signature, freshness: Freshness) -> Self {
+    pub(crate) fn new(
+        Signature { server, key_id, bytes }: Signature,
+        freshness: Freshness,
+    ) -> Self {
         Self { server, key_id, bytes, freshness }
     }
 
-    fn bare(&self) -> Signature {
+    pub(crate) fn bare(&self) -> Signature {
         Signature { server: self.server.clone(), key_id: self.key_id.clone(), bytes: self.bytes }
     }
 
@@ -262,7 +266,7 @@ impl StatementSignature {
         Ok(Self::new(Signature::read(input)?, freshness))
     }
 
-    fn read_last(input: &mut Reader) -> Result<Self, DecodeError> {
+    pub(crate) fn read_last(input: &mut Reader) -> Result<Self, DecodeError> {
         let signature = Self::read(input)?;
         input.finish().map(|()| signature)
     }

@@ -1,7 +1,7 @@
 //! What the tests of every crate draw on. It knows no server and no sockets.
 //!
 //! - Rooms: [`generate`] makes large ones, [`hostile`] and [`partition`] make small ones that try
-//!   every rule and merge, and [`script`] writes one by hand.
+//!   every rule and merge, and [`script`] writes one by hand. A [`line`](mod@line) has gaps.
 //! - Right answers: [`reference`](mod@reference) is a plain resolver, and [`compare`] holds a room against it.
 //! - Certificates: [`fixture`] makes honest ones, and [`liar`] and [`tamper`] make false ones.
 
@@ -12,6 +12,7 @@ pub mod generate;
 pub mod graph;
 pub mod hostile;
 pub mod liar;
+pub mod line;
 pub mod partition;
 pub mod reference;
 pub mod script;

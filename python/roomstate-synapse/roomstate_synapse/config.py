@@ -15,6 +15,8 @@ class Config:
     directory: str | None
     witnesses: list[str]
     threshold: int
+    # The servers whose word the witnesses may have taken across a gap.
+    assume_from: list[str]
     # Whether a join fails where the witnesses cannot vouch.
     refuses_unverified: bool
     also_on_synapse: list[str]
@@ -67,6 +69,10 @@ class Config:
             directory=take("directory", None, lambda it: isinstance(it, str | None), "be a path"),
             witnesses=witnesses,
             threshold=threshold,
+            # With it, joins of rooms with a gap in their history are checked too. It is empty because the
+            # state is then only as true as these servers, and a witness that lies cannot be convicted. Name
+            # the servers of your witnesses' `assume.from` if you trust them. See journal/attestations.md.
+            assume_from=take("assume_from", [], are_strings, "be a list of server names"),
             refuses_unverified=is_on and unverifiable == "refuse",
             # It keeps the module running on a release that we have not tested, so no gain was measured. It is
             # empty because a release can change what the private methods mean. List one after trying it in

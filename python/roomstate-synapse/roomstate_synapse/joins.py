@@ -52,7 +52,7 @@ class Answer:
     # The proven state before the join. If the answer is partial, it has no members.
     state: dict
     is_partial: bool
-    witnesses: list[str]
+    proof: Proof
     # The events that may be blank.
     redacted: set[str] = field(default_factory=set)
 
@@ -173,7 +173,7 @@ class Joins:
             self._note_lie(result)
             return result
         state = await self._in_thread(proven_part, given, result.partial_state)
-        answer, doubt = Answer(result.event, state, result.partial_state, proof.witnesses), None
+        answer, doubt = Answer(result.event, state, result.partial_state, proof), None
         if self._config.is_on:
             result, doubt = await self._complete(answer, given, result, proof)
         essential = {state[key] for key in ESSENTIAL_KEYS if key in state}
@@ -234,14 +234,16 @@ class Joins:
         states = self._hs.get_storage_controllers().state
         after = await states.get_state_ids_for_event(join.event_id, await_full_state=False)
         stored = await Stored.read(self._api, event_ids)
-        is_verified = stored.has_all(event_ids, answer.redacted)
-        is_verified = is_verified and await self._in_thread(answer.leads_to, after)
-        outcome = "verified" if is_verified else "incomplete"
+        is_stored = stored.has_all(event_ids, answer.redacted)
+        is_stored = is_stored and await self._in_thread(answer.leads_to, after)
+        outcome = answer.proof.outcome(is_stored)
         self._metrics.joins(outcome).inc()
         if not answer.is_partial:
             self._metrics.whole_states(outcome).inc()
-        if is_verified:
-            logger.info("The join of %s is verified by %s", join.room_id, answer.witnesses)
+        if is_stored:
+            witnesses, sources = answer.proof.witnesses, answer.proof.sources
+            word = f", on the word of {sources}" if sources else ""
+            logger.info("The join of %s is %s by %s%s", join.room_id, outcome, witnesses, word)
         else:
             logger.warning("Synapse lacks a part of the proven state of %s", join.room_id)
 

@@ -54,8 +54,8 @@ class WholeStates:
         self._api, self._hs, self._in_thread = api, api._hs, api.defer_to_thread
         self._config, self._metrics = config, metrics
         self._witnesses, self._pending = witnesses, pending
-        # By room: whether all of the state before its join is stored. It counts once the room is whole.
-        self._verdicts: dict[str, bool] = {}
+        # By room: what the state before its join is called. It counts once the room is whole.
+        self._verdicts: dict[str, str] = {}
         # By room: until when servers are waited for at gaps that the witnesses know nothing of.
         self._deadlines: dict[str, float] = {}
 
@@ -82,8 +82,8 @@ class WholeStates:
             await self._api.sleep(PATIENCE_SECONDS)
         await self._pending.forget(room_id)
         self._deadlines.pop(room_id, None)
-        if (is_verified := self._verdicts.pop(room_id, None)) is not None:
-            self._metrics.whole_states("verified" if is_verified else "incomplete").inc()
+        if outcome := self._verdicts.pop(room_id, None):
+            self._metrics.whole_states(outcome).inc()
 
     async def context_of(self, dest: str, event):
         proof = self._pending.of(event.event_id)
@@ -209,7 +209,7 @@ class WholeStates:
         given = await attempt.context.get_prev_state_ids() if attempt else {}
         is_proven = await self._is_proven(given, proof)
         if is_proven and await self._is_stored(given, set()):
-            self._note(join, is_verified=True)
+            self._note(join, proof, is_stored=True)
             return attempt.context
 
         state, copies = await self._ask_witnesses(join, proof)
@@ -220,7 +220,7 @@ class WholeStates:
         redacted = lacking & copies.events.keys()
         if self._config.is_on:
             return await self._store(join, state, copies, redacted)
-        self._note(join, is_verified=is_proven and await self._is_stored(state, redacted))
+        self._note(join, proof, is_stored=is_proven and await self._is_stored(state, redacted))
         return attempt.context
 
     async def _ask_witnesses(self, join, proof: Proof) -> tuple[dict, Copies]:
@@ -262,7 +262,7 @@ class WholeStates:
         await restore_content(self._api, join.room_id, copies, needed)
         await self._receiving._auth_and_persist_outliers(join.room_id, copies.held(needed))
         stored = await Stored.read(self._api, state.values())
-        self._note(join, is_verified=stored.has_all(state.values(), redacted))
+        self._note(join, proof, is_stored=stored.has_all(state.values(), redacted))
         held = stored.whole | stored.blank | stored.rejected
         state = await self._in_thread(dict, (it for it in state.items() if it[1] in held))
         return await self._hs.get_state_handler().compute_event_context(
@@ -276,7 +276,7 @@ class WholeStates:
     async def _is_stored(self, state, redacted: set[str]) -> bool:
         return (await Stored.read(self._api, state.values())).has_all(state.values(), redacted)
 
-    def _note(self, join, is_verified: bool):
-        self._verdicts[join.room_id] = is_verified
-        if not is_verified:
+    def _note(self, join, proof: Proof, is_stored: bool):
+        self._verdicts[join.room_id] = proof.outcome(is_stored)
+        if not is_stored:
             logger.warning("Synapse lacks a part of the whole state of %s", join.room_id)

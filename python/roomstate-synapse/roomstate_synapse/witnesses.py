@@ -7,7 +7,7 @@ import logging
 import os
 from collections import defaultdict
 from collections.abc import Iterable
-from dataclasses import asdict, dataclass
+from dataclasses import asdict, dataclass, field
 from functools import partial
 from pathlib import Path
 from urllib.parse import quote
@@ -31,6 +31,8 @@ KEYS_PATH = "/_matrix/key/v2/server"
 
 # By witness: what will give its pairs of key ID and key, or else an exception.
 Keys = dict[str, ObservableDeferred]
+# The hash of a state, and that of its members.
+Hashes = tuple[str, str]
 
 
 @dataclass(frozen=True)
@@ -40,6 +42,14 @@ class Proof:
     state_hash: str
     members_hash: str
     witnesses: list[str]
+    # The servers whose word any of those has taken across a gap.
+    sources: list[str] = field(default_factory=list)
+
+    def outcome(self, is_stored: bool) -> str:
+        """What a join is called. One that rests on a source is never called verified."""
+        if not is_stored:
+            return "incomplete"
+        return "attested" if self.sources else "verified"
 
 
 class Unvouched(Exception):
@@ -74,6 +84,7 @@ class Witnesses:
             # The version is the contact's word too.
             raise Unvouched("roomstate does not know the room's version", suspects_contact=True)
         votes, failures, decided = defaultdict(list), {}, Deferred()
+        sources = defaultdict(set)
 
         def decide(proof: Proof | None):
             if not decided.called:
@@ -82,19 +93,23 @@ class Witnesses:
 
         async def hear(witness: str):
             try:
-                hashes = await self._ask(witness, join, contact, keys)
+                hashes, its_sources = await self._ask(witness, join, contact, keys)
             except Exception as error:
                 failures[witness] = error
                 return
             votes[hashes].append(witness)
+            sources[hashes].update(its_sources)
             if len(votes[hashes]) == self._config.threshold:
-                decide(Proof(*hashes, list(votes[hashes])))
+                decide(Proof(*hashes, list(votes[hashes]), sorted(sources[hashes])))
 
         async def hear_all():
             others = [name for name in self._config.witnesses if name != contact]
             hearings = [run_in_background(hear, witness) for witness in others]
             await make_deferred_yieldable(DeferredList(hearings))
-            if len(votes) > 1:
+            if len(votes) > 1 and any(sources.values()):
+                # Honest witnesses differ where their sources do.
+                logger.warning("Witnesses differ beyond a gap in %s: %s", join.room_id, votes)
+            elif len(votes) > 1:
                 self._metrics.lies("witness").inc()
                 logger.error("Witnesses contradict each other about %s: %s", join.room_id, votes)
             decide(None)
@@ -126,16 +141,20 @@ class Witnesses:
         why = f"too few witnesses give the state's events ({'; '.join(failures)})"
         raise Unvouched(why, suspects_contact=False)
 
-    async def _ask(self, witness: str, join, contact: str, keys: Keys) -> tuple[str, str]:
+    async def _ask(self, witness: str, join, contact: str, keys: Keys) -> tuple[Hashes, list[str]]:
+        """Also says whose word the hashes rest on."""
         # Asking before the keys have come would open a second connection, and take longer.
         own_keys = await make_deferred_yieldable(keys[witness].observe())
         if isinstance(own_keys, Exception):
             raise own_keys
         parents = list(join.prev_event_ids())
         path = f"/_roomstate/v1/rooms/{quote(join.room_id, safe='')}/join_proof"
-        question = {"data": {"heads": parents}, "args": {"via": contact}}
+        question = {"data": {"heads": parents}, "args": {"via": contact, "assumed": "true"}}
         answer = await self._client.post_json(witness, path, **question, **REQUEST_OPTIONS)
-        return roomstate.check_join_proof(answer["proof"], parents, witness, own_keys)
+        if attestation := answer.get("attestation"):
+            named = self._config.assume_from
+            return roomstate.check_attestation(attestation, parents, witness, own_keys, named)
+        return roomstate.check_join_proof(answer["proof"], parents, witness, own_keys), []
 
 
 def why_unvouched(config: Config, contact: str, votes: dict, failures: dict) -> str:

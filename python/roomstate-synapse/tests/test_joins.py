@@ -112,12 +112,12 @@ class JoinTest(SynapseTest):
     def true_state(self) -> dict:
         return {key: self.room.ids[label] for key, label in self.room.state.items()}
 
-    async def start(self, mode="on", unverifiable="refuse"):
+    async def start(self, mode="on", unverifiable="refuse", **settings):
         self.room.add("parent", {"type": "m.room.message"})
         self.servers = {name: Remote(self.room) for name in ("contact", "w1", "w2")}
         self.contact, self.w1, self.w2 = self.servers.values()
         config = {"mode": mode, "witnesses": ["w1", "w2"], "unverifiable": unverifiable}
-        self.own = await self.synapse(config)
+        self.own = await self.synapse(config | settings)
         self.user = f"@user:{self.own.hs.hostname}"
         http = self.own.hs.get_federation_http_client()
         http.get_json = AsyncMock(return_value={"verify_keys": {}})
@@ -196,6 +196,20 @@ class JoinTest(SynapseTest):
             self.own.count("whole_states", outcome=whole),
         )
         self.assertEqual((*counts, lied), (1, 1, lies))
+
+
+class BeyondAGap(JoinTest):
+    @in_reactor
+    async def test_a_join_that_needs_one_attestation_is_not_called_verified(self):
+        said = (("state", "members"), ["source"])
+        check = self.enterContext(patch("roomstate.check_attestation", return_value=said))
+        await self.start(assume_from=["source"])
+        answers = [{"proof": ""}, {"attestation": "AA"}]
+        self.own.hs.get_federation_http_client().post_json.side_effect = answers
+        await self.join()
+        await self.assert_has_state()
+        self.assert_counts(join="attested", whole="attested")
+        self.assertEqual(check.call_args.args[-1], ["source"])
 
 
 class SendJoin(JoinTest):

@@ -3,8 +3,8 @@
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use pyo3::pybacked::PyBackedStr;
-use roomstate_certificate::{At, JoinProof};
-use roomstate_event::{Keys, VerifyingKey, base64};
+use roomstate_certificate::{At, JoinProof, SignedAttestation};
+use roomstate_event::{Keys, ServerName, VerifyingKey, base64};
 
 use crate::{detached, id, ids};
 
@@ -21,19 +21,36 @@ pub fn check_join_proof(
     keys: Vec<(String, String)>,
 ) -> PyResult<(String, String)> {
     detached(py, || {
-        let mut known = Keys::default();
-        for (key_id, key) in &keys {
-            known.insert(
-                witness,
-                key_id,
-                VerifyingKey::from_base64(key).ok_or(invalid("a bad key"))?,
-            );
-        }
+        let known = keys_of(witness, &keys)?;
         let bytes = base64::decode(proof).ok_or(invalid("the proof is no base64"))?;
         let proof = JoinProof::from_bytes(&bytes).map_err(invalid)?;
         let roots =
             proof.check(&At::heads(ids(&prev_events)?), witness, &known).map_err(invalid)?;
         Ok((roots.state.to_string(), proof.members.to_string()))
+    })
+}
+
+/// The same for an `attestation`, which a witness gives in place of a proof beyond a gap.
+///
+/// It counts only if it rests on the word of no other servers than these `sources`. Returns the two
+/// hashes, and the servers whose word they rest on.
+#[pyfunction]
+pub fn check_attestation(
+    py: Python,
+    attestation: &str,
+    prev_events: Vec<PyBackedStr>,
+    witness: &str,
+    keys: Vec<(String, String)>,
+    sources: Vec<String>,
+) -> PyResult<((String, String), Vec<String>)> {
+    detached(py, || {
+        let (known, heads) = (keys_of(witness, &keys)?, At::heads(ids(&prev_events)?));
+        let bytes = base64::decode(attestation).ok_or(invalid("the attestation is no base64"))?;
+        let signed = SignedAttestation::from_bytes(&bytes).map_err(invalid)?;
+        let sources = Vec::from_iter(sources.iter().map(ServerName::from));
+        let said = signed.check(&heads, witness, &known, &sources).map_err(invalid)?;
+        let hashes = (said.state_hash.to_string(), said.members.to_string());
+        Ok((hashes, said.sources.iter().map(ToString::to_string).collect()))
     })
 }
 
@@ -54,6 +71,14 @@ pub fn is_state(
         let entries: PyResult<Vec<_>> = entries.collect();
         Ok(entries.is_ok_and(|it| roomstate_certificate::is_state(it, state_hash, members)))
     })
+}
+
+fn keys_of(witness: &str, keys: &[(String, String)]) -> PyResult<Keys> {
+    let mut known = Keys::default();
+    for (key_id, key) in keys {
+        known.insert(witness, key_id, VerifyingKey::from_base64(key).ok_or(invalid("a bad key"))?);
+    }
+    Ok(known)
 }
 
 fn invalid(why: impl ToString) -> PyErr {

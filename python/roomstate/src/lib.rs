@@ -24,6 +24,7 @@ fn initialise(module: &Bound<PyModule>) -> PyResult<()> {
     module.add("Unsupported", module.py().get_type::<Unsupported>())?;
     module.add("Panicked", module.py().get_type::<Panicked>())?;
     module.add_function(wrap_pyfunction!(joins::check_join_proof, module)?)?;
+    module.add_function(wrap_pyfunction!(joins::check_attestation, module)?)?;
     module.add_function(wrap_pyfunction!(joins::is_state, module)?)?;
     module.add_class::<Room>()?;
     module.add_class::<State>()

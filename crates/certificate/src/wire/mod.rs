@@ -49,13 +49,15 @@ pub enum Kind {
     WrongRoom,
     /// New events with their records, for a member.
     Frame,
+    /// A signed state that rests on other servers' word.
+    Attestation,
 }
 
 impl Kind {
     /// How many bytes tell the kind.
     pub const PREFIX: usize = 6;
 
-    const ALL: [Self; 9] = [
+    const ALL: [Self; 10] = [
         Self::History,
         Self::Checkpoint,
         Self::Witnesses,
@@ -65,6 +67,7 @@ impl Kind {
         Self::Testimony,
         Self::WrongRoom,
         Self::Frame,
+        Self::Attestation,
     ];
 
     /// The kind of what starts with `bytes`.

@@ -1,5 +1,6 @@
 //! Certificates on hostile rooms: honest ones pass, and nothing else does.
 
+mod attestations;
 mod bytes;
 mod citers;
 mod costly;

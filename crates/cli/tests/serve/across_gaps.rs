@@ -2,12 +2,13 @@
 
 use roomstate_event::{Pdu, SigningKey};
 use roomstate_federation::escape;
+use roomstate_testkit::line::{Flaw, PAGE};
 use serde_json::json;
 
 use crate::abusing::{export, leave_waiting, send};
 use crate::attacker::Attacker;
 use crate::harness::{BINARY, Node, eventually, room_path};
-use crate::source::{Flaw, PAGE, Source, create, naming, node_and_source, say, timeline};
+use crate::source::{Source, create, naming, node_and_source, say, timeline};
 
 #[test]
 fn timeline_sends_and_templates_go_on_across_every_flaw_and_a_crash() {
@@ -26,11 +27,11 @@ fn timeline_sends_and_templates_go_on_across_every_flaw_and_a_crash() {
 
 fn follow_across(flaw: Flaw) {
     let (mut node, source) = node_and_source(true);
-    let (room_id, before) = (&source.room_id, source.line().events.last().cloned().unwrap());
+    let (room_id, before) = (&source.room_id, source.last());
     let (resolved, token) =
         (node.state_at(&before).json, timeline(&node, room_id, "")["next"].take());
     source.make(flaw);
-    source.add(source.key(), "m.room.topic", Some(""), json!({"topic": "after"}));
+    source.holder().line.add(source.key(), "m.room.topic", Some(""), json!({"topic": "after"}));
     let last = source.say_to(&node);
     for _ in 0..2 {
         eventually(|| node.state_at(&last).json["status"] == "assumed");
@@ -64,7 +65,7 @@ fn follow_across(flaw: Flaw) {
 fn a_flawed_event_that_nothing_follows_is_taken_on_the_source_s_word() {
     let (node, source) = node_and_source(true);
     source.make(Flaw::LostKey);
-    let last = source.line().events.last().cloned().unwrap();
+    let last = source.last();
     drop(send(&source.server, &node, std::slice::from_ref(&last)));
     eventually(|| node.state_at(&last).json["status"] == "assumed");
     source.assert_followed_by(&node, "a lost key");
@@ -76,10 +77,12 @@ fn a_gap_that_the_source_can_fill_is_filled() {
     let node = naming(Node::new(), &source.server.name);
     let node = node.with("--set", "assume.patience_s=10").started();
     source.join(&node, &create(&node, &source));
+    // All pages together take longer than the node's patience.
+    source.holder().page_time = std::time::Duration::from_millis(1200);
     (0..10 * PAGE).for_each(|_| drop(source.say()));
     let last = source.say_to(&node);
     eventually(|| node.state_at(&last).json["state_hash"].is_string());
-    assert_eq!((node.state_at(&last).status, source.line().states_asked), (200, 0));
+    assert_eq!((node.state_at(&last).status, source.times_asked("state_ids")), (200, 0));
 }
 
 #[test]
@@ -87,9 +90,9 @@ fn without_a_source_nothing_is_assumed_and_the_status_names_the_setting() {
     let (node, source) = node_and_source(false);
     source.make(Flaw::Purged);
     let last = source.say_to(&node);
-    eventually(|| source.line().pages_asked > 3);
+    eventually(|| source.times_asked("backfill") > 3);
     assert_eq!(node.state_at(&last).json["status"], "not_yet_resolvable");
-    assert_eq!(source.line().states_asked, 0);
+    assert_eq!(source.times_asked("state_ids"), 0);
     let mut status = std::process::Command::new(BINARY);
     let status = status.args(["status", "--api", &node.api]).output().unwrap().stdout;
     let status = String::from_utf8(status).unwrap();
@@ -102,10 +105,10 @@ fn a_member_s_gap_that_the_source_lacks_has_nobody_asked_for_a_state() {
     let mut member = Source::new();
     member.join(&node, &source.room_id);
     member.make(Flaw::ForeignParent);
-    let (last, asked) = (member.say_to(&node), source.line().templates_asked);
-    eventually(|| source.line().templates_asked > asked + 2);
+    let (last, asked) = (member.say_to(&node), source.times_asked("make_leave"));
+    eventually(|| source.times_asked("make_leave") > asked + 2);
     assert_eq!(node.state_at(&last).json["status"], "not_yet_resolvable");
-    assert_eq!([source.line().states_asked, member.line().states_asked], [0, 0]);
+    assert_eq!([source.times_asked("state_ids"), member.times_asked("state_ids")], [0, 0]);
 }
 
 #[test]
@@ -119,14 +122,14 @@ fn a_hundred_gaps_take_one_state_and_a_withdrawal_gives_the_resolved_room() {
     node.start();
     let last = source.say_to(&node);
     eventually(|| node.state_at(&last).json["status"] == "assumed");
-    assert_eq!(source.line().states_asked, 1);
+    assert_eq!(source.times_asked("state_ids"), 1);
 
     node.kill();
     let node = node.with("--set", "assume.from=").started();
     node.wait_until_ready();
     let listed = node.get(&room_path(&source.room_id, "assumptions")).json["assumptions"][0].take();
     assert_eq!(json!([listed["from"], listed["automatic"]]), json!([source.server.name, true]));
-    let events = source.line().events.clone();
+    let events = source.holder().line.events.clone();
     node.save(&events);
     let path = format!("assumptions/state/{}", listed["event_id"].as_str().unwrap());
     let withdrawn = node.try_request("DELETE", &room_path(&source.room_id, &path), &[], "");
@@ -139,7 +142,7 @@ fn a_hundred_gaps_take_one_state_and_a_withdrawal_gives_the_resolved_room() {
 fn nothing_gets_a_state_from_an_outlier() {
     let (node, source) = node_and_source(true);
     source.make(Flaw::RedactedInvite);
-    let invite = source.line().events.last().cloned().unwrap();
+    let invite = source.last();
     let last = source.say_to(&node);
     eventually(|| node.state_at(&last).json["status"] == "assumed");
     let [member, stranger] = [(); 2].map(|()| Attacker::new(&source.room_id));
@@ -195,12 +198,15 @@ fn a_source_s_extremity_that_is_forged_in_our_user_s_name_counts_for_nothing() {
         ("m.room.message", json!({"body": "forged"})),
     ];
     for (event_type, content) in forgeries {
-        let forged = source.add(&forger, event_type, None, content);
+        let forged = source.holder().line.add(&forger, event_type, None, content);
         drop(send(&source.server, &node, std::slice::from_ref(&forged)));
         eventually(|| node.state_at(&forged).json["verdict"] == "accepted");
         let shown = timeline(&node, room_id, "")["events"].take();
         let last = shown.as_array().unwrap().last().unwrap();
-        assert_eq!(json!([last["event_id"], last["event"]["content"]["body"]]), json!([said.id(), "hi"]));
+        assert_eq!(
+            json!([last["event_id"], last["event"]["content"]["body"]]),
+            json!([said.id(), "hi"])
+        );
         assert_eq!(export(&node, room_id).pop().map(|it| it.id()), Some(said.id()));
         let path = format!("/_matrix/federation/v1/event/{}", forged.id());
         assert_eq!(source.server.get(&node, &path), Err("404 M_NOT_FOUND".into()));
@@ -217,16 +223,16 @@ fn our_undelivered_message_between_two_gaps_is_sent_after_a_withdrawal() {
         last.id()
     };
     let first = cross();
-    source.line().is_deaf = true;
-    let hash = say(&node, &source.room_id)["event"]["hashes"]["sha256"].to_string();
+    source.holder().refused = "send";
+    let sent = say(&node, &source.room_id);
     cross();
     let path = room_path(&source.room_id, &format!("assumptions/state/{first}"));
     assert_eq!(node.try_request("DELETE", &path, &[], "").unwrap().status, 200);
     // The transaction that was being repeated goes with the process.
     node.kill();
-    source.line().is_deaf = false;
+    source.holder().refused = "";
     node.start();
-    eventually(|| source.line().received.contains(&hash));
+    eventually(|| source.has_got(&sent));
 }
 
 #[test]
@@ -237,12 +243,12 @@ fn our_join_rule_that_the_source_never_got_is_merged_with_its_own() {
     let rule = json!({"sender": node.user("ada"), "type": event_type, "state_key": "", "content": content});
     let ours = node.in_room(room_id, "send", rule).json;
     // Transactions go in turn, so the node takes the rule for delivered once the message has come.
-    eventually(|| source.line().received.contains(event_type));
-    let hash = say(&node, room_id)["event"]["hashes"]["sha256"].to_string();
-    eventually(|| source.line().received.contains(&hash));
-    source.line().skew_ms = 3_600_000;
+    eventually(|| source.has_got(&ours));
+    let sent = say(&node, room_id);
+    eventually(|| source.has_got(&sent));
+    source.holder().line.skew_ms = 3_600_000;
     source.make(Flaw::Purged);
-    source.add(source.key(), event_type, Some(""), json!({"join_rule": "public"}));
+    source.holder().line.add(source.key(), event_type, Some(""), json!({"join_rule": "public"}));
     source.make(Flaw::Purged);
     let last = source.say_to(&node);
     eventually(|| node.state_at(&last).json["status"] == "assumed");

@@ -1,5 +1,6 @@
 //! The operator's assumptions give labelled answers, and change no resolved one.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::process::Command;
 
@@ -63,6 +64,10 @@ fn an_assumed_state_survives_a_crash_stays_here_and_gives_way_when_withdrawn() {
     node.wait_until_ready();
     assert_eq!(node.state_at(rejoin).json, answer.json);
     assert_eq!(public(&node), before);
+    let ids = |events: &[Pdu]| BTreeSet::from_iter(events.iter().map(Pdu::id));
+    assert_eq!(&ids(&events) ^ &ids(&export(&node, room)), BTreeSet::from([topic.id()]));
+    let exported = node.get(&room_path(room, "export"));
+    assert_eq!(exported.waiting.unwrap(), "2");
     for endpoint in ["history", "entries"] {
         let refusal = node.get(&room_path(room, &format!("{endpoint}?at={at}")));
         assert_eq!((refusal.status, &refusal.json["status"]), (409, &json!("assumed")));

@@ -1,57 +1,37 @@
 //! A Matrix server whose history has gaps, for a node to name in `assume.from`.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
 
 use axum::extract::{Path, Query};
-use axum::http::StatusCode;
 use axum::routing::any;
 use axum::{Json, Router};
-use roomstate_event::{EventId, Pdu, RoomVersion, SigningKey, Template};
+use roomstate_event::{EventId, Pdu, RoomVersion, SigningKey};
+use roomstate_federation::MatrixError;
+use roomstate_testkit::line::{Flaw, Line, user_of};
 use serde_json::{Value, json};
 
 use crate::abusing::{export, leave_waiting};
-use crate::attacker::Attacker;
-use crate::harness::{Node, eventually, room_path};
+use crate::harness::{Node, eventually, free_address, room_path};
 use crate::strangers::Stranger;
 
-/// How many events a source gives at once.
-pub const PAGE: usize = 3;
-pub const MEMBER: &str = "m.room.member";
-pub const POWER_LEVELS: &str = "m.room.power_levels";
-
-/// A Matrix server in one room of a node. Its history is a single line.
+/// A Matrix server in one room of a node.
 pub struct Source {
     pub server: Stranger,
     pub room_id: String,
-    line: Arc<Mutex<Line>>,
+    holder: Arc<Mutex<Holder>>,
 }
 
 #[derive(Default)]
-pub struct Line {
-    pub events: Vec<Pdu>,
-    /// What it gives in place of an event, if anything.
-    pub flawed: HashMap<EventId, Option<Value>>,
-    /// What it adds to each event's timestamp.
-    pub skew_ms: i64,
-    pub is_silent: bool,
-    /// Whether it refuses transactions, and the text of those that it has taken.
-    pub is_deaf: bool,
-    pub received: String,
-    pub pages_asked: usize,
-    pub states_asked: usize,
-    pub templates_asked: usize,
-}
-
-#[derive(Clone, Copy, Debug)]
-pub enum Flaw {
-    Purged,
-    RedactedInvite,
-    RedactedPowerLevels,
-    LostKey,
-    BadSignature,
-    ForeignParent,
-    Unparsable,
+pub struct Holder {
+    pub line: Line,
+    /// The endpoint that it refuses, if any.
+    pub refused: &'static str,
+    /// How long it takes over each page of history.
+    pub page_time: Duration,
+    /// The endpoint and the body of each request that it has not refused.
+    requests: Vec<(String, String)>,
 }
 
 pub fn naming(node: Node, sources: &str) -> Node {
@@ -69,7 +49,7 @@ pub fn node_and_source(is_named: bool) -> (Node, Source) {
 pub fn create(node: &Node, source: &Source) -> String {
     let room_id = node.create_room(json!({"creator": node.user("ada"), "notaries": []}));
     let content = json!({"users": {user_of(source.key()): 100}});
-    let levels = json!({"sender": node.user("ada"), "type": POWER_LEVELS, "state_key": "", "content": content});
+    let levels = json!({"sender": node.user("ada"), "type": "m.room.power_levels", "state_key": "", "content": content});
     assert_eq!(node.in_room(&room_id, "send", levels).status, 200);
     room_id
 }
@@ -84,76 +64,55 @@ pub fn timeline(node: &Node, room_id: &str, query: &str) -> Value {
     node.get(&room_path(room_id, &format!("timeline{query}"))).json
 }
 
-pub fn user_of(key: &SigningKey) -> String {
-    format!("@ada:{}", key.server())
-}
-
-pub fn as_value(event: &Pdu) -> Value {
-    serde_json::from_str(&event.to_json()).unwrap()
-}
-
 impl Source {
     pub fn new() -> Self {
-        let line = Arc::new(Mutex::new(Line::default()));
-        let shared = line.clone();
+        let holder = Arc::new(Mutex::new(Holder::default()));
+        let shared = holder.clone();
         let answer = async move |Path(path): Path<String>,
-                                 Query(query): Query<Vec<(String, String)>>, body: String| {
-            shared.lock().unwrap().answer(&path, &query, &body).map(Json).ok_or((
-                StatusCode::NOT_FOUND,
-                Json(json!({"errcode": "M_NOT_FOUND", "error": ""})),
-            ))
+                                 Query(query): Query<Vec<(String, String)>>,
+                                 body: String| {
+            if path.starts_with("backfill") {
+                let page_time = shared.lock().unwrap().page_time;
+                tokio::time::sleep(page_time).await;
+            }
+            let answer = shared.lock().unwrap().answer(&path, &query, body);
+            answer.map(Json).ok_or_else(|| MatrixError::not_found("not here"))
         };
         let routes = Router::new().route("/_matrix/federation/v1/{*path}", any(answer));
-        Self { server: Stranger::serving(routes), room_id: String::new(), line }
+        Self { server: Stranger::serving(routes), room_id: String::new(), holder }
     }
 
-    pub fn line(&self) -> MutexGuard<'_, Line> {
-        self.line.lock().unwrap()
+    pub fn holder(&self) -> MutexGuard<'_, Holder> {
+        self.holder.lock().unwrap()
     }
 
     pub fn key(&self) -> &SigningKey {
         self.server.client.signing_key()
     }
 
+    pub fn times_asked(&self, endpoint: &str) -> usize {
+        self.holder().requests.iter().filter(|it| it.0 == endpoint).count()
+    }
+
+    /// Whether it has been sent the event of an answer to `send`.
+    pub fn has_got(&self, sent: &Value) -> bool {
+        let hash = sent["event"]["hashes"]["sha256"].as_str().unwrap();
+        self.holder().requests.iter().any(|(_, body)| body.contains(hash))
+    }
+
     pub fn join(&mut self, node: &Node, room_id: &str) {
         let join = self.server.make_join(node, room_id, &user_of(self.key())).unwrap();
         self.room_id = room_id.into();
-        self.line().events = [export(node, room_id), vec![join.clone()]].concat();
+        self.holder().line.events = [export(node, room_id), vec![join.clone()]].concat();
         self.server.send_join(node, &join, true).unwrap();
     }
 
-    /// Adds an event of the user of a key's server.
-    pub fn add(
-        &self,
-        key: &SigningKey,
-        event_type: &str,
-        state_key: Option<&str>,
-        content: Value,
-    ) -> Pdu {
-        let (event_type, state_key) = (event_type.into(), state_key.map(Into::into));
-        self.add_template(
-            key,
-            Template { event_type, state_key, content: content.to_string(), ..Template::default() },
-        )
-    }
-
-    pub fn add_template(&self, key: &SigningKey, mut template: Template) -> Pdu {
-        let (mut line, sender) = (self.line(), user_of(key));
-        let (state, last) = (line.state_before(None), line.events.last().unwrap());
-        let mut keys = vec![(POWER_LEVELS, ""), (MEMBER, &sender)];
-        keys.extend((template.event_type == MEMBER).then_some(("m.room.join_rules", "")));
-        template.auth_events = keys.iter().filter_map(|key| state.get(key).copied()).collect();
-        template.prev_events.push(last.id());
-        let (depth, origin_server_ts) = (last.depth() + 1, last.origin_server_ts() + 1 + line.skew_ms);
-        let template =
-            Template { room_id: self.room_id.clone(), sender, depth, origin_server_ts, ..template };
-        let event = template.build(RoomVersion::V12).unwrap().sign(key);
-        line.events.push(event.clone());
-        event
+    pub fn last(&self) -> Pdu {
+        self.holder().line.events.last().cloned().unwrap()
     }
 
     pub fn say(&self) -> Pdu {
-        self.add(self.key(), "m.room.message", None, json!({"body": "hi"}))
+        self.holder().line.say(self.key())
     }
 
     pub fn say_to(&self, node: &Node) -> Pdu {
@@ -163,51 +122,8 @@ impl Source {
     }
 
     pub fn make(&self, flaw: Flaw) {
-        let join = |key: SigningKey| {
-            self.add(&key, MEMBER, Some(&user_of(&key)), json!({"membership": "join"}))
-        };
-        // Nobody must get an event before it has its flaw.
-        self.line().is_silent = true;
-        let event = match flaw {
-            Flaw::Purged => self.say(),
-            Flaw::RedactedInvite | Flaw::Unparsable => self.add(
-                self.key(),
-                MEMBER,
-                Some(&format!("@spam:{}", self.server.name)),
-                json!({"membership": "invite", "reason": "coins"}),
-            ),
-            Flaw::RedactedPowerLevels => {
-                let content =
-                    json!({"users": {user_of(self.key()): 100}, "notifications": {"room": 5}});
-                self.add(self.key(), POWER_LEVELS, Some(""), content)
-            }
-            Flaw::LostKey => {
-                join(SigningKey::from_seed(&crate::harness::free_address(), "1", [1; 32]))
-            }
-            Flaw::BadSignature => join(SigningKey::from_seed(&self.server.name, "a", [2; 32])),
-            Flaw::ForeignParent => {
-                let (event_type, prev_events) =
-                    ("m.room.message".into(), vec![EventId::from_bytes([1; 32])]);
-                self.add_template(
-                    self.key(),
-                    Template {
-                        event_type,
-                        prev_events,
-                        content: "{}".into(),
-                        ..Template::default()
-                    },
-                )
-            }
-        };
-        let mut copy = as_value(&event);
-        match flaw {
-            Flaw::RedactedInvite | Flaw::RedactedPowerLevels => copy = as_value(&event.redacted()),
-            Flaw::Unparsable => copy["content"]["weight"] = json!(0.5),
-            _ => {}
-        }
-        let mut line = self.line();
-        line.flawed.insert(event.id(), Some(copy).filter(|_| !matches!(flaw, Flaw::Purged)));
-        line.is_silent = false;
+        let vacant = if flaw == Flaw::LostKey { free_address() } else { String::new() };
+        self.holder().line.spoil(flaw, self.key(), &vacant);
     }
 
     /// The node has caught up, and has this server's state under this server's name.
@@ -231,7 +147,7 @@ impl Source {
             ours.extend(state.into_iter().map(|it| it.2));
             next = page["next"].as_str().map(Into::into);
         }
-        let line = self.line();
+        let line = &self.holder().line;
         let is_readable = |id: &EventId| {
             Pdu::parse(line.copy(*id).unwrap().to_string().as_bytes(), RoomVersion::V12).is_ok()
         };
@@ -240,47 +156,11 @@ impl Source {
     }
 }
 
-impl Line {
-    fn state_before(&self, at: Option<EventId>) -> BTreeMap<(&str, &str), EventId> {
-        let earlier = self.events.iter().take_while(|it| Some(it.id()) != at);
-        earlier.filter_map(|it| Some(((it.event_type(), it.state_key()?), it.id()))).collect()
-    }
-
-    fn copy(&self, id: EventId) -> Option<Value> {
-        let whole = || self.events.iter().find(|it| it.id() == id).map(as_value);
-        self.flawed.get(&id).cloned().unwrap_or_else(whole)
-    }
-
-    fn answer(&mut self, path: &str, query: &[(String, String)], body: &str) -> Option<Value> {
-        let (endpoint, rest) = path.split_once('/').filter(|_| !self.is_silent)?;
-        let named = Vec::from_iter(query.iter().filter_map(|it| it.1.parse::<EventId>().ok()));
-        let state = Vec::from_iter(self.state_before(named.first().copied()).into_values());
-        let earlier = self.events.iter().take_while(|it| !named.contains(&it.id()));
-        let chain = Vec::from_iter(earlier.flat_map(|it| it.auth_events()).copied());
-        self.pages_asked += usize::from(endpoint == "backfill");
-        self.states_asked += usize::from(endpoint == "state_ids");
-        self.templates_asked += usize::from(endpoint == "make_leave");
-        let copies = |ids: &[EventId]| Vec::from_iter(ids.iter().filter_map(|id| self.copy(*id)));
-        Some(match endpoint {
-            "make_leave" => {
-                json!({"room_version": "12", "event": {"prev_events": [self.events.last()?.id()]}})
-            }
-            "event" => json!({"pdus": [self.copy(rest.parse().ok()?)?]}),
-            "backfill" => {
-                let older =
-                    self.events.iter().rev().map(Pdu::id).skip_while(|id| !named.contains(id));
-                json!({"pdus": Vec::from_iter(older.map_while(|id| self.copy(id)).take(PAGE))})
-            }
-            "state_ids" | "state" if self.events.iter().all(|it| !named.contains(&it.id())) => {
-                return None;
-            }
-            "state_ids" => json!({"pdu_ids": state, "auth_chain_ids": chain}),
-            "state" => json!({"pdus": copies(&state), "auth_chain": copies(&chain)}),
-            "send" if !self.is_deaf => {
-                self.received += body;
-                json!({"pdus": {}})
-            }
-            _ => return None,
-        })
+impl Holder {
+    fn answer(&mut self, path: &str, query: &[(String, String)], body: String) -> Option<Value> {
+        let endpoint = path.split('/').next().filter(|it| *it != self.refused)?;
+        let answer = self.line.answer(path, query, &body);
+        self.requests.push((endpoint.into(), body));
+        answer
     }
 }

@@ -70,16 +70,12 @@ pub fn redacted_copy(lab: &Lab) -> Result<()> {
 
 /// A newcomer names Synapse in `assume.from`, and joins after a purge and redactions.
 pub fn unattended(lab: &Lab) -> Result<()> {
-    let (sam, guest) = (lab.synapse_user("sam")?, lab.synapse_user("guest")?);
+    let sam = lab.synapse_user("sam")?;
     let User::OfSynapse(account) = &sam else { bail!("not a user of Synapse") };
     lab.synapse.make_administrator(account)?;
     let room = &sam.create_room(lab.version, "public")?;
     let spoil = |level| {
-        let mut levels = sam.content(room, "m.room.power_levels", "")?;
-        levels["notifications"] = json!({"room": level});
-        sam.redact(room, &sam.set(room, "m.room.power_levels", levels)?)?;
-        sam.redact(room, &sam.set_membership(room, guest.id(), "invite")?)?;
-        sam.set_membership(room, guest.id(), "leave")
+        redact_power_levels(&sam, room, level).and_then(|()| redact_invite(lab, &sam, room))
     };
     spoil(10)?;
     sam.say(room, "Soon purged")?;
@@ -105,7 +101,19 @@ pub fn unattended(lab: &Lab) -> Result<()> {
     })
 }
 
-fn join_assumed(lab: &Lab, user: &User, room: &str) -> Result<()> {
+pub fn redact_power_levels(admin: &User, room: &str, notification_level: u32) -> Result<()> {
+    let mut levels = admin.content(room, "m.room.power_levels", "")?;
+    levels["notifications"] = json!({"room": notification_level});
+    admin.redact(room, &admin.set(room, "m.room.power_levels", levels)?).map(drop)
+}
+
+pub fn redact_invite(lab: &Lab, admin: &User, room: &str) -> Result<()> {
+    let guest = lab.synapse_user("guest")?;
+    admin.redact(room, &admin.set_membership(room, guest.id(), "invite")?)?;
+    admin.set_membership(room, guest.id(), "leave").map(drop)
+}
+
+pub fn join_assumed(lab: &Lab, user: &User, room: &str) -> Result<()> {
     let last = user.join(room, lab.synapse.name())?.pop().context("no status")?;
     ensure!(last["stage"] == "resident" && last["basis"] == "assumed", "{last}");
     Ok(())
@@ -224,6 +232,8 @@ impl<'a> Scene<'a> {
         let path = format!("/_matrix/federation/v1/state_ids/{}?event_id={id}", escape(room));
         let theirs = lab.ask(&newcomer.key, lab.synapse.name(), &path)?;
         same(&entries(&ours)?, &serde_json::from_value(theirs["pdu_ids"].clone())?)?;
+        let served = lab.ask(&lab.synapse.key, newcomer.name(), &path)?["pdu_ids"].take();
+        same(&entries(&ours)?, &serde_json::from_value(served)?)?;
         Ok(answer["state_hash"].clone())
     }
 

@@ -126,11 +126,8 @@ impl<'a> Lab<'a> {
         path: &str,
         body: Option<&Value>,
     ) -> Result<Value> {
-        let (accept_self_signed, allow_private_addresses) = (true, true);
-        let trial =
-            ClientSettings { accept_self_signed, allow_private_addresses, ..Default::default() };
         self.runtime.block_on(async {
-            let client = Client::new(asker.clone(), &trial)?;
+            let client = trial_client(asker)?;
             let request = match body {
                 Some(body) => client.post(server, path).json(body),
                 None => client.get(server, path),
@@ -158,6 +155,14 @@ impl<'a> Lab<'a> {
         }
         Ok(())
     }
+}
+
+/// A client for loopback, which must be made inside a runtime.
+pub fn trial_client(key: &SigningKey) -> Result<Client> {
+    let (accept_self_signed, allow_private_addresses) = (true, true);
+    let trial =
+        ClientSettings { accept_self_signed, allow_private_addresses, ..Default::default() };
+    Ok(Client::new(key.clone(), &trial)?)
 }
 
 fn new_key(host: &str, random: &mut ChaCha8Rng) -> Result<SigningKey> {

@@ -3,10 +3,12 @@
 //! Each room version has a `Lab` of its own, and all go through the `SCENARIOS` side by side.
 
 mod assumed;
+mod attested;
 mod compare;
 mod diff;
 mod endpoints;
 mod flows;
+mod founder;
 mod joins;
 mod lab;
 mod members;
@@ -36,6 +38,7 @@ const SCENARIOS: &[(&str, Scenario)] = &[
     ("gap", assumed::gap),
     ("redacted-copy", assumed::redacted_copy),
     ("across-gaps", assumed::unattended),
+    ("attested", attested::every_gap),
     ("diff", diff::with_synapse),
 ];
 

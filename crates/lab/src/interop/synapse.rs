@@ -95,6 +95,18 @@ impl Synapse {
         self.process.id().unwrap_or(0)
     }
 
+    /// The interpreter that it runs in.
+    pub fn python(&self) -> &Path {
+        &self.python
+    }
+
+    /// Whether that interpreter has a package.
+    pub fn has_package(&self, name: &str) -> Result<bool> {
+        let script =
+            "import importlib.util, sys; sys.exit(not importlib.util.find_spec(sys.argv[1]))";
+        Ok(Command::new(&self.python).args(["-c", script, name]).status()?.success())
+    }
+
     /// Makes a new user.
     pub fn register(&self, localpart: &str) -> Result<Account> {
         let account =
@@ -141,6 +153,11 @@ impl Account {
 pub fn trusting(notary: &SigningKey) -> Value {
     let keys = json!({notary.key_id(): notary.verifying_key().to_string()});
     json!({"trusted_key_servers": [{"server_name": notary.server(), "verify_keys": keys}]})
+}
+
+/// The setting `modules`, for roomstate's module with this configuration.
+pub fn modules(config: Value) -> Value {
+    json!([{"module": "roomstate_synapse.Roomstate", "config": config}])
 }
 
 fn settings(federation_port: u16, client_port: u16) -> Value {

@@ -12,7 +12,7 @@ use serde_json::{Value, json};
 
 use super::liar::{Liar, Lie};
 use super::{Bench, Report};
-use crate::interop::synapse::{Account, Synapse};
+use crate::interop::synapse::{Account, Synapse, modules};
 use crate::loopback::{Resident, eventually, free_port, roomstate_binary};
 
 /// The rooms that all three witnesses hold. Two more are held by fewer.
@@ -208,8 +208,7 @@ impl<'a> Newcomer<'a> {
             let witnesses = [first, second, scene.liar.name()];
             let config =
                 json!({"mode": "on", "witnesses": witnesses, "unverifiable": unverifiable});
-            settings["modules"] =
-                json!([{"module": "roomstate_synapse.Roomstate", "config": config}]);
+            settings["modules"] = modules(config);
         }
         let synapse = Synapse::start(python, &folder, key, settings)?;
         let user = synapse.register(unverifiable.unwrap_or("stock"))?;

@@ -5,20 +5,20 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use roomstate_event::SigningKey;
-use serde_json::json;
+use serde_json::{Value, json};
 
 use super::course::{Course, State, check};
 use super::postgres::Postgres;
 use super::processor::{Meter, load};
 use super::results::Heat;
-use crate::interop::synapse::{Account, Synapse, trusting};
+use crate::interop::synapse::{Account, Synapse, modules, trusting};
 
 const PATIENCE: Duration = Duration::from_secs(3600);
 const POLL: Duration = Duration::from_millis(100);
 
 pub struct Homeserver<'a> {
     course: &'a Course<'a>,
-    user: Account,
+    pub user: Account,
     // Dropped first, so that it does not outlive its database.
     synapse: Synapse,
     database: Postgres,
@@ -27,7 +27,12 @@ pub struct Homeserver<'a> {
 impl<'a> Homeserver<'a> {
     /// Starts a Synapse that talks to the `known` servers and the notary alone. So it never looks
     /// the generated servers up, and a resident is spared passing a join on to all of them.
-    pub fn start(course: &'a Course, port: u16, known: &[String]) -> Result<Self> {
+    pub fn start(
+        course: &'a Course,
+        port: u16,
+        known: &[String],
+        module: Option<Value>,
+    ) -> Result<Self> {
         let python = course.args.python.as_ref().context("--python is needed")?;
         let folder = course.folder.join(format!("synapse-{port}"));
         let log = folder.with_extension("postgres.log");
@@ -41,6 +46,9 @@ impl<'a> Homeserver<'a> {
         settings["update_user_directory_from_worker"] = "nobody".into();
         settings["federation_domain_whitelist"] =
             known.iter().map(String::as_str).chain([key.server()]).collect();
+        if let Some(config) = module {
+            settings["modules"] = modules(config);
+        }
         let own_key = SigningKey::from_seed(&format!("127.0.0.1:{port}"), "lab", rand::random());
         let synapse = Synapse::start(python, &folder, own_key, settings)?;
         let this = Self { course, user: synapse.register("sam")?, synapse, database };

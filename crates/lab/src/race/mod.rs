@@ -4,6 +4,7 @@
 //! that has joined through roomstate is the resident of the last two.
 
 mod course;
+mod gaps;
 mod homeserver;
 pub(crate) mod postgres;
 mod processor;
@@ -45,6 +46,10 @@ pub struct Args {
     /// From 6 to 12.
     #[arg(long, default_value = "12")]
     room_version: RoomVersion,
+    /// Instead, time witnesses and the module's join in a room with so many gaps. --python must have
+    /// the module.
+    #[arg(long, requires = "python")]
+    gaps: Option<usize>,
     /// How often to run each size.
     #[arg(long, default_value_t = 1)]
     runs: usize,
@@ -62,7 +67,10 @@ pub fn run(args: Args) -> Result<ExitCode> {
     for &members in &args.members {
         let folder = tempfile::tempdir()?;
         let runs = Course::lay(&args, members, folder.path()).and_then(|course| {
-            (0..args.runs).try_for_each(|_| run_once(&course).map(|run| run.print(args.json)))
+            (0..args.runs).try_for_each(|_| match args.gaps {
+                Some(gaps) => gaps::run(&course, gaps).map(|figures| figures.print(args.json)),
+                None => run_once(&course).map(|run| run.print(args.json)),
+            })
         });
         if let Err(error) = runs {
             eprintln!("failed: {error:#}\nthe logs are in {}", folder.keep().display());
@@ -86,7 +94,7 @@ fn synapse_heats(course: &Course) -> Result<[Heat; 3]> {
     known.extend(ports.map(|port| format!("127.0.0.1:{port}")));
     let mut state = residents.state.clone();
 
-    let first = Homeserver::start(course, ports[0], &known)?;
+    let first = Homeserver::start(course, ports[0], &known, None)?;
     let through_us = first
         .join(residents.contact(), &residents.processes(), &mut state)
         .context("Synapse joins through roomstate")?;
@@ -94,7 +102,7 @@ fn synapse_heats(course: &Course) -> Result<[Heat; 3]> {
 
     first.become_resident()?;
     let mut through_synapse = |port| {
-        Homeserver::start(course, port, &known)?
+        Homeserver::start(course, port, &known, None)?
             .join(first.name(), &first.processes(), &mut state)
             .context("Synapse joins through Synapse")
     };

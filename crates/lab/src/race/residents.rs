@@ -68,7 +68,7 @@ impl<'a> Residents<'a> {
         self.discard(other);
 
         let meter = self.start_meter(&newcomer)?;
-        self.join(&newcomer, Stage::Resident)?;
+        join(self.course, &newcomer, self.contact(), Stage::Resident)?;
         first.stage_3 = Some(first.whole_state + meter.read());
         let room_id = self.course.room_id();
         eventually("the newcomer has it all", || check(&newcomer.state(room_id)?, &self.state))?;
@@ -80,30 +80,18 @@ impl<'a> Residents<'a> {
         let witnesses = format!("witnesses.servers={}", self.names()[1..].join(","));
         let newcomer = self.course.start(self.course.new_key()?, witnesses)?;
         let meter = self.start_meter(&newcomer)?;
-        let (join, status) = self.join(&newcomer, Stage::Verified)?;
-        self.join(&newcomer, Stage::WholeState)?;
+        let (took, status) = join(self.course, &newcomer, self.contact(), Stage::Verified)?;
+        join(self.course, &newcomer, self.contact(), Stage::WholeState)?;
         let whole_state = meter.read();
         ensure!(status.basis == "witnesses", "the join rests on {}", status.basis);
         check(&self.state_at_join(&newcomer)?, &self.state)?;
         self.state.insert(status.event_id.to_string());
-        let (join_s, entries) = (join.as_secs_f64(), self.state.len());
+        let (join_s, entries) = (took.as_secs_f64(), self.state.len());
         Ok((newcomer, Heat { join_s, whole_state, stage_3: None, entries, load: load() }))
     }
 
     fn start_meter(&self, newcomer: &Resident) -> Result<Meter> {
         Meter::start_at_rest(&self.processes(), newcomer.process_id().as_slice())
-    }
-
-    fn join(&self, newcomer: &Resident, until: Stage) -> Result<(Duration, JoinStatus)> {
-        let path = format!("/_roomstate/v1/rooms/{}/join", self.course.room_id());
-        let request = json!({"via": [self.contact()], "until": until}).to_string();
-        let start = Instant::now();
-        let statuses = newcomer.text_within(PATIENCE, "POST", &path, &request)?;
-        let took = start.elapsed();
-        let last: JoinStatus =
-            roomstate_event::json::from_str(statuses.lines().last().unwrap_or_default())?;
-        ensure!(last.stage == until && last.error.is_none(), "the join ended with {last:?}");
-        Ok((took, last))
     }
 
     fn state_at_join(&self, newcomer: &Resident) -> Result<State> {
@@ -133,6 +121,24 @@ impl Drop for Residents<'_> {
     fn drop(&mut self) {
         std::mem::take(&mut self.servers).into_iter().for_each(|server| self.discard(server));
     }
+}
+
+/// Also says how long that took.
+pub fn join(
+    course: &Course,
+    newcomer: &Resident,
+    via: &str,
+    until: Stage,
+) -> Result<(Duration, JoinStatus)> {
+    let path = format!("/_roomstate/v1/rooms/{}/join", course.room_id());
+    let request = json!({"via": [via], "until": until}).to_string();
+    let start = Instant::now();
+    let statuses = newcomer.text_within(PATIENCE, "POST", &path, &request)?;
+    let took = start.elapsed();
+    let last: JoinStatus =
+        roomstate_event::json::from_str(statuses.lines().last().unwrap_or_default())?;
+    ensure!(last.stage == until && last.error.is_none(), "the join ended with {last:?}");
+    Ok((took, last))
 }
 
 fn text(value: &Value) -> Result<String> {

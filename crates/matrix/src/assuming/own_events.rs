@@ -88,7 +88,8 @@ pub(super) fn known_extremities(
         unsent.until(settled.min(room.end())).filter(|&it| !room.is_outlier_at(it)).find(is_ours);
     let mut heads = Vec::new();
     for head in room.heads_among_first(unsent.unwrap_or(settled).index()) {
-        if unknown.is_empty() || settings_after(room, head)?.iter().all(|it| !unknown.contains(it)) {
+        if unknown.is_empty() || settings_after(room, head)?.iter().all(|it| !unknown.contains(it))
+        {
             heads.push(head);
         }
     }

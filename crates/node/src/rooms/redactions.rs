@@ -96,6 +96,13 @@ pub(super) fn judge_new(room: &mut LiveRoom) -> Result<(), JobError> {
             let reach = reach_of(room, &redaction, position, in_force, &order)?;
             keep_old_transaction(room, &redaction)?;
             room.judge(position, reach)?;
+            // Whether our users may take back their own words depends on no assumption.
+            if is_ours
+                && let Some(target) = redaction.redacts().filter(|_| room.is_assumed_at(position))
+                && room.position(&target).is_some_and(|it| room.sender_at(it) == redaction.sender())
+            {
+                room.erase_hidden(target)?;
+            }
         }
     }
     room.slot::<WasBehind>().0.0 = is_behind;

@@ -197,6 +197,7 @@ pub(super) async fn offer_own_events(
                 theirs.extend(room.parents_at(position));
             } else if origin == Some(&room.context.settings.name)
                 && room.verdict_at(position).is_ok()
+                && !room.is_unverified_at(position)?
             {
                 lacking.push(position);
             }

@@ -4,7 +4,9 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use roomstate_certificate::{At, Freshness, MAX_SEALS, SealsSignature, Signed, Statement};
+use roomstate_certificate::{
+    At, Freshness, MAX_SEALS, SealsSignature, Signed, SignedAttestation, Statement,
+};
 use roomstate_event::{EventId, MAX_PREV_EVENTS, SigningKey};
 use roomstate_federation::{ClientAddress, now, now_ms};
 use roomstate_protocol::admission::Sender;
@@ -12,11 +14,12 @@ use roomstate_protocol::witness::{
     COSTLY_FEED_MERGE, Load, MAX_QUESTION_HEADS, Question, TimeShare, WitnessReply,
 };
 use roomstate_protocol::{Backoff, Timers};
-use tokio::sync::Semaphore;
+use roomstate_room::Position;
+use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{sleep, timeout};
 
 use super::Convictions;
-use crate::rooms::{BEHIND_WINDOW, Observation, Published, note_question, observe};
+use crate::rooms::{BEHIND_WINDOW, Observation, Published, freshness_of, note_question, observe};
 use crate::{JobError, LiveRoom, Priority, RoomHandle};
 
 const MAX_WAITING_QUESTIONS: usize = 2048;
@@ -35,11 +38,6 @@ struct Shared {
     load: Mutex<Load>,
     /// The statements that were signed last.
     signed: Mutex<VecDeque<Signed>>,
-}
-
-enum Outcome {
-    Observed(Observation),
-    Unresolved,
 }
 
 impl Witness {
@@ -73,9 +71,7 @@ impl Witness {
         question: Question,
         asker: ClientAddress,
     ) -> Result<WitnessReply, JobError> {
-        let place = self.0.questions.try_acquire();
-        let _place = place.map_err(|_| JobError::overloaded("too many questions are waiting"))?;
-        let payer = asker.0.map(|address| asker.sender(&address.to_string()));
+        let (_place, payer) = self.admit(asker)?;
         let unmerged = match &question {
             Question::Feed { unmerged, .. } => Some(unmerged.clone()),
             Question::Event(_) | Question::Heads(_) => None,
@@ -93,6 +89,32 @@ impl Witness {
             behind,
             unix_ms: now_ms() as u64,
         })
+    }
+
+    /// Signs the state after `heads` with its sources. `None` if that state is resolved.
+    pub async fn attest(
+        &self,
+        room: &RoomHandle,
+        heads: Vec<EventId>,
+        asker: ClientAddress,
+    ) -> Result<Option<SignedAttestation>, JobError> {
+        let (_place, payer) = self.admit(asker)?;
+        let attest = |room: &mut LiveRoom, at: &At, positions: &[Position]| {
+            let Some(attestation) = room.attestation(at.events())? else { return Ok(None) };
+            Ok(Some((attestation, freshness_of(room, positions)?)))
+        };
+        let found = when_ready(payer, room, (At::heads(heads), false), |_, _| None, attest).await?;
+        Ok(found.map(|(attestation, freshness)| attestation.sign(freshness, &self.0.key)))
+    }
+
+    /// A place among the waiting questions, and who pays for the work.
+    fn admit(
+        &self,
+        asker: ClientAddress,
+    ) -> Result<(SemaphorePermit<'_>, Option<Sender>), JobError> {
+        let place = self.0.questions.try_acquire();
+        let place = place.map_err(|_| JobError::overloaded("too many questions are waiting"))?;
+        Ok((place, asker.0.map(|address| asker.sender(&address.to_string()))))
     }
 
     /// Signs the seals of those of these events that the room has resolved, if any are named.
@@ -141,69 +163,82 @@ impl Witness {
         at: At,
         is_for_feed: bool,
     ) -> Result<Observation, JobError> {
-        if at.events().len() > MAX_QUESTION_HEADS {
-            let limit = format!("a witness resolves {MAX_QUESTION_HEADS} heads at most");
-            return Err(JobError::invalid(limit));
-        }
-        let (mut changes, at, timers) = (room.watch(), Arc::new(at), Timers::DEFAULT);
-        let waiting = async {
-            let priority = if is_for_feed { Priority::Feed } else { Priority::Join };
-            let mut pauses = Backoff::new(&timers.witness.witness_looks);
-            loop {
-                let read = |published: &Published| published.observe(&at, is_for_feed);
-                if let Some(observation) = room.read_published(payer.as_ref(), read)? {
-                    return Ok(observation);
-                }
-                let (at, asker) = (at.clone(), payer.clone());
-                let job = move |room: &mut LiveRoom| {
-                    if is_for_feed {
-                        // The feeder may have no user who can send dummy events.
-                        room.present().note_feed();
-                    }
-                    observe_in_turn(room, &at, asker, is_for_feed)
-                };
-                let outcome = match payer.clone() {
-                    Some(payer) => room.run_as(payer, priority, job).await,
-                    None => room.run(priority, job).await,
-                };
-                match outcome? {
-                    Outcome::Observed(observation) => return Ok(observation),
-                    Outcome::Unresolved => {
-                        let pause = pauses.fail(&mut rand::rng());
-                        let (changed, ()) = tokio::join!(changes.changed(), sleep(pause));
-                        changed.map_err(JobError::unavailable)?;
-                    }
-                }
-            }
+        let read = |published: &Published, at: &At| published.observe(at, is_for_feed);
+        let observe = move |room: &mut LiveRoom, at: &At, positions: &[Position]| {
+            let observation = observe(room, at, positions)?;
+            note_question(room, at, &observation, is_for_feed);
+            Ok(observation)
         };
-        let outcome = timeout(timers.witness.witness_patience, waiting).await;
-        outcome.map_err(|_| JobError::unavailable("those events are not resolved here"))?
+        when_ready(payer, room, (at, is_for_feed), read, observe).await
     }
 }
 
-/// Observes `at`, unless its state has to wait for its turn or for its kind's share of time.
-fn observe_in_turn(
+/// What can be `read` about `at` without a job, or else the result of a `look` at it once its state is
+/// ready. It waits a little for events that are on their way.
+async fn when_ready<T: Send + 'static>(
+    payer: Option<Sender>,
+    room: &RoomHandle,
+    (at, is_for_feed): (At, bool),
+    read: impl Fn(&Published, &At) -> Option<T>,
+    look: impl Fn(&mut LiveRoom, &At, &[Position]) -> Result<T, JobError> + Copy + Send + 'static,
+) -> Result<T, JobError> {
+    if at.events().len() > MAX_QUESTION_HEADS {
+        let limit = format!("a witness resolves {MAX_QUESTION_HEADS} heads at most");
+        return Err(JobError::invalid(limit));
+    }
+    let (mut changes, at, timers) = (room.watch(), Arc::new(at), Timers::DEFAULT);
+    let patience = timers.witness.witness_patience;
+    let waiting = async move {
+        let priority = if is_for_feed { Priority::Feed } else { Priority::Join };
+        let mut pauses = Backoff::new(&timers.witness.witness_looks);
+        loop {
+            if let Some(found) = room.read_published(payer.as_ref(), |it| read(it, &at))? {
+                return Ok(found);
+            }
+            let (at, asker) = (at.clone(), payer.clone());
+            let job = move |room: &mut LiveRoom| {
+                if is_for_feed {
+                    // The feeder may have no user who can send dummy events.
+                    room.present().note_feed();
+                }
+                look_in_turn(room, &at, asker, is_for_feed, look)
+            };
+            let outcome = match payer.clone() {
+                Some(payer) => room.run_as(payer, priority, job).await,
+                None => room.run(priority, job).await,
+            };
+            if let Some(found) = outcome? {
+                return Ok(found);
+            }
+            let pause = pauses.fail(&mut rand::rng());
+            let (changed, ()) = tokio::join!(changes.changed(), sleep(pause));
+            changed.map_err(JobError::unavailable)?;
+        }
+    };
+    let outcome = timeout(patience, waiting).await;
+    outcome.map_err(|_| JobError::unavailable("those events are not resolved here"))?
+}
+
+/// Takes a `look` at `at`, unless its state has to wait for its turn or for its kind's share of time.
+fn look_in_turn<T>(
     room: &mut LiveRoom,
     at: &At,
     asker: Option<Sender>,
     is_for_feed: bool,
-) -> Result<Outcome, JobError> {
+    look: impl Fn(&mut LiveRoom, &At, &[Position]) -> Result<T, JobError>,
+) -> Result<Option<T>, JobError> {
     room.require_may_witness()?;
     let positions: Option<Vec<_>> = at.events().iter().map(|id| room.position(id)).collect();
-    let Some(positions) = positions else { return Ok(Outcome::Unresolved) };
-    let observe_now = |room: &mut LiveRoom| {
-        let observation = observe(room, at, &positions)?;
-        note_question(room, at, &observation, is_for_feed);
-        Ok(Outcome::Observed(observation))
-    };
-    let At::Heads(heads) = at else { return observe_now(room) };
+    let Some(positions) = positions else { return Ok(None) };
+    let look_now = |room: &mut LiveRoom| look(room, at, &positions).map(Some);
+    let At::Heads(heads) = at else { return look_now(room) };
     let asker = asker.unwrap_or_else(|| room.context.settings.name.as_str().into());
     room.forget_lost_turn(heads)?;
     // A new event on an ancient parent has a new position, and costs just as much.
     if positions.iter().any(|&it| it + OLD_EVENTS < room.end()) || room.is_costly(heads)? {
         return match room.is_old_state_ready(heads, asker)? {
-            true => observe_now(room),
-            false => Ok(Outcome::Unresolved),
+            true => look_now(room),
+            false => Ok(None),
         };
     }
     let began = now().time;
@@ -216,8 +251,8 @@ fn observe_in_turn(
         return Err(JobError::Overloaded { reason, retry_after });
     }
     let outcome = match room.require_merged(heads, asker) {
-        Err(JobError::Overloaded { .. }) => Ok(Outcome::Unresolved),
-        _ => observe_now(room),
+        Err(JobError::Overloaded { .. }) => Ok(None),
+        _ => look_now(room),
     };
     if takes_share {
         feed_share(room).charge(began, now().since(began));

@@ -15,6 +15,6 @@ pub use self::load::Load;
 pub use self::recent_parents::{Dag, RecentParents, present};
 pub use self::time_share::{COSTLY_FEED_MERGE, TimeShare};
 pub use self::wire::{
-    JoinProofResponse, MAX_QUESTION_BYTES, MAX_QUESTION_HEADS, MAX_REPLY_BYTES, Question,
-    WitnessReply, read_testimonies, write_testimonies,
+    AttestationResponse, JoinProofResponse, MAX_QUESTION_BYTES, MAX_QUESTION_HEADS,
+    MAX_REPLY_BYTES, Question, WitnessReply, read_testimonies, write_testimonies,
 };

@@ -93,6 +93,13 @@ pub struct JoinProofResponse {
     pub proof: String,
 }
 
+/// The answer to `POST …/join_proof?assumed=true`, if the state rests on other servers' word.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AttestationResponse {
+    /// A [`SignedAttestation`](roomstate_certificate::SignedAttestation), in unpadded base64.
+    pub attestation: String,
+}
+
 /// The answer to `POST …/testimony`, whose body is a JSON array of event IDs.
 pub fn write_testimonies(testimonies: impl IntoIterator<Item = Testimony>) -> Vec<u8> {
     let mut out = Vec::new();

@@ -139,9 +139,18 @@ impl<L: Log> Room<L> {
 
     /// Replaces an event with its redacted copy, if an obeyed redaction covers it.
     fn erase(&mut self, target: EventId) -> Result<(), RoomError> {
-        let Some(copy) = self.stored_copy(&target)?.and_then(|it| self.erased_copy(&it)) else {
-            return Ok(());
-        };
+        let copy = self.stored_copy(&target)?.and_then(|it| self.erased_copy(&it));
+        copy.map_or(Ok(()), |copy| self.store_instead(copy))
+    }
+
+    /// Erases an event whose content is only hidden, because its author has asked for that here.
+    pub fn erase_hidden(&mut self, target: EventId) -> Result<(), RoomError> {
+        let stored = self.stored_copy(&target)?.filter(|it| it.is_whole() && self.is_erased(it));
+        stored.map_or(Ok(()), |stored| self.store_instead(stored.redacted()))
+    }
+
+    fn store_instead(&mut self, copy: Pdu) -> Result<(), RoomError> {
+        let target = copy.id();
         let place = match self.dag.history.find(&target) {
             Some(event) => {
                 let entry = self.read_entry(event)?;
@@ -236,7 +245,8 @@ impl<L: Log> Room<L> {
 
     /// The copy to keep in place of `event`, if that has content which is to be erased.
     pub(crate) fn erased_copy(&mut self, event: &Pdu) -> Option<Pdu> {
-        let is_due = self.is_erased(event) && self.is_redacted_for_good(&event.id(), event.origin());
+        let is_due =
+            self.is_erased(event) && self.is_redacted_for_good(&event.id(), event.origin());
         let copy = (event.is_whole() && is_due).then(|| event.redacted());
         let copy = copy.filter(|copy| !copy.is_whole())?;
         self.dag.redactions.erasures += 1;

@@ -154,6 +154,16 @@ fn a_state_that_no_room_can_have_gives_no_answers() {
 
 #[test]
 fn a_redaction_that_rests_on_an_assumption_hides_its_target_and_loses_nothing() {
+    assert!(redacted_and_withdrawn(false).is_whole());
+}
+
+#[test]
+fn hidden_content_can_be_erased_for_good() {
+    assert!(!redacted_and_withdrawn(true).is_whole());
+}
+
+/// What is left of an assumed redaction's target after a withdrawal.
+fn redacted_and_withdrawn(is_erased: bool) -> Pdu {
     let Gap { mut room, at, state, events, .. } = Gap::new();
     room.assume_state(&by_operator(at, state), &Unchecked::new()).unwrap();
     let target = on_top(&room, &events, events[1].id(), "m.room.message", r#"{"body":"a"}"#);
@@ -169,7 +179,10 @@ fn a_redaction_that_rests_on_an_assumption_hides_its_target_and_loses_nothing() 
         assert_eq!(packed, [(&target.redacted()).into()]);
         room = Room::restore(room.into_log()).unwrap();
     }
-    assert_eq!(room.without_assumptions().unwrap().event(&target.id()).unwrap(), Some(target));
+    if is_erased {
+        room.erase_hidden(target.id()).unwrap();
+    }
+    room.without_assumptions().unwrap().event(&target.id()).unwrap().unwrap()
 }
 
 #[test]
@@ -187,7 +200,11 @@ fn a_checked_copy_lends_its_own_signatures_to_an_unchecked_one() {
         for _ in 0..2 {
             assert!(!room.is_unverified_at(position).unwrap());
             assert_eq!(room.event_at(position).unwrap().to_json(), real.to_json());
-            assert_eq!(Vec::from_iter(room.made_whole(0)), [position], "a timeline goes back to it");
+            assert_eq!(
+                Vec::from_iter(room.made_whole(0)),
+                [position],
+                "a timeline goes back to it"
+            );
             room = Room::restore(room.into_log()).unwrap();
         }
     }
@@ -310,6 +327,12 @@ fn check(seed: u64, events: &[Pdu]) -> usize {
 /// The same for a room that has only redacted copies of some events, and lacks this share of its
 /// messages. The operator assumes the true state after each gap.
 fn check_copies(seed: u64, hidden_share: f64) -> usize {
+    let [in_order, shuffled] = [false, true].map(|it| check_copies_once(seed, hidden_share, it));
+    assert_eq!(in_order, shuffled, "seed {seed}");
+    in_order
+}
+
+fn check_copies_once(seed: u64, hidden_share: f64, is_shuffled: bool) -> usize {
     let (rng, events) = (&mut ChaCha8Rng::seed_from_u64(seed), hostile::room_of(seed).pdus);
     let (mut room, mut copies) = (room_of(&events[..1]), events.clone());
     let mut needed = HashSet::<EventId>::new();
@@ -328,6 +351,11 @@ fn check_copies(seed: u64, hidden_share: f64) -> usize {
     let hidden = messages.filter(|id| !needed.contains(id) && rng.random_bool(hidden_share));
     let (hidden, reference) =
         (HashSet::<_>::from_iter(hidden), Reference::of(&copies, Variant::Right));
+    let comes_early =
+        |it: &&Pdu| is_shuffled && !it.is_too_redacted() && !hidden.contains(&it.id());
+    let mut early = Vec::from_iter(copies[1..].iter().filter(comes_early));
+    early.shuffle(rng);
+    early.into_iter().for_each(|event| _ = room.insert(event).unwrap());
     for (event, id) in copies[1..].iter().map(|it| (it, it.id())) {
         if hidden.contains(&id) {
             continue;
@@ -398,6 +426,15 @@ fn assert_all_true(seed: u64, room: &mut TestRoom, events: &[Pdu], reference: &R
         }
     }
     let current = room.assumed(&At::Heads(room.heads()), true).unwrap();
+    if room.sources_of(&room.heads()) == [source()] {
+        let attested = room.attestation(&room.heads()).unwrap().unwrap();
+        let truth = uncut.finding(&At::Heads(room.heads())).unwrap();
+        assert_eq!(attested.state_hash, truth.state_hash, "seed {seed}");
+        assert_eq!(attested.members, uncut.members_hash(&truth.at).unwrap(), "seed {seed}");
+    } else {
+        let refusal = room.attestation(&room.heads()).map(|it| assert_eq!(it, None));
+        assert_eq!(refusal.is_err(), current.is_some(), "seed {seed}");
+    }
     current.inspect(|answer| assert_is_true(seed, answer, reference));
     count
 }

@@ -57,6 +57,12 @@ impl Resident {
         parent.join(name.replace(':', "-"))
     }
 
+    /// Kills the server, and starts it again.
+    pub fn restart(&mut self) -> Result<()> {
+        self.process.iter_mut().for_each(Process::kill);
+        self.launch()
+    }
+
     /// Kills the server, and starts it again with nothing but its signing key.
     pub fn restart_empty(&mut self) -> Result<()> {
         self.process.iter_mut().for_each(Process::kill);

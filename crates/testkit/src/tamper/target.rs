@@ -103,6 +103,7 @@ impl Target {
             Kind::Chunk => self.check_chunk(bytes)?,
             Kind::Statement => self.check_signed(&Signed::from_bytes(bytes)?)?,
             Kind::Frame => self.check_frame(bytes)?,
+            Kind::Attestation => return Err(Invalid::NoSuchTrust("assumed")),
             Kind::Testimony => self.check_signed(&Testimony::from_bytes(bytes)?.signed())?,
         }
         Ok(())

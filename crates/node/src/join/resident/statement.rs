@@ -4,22 +4,36 @@ use std::sync::Arc;
 
 use axum::body::Body;
 use axum::extract::{Path, Query, State};
+use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use roomstate_certificate::{At, JoinProof};
 use roomstate_event::{RoomId, ServerName, base64};
 use roomstate_federation::{ClientAddress, MatrixError, read_body};
 use roomstate_protocol::Timers;
-use roomstate_protocol::witness::{JoinProofResponse, MAX_QUESTION_BYTES, Question, WitnessReply};
+use roomstate_protocol::witness::{
+    AttestationResponse, JoinProofResponse, MAX_QUESTION_BYTES, Question,
+};
 use serde::Deserialize;
 use tokio::time::timeout;
 
 use super::Resident;
-use crate::Priority;
+use crate::{JobError, Priority, RoomHandle};
 
 #[derive(Deserialize)]
 pub(super) struct StatementQuery {
     /// A server that has the events.
     via: Option<ServerName>,
+    /// Whether an attestation will do for a join proof.
+    #[serde(default)]
+    assumed: bool,
+}
+
+/// A question to this witness. The asker's signature is not checked: finding a newcomer's key would
+/// cost round trips, and the answer is only hashes about events whose IDs it already has.
+struct Asked {
+    room: RoomHandle,
+    question: Question,
+    asker: ClientAddress,
 }
 
 pub(super) async fn serve(
@@ -29,49 +43,68 @@ pub(super) async fn serve(
     asker: Option<Extension<ClientAddress>>,
     body: Body,
 ) -> Result<Vec<u8>, MatrixError> {
-    Ok(answer(&resident, &room_id, query, asker, body).await?.to_bytes())
+    let Asked { room, question, asker } = read(&resident, &room_id, asker, body).await?;
+    let answering = resident.witness.answer(&room, question, asker);
+    Ok(pulling_if_slow(&resident, &room, &query, answering).await?.to_bytes())
 }
 
-/// A statement, and what else it takes to check another server's answer to `send_join`.
+/// A statement or an attestation, and what else it takes to check another server's answer to `send_join`.
 pub(super) async fn serve_join_proof(
     State(resident): State<Arc<Resident>>,
     Path(room_id): Path<RoomId>,
     Query(query): Query<StatementQuery>,
     asker: Option<Extension<ClientAddress>>,
     body: Body,
-) -> Result<Json<JoinProofResponse>, MatrixError> {
-    let signed = answer(&resident, &room_id, query, asker, body).await?.signed;
-    let at @ At::Heads(_) = signed.statement.claim.at() else {
+) -> Result<Response, MatrixError> {
+    let Asked { room, question, asker } = read(&resident, &room_id, asker, body).await?;
+    let at @ At::Heads(_) = At::from(question.clone()) else {
         return Err(MatrixError::invalid_param("a join proof is about `heads`"));
     };
+    if query.assumed {
+        let attesting = resident.witness.attest(&room, at.events().into(), asker);
+        if let Some(signed) = pulling_if_slow(&resident, &room, &query, attesting).await? {
+            let attestation = base64::encode(signed.to_bytes());
+            return Ok(Json(AttestationResponse { attestation }).into_response());
+        }
+    }
+    let answering = resident.witness.answer(&room, question, asker);
+    let signed = pulling_if_slow(&resident, &room, &query, answering).await?.signed;
     // The statement has just made this state ready to read, and the asker has paid for that.
-    let room = resident.directory.room(&room_id)?;
     let members = room.run(Priority::Join, move |room| Ok(room.members_hash(&at)?)).await?;
-    Ok(Json(JoinProofResponse { proof: base64::encode(JoinProof { members, signed }.to_bytes()) }))
+    let proof = base64::encode(JoinProof { members, signed }.to_bytes());
+    Ok(Json(JoinProofResponse { proof }).into_response())
 }
 
-/// Answers a question to this witness. The asker's signature is not checked: finding a newcomer's
-/// key would cost round trips, and the answer is only hashes about events whose IDs it already has.
-async fn answer(
+async fn read(
     resident: &Resident,
     room_id: &RoomId,
-    query: StatementQuery,
     asker: Option<Extension<ClientAddress>>,
     body: Body,
-) -> Result<WitnessReply, MatrixError> {
+) -> Result<Asked, MatrixError> {
     let body = read_body(body, MAX_QUESTION_BYTES).await?;
-    let question: Question = serde_json::from_slice(&body).map_err(MatrixError::bad_json)?;
-    let room = resident.directory.room(room_id)?;
-    let asker = asker.map_or(ClientAddress(None), |Extension(address)| address);
-    let mut answering = std::pin::pin!(resident.witness.answer(&room, question, asker));
+    Ok(Asked {
+        question: serde_json::from_slice(&body).map_err(MatrixError::bad_json)?,
+        room: resident.directory.room(room_id)?,
+        asker: asker.map_or(ClientAddress(None), |Extension(address)| address),
+    })
+}
+
+/// Waits for an answer. If that is slow, the events may be missing, and are pulled from `via`.
+async fn pulling_if_slow<T>(
+    resident: &Resident,
+    room: &RoomHandle,
+    StatementQuery { via, .. }: &StatementQuery,
+    answering: impl Future<Output = Result<T, JobError>>,
+) -> Result<T, JobError> {
+    let mut answering = std::pin::pin!(answering);
     if let Ok(reply) = timeout(Timers::DEFAULT.witness.witness_pull, &mut answering).await {
-        return Ok(reply?);
+        return reply;
     }
     // Whoever is in the room can have us compare forward extremities with it anyway.
-    if let Some(via) = query.via
-        && room.require_full_access(&via).await.is_ok()
+    if let Some(via) = via
+        && room.require_full_access(via).await.is_ok()
     {
-        resident.sync.room(&room).heard_from(&via, true);
+        resident.sync.room(room).heard_from(via, true);
     }
-    Ok(answering.await?)
+    answering.await
 }

@@ -6,6 +6,7 @@
 //!
 //! An assumption stays when the missing ancestors come. Only [`Room::without_assumptions`] ends it.
 
+mod attesting;
 mod gaps;
 mod making;
 mod unchecked;
