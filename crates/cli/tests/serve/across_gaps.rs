@@ -216,6 +216,7 @@ fn a_source_s_extremity_that_is_forged_in_our_user_s_name_counts_for_nothing() {
 #[test]
 fn our_undelivered_message_between_two_gaps_is_sent_after_a_withdrawal() {
     let (mut node, source) = node_and_source(true);
+    source.follow(&node);
     let cross = || {
         source.make(Flaw::Purged);
         let last = source.say_to(&node);
@@ -238,6 +239,7 @@ fn our_undelivered_message_between_two_gaps_is_sent_after_a_withdrawal() {
 #[test]
 fn our_join_rule_that_the_source_never_got_is_merged_with_its_own() {
     let (node, source) = node_and_source(true);
+    source.follow(&node);
     let (room_id, event_type) = (&source.room_id, "m.room.join_rules");
     let content = json!({"join_rule": "invite"});
     let rule = json!({"sender": node.user("ada"), "type": event_type, "state_key": "", "content": content});

@@ -1,6 +1,8 @@
 //! Crossing a gap lets no server read on that has lost its place.
 
-use roomstate_event::{EventId, Pdu, Template};
+use std::fs;
+
+use roomstate_event::{EventId, Pdu, SigningKey, Template};
 use serde_json::json;
 
 use crate::abusing::export;
@@ -41,11 +43,20 @@ fn a_withdrawal_keeps_a_removed_server_out_until_it_is_invited() {
     let said = scene.say();
     scene.assert_shut_out_of(said);
 
+    // The local API would want the outsider to countersign.
     let Scene { node, room_id, outsider: (outsider, _), .. } = &scene;
-    let user = format!("@other:{}", outsider.server.name);
-    let invite = json!({"sender": node.user("ada"), "type": "m.room.member", "state_key": user, "content": {"membership": "invite"}});
-    let invited = node.in_room(room_id, "send", invite);
-    assert_eq!(invited.status, 200, "{}", invited.json);
+    let (last, key) =
+        (export(node, room_id).pop().unwrap(), fs::read_to_string(node.path("data/signing.key")));
+    let invite = Template {
+        sender: node.user("ada"),
+        event_type: "m.room.member".into(),
+        state_key: Some(format!("@other:{}", outsider.server.name)),
+        content: json!({"membership": "invite"}).to_string(),
+        origin_server_ts: last.origin_server_ts() + 1,
+        ..outsider.draft(&[last.id()], last.auth_events(), 0)
+    };
+    let key = SigningKey::from_file_text(&node.name, &key.unwrap()).unwrap();
+    node.save(&[invite.build(last.version()).unwrap().sign(&key)]);
     eventually(|| scene.read(outsider, said).is_ok());
 }
 

@@ -94,6 +94,14 @@ impl Source {
         self.holder().requests.iter().filter(|it| it.0 == endpoint).count()
     }
 
+    /// Has the node send it transactions. Its client passes for a roomstate server, which gets none.
+    pub fn follow(&self, node: &Node) {
+        let (path, names) = (room_path(&self.room_id, "followers"), json!([self.server.name]));
+        let swap =
+            || self.server.client.post(&node.name, path.clone()).json(&json!({"followers": names}));
+        eventually(|| self.server.ask(swap()).is_ok_and(|known| known == names));
+    }
+
     /// Whether it has been sent the event of an answer to `send`.
     pub fn has_got(&self, sent: &Value) -> bool {
         let hash = sent["event"]["hashes"]["sha256"].as_str().unwrap();

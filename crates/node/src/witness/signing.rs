@@ -19,7 +19,9 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{sleep, timeout};
 
 use super::Convictions;
-use crate::rooms::{BEHIND_WINDOW, Observation, Published, freshness_of, note_question, observe};
+use crate::rooms::{
+    BEHIND_WINDOW, Observation, Published, freshness_of, is_out, note_question, observe,
+};
 use crate::{JobError, LiveRoom, Priority, RoomHandle};
 
 const MAX_WAITING_QUESTIONS: usize = 2048;
@@ -38,6 +40,12 @@ struct Shared {
     load: Mutex<Load>,
     /// The statements that were signed last.
     signed: Mutex<VecDeque<Signed>>,
+}
+
+enum Outcome<T> {
+    Observed(T),
+    /// It has to wait: for its turn, or for this event, which a room that is caught up lacks.
+    Unresolved(Option<EventId>),
 }
 
 impl Witness {
@@ -179,7 +187,7 @@ async fn when_ready<T: Send + 'static>(
     payer: Option<Sender>,
     room: &RoomHandle,
     (at, is_for_feed): (At, bool),
-    read: impl Fn(&Published, &At) -> Option<T>,
+    read: impl Fn(&Published, &At) -> Option<T> + Sync,
     look: impl Fn(&mut LiveRoom, &At, &[Position]) -> Result<T, JobError> + Copy + Send + 'static,
 ) -> Result<T, JobError> {
     if at.events().len() > MAX_QUESTION_HEADS {
@@ -187,8 +195,8 @@ async fn when_ready<T: Send + 'static>(
         return Err(JobError::invalid(limit));
     }
     let (mut changes, at, timers) = (room.watch(), Arc::new(at), Timers::DEFAULT);
-    let patience = timers.witness.witness_patience;
-    let waiting = async move {
+    let mut lacking = None;
+    let waiting = async {
         let priority = if is_for_feed { Priority::Feed } else { Priority::Join };
         let mut pauses = Backoff::new(&timers.witness.witness_looks);
         loop {
@@ -207,16 +215,18 @@ async fn when_ready<T: Send + 'static>(
                 Some(payer) => room.run_as(payer, priority, job).await,
                 None => room.run(priority, job).await,
             };
-            if let Some(found) = outcome? {
-                return Ok(found);
+            match outcome? {
+                Outcome::Observed(found) => return Ok(found),
+                Outcome::Unresolved(event) => lacking = event,
             }
             let pause = pauses.fail(&mut rand::rng());
             let (changed, ()) = tokio::join!(changes.changed(), sleep(pause));
             changed.map_err(JobError::unavailable)?;
         }
     };
-    let outcome = timeout(patience, waiting).await;
-    outcome.map_err(|_| JobError::unavailable("those events are not resolved here"))?
+    let outcome = timeout(timers.witness.witness_patience, waiting).await;
+    let is_queued = || JobError::unavailable("those events are not resolved here");
+    outcome.map_err(|_| lacking.map_or_else(is_queued, JobError::Unresolved))?
 }
 
 /// Takes a `look` at `at`, unless its state has to wait for its turn or for its kind's share of time.
@@ -226,11 +236,14 @@ fn look_in_turn<T>(
     asker: Option<Sender>,
     is_for_feed: bool,
     look: impl Fn(&mut LiveRoom, &At, &[Position]) -> Result<T, JobError>,
-) -> Result<Option<T>, JobError> {
+) -> Result<Outcome<T>, JobError> {
     room.require_may_witness()?;
     let positions: Option<Vec<_>> = at.events().iter().map(|id| room.position(id)).collect();
-    let Some(positions) = positions else { return Ok(None) };
-    let look_now = |room: &mut LiveRoom| look(room, at, &positions).map(Some);
+    let Some(positions) = positions else {
+        let lacking = at.events().iter().copied().find(|id| room.position(id).is_none());
+        return Ok(Outcome::Unresolved(lacking.filter(|_| is_out(room).is_ok_and(|it| !it))));
+    };
+    let look_now = |room: &mut LiveRoom| look(room, at, &positions).map(Outcome::Observed);
     let At::Heads(heads) = at else { return look_now(room) };
     let asker = asker.unwrap_or_else(|| room.context.settings.name.as_str().into());
     room.forget_lost_turn(heads)?;
@@ -238,7 +251,7 @@ fn look_in_turn<T>(
     if positions.iter().any(|&it| it + OLD_EVENTS < room.end()) || room.is_costly(heads)? {
         return match room.is_old_state_ready(heads, asker)? {
             true => look_now(room),
-            false => Ok(None),
+            false => Ok(Outcome::Unresolved(None)),
         };
     }
     let began = now().time;
@@ -251,7 +264,7 @@ fn look_in_turn<T>(
         return Err(JobError::Overloaded { reason, retry_after });
     }
     let outcome = match room.require_merged(heads, asker) {
-        Err(JobError::Overloaded { .. }) => Ok(None),
+        Err(JobError::Overloaded { .. }) => Ok(Outcome::Unresolved(None)),
         _ => look_now(room),
     };
     if takes_share {
