@@ -219,7 +219,7 @@ class WholeStates:
             logger.error("%s has given a false whole state for %s", dest, join.room_id)
         redacted = lacking & copies.events.keys()
         if self._config.is_on:
-            return await self._store(join, state, copies, redacted)
+            return await self._store(join, proof, state, copies, redacted)
         self._note(join, proof, is_stored=is_proven and await self._is_stored(state, redacted))
         return attempt.context
 
@@ -256,7 +256,7 @@ class WholeStates:
                 await client._do_send_join(join.room_version, witness, join, omit_members=True)
         return await ask(witness, room_id, event_id)
 
-    async def _store(self, join, state: dict, copies: Copies, redacted: set[str]):
+    async def _store(self, join, proof: Proof, state: dict, copies: Copies, redacted: set[str]):
         """Like Synapse, this leaves out of the state what cannot be stored, as for a lost key."""
         needed = await self._in_thread(copies.with_auth_chain, state.values())
         await restore_content(self._api, join.room_id, copies, needed)
