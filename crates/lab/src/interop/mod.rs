@@ -38,8 +38,8 @@ const SCENARIOS: &[(&str, Scenario)] = &[
     ("gap", assumed::gap),
     ("redacted-copy", assumed::redacted_copy),
     ("across-gaps", assumed::unattended),
-    ("attested", attested::every_gap),
     ("diff", diff::with_synapse),
+    ("attested", attested::every_gap),
 ];
 
 /// Arguments of `roomstate-lab interop`.
