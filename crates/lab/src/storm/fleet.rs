@@ -240,8 +240,13 @@ impl Yard<'_> {
         };
         let mut command = Command::new(std::env::current_exe()?);
         command.args(["misbehave", "--conduct", &format!("{conduct:?}").to_lowercase()]);
-        // All that is made during the storm descends from this event, on both sides.
-        command.args(["--lie-at", &self.preamble.joins[0].id().to_string()]);
+        let lie_at = match servers.iter().any(|it| it.conduct == Some(Conduct::Forge)) {
+            // A forged state must have the power levels that joins cite.
+            true => &self.preamble.tips[self.cast.schedule.side(server)],
+            // All that is made during the storm descends from this event, on both sides.
+            false => &self.preamble.joins[0],
+        };
+        command.args(["--lie-at", &lie_at.id().to_string()]);
         command.args((conduct == Conduct::Lie).then_some("--cheat-members"));
         if conduct == Conduct::Vouch {
             let lies = |&it: &usize| servers[it].conduct == Some(Conduct::Lie);
