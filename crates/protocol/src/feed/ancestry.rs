@@ -130,7 +130,9 @@ mod tests {
         let visits = Cell::new(0);
         let parents_of = |event: Position| {
             visits.set(visits.get() + 1);
-            room[event.index()].iter().copied()
+            // A member's heads get children, so none of them is a dead end.
+            let last = event.index().checked_sub(2).map(Position::new);
+            room[event.index()].iter().copied().chain(last)
         };
         for later in (0..1000).step_by(100) {
             for head in [30_000, 30_001, 55_000] {
