@@ -113,12 +113,15 @@ pub(super) fn start(feeds: Feeds, room: RoomHandle) -> mpsc::Sender<Application>
 
 impl Publishing {
     async fn run(mut self, mut applications: mpsc::Receiver<Application>) {
-        let mut commits = self.room.commits();
+        let (mut commits, mut non_joins) = (self.room.commits(), None);
         loop {
             tokio::select! {
                 Some(application) = applications.recv() => self.consider(application),
                 Some(done) = self.work.next() => self.finish(done),
-                Some(_) = commits.next(), if !self.outlets.is_empty() => self.tell(Input::NewEvents),
+                Some(_) = commits.next(), if !self.outlets.is_empty() => {
+                    let are_joins = non_joins.replace(self.room.summary().non_joins) == non_joins;
+                    self.tell(if are_joins { Input::NewJoins } else { Input::NewEvents });
+                }
                 () = sleep_until(self.publisher.poll_timeout()) => self.tell(Input::Timeout),
             }
             self.act();

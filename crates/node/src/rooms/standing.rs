@@ -64,6 +64,8 @@ pub struct Summary {
     pub standing: Standing,
     /// Events that have a state. They are at the positions `0..resolved`.
     pub resolved: usize,
+    /// A count that changes with every event but a join.
+    pub non_joins: u64,
     /// Events that wait for ancestors.
     pub waiting: usize,
     /// Those of them that only wait for their turn, in the room's queue.

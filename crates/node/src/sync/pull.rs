@@ -330,6 +330,7 @@ impl<'a> Driver<'a> {
         if self.pull.has_transfer() && has_all {
             let end = |room: &mut LiveRoom| {
                 room.present().note_backlog(false);
+                room.prepare_for_heal();
                 Ok(())
             };
             let _ = self.sync.room.run(Priority::Live, end).await;
@@ -484,6 +485,8 @@ impl<'a> Driver<'a> {
         };
         if is_granted {
             self.sync.room.run(Priority::Live, warn).await?;
+            self.sources.dismiss_outsiders().await?;
+            self.sources.preconnect();
         }
         Ok(Answer::Granted(is_granted))
     }
@@ -577,9 +580,10 @@ impl<'a> Driver<'a> {
             (insertion, absent, waited) = self.pipeline.run(room, priority, job).await?;
             self.spent.queueing += waited;
             self.spent.inserting += now().since(asked).saturating_sub(waited);
-            // The lease must not run out because our own room is slow.
+            // The lease must not run out because our own room is slow. A backlog's first event waits
+            // for its turn, and already shows that the leader's claim is no empty one.
             if insertion.inserted > before || insertion.awaits_turn {
-                self.keeps_transfer(insertion.inserted - before);
+                self.keeps_transfer((insertion.inserted - before).max(1));
             }
             if insertion.awaits_turn {
                 let mut summary = room.watch();

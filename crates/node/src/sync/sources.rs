@@ -1,6 +1,7 @@
 //! Getting one chunk of checked events, from whichever server has good copies of them.
 
 use std::collections::{HashMap, VecDeque};
+use std::iter::once;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
@@ -8,8 +9,9 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use roomstate_event::{EventId, Pdu, ServerName};
-use roomstate_federation::ClientError;
-use tokio::time::{Instant, sleep};
+use roomstate_federation::{ClientError, Lane};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::chunk::MAX_EVENTS;
 use super::client::Remote;
@@ -26,8 +28,10 @@ pub(super) struct Sources {
     syncing: Syncing,
     room: RoomHandle,
     leader: ServerName,
-    /// Each helper is used until it first fails to deliver a whole chunk.
+    /// Each helper is used until it first fails to deliver a whole chunk, or is late.
     helpers: Mutex<Vec<ServerName>>,
+    /// How long the last full chunk has taken to come.
+    last_chunk_took: watch::Sender<Option<Duration>>,
     /// The weight of the events that have come, and are not yet accounted for.
     checks: AtomicUsize,
 }
@@ -53,6 +57,7 @@ impl Sources {
             room: room.clone(),
             leader,
             helpers,
+            last_chunk_took: watch::Sender::default(),
             checks: 0.into(),
         })
     }
@@ -60,6 +65,13 @@ impl Sources {
     /// How many signature checks the work since the last call is worth.
     pub fn take_checks(&self) -> usize {
         self.checks.swap(0, Ordering::Relaxed)
+    }
+
+    /// Opens the connections for a large transfer, beside the search for its start.
+    pub fn preconnect(&self) {
+        for helper in self.helpers.lock().iter().filter(|_| !self.room.is_in_background()) {
+            self.syncing.client.preconnect(helper, Lane::Bulk);
+        }
     }
 
     /// Stops using the helpers that may not deliver to the room. Some are known only by hearsay.
@@ -74,7 +86,7 @@ impl Sources {
     }
 
     /// Fetches the `number`th chunk of a list. The sources take turns. What one leaves out,
-    /// or has only redacted, is asked of a second.
+    /// has only redacted, or is late with, is asked of a second.
     pub async fn fetch(
         self: Arc<Self>,
         number: usize,
@@ -83,13 +95,38 @@ impl Sources {
         let helpers = self.helpers.lock().clone();
         // One source is enough to keep a room in the background busy, and each has only a few places.
         let turn = if self.room.is_in_background() { 0 } else { number % (helpers.len() + 1) };
-        let mut copies = HashMap::new();
-        if let Some(helper) = turn.checked_sub(1).map(|turn| &helpers[turn]) {
-            self.gather_from_helper(helper, &ids, &mut copies).await;
+        let mut order = Vec::from_iter(once(&self.leader).chain(helpers.get(turn.max(1) - 1)));
+        if turn > 0 {
+            order.reverse();
         }
-        self.gather(&self.leader, TIMERS.sync.leader_patience, &ids, &mut copies).await?;
-        if let Some(helper) = helpers.first().filter(|_| turn == 0) {
-            self.gather_from_helper(helper, &ids, &mut copies).await;
+        let stand_in = async {
+            let name = order.get(1).filter(|_| !self.room.is_in_background())?;
+            self.until_late().await;
+            self.receive_all(name, &ids).await.ok().filter(|events| events.len() == ids.len())
+        };
+        let (mut received, is_overtaken) = tokio::select! {
+            biased;
+            received = self.receive_all(order[0], &ids) => (Some(received), false),
+            Some(events) = stand_in => (Some(Ok(events)), true),
+        };
+        if is_overtaken {
+            order.reverse();
+        }
+        let mut copies = HashMap::<_, Verified>::new();
+        for name in order {
+            let wanted = ids.iter().filter(|id| !copies.get(*id).is_some_and(|it| it.is_whole()));
+            let wanted = Vec::from_iter(wanted.copied());
+            let events = match received.take() {
+                Some(received) => received,
+                None => self.receive_all(name, &wanted).await,
+            };
+            let has_failed = events.is_err() || is_overtaken && wanted.is_empty();
+            let events = if *name == self.leader { events? } else { events.unwrap_or_default() };
+            let verified = self.keep_verified(name, events).await;
+            copies.extend(verified.into_iter().map(|event| (event.id(), event)));
+            if has_failed || copies.len() < ids.len() {
+                self.helpers.lock().retain(|helper| helper != name);
+            }
         }
         let lacking = ids.iter().copied().filter(|id| !copies.contains_key(id)).collect();
         Ok(Chunk { events: ids.iter().filter_map(|id| copies.remove(id)).collect(), lacking })
@@ -100,47 +137,32 @@ impl Sources {
         self.receive(&self.leader, Instant::now() + TIMERS.sync.leader_patience, ids).await
     }
 
-    async fn gather_from_helper(
-        &self,
-        helper: &str,
-        ids: &[EventId],
-        copies: &mut HashMap<EventId, Verified>,
-    ) {
-        let gathered = self.gather(helper, TIMERS.sync.helper_patience, ids, copies).await;
-        if gathered.is_err() || copies.len() < ids.len() {
-            self.helpers.lock().retain(|name| name != helper);
-        }
+    /// Chunks are inserted in order, so one silent source would hold up all that follow. It is late
+    /// once it has taken well over twice as long as the last chunk did.
+    async fn until_late(&self) {
+        let (began, mut took) = (Instant::now(), self.last_chunk_took.subscribe());
+        let took = took.wait_for(Option::is_some).await.ok().and_then(|it| *it);
+        sleep_until(began + 2 * took.unwrap_or_default() + TIMERS.sync.sync_pause).await;
     }
 
-    /// Asks one server for the events of which `copies` has no whole one.
-    async fn gather(
-        &self,
-        name: &str,
-        patience: Duration,
-        ids: &[EventId],
-        copies: &mut HashMap<EventId, Verified>,
-    ) -> Result<(), ClientError> {
-        let wanted = ids.iter().filter(|id| !copies.get(id).is_some_and(|it| it.is_whole()));
-        let (wanted, deadline) = (Vec::from_iter(wanted.copied()), Instant::now() + patience);
-        let (parts, began) = (
-            wanted.chunks(MAX_EVENTS).map(|part| self.receive(name, deadline, part)),
-            Instant::now(),
-        );
-        let received = Vec::from_iter(try_join_all(parts).await?.into_iter().flatten());
-        let fetching = began.elapsed();
+    async fn keep_verified(&self, name: &str, received: Vec<Pdu>) -> Vec<Verified> {
         // The leader pays, so a helper must not be able to multiply the bill.
         if self.leader == *name {
             self.checks.fetch_add(self.room.keys().further_checks(&received), Ordering::Relaxed);
         }
-        let checked =
-            self.syncing.keep_verified(self.room.keys(), received, name, self.room.pace()).await;
-        if began.elapsed() > TIMERS.sync.sync_round && !self.room.is_in_background() {
-            let (wanted, good, checking) =
-                (wanted.len(), checked.len(), began.elapsed() - fetching);
-            tracing::debug!(from = name, wanted, good, ?fetching, ?checking, "a slow chunk");
+        self.syncing.keep_verified(self.room.keys(), received, name, self.room.pace()).await
+    }
+
+    async fn receive_all(&self, name: &str, wanted: &[EventId]) -> Result<Vec<Pdu>, ClientError> {
+        let (began, timers) = (Instant::now(), &TIMERS.sync);
+        let patience =
+            if self.leader == *name { timers.leader_patience } else { timers.helper_patience };
+        let parts = wanted.chunks(MAX_EVENTS).map(|it| self.receive(name, began + patience, it));
+        let events = Vec::from_iter(try_join_all(parts).await?.into_iter().flatten());
+        if events.len() >= MAX_EVENTS {
+            self.last_chunk_took.send_replace(Some(began.elapsed()));
         }
-        copies.extend(checked.into_iter().map(|event| (event.id(), event)));
-        Ok(())
+        Ok(events)
     }
 
     /// One server's copies of a chunk's worth of events, unchecked.

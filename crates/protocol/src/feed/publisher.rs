@@ -3,11 +3,13 @@
 //! The resident works in rounds. Each round has one choice of heads, and asks as few witnesses
 //! about them as will satisfy every member. So a witness gets one question a round from this
 //! resident, however many members name it. New events start a round at once, within a budget.
+//! A message waits for the slowest of the witnesses, so the nearest are asked.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::IpAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use roomstate_event::{EventId, ServerName};
 
@@ -47,6 +49,8 @@ pub enum Input<S, H = Heads> {
     Unsubscribed(FeedId),
     /// The room has new events.
     NewEvents,
+    /// It has new joins and nothing else. Those use half of the budget at most, so a message finds some left.
+    NewJoins,
     /// The answer to [`Action::ChooseHeads`], or `None` if the room cannot give one now.
     Heads(Option<H>),
     /// The answer to [`Action::Ask`], or `None` if the witness has not signed what we would.
@@ -88,6 +92,7 @@ pub struct Publisher<S, H = Heads> {
     /// From when a round is for all witnesses again.
     for_all_at: Time,
     has_news: bool,
+    has_joins: bool,
     /// Whether the last round had news. Members then expect the next one promptly.
     had_news: bool,
     is_choosing: bool,
@@ -105,6 +110,9 @@ struct Witness {
     named_by: usize,
     /// Whether it missed the hedge when it was last asked.
     is_slow: bool,
+    /// The least time that it has taken to sign.
+    round_trip: Duration,
+    asked_at: Time,
     /// Whether it has called heads outdated that another witness found fresh. A member goes by the oldest
     /// of its signatures, so one such witness would keep it stale.
     dissents: bool,
@@ -126,8 +134,10 @@ struct Round<S, H> {
 }
 
 enum Question<S> {
-    Open,
-    Late,
+    /// It was asked at this time.
+    Open(Time),
+    /// The same, but no member counts on its answer.
+    Late(Time),
     Failed,
     Signed(S),
 }
@@ -147,6 +157,7 @@ impl<S: Clone, H: Clone> Publisher<S, H> {
             paid_off_at: Time::ZERO,
             for_all_at: Time::ZERO,
             has_news: false,
+            has_joins: false,
             had_news: false,
             is_choosing: false,
             heartbeat_at: Time::ZERO,
@@ -160,6 +171,7 @@ impl<S: Clone, H: Clone> Publisher<S, H> {
             Input::Subscribed(id, subscriber) => self.subscribe(now, id, subscriber),
             Input::Unsubscribed(id) => self.unsubscribe(id),
             Input::NewEvents => self.has_news = true,
+            Input::NewJoins => self.has_joins = true,
             Input::Heads(heads) => {
                 self.is_choosing = false;
                 self.round_began = Some(now);
@@ -203,6 +215,8 @@ impl<S: Clone, H: Clone> Publisher<S, H> {
             let unknown = || Witness {
                 named_by: 0,
                 is_slow: false,
+                round_trip: Duration::MAX,
+                asked_at: Time::ZERO,
                 dissents: false,
                 backoff: Backoff::new(&self.timers.feed.feed_witness_retry),
                 rests_until: Time::ZERO,
@@ -241,11 +255,12 @@ impl<S: Clone, H: Clone> Publisher<S, H> {
 
     fn next_round_at(&self) -> Option<Time> {
         let timers = &self.timers.feed;
+        let affordable_at =
+            self.paid_off_at - timers.feed_round.saturating_sub(timers.feed_busy_round);
         (!self.is_choosing).then(|| match self.round_began {
             None => Time::ZERO,
-            Some(_) if self.has_news => {
-                self.paid_off_at - timers.feed_round.saturating_sub(timers.feed_busy_round)
-            }
+            Some(_) if self.has_news => affordable_at,
+            Some(began) if self.has_joins => affordable_at.max(began + 2 * timers.feed_busy_round),
             Some(began) if self.had_news && began < self.for_all_at => self.for_all_at,
             Some(began) if self.had_news => began + timers.feed_round,
             Some(began) => began + timers.feed_idle_round,
@@ -259,7 +274,8 @@ impl<S: Clone, H: Clone> Publisher<S, H> {
             }
         }
         if self.next_round_at().is_some_and(|at| at <= now) {
-            (self.is_choosing, self.had_news, self.has_news) = (true, self.has_news, false);
+            (self.is_choosing, self.had_news) = (true, self.has_news || self.has_joins);
+            (self.has_news, self.has_joins) = (false, false);
             self.actions.push_back(Action::ChooseHeads);
         }
         if self.heartbeat_at <= now {
@@ -289,12 +305,31 @@ impl<S: Clone, H: Clone> Publisher<S, H> {
             outdated_by,
         });
         self.ask_enough(now, self.rounds.len() - 1);
+        if is_for_all {
+            self.look_for_nearer_witness(now);
+        }
+    }
+
+    /// If the newest round counts on a far witness, also asks the one that was asked longest ago.
+    fn look_for_nearer_witness(&mut self, now: Time) {
+        let Some(round) = self.rounds.back_mut() else { return };
+        let far = self.timers.sync.far_round_trip..Duration::MAX;
+        if !round.questions.keys().any(|name| far.contains(&self.witnesses[name].round_trip)) {
+            return;
+        }
+        let unasked = self.witnesses.iter_mut().filter(|it| !round.questions.contains_key(it.0));
+        let rested = unasked.filter(|(_, witness)| witness.rests_until <= now);
+        if let Some((name, witness)) = rested.min_by_key(|(_, witness)| witness.asked_at) {
+            witness.asked_at = now;
+            round.questions.insert(name.clone(), Question::Late(now));
+            self.actions.push_back(Action::Ask(round.id, name.clone(), round.heads.clone()));
+        }
     }
 
     fn hedge(&mut self, now: Time, index: usize) {
         for (name, question) in &mut self.rounds[index].questions {
-            if let (Question::Open, Some(witness)) = (&question, self.witnesses.get_mut(name)) {
-                (*question, witness.is_slow) = (Question::Late, true);
+            if let (Question::Open(at), Some(witness)) = (&question, self.witnesses.get_mut(name)) {
+                (*question, witness.is_slow) = (Question::Late(*at), true);
             }
         }
         self.ask_enough(now, index);
@@ -310,7 +345,7 @@ impl<S: Clone, H: Clone> Publisher<S, H> {
             let threshold = member.subscriber.threshold;
             let witnesses = round.witnesses_for(now, &member.subscriber, &self.witnesses);
             let is_expected = |name: &&ServerName| {
-                matches!(round.questions.get(*name), Some(Question::Open | Question::Signed(_)))
+                matches!(round.questions.get(*name), Some(Question::Open(_) | Question::Signed(_)))
             };
             let lacking = threshold.saturating_sub(witnesses.clone().filter(is_expected).count());
             if lacking == 0 {
@@ -319,14 +354,20 @@ impl<S: Clone, H: Clone> Publisher<S, H> {
             let unasked = witnesses.filter(|name| !round.questions.contains_key(*name));
             let mut unasked: Vec<_> = unasked.map(|name| (name, &self.witnesses[name])).collect();
             unasked.retain(|(_, witness)| round.may_ask(now, witness));
-            unasked
-                .sort_by_key(|(_, it)| (it.backoff.failures(), it.is_slow, Reverse(it.named_by)));
+            unasked.sort_by_key(|(_, witness)| witness.rank(&self.timers));
             for (name, _) in unasked.into_iter().take(lacking) {
-                round.questions.insert(name.clone(), Question::Open);
+                round.questions.insert(name.clone(), Question::Open(now));
                 if is_recent {
                     round.hedge_at.get_or_insert(now + self.timers.feed.feed_hedge);
                 }
                 self.actions.push_back(Action::Ask(round.id, name.clone(), round.heads.clone()));
+            }
+        }
+        // One that has failed gets one question at a time.
+        for (name, question) in &round.questions {
+            let failed = self.witnesses.get_mut(name).filter(|it| it.backoff.failures() > 0);
+            if let (Question::Open(at), Some(witness)) = (question, failed) {
+                witness.rests_until = *at + *self.timers.feed.feed_witness_retry.end();
             }
         }
     }
@@ -334,17 +375,31 @@ impl<S: Clone, H: Clone> Publisher<S, H> {
     fn hear(&mut self, now: Time, round: RoundId, name: ServerName, signature: Option<S>) {
         let index = self.rounds.iter().position(|it| it.id == round);
         let Some(witness) = self.witnesses.get_mut(&name) else { return };
-        match signature {
-            Some(_) => witness.backoff.reset(),
-            None => witness.rests_until = now + witness.backoff.fail(&mut self.random),
+        let asked_at = match index.and_then(|index| self.rounds[index].questions.get(&name)) {
+            Some(Question::Open(at) | Question::Late(at)) => Some(*at),
+            _ => None,
+        };
+        let took = asked_at.map_or(Duration::MAX, |at| now.since(at));
+        witness.asked_at = asked_at.unwrap_or(now);
+        let is_back = signature.is_some() && (witness.is_slow || witness.backoff.failures() > 0);
+        if signature.is_some() {
+            witness.backoff.reset();
+            (witness.rests_until, witness.round_trip) = (now, witness.round_trip.min(took));
+        } else {
+            // A question waits at a witness that lacks the heads. One should be there when they come.
+            witness.rests_until = witness.asked_at + witness.backoff.fail(&mut self.random);
         }
         let Some(index) = index else { return };
         let is_signed = signature.is_some();
         let answer = signature.map_or(Question::Failed, Question::Signed);
         let question = self.rounds[index].questions.insert(name, answer);
-        witness.is_slow = !matches!(question, Some(Question::Open));
+        witness.is_slow =
+            !matches!(question, Some(Question::Open(_))) && took >= self.timers.feed.feed_hedge;
         let has_new_dissent = self.note_dissent(index);
-        if !is_signed || has_new_dissent {
+        if is_back && let Some(for_all) = self.rounds.iter().rposition(|it| it.is_for_all) {
+            self.ask_enough(now, for_all);
+        }
+        if !is_signed || has_new_dissent || is_back {
             self.ask_enough(now, self.rounds.len() - 1);
         }
         self.send_sealed(now, index);
@@ -388,6 +443,14 @@ impl<S: Clone, H: Clone> Publisher<S, H> {
     }
 }
 
+impl Witness {
+    /// The lowest are asked first. Among those that are about as near, members share the same few.
+    fn rank(&self, timers: &Timers) -> impl Ord + use<> {
+        let distance = self.round_trip.as_millis() / timers.sync.far_round_trip.as_millis();
+        (self.backoff.failures(), self.is_slow, distance, Reverse(self.named_by))
+    }
+}
+
 impl<S, H> Round<S, H> {
     fn may_ask(&self, now: Time, witness: &Witness) -> bool {
         witness.rests_until <= now && (self.is_for_all || !witness.is_slow)
@@ -401,7 +464,7 @@ impl<S, H> Round<S, H> {
         all: &'a BTreeMap<ServerName, Witness>,
     ) -> impl Iterator<Item = &'a ServerName> + Clone + use<'a, S, H> {
         let can_sign = |name: &&ServerName| match self.questions.get(*name) {
-            Some(question) => matches!(question, Question::Open | Question::Signed(_)),
+            Some(question) => matches!(question, Question::Open(_) | Question::Signed(_)),
             None => self.may_ask(now, &all[*name]),
         };
         let others = member.witnesses.iter().filter(|name| !all[*name].dissents);
@@ -412,8 +475,6 @@ impl<S, H> Round<S, H> {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use rand::SeedableRng;
 
     use super::*;
@@ -426,6 +487,9 @@ mod tests {
         /// These call all heads outdated.
         gloomy: Vec<&'static str>,
         delay_ms: u64,
+        /// These answer four times as late.
+        far: Vec<&'static str>,
+        news: Input<ServerName>,
         answers: BTreeMap<(Time, u64), Input<ServerName>>,
         actions: Vec<Action<ServerName>>,
     }
@@ -440,8 +504,9 @@ mod tests {
 
         fn with(timers: Timers, places: usize) -> Self {
             let publisher = Publisher::new(timers, Random::seed_from_u64(1), places);
-            let (down, gloomy, answers, actions) = Default::default();
-            Self { publisher, now: Time::ZERO, down, gloomy, delay_ms: 50, answers, actions }
+            let (down, gloomy, far, answers, actions) = Default::default();
+            let (now, delay_ms, news) = (Time::ZERO, 50, Input::NewEvents);
+            Self { publisher, now, down, gloomy, delay_ms, far, news, answers, actions }
         }
 
         fn subscribe(&mut self, id: u64, address: u8, witnesses: &[&str], threshold: usize) {
@@ -474,7 +539,7 @@ mod tests {
                     self.publisher.handle(self.now, Input::Outdated(*round, name.clone()));
                 }
                 self.publisher.handle(self.now, input);
-                self.publisher.handle(self.now, Input::NewEvents);
+                self.publisher.handle(self.now, self.news.clone());
             }
         }
 
@@ -485,7 +550,8 @@ mod tests {
                     (3000, Input::Answer(round, name, None))
                 }
                 Action::Ask(round, name, _) => {
-                    (self.delay_ms, Input::Answer(round, name.clone(), Some(name)))
+                    let factor = if self.far.contains(&&*name) { 4 } else { 1 };
+                    (factor * self.delay_ms, Input::Answer(round, name.clone(), Some(name)))
                 }
                 _ => return,
             };
@@ -545,6 +611,61 @@ mod tests {
         bench.run(10);
         assert_eq!((bench.questions_to("b"), bench.sealed_for(2).len()), (50, 50));
         assert!((1..=10).contains(&bench.questions_to("a")));
+    }
+
+    #[test]
+    fn a_stream_of_joins_leaves_a_message_its_round_at_once() {
+        let mut bench = Bench::with(Timers::DEFAULT, 10);
+        bench.news = Input::NewJoins;
+        bench.subscribe(1, 1, &["a"], 1);
+        bench.run(2);
+        bench.run(10);
+        assert_eq!(bench.sealed_for(1).len(), 25);
+        for _ in 0..10 {
+            bench.run_for(Duration::from_millis(530));
+            bench.publisher.handle(bench.now, Input::NewEvents);
+            bench.run_for(Duration::from_millis(1));
+            assert_eq!(bench.questions_to("a"), 1);
+        }
+    }
+
+    #[test]
+    fn near_witnesses_take_the_place_of_far_ones_and_looking_for_them_delays_no_round() {
+        let mut bench = Bench::with(Timers::DEFAULT, 10);
+        (bench.far, bench.down) = (vec!["a", "b"], vec!["c", "d"]);
+        bench.subscribe(1, 1, &["a", "b", "c", "d"], 2);
+        bench.run_for(Duration::from_millis(2100));
+        bench.run(10);
+        assert_eq!(bench.sealed_for(1), vec![["a", "b"]; 50]);
+        assert!(bench.questions_to("c") + bench.questions_to("d") <= 10);
+
+        bench.down.clear();
+        bench.run(10);
+        bench.run(10);
+        assert_eq!(["a", "b", "c", "d"].map(|it| bench.questions_to(it)), [0, 0, 50, 50]);
+    }
+
+    #[test]
+    fn a_witness_that_has_got_its_backlog_signs_the_newest_heads_without_a_rest() {
+        for silent_ms in (4000..20_000).step_by(700) {
+            let mut bench = Bench::with(Timers::DEFAULT, 10);
+            bench.down = vec!["a"];
+            bench.subscribe(1, 1, &["a", "b"], 2);
+            bench.run_for(Duration::from_millis(silent_ms));
+            bench.down.clear();
+            for ((at, number), answer) in std::mem::take(&mut bench.answers) {
+                let (at, answer) = match answer {
+                    Input::Answer(round, name, None) => {
+                        (bench.now, Input::Answer(round, name.clone(), Some(name)))
+                    }
+                    other => (at, other),
+                };
+                bench.answers.insert((at, number), answer);
+            }
+            bench.run(2);
+            bench.run(1);
+            assert_eq!(bench.sealed_for(1).len(), 5, "after {silent_ms} ms");
+        }
     }
 
     #[test]
@@ -622,6 +743,16 @@ mod tests {
         bench.down = vec!["c"];
         bench.run(10);
         assert_eq!(bench.sealed_for(1), vec![["a", "b"]; 10]);
+    }
+
+    #[test]
+    fn a_dissenting_witness_is_left_out_of_rounds_that_overlap_too() {
+        let mut bench = Bench::with(Timers::DEFAULT, 10);
+        (bench.gloomy, bench.delay_ms) = (vec!["a"], 300);
+        bench.subscribe(1, 1, &["a", "b", "c"], 2);
+        bench.run(3);
+        bench.run(10);
+        assert_eq!(bench.sealed_for(1), vec![["b", "c"]; 50]);
     }
 
     #[test]

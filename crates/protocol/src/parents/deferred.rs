@@ -81,7 +81,7 @@ impl Deferred {
     }
 
     /// The tips that are deferred for this reason, oldest first.
-    pub fn because(&self, wanted: Reason) -> impl Iterator<Item = Position> {
+    pub fn because(&self, wanted: Reason) -> impl DoubleEndedIterator<Item = Position> {
         self.tips.iter().filter(move |(_, (reason, _))| *reason == wanted).map(|(tip, _)| *tip)
     }
 

@@ -241,6 +241,12 @@ impl Parents {
         self.deferred.has_other_side()
     }
 
+    /// Parents whose state is close to that of any server's merge with that side.
+    pub fn with_other_side(&self) -> Option<Vec<Position>> {
+        let newest = self.deferred.because(Reason::OtherSide).next_back()?;
+        Some([&self.chosen[..], &[newest]].concat())
+    }
+
     fn restrictions(&self, room: &mut impl Graph) -> Vec<Position> {
         match self.restricting.is_empty() || self.chosen.is_empty() {
             true => Vec::new(),
@@ -640,6 +646,10 @@ impl Parents {
         }
         // Each further parent on our own branch would take the place of a far one.
         far.extend(&self.chosen);
+        if taken == Far::All {
+            // The other side's oldest extremity may be one that it has long left behind.
+            far.extend(self.deferred.because(Reason::OtherSide).rev().take(BUSY));
+        }
         far
     }
 }

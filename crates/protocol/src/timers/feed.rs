@@ -22,7 +22,7 @@ timers! {
     /// A resident asks other witnesses in place of those that have not signed this long into a
     /// round.
     feed_hedge: Duration = millis(450),
-    /// A resident leaves a witness that has failed to sign alone for these pauses.
+    /// A resident leaves a witness that has failed to sign alone for these pauses, counted from its question.
     feed_witness_retry: RangeInclusive<Duration> = secs(1)..=secs(4),
     /// A resident sends something on each feed this often, so that its members can tell silence
     /// from a quiet room.

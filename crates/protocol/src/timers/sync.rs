@@ -34,11 +34,12 @@ timers! {
     /// A pull waits this long for the turns of far events, for each chunk that it has left. Then it takes
     /// what does not descend from one, and the next pull fetches the rest again.
     far_events_patience: Duration = secs(1),
-    /// A pull holds its room for this long at a time, so that joins get their turn.
-    transfer_slice: Duration = millis(20),
+    /// A pull holds its room for this long at a time, so that joins get their turn. After each slice, all
+    /// the backlog's restrictions are replayed.
+    transfer_slice: Duration = millis(40),
     /// A backlog waits this long for joins and live events between two of its jobs. It must be in
     /// before its first ban is due, or every resident merges a half of its own.
-    live_turn: Duration = millis(12),
+    live_turn: Duration = millis(24),
     /// A busy room runs one bulk job in this time, so servers that are becoming residents cost it little.
     bulk_turn: Duration = millis(500),
     /// In the background a pull holds its room for this long at a time, because longer slices mean

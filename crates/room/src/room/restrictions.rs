@@ -320,6 +320,9 @@ fn effect(history: &History, event: Event) -> Effect {
     let membership = history.auth_fields_at(event).membership();
     if membership == Some(Membership::Join) {
         return Effect::Joins;
+    } else if key == history.sender_at(event) {
+        // Most of the others are users' own leaves, which are told without reading any name.
+        return Effect::SetsState;
     }
     let [(event_type, state_key), (_, sender)] =
         [key, history.sender_at(event)].map(|it| history.names().name(it));

@@ -151,6 +151,7 @@ impl RoomHandle {
             waiting: 0,
             postponed: 0,
             made_whole: note.as_ref().map_or(0, |it| it.made_whole),
+            non_joins: 0,
             turns_taken: 0,
             wants_dummy_event: false,
             has_crowded_feed: false,

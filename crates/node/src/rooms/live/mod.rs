@@ -305,6 +305,7 @@ impl LiveRoom {
             loaded: true,
             standing: self.standing,
             resolved,
+            non_joins: resolved as u64 - self.state_events() + self.present.changes(),
             waiting,
             postponed: self.postponed().len(),
             made_whole: self.made_whole(0).len(),

@@ -112,6 +112,10 @@ impl PresentMemory {
         self.parents.wants_dummy_event()
     }
 
+    pub(super) fn changes(&self) -> u64 {
+        self.parents.changes()
+    }
+
     pub(super) fn has_crowded_feed(&self) -> bool {
         self.crowded_feed_at.is_some()
     }
@@ -313,6 +317,14 @@ impl Present<'_> {
         let (parents, mut graph) = self.parts();
         parents.choose(now().time, &mut graph);
         parents.has_other_side()
+    }
+
+    /// Parents whose state is close to that of any server's merge with that side, if there is one.
+    pub(crate) fn parents_with_other_side(&mut self) -> Result<Vec<EventId>, JobError> {
+        self.derive(|parents, graph| {
+            parents.choose(now().time, graph);
+            parents.with_other_side().unwrap_or_default()
+        })
     }
 
     /// Says that a remote server's join has just been let in here.

@@ -138,7 +138,8 @@ impl RevivedJoins {
     fn note_kicks(&mut self, room: &Room<Database>) {
         for event in std::mem::replace(&mut self.searched, room.end()).until(room.end()) {
             if room.membership_at(event) == Some(Membership::Leave)
-                && let Some((_, user)) = room.key_at(event).filter(|_| is_forced(room, event))
+                && is_forced(room, event)
+                && let Some((_, user)) = room.key_at(event)
             {
                 self.kicks.entry(user.into()).or_default().push(event);
             }

@@ -207,6 +207,15 @@ fn free_slots_go_to_restrictions_by_sender_then_to_our_own_event_then_to_origins
 }
 
 #[test]
+fn a_heal_s_merge_has_the_other_side_s_newest_events_although_that_has_left_an_older_one_behind() {
+    let mut server = Server::new(1);
+    let [ours, theirs] = server.heal();
+    let [left_behind, newest] = [1, 2000].map(|length| server.room.chain(&[theirs], length));
+    assert_eq!(server.for_event(), [ours, left_behind, newest]);
+    assert_eq!(server.parents.with_other_side(), Some(vec![ours, newest]));
+}
+
+#[test]
 fn a_heal_is_merged_once_and_what_lags_behind_waits_for_a_quiet_period() {
     let mut server = Server::new(1);
     let [ours, theirs] = server.heal();

@@ -115,6 +115,15 @@ impl LiveRoom {
         Ok(())
     }
 
+    /// Begins to work out the merge with the other side of a partition, if there is one (rule 7).
+    /// Otherwise its maker would do that first, and all other residents only afterwards.
+    pub(crate) fn prepare_for_heal(&mut self) {
+        let parents = self.present().parents_with_other_side().unwrap_or_default();
+        if !parents.is_empty() {
+            let _ = self.require_merged(&parents, self.context.settings.name.as_str().into());
+        }
+    }
+
     /// Whether a dummy event may be sent now (rule 7).
     pub fn may_send_dummy_event(&mut self) -> bool {
         let queue = &self.door.queue;
