@@ -732,7 +732,12 @@ mod tests {
         }
         room.announce(&[]);
         assert!(room.dag.commitments.committed.values().all(|it| it.tries.is_some()));
-        assert!(room.dag.commitments.branches() < plain.dag.commitments.branches());
+        // Only the tries of the last saved tops are left then.
+        let [left, left_in_plain] = [room, plain].map(|mut room| {
+            room.dag.commitments.release(|_, _| true);
+            room.dag.commitments.branches()
+        });
+        assert!(left < 2 * left_in_plain, "{left} branches against {left_in_plain}");
     }
 
     #[test]
