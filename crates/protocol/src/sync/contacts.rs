@@ -282,6 +282,8 @@ impl Contact {
         self.is_guess &= !report.outcome.is_sharing();
         self.is_proven |=
             report.was_far_ahead || matches!(report.outcome, Outcome::UpToDate { .. });
+        // Its side's gossip was ignored during the transfer.
+        self.is_urgent |= report.was_far_ahead && report.outcome.has_nothing_more();
         (self.cursor, self.outcome) = (report.cursor, Some(report.outcome));
         self.answer.clone_from(&report.answer);
         // After a cut the goal may be of any age, and says nothing of what was acknowledged meanwhile.

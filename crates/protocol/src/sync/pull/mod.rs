@@ -35,6 +35,8 @@ pub struct Pull {
     turn_ends: Time,
     /// We hold all that the leader shares before this position.
     cursor: Option<usize>,
+    /// The same, if that position is too far back to read from without a reason.
+    distant_cursor: Option<usize>,
     stage: Stage,
     has_transfer: bool,
     has_asked_by_id: bool,
@@ -154,7 +156,9 @@ impl Pull {
         let cursor = request.cursor.filter(|it| it.epoch == epoch && it.position <= length);
         // Gossip has most likely brought all that the leader has got since a distant cursor.
         let is_near = |position: &usize| length - position <= NEARBY;
-        let cursor = cursor.map(|it| it.position).filter(|it| reads_whole_log || is_near(it));
+        let cursor = cursor.map(|it| it.position);
+        let distant_cursor = cursor.filter(|&it| it > 0 && length - it <= MAX_LISTED_IDS);
+        let cursor = cursor.filter(|it| reads_whole_log || is_near(it));
         let mut pull = Self {
             theirs: theirs.log,
             is_replica,
@@ -162,6 +166,7 @@ impl Pull {
             has_more_heads: theirs.has_more_heads,
             turn_ends: now.time + turn,
             cursor,
+            distant_cursor,
             stage: Stage::Comparing,
             has_transfer: false,
             has_asked_by_id: false,
@@ -251,7 +256,11 @@ impl Pull {
         }
         match self.stage {
             Stage::Comparing if self.reads_whole_log => self.read_whole_log(),
-            Stage::Comparing => self.read_from(length.saturating_sub(TAIL)),
+            Stage::Comparing => {
+                // In a heal, the leader's few new events lie scattered among our own backlog in its log.
+                self.cursor = self.distant_cursor.filter(|_| !lacking.is_empty());
+                self.read_from(self.cursor.unwrap_or(length.saturating_sub(TAIL)))
+            }
             _ if self.has_gap => Step::End(Ending::Failed("some events have no usable copy")),
             _ if !self.has_asked_by_id && (1..=NEARBY).contains(&lacking.len()) => {
                 self.has_asked_by_id = true;
@@ -330,7 +339,8 @@ impl Pull {
         let Stage::Reading(part) = &self.stage else { return self.compare() };
         // A tail that is all news is the end of a backlog, and would be checked in vain.
         let is_guess = self.cursor.is_none() && !self.has_transfer && part.start > 0;
-        if is_guess && !knows_first && 2 * lacking.len() > part.len() {
+        let is_backlog = !self.has_transfer && lacking.len() > NEARBY;
+        if is_backlog || is_guess && !knows_first && 2 * lacking.len() > part.len() {
             return self.look_further_back();
         }
         if lacking.is_empty() { self.after_fetching(0, Fetched::All) } else { Step::Fetch(lacking) }

@@ -247,6 +247,25 @@ fn the_cursor_passes_only_what_has_been_taken_in() {
 }
 
 #[test]
+fn what_a_leader_has_got_amid_its_own_backlog_takes_one_list_and_no_transfer() {
+    let listing = || {
+        let mut script = Script::new(false, Some(1000));
+        assert_eq!(script.compared(one_event()), Step::List(1000..LENGTH));
+        script
+    };
+    let listed =
+        |count| Answer::Listed { lacking: (0..count).map(id).collect(), knows_first: true };
+    let mut few = listing();
+    assert!(matches!(few.answer(listed(50)), Step::Fetch(ids) if ids.len() == 50));
+    few.fetched(50, Fetched::All);
+    assert_eq!(few.compared(Vec::new()), Step::End(Ending::UpToDate));
+
+    let mut many = listing();
+    assert_eq!((many.answer(listed(NEARBY + 1)), many.position()), (Step::RequestTransfer, None));
+    assert_eq!(Script::new(false, Some(1000)).compared(Vec::new()), Step::End(Ending::UpToDate));
+}
+
+#[test]
 fn an_extremity_that_the_log_did_not_bring_is_asked_for_by_id_once() {
     let mut script = Script::fetching();
     script.fetched(1, Fetched::All);
