@@ -26,6 +26,8 @@ type Stock = Arc<Mutex<Vec<Pdu>>>;
 pub struct Hearsay {
     pub contacts: Vec<String>,
     pub answers: usize,
+    /// Whether it leaves every request for the events behind those answers hanging.
+    pub stalls: bool,
 }
 
 /// A server that hands out whatever the test has put into its stock.
@@ -39,6 +41,7 @@ pub struct Attacker {
 /// Every endpoint from which a server takes events, answered from the stock.
 fn serve_stock(stock: &Stock, hearsay: Arc<Mutex<Hearsay>>) -> Router<Keyring> {
     let [for_heads, for_log, for_packed, for_backfill, for_event] = [(); 5].map(|()| stock.clone());
+    let conduct = hearsay.clone();
     let heads = async move || {
         let stock = for_heads.lock();
         let (heads, length) = (Vec::from_iter(stock.last().map(Pdu::id)), stock.len());
@@ -55,6 +58,9 @@ fn serve_stock(stock: &Stock, hearsay: Arc<Mutex<Hearsay>>) -> Router<Keyring> {
         Vec::from_iter(part.flat_map(|event| *event.id().as_bytes()))
     };
     let packed = async move |request: Signed| {
+        if conduct.lock().stalls {
+            std::future::pending::<()>().await;
+        }
         let asked = HashSet::<&[u8; 32]>::from_iter(request.body.as_chunks().0);
         let is_asked = |event: &&Pdu| asked.contains(event.id().as_bytes());
         // A real server ends a chunk early too, once it is large.

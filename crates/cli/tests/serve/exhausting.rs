@@ -375,6 +375,21 @@ fn a_pull_takes_an_event_that_its_leader_lists_after_a_thousand_large_merges_bef
 }
 
 #[test]
+fn a_helper_brings_the_chunks_that_a_pull_s_leader_leaves_hanging() {
+    let node = Node::new().started();
+    let room_id = node.create_room(json!({"creator": node.user("ada")}));
+    let [leader, helper] = [(); 2].map(|()| Attacker::new(&room_id));
+    let held = helper.join(&node);
+    let backlog = repeated_joins(&leader, &leader.join(&node), 2100);
+    // The helper's forward extremity is no news, so it never leads a pull itself.
+    *helper.stock.lock() = [&backlog[..], &[held]].concat();
+    helper.be_compared_with(&node);
+    leader.hearsay.lock().stalls = true;
+    leader.be_pulled_from(&node, &backlog);
+    assert!(holds(&node, &backlog[0]));
+}
+
+#[test]
 fn merges_of_states_of_one_size_count_as_what_they_put_in_conflict() {
     let mut nodes = Node::replicas().map(|it| it.with("--set", "copies=0"));
     let [first, second] = &mut nodes;
