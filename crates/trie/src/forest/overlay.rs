@@ -79,10 +79,10 @@ impl Overlay {
         self.nodes.reserve(3 * read.iter().map(Vec::len).sum::<usize>());
         for ((node, ..), entries) in parts.into_iter().zip(read) {
             let offset = self.nodes.len() as u32 - 2;
-            let moved = |OverlayRoot(at)| OverlayRoot(if at == 0 { 0 } else { at + offset });
-            let moved = |entry: &Entry| Entry { children: entry.children.map(moved), ..*entry };
-            self.nodes[node.0 as usize] = moved(&entries[1]);
+            let renumber = |OverlayRoot(at)| OverlayRoot(if at == 0 { 0 } else { at + offset });
+            let moved = |entry: &Entry| Entry { children: entry.children.map(renumber), ..*entry };
             self.nodes.extend(entries[2..].iter().map(moved));
+            self.nodes[node.0 as usize] = moved(&entries[1]);
         }
     }
 
