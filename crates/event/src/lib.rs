@@ -40,8 +40,8 @@ pub use id::EventId;
 pub use keys::{KeyHint, Keys, Signature, SigningKey, VerifyingKey};
 pub use names::{RoomId, ServerName};
 pub use pdu::{
-    MAX_AUTH_EVENTS, MAX_EVENT_BYTES, MAX_INPUT_BYTES, MAX_PREV_EVENTS, PackingContext, Pdu,
-    Template,
+    MAX_AUTH_EVENTS, MAX_EVENT_BYTES, MAX_INPUT_BYTES, MAX_PREV_EVENTS, POLICY_KEY_ID,
+    PackingContext, Pdu, Template,
 };
 pub use signed_json::{sign_json, signable_json, verify_json};
 pub use version::RoomVersion;

@@ -18,6 +18,7 @@ mod misfeed;
 #[cfg(target_os = "linux")]
 pub mod module;
 pub mod peers;
+pub mod policy_server;
 #[cfg(target_os = "linux")]
 pub mod race;
 pub mod scale;

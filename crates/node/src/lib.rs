@@ -23,6 +23,8 @@ pub mod member;
 pub mod metrics;
 pub mod pace;
 mod paths;
+pub mod policy;
+mod policy_server;
 pub mod proving;
 mod recent_failures;
 mod records;

@@ -15,6 +15,8 @@ use roomstate_room::Position;
 use roomstate_room::assumed::Source;
 
 use crate::member::{Cursor, Ending, Member};
+use crate::policy::{Awaited, hide_unapproved, read_with_answers};
+use crate::policy_server::Approval;
 use crate::{JobError, LiveRoom, Priority, RoomHandle};
 
 /// A resident judges an event as new if no more than this many have come since.
@@ -79,23 +81,22 @@ impl Timeline {
                 let unknown = Cursor { epoch: 0, position: u64::MAX };
                 let from =
                     from.map(|it| if let Token::Member(cursor) = it { cursor } else { unknown });
-                let stretch = member.timeline(from, limit as u64).await?;
-                let next = Some(Token::Member(stretch.next));
-                Ok(Batch { events: stretch.events, next, is_limited: stretch.is_limited })
+                let mut page = member.timeline(from, limit as u64).await?;
+                page.is_limited |= member.hide_unapproved(page.events.iter_mut().collect()).await?;
+                let next = Some(Token::Member(page.next));
+                Ok(Batch { events: page.events, next, is_limited: page.is_limited })
             }
             (Self::Resident(room, member), Some(Token::Member(cursor))) => {
                 let member = member.as_ref().filter(|member| member.owns(cursor));
                 let ending = member.and_then(Member::ending);
-                Ok(room
-                    .run(Priority::Live, move |room| handed_over(room, ending, cursor, limit))
-                    .await?)
+                read(room, move |room| handed_over(room, ending, cursor, limit)).await
             }
             (Self::Resident(room, _), from) => {
                 let after = match from {
                     Some(Token::After(cursor)) => Some(cursor),
                     _ => None,
                 };
-                Ok(room.run(Priority::Live, move |room| after_event(room, after, limit)).await?)
+                read(room, move |room| after_event(room, after, limit)).await
             }
         }
     }
@@ -111,19 +112,20 @@ impl Timeline {
         };
         let (member, from) = match (self, from) {
             (Self::Resident(room, _), from) => {
-                return room.run(Priority::Live, move |room| scroll_back(room, from, limit)).await;
+                return read(room, move |room| scroll_back(room, from, limit)).await;
             }
             (Self::Member(member), Some(Token::Below(links))) => (member, Some(links)),
             (Self::Member(member), None) => (member, None),
             (Self::Member(_), Some(_)) => return Err(expired()),
         };
-        let (events, below) = member.scroll_back(from, limit).await?;
+        let (mut events, below) = member.scroll_back(from, limit).await?;
+        let is_limited = member.hide_unapproved(events.iter_mut().collect()).await?;
         let next = match below.len() {
             0 => None,
             1..=MAX_LINKS => Some(Token::Below(below)),
             _ => Some(Token::Kept(member.keep_scrollback(below).await?)),
         };
-        Ok(Batch { events, next, is_limited: false })
+        Ok(Batch { events, next, is_limited })
     }
 
     /// Those of the events that are redacted copies, although no obeyed redaction covers them.
@@ -183,6 +185,14 @@ impl Watch {
     }
 }
 
+async fn read(
+    room: &RoomHandle,
+    job: impl FnOnce(&mut LiveRoom) -> Result<Batch, JobError> + Clone + Send + 'static,
+) -> Result<Batch, JobError> {
+    let job = |room: &mut LiveRoom| Ok((job(room)?, Awaited::take(room)));
+    read_with_answers(move || room.run(Priority::Live, job.clone())).await
+}
+
 fn after_event(
     room: &mut LiveRoom,
     after: Option<LogCursor>,
@@ -204,12 +214,52 @@ fn after_event(
         start.until(end).skip(1).find(|&it| room.is_outlier_at(it) || room.is_after_gap_at(it));
     let end = gap.filter(|_| after.is_some()).unwrap_or(end);
     let is_limited = is_limited || after.is_some() && start < end && room.is_after_gap_at(start);
-    let (events, last) = (judge_between(room, start, end)?, room.id_at(end.back(1)));
+    let mut events = judge_range(room, start, end)?;
+    let mut approvals = hide_unapproved(room, &mut events)?;
+    // A batch also ends before an event whose approval is awaited, so that those before it need not wait.
+    let awaited = approvals.iter().position(|it| *it == Approval::Awaited);
+    let end = match awaited.filter(|&index| index > 0 && after.is_some()) {
+        Some(index) => {
+            Awaited::take(room);
+            approvals.truncate(index);
+            room.position(&events.split_off(index)[0].pdu.id()).unwrap_or(end)
+        }
+        None => end,
+    };
+    let (is_limited, last) = (is_limited || lack_answers(&approvals), room.id_at(end.back(1)));
     Ok(Batch { events, next: Some(token_after(room, last, end)?), is_limited })
 }
 
 /// The events from `start` up to `end`, each with whether a user is shown it. Outliers are left out.
+/// Also returns whether some are hidden only because the policy server has not answered.
 pub fn judge_between(
+    room: &mut LiveRoom,
+    start: Position,
+    end: Position,
+) -> Result<(Vec<SealedEvent>, bool), JobError> {
+    judge_range(room, start, end).and_then(|events| with_policy(room, events))
+}
+
+/// The same for old events at any positions.
+fn judge_old(
+    room: &mut LiveRoom,
+    positions: impl IntoIterator<Item = Position>,
+) -> Result<(Vec<SealedEvent>, bool), JobError> {
+    judge(room, positions, Age::Old).and_then(|events| with_policy(room, events))
+}
+
+fn with_policy(
+    room: &mut LiveRoom,
+    mut events: Vec<SealedEvent>,
+) -> Result<(Vec<SealedEvent>, bool), JobError> {
+    hide_unapproved(room, &mut events).map(|approvals| (events, lack_answers(&approvals)))
+}
+
+fn lack_answers(approvals: &[Approval]) -> bool {
+    approvals.iter().any(|it| matches!(it, Approval::Awaited | Approval::Unknown))
+}
+
+fn judge_range(
     room: &mut LiveRoom,
     start: Position,
     end: Position,
@@ -247,9 +297,9 @@ fn with_late_content(
     let late = late.filter(|(event, _)| Some(*event) <= passed && !room.is_redacted_at(*event));
     let (positions, counts): (Vec<_>, Vec<_>) = late.take(limit).unzip();
     let Some(&given) = counts.last() else { return Ok(None) };
-    let events = judge(room, positions, Age::Old)?;
+    let (events, is_limited) = judge_old(room, positions)?;
     let next = Token::After(LogCursor { last, print, given, epoch: room.timeline_epoch()? });
-    Ok(Some(Batch { events, next: Some(next), is_limited: false }))
+    Ok(Some(Batch { events, next: Some(next), is_limited }))
 }
 
 /// The fingerprint of the log up to `end`.
@@ -282,8 +332,8 @@ fn handed_over(
             token_after(room, handover.newest, Position::new(length))?
         }
     };
-    let events = judge(room, positions, Age::Old)?;
-    let is_limited = from.position < handover.first || handover.is_limited && is_last;
+    let (events, lacks_some) = judge_old(room, positions)?;
+    let is_limited = lacks_some || from.position < handover.first || handover.is_limited && is_last;
     Ok(Batch { events, next: Some(next), is_limited })
 }
 
@@ -302,11 +352,11 @@ fn scroll_back(room: &mut LiveRoom, from: Option<Token>, limit: usize) -> Result
     let end =
         Position::FIRST.until(end).rfind(|&it| !room.is_outlier_at(it)).map_or(end, |it| it + 1);
     let start = end.back(limit);
-    let mut events = judge(room, start.until(end), Age::Old)?;
+    let (mut events, lacks_some) = judge_old(room, start.until(end))?;
     events.reverse();
     let next = (start > Position::FIRST)
         .then(|| Token::UpTo(room.id_at(start.back(1)), fingerprint(room, start)));
-    Ok(Batch { events, next, is_limited: wanted.is_none() })
+    Ok(Batch { events, next, is_limited: wanted.is_none() || lacks_some })
 }
 
 fn judge(

@@ -16,7 +16,7 @@ use crate::extent::Extent;
 use crate::index::Index;
 use crate::mark::Mark;
 use crate::token::PageToken;
-use crate::view::{Part, Source, View, member_key};
+use crate::view::{Hole, Part, Source, View, member_key};
 use crate::visibility::seen_by;
 
 /// How many events a page reads at once. It ends only between two such steps, so its size may pass its limit by that much.
@@ -58,6 +58,7 @@ pub fn not_in_room() -> JobError {
 }
 
 /// What a user asks for in a page.
+#[derive(Clone)]
 struct PageRequest {
     from: Option<PageToken>,
     to: Option<PageToken>,
@@ -95,13 +96,15 @@ impl Reader {
         let (from, to) = (self.in_log(from).await?, self.in_log(to).await?);
         let request = PageRequest { from, to, direction, limit, filter };
         let (extent, user, former) = (self.extent.clone(), self.user.clone(), self.source.former());
-        self.source.run(move |view| request.read(view, extent, user, former).boxed()).await
+        self.source
+            .read_timeline(move |view| request.read(view, extent, user, former).boxed())
+            .await
     }
 
     /// One event, or 404 if there is no such event that the user may see.
     pub async fn event(&self, id: EventId) -> Result<ShownEvent, JobError> {
         let (extent, user) = (self.extent.clone(), self.user.clone());
-        let found = self.source.run(move |view| {
+        let found = self.source.read_timeline(move |view| {
             Box::pin(async move {
                 view.require_fit(&extent)?;
                 let found = Vec::from_iter(view.event(&extent, id).await?);
@@ -199,8 +202,8 @@ impl PageRequest {
                     next.take_if(|_| events.is_empty());
                     break;
                 }
-                let (in_order, has_holes) = view.events(&extent, at..goal.min(at + step)).await?;
-                found = (!has_holes).then_some(in_order).ok_or_else(only_back)?;
+                let (in_order, hole) = view.events(&extent, at..goal.min(at + step)).await?;
+                found = (hole != Some(Hole::Unstored)).then_some(in_order).ok_or_else(only_back)?;
                 next = Some(extent.token(goal.min(at + step)));
             } else {
                 (found, next) = view.events_before(&extent, (at, to.as_ref()), step).await?;

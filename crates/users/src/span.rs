@@ -123,8 +123,8 @@ impl Span {
         let limit = if allowance.is_spent() { 0 } else { options.limit };
         let (options, user) = (SpanOptions { limit, ..options.clone() }, user.map(String::from));
         let former = source.former();
-        let outline =
-            source.run(move |view| Outline::of(view, extents, options, user, former).boxed());
+        let outline = source
+            .read_timeline(move |view| Outline::of(view, extents, options, user, former).boxed());
         let Outline { mut span, state, mut needed, removed } = outline.await?;
         allowance.spend(span.size_bytes());
         let state = read_within(source, (&span.extent, state), allowance).await?;
@@ -261,8 +261,8 @@ async fn newest_events(
             break;
         };
         searched += positions.len();
-        let (found, lacks_some) = view.events(to, positions).await?;
-        has_holes |= lacks_some;
+        let (found, hole) = view.events(to, positions).await?;
+        has_holes |= hole.is_some();
         for event in timeline_of(view, (to, found), filter, user).await?.into_iter().rev() {
             is_cut = events.len() == *limit || bytes >= MAX_TIMELINE_BYTES;
             if is_cut {

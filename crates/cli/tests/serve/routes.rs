@@ -94,6 +94,8 @@ fn requests(subject: &Subject, key: &SigningKey) -> Vec<(String, Method, Audienc
         ("place", Post(json!({"join": last})), Readers),
         ("ancestry", Post(json!({"events": [message], "of": [last]})), Readers),
         ("shown", Post(json!({"events": [message], "heads": [last]})), Readers),
+        ("unapproved", Post(json!({"events": [message]})), Readers),
+        ("joined_user", Post(json!({"heads": [last], "server": "a.test"})), Room),
         ("joined", Post(json!({"join": last})), Others),
         ("sent", Post(json!({"count": 0})), Others),
         ("deliver", Post(json!({"events": []})), Others),

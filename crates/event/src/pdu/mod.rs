@@ -18,6 +18,7 @@ use smallvec::SmallVec;
 
 pub use limits::{MAX_AUTH_EVENTS, MAX_EVENT_BYTES, MAX_INPUT_BYTES, MAX_PREV_EVENTS};
 pub use pack::PackingContext;
+pub use signatures::POLICY_KEY_ID;
 pub use template::Template;
 
 use crate::{EventId, RoomVersion, json, server_of};

@@ -14,6 +14,9 @@ use crate::{
 /// Any relay can add more, and each repeats its server's name in the packed form.
 const MAX_KEPT_SIGNATURES: usize = 4;
 
+/// The key ID under which a room's policy server signs. That key is in the room's state.
+pub const POLICY_KEY_ID: &str = "ed25519:policy_server";
+
 #[derive(Clone)]
 pub(super) struct StoredSignature {
     server: Span,
@@ -93,14 +96,15 @@ impl Pdu {
     /// The copy to store of an event that [`verify`](Self::verify) has passed under `keys`. Each
     /// required signature gets the [`KeyHint`] of its key. Those that were passed over for want of
     /// a key are dropped: anybody can add one, and whoever learnt that key would refuse the copy.
-    /// Of the rest, only a few are kept.
+    /// A policy server's stays, since it can spoil no copy. Of the rest, only a few are kept.
     #[must_use]
     pub fn verified_copy(mut self, keys: &Keys) -> Pdu {
         let hint_of = |signature: Signature| {
             if !self.required_signers().any(|signer| signer == signature.server) {
                 return Some(KeyHint::NONE);
             }
-            keys.candidate(signature, || self.signed_bytes()).ok().map(KeyHint::of)
+            let hint = keys.candidate(signature, || self.signed_bytes()).ok().map(KeyHint::of);
+            hint.or((signature.key_id == POLICY_KEY_ID).then_some(KeyHint::NONE))
         };
         let mut hints = SmallVec::<[_; 2]>::from_iter(self.signatures().map(hint_of)).into_iter();
         self.signatures
@@ -171,8 +175,15 @@ impl Pdu {
         message: &[u8],
         check: &mut impl FnMut(&VerifyingKey, &[u8], &[u8; 64]) -> bool,
     ) -> Result<(), SignatureError> {
-        let by_server = self.signatures().filter(|signature| signature.server == server);
-        keys.check_signatures(server, message, by_server, check)
+        let by_server = || self.signatures().filter(|signature| signature.server == server);
+        // Copies keep a policy server's signature unchecked, so it counts only where no other does.
+        let is_ordinary = |it: &Signature| it.key_id != POLICY_KEY_ID;
+        match keys.check_signatures(server, message, by_server().filter(is_ordinary), &mut *check) {
+            Err(SignatureError::Missing { .. } | SignatureError::UnknownKey { .. }) => {
+                keys.check_signatures(server, message, by_server(), check)
+            }
+            outcome => outcome,
+        }
     }
 
     fn is_invite_by_third_party(&self) -> bool {

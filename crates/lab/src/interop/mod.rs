@@ -11,6 +11,7 @@ mod joins;
 mod lab;
 mod members;
 mod partition;
+mod policy;
 pub(crate) mod synapse;
 mod user;
 
@@ -32,6 +33,7 @@ const SCENARIOS: &[(&str, Scenario)] = &[
     ("gateway", flows::without_the_gateway),
     ("members", members::beside_synapse),
     ("withheld", flows::what_is_withheld),
+    ("policy-server", policy::moderated_room),
     ("partition", partition::cut_and_heal),
     ("gap", assumed::gap),
     ("redacted-copy", assumed::redacted_copy),

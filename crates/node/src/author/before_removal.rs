@@ -3,10 +3,11 @@
 //! A later merge with one that lacks a ban, a kick or a demotion by that moderator would undo it. Bans are
 //! [renewed](crate::renewal) afterwards, but the others cannot be, and an undone ban lets its server read meanwhile.
 
-use roomstate_event::SigningKey;
 use roomstate_room::Position;
 
-use super::{Author, sign_and_admit};
+use super::Author;
+use super::signer::Signer;
+use crate::policy_server::Need;
 use crate::{Draft, JobError, LiveRoom, Priority, RoomHandle};
 
 /// They merge an extremity of each of 4,000 servers.
@@ -20,13 +21,14 @@ impl Author {
     pub(super) async fn merge_before(&self, room: &RoomHandle, draft: &Draft) {
         let (mut left_out, mut conflicts) = (usize::MAX, 0);
         for _ in 0..if draft.restricts() { MAX_DUMMY_EVENTS } else { 0 } {
-            let (draft, key) = (draft.clone(), self.key.clone());
-            let merge = move |room: &mut LiveRoom| {
+            let draft = draft.clone();
+            let merge = move |room: &mut LiveRoom, signer: &mut Signer| {
                 let before = room.conflicts_met();
-                let left_out = merge_once(room, draft, left_out, &key)?;
+                let left_out = merge_once(room, draft, left_out, signer)?;
                 Ok((left_out, room.conflicts_met().saturating_sub(before)))
             };
-            let Ok((Some(count), met)) = room.run(Priority::Live, merge).await else { return };
+            let merging = self.run_signing(room, (Priority::Live, false), Need::Optional, merge);
+            let Ok((Some(count), met)) = merging.await else { return };
             (left_out, conflicts) = (count, conflicts + met);
             if conflicts >= MAX_CONFLICTS {
                 return;
@@ -41,7 +43,7 @@ fn merge_once(
     room: &mut LiveRoom,
     draft: Draft,
     left_out_earlier: usize,
-    key: &SigningKey,
+    signer: &mut Signer,
 ) -> Result<Option<usize>, JobError> {
     let left_out = room.present().mergeable()?;
     if !(1..left_out_earlier).contains(&left_out) {
@@ -58,6 +60,6 @@ fn merge_once(
     let is_distant = room.is_costly(&parents)? || room.distance_from_present(&parents)? > 0;
     let senders = [vec![sender], room.present().dummy_senders()?].concat();
     let unsigned = room.present().draft_dummy(senders, parents)?;
-    sign_and_admit(room, unsigned, key)?;
+    signer.admit(room, unsigned)?;
     Ok((!is_distant).then_some(left_out))
 }

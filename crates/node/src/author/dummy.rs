@@ -11,7 +11,9 @@ use roomstate_event::{EventId, MAX_PREV_EVENTS};
 use roomstate_protocol::Timers;
 use tokio::time::{sleep, timeout};
 
-use super::{Author, sign_and_admit, uncertified};
+use super::signer::Signer;
+use super::{Author, uncertified};
+use crate::policy_server::Need;
 use crate::rooms::idle;
 use crate::{JobError, LiveRoom, Priority, RoomHandle};
 
@@ -40,18 +42,18 @@ impl Author {
         };
         loop {
             let (parents, key) = (parents.clone(), self.key.clone());
-            let merge = move |room: &mut LiveRoom| {
+            let merge = move |room: &mut LiveRoom, signer: &mut Signer| {
                 if is_overtaken(room, &parents, is_heal)? || !room.may_send_dummy_event() {
                     return Ok(());
                 }
                 room.require_merged(&parents, key.server().into())?;
                 let senders = room.present().dummy_senders()?;
                 let unsigned = room.present().draft_dummy(senders, parents)?;
-                sign_and_admit(room, unsigned, &key).map(drop)
+                signer.admit(room, unsigned).map(drop)
             };
             let mut summary = room.watch();
             let turns_taken = summary.borrow().turns_taken;
-            match room.run_admitted(Priority::Live, merge).await {
+            match self.run_signing(room, (Priority::Live, true), Need::Optional, merge).await {
                 Err(JobError::Overloaded { retry_after, .. }) => {
                     let next_turn = summary.wait_for(|it| it.turns_taken != turns_taken);
                     let _ = timeout(retry_after, next_turn).await;
@@ -84,7 +86,7 @@ impl Author {
         loop {
             until_allowed(room).await?;
             let key = self.key.clone();
-            let merge = move |room: &mut LiveRoom| {
+            let merge = move |room: &mut LiveRoom, signer: &mut Signer| {
                 let Some(extremities) = room.present().crowd().filter(|it| *it <= most) else {
                     return Ok(None);
                 };
@@ -95,9 +97,10 @@ impl Author {
                 }
                 room.require_merged(&parents, key.server().into())?;
                 let unsigned = room.present().draft_dummy(senders, parents)?;
-                sign_and_admit(room, unsigned, &key).map(|_| Some(extremities))
+                signer.admit(room, unsigned).map(|_| Some(extremities))
             };
-            let Some(before) = room.run_admitted(Priority::Live, merge).await? else {
+            let merging = self.run_signing(room, (Priority::Live, true), Need::Optional, merge);
+            let Some(before) = merging.await? else {
                 return Ok(());
             };
             most = before.saturating_sub(MAX_PREV_EVENTS / 2);

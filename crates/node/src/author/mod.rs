@@ -7,6 +7,7 @@ mod overtaken;
 mod plan_erasure;
 mod plans;
 pub(crate) mod retries;
+mod signer;
 
 use std::sync::Arc;
 
@@ -15,12 +16,14 @@ use roomstate_federation::{MatrixError, now};
 use roomstate_protocol::Timers;
 
 pub use self::create::NewRoom;
-pub(crate) use self::overtaken::supersedes;
 use self::overtaken::would_undo;
+pub(crate) use self::overtaken::{SUPERSEDED, supersedes};
 pub use self::plans::{Elsewhere, Plan, Planner, Taker};
 pub use self::retries::Transaction;
 use self::retries::{Refusals, Turns};
+use self::signer::Signer;
 use crate::keys::Verified;
+use crate::policy_server::Need;
 use crate::replicas::Replicas;
 use crate::rooms::{Rooms, membership_of, remaining_without_us, require_no_waiting_removal};
 use crate::{Delivery, Draft, JobError, LiveRoom, Priority, RoomHandle, Source};
@@ -186,28 +189,24 @@ impl Author {
         }
     }
 
-    /// Sends state events in one commit, and returns how many of them can never be sent.
+    /// Sends state events, and returns how many of them can never be sent. They share one commit,
+    /// unless a policy server may have to sign each.
     pub(crate) async fn send_all(
         &self,
         room: &RoomHandle,
         drafts: Vec<Draft>,
     ) -> Result<usize, JobError> {
         room.keys().certify_own_key().await.map_err(uncertified)?;
-        let key = self.key.clone();
-        let save = move |room: &mut LiveRoom| {
-            let (mut last, mut refused) = (None, 0);
-            for draft in drafts {
-                match save_once(room, draft, None, &key) {
-                    Ok(event) => last = Some(event),
-                    Err(JobError::Forbidden(_) | JobError::Malformed(_) | JobError::Invalid(_)) => {
-                        refused += 1
-                    }
-                    Err(error) => return Err(error),
-                }
-            }
-            Ok((last, refused))
-        };
-        let (last, refused) = room.run(Priority::Live, save).await?;
+        let at_once = if room.summary().may_have_policy { 1 } else { usize::MAX };
+        let (mut last, mut refused) = (None, 0);
+        for drafts in drafts.chunks(at_once) {
+            let (count, drafts) = (drafts.len(), drafts.to_vec());
+            let save = |room: &mut LiveRoom, signer: &mut Signer| save_all(room, drafts, signer);
+            let mut saved =
+                self.run_signing(room, (Priority::Live, false), Need::Optional, save).await?;
+            refused += count - saved.len();
+            last = saved.pop().or(last);
+        }
         if let Some(last) = last {
             self.replicas.save_copies_with_past(&last).await?;
         }
@@ -218,15 +217,14 @@ impl Author {
     /// cannot undo a kick or a leave.
     pub async fn send_profile(&self, room: &RoomHandle, join: Draft) -> Result<(), JobError> {
         room.keys().certify_own_key().await.map_err(uncertified)?;
-        let key = self.key.clone();
-        let save = move |room: &mut LiveRoom| {
+        let save = move |room: &mut LiveRoom, signer: &mut Signer| {
             room.require_serving()?;
             match room.present().is_joined(&join.sender)? {
-                true => save_once(room, join, None, &key),
+                true => save_once(room, join, None, signer),
                 false => Err(JobError::forbidden("that user is not in the room")),
             }
         };
-        let event = room.run(Priority::Live, save).await?;
+        let event = self.run_signing(room, (Priority::Live, false), Need::Required, save).await?;
         self.replicas.save_copies_with_past(&event).await?;
         Ok(())
     }
@@ -248,12 +246,11 @@ impl Author {
     /// know that no other resident has stayed. The replicas do not have the event yet.
     pub async fn save_in_own_copy(&self, room: &RoomHandle, draft: Draft) -> Result<Pdu, JobError> {
         room.keys().certify_own_key().await.map_err(uncertified)?;
-        let key = self.key.clone();
-        let save = move |room: &mut LiveRoom| {
+        let save = move |room: &mut LiveRoom, signer: &mut Signer| {
             let unsigned = room.present().draft(draft)?;
-            sign_and_admit(room, unsigned, &key)
+            signer.admit(room, unsigned)
         };
-        room.run(Priority::Join, save).await
+        self.run_signing(room, (Priority::Join, false), Need::Optional, save).await
     }
 
     /// Saves an event of ours that another server has signed too, unless it would undo what has come
@@ -338,13 +335,16 @@ impl Author {
         transaction: Option<Transaction>,
         planner: Option<&Planner>,
     ) -> Result<Pdu, JobError> {
-        let (key, priority) = (self.key.clone(), priority_of(&draft));
+        let priority = priority_of(&draft);
         if let Some(planner) = planner
             && (planner.has_copies() || planner.stored().await?.is_some())
         {
             return planner.save_in(room, priority, draft).await;
         }
-        room.run(priority, move |room| save_once(room, draft, transaction, &key)).await
+        let save = move |room: &mut LiveRoom, signer: &mut Signer| {
+            save_once(room, draft, transaction, signer)
+        };
+        self.run_signing(room, (priority, false), Need::Required, save).await
     }
 
     /// Once an event has its copies, it tells a retry by itself.
@@ -371,13 +371,24 @@ fn priority_of(draft: &Draft) -> Priority {
     if is_own && draft.event_type == "m.room.member" { Priority::Join } else { Priority::Live }
 }
 
+/// Saves the events for those of the drafts that can be sent.
+fn save_all(
+    room: &mut LiveRoom,
+    drafts: Vec<Draft>,
+    signer: &mut Signer,
+) -> Result<Vec<Pdu>, JobError> {
+    use JobError::{Forbidden, Invalid, Malformed};
+    let outcomes = drafts.into_iter().map(|draft| save_once(room, draft, None, signer));
+    outcomes.filter(|it| !matches!(it, Err(Forbidden(_) | Malformed(_) | Invalid(_)))).collect()
+}
+
 /// Saves the event for a draft, unless an earlier request has. The event and its transaction are
 /// committed together.
 fn save_once(
     room: &mut LiveRoom,
     draft: Draft,
     transaction: Option<Transaction>,
-    key: &SigningKey,
+    signer: &mut Signer,
 ) -> Result<Pdu, JobError> {
     if let Some(event) = retries::event_of(room, transaction)? {
         return Ok(event);
@@ -389,7 +400,7 @@ fn save_once(
         _ => {
             let unsigned = unsigned_event(room, draft)?;
             let unsigned = transaction.map_or(Ok(unsigned.clone()), |it| it.mark(&unsigned))?;
-            sign_and_admit(room, unsigned, key)?
+            signer.admit(room, unsigned)?
         }
     };
     retries::note(room, transaction, event.id()).map(|()| event)

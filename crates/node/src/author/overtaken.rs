@@ -19,6 +19,11 @@ const MEMBER: &str = "m.room.member";
 /// With more events at stake, one of them is taken to be undone.
 const MAX_CHECKED: usize = 1024;
 
+/// What a request is told whose entry somebody else has been quicker to change. Any void plan
+/// stays, or a retry would undo that change.
+pub(crate) const SUPERSEDED: &str =
+    "that entry has changed while the request was on its way, and it would undo that change";
+
 /// Whether a state event that `planned` could have descended from would be lost.
 pub(super) fn would_undo(room: &mut LiveRoom, planned: &Pdu) -> Result<bool, JobError> {
     let (last_parent, entry) = (last_parent_of(room, planned), merged_entry(room, planned)?);

@@ -14,16 +14,19 @@
 use std::io;
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use roomstate_event::{Pdu, RoomId, RoomVersion, ServerName};
 use roomstate_store::Database;
 use roomstate_store::copied::{self, PLANS};
 use serde::{Deserialize, Serialize};
 use tokio::sync::OwnedMutexGuard;
 
-use super::overtaken::{can_be_superseded, is_superseded, would_undo};
+use super::overtaken::{SUPERSEDED, can_be_superseded, is_superseded, would_undo};
 use super::retries::{self, Transaction};
+use super::signer::{Signer, has_past};
 use super::{Author, admit, draft_of, save_once, sign_alone};
-use crate::{Draft, JobError, LiveRoom, Priority, RoomHandle};
+use crate::policy_server::Need;
+use crate::{Draft, JobError, LiveRoom, Priority, RoomHandle, policy};
 
 /// How many earlier requests for its entry a plan names.
 const MAX_PREDECESSORS: usize = 64;
@@ -248,13 +251,17 @@ impl Planner {
         }
         let (unsent, planner) = (self.void(&event, None).await?, self.clone());
         // One job chooses the parents and admits the event, so nothing can overtake it again.
-        let save = move |room: &mut LiveRoom| {
-            unsent.keep();
-            Ok(planner.replace(room, &event, draft))
+        let unsent = Arc::new(Mutex::new(Some(unsent)));
+        let save = move |room: &mut LiveRoom, signer: &mut Signer| {
+            let outcome = planner.replace(room, &event, draft, signer);
+            if let Some(unsent) = unsent.lock().take_if(|_| !signer.is_waiting()) {
+                unsent.keep();
+            }
+            Ok(outcome)
         };
-        match room.run_admitted(priority, save).await? {
+        match self.author.run_signing(room, (priority, true), Need::Required, save).await? {
             Err(error) => self.abandon().await.and(Err(error)),
-            Ok(saved) => saved.ok_or_else(|| JobError::forbidden(Plan::SUPERSEDED)),
+            Ok(saved) => saved.ok_or_else(|| JobError::forbidden(SUPERSEDED)),
         }
     }
 
@@ -264,11 +271,12 @@ impl Planner {
         room: &mut LiveRoom,
         void: &Pdu,
         draft: Draft,
+        signer: &mut Signer,
     ) -> Result<Option<Pdu>, JobError> {
         if is_superseded(room, void, |_| false)? {
             return Ok(None);
         }
-        save_once(room, draft, Some(self.transaction), &self.author.key).map(Some)
+        save_once(room, draft, Some(self.transaction), signer).map(Some)
     }
 
     /// Gives nothing if the event would undo those that have overtaken it.
@@ -295,8 +303,9 @@ impl Planner {
         let (earlier, planner) = (self.stored().await?, self.clone());
         let choose = move |room: &mut LiveRoom| planner.choose(room, earlier, draft);
         let Some((event, is_new)) = room.run(priority, choose).await? else {
-            return self.refuse_for_good().await.and(Err(JobError::forbidden(Plan::SUPERSEDED)));
+            return self.refuse_for_good().await.and(Err(JobError::forbidden(SUPERSEDED)));
         };
+        let event = policy::with_signature(room, event).await?;
         self.save(Plan::of(event.clone(), None), is_new).await.map(|()| (event, is_new))
     }
 
@@ -316,13 +325,7 @@ impl Planner {
         {
             return Ok(None);
         }
-        let has_past = |plan: &Plan| {
-            plan.event
-                .prev_events()
-                .iter()
-                .chain(plan.event.auth_events())
-                .all(|it| room.position(it).is_some())
-        };
+        let has_past = |plan: &Plan| has_past(room, &plan.event);
         let can_follow = |plan: &Plan| plan.clone().into_taker().is_none() && has_past(plan);
         if earlier.as_ref().is_some_and(|plan| plan.elsewhere.is_some() && !can_follow(plan)) {
             return Err(JobError::forbidden(Plan::dead_end(
@@ -394,11 +397,6 @@ impl Drop for Unsent {
 }
 
 impl Plan {
-    /// What a request is told whose entry somebody else has been quicker to change. Its void plan
-    /// stays, or a retry would undo that change.
-    pub(crate) const SUPERSEDED: &str =
-        "that entry has changed while the request was on its way, and it would undo that change";
-
     /// What a retry is told whose plan cannot be followed. A second event could double the first.
     pub(crate) fn dead_end(reason: &str) -> String {
         format!(

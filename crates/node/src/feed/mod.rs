@@ -2,6 +2,7 @@
 //! events. `docs/protocol/members.md` has the whole picture, and `member` is the other side.
 
 mod packing;
+mod policy;
 mod publishing;
 mod quiet;
 mod requests;
@@ -87,6 +88,8 @@ impl Feeds {
             .route("/_roomstate/v1/rooms/{room_id}/ancestry", post(requests::ancestry))
             .route("/_roomstate/v1/rooms/{room_id}/shown", post(requests::shown))
             .route("/_roomstate/v1/rooms/{room_id}/joined", post(requests::joined))
+            .route("/_roomstate/v1/rooms/{room_id}/joined_user", post(policy::joined_user))
+            .route("/_roomstate/v1/rooms/{room_id}/unapproved", post(policy::unapproved))
             .route("/_roomstate/v1/rooms/{room_id}/sent", post(requests::sent))
             .route("/_roomstate/v1/rooms/{room_id}/place", post(requests::place))
             .route(

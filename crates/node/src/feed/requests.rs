@@ -35,6 +35,7 @@ use crate::author::Transaction;
 use crate::join::loss_of_membership;
 use crate::join::resident::MatrixRelay;
 use crate::keys::{Unverified, Verified};
+use crate::policy::RoomPolicy;
 use crate::proving::Reader;
 use crate::rooms::{Access, Delivery, banned_users, precede_first_loss};
 use crate::{JobError, LiveRoom, Priority, RoomHandle, errors};
@@ -53,7 +54,8 @@ pub(super) async fn feed(
     Path(room_id): Path<RoomId>,
     request: Signed,
 ) -> Result<impl IntoResponse, MatrixError> {
-    let Subscription { join, held, witnesses, threshold, since_ms, can_rest } = request.json()?;
+    let Subscription { join, held, witnesses, threshold, since_ms, can_rest, follows_policy } =
+        request.json()?;
     require_at_most(witnesses.len(), MAX_WITNESSES, "witnesses")?;
     require_at_most(held.len(), MAX_QUESTION_HEADS, "heads")?;
     let (room, sender) = (feeds.room(&room_id)?, request.sender());
@@ -75,15 +77,17 @@ pub(super) async fn feed(
                     && matches!(room.present().is_in_room(name), Ok(true))
         });
         let joined_ms = room.position(&join).map_or(0, |join| room.timestamp_at(join));
-        Ok((Vec::from_iter(witnesses), joined_ms))
+        Ok((Vec::from_iter(witnesses), joined_ms, RoomPolicy::of_present(room)?.is_some()))
     };
-    let (witnesses, joined_ms) = room.run_as(sender.clone(), Priority::Live, those_in_room).await?;
+    let (witnesses, joined_ms, has_policy) =
+        room.run_as(sender.clone(), Priority::Live, those_in_room).await?;
     let are_too_few =
         witnesses.len() < named && witnesses.len() + usize::from(is_witness) < threshold;
     let should_rest = can_rest && feeds.rooms.unloads() && !room.summary().is_large();
     let notices = [
         (are_too_few, wire::Message::TooFewWitnesses),
         (should_rest, wire::Message::RestWhenQuiet),
+        (has_policy && follows_policy, wire::Message::HasPolicy),
     ];
     let notices = notices.into_iter().filter(|it| it.0).map(|it| it.1.to_bytes().into());
 
@@ -471,7 +475,10 @@ fn admit_one(
 const LACKING: &str = "this resident does not have all of those events yet";
 
 /// Waits a moment for events that gossip may be about to bring.
-async fn until_resolved(room: &RoomHandle, mut ids: Vec<EventId>) -> Result<(), JobError> {
+pub(super) async fn until_resolved(
+    room: &RoomHandle,
+    mut ids: Vec<EventId>,
+) -> Result<(), JobError> {
     let mut changes = room.watch();
     let waiting = async {
         while !ids.is_empty() {
@@ -490,7 +497,11 @@ async fn until_resolved(room: &RoomHandle, mut ids: Vec<EventId>) -> Result<(), 
     timeout(TIMERS.feed.feed_silence, waiting).await.map_err(|_| JobError::unavailable(LACKING))?
 }
 
-fn require_readable(room: &mut LiveRoom, sender: &Sender, at: &At) -> Result<(), JobError> {
+pub(super) fn require_readable(
+    room: &mut LiveRoom,
+    sender: &Sender,
+    at: &At,
+) -> Result<(), JobError> {
     if at.events().is_empty() {
         return Err(JobError::invalid("the request names no heads"));
     }

@@ -30,6 +30,7 @@ pub(super) fn beginning(verified: &VerifiedJoin, clocks: Option<Clocks>) -> Opti
         age: clocks.map(|clocks| clocks.age(signatures, threshold, now())),
         power_levels: entry("m.room.power_levels"),
         join_rules: entry("m.room.join_rules"),
+        has_policy: verified.has_policy,
         sender: verified.sender.clone(),
         residents: verified.residents.clone(),
     })

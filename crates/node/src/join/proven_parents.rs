@@ -64,6 +64,7 @@ impl<'a> ProvenParents<'a> {
         let witnesses =
             Vec::from_iter(statements.iter().map(|it| ServerName::from(&it.signature.server)));
         Some(VerifiedJoin {
+            has_policy: None,
             create: create.clone(),
             join: join.clone(),
             finding: Finding {

@@ -74,8 +74,9 @@ impl SavedJoin {
 
     /// A join whose state hash is proven.
     pub fn verified(verified: VerifiedJoin) -> Self {
-        let VerifiedJoin { create, join, finding, basis, sealed, entries, sender, residents } =
-            verified;
+        let VerifiedJoin {
+            create, join, finding, basis, sealed, entries, sender, residents, ..
+        } = verified;
         let unverified = Self::unverified(&join, &create, &sender, residents);
         let statements = sealed.iter().flat_map(|sealed| &sealed.statements);
         let status = JoinStatus {
@@ -117,6 +118,7 @@ impl SavedJoin {
             threshold => Basis::Witnesses { witnesses: status.witnesses.clone(), threshold },
         };
         Ok(VerifiedJoin {
+            has_policy: None,
             sealed: self.sealed(),
             entries: status.events.iter().filter_map(|it| self.parse_event(it.get())).collect(),
             sender: status.sender.clone(),

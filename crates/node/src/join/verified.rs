@@ -23,6 +23,8 @@ pub struct VerifiedJoin {
     pub sealed: Option<SealedJoin>,
     /// The create, power-levels, join-rules and own membership events of that state, if any.
     pub entries: Vec<Pdu>,
+    /// Whether the room has a policy entry, if the sender has said so.
+    pub has_policy: Option<bool>,
     /// The resident that has saved the join and sent the certificate.
     pub sender: ServerName,
     /// Servers that hold the room: first those that were only named, and last the contacts.
@@ -101,6 +103,7 @@ impl VerifiedJoin {
             basis,
             sealed: None,
             entries,
+            has_policy: Some(crate::policy_server::has_hint(&welcome.create)),
             sender: welcome.statement.signature.server.as_str().into(),
             residents: welcome.residents.to_vec(),
         })

@@ -9,6 +9,7 @@ use roomstate_store::Database;
 
 use super::Inner;
 use super::progress::{POSITIONS, TIMELINE};
+use crate::policy_server::Approval;
 
 /// An event in the timeline.
 pub(super) struct Entry {
@@ -43,6 +44,7 @@ const UNMERGED: u8 = 2;
 const BLANK: u8 = 4;
 const REPEAT: u8 = 8;
 const BACKFILLED: u8 = 16;
+const APPROVALS: [(u8, Approval); 2] = [(32, Approval::Given), (64, Approval::Refused)];
 
 impl Row {
     /// The row of an event. After a loss, its position may have gone to another.
@@ -76,6 +78,23 @@ impl Row {
     ) -> io::Result<()> {
         self.bytes[..FLAGS_AT].copy_from_slice(&anchor.to_be_bytes());
         self.bytes[FLAGS_AT] &= !UNMERGED;
+        database.put(TIMELINE, &member.tables.key(self.position.to_be_bytes()), &self.bytes)
+    }
+
+    /// What the policy server has said about the event, if that is settled.
+    pub fn approval(&self) -> Option<Approval> {
+        APPROVALS.into_iter().find(|it| self.bytes[FLAGS_AT] & it.0 != 0).map(|it| it.1)
+    }
+
+    /// Stores an approval that is given or refused.
+    pub fn note_approval(
+        mut self,
+        member: &Inner,
+        database: &mut Database,
+        approval: Approval,
+    ) -> io::Result<()> {
+        let Some((flag, _)) = APPROVALS.iter().find(|it| it.1 == approval) else { return Ok(()) };
+        self.bytes[FLAGS_AT] |= flag;
         database.put(TIMELINE, &member.tables.key(self.position.to_be_bytes()), &self.bytes)
     }
 

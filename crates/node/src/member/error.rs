@@ -40,6 +40,9 @@ pub enum MemberError {
     /// The rules do not allow the event. It becomes a 403.
     #[error("{0}")]
     Forbidden(String),
+    /// The room's policy server has not signed the event.
+    #[error(transparent)]
+    PolicyServer(Box<MatrixError>),
     /// The request cannot be used. It becomes a 400.
     #[error("{0}")]
     Invalid(String),
@@ -110,6 +113,7 @@ impl From<MemberError> for MatrixError {
             MemberError::Removed | MemberError::Refuted | MemberError::Forbidden(_) => {
                 Self::forbidden(error)
             }
+            MemberError::PolicyServer(response) => (**response).clone(),
             MemberError::Invalid(_) => Self::invalid_param(error),
             MemberError::UnknownEvent => Self::not_found(error),
         }

@@ -195,6 +195,7 @@ impl Inner {
             ban_holders.narrow(&mut witnesses, feeder, threshold);
         }
         Subscription {
+            follows_policy: true,
             join: progress.join,
             held: progress.head_ids(),
             witnesses,
@@ -323,6 +324,7 @@ async fn read_feed(
                 }
                 Message::TooFewWitnesses => member.contacts.lock().lacks_witnesses = true,
                 Message::RestWhenQuiet => member.contacts.lock().is_asked_to_rest = true,
+                Message::HasPolicy => member.note_policy_entry().await?,
                 Message::Heartbeat => {}
             }
             if let Some(last) = &mut last {

@@ -25,6 +25,7 @@ mod outgoing;
 mod paging;
 mod parents;
 mod plans;
+mod policy;
 mod profiles;
 mod progress;
 mod quiet;
@@ -122,6 +123,8 @@ pub struct Beginning {
     pub power_levels: Option<Pdu>,
     /// The join rules in that state.
     pub join_rules: Option<Pdu>,
+    /// Whether the room has a policy entry, if a resident has said so.
+    pub has_policy: Option<bool>,
     /// The resident that has saved the join.
     pub sender: ServerName,
     /// The residents that the member may ask.
@@ -159,6 +162,9 @@ pub struct Inner {
     blank_entries: Mutex<residents::BlankEntries>,
     /// The power levels that redactions have cited lately, newest first.
     cited_levels: Mutex<VecDeque<Pdu>>,
+    policy_entries: Mutex<policy::PolicyEntries>,
+    /// Held while a resident is asked which events the policy server has not approved.
+    judging: tokio::sync::Mutex<()>,
     contacts: Mutex<residents::Contacts>,
     refusals: Refusals,
     /// The copy of the whole state, while one is kept.
@@ -450,6 +456,8 @@ impl Member {
             blank_entries: Mutex::default(),
             doubted_joins: Mutex::default(),
             cited_levels: Mutex::default(),
+            policy_entries: Mutex::default(),
+            judging: tokio::sync::Mutex::default(),
             refusals: Refusals::default(),
             whole_state: Mutex::default(),
             erased: tokio::sync::Notify::new(),

@@ -12,7 +12,7 @@ use tokio::sync::MutexGuard;
 use super::sending::Made;
 use super::{Member, MemberError, Proven, View};
 use crate::JobError;
-use crate::author::{Elsewhere, Plan, Planner, draft_of, supersedes};
+use crate::author::{Elsewhere, Plan, Planner, SUPERSEDED, draft_of, supersedes};
 use crate::rooms::restricts;
 use crate::rooms::{Levels, membership_of};
 
@@ -37,7 +37,7 @@ impl Member {
         unsent.keep();
         match made {
             Ok(Some(Made::New(event) | Made::InForce(event))) => Ok((event, turn)),
-            Ok(None) => Err(MemberError::Forbidden(Plan::SUPERSEDED.into())),
+            Ok(None) => Err(MemberError::Forbidden(SUPERSEDED.into())),
             Err(error) => planner.abandon().await.map_err(refusal).and(Err(error)),
         }
     }
@@ -60,7 +60,11 @@ impl Member {
     }
 
     /// Whether the entry under an event's key has come since the view `before`, and [supersedes] it.
-    async fn is_superseded(&self, event: &Pdu, before: &View) -> Result<bool, MemberError> {
+    pub(super) async fn is_superseded(
+        &self,
+        event: &Pdu,
+        before: &View,
+    ) -> Result<bool, MemberError> {
         let Some(later) = self.superseding_entry(event, |_| false).await? else { return Ok(false) };
         Ok(self.entries_for(event, before).await?.iter().all(|it| it.id() != later.id()))
     }
@@ -81,7 +85,7 @@ impl Member {
             return Ok(());
         }
         planner.refuse_for_good().await.map_err(refusal)?;
-        Err(MemberError::Forbidden(Plan::SUPERSEDED.into()))
+        Err(MemberError::Forbidden(SUPERSEDED.into()))
     }
 
     /// The entry under an event's key, if the event does not cite it and must give way to it.
@@ -108,7 +112,7 @@ impl Member {
     }
 
     /// Whether an event no longer fits the end of the outbox, or could undo what has come since the view `before`.
-    fn is_overtaken(&self, event: &Pdu, before: &View) -> bool {
+    pub(super) fn is_overtaken(&self, event: &Pdu, before: &View) -> bool {
         let (View { progress, outbox, .. }, parents) =
             (self.view.borrow().clone(), event.prev_events());
         progress.ending.is_some()
@@ -130,7 +134,7 @@ impl Member {
         let Some(plan) = planner.earlier().await.map_err(refusal)? else { return Ok(None) };
         let event = planner.follow(&plan).map_err(refusal)?;
         // The witnesses check that only while no later event cites it.
-        self.make(draft_of(&event), None, true).await?;
+        self.build(draft_of(&event), None, true).await?;
         self.require_parents(&event).await?;
         save(Some(planner), &event, false).await?;
         drop(self.turn_with_empty_outbox().await?);

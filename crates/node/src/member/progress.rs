@@ -80,6 +80,10 @@ pub(super) struct Progress {
     pub last_readable: Option<(Vec<EventId>, String)>,
     #[serde(default)]
     pub discretion: Discretion,
+    /// Whether the room has a policy entry, once a resident has said so or one has passed. Without
+    /// one, nothing about a policy server is looked up.
+    #[serde(default)]
+    pub has_policy: Option<bool>,
     /// Whether it has obeyed or may have missed a redaction, whose target may lie in a damaged copy of the database.
     #[serde(default)]
     pub has_erased: bool,
@@ -136,6 +140,7 @@ impl Progress {
             ending: None,
             last_readable: None,
             earlier_epochs: Vec::new(),
+            has_policy: beginning.has_policy,
             has_erased: false,
             outdates_state_files: false,
             discretion: Discretion::new(beginning.join_rules.as_ref()),

@@ -13,7 +13,8 @@ use super::progress::OUTBOX;
 use super::{Inner, Member, MemberError, TIMERS, View, transactions};
 use crate::Draft;
 use crate::author::retries::{self, Transaction};
-use crate::author::{Planner, sign_alone};
+use crate::author::{Planner, SUPERSEDED, sign_alone};
+use crate::policy_server::{MAX_SIGNINGS, Need};
 use crate::rooms::membership_of;
 
 const MEMBER: &str = "m.room.member";
@@ -176,6 +177,32 @@ impl Member {
         mark: Option<Transaction>,
         is_sure: bool,
     ) -> Result<Made, MemberError> {
+        let need = if draft.is_dummy() { Need::Optional } else { Need::Required };
+        for _ in 0..MAX_SIGNINGS {
+            let (event, view) = match self.build(draft.clone(), mark, is_sure).await? {
+                (Made::New(event), view) => (event, view),
+                (in_force, _) => return Ok(in_force),
+            };
+            let Some(signed) = self.with_policy_signature(&event, need).await? else {
+                return Ok(Made::New(event));
+            };
+            if !self.is_overtaken(&signed, &view) {
+                return Ok(Made::New(signed));
+            }
+            if draft.restricts() && Box::pin(self.is_superseded(&signed, &view)).await? {
+                return Err(MemberError::Forbidden(SUPERSEDED.into()));
+            }
+        }
+        Ok(Box::pin(self.build(draft, mark, is_sure)).await?.0)
+    }
+
+    /// The same without asking the policy server, and with the view that the event is made on.
+    pub(super) async fn build(
+        &self,
+        draft: Draft,
+        mark: Option<Transaction>,
+        is_sure: bool,
+    ) -> Result<(Made, View), MemberError> {
         let Draft { sender, event_type, state_key, content } = draft;
         let room_id = self.room_id().into();
         let mut template =
@@ -192,7 +219,7 @@ impl Member {
         if let Some(in_force) = entries.iter().find(is_same)
             && (!is_sure || mark.is_none())
         {
-            return Ok(Made::InForce(in_force.clone()));
+            return Ok((Made::InForce(in_force.clone()), view));
         }
         template.auth_events = check_with(&sketch, &self.create, &entries)
             .map_err(|rule| MemberError::Forbidden(rule.to_string()))?;
@@ -210,7 +237,7 @@ impl Member {
         crate::rooms::excuse_own_events(&self.services.context, self.room_id());
         let unsigned = template.build_for_sending(self.create.version())?;
         let unsigned = mark.map_or(Ok(unsigned.clone()), |it| it.mark(&unsigned))?;
-        Ok(Made::New(sign_alone(unsigned, self.services.client.signing_key())?))
+        Ok((Made::New(sign_alone(unsigned, self.services.client.signing_key())?), view))
     }
 
     /// Waits a little for heads that are recent enough for an event of this kind.

@@ -16,6 +16,7 @@ use super::progress::{ANCHORS, POSITIONS, Progress, TIMELINE, ids_of};
 use super::redactions::Reaches;
 use super::{Inner, Member, MemberError, View, outgoing, redactions, transactions};
 use crate::keys::Verified;
+use crate::policy_server::is_policy_entry;
 use crate::rooms::member_erasures;
 use crate::{Delivery, JobError, LiveRoom, Priority, RoomHandle, Source};
 
@@ -356,9 +357,11 @@ fn push(
     entries: impl IntoIterator<Item = Entry>,
     reaches: &Reaches,
 ) -> io::Result<()> {
-    let Progress { timeline: extent, discretion, has_erased, .. } = &mut view.progress;
+    let Progress { timeline: extent, discretion, has_erased, has_policy, .. } = &mut view.progress;
     for mut entry in entries {
         discretion.note(&entry.event);
+        let SealedEvent { pdu, record, .. } = &entry.event;
+        *has_policy.get_or_insert(false) |= record.accepted && is_policy_entry(pdu);
         transactions::note_returned(member, database, &entry.event)?;
         if let Some(&reach) = reaches.get(&entry.event.pdu.id()).filter(|_| entry.event.is_shown) {
             *has_erased |= redactions::obey(member, database, &entry.event.pdu, reach)?;

@@ -16,6 +16,7 @@ use tokio::sync::Semaphore;
 use super::{Hearings, Priority};
 use crate::keys::KeyStore;
 use crate::metrics::Metrics;
+use crate::policy_server::PolicyRequests;
 use crate::{JobError, Records, Settings, Stop, identity};
 
 /// About what it takes to parse a key document and check a notary's signature on it.
@@ -62,6 +63,7 @@ pub struct Context {
     /// These tell at which address a server was met.
     client: Client,
     proxies: Proxies,
+    pub(crate) policy_requests: PolicyRequests,
     /// Whom each room has heard.
     pub hearings: Hearings,
     /// What `/metrics` reports.
@@ -132,6 +134,7 @@ impl Context {
             parked: OnceLock::new(),
             keys,
             allowance,
+            policy_requests: PolicyRequests::new(client.clone(), stop.clone()),
             hearings: Hearings::default(),
             metrics,
             stop,

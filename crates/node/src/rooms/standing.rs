@@ -72,6 +72,8 @@ pub struct Summary {
     pub made_whole: usize,
     /// Whether some of its events rest on an assumption.
     pub has_assumptions: bool,
+    /// Whether any of its events may name a policy server.
+    pub may_have_policy: bool,
     /// How many far states the room's queue has worked out since it was read.
     pub turns_taken: u64,
     /// Whether a feed or a template has left a merge to a dummy event.

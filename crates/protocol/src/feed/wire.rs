@@ -31,6 +31,7 @@ const UPDATE: u8 = 0;
 const UNMERGED: u8 = 1;
 const TOO_FEW_WITNESSES: u8 = 2;
 const REST_WHEN_QUIET: u8 = 3;
+const HAS_POLICY: u8 = 4;
 
 /// The body of `POST …/feed`. The response is a stream of [`Message`]s.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -50,12 +51,15 @@ pub struct Subscription {
     /// Whether the member understands [`Message::RestWhenQuiet`].
     #[serde(default)]
     pub can_rest: bool,
+    /// Whether it understands [`Message::HasPolicy`].
+    #[serde(default)]
+    pub follows_policy: bool,
 }
 
 /// One piece of a feed. Its length is little-endian, and a heartbeat is empty.
 ///
 /// ```text
-/// message  = length[4]  (0 list(signature) update | 1 list(signature) unmerged | 2 | 3)?
+/// message  = length[4]  (0 list(signature) update | 1 list(signature) unmerged | 2 | 3 | 4)?
 /// update   = bytes(certificate)  bytes(frame)  varint(unmerged)?     absent if 0
 /// unmerged = seals  bytes(frame)
 /// ```
@@ -71,6 +75,8 @@ pub enum Message {
     TooFewWitnesses,
     /// The resident unloads idle rooms, so the member should close this feed when the room is [quiet](super::quiet).
     RestWhenQuiet,
+    /// The room has an entry that names a policy server, or once did. Nothing proves it.
+    HasPolicy,
 }
 
 /// The part of a message that is the same for all members that had the same heads.
@@ -126,7 +132,7 @@ pub struct AncestryRequest {
     pub of_first_loss: bool,
 }
 
-/// The most events in one [`ShownRequest`].
+/// The most events in one [`ShownRequest`] or [`UnapprovedRequest`].
 pub const MAX_JUDGED: usize = 128;
 
 /// The body of `POST …/shown`, which a removed member asks its witnesses. The response is a list with
@@ -151,6 +157,23 @@ pub enum Shown {
     RedactsOwn,
     /// It is shown, and erases its target.
     RedactsAny,
+}
+
+/// The body of `POST …/unapproved`. The response lists the redacted PDUs of those events that need the
+/// policy server's signature, and are not known to have it. Nothing proves it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct UnapprovedRequest {
+    /// Events that the member is about to show.
+    pub events: Vec<EventId>,
+}
+
+/// The body of `POST …/joined_user`. The response is a user ID, or null. Nothing proves it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct JoinedUserRequest {
+    /// The user is joined in the state after these events.
+    pub heads: Vec<EventId>,
+    /// The user's server.
+    pub server: ServerName,
 }
 
 /// The most events that one [`Sent`] covers.
@@ -286,6 +309,7 @@ impl Message {
             Self::Heartbeat => Self::HEARTBEAT.into(),
             Self::TooFewWitnesses => [&1_u32.to_le_bytes()[..], &[TOO_FEW_WITNESSES]].concat(),
             Self::RestWhenQuiet => [&1_u32.to_le_bytes()[..], &[REST_WHEN_QUIET]].concat(),
+            Self::HasPolicy => [&1_u32.to_le_bytes()[..], &[HAS_POLICY]].concat(),
             Self::Update(signatures, update) => {
                 let rest = update.to_bytes();
                 [Self::header(signatures.iter(), rest.len()), rest].concat()
@@ -315,6 +339,7 @@ impl Message {
             ),
             TOO_FEW_WITNESSES => Self::TooFewWitnesses,
             REST_WHEN_QUIET => Self::RestWhenQuiet,
+            HAS_POLICY => Self::HasPolicy,
             _ => return Err(DecodeError("a message of the feed is of no known kind")),
         };
         input.finish().map(|()| message)
@@ -426,6 +451,7 @@ mod tests {
             Message::Heartbeat,
             Message::TooFewWitnesses,
             Message::RestWhenQuiet,
+            Message::HasPolicy,
             Message::Update(Vec::new(), update),
             Message::Unmerged(Vec::new(), unmerged),
         ] {

@@ -15,4 +15,8 @@ timers! {
     state_retry: Duration = secs(60),
     /// A write batch waits no longer than this for the one before it, whose replica may be far away.
     write_batch: Duration = millis(50),
+    /// How long a policy server may take to sign an event. Synapse waits as long.
+    policy_request: Duration = secs(30),
+    /// How long a reader waits for that, or an event that can go without the signature.
+    policy_patience: Duration = secs(5),
 }

@@ -192,6 +192,11 @@ impl<L: Log> Room<L> {
         among.filter(has_key).collect()
     }
 
+    /// Whether any event, even a rejected one, may have this type and state key.
+    pub fn has_heard_of_key(&self, event_type: &str, state_key: &str) -> bool {
+        self.dag.history.names().find(event_type, state_key).is_some()
+    }
+
     /// The seal of the event at a position below [`Self::end`].
     pub fn seal_at(&self, position: Position) -> Hash {
         self.dag.seals[position.index()]

@@ -69,7 +69,8 @@ struct TimelineEvent {
     status: &'static str,
     /// The hash of the state before it.
     state_hash: String,
-    /// Whether a user should not see it, because it is rejected or evades a ban, a kick or a mute.
+    /// Whether a user should not see it, because it is rejected, evades a ban, a kick or a mute, or
+    /// lacks the approval of the room's policy server.
     hidden: bool,
     /// Whether its content is absent.
     redacted: bool,

@@ -37,6 +37,15 @@ pub(crate) struct Step {
     pub is_own: bool,
 }
 
+/// Why some events are missing among others.
+#[derive(PartialEq)]
+pub(crate) enum Hole {
+    /// A member has not stored them. They can be had by scrolling back.
+    Unstored,
+    /// The room's policy server has not said whether they may be shown.
+    Unanswered,
+}
+
 /// Some of a state's entries.
 pub(crate) enum Part {
     All,
@@ -88,13 +97,13 @@ pub(crate) trait View: Send {
         former: Option<&Member>,
     ) -> Option<(Extent, Vec<usize>)>;
 
-    /// The events at some positions that are not rejected or soft-failed, oldest first, and whether
-    /// some that belong among them can only be had by scrolling back.
+    /// The events at some positions that are not rejected or soft-failed, oldest first, and why
+    /// some that belong among them are missing.
     async fn events(
         &mut self,
         extent: &Extent,
         positions: Range<usize>,
-    ) -> Result<(Vec<Found>, bool)>;
+    ) -> Result<(Vec<Found>, Option<Hole>)>;
 
     /// The same for the `count` events before a place and after `to`, newest first, and the place before
     /// them if there are more.

@@ -15,7 +15,7 @@ use roomstate_node::rooms::membership_of;
 use roomstate_node::timeline::{Timeline, Token};
 use roomstate_room::Membership;
 
-use super::facts::{Found, Key, Part, Result, Slice, Step, View, key_of, member_key};
+use super::facts::{Found, Hole, Key, Part, Result, Slice, Step, View, key_of, member_key};
 use super::proofs::Proofs;
 use crate::extent::{Extent, FedState};
 use crate::token::PageToken;
@@ -284,14 +284,16 @@ impl View for MemberView<'_> {
         &mut self,
         extent: &Extent,
         positions: Range<usize>,
-    ) -> Result<(Vec<Found>, bool)> {
+    ) -> Result<(Vec<Found>, Option<Hole>)> {
         let (count, stored) = (positions.len(), self.stored(positions).await?);
         // A handover empties the timeline.
         self.require_ready()?;
         let in_order = stored.into_iter().filter(|it| !it.is_backfilled);
-        let events = Vec::from_iter(in_order.map(|it| (it.event, it.position as usize)));
-        let has_holes = events.len() < count;
-        Ok((self.shown(extent, events).await?, has_holes))
+        let mut events = Vec::from_iter(in_order.map(|it| (it.event, it.position as usize)));
+        let judging = self.member.hide_unapproved(events.iter_mut().map(|it| &mut it.0).collect());
+        let unanswered = judging.await?.then_some(Hole::Unanswered);
+        let hole = (events.len() < count).then_some(Hole::Unstored).or(unanswered);
+        Ok((self.shown(extent, events).await?, hole))
     }
 
     async fn events_before(
@@ -326,7 +328,8 @@ impl View for MemberView<'_> {
     }
 
     async fn event(&mut self, extent: &Extent, id: EventId) -> Result<Option<Found>> {
-        let event = self.sealed(extent, id).await?;
+        let mut event = self.sealed(extent, id).await?;
+        self.member.hide_unapproved(event.iter_mut().map(|it| &mut it.0).collect()).await?;
         Ok(self.shown(extent, Vec::from_iter(event)).await?.pop())
     }
 

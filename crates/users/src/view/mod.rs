@@ -15,9 +15,10 @@ use futures::stream::{BoxStream, FuturesOrdered};
 use futures::{FutureExt, StreamExt, stream};
 use roomstate_event::RoomId;
 use roomstate_node::member::Member;
+use roomstate_node::policy::{Awaited, read_with_answers};
 use roomstate_node::{JobError, LiveRoom, Priority, RoomHandle};
 
-pub(crate) use self::facts::{Found, Key, Part, Slice, Step, View, key_of, member_key};
+pub(crate) use self::facts::{Found, Hole, Key, Part, Slice, Step, View, key_of, member_key};
 use self::member::MemberView;
 use self::proofs::Proofs;
 use self::resident::ResidentView;
@@ -81,21 +82,33 @@ impl Source {
         T: Send + 'static,
         F: for<'a> FnOnce(&'a mut dyn View) -> Outcome<'a, T> + Send + 'static,
     {
-        self.run_at(Priority::Live, work).await
+        Ok(self.run_at(Priority::Live, work).await?.0)
     }
 
-    async fn run_at<T, F>(&self, priority: Priority, work: F) -> Result<T, JobError>
+    /// The same for work that reads the timeline. It is done again if the room's policy server had to be asked.
+    pub async fn read_timeline<T, F>(&self, work: F) -> Result<T, JobError>
+    where
+        T: Send + 'static,
+        F: for<'a> FnOnce(&'a mut dyn View) -> Outcome<'a, T> + Clone + Send + 'static,
+    {
+        read_with_answers(move || self.run_at(Priority::Live, work.clone())).await
+    }
+
+    async fn run_at<T, F>(&self, priority: Priority, work: F) -> Result<(T, Awaited), JobError>
     where
         T: Send + 'static,
         F: for<'a> FnOnce(&'a mut dyn View) -> Outcome<'a, T> + Send + 'static,
     {
         match self {
-            Self::Member(member, proofs) => work(&mut MemberView::new(member, proofs)).await,
+            Self::Member(member, proofs) => {
+                Ok((work(&mut MemberView::new(member, proofs)).await?, Awaited::default()))
+            }
             Self::Resident(room, _) => {
                 let job = |room: &mut LiveRoom| {
                     room.require_redactions()?;
                     let outcome = work(&mut ResidentView::new(room)).now_or_never();
-                    outcome.ok_or_else(|| JobError::internal("a room's job has tried to wait"))?
+                    let waited = || JobError::internal("a room's job has tried to wait");
+                    Ok((outcome.ok_or_else(waited)??, Awaited::take(room)))
                 };
                 room.run_admitted(priority, job).await
             }
@@ -125,7 +138,7 @@ impl Source {
                 reading
                     .extend(unread.drain(..unread.len().min(at_once - reading.len())).map(&begin));
                 let Some(outcome) = reading.next().await else { return Ok(None) };
-                let (item, rest) = outcome.map_err(JobError::unavailable)??;
+                let ((item, rest), _) = outcome.map_err(JobError::unavailable)??;
                 rest.into_iter().rev().for_each(|it| unread.push_front(it));
                 Ok(Some((item, (unread, reading, begin))))
             });

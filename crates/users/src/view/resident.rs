@@ -13,7 +13,7 @@ use roomstate_node::timeline::{Token, fingerprint, judge_between};
 use roomstate_node::{JobError, LiveRoom};
 use roomstate_room::{Membership, Position, StateId};
 
-use super::facts::{Found, Key, Part, Result, Slice, Step, View};
+use super::facts::{Found, Hole, Key, Part, Result, Slice, Step, View};
 use crate::audience::{Audience, HISTORY_VISIBILITY};
 use crate::extent::Extent;
 use crate::token::PageToken;
@@ -213,19 +213,19 @@ impl View for ResidentView<'_> {
         &mut self,
         extent: &Extent,
         positions: Range<usize>,
-    ) -> Result<(Vec<Found>, bool)> {
+    ) -> Result<(Vec<Found>, Option<Hole>)> {
         let [start, end] = [positions.start, positions.end].map(Position::new);
         let (late, mut shown) =
             (HashSet::<_>::from_iter(self.room.made_whole(extent.made_whole)), vec![]);
-        let judged = judge_between(self.room, start, end)?.into_iter();
-        for event in judged.filter(|it| it.is_shown) {
+        let (judged, lacks_answers) = judge_between(self.room, start, end)?;
+        for event in judged.into_iter().filter(|it| it.is_shown) {
             let id = event.pdu.id();
             let position = self.room.position(&id).ok_or(JobError::Unresolved(id))?;
             let mut found = self.found(event.pdu, position)?;
             found.lacks_content |= late.contains(&position);
             shown.push(found);
         }
-        Ok((shown, false))
+        Ok((shown, lacks_answers.then_some(Hole::Unanswered)))
     }
 
     async fn events_before(

@@ -3,6 +3,7 @@
 mod accounts;
 mod limits;
 mod members;
+mod policy_servers;
 mod privacy;
 mod rooms;
 mod site;

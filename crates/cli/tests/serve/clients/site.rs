@@ -14,7 +14,11 @@ pub(super) struct Site {
 
 impl Site {
     pub fn alone() -> Self {
-        Self { home: server(), others: Vec::new() }
+        Self::at(server())
+    }
+
+    pub fn at(home: Node) -> Self {
+        Self { home, others: Vec::new() }
     }
 
     pub fn with_member() -> Self {

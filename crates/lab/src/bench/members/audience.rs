@@ -46,6 +46,7 @@ impl Audience {
             threshold: 2,
             since_ms: None,
             can_rest: false,
+            follows_policy: false,
         };
         let path = format!("/_roomstate/v1/rooms/{}/feed", escape(&scene.room_id));
         for key in keys.iter().take_while(|_| audience.len() < most) {

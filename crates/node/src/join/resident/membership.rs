@@ -6,6 +6,8 @@ use roomstate_event::{EventId, Pdu, ServerName, is_user_of};
 use roomstate_protocol::admission::Sender;
 use roomstate_room::Inserted;
 
+use crate::policy::with_signature_if;
+use crate::policy_server::Need;
 use crate::rooms::{membership_of, require_not_left_behind};
 use crate::{Delivery, Draft, JobError, LiveRoom, Priority, RoomHandle};
 
@@ -72,7 +74,12 @@ pub async fn take_membership<T: Send + 'static>(
         return Err(JobError::malformed(format!("that is not a {} of this room", change.as_str())));
     }
     require_user_of(&sender.name, event.sender())?;
-    let event = room.keys().verify_seeking(event, None).await?;
+    let mut event = room.keys().verify_seeking(event, None).await?;
+    if room.summary().may_have_policy {
+        // Its sender cannot know the policy server yet, and every reader would have to ask that.
+        let signing = with_signature_if(room, event.into_pdu(), Need::Optional, check_now);
+        event = room.keys().verify_seeking(&Box::pin(signing).await?, None).await?;
+    }
     // While many joins wait here, no further ones begin.
     let _turn = room.template_turn().ok();
     room.keys().wait_until_saved(&event).await;

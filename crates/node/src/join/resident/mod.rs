@@ -167,11 +167,12 @@ fn welcome(
     for (proof, (event_type, state_key)) in entries.iter_mut().zip(first_entries(join.sender())) {
         *proof = room.prove_entry(state, event_type, state_key)?;
     }
+    let has_policy = crate::policy::RoomPolicy::of_present(room)?.is_some();
     Ok(Welcome {
         certificate,
         statement: resident.witness.sign(statement, Freshness::UNKNOWN),
         entries,
-        create,
+        create: if has_policy { crate::policy_server::with_hint(&create) } else { create },
         residents,
     })
 }

@@ -145,6 +145,7 @@ impl RoomHandle {
         let inbox = Mutex::new(Inbox { queue: Queue::new(&Timers::DEFAULT), has_worker: false });
         let summary = Summary {
             has_assumptions: false,
+            may_have_policy: false,
             loaded: false,
             standing,
             resolved: note.as_ref().map_or(0, |it| it.resolved),

@@ -25,6 +25,7 @@ use super::present::{self, Present, PresentMemory};
 use super::slots::Slots;
 use super::{Context, Source, Standing, Summary, known_residents};
 use crate::JobError;
+use crate::policy_server::POLICY_TYPES;
 
 /// It has one empty row from a room's import until that room has first caught up.
 pub(super) const FRESH_IMPORT_TABLE: &str = "fresh import";
@@ -294,6 +295,11 @@ impl LiveRoom {
         self.get(state, event_type, "").map(|id| self.held(&id)).transpose()
     }
 
+    /// Whether any event may name a policy server. It reads no state.
+    pub(crate) fn may_have_policy(&self) -> bool {
+        POLICY_TYPES.iter().any(|it| self.has_heard_of_key(it, ""))
+    }
+
     /// The positions of those of the events that have resolved.
     pub(super) fn positions(&self, ids: &[EventId]) -> Vec<Position> {
         ids.iter().filter_map(|id| self.position(id)).collect()
@@ -309,6 +315,7 @@ impl LiveRoom {
             postponed: self.postponed().len(),
             made_whole: self.made_whole(0).len(),
             has_assumptions: self.has_assumed_events(),
+            may_have_policy: self.may_have_policy(),
             turns_taken: self.door.turns_taken,
             wants_dummy_event: self.present.wants_dummy_event(),
             has_crowded_feed: self.present.has_crowded_feed(),

@@ -12,7 +12,7 @@ use crate::rooms::membership_of;
 const MAX_DEPTH: u64 = (1 << 53) - 1;
 
 /// What the author of a new event chooses. The room supplies the rest.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Draft {
     /// The sender's user ID.
     pub sender: String,

@@ -19,6 +19,10 @@ impl Draft {
         let event_type = "org.matrix.dummy_event".into();
         Self { sender, event_type, state_key: None, content: "{}".into() }
     }
+
+    pub(crate) fn is_dummy(&self) -> bool {
+        self.content == "{}" && *self == Self::dummy(self.sender.clone())
+    }
 }
 
 impl Present<'_> {
