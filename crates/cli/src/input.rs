@@ -117,7 +117,10 @@ impl Reading {
         let options = self.options(&input)?;
         // Of two files, the second need not be of the first one's room. That is reported later.
         let room = self.choice.room.as_deref().or(room.filter(|_| input.is_database()));
-        self.open_in(&mut input, room, &options).with_context(|| cannot_use(names))
+        self.open_in(&mut input, room, &options).map_err(|error| match error.downcast_ref() {
+            Some(InputError::File { .. }) => error,
+            _ => error.context(cannot_use(names)),
+        })
     }
 
     /// Opens a room of an input that is open already.

@@ -186,7 +186,8 @@ impl Keys {
             KeyError(format!(r#"expected {{"server": {{"ed25519:id": "key"}}}}: {error}"#))
         };
         let text = str::from_utf8(json).map_err(|it| unusable(&it))?;
-        let values = json::split_values(text).map_err(|it| unusable(&it))?;
+        let values =
+            json::split_values(without_byte_order_mark(text)).map_err(|it| unusable(&it))?;
         let listed = Vec::from_iter(values.into_iter().flat_map(documents_in));
         if !listed.iter().any(|value| value.starts_with('{')) {
             return Err(unusable(&"there is no such object"));
@@ -278,6 +279,11 @@ impl Keys {
     fn slice(&self, server: &str) -> &[(String, VerifyingKey)] {
         self.0.get(server).map_or(&[], |keys| keys)
     }
+}
+
+/// Editors on Windows begin a file with one.
+fn without_byte_order_mark(text: &str) -> &str {
+    text.trim_start_matches('\u{feff}')
 }
 
 /// A public key, decompressed once so that it can be used many times.
@@ -374,7 +380,7 @@ impl SigningKey {
 
     /// Reads the first key of a file in Synapse's format: `ed25519 <name> <seed in base64>`.
     pub fn from_file_text(server: &str, text: &str) -> Result<Self, KeyError> {
-        let words: Vec<_> = text.split_whitespace().take(3).collect();
+        let words: Vec<_> = without_byte_order_mark(text).split_whitespace().take(3).collect();
         if let ["ed25519", name, seed] = words[..]
             && let Some(seed) = base64::decode_array(seed)
         {

@@ -121,7 +121,8 @@ impl Kind {
         match self {
             Self::NotJson => (
                 "Lines left out because they are not canonical JSON",
-                "Check that this is a file of events, and that it was written to its end.",
+                "Check that this is a file of events, and that it was written to its end. \
+                 PostgreSQL's COPY doubles each backslash, so export with `psql -At`.",
             ),
             Self::ClientFormat => (
                 "Events left out because they are in the clients' format",

@@ -302,3 +302,34 @@ fn a_scenario_that_is_nested_too_deeply_is_refused() {
         assert!(run.code == 2 && run.stderr.contains("nested too deeply"), "{run:?}");
     }
 }
+
+#[test]
+fn events_in_another_format_get_an_error_that_names_it() {
+    let (story, desk) = story(RoomVersion::V11);
+    let each = |wrap: fn(&String) -> String| lines(story.lines().iter().map(wrap)).into_bytes();
+    let wide = format!("\u{feff}{}", lines(story.lines()));
+    for (bytes, words) in [
+        (each(|it| format!("\"{}\"", it.replace('"', "\"\""))), "CSV"),
+        (each(|it| format!("$id|{it}")), "column"),
+        (each(|it| json!({"json": it}).to_string()), "column"),
+        (format!("```json\n{:#}\n```", json!(values(&story.events()))).into(), "Markdown"),
+        (wide.encode_utf16().flat_map(u16::to_le_bytes).collect(), "UTF-16"),
+        (vec![0x1f, 0x8b, 8, 0], "gzip"),
+        (b"[\n{},\n]".into(), "invalid JSON"),
+    ] {
+        std::fs::write(desk.0.path().join("odd"), bytes).unwrap();
+        let run = desk.run("resolve odd --keys keys");
+        let error = run.stderr.lines().last().unwrap();
+        assert!(run.code == 2 && error.contains(words), "{run:?}");
+        assert_eq!(error.matches("cannot use odd").count(), 1, "{error}");
+    }
+}
+
+#[test]
+fn keys_may_begin_with_a_byte_order_mark() {
+    let (_, desk) = story(RoomVersion::V11);
+    desk.write("keys", format!("\u{feff}{}", crate::keys().to_json()));
+    assert_eq!(desk.run("resolve plain --keys keys").code, 0);
+    let text = format!("\u{feff}{}", key(SERVERS[0]).to_file_text());
+    assert!(roomstate_event::SigningKey::from_file_text(SERVERS[0], &text).is_ok());
+}

@@ -77,6 +77,13 @@ impl EventsFile {
         self.bytes
     }
 
+    /// The file's first bytes, as far as they can be read.
+    pub(super) fn start(&mut self) -> Vec<u8> {
+        let (mut start, most) = (Vec::new(), CHUNK_BYTES as u64);
+        let _ = self.file.rewind().and_then(|()| (&self.file).take(most).read_to_end(&mut start));
+        start
+    }
+
     /// Runs `prepare` on each line that is not blank, on many threads, and hands the results to
     /// `consume` on this one, in order. A line that is too long is cut just past the limit.
     pub(super) fn for_each_line<T: Send, E: From<io::Error>>(

@@ -16,6 +16,7 @@
 
 mod exported;
 mod lines;
+mod other_formats;
 mod survey;
 
 use std::collections::{BTreeMap, HashMap, HashSet};
@@ -137,9 +138,9 @@ pub enum ImportError {
     /// It cannot be read.
     #[error(transparent)]
     Io(#[from] io::Error),
-    /// No line looks like an event.
-    #[error("there are no events in it (expected one PDU as JSON on each line)")]
-    NoEvents,
+    /// No line looks like an event. The text says what the file seems to be.
+    #[error("there are no events in it ({0})")]
+    NoEvents(&'static str),
     /// The room's version is not supported.
     #[error("line {line}: {error}")]
     Unsupported {
@@ -175,7 +176,7 @@ impl<'a> Import<'a> {
         observer: &mut dyn Observer,
     ) -> Result<Imported<L>, ImportError> {
         let subject = self.survey(file, observer).inspect_err(|error| {
-            if let ImportError::NoEvents = error {
+            if let ImportError::NoEvents(_) = error {
                 self.report_all_lines(file, observer);
             }
         })?;

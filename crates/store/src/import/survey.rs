@@ -73,8 +73,10 @@ impl Import<'_> {
             let can_begin = survey.creates.values().any(|candidate| candidate.admissible);
             (asked_for, survey.events, can_begin, Reverse(room_id.clone()))
         };
-        let (room_id, mut survey) =
-            surveys.into_iter().max_by_key(rank).ok_or(ImportError::NoEvents)?;
+        let (room_id, mut survey) = surveys
+            .into_iter()
+            .max_by_key(rank)
+            .ok_or_else(|| ImportError::NoEvents(super::other_formats::advice(&file.start())))?;
 
         let named = self.create.or(EventId::from_room_id(&room_id));
         let create = match (named, survey.unsupported) {
