@@ -128,6 +128,9 @@ pub async fn takers_of_leave(
     user: &str,
 ) -> Result<Vec<ServerName>, MatrixError> {
     let mut takers = matrix.inviters(room_id, user);
+    if matrix.rooms.get(room_id).is_none() && matrix.members.taking_part(room_id).is_none() {
+        takers.extend(super::knocks::taker(matrix, room_id, user).await?);
+    }
     // Anybody can claim to invite. A member's leave must not be theirs to drop.
     if !takers.is_empty() && is_in(matrix, room_id).await? {
         return Ok(Vec::new());
@@ -218,6 +221,7 @@ impl Handshake<'_> {
     async fn conclude(&self, event: &Pdu, by_roomstate: bool) -> Result<(), MatrixError> {
         let Self { matrix, resident, room_id, change, .. } = *self;
         super::invites::close_answered(matrix, event).await?;
+        super::knocks::note(matrix, event, resident).await?;
         match (matrix.members.taking_part(room_id), matrix.rooms.get(room_id)) {
             (Some(member), _) if change == Change::Join => member.until_in_force(event).await?,
             // The resident passes the event on to every server but ours.

@@ -17,6 +17,7 @@ mod hierarchy;
 mod history;
 mod invites;
 mod join;
+mod knocks;
 mod members;
 mod membership;
 mod newcomers;

@@ -231,3 +231,27 @@ fn a_room_of_auto_join_is_followed_through_its_upgrade() {
     scene.send(0, "m.room.tombstone", Some(""), json!({"replacement_room": next, "body": ""}));
     eventually(|| holds(&next));
 }
+
+#[test]
+fn a_knock_is_taken_back_without_via_also_after_a_restart() {
+    let (scene, mut outsider) = (Scene::new(1), Node::new().started());
+    scene.set_join_rule("knock");
+    let user = outsider.user("guest");
+    let knock = json!({"user_id": user, "membership": "knock", "via": [scene.residents[0].name]});
+    assert_eq!(outsider.in_room(&scene.room_id, "membership", knock).status, 200);
+    outsider.kill();
+    outsider.start();
+    let leave = json!({"user_id": user, "membership": "leave"});
+    let left = outsider.in_room(&scene.room_id, "membership", leave);
+    assert_eq!((left.status, &left.json["event_id"]), (200, &scene.membership(0, &user)));
+}
+
+#[test]
+fn a_user_of_the_local_api_has_an_empty_profile() {
+    let (scene, asker) = (Scene::new(1), Stranger::serving(Router::new()));
+    let profile = |user: &str| {
+        asker.get(&scene.residents[0], &format!("{V1}/query/profile?user_id={}", escape(user)))
+    };
+    assert_eq!(profile(&scene.admin(0)), Ok(json!({})));
+    assert_eq!(profile("@a:elsewhere.test").unwrap_err(), "404 M_NOT_FOUND");
+}

@@ -1,7 +1,7 @@
 //! Display names, of our users and of other servers'.
 
 use futures::{StreamExt, stream};
-use roomstate_event::{RoomId, server_of};
+use roomstate_event::{RoomId, is_user_of, server_of};
 use roomstate_federation::{MatrixError, escape};
 use roomstate_users::Membership;
 use ruma::api::client::profile::{get_profile, set_display_name};
@@ -43,7 +43,10 @@ pub(super) async fn get(call: Call) -> Answer {
 /// The profile of one of our users.
 pub(super) fn answer(api: &Api, ProfileQuery { user_id, field }: ProfileQuery) -> Answer {
     api.host.require_records()?;
-    if !api.accounts.exists(&user_id) {
+    // The local API's users have no account, and on a server without clients any name may be one.
+    let may_be_local =
+        api.context.settings.client.listen.is_none() || api.users.is_listed(&user_id);
+    if !(api.accounts.exists(&user_id) || may_be_local && is_user_of(api.name(), &user_id)) {
         return Err(MatrixError::not_found("there is no such user"));
     }
     let is_wanted = field.is_none_or(|it| it == "displayname");

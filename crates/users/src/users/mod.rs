@@ -169,6 +169,12 @@ impl Users {
             || self.host.member(room_id).is_some_and(|it| it.ending().is_none())
     }
 
+    /// Whether the rooms that have been looked at so far show that a user [has acted](Self::has_acted).
+    pub fn is_listed(&self, user: &str) -> bool {
+        let rooms = self.following.get().map(|it| it.index.rooms_of(user));
+        rooms.iter().flatten().any(|it| it.entry.has_acted)
+    }
+
     /// Whether a user has ever joined, knocked on or left a room that this server has held.
     pub async fn has_acted(&self, user: &str) -> Result<bool, JobError> {
         let following = self.following().await?;
