@@ -12,6 +12,11 @@ use roomstate_protocol::budget::{Budget, Cost, Rates};
 const BURST: Duration = Duration::from_secs(10);
 /// A user may read this many times as often as send.
 const READS_PER_SEND: u32 = 5;
+/// At the default rate, the members of the largest room can be listed three times at once.
+const STATE_BURST: Duration = Duration::from_secs(400);
+const PAGE_BURST: Duration = Duration::from_secs(60);
+/// An event in a page costs a resident about as much as this many entries.
+const ENTRIES_PER_PAGED_EVENT: u32 = 5;
 /// After the first wrong guesses, one is allowed in this time.
 const GUESS_INTERVAL: Duration = Duration::from_secs(6);
 const FREE_GUESSES_FROM_AN_ADDRESS: u32 = 10;
@@ -23,6 +28,11 @@ pub(crate) struct Limits {
     pub sends: Limit,
     /// Whatever reads a room, and each sync that gives whole states, by user.
     pub reads: Limit,
+    /// What a member fetches for lists of entries, for the states in syncs, and for pages, by user. Residents
+    /// give all its users one budget, and each of these keeps one user to a part of that.
+    pub fetched_lists: Limit,
+    pub fetched_states: Limit,
+    pub fetched_pages: Limit,
     /// Logins and registrations, by address.
     pub logins: Limit,
     /// Questions that go to other servers, by address.
@@ -45,7 +55,14 @@ impl Limits {
         let guesses = |free: u32| {
             Limit::new(GUESS_INTERVAL, (free - 1) * GUESS_INTERVAL, "too many wrong guesses")
         };
+        let fetched = |entries: u32, burst| {
+            let interval = entries * Duration::from_secs(1) / settings.fetched_per_second;
+            Limit::new(interval, burst, "you are reading too much that other servers must supply")
+        };
         Self {
+            fetched_lists: fetched(1, STATE_BURST),
+            fetched_states: fetched(1, STATE_BURST),
+            fetched_pages: fetched(ENTRIES_PER_PAGED_EVENT, PAGE_BURST),
             sends: per_second(settings.sends_per_second, "you are sending too fast"),
             reads: per_second(
                 settings.sends_per_second.saturating_mul(READS_PER_SEND),
@@ -92,14 +109,16 @@ impl Limit {
         self.check(name).map(|()| self.charge(name, actions))
     }
 
-    fn check(&self, name: &str) -> Result<(), MatrixError> {
+    /// Refuses with 429 while a name has used up its share.
+    pub fn check(&self, name: &str) -> Result<(), MatrixError> {
         let wait = self.budget.lock().wait(now().time, &Sender::from(name));
         wait.map_or(Ok(()), |it| {
             Err(MatrixError::overloaded(self.refusal, it + Duration::from_millis(1)))
         })
     }
 
-    fn charge(&self, name: &str, actions: usize) {
+    /// Counts actions that have been done.
+    pub fn charge(&self, name: &str, actions: usize) {
         let cost = Cost { time: self.interval.saturating_mul(actions as u32), bytes: 0 };
         self.budget.lock().charge(now().time, &Sender::from(name), cost);
     }

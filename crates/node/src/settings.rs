@@ -183,6 +183,10 @@ pub struct ClientApiSettings {
     pub logins_per_second: u32,
     /// The MiB of events in one answer to `/sync`. Beyond that, rooms come with their essential state alone.
     pub sync_mib: usize,
+    /// A user's join that no witness vouches for is given up once its room has more events than this.
+    pub fetched_events: u64,
+    /// The state entries that one user may have a member fetch from residents each second.
+    pub fetched_per_second: u32,
 }
 
 impl Default for ClientApiSettings {
@@ -194,6 +198,8 @@ impl Default for ClientApiSettings {
             sends_per_second: 20,
             logins_per_second: 5,
             sync_mib: 32,
+            fetched_events: 500_000,
+            fetched_per_second: 5000,
         }
     }
 }

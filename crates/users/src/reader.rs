@@ -50,6 +50,8 @@ pub struct Page {
     pub start: PageToken,
     /// Where to go on from, if there may be more.
     pub next: Option<PageToken>,
+    /// About how many events were looked at.
+    pub searched: usize,
 }
 
 /// The refusal for a stranger, whether or not there is such a room.
@@ -83,6 +85,11 @@ impl Reader {
         });
         let extent = seen.await?.ok_or_else(not_in_room)?;
         Ok(Self { source, index, user: user.into(), extent })
+    }
+
+    /// Whether this server is a member of the room, so that residents supply what is read.
+    pub fn is_fetched(&self) -> bool {
+        self.extent.fed.is_some()
     }
 
     /// Up to `limit` events from a place on, and no further than `to`. Without `from`, it begins at one end of the room.
@@ -214,7 +221,7 @@ impl PageRequest {
             bytes += shown.iter().map(ShownEvent::size_bytes).sum::<usize>();
             events.extend(shown);
         }
-        Ok(Page { events, start, next })
+        Ok(Page { events, start, next, searched })
     }
 }
 

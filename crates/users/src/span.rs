@@ -75,6 +75,8 @@ pub struct Span {
     pub removed: Vec<Pdu>,
     /// Some of the members, if the room has no name and its state is given or has changed.
     pub heroes: Option<Vec<String>>,
+    /// How many entries a member has fetched for a whole state, those that did not fit included.
+    pub fetched_entries: usize,
     extent: Extent,
 }
 
@@ -127,9 +129,12 @@ impl Span {
             .read_timeline(move |view| Outline::of(view, extents, options, user, former).boxed());
         let Outline { mut span, state, mut needed, removed } = outline.await?;
         allowance.spend(span.size_bytes());
-        let state = read_within(source, (&span.extent, state), allowance).await?;
+        let (state, count) = read_within(source, (&span.extent, state), allowance).await?;
+        if span.is_whole_state && span.extent.fed.is_some() {
+            span.fetched_entries = count;
+        }
         let removed = match removed {
-            Some((from, slices)) => read_within(source, (&from, slices), allowance).await?,
+            Some((from, slices)) => read_within(source, (&from, slices), allowance).await?.0,
             None => Some(Vec::new()),
         };
         span.is_partial_state = state.is_none() || removed.is_none();
@@ -217,12 +222,12 @@ impl Outline {
     }
 }
 
-/// The entries in some slices, unless they are too large for what is left of an answer.
+/// The entries in some slices, unless they are too large for what is left of an answer, and how many were read.
 async fn read_within(
     source: &Source,
     (extent, slices): (&Extent, Vec<Slice>),
     allowance: &Allowance,
-) -> Result<Option<Vec<ShownEvent>>, JobError> {
+) -> Result<(Option<Vec<ShownEvent>>, usize), JobError> {
     let (mut slices, mut entries, mut spent) = (read_state(source, extent, slices), Vec::new(), 0);
     while let Some(slice) = slices.try_next().await? {
         let bytes = slice.iter().map(ShownEvent::size_bytes).sum();
@@ -230,11 +235,12 @@ async fn read_within(
         spent += bytes;
         if allowance.is_spent() {
             allowance.refund(spent);
-            return Ok(None);
+            return Ok((None, entries.len() + slice.len()));
         }
         entries.extend(slice);
     }
-    Ok(Some(entries))
+    let count = entries.len();
+    Ok((Some(entries), count))
 }
 
 /// The newest events of an extent that `user` may see, and whether there may be more. The user has those

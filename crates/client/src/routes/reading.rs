@@ -74,7 +74,11 @@ pub(super) async fn messages(
     let limit = u64::from(request.limit).clamp(1, MAX_LIMIT as u64) as usize;
     let (tokens, filter) =
         ([parse(&request.from)?, parse(&request.to)?], filters::of_events(&request.filter)?);
+    let share = reader.is_fetched().then_some(&call.api.limits.fetched_pages);
+    // A client that hangs up has paid for the events that it asked for.
+    share.map_or(Ok(()), |it| it.take(&session.user, limit))?;
     let page = reader.page(tokens, direction, limit, filter).await?;
+    share.inspect(|it| it.charge(&session.user, page.searched.saturating_sub(limit)));
     let senders = match request.filter.lazy_load_options.is_disabled() {
         true => Vec::new(),
         false => reader.senders_of(&page.events).await?,
@@ -121,7 +125,7 @@ pub(super) async fn state(
     request: get_state_events::v3::Request,
 ) -> Answer {
     let reader = reader(&call, &session, &request.room_id).await?;
-    list((&call, &session), reader.state(), ["[", "]"], as_json).await
+    list((&call, &session, &reader), reader.state(), ["[", "]"], as_json).await
 }
 
 /// `at` is ignored. The stream brings a client whatever has changed since, so it ends with the same members.
@@ -138,7 +142,7 @@ pub(super) async fn members(
         // The spec asks for either, if both are given.
         is_wanted.max(is_not_unwanted).unwrap_or(true).then(|| as_json(event))?
     };
-    list((&call, &session), reader.members(), [r#"{"chunk":["#, "]}"], write).await
+    list((&call, &session, &reader), reader.members(), [r#"{"chunk":["#, "]}"], write).await
 }
 
 pub(super) async fn joined_members(
@@ -154,19 +158,24 @@ pub(super) async fn joined_members(
         Some(format!("{}:{member}", json::quoted(user)))
     };
     let reader = reader(&call, &session, &request.room_id).await?;
-    list((&call, &session), reader.members(), [r#"{"joined":{"#, "}}"], write).await
+    list((&call, &session, &reader), reader.members(), [r#"{"joined":{"#, "}}"], write).await
 }
 
 /// Sends a state's entries as they are read, since there may be a million. A failure after the first
 /// slice breaks the connection, so that no part passes for the whole.
 async fn list(
-    (call, session): (&Call, &Session),
+    (call, session, reader): (&Call, &Session, &Reader),
     entries: impl Future<Output = Result<Entries, JobError>>,
     [opening, closing]: [&'static str; 2],
     write: impl Fn(&ShownEvent) -> Option<String> + Send + 'static,
 ) -> Answer {
     let turn = call.api.users.turn_of(&session.user).await?;
-    let (mut entries, mut separator) = (entries.await?.fuse(), "");
+    let (payer, api) = (reader.is_fetched().then(|| session.user.clone()), call.api.clone());
+    payer.iter().try_for_each(|it| api.limits.fetched_lists.check(it))?;
+    let entries = entries.await?.inspect_ok(move |slice| {
+        payer.iter().for_each(|it| api.limits.fetched_lists.charge(it, slice.len()));
+    });
+    let (mut entries, mut separator) = (entries.fuse(), "");
     let first = entries.try_next().await?;
     let elements = stream::iter(first.map(Ok)).chain(entries).map_ok(move |slice| {
         let (_turn, mut text) = (&turn, String::new());

@@ -112,7 +112,11 @@ pub(super) async fn sync(Call { api, .. }: Call, session: Session, request: Requ
         filters::allows_room(&filter.rooms, &filter.not_rooms, &room.room_id)
             && (!has_left || since.is_some() || filter.include_leave)
     };
+    api.limits.fetched_states.check(&session.user)?;
     let news = api.users.news(&session.user, (since, deadline), &options, wanted).await?;
+    for span in news.rooms.iter().flat_map(|it| &it.span).filter(|it| it.fetched_entries > 0) {
+        api.limits.fetched_states.charge(&session.user, span.fetched_entries);
+    }
     api.accounts.require_lasts(&session)?;
     let state_filter = filters::of_events(&filter.state)?;
     let writer = Writer {

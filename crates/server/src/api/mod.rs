@@ -9,6 +9,7 @@ mod deletion;
 mod entries;
 mod events;
 pub(crate) mod explain;
+pub(crate) mod fetch_limit;
 mod further_users;
 mod guard;
 mod inspector;

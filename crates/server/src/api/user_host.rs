@@ -15,6 +15,7 @@ use roomstate_node::{Draft, JobError, NewRoom, Priority, RoomHandle, errors};
 use roomstate_users::{JoinBasis, Present, Status};
 use tokio::sync::watch;
 
+use super::fetch_limit;
 use super::place::Place;
 use super::rooms::send_event;
 use crate::Server;
@@ -263,6 +264,11 @@ async fn join_as_newcomer(
     via: &[ServerName],
 ) -> Result<bool, MatrixError> {
     server.rooms.require_not_deleted(room_id)?;
+    // A room that the operator has brought in has no limit.
+    let is_new = server.joins.get(room_id).is_err() && server.rooms.get(room_id).is_none();
+    if is_new && server.settings().witnesses.servers.is_empty() {
+        fetch_limit::require_not_too_large(server, room_id).await?;
+    }
     let request = JoinRequest { user: Some(draft.sender.clone()), via: via.into(), until: None };
     let statuses = match server.joins.join(Arc::new(server.matrix.clone()), room_id, request).await
     {
@@ -278,6 +284,9 @@ async fn join_as_newcomer(
         }
         statuses => statuses?.boxed(),
     };
+    if is_new {
+        fetch_limit::watch(server, room_id).await?;
+    }
     server.replicas().save_records(None).await?;
     let (server, room_id, draft) = (server.clone(), room_id.clone(), draft.clone());
     let is_member = server.members.taking_part(&room_id).is_some();
@@ -287,6 +296,7 @@ async fn join_as_newcomer(
         let last =
             statuses.take_until(server.stop().requested()).fold(None, async |_, it| Some(it)).await;
         if let Some(JoinStatus { error: Some(reason), .. }) = last {
+            fetch_limit::require_not_too_large(&server, &room_id).await?;
             return Err(MatrixError::forbidden(reason));
         }
         // The verified join is signed before anything of the room is known, and has no display name.

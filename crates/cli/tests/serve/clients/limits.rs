@@ -3,8 +3,10 @@
 use roomstate_federation::escape;
 use serde_json::json;
 
+use super::site::Site;
 use super::{Person, bodies, in_room, ok, server, text, with_clients};
-use crate::harness::Node;
+use crate::harness::{Node, eventually};
+use crate::rogue::{Cast, room_of};
 
 #[test]
 fn a_few_users_leave_rooms_for_the_others() {
@@ -81,4 +83,50 @@ fn a_filter_in_the_url_is_no_larger_than_a_stored_one() {
         let query = format!("messages?dir=b&filter={}", escape(&filter.to_string()));
         assert_eq!(ada.get(&in_room(&room_id, &query)).status, 400);
     }
+}
+
+#[test]
+fn one_user_cannot_use_up_what_a_member_may_ask_of_its_residents() {
+    let mut site = Site::with_member();
+    site.guests_mut().kill();
+    site.guests_mut().arguments.extend(["--set", "client.fetched_per_second=1"].map(String::from));
+    site.guests_mut().start();
+    let ada = Person::register(&site.home, "ada");
+    let room_id = ada.create(json!({"preset": "public_chat"}));
+    (0..50).for_each(|key| drop(ada.set(&room_id, &format!("filler/{key}"), json!({}))));
+    site.bring_into(&room_id, &ada);
+    let [greedy, modest] = ["greedy", "modest"].map(|it| Person::register(site.guests(), it));
+    [&greedy, &modest].into_iter().for_each(|it| drop(it.join(&room_id)));
+    for path in [in_room(&room_id, "state"), in_room(&room_id, "messages?dir=b"), "/sync".into()] {
+        ok(greedy.get(&path));
+        assert!((0..100).any(|_| greedy.get(&path).status == 429), "{path}");
+        ok(modest.get(&path));
+    }
+    greedy.say(&room_id, "still here");
+}
+
+#[test]
+fn a_users_join_of_too_large_a_room_is_given_up_and_the_operators_is_not() {
+    let cast = Cast::new(room_of(60), 0, &[None]);
+    let (contact, room_id) = (&cast.rogues[0], &cast.room.manifest.room_id);
+    for endpoint in ["heads", "log", "packed", "chunk"] {
+        contact.on(endpoint, |_| std::future::pending());
+    }
+    let node = with_clients(Node::new()).with("--set", "client.fetched_events=50");
+    let node = node.with_keys(&cast.room.servers.keys()).started();
+    let ada = Person::register(&node, "ada");
+    let join = || ada.post(&format!("/join/{}?via={}", escape(room_id), contact.name), json!({}));
+    assert!(text(&join().json["error"]).contains("client.fetched_events"));
+    eventually(|| node.get(&cast.path("join")).status == 404);
+    eventually(|| {
+        let (room, user) = (contact.server().rooms().remove(0), ada.user.clone());
+        let look = move |room: &mut roomstate_node::LiveRoom| room.present().is_joined(&user);
+        crate::harness::block_on(room.run(roomstate_node::Priority::Live, look)).is_ok_and(|it| !it)
+    });
+
+    contact.script.start_over();
+    join().assert_error(403, "M_FORBIDDEN");
+    assert!(contact.script.asked("make_join").is_empty());
+    cast.join(&node, &[&contact.name], "resident");
+    ok(join());
 }

@@ -1,0 +1,94 @@
+//! The limit on the history that a client's join has this server fetch, if no witness vouches for it.
+//!
+//! No contact's word on a room's size is taken. The join is watched instead, and given up at the limit.
+
+use std::sync::Arc;
+
+use roomstate_event::RoomId;
+use roomstate_federation::MatrixError;
+use roomstate_matrix::{Change, change_through};
+use roomstate_node::JobError;
+use roomstate_node::join::SavedJoin;
+use roomstate_protocol::Timers;
+
+use crate::Server;
+
+/// By room, the size at which a client's join was given up. It is 0 while one is under way.
+const TABLE: &str = "client joins";
+
+/// Refuses a room that has turned out too large, so that it is not tried again and again.
+pub(super) async fn require_not_too_large(
+    server: &Server,
+    room_id: &RoomId,
+) -> Result<(), MatrixError> {
+    let (key, most) = (room_id.clone(), server.settings().client.fetched_events);
+    let row = server.records().run(move |it| it.get(TABLE, key.as_bytes())).await?;
+    let size = row.and_then(|it| it.try_into().ok()).map_or(0, u64::from_be_bytes);
+    if size <= most {
+        return Ok(());
+    }
+    Err(MatrixError::forbidden(format!(
+        "that room has over {most} events, which this server fetches only for its operator. \
+         The operator can join the room, name witnesses, or raise `client.fetched_events`"
+    )))
+}
+
+/// Holds a client's join to the limit, also across a restart.
+pub(super) async fn watch(server: &Arc<Server>, room_id: &RoomId) -> Result<(), JobError> {
+    if fetching_join(server, room_id).is_some() {
+        store(server, room_id, Some(0)).await?;
+        server.spawn(enforce(server.clone(), room_id.clone()));
+    }
+    Ok(())
+}
+
+/// Watches the joins that a restart has interrupted.
+pub(crate) async fn resume(server: Arc<Server>) {
+    let list = server.records().run(|records| {
+        let mut rooms = Vec::new();
+        records.each(TABLE, |key, size| {
+            rooms.extend(str::from_utf8(key).ok().filter(|_| size == [0; 8]).map(RoomId::from));
+        })?;
+        Ok(rooms)
+    });
+    for room_id in list.await.unwrap_or_default() {
+        server.spawn(enforce(server.clone(), room_id));
+    }
+}
+
+async fn enforce(server: Arc<Server>, room_id: RoomId) {
+    while let Some(SavedJoin { status, residents, .. }) = fetching_join(&server, &room_id) {
+        let size = status.entries.max(status.events_fetched);
+        if size <= server.settings().client.fetched_events {
+            tokio::time::sleep(Timers::DEFAULT.retry_hint).await;
+            continue;
+        }
+        tracing::warn!(room = %room_id, status.user, "a join is over `client.fetched_events`, and is given up");
+        // Only the disk can fail here, and that stops the server.
+        let _ = store(&server, &room_id, Some(size)).await;
+        let _ = server.joins.forget(&room_id).await;
+        let (via, user) = ([vec![status.sender], residents].concat(), &status.user);
+        let leaving =
+            change_through(&server.matrix, &via, &room_id, user, Change::Leave, "{}", None);
+        if let Err(error) = leaving.await {
+            tracing::warn!(room = %room_id, user, %error, "other servers still list the user");
+        }
+        return;
+    }
+    let _ = store(&server, &room_id, None).await;
+}
+
+/// A member fetches a history only to check on its witnesses, which must not be cut short.
+fn fetching_join(server: &Server, room_id: &RoomId) -> Option<SavedJoin> {
+    let saved = server.joins.get(room_id).ok()?.saved()?;
+    (server.joins.is_fetching(room_id) && saved.status.witnesses.is_empty()).then_some(saved)
+}
+
+async fn store(server: &Server, room_id: &RoomId, size: Option<u64>) -> Result<(), JobError> {
+    let key = room_id.clone();
+    let write = server.records().run(move |records| match size {
+        Some(size) => records.put(TABLE, key.as_bytes(), &size.to_be_bytes()),
+        None => records.delete(TABLE, key.as_bytes()),
+    });
+    write.await
+}
