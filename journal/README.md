@@ -79,6 +79,7 @@ Both sides of a trade-off were built and measured for [the store](store.md), [st
 - [members.md](members.md): taking part in a room by checking proofs.
 - [client-api.md](client-api.md): Matrix's client API, and one stream for all of a user's rooms.
 - [clients-on-members.md](clients-on-members.md): One view of a room, so that clients work on members too.
+- [policy-servers.md](policy-servers.md): asking a room's policy server off the room's thread, and only when somebody reads.
 - [sealed-and-step-frames.md](sealed-and-step-frames.md): following a room while the witnesses are down, and why that was removed.
 - [unmerged-events.md](unmerged-events.md): why timelines lost and delayed the messages of a burst.
 - [delivery-to-members.md](delivery-to-members.md): where a message waits on its way to members, and what still misses the target.

@@ -4,7 +4,7 @@ use std::fmt::Display;
 
 use axum::http::StatusCode;
 use roomstate_event::json::Raw;
-use roomstate_event::{Pdu, ServerName};
+use roomstate_event::{POLICY_KEY_ID, Pdu, ServerName};
 use roomstate_federation::{ClientError, MatrixError};
 use roomstate_protocol::join::{MAX_REFERRALS, Referral};
 
@@ -46,5 +46,9 @@ pub(super) async fn countersigned(
     let copy = copy.filter(|copy| copy.id() == ours.id() && copy.is_whole());
     let copy = copy.filter(|copy| copy.signatures().any(|it| it.server == signer));
     let signed = matrix.sync.keep_signed(Vec::from_iter(copy), signer).await.pop();
-    signed.ok_or_else(|| ClientError::BadResponse("it has not signed the event".into()))
+    let signed =
+        signed.ok_or_else(|| ClientError::BadResponse("it has not signed the event".into()))?;
+    // It may have dropped or replaced the policy server's signature.
+    let of_policy = ours.signatures().filter(|it| it.key_id == POLICY_KEY_ID);
+    Ok(of_policy.fold(signed, |copy, it| copy.with_signature(it.server, it.key_id, *it.bytes)))
 }

@@ -4,8 +4,8 @@ use std::path::Path;
 
 use roomstate_event::RoomVersion::{V10, V11};
 use roomstate_event::{
-    Keys, Pdu, SignatureBatch, SignatureError, SigningKey, VerifyingKey, sign_json, verify_all,
-    verify_json,
+    Keys, POLICY_KEY_ID, Pdu, SignatureBatch, SignatureError, SigningKey, VerifyingKey, sign_json,
+    verify_all, verify_json,
 };
 use serde_json::{Value, json};
 
@@ -276,4 +276,27 @@ fn a_stored_copy_names_the_one_of_many_keys_that_verified_it() {
     let batch = vec![[event, stored]; 100].concat();
     assert_eq!(roomstate_event::verify_all(&batch, &with, [1; 32]), [true; 200]);
     assert_eq!(roomstate_event::verify_all(&batch, &without, [1; 32]), [false; 200]);
+}
+
+#[test]
+fn a_policy_signature_of_the_senders_own_server_is_kept_and_spoils_no_copy() {
+    let key = |id, seed| SigningKey::from_seed("p.test", id, [seed; 32]);
+    let [own, published, in_room] = [key("a", 1), key(POLICY_KEY_ID, 2), key(POLICY_KEY_ID, 3)];
+    let template = roomstate_event::Template {
+        room_id: "!room:p.test".into(),
+        sender: "@bot:p.test".into(),
+        event_type: "m.room.message".into(),
+        content: "{}".into(),
+        ..Default::default()
+    };
+    let (unsigned, mut keys) = (template.build(V11).unwrap(), Keys::default());
+    let signed = unsigned.sign(&own).sign(&in_room);
+    for known in [&own, &published] {
+        keys.insert("p.test", known.key_id(), known.verifying_key());
+        assert_eq!(signed.verify(&keys), Ok(()));
+        assert_eq!(signed.sign(&key("junk", 4)).verified_copy(&keys), signed);
+        assert!(unsigned.sign(&in_room).verify(&keys).is_err());
+        assert!(unsigned.sign(&key("a", 5)).sign(&published).verify(&keys).is_err());
+    }
+    assert_eq!(unsigned.sign(&published).sign(&key("junk", 4)).verify(&keys), Ok(()));
 }

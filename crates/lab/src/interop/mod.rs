@@ -12,6 +12,8 @@ mod lab;
 mod members;
 mod partition;
 mod policy;
+mod queries;
+mod reaching;
 pub(crate) mod synapse;
 mod user;
 
@@ -30,6 +32,8 @@ const SCENARIOS: &[(&str, Scenario)] = &[
     ("join-synapse", joins::we_join_through_synapse),
     ("both-ways", flows::both_ways),
     ("endpoints", endpoints::answer_alike),
+    ("queries", queries::about_us),
+    ("reaching", reaching::delegated_and_slow),
     ("gateway", flows::without_the_gateway),
     ("members", members::beside_synapse),
     ("withheld", flows::what_is_withheld),

@@ -3,9 +3,12 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use roomstate_api::Api;
 use roomstate_event::SigningKey;
+use rustix::process::Signal;
 use serde_json::{Value, json};
 
 use crate::loopback::{Process, call, eventually, free_port};
@@ -23,7 +26,7 @@ pub struct Synapse {
     process: Process,
 }
 
-/// A user of a Synapse.
+/// A user of a Synapse, or of another server's client API.
 pub struct Account {
     /// The user ID.
     pub id: String,
@@ -97,12 +100,27 @@ impl Synapse {
 
     /// Makes a new user.
     pub fn register(&self, localpart: &str) -> Result<Account> {
-        let account =
-            json!({"username": localpart, "password": "lab", "auth": {"type": "m.login.dummy"}});
-        let client_url = self.client_url.clone();
-        let registered = call("POST", &format!("{client_url}/register"), None, Some(&account))?;
-        let field = |name| registered[name].as_str().map(str::to_owned).context("no account");
-        Ok(Account { id: field("user_id")?, token: field("access_token")?, client_url })
+        Account::register(self.client_url.clone(), localpart, json!({"type": "m.login.dummy"}))
+    }
+
+    /// Starts a further Synapse, in a folder beside this one's.
+    pub fn start_another(&self, key: SigningKey, overrides: Value) -> Result<Self> {
+        Self::start(&self.python, &self.folder.with_extension("other"), key, overrides)
+    }
+
+    /// Has it stand still for the first part of some `work`.
+    pub fn paused_for<T: Send>(
+        &mut self,
+        pause: Duration,
+        work: impl FnOnce() -> Result<T> + Send,
+    ) -> Result<T> {
+        self.process.signal(Signal::STOP)?;
+        std::thread::scope(|scope| {
+            let working = scope.spawn(work);
+            std::thread::sleep(pause);
+            self.process.signal(Signal::CONT)?;
+            working.join().ok().context("a panic")?
+        })
     }
 
     /// Makes a user one of the server's administrators, in its SQLite database.
@@ -130,7 +148,47 @@ impl Synapse {
     }
 }
 
+/// The client API of a roomstate server.
+pub struct ClientListener(u16);
+
+impl ClientListener {
+    /// Chooses its port.
+    pub fn new() -> Result<Self> {
+        free_port().map(Self)
+    }
+
+    /// The settings that turn it on.
+    pub fn settings(&self) -> [String; 2] {
+        [format!("client.listen=127.0.0.1:{}", self.0), "client.registration_token=lab".into()]
+    }
+
+    /// Makes a new user.
+    pub fn register(&self, localpart: &str) -> Result<Account> {
+        let url = format!("http://127.0.0.1:{}/_matrix/client/v3", self.0);
+        let stage = |kind| json!({"type": kind, "token": "lab", "session": localpart});
+        Account::register(url.clone(), localpart, stage("m.login.registration_token"))
+            .or_else(|_| Account::register(url, localpart, stage("m.login.dummy")))
+    }
+}
+
 impl Account {
+    fn register(client_url: String, localpart: &str, auth: Value) -> Result<Self> {
+        let account = json!({"username": localpart, "password": "lab", "auth": auth});
+        let registered = call("POST", &format!("{client_url}/register"), None, Some(&account))?;
+        let field = |name| registered[name].as_str().map(str::to_owned).context("no account");
+        Ok(Self { id: field("user_id")?, token: field("access_token")?, client_url })
+    }
+
+    /// A client for the paths below `/_matrix/client/v3`.
+    pub fn api(&self) -> Api {
+        Api::new(&self.client_url, Some(&self.token))
+    }
+
+    /// A `GET` below `/_matrix/client/v1`.
+    pub fn get_v1(&self, path: &str) -> Result<Value> {
+        call("GET", &(self.client_url.replace("/v3", "/v1") + path), Some(&self.token), None)
+    }
+
     /// Calls the client API, below `/_matrix/client/v3`.
     pub fn call(&self, method: &str, path: &str, body: Option<&Value>) -> Result<Value> {
         call(method, &format!("{}{path}", self.client_url), Some(&self.token), body)

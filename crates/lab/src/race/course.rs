@@ -24,6 +24,8 @@ pub struct Course<'a> {
     pub manifest: Manifest,
     /// After the last generated event.
     pub state: State,
+    /// Those of its entries that are no memberships.
+    pub settings: State,
     pub notary: Embedded,
     pub folder: &'a Path,
 }
@@ -37,7 +39,7 @@ impl<'a> Course<'a> {
         let GeneratedRoom { events, manifest, servers, .. } =
             generate(&Recipe { members, state_events, ..harbor })?;
 
-        let mut state = State::new();
+        let (mut state, mut settings) = (State::new(), State::new());
         roomstate_node::preload(&folder.join("stock"), servers.keys(), |log| {
             let mut room = Room::create(events[0].clone(), log)?;
             for event in &events {
@@ -45,12 +47,14 @@ impl<'a> Course<'a> {
             }
             let current = room.state_after(&room.heads())?;
             state.extend(room.state_ids(current).iter().map(ToString::to_string));
+            settings
+                .extend(room.state_ids_without_members(current).iter().map(ToString::to_string));
             Ok(room)
         })?;
 
         let name = format!("127.0.0.1:{}", free_port()?);
         let notary = Embedded::start(&name, &folder.join("notary"), &[], |_, routes| routes)?;
-        let course = Self { args, members, manifest, state, notary, folder };
+        let course = Self { args, members, manifest, state, settings, notary, folder };
         servers.signing_keys().iter().try_for_each(|key| course.publish(key))?;
         Ok(course)
     }
@@ -69,12 +73,13 @@ impl<'a> Course<'a> {
     pub fn start_resident(&self, key: SigningKey, setting: String) -> Result<Resident> {
         self.publish(&key)?;
         copy_folder(&self.folder.join("stock"), &Resident::folder_of(self.folder, key.server()))?;
-        self.start(key, setting)
+        self.start(key, &[setting])
     }
 
     /// Starts a roomstate server that knows the notary.
-    pub fn start(&self, key: SigningKey, setting: String) -> Result<Resident> {
-        let settings = [setting, format!("federation.notaries={}", self.notary.server().name())];
+    pub fn start(&self, key: SigningKey, settings: &[String]) -> Result<Resident> {
+        let notaries = [format!("federation.notaries={}", self.notary.server().name())];
+        let settings = [settings, &notaries].concat();
         Resident::start(&roomstate_binary(&self.args.roomstate)?, self.folder, key, &settings)
     }
 

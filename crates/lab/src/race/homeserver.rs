@@ -7,6 +7,7 @@ use anyhow::{Context, Result, ensure};
 use roomstate_event::SigningKey;
 use serde_json::json;
 
+use super::client::Visit;
 use super::course::{Course, State, check};
 use super::postgres::Postgres;
 use super::processor::{Meter, load};
@@ -69,6 +70,13 @@ impl<'a> Homeserver<'a> {
         let held = self.database.rows("SELECT event_id FROM current_state_events")?;
         check(&held.into_iter().collect(), state)?;
         Ok(Heat { join_s, whole_state, stage_3: None, entries: state.len(), load: load() })
+    }
+
+    /// Has its user's client visit the room, and prints how long that took.
+    pub fn visit(&self, heat: &'static str, via: &str, members: &mut State) -> Result<()> {
+        let visit = Visit::make(heat, &self.user, (self.course.room_id(), via), members)?;
+        visit.print(self.course.args.json);
+        self.wait_until_empty("partial_state_rooms")
     }
 
     /// Does the housekeeping that would otherwise be counted against the next join.

@@ -3,6 +3,7 @@
 //! The heats of a run come one after the other, and every newcomer is a new process. The Synapse
 //! that has joined through roomstate is the resident of the last two.
 
+mod client;
 mod course;
 mod homeserver;
 pub(crate) mod postgres;
@@ -51,6 +52,9 @@ pub struct Args {
     /// Decides the rooms.
     #[arg(long, default_value_t = 1)]
     seed: u64,
+    /// Time what a Matrix client waits for instead: its join, its first message, a sync, and the members.
+    #[arg(long)]
+    client: bool,
     /// One JSON object for each run.
     #[arg(long)]
     json: bool,
@@ -62,7 +66,10 @@ pub fn run(args: Args) -> Result<ExitCode> {
     for &members in &args.members {
         let folder = tempfile::tempdir()?;
         let runs = Course::lay(&args, members, folder.path()).and_then(|course| {
-            (0..args.runs).try_for_each(|_| run_once(&course).map(|run| run.print(args.json)))
+            (0..args.runs).try_for_each(|_| match args.client {
+                true => run_with_client(&course),
+                false => run_once(&course).map(|run| run.print(args.json)),
+            })
         });
         if let Err(error) = runs {
             eprintln!("failed: {error:#}\nthe logs are in {}", folder.keep().display());
@@ -78,12 +85,33 @@ fn run_once(course: &Course) -> Result<Run> {
     Ok(Run::new(course, ours, theirs))
 }
 
+/// A client on roomstate, on a Synapse that joins through roomstate, and on one that joins through that.
+fn run_with_client(course: &Course) -> Result<()> {
+    Residents::start(course)?.admit_client()?.print(course.args.json);
+    if course.args.python.is_none() {
+        return Ok(());
+    }
+    let residents = Residents::start(course)?;
+    let (ports, known) = addresses_beside(&residents)?;
+    let (first, mut members) = (Homeserver::start(course, ports[0], &known)?, residents.members());
+    first.visit("Synapse through roomstate", residents.contact(), &mut members)?;
+    drop(residents);
+    first.become_resident()?;
+    let second = Homeserver::start(course, ports[1], &known)?;
+    second.visit("Synapse through Synapse", first.name(), &mut members)
+}
+
+/// Ports for the Synapses, and the names of all servers that those may talk to.
+fn addresses_beside(residents: &Residents) -> Result<([u16; 3], Vec<String>)> {
+    let (ports, mut known) = ([free_port()?, free_port()?, free_port()?], residents.names());
+    known.extend(ports.map(|port| format!("127.0.0.1:{port}")));
+    Ok((ports, known))
+}
+
 /// Synapse through roomstate, and then two more through that Synapse.
 fn synapse_heats(course: &Course) -> Result<[Heat; 3]> {
     let residents = Residents::start(course)?;
-    let ports = [free_port()?, free_port()?, free_port()?];
-    let mut known = residents.names();
-    known.extend(ports.map(|port| format!("127.0.0.1:{port}")));
+    let (ports, known) = addresses_beside(&residents)?;
     let mut state = residents.state.clone();
 
     let first = Homeserver::start(course, ports[0], &known)?;

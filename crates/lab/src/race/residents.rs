@@ -8,9 +8,11 @@ use roomstate_federation::escape;
 use roomstate_node::join::{JoinStatus, Stage};
 use serde_json::{Value, json};
 
+use super::client::Visit;
 use super::course::{Course, State, check};
 use super::processor::{Meter, load};
 use super::results::Heat;
+use crate::interop::synapse::ClientListener;
 use crate::loopback::{Resident, eventually};
 
 const PATIENCE: Duration = Duration::from_secs(3600);
@@ -76,9 +78,29 @@ impl<'a> Residents<'a> {
         Ok([first, next])
     }
 
+    /// The memberships of the state.
+    pub fn members(&self) -> State {
+        &self.state - &self.course.settings
+    }
+
+    /// A newcomer's user visits the room from a Matrix client.
+    pub fn admit_client(&self) -> Result<Visit> {
+        let listener = ClientListener::new()?;
+        let newcomer = self.start_newcomer(&listener.settings())?;
+        let (user, place) = (listener.register("ada")?, (self.course.room_id(), self.contact()));
+        self.start_meter(&newcomer)?;
+        let visit = Visit::make("roomstate through roomstate", &user, place, &mut self.members());
+        self.discard(newcomer);
+        visit
+    }
+
+    fn start_newcomer(&self, settings: &[String]) -> Result<Resident> {
+        let witnesses = [format!("witnesses.servers={}", self.names()[1..].join(","))];
+        self.course.start(self.course.new_key()?, &[&witnesses, settings].concat())
+    }
+
     fn admit(&mut self) -> Result<(Resident, Heat)> {
-        let witnesses = format!("witnesses.servers={}", self.names()[1..].join(","));
-        let newcomer = self.course.start(self.course.new_key()?, witnesses)?;
+        let newcomer = self.start_newcomer(&[])?;
         let meter = self.start_meter(&newcomer)?;
         let (join, status) = self.join(&newcomer, Stage::Verified)?;
         self.join(&newcomer, Stage::WholeState)?;
