@@ -96,7 +96,9 @@ fn documents_in(file: &mut File) -> io::Result<Option<String>> {
     let mut first_line = Vec::new();
     BufReader::new(&*file).take(MAX_INPUT_BYTES as u64).read_until(b'\n', &mut first_line)?;
     file.rewind()?;
-    if json::from_slice(&first_line).is_ok_and(|it: Fields| it.hashes.is_some()) {
+    // CSV would pass for a series of strings.
+    let is_csv = first_line.starts_with(b"\"");
+    if is_csv || json::from_slice(&first_line).is_ok_and(|it: Fields| it.hashes.is_some()) {
         return Ok(None);
     }
     let mut bytes = Vec::new();
