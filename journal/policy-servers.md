@@ -49,5 +49,6 @@ A member's first message needs no request, and must not need one in rooms withou
 
 - Keeping an unchecked signature of the sender's own server looked harmless. But a server may publish a key under `ed25519:policy_server`, and whoever knew that would refuse the copy.
   That signature now counts only where no other does.
-- An invite was signed before it went to the invited server, and came back without the signature. Our own `invite` endpoint drops it. The test caught that, and the inviter now puts it back.
+- The first test found invites without the signature, and the invited server was blamed for dropping it. In fact an invite without a plan took a path that never asked.
+  The inviter puts the signature back all the same, since the invited server chooses which copy is saved.
 - A hidden redaction was expected to erase nothing. Synapse stores the redactions of soft-failed events too, so ours erase.

@@ -102,11 +102,12 @@ impl PolicyServer {
         event.sign(&self.signer.key) == *event
     }
 
-    /// Has its user join a room through a resident.
-    pub fn join(&self, room: &str, via: &str) -> Result<()> {
+    /// Has its user join a room through a resident, and returns the answer, which omits most members.
+    pub fn join(&self, room: &str, via: &str) -> Result<Value> {
         let join = self.signed(self.template("join", room, via)?)?;
-        let path = format!("{FEDERATION}/v2/send_join/{}/{}", escape(room), join.id());
-        self.ask(self.client.put(via, path).json(&Raw::from(&join))).map(drop)
+        let path =
+            format!("{FEDERATION}/v2/send_join/{}/{}?omit_members=true", escape(room), join.id());
+        self.ask(self.client.put(via, path).json(&Raw::from(&join)))
     }
 
     /// Sends its user's message to some servers, on the forward extremities of the first.

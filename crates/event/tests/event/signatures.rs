@@ -294,7 +294,7 @@ fn a_policy_signature_of_the_senders_own_server_is_kept_and_spoils_no_copy() {
     for known in [&own, &published] {
         keys.insert("p.test", known.key_id(), known.verifying_key());
         assert_eq!(signed.verify(&keys), Ok(()));
-        assert_eq!(signed.sign(&key("junk", 4)).verified_copy(&keys), signed);
+        assert_eq!(signed.sign(&key("junk", 4)).verified_copy(&keys).to_json(), signed.to_json());
         assert!(unsigned.sign(&in_room).verify(&keys).is_err());
         assert!(unsigned.sign(&key("a", 5)).sign(&published).verify(&keys).is_err());
     }

@@ -7,9 +7,10 @@ use serde_json::json;
 use super::Lab;
 use super::compare::{agree, arrives};
 use super::flows::has_membership;
-use super::synapse::{Account, ClientListener};
+use super::synapse::ClientListener;
 use super::user::{User, get, text};
 use crate::loopback::{Resident, eventually};
+use crate::policy_server::PolicyServer;
 
 pub fn about_us(lab: &Lab) -> Result<()> {
     let listener = ClientListener::new()?;
@@ -26,7 +27,8 @@ pub fn about_us(lab: &Lab) -> Result<()> {
         let profile = |id: &str| sam.call("GET", &format!("/profile/{}", escape(id)), None);
         let name = json!({"displayname": "Ada"});
         ada.call("PUT", &format!("/profile/{}/displayname", escape(&ada.id)), Some(&name))?;
-        ensure!(profile(&ada.id)? == name && profile(bot.id())? == json!({}));
+        ensure!(profile(&ada.id)? == name);
+        ensure!(eventually("the bot is known", || profile(bot.id()))? == json!({}));
         ensure!(profile(&host.user("nobody")).is_err_and(|it| it.to_string().contains("404")));
         let keys = sam.call("POST", "/keys/query", Some(&json!({"device_keys": {&ada.id: []}})))?;
         ensure!(keys["failures"] == json!({}), "{keys}");
@@ -44,10 +46,9 @@ pub fn about_us(lab: &Lab) -> Result<()> {
         sam.call("POST", &format!("/join/{}", escape(&alias)), Some(&json!({})))?;
         agree(room, &[&user, &bot])
     })?;
-    lab.step("Synapse names a room without a name after its heroes", || {
-        let heroes = heroes(sam, room)?;
-        ensure!(heroes == json!([ada.id]), "{heroes}");
-        Ok(ada.id.clone())
+    lab.step("both kinds give a faster join the heroes of a room without a name", || {
+        [(&user, &bot), (&bot, &user)].into_iter().try_for_each(|(a, b)| has_heroes(lab, a, b))?;
+        Ok("two heroes".into())
     })?;
     if lab.version.knocking() {
         lab.step("a knock at Synapse is taken back without `via`", || {
@@ -72,10 +73,15 @@ pub fn about_us(lab: &Lab) -> Result<()> {
     })
 }
 
-fn heroes(account: &Account, room: &str) -> Result<serde_json::Value> {
-    let lazy = json!({"room": {"state": {"lazy_load_members": true}}}).to_string();
-    let mut news = account.call("GET", &format!("/sync?filter={}", escape(&lazy)), None)?;
-    Ok(news["rooms"]["join"][room]["summary"].get_mut("m.heroes").context("no heroes")?.take())
+fn has_heroes(lab: &Lab, host: &User, guest: &User) -> Result<()> {
+    let room = &host.create_room(lab.version, "public")?;
+    guest.join(room, host.server())?;
+    agree(room, &[host, guest])?;
+    let answer = PolicyServer::start(lab.version)?.join(room, host.server())?;
+    let state = answer["state"].as_array().context("no state")?;
+    let is_there = |user: &User| state.iter().any(|it| it["state_key"] == user.id());
+    ensure!(is_there(host) && is_there(guest) && answer["members_omitted"] == true, "{answer}");
+    Ok(())
 }
 
 fn until_resident(server: &Resident, room: &str) -> Result<()> {

@@ -20,7 +20,7 @@ use super::compare::{agree, arrives};
 use super::user::User;
 use crate::loopback::Resident;
 
-const NAME: &str = "synapse.localhost";
+const NAME: &str = "localhost";
 /// Synapse waits twice as long for a template.
 const SLOWNESS: Duration = Duration::from_secs(10);
 
@@ -78,8 +78,8 @@ async fn tunnel(mut client: BufReader<TcpStream>, web_port: u16) -> Result<()> {
         ensure!(client.read_line(&mut head).await? > 0, "the request is cut off");
     }
     let port =
-        match head.split(' ').nth(1).and_then(|it| it.split_once(':')).context("no target")? {
-            (NAME, "443") => web_port,
+        match head.split(' ').nth(1).and_then(|it| it.rsplit_once(':')).context("no target")? {
+            (_, "443") => web_port,
             ("127.0.0.1", port) => port.parse()?,
             _ => return Ok(()),
         };

@@ -446,6 +446,7 @@ pub(crate) async fn invite(
     };
     let (event, preview) = room.run(Priority::Live, make).await?;
     let Some(preview) = preview else { return Ok(event) };
+    let event = roomstate_node::policy::with_signature(room, event).await?;
     let event = deliver(matrix, invited, &event, &preview).await?;
     // The invited server has taken as long as it liked.
     let saved = matrix.author.save_unless_overtaken(room, event).await?;

@@ -136,6 +136,9 @@ impl RoomView {
                     member.until_outbox_has_room().await?;
                     match member.send(draft, None).await {
                         Err(MemberError::Forbidden(_) | MemberError::Invalid(_)) => refused += 1,
+                        Err(MemberError::PolicyServer(it)) if it.retry_after().is_none() => {
+                            refused += 1
+                        }
                         sent => drop(sent?),
                     }
                 }
