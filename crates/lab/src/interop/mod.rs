@@ -3,10 +3,12 @@
 //! Each room version has a `Lab` of its own, and all go through the `SCENARIOS` side by side.
 
 mod assumed;
+mod attested;
 mod compare;
 mod diff;
 mod endpoints;
 mod flows;
+mod founder;
 mod joins;
 mod lab;
 mod members;
@@ -43,6 +45,7 @@ const SCENARIOS: &[(&str, Scenario)] = &[
     ("redacted-copy", assumed::redacted_copy),
     ("across-gaps", assumed::unattended),
     ("diff", diff::with_synapse),
+    ("attested", attested::every_gap),
 ];
 
 /// Arguments of `roomstate-lab interop`.

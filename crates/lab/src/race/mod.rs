@@ -5,6 +5,7 @@
 
 mod client;
 mod course;
+mod gaps;
 mod homeserver;
 pub(crate) mod postgres;
 mod processor;
@@ -46,6 +47,10 @@ pub struct Args {
     /// From 6 to 12.
     #[arg(long, default_value = "12")]
     room_version: RoomVersion,
+    /// Instead, time witnesses and the module's join in a room with so many gaps. --python must have
+    /// the module.
+    #[arg(long, requires = "python")]
+    gaps: Option<usize>,
     /// How often to run each size.
     #[arg(long, default_value_t = 1)]
     runs: usize,
@@ -53,7 +58,7 @@ pub struct Args {
     #[arg(long, default_value_t = 1)]
     seed: u64,
     /// Time what a Matrix client waits for instead: its join, its first message, a sync, and the members.
-    #[arg(long)]
+    #[arg(long, conflicts_with = "gaps")]
     client: bool,
     /// One JSON object for each run.
     #[arg(long)]
@@ -66,9 +71,10 @@ pub fn run(args: Args) -> Result<ExitCode> {
     for &members in &args.members {
         let folder = tempfile::tempdir()?;
         let runs = Course::lay(&args, members, folder.path()).and_then(|course| {
-            (0..args.runs).try_for_each(|_| match args.client {
-                true => run_with_client(&course),
-                false => run_once(&course).map(|run| run.print(args.json)),
+            (0..args.runs).try_for_each(|_| match args.gaps {
+                Some(gaps) => gaps::run(&course, gaps).map(|figures| figures.print(args.json)),
+                None if args.client => run_with_client(&course),
+                None => run_once(&course).map(|run| run.print(args.json)),
             })
         });
         if let Err(error) = runs {
@@ -93,11 +99,12 @@ fn run_with_client(course: &Course) -> Result<()> {
     }
     let residents = Residents::start(course)?;
     let (ports, known) = addresses_beside(&residents)?;
-    let (first, mut members) = (Homeserver::start(course, ports[0], &known)?, residents.members());
+    let (first, mut members) =
+        (Homeserver::start(course, ports[0], &known, None)?, residents.members());
     first.visit("Synapse through roomstate", residents.contact(), &mut members)?;
     drop(residents);
     first.become_resident()?;
-    let second = Homeserver::start(course, ports[1], &known)?;
+    let second = Homeserver::start(course, ports[1], &known, None)?;
     second.visit("Synapse through Synapse", first.name(), &mut members)
 }
 
@@ -114,7 +121,7 @@ fn synapse_heats(course: &Course) -> Result<[Heat; 3]> {
     let (ports, known) = addresses_beside(&residents)?;
     let mut state = residents.state.clone();
 
-    let first = Homeserver::start(course, ports[0], &known)?;
+    let first = Homeserver::start(course, ports[0], &known, None)?;
     let through_us = first
         .join(residents.contact(), &residents.processes(), &mut state)
         .context("Synapse joins through roomstate")?;
@@ -122,7 +129,7 @@ fn synapse_heats(course: &Course) -> Result<[Heat; 3]> {
 
     first.become_resident()?;
     let mut through_synapse = |port| {
-        Homeserver::start(course, port, &known)?
+        Homeserver::start(course, port, &known, None)?
             .join(first.name(), &first.processes(), &mut state)
             .context("Synapse joins through Synapse")
     };

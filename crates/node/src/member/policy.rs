@@ -112,10 +112,8 @@ impl Member {
         let unapproved: Vec<Raw> = self.resident_answer("unapproved", &request).await?;
         let ask = |json: &Raw| {
             let signed = Pdu::parse(json.get().as_bytes(), self.create.version()).ok()?;
-            let mut event = (*events.iter().find(|it| it.id() == signed.id())?).clone();
-            for it in signed.signatures() {
-                event = event.with_signature(it.server, it.key_id, *it.bytes);
-            }
+            let event =
+                events.iter().find(|it| it.id() == signed.id())?.with_signatures_of(&signed);
             Some((event.id(), self.services.context.policy_requests.ask(&server, &event)))
         };
         Ok(unapproved.iter().take(MAX_JUDGED).filter_map(ask).collect())

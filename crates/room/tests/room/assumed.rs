@@ -8,12 +8,12 @@ use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 use roomstate_certificate::At;
 use roomstate_certificate::frame::Age;
-use roomstate_event::{EventId, Pdu};
+use roomstate_event::{EventId, Pdu, SigningKey, Template};
 use roomstate_resolve::{state_hash, state_path};
 use roomstate_room::assumed::{
     Assumed, Assumption, Flaw, Origin, Place, Source, Standing, Subject, Unchecked,
 };
-use roomstate_room::{Algorithm, Answer, Room, RoomError};
+use roomstate_room::{Algorithm, Answer, Reach, Room, RoomError};
 use roomstate_testkit::compare::{TestRoom, resolved, room_of};
 use roomstate_testkit::reference::{Reference, Variant};
 use roomstate_testkit::{hostile, partition, seeds};
@@ -152,6 +152,80 @@ fn a_state_that_no_room_can_have_gives_no_answers() {
     assert!(matches!(standing_with(replaced), Standing::Unusable(Flaw::Clash(..))));
 }
 
+#[test]
+fn a_redaction_that_rests_on_an_assumption_hides_its_target_and_loses_nothing() {
+    assert!(redacted_and_withdrawn(false).is_whole());
+}
+
+#[test]
+fn hidden_content_can_be_erased_for_good() {
+    assert!(!redacted_and_withdrawn(true).is_whole());
+}
+
+/// What is left of an assumed redaction's target after a withdrawal.
+fn redacted_and_withdrawn(is_erased: bool) -> Pdu {
+    let Gap { mut room, at, state, events, .. } = Gap::new();
+    room.assume_state(&by_operator(at, state), &Unchecked::new()).unwrap();
+    let target = on_top(&room, &events, events[1].id(), "m.room.message", r#"{"body":"a"}"#);
+    let content = format!(r#"{{"redacts":"{}"}}"#, target.id());
+    let redaction = on_top(&room, &events, at, "m.room.redaction", &content);
+    [&target, &redaction].into_iter().for_each(|it| _ = room.insert(it).unwrap());
+    let [position, by] = [&target, &redaction].map(|it| room.position(&it.id()).unwrap());
+    room.judge_naming(by, target.id(), Reach::Anybody).unwrap();
+    for _ in 0..2 {
+        assert_eq!(room.event(&target.id()).unwrap(), Some(target.redacted()));
+        assert_eq!(room.event_at(position).unwrap(), target.redacted());
+        let packed = room.packed_events(&[position], &mut { usize::MAX }).unwrap();
+        assert_eq!(packed, [(&target.redacted()).into()]);
+        room = Room::restore(room.into_log()).unwrap();
+    }
+    if is_erased {
+        room.erase_hidden(target.id()).unwrap();
+    }
+    room.without_assumptions().unwrap().event(&target.id()).unwrap().unwrap()
+}
+
+#[test]
+fn a_checked_copy_lends_its_own_signatures_to_an_unchecked_one() {
+    let events = hostile::room_of(1).pdus;
+    for is_checked_copy_whole in [false, true] {
+        let mut room = room_of(&events[..2]);
+        let real = on_top(&room, &events, events[1].id(), "m.room.message", r#"{"body":"a"}"#);
+        let forged = real.unsigned_copy().with_signature(real.origin(), "ed25519:1", [0; 64]);
+        let assumption = by_source(real.id(), vec![events[0].id(), events[1].id()], Vec::new());
+        room.assume_state(&assumption, &Unchecked::from_iter([(real.id(), forged)])).unwrap();
+        let position = room.position(&real.id()).unwrap();
+        assert!(room.is_unverified_at(position).unwrap());
+        room.insert(&if is_checked_copy_whole { real.clone() } else { real.redacted() }).unwrap();
+        for _ in 0..2 {
+            assert!(!room.is_unverified_at(position).unwrap());
+            assert_eq!(room.event_at(position).unwrap().to_json(), real.to_json());
+            assert_eq!(
+                Vec::from_iter(room.made_whole(0)),
+                [position],
+                "a timeline goes back to it"
+            );
+            room = Room::restore(room.into_log()).unwrap();
+        }
+    }
+}
+
+/// An event of the room's creator.
+fn on_top(room: &TestRoom, events: &[Pdu], parent: EventId, kind: &str, content: &str) -> Pdu {
+    let cited = &events[usize::from(room.version().room_id_is_create_id())..2];
+    let template = Template {
+        room_id: room.room_id().to_string(),
+        sender: events[0].sender().into(),
+        event_type: kind.into(),
+        content: content.into(),
+        prev_events: vec![parent],
+        auth_events: cited.iter().map(Pdu::id).collect(),
+        ..Template::default()
+    };
+    let key = SigningKey::from_seed(events[0].origin(), "1", [1; 32]);
+    template.build(room.version()).unwrap().sign(&key)
+}
+
 /// A room that lacks one late message, and the true state before a child of that.
 struct Gap {
     events: Vec<Pdu>,
@@ -240,6 +314,7 @@ fn check(seed: u64, events: &[Pdu]) -> usize {
     for id in events.iter().map(Pdu::id) {
         let expected = room.position(&id).filter(|&it| room.is_assumed_at(it)).map(|_| source());
         assert_eq!(room.sources_of(&[id]), Vec::from_iter(expected), "seed {seed}");
+        assert!(room.holds(&id) || hidden.contains(&id), "seed {seed}: {id} is lost");
     }
     let room = room.without_assumptions().unwrap();
     for id in events[1..].iter().map(Pdu::id) {
@@ -252,6 +327,12 @@ fn check(seed: u64, events: &[Pdu]) -> usize {
 /// The same for a room that has only redacted copies of some events, and lacks this share of its
 /// messages. The operator assumes the true state after each gap.
 fn check_copies(seed: u64, hidden_share: f64) -> usize {
+    let [in_order, shuffled] = [false, true].map(|it| check_copies_once(seed, hidden_share, it));
+    assert_eq!(in_order, shuffled, "seed {seed}");
+    in_order
+}
+
+fn check_copies_once(seed: u64, hidden_share: f64, is_shuffled: bool) -> usize {
     let (rng, events) = (&mut ChaCha8Rng::seed_from_u64(seed), hostile::room_of(seed).pdus);
     let (mut room, mut copies) = (room_of(&events[..1]), events.clone());
     let mut needed = HashSet::<EventId>::new();
@@ -270,6 +351,11 @@ fn check_copies(seed: u64, hidden_share: f64) -> usize {
     let hidden = messages.filter(|id| !needed.contains(id) && rng.random_bool(hidden_share));
     let (hidden, reference) =
         (HashSet::<_>::from_iter(hidden), Reference::of(&copies, Variant::Right));
+    let comes_early =
+        |it: &&Pdu| is_shuffled && !it.is_too_redacted() && !hidden.contains(&it.id());
+    let mut early = Vec::from_iter(copies[1..].iter().filter(comes_early));
+    early.shuffle(rng);
+    early.into_iter().for_each(|event| _ = room.insert(event).unwrap());
     for (event, id) in copies[1..].iter().map(|it| (it, it.id())) {
         if hidden.contains(&id) {
             continue;
@@ -293,6 +379,7 @@ fn check_copies(seed: u64, hidden_share: f64) -> usize {
     assert_all_true(seed, &mut room, &events, &reference);
     let mut room = Room::restore(room.into_log()).unwrap();
     let assumed = assert_all_true(seed, &mut room, &events, &reference);
+    assert!(events.iter().all(|it| room.has_state(&it.id()) != hidden.contains(&it.id())));
     assert_heals(seed, room.without_assumptions().unwrap(), &events);
     assumed
 }
@@ -339,6 +426,15 @@ fn assert_all_true(seed: u64, room: &mut TestRoom, events: &[Pdu], reference: &R
         }
     }
     let current = room.assumed(&At::Heads(room.heads()), true).unwrap();
+    if room.sources_of(&room.heads()) == [source()] {
+        let attested = room.attestation(&room.heads()).unwrap().unwrap();
+        let truth = uncut.finding(&At::Heads(room.heads())).unwrap();
+        assert_eq!(attested.state_hash, truth.state_hash, "seed {seed}");
+        assert_eq!(attested.members, uncut.members_hash(&truth.at).unwrap(), "seed {seed}");
+    } else {
+        let refusal = room.attestation(&room.heads()).map(|it| assert_eq!(it, None));
+        assert_eq!(refusal.is_err(), current.is_some(), "seed {seed}");
+    }
     current.inspect(|answer| assert_is_true(seed, answer, reference));
     count
 }
