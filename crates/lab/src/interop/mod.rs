@@ -13,6 +13,9 @@ mod joins;
 mod lab;
 mod members;
 mod partition;
+mod policy;
+mod queries;
+mod reaching;
 pub(crate) mod synapse;
 mod user;
 
@@ -31,9 +34,12 @@ const SCENARIOS: &[(&str, Scenario)] = &[
     ("join-synapse", joins::we_join_through_synapse),
     ("both-ways", flows::both_ways),
     ("endpoints", endpoints::answer_alike),
+    ("queries", queries::about_us),
+    ("reaching", reaching::delegated_and_slow),
     ("gateway", flows::without_the_gateway),
     ("members", members::beside_synapse),
     ("withheld", flows::what_is_withheld),
+    ("policy-server", policy::moderated_room),
     ("partition", partition::cut_and_heal),
     ("gap", assumed::gap),
     ("redacted-copy", assumed::redacted_copy),
