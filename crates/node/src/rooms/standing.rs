@@ -64,6 +64,8 @@ pub struct Summary {
     pub standing: Standing,
     /// Events that have a state. They are at the positions `0..resolved`.
     pub resolved: usize,
+    /// A count that changes with every event but a join.
+    pub non_joins: u64,
     /// Events that wait for ancestors.
     pub waiting: usize,
     /// Those of them that only wait for their turn, in the room's queue.
@@ -72,6 +74,8 @@ pub struct Summary {
     pub made_whole: usize,
     /// Whether some of its events rest on an assumption.
     pub has_assumptions: bool,
+    /// Whether any of its events may name a policy server.
+    pub may_have_policy: bool,
     /// How many far states the room's queue has worked out since it was read.
     pub turns_taken: u64,
     /// Whether a feed or a template has left a merge to a dummy event.

@@ -147,12 +147,14 @@ impl RoomHandle {
         let inbox = Mutex::new(Inbox { queue: Queue::new(&Timers::DEFAULT), has_worker: false });
         let summary = Summary {
             has_assumptions: false,
+            may_have_policy: false,
             loaded: false,
             standing,
             resolved: note.as_ref().map_or(0, |it| it.resolved),
             waiting: 0,
             postponed: 0,
             made_whole: note.as_ref().map_or(0, |it| it.made_whole),
+            non_joins: 0,
             turns_taken: 0,
             wants_dummy_event: false,
             has_crowded_feed: false,
