@@ -3,6 +3,7 @@
 
 use std::collections::BTreeSet;
 use std::convert::identity;
+use std::time::Duration;
 
 use roomstate_certificate::Policy;
 use roomstate_event::{EventId, Pdu, ServerName};
@@ -46,7 +47,17 @@ impl Inner {
         events: &[EventId],
         of: &[EventId],
     ) -> Result<BTreeSet<EventId>, MemberError> {
-        self.ask_ancestry(events, of, false).await
+        self.ask_ancestry(events, of, false, TIMERS.join.join_doubt).await
+    }
+
+    /// The same about the heads from before a gap. All members have their gaps at once, so they must not
+    /// turn to all witnesses as soon as some are busy.
+    pub async fn older_than_gap(
+        &self,
+        events: &[EventId],
+        held: &[EventId],
+    ) -> Result<BTreeSet<EventId>, MemberError> {
+        self.ask_ancestry(events, held, false, TIMERS.feed.member_gap_hedge).await
     }
 
     /// Those of some messages that precede the loss of the right which `entry` takes from them.
@@ -55,7 +66,7 @@ impl Inner {
         messages: &[EventId],
         entry: Option<EventId>,
     ) -> Result<BTreeSet<EventId>, MemberError> {
-        self.ask_ancestry(messages, entry.as_slice(), true).await
+        self.ask_ancestry(messages, entry.as_slice(), true, TIMERS.join.join_doubt).await
     }
 
     async fn ask_ancestry(
@@ -63,11 +74,12 @@ impl Inner {
         events: &[EventId],
         of: &[EventId],
         of_first_loss: bool,
+        hedge: Duration,
     ) -> Result<BTreeSet<EventId>, MemberError> {
         let mut ancestors = BTreeSet::new();
         for events in events.chunks(MAX_PAGE_STARTS) {
             let request = AncestryRequest { events: events.into(), of: of.into(), of_first_loss };
-            let answers = self.ask_prompt_witnesses(&request).await?;
+            let answers = self.ask_prompt_witnesses(&request, hedge).await?;
             ancestors.extend(events.iter().zip(answers).filter(|it| it.1).map(|it| *it.0));
         }
         Ok(ancestors)
@@ -78,12 +90,14 @@ impl Inner {
     async fn ask_prompt_witnesses(
         &self,
         request: &AncestryRequest,
+        hedge: Duration,
     ) -> Result<Vec<bool>, MemberError> {
         let prompt = self.contacts.lock().prompt_witnesses.clone();
         let question = (room_path(self.create.room_id(), "ancestry"), request);
         let named = |witness, answer: Vec<bool>| (witness, answer);
         let asking = self.services.ask_until_alike(
-            (&self.policy, &prompt),
+            &self.policy,
+            (&prompt, hedge),
             question,
             named,
             |one, other| one.1 == other.1,
@@ -115,13 +129,21 @@ impl Services {
         read: impl Fn(Response) -> T + Sync,
         are_alike: impl Fn(&T, &T) -> bool,
     ) -> Result<(T, Vec<T>), MemberError> {
-        self.ask_until_alike((policy, &[]), question, |_, response| read(response), are_alike).await
+        self.ask_until_alike(
+            policy,
+            (&[], Duration::ZERO),
+            question,
+            |_, response| read(response),
+            are_alike,
+        )
+        .await
     }
 
-    /// The same, but it begins with the witnesses `first` alone, if those are enough.
+    /// The same, but for the time `hedge` it asks the witnesses `first` alone, if those are enough.
     async fn ask_until_alike<Response: DeserializeOwned, T>(
         &self,
-        (policy, first): (&Policy, &[ServerName]),
+        policy: &Policy,
+        (first, hedge): (&[ServerName], Duration),
         (path, body): (String, &(impl Serialize + Sync)),
         read: impl Fn(ServerName, Response) -> T + Sync,
         are_alike: impl Fn(&T, &T) -> bool,
@@ -135,8 +157,8 @@ impl Services {
             let sending = request.max_response_bytes(MAX_ANSWER_BYTES).send();
             async { sending.await?.json().await.map(|response| read(witness, response)) }
         });
-        requests.until_alike(policy.threshold(), are_alike).await.ok_or_else(|| {
-            MemberError::unanswered("too few of this server's witnesses have answered alike")
-        })
+        requests.hedging_after(hedge).until_alike(policy.threshold(), are_alike).await.ok_or_else(
+            || MemberError::unanswered("too few of this server's witnesses have answered alike"),
+        )
     }
 }

@@ -130,7 +130,7 @@ impl Member {
     ) -> Result<Option<GapPage>, MemberError> {
         if frame.events.is_empty() {
             let asked = ids_of(&wanted.from[..wanted.from.len().min(MAX_PAGE_STARTS)]);
-            let older = self.ancestors_among(&asked, wanted.held).await?;
+            let older = self.older_than_gap(&asked, wanted.held).await?;
             return Ok((older.len() >= asked.len()).then_some(GapPage { frame, older, bytes }));
         }
         let look = |member: &Inner, database: &mut Database, view: &View| {
@@ -142,7 +142,7 @@ impl Member {
         let events = frame.events.iter().map(|event| &event.pdu);
         let oldest = events.filter(|it| !it.prev_events().iter().any(|id| ids.contains(id)));
         let oldest = Vec::from_iter(oldest.map(|event| event.id()));
-        let fits = is_news || self.ancestors_among(&oldest, wanted.held).await?.is_empty();
+        let fits = is_news || self.older_than_gap(&oldest, wanted.held).await?.is_empty();
         Ok(fits.then_some(GapPage { frame, older: BTreeSet::new(), bytes }))
     }
 
@@ -150,28 +150,33 @@ impl Member {
     /// gap on purpose, so it is asked for the first page only, and is not believed if it blanks anything.
     async fn first_page_from_feeder(&self, wanted: &Wanted<'_>) -> Option<GapPage> {
         let feeder = self.contacts.lock().proven_feeder.clone()?;
-        let page = timeout(TIMERS.feed.member_gap_hedge, self.gap_page_from(feeder, wanted))
-            .await
-            .ok()?
-            .ok()?;
+        let page = timeout(TIMERS.feed.member_gap_hedge, self.page_from(feeder, wanted)).await;
+        let page = self.confirm_page(page.ok()?.ok()?, wanted).await.ok()??;
         let is_blank = |event: &SealedEvent| event.is_shown && !event.pdu.is_whole();
         (!page.frame.events.iter().any(is_blank)).then_some(page)
     }
 }
 
-/// Whether every event of a page is dated after the join, and new to the timeline. A feeder may send such
-/// events without the witnesses' word too.
+/// Whether every event that a page would add is dated after the join, or descends from one that the feed has
+/// brought. A feeder may send such events without the witnesses' word too.
 fn is_all_news(
     member: &Inner,
     database: &mut Database,
     progress: &Progress,
     page: &Frame,
 ) -> io::Result<bool> {
+    let mut descendants = HashSet::new();
     for SealedEvent { pdu, .. } in &page.events {
-        if pdu.origin_server_ts() < progress.joined_ms
-            || progress.timeline.may_have_forgotten(pdu)
-            || Row::of(member, database, &pdu.id())?.is_some_and(|row| !row.is_unmerged())
-        {
+        let mut descends = pdu.prev_events().iter().any(|parent| descendants.contains(parent));
+        for parent in pdu.prev_events() {
+            descends =
+                descends || Row::of(member, database, parent)?.is_some_and(|it| it.is_from_feed());
+        }
+        descendants.extend(descends.then(|| pdu.id()));
+        let is_forgotten =
+            progress.timeline.forgotten_until_ms > 0 && progress.timeline.may_have_forgotten(pdu);
+        let is_news = (descends || pdu.origin_server_ts() >= progress.joined_ms) && !is_forgotten;
+        if !is_news && Row::of(member, database, &pdu.id())?.is_none() {
             return Ok(false);
         }
     }
@@ -346,7 +351,10 @@ fn narrow_gap(
     let Some(mut gap) = view.progress.gaps[part as usize].take() else { return Ok(()) };
     settled.extend(events.iter().map(|event| event.pdu.id()));
     gap.from.seals.retain(|link| !settled.contains(&link.id));
-    gap.fetched += events.len();
+    // A resident can pad a page with events that the timeline has.
+    for event in &events {
+        gap.fetched += usize::from(Row::of(member, database, &event.pdu.id())?.is_none());
+    }
     let old = view.progress.cited_only_before_join(&events);
     let mut lacking =
         timeline::append(member, database, view, (events, reaches), timeline::Arrival::Gap)?;

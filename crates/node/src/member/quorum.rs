@@ -46,6 +46,11 @@ impl<'a, T: 'a> Requests<'a, T> {
         requests
     }
 
+    /// Changes how long the first witnesses get before the others are asked.
+    pub fn hedging_after(self, pause: Duration) -> Self {
+        Self { hedge_at: Instant::now() + pause, ..self }
+    }
+
     /// The next answer, until every witness has given one.
     pub async fn next(&mut self) -> Option<(ServerName, T)> {
         while !self.unheard.is_empty() {

@@ -63,9 +63,11 @@ impl Kept {
         tips: &[Position],
         parents_of: impl Fn(Position) -> I,
     ) -> Option<Self> {
-        // No event comes before its parents.
-        if self.tips.iter().max() > tips.iter().max() {
-            return None;
+        // This spares the walk through one side of a partition, if the set is of the other.
+        if let Some(&newest) = self.tips.iter().max() {
+            let mut reached = Ancestors::default();
+            reached.add(tips, |event| parents_of(event).filter(|&parent| parent >= newest));
+            reached.contains(newest).then_some(())?;
         }
         let new = tips.iter().filter(|&&tip| !self.set.contains(tip));
         let childless = RefCell::new(Vec::from_iter(self.tips.iter().chain(new).copied()));
