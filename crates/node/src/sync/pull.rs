@@ -558,7 +558,9 @@ impl<'a> Driver<'a> {
         insertion.inserted = 0;
         insertion.prepend(chunk);
         let (room, is_backlog) = (&self.sync.room, self.pull.has_transfer());
-        let slice = if room.is_in_background() {
+        // No join waits for a room that is not serving, and under a flood of requests the next slice
+        // begins only long after the last.
+        let slice = if room.is_in_background() || !room.summary().standing.is_serving() {
             TIMERS.sync.background_transfer_slice
         } else {
             TIMERS.sync.transfer_slice
