@@ -14,7 +14,7 @@ We ran the storm again with logs, a profile, and each machine's use of its core 
 
     roomstate-lab storm --hosts ... --scale 1 --seed 3 --newcomers 3000 --duration 150 --until verified
 
-The same code then had a p99 of **1.1 s** ([report](../docs/results/100-before-corking/report.txt)). These machines took
+The same code then had a p99 of **1.1 s** (`docs/results/100-before-corking/report.txt` at `3faad224`). These machines took
 13 s of processor time where the last had taken 30, in a run three quarters as long, and the heal was exactly on time.
 So the server was close to overload, and needed spare capacity. All figures below are single runs.
 
@@ -50,7 +50,7 @@ The changes were not measured apart. The first 25 s are left out because the sec
 
 A newcomer had backed off to a minute from a late notary. We had it ask all notaries at once, at least every 10 s. In the next run the
 hosts were ready 11 to 37 s late, by a mistake of ours, and **the federation never recovered**
-([report](../docs/results/100-notary-collapse/report.txt)). More than half the joins never finished.
+(`docs/results/100-notary-collapse/report.txt` at `3faad224`). More than half the joins never finished.
 
 The two notaries are also the second most popular residents. One needed 98 s to load its room, with its core full of handshakes.
 
@@ -72,7 +72,7 @@ The two notaries are also the second most popular residents. One needed 98 s to 
 
 We then started late on purpose. It came out milder: most hosts were within 6 s, and the notaries' about 30 s late. The
 first burst was slow, the notaries had caught up by 25 s, and the rest is the table above. Over
-[the whole run](../docs/results/100-late-notaries/report.txt) the p99 was 15 s. Two joins never finished. They had
+the whole run (`docs/results/100-late-notaries/report.txt` at `3faad224`) the p99 was 15 s. Two joins never finished. They had
 turned to the history, which takes minutes, and no longer asked their witnesses. Now they do both.
 
 The collapsed run's report counts 574 joins as `wrong` and 304 events as `lost`. For all 574 the reason is that the

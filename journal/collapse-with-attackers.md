@@ -34,7 +34,7 @@ large merges: 36 by residents' users, 9 by newcomers and 16 by attackers. Each h
 ## Without attackers
 
 The same build and seed with `--without attackers` did not collapse. The twelve residents that we looked at each had 3 to 27 slow jobs after the heal,
-and none between 50 and 75 s after it. The verified join took 372 ms in the median and 1.0 s at p99, and nothing was wrong or lost: [the figures](../docs/results/storm.md#earlier-runs-with-members).
+and none between 50 and 75 s after it. The verified join took 372 ms in the median and 1.0 s at p99, and nothing was wrong or lost: the figures (`docs/results/storm.md` at `3faad224`).
 Leaving the attackers out also changes the rest of the schedule that the seed draws. So this shows that attackers matter, but not that the one merge is the whole cause.
 
 ## Wrong guesses

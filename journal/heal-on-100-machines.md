@@ -43,7 +43,7 @@ Now a few candidates are compared with the wanted state, up to a bound, and one 
 | A resident's processor time, p50 | 52 s | 12 s |
 | Its memory, p50 and worst | 810, 947 MiB | 693, 773 MiB |
 
-The [first run's report](../docs/results/100-collapse/report.txt) counts 73 joins as `wrong` and 137 events as `lost`.
+The first run's report (`docs/results/100-collapse/report.txt` at `3faad224`) counts 73 joins as `wrong` and 137 events as `lost`.
 For all 73 the reason is that the event, or an ancestor, was in no record: the servers that write events down were far
 behind, and one's export timed out. So those could not be checked, and we did not look for them on the disks. No state
 hash that could be checked differed.
@@ -75,7 +75,7 @@ than before.
 ## With bursts of the real size
 
 All 3,000 newcomers then joined the 100 residents, in ten minutes, with bursts of 300
-([figures](../docs/results/storm.md#earlier-and-worse-runs)). Nothing collapsed, and it showed three more things.
+(`docs/results/storm.md` at `3faad224`). Nothing collapsed, and it showed three more things.
 [bursts.md](bursts.md) tells what became of them.
 
 - **A notary that is late costs minutes.** One side's notary came up 18 s after the start. By the code, its newcomers

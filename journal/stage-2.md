@@ -2,7 +2,7 @@
 
 **The problem.** On 100 machines of one core, fetching the whole state after a join
 ([stage 2](../docs/protocol/joining.md#stages-2-and-3)) took 14.5 s in the median and 34 s at p99, against a target
-of 30. In [that run's rows](../docs/results/100-to-residents/joins.jsonl), a newcomer that was alone on its machine
+of 30. In that run's rows (`docs/results/100-to-residents/joins.jsonl` at `3faad224`), a newcomer that was alone on its machine
 mostly took 8 to 15 s. The slowest shared their machine with another, or fell into the heal. So the newcomer's processor
 time came first.
 

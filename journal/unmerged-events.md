@@ -1,6 +1,6 @@
 # Showing messages that nobody has merged yet
 
-**The problem.** In the [storm of 3,000 newcomers](../docs/results/96-members), 96 of the 188 members that had become residents never showed 47,886
+**The problem.** In the storm of 3,000 newcomers (`docs/results/96-members` at `3faad224`), 96 of the 188 members that had become residents never showed 47,886
 messages, and members got those of the heal up to 53 s late. Both had one cause. A timeline judged and carried events by the state of at most
 19 heads, and a burst of joins leaves hundreds of forward extremities beside those.
 
