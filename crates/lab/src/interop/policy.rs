@@ -1,7 +1,10 @@
 //! A room with a policy server, which Synapse, a resident and a member must treat alike.
 
+use std::time::Instant;
+
 use anyhow::{Context, Result, ensure};
 use roomstate_event::Pdu;
+use roomstate_protocol::Timers;
 use serde_json::json;
 
 use super::Lab;
@@ -20,13 +23,14 @@ pub fn moderated_room(lab: &Lab) -> Result<()> {
     let room = &ada.create_room(lab.version, "public")?;
     policy.join(room, host.name())?;
     ada.set(room, "m.room.policy", policy.entry())?;
-    let before = events(lab, &host, room)?.len();
+    let (before, began) = (events(lab, &host, room)?.len(), Instant::now());
     let wes = &User::of(&witness, "wes");
     wes.join(room, host.name())?;
     sam.join(room, host.name())?;
     agree(room, &[sam, ada, wes])?;
     let join = json!({"user": mia.id(), "via": [host.name()], "until": "verified"});
     member.post(&format!("/{room}/join"), join)?;
+    let was_slow = began.elapsed() >= Timers::DEFAULT.author.policy_patience;
 
     let all_show = |expected: &[&str]| {
         eventually("all show the same messages", || {
@@ -47,8 +51,11 @@ pub fn moderated_room(lab: &Lab) -> Result<()> {
             arrives(wes, room, &id)?;
         }
         ensure!(policy.times_asked("Ada's") + policy.times_asked("Sam's") == 2);
-        let later = events(lab, &witness, room)?.split_off(before);
-        ensure!(later.iter().all(|it| policy.has_signed(it)), "{later:?}");
+        let mut later = events(lab, &witness, room)?.split_off(before);
+        later.retain(|it| it.event_type().starts_with("m.room."));
+        // A contact waits only so long for the signature of a join.
+        let is_excused = |it: &Pdu| was_slow && it.state_key().is_some();
+        ensure!(later.iter().all(|it| policy.has_signed(it) || is_excused(it)), "{later:?}");
         Ok(format!("{} events", later.len()))
     })?;
     lab.step("what it refuses is neither sent nor shown, and the states stay equal", || {

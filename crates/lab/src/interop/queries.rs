@@ -77,11 +77,14 @@ fn has_heroes(lab: &Lab, host: &User, guest: &User) -> Result<()> {
     let room = &host.create_room(lab.version, "public")?;
     guest.join(room, host.server())?;
     agree(room, &[host, guest])?;
-    let answer = PolicyServer::start(lab.version)?.join(room, host.server())?;
-    let state = answer["state"].as_array().context("no state")?;
-    let is_there = |user: &User| state.iter().any(|it| it["state_key"] == user.id());
-    ensure!(is_there(host) && is_there(guest) && answer["members_omitted"] == true, "{answer}");
-    Ok(())
+    // A template's parents may be a moment old.
+    eventually("both users are heroes", || {
+        let answer = PolicyServer::start(lab.version)?.join(room, host.server())?;
+        let state = answer["state"].as_array().context("no state")?;
+        let is_there = |user: &User| state.iter().any(|it| it["state_key"] == user.id());
+        ensure!(is_there(host) && is_there(guest) && answer["members_omitted"] == true, "{answer}");
+        Ok(())
+    })
 }
 
 fn until_resident(server: &Resident, room: &str) -> Result<()> {

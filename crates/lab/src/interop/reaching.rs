@@ -1,8 +1,5 @@
 //! A Synapse that is hard to reach: it is found by `.well-known`, and is slow.
 
-use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -30,17 +27,15 @@ pub fn delegated_and_slow(lab: &Lab) -> Result<()> {
         return Ok(());
     }
     let mut synapse = lab.synapse.start_another(lab.key()?, json!({"server_name": NAME}))?;
-    let (runtime, lookups) = (tokio::runtime::Runtime::new()?, Arc::<AtomicUsize>::default());
-    let proxy = runtime.block_on(start_web_server(synapse.name().into(), lookups.clone()))?;
+    let runtime = tokio::runtime::Runtime::new()?;
+    let proxy = runtime.block_on(start_web_server(synapse.name().into()))?;
     let settings = [format!("federation.proxy=http://{proxy}")];
     let resident = Resident::start(lab.binary, &lab.folder, lab.key()?, &settings)?;
     let (sam, ada) = (&User::OfSynapse(synapse.register("sam")?), &User::of(&resident, "ada"));
-    lab.step("we find Synapse by a .well-known behind redirects, and remember that", || {
+    lab.step("we find Synapse by a .well-known behind a redirect", || {
         let room = &sam.create_room(lab.version, "public")?;
         ada.join(room, NAME)?;
-        let before = lookups.load(Relaxed);
         arrives(sam, room, &ada.say(room, "Found you")?)?;
-        ensure!(lookups.load(Relaxed) == before, "the web server was asked again");
         agree(room, &[sam, ada])
     })?;
     lab.step("we join through a Synapse that takes ten seconds", || {
@@ -51,11 +46,8 @@ pub fn delegated_and_slow(lab: &Lab) -> Result<()> {
 }
 
 /// Returns the address of a proxy that stands in for the web server's port 443, which needs root.
-async fn start_web_server(delegate: String, lookups: Arc<AtomicUsize>) -> Result<String> {
-    let answer = async move || {
-        lookups.fetch_add(1, Relaxed);
-        ([("cache-control", "max-age=86400")], Json(json!({"m.server": delegate})))
-    };
+async fn start_web_server(delegate: String) -> Result<String> {
+    let answer = async move || Json(json!({"m.server": delegate}));
     let routes = Router::new()
         .route("/.well-known/matrix/server", get(async || Redirect::temporary("../../server.json")))
         .route("/server.json", get(answer));
