@@ -183,10 +183,16 @@ impl RoomPolicy {
         event: &Pdu,
         position: Position,
     ) -> Result<bool, JobError> {
+        // If the entry of that time is out of reach, the oldest that is known stands in for it.
         let then = |room: &LiveRoom, entry| {
-            room.line(entry).take(MAX_EARLIER_ENTRIES).find(|&it| it < position)
+            let is_last = |it, count| count == MAX_EARLIER_ENTRIES || room.is_outlier_at(it);
+            let mut line = room.line(entry).zip(1..);
+            line.find(|&(it, count)| it < position || is_last(it, count)).map(|(it, _)| it)
         };
-        let server = then(room, self.entry).map(|it| named_at(room, it)).transpose()?.flatten();
+        let server = match then(room, self.entry) {
+            Some(entry) if !room.event_at(entry)?.is_whole() => self.server.clone(),
+            entry => entry.map(|it| named_at(room, it)).transpose()?.flatten(),
+        };
         let Some(server) = server.filter(|it| !it.has_signed(event)) else { return Ok(false) };
         let memberships = room.memberships_of(self.state, &server.name).into_iter();
         let mut memberships = memberships.filter_map(|it| room.membership_at(then(room, it)?));

@@ -218,11 +218,25 @@ fn a_silent_policy_server_holds_up_only_its_event_which_is_then_checked_again() 
 #[test]
 fn a_policy_server_without_a_joined_user_is_not_asked() {
     let room = Moderated::new(Site::with_member(), true);
-    let Moderated { site, policy, room_id, ada, bob } = &room;
+    let Moderated { site, policy, room_id, ada, bob, .. } = &room;
     ok(ada.post(&in_room(room_id, "kick"), json!({"user_id": policy.user})));
     ada.say(room_id, "a resident's spam");
     site.settle(room_id);
     ok(patiently(|| bob.try_say(room_id, "a member's spam")));
     room.assert_shown(&["a resident's spam", "a member's spam"]);
     assert_eq!(policy.times_asked("spam"), 0);
+}
+
+#[test]
+fn unread_spam_stays_hidden_when_the_entry_of_its_time_is_redacted() {
+    let room = Moderated::new(Site::alone(), true);
+    let Moderated { policy, room_id, ada, .. } = &room;
+    let mut entry = policy.entry();
+    entry["note"] = "old".into();
+    let old = ada.set(room_id, POLICY, entry);
+    room.push("their spam", false);
+    room.push("approved", true);
+    ada.set(room_id, POLICY, policy.entry());
+    ok(ada.put(&in_room(room_id, &format!("redact/{}/1", escape(&old))), json!({})));
+    room.assert_shown(&["approved"]);
 }
