@@ -56,3 +56,15 @@ Where the rest lies is not known.
 - **A new display name undid 3 of 40 kicks that raced it.** One job now finds the user joined and saves the event. A lock in the client API would have missed the operator's kicks.
 - **A limit for each user did not protect `limits.rooms`**, since one token makes any number of accounts, and joins were not counted. A user's share now shrinks as the server fills.
 - Twelve requests for a page of 300 large events took 210 MB, and a filter of 60,000 stars took 5 s, both in a debug build. Pages and filters now have a size in bytes.
+
+## Limits on what a user has the server fetch
+
+A contact's word on a room's size could have refused a large join before it begins. But the user chooses the contact, and Synapse gives no size.
+So the join is watched, and given up at `client.fetched_events`. A member's budget at its residents is shared out by counting what each user has it fetch.
+Its default follows from the residents' default budgets by estimate, and was not tuned on traffic.
+
+## The first sync since idle rooms are unloaded
+
+A user of 1,000 rooms had a first sync in 0.16 s at `428fb645` on a quiet machine, when all rooms stayed loaded. At `3faad224` it takes 1.6 to 2.1 s at a load of 86 to 155,
+with 4 s of processor time, since each room is loaded for it. The guess was that one slow room held up the 16 that are read at once. Reading them out of order gained nothing:
+2.0 to 2.8 s against 2.0 to 2.4, in four syncs each of a debug build. A profile of context switches shows waits for the lock of tokio's blocking pool, and for SQLite's allocator.
