@@ -45,19 +45,21 @@ fn a_withdrawal_keeps_a_removed_server_out_until_it_is_invited() {
 
     // The local API would want the outsider to countersign.
     let Scene { node, room_id, outsider: (outsider, _), .. } = &scene;
-    let (last, key) =
-        (export(node, room_id).pop().unwrap(), fs::read_to_string(node.path("data/signing.key")));
-    let invite = Template {
-        sender: node.user("ada"),
-        event_type: "m.room.member".into(),
-        state_key: Some(format!("@other:{}", outsider.server.name)),
-        content: json!({"membership": "invite"}).to_string(),
-        origin_server_ts: last.origin_server_ts() + 1,
-        ..outsider.draft(&[last.id()], last.auth_events(), 0)
-    };
-    let key = SigningKey::from_file_text(&node.name, &key.unwrap()).unwrap();
-    node.save(&[invite.build(last.version()).unwrap().sign(&key)]);
-    eventually(|| scene.read(outsider, said).is_ok());
+    let key = fs::read_to_string(node.path("data/signing.key")).unwrap();
+    let key = SigningKey::from_file_text(&node.name, &key).unwrap();
+    for membership in ["invite", "leave"] {
+        let last = export(node, room_id).pop().unwrap();
+        let change = Template {
+            sender: node.user("ada"),
+            event_type: "m.room.member".into(),
+            state_key: Some(format!("@other:{}", outsider.server.name)),
+            content: json!({"membership": membership}).to_string(),
+            origin_server_ts: last.origin_server_ts() + 1,
+            ..outsider.draft(&[last.id()], last.auth_events(), 0)
+        };
+        node.save(&[change.build(last.version()).unwrap().sign(&key)]);
+        eventually(|| scene.read(outsider, said).is_ok());
+    }
 }
 
 #[test]

@@ -12,7 +12,7 @@ use roomstate_room::{Membership, Position, Room};
 use roomstate_store::Database;
 use serde::{Deserialize, Serialize};
 
-use super::{Access, Present, TABLE, read, write};
+use super::{Present, TABLE, read, write};
 use crate::JobError;
 
 const KEY: &str = "withdrawn removals";
@@ -36,12 +36,12 @@ impl Present<'_> {
     pub(in crate::rooms) fn keep_removals(&mut self) -> Result<(), JobError> {
         let mut by_server = BTreeMap::new();
         for server in Vec::from_iter(self.room.servers_heard_of().map(String::from)) {
-            let removals = match self.access(&server)? {
-                Access::Whole | Access::WorldReadable => continue,
-                _ if self.is_still_shut_out(&server)? => {
-                    self.memory.withdrawn.by_server[&server].clone()
-                }
-                _ => self.assumed_removals(&server)?,
+            let removals = if self.is_still_shut_out(&server)? {
+                self.memory.withdrawn.by_server[&server].clone()
+            } else if self.denying_acl(&server)?.is_some() || !self.is_in_room(&server)? {
+                self.assumed_removals(&server)?
+            } else {
+                continue;
             };
             by_server.extend((!removals.is_empty()).then_some((server, removals)));
         }
@@ -67,9 +67,15 @@ impl Present<'_> {
         let mut newer = room.assumptions().iter().filter(|it| it.1.made_at_ms >= withdrawn_at_ms);
         // What waits is unknown to the new source, or lies between two of its gaps.
         let may_be_unknown = |id| room.is_waiting(id) && !room.skipped().contains(id);
-        Ok(!(removals.iter().all(is_judged)
+        let is_over = removals.iter().all(is_judged)
             || newer.any(|it| is_judged(&it.0.event())) && !removals.iter().any(may_be_unknown)
-            || entries.iter().any(is_new_invite)))
+            || entries.iter().any(is_new_invite);
+        // It stays over, although an invite is soon replaced.
+        if is_over {
+            self.memory.withdrawn.by_server.remove(server);
+            write(self.room, TABLE, KEY, &self.memory.withdrawn)?;
+        }
+        Ok(!is_over)
     }
 
     fn assumed_removals(&mut self, server: &str) -> Result<Vec<EventId>, JobError> {
