@@ -64,7 +64,7 @@ pub fn run(course: &Course, gaps: usize) -> Result<Figures> {
     let (mut witnesses, mut witness_serving_s) = (Vec::new(), Vec::new());
     for key in keys {
         let start = Instant::now();
-        let witness = course.start(key, format!("assume.from={}", home.name()))?;
+        let witness = course.start(key, &[format!("assume.from={}", home.name())])?;
         let status = join(course, &witness, home.name(), Default::default())?.1;
         ensure!(status.basis == "assumed", "a witness's join rests on {}", status.basis);
         state.insert(status.event_id.to_string());

@@ -98,6 +98,7 @@ impl SavedJoin {
             entries,
             sender,
             residents,
+            ..
         } = verified;
         let unverified = Self::unverified(&join, &create, &sender, residents);
         let statements = sealed.iter().flat_map(|sealed| &sealed.statements);
@@ -151,6 +152,7 @@ impl SavedJoin {
             threshold => Basis::Witnesses { witnesses: status.witnesses.clone(), threshold },
         };
         Ok(VerifiedJoin {
+            has_policy: None,
             notary_appointments: self.notary_appointments.clone(),
             sealed: self.sealed(),
             entries: status.events.iter().filter_map(|it| self.parse_event(it.get())).collect(),
