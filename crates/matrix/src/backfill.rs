@@ -191,7 +191,10 @@ pub(crate) async fn mend_state_before(
     let look = move |room: &mut LiveRoom| {
         let Ok(state) = room.state_before(&at) else { return Ok(None) };
         let mut blanks = Vec::from_iter(room.lacking_content_from(Position::FIRST));
-        blanks.retain(|&event| room.is_entry_of(state, event));
+        // An unchecked copy has just come with a state.
+        blanks.retain(|&it| {
+            room.is_entry_of(state, it) && !room.is_unverified_at(it).unwrap_or(false)
+        });
         let is_membership = |&event: &Position| room.membership_at(event).is_some();
         Ok((!blanks.is_empty()).then(|| blanks.iter().all(is_membership)))
     };

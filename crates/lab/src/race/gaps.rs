@@ -4,7 +4,7 @@
 //! first residents vanish with its history, and invites are redacted. Two new witnesses follow the stock
 //! Synapse across all that, and another Synapse with the module joins.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use roomstate_federation::escape;
@@ -15,7 +15,7 @@ use super::course::Course;
 use super::homeserver::Homeserver;
 use super::residents::{Residents, join};
 use super::results::Heat;
-use crate::loopback::{Resident, eventually, free_port};
+use crate::loopback::{Network, Resident, eventually, free_port};
 
 #[derive(Serialize)]
 pub struct Figures {
@@ -62,9 +62,12 @@ pub fn run(course: &Course, gaps: usize) -> Result<Figures> {
         state.insert(invite.into());
     }
     let (mut witnesses, mut witness_serving_s) = (Vec::new(), Vec::new());
+    // A witness would send to the generated servers. This network reaches only loopback.
+    let network = Network::new(|_, _| Duration::ZERO)?;
     for key in keys {
         let start = Instant::now();
-        let witness = course.start(key, &[format!("assume.from={}", home.name())])?;
+        let settings = [format!("assume.from={}", home.name()), network.connect(key.server())?];
+        let witness = course.start(key, &settings)?;
         let status = join(course, &witness, home.name(), Default::default())?.1;
         ensure!(status.basis == "assumed", "a witness's join rests on {}", status.basis);
         state.insert(status.event_id.to_string());
@@ -82,7 +85,7 @@ pub fn run(course: &Course, gaps: usize) -> Result<Figures> {
 
 fn await_entries(course: &Course, witness: &Resident, entries: usize) -> Result<()> {
     eventually("a witness has caught up", || {
-        let current = witness.conflict(&format!("/rooms/{}/assumed", course.room_id()))?;
+        let current = witness.conflict(&format!("/rooms/{}/state", course.room_id()))?;
         ensure!(current["entries"] == entries && current["caught_up"] == true, "{current}");
         Ok(())
     })

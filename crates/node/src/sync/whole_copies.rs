@@ -196,8 +196,12 @@ impl Wanted {
             *tries += 1;
             round.ids.push(id);
             round.has_news |= *tries == 1;
-            // A state is large, and Synapse may have obeyed a redaction that we have not.
-            if tries.is_power_of_two() && room.is_entry_of(state, event) {
+            // A state is large, and Synapse may have obeyed a redaction that we have not. An
+            // unchecked copy has come with a state.
+            if tries.is_power_of_two()
+                && room.is_entry_of(state, event)
+                && !room.is_unverified_at(event)?
+            {
                 round.entries.push(id);
             }
         }
