@@ -73,6 +73,7 @@ fn an_assumed_state_survives_a_crash_stays_here_and_gives_way_when_withdrawn() {
         assert_eq!((refusal.status, &refusal.json["status"]), (409, &json!("assumed")));
     }
     eventually(|| peer.state_at(rejoin).json["status"] == "not_yet_resolvable");
+    [&node, &peer].into_iter().for_each(|it| save_with_copy(it, &events[..1]));
     // A copy counts only once it has a state at the replica too.
     fs::copy(node.path("state"), peer.path("state")).unwrap();
     assert_eq!(assume(&peer, &["state", room, &at, "--file", "state"]).0, 0);
