@@ -241,14 +241,20 @@ impl Mesh {
     fn on_event(&mut self, event: SwarmEvent<gossipsub::Event>) {
         match event {
             SwarmEvent::ConnectionEstablished {
-                peer_id: peer, connection_id, endpoint, ..
+                peer_id: peer,
+                connection_id,
+                endpoint,
+                num_established,
+                ..
             } => {
                 let server = server_at(endpoint.get_remote_address()).unwrap_or_else(|| "".into());
                 let inbound = endpoint.is_listener();
                 // A neighbour that dials again has given up on its earlier link. Gossipsub tells a
                 // peer of its topic only over a first link, so the neighbour has to dial once more.
-                let is_again =
-                    self.links.lock().values().any(|it| it.peer == peer && it.inbound == inbound);
+                // The same holds while such a link is still closing.
+                let is_reverse = |it: &&Link| it.peer == peer && it.inbound != inbound;
+                let reverse = self.links.lock().values().filter(is_reverse).count();
+                let is_again = num_established.get() as usize > 1 + reverse;
                 self.close(|link| is_again && link.peer == peer);
                 let mut links = self.links.lock();
                 let is_full = links.values().filter(|it| it.inbound).count() >= MAX_INBOUND_LINKS;
