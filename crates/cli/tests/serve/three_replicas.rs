@@ -9,7 +9,7 @@ use std::process::{Child, Command, Stdio};
 use roomstate_api::Api;
 use serde_json::{Value, json};
 
-use crate::harness::{BINARY, free_address};
+use crate::harness::{BINARY, eventually, free_address};
 
 struct Running(Child);
 
@@ -86,8 +86,11 @@ fn a_folder_that_was_moved_is_refused_until_its_settings_name_the_new_place() {
     fs::rename(&old, &new).unwrap();
     let assert_refused = || {
         // Replicas that start after all end at once, instead of running for ever.
-        let _taken = occupy(port);
+        let taken = occupy(port);
         let output = command(&new).output().unwrap();
+        drop(taken);
+        // A process that another test is starting may share the socket for a moment.
+        eventually(|| TcpStream::connect(("127.0.0.1", port)).is_err());
         let error = String::from_utf8(output.stderr).unwrap();
         assert!(error.contains("moved") && error.contains(old.to_str().unwrap()), "{error}");
         assert_eq!(output.status.code(), Some(2));
