@@ -64,7 +64,8 @@ pub(super) async fn accept_losses(
     {
         if losses.outstanding_in(room.room_id()).iter().any(|loss| loss.room_id.is_some()) {
             // Reading the file can show more of the same loss. One that cannot be read is accepted too.
-            let _ = room.load().await;
+            // It takes a job, since a room counts as loaded while its file is being repaired.
+            let _ = room.run_admitted(roomstate_node::Priority::Live, |_| Ok(())).await;
         }
         if room.is_idle() && !server.rooms.context().hearings.awaits_witnesses(room.room_id()) {
             continue;
