@@ -13,6 +13,7 @@ use super::{Matrix, refetch};
 /// Nobody can tell which senders are in such a room. Once its notes are this large, which is about
 /// an event from each of 4,000 servers, a server that shares no other room is asked to retry.
 const MAX_BYTES: usize = 2 << 20;
+const SENDERS_PER_COMMIT: usize = 256;
 
 /// Saves that these events are to be fetched from their sender. An error has a retry hint.
 pub(super) async fn note(
@@ -41,10 +42,21 @@ pub(super) async fn hand_over(matrix: &Matrix, room: &RoomHandle) -> Result<(), 
     // Only a room that has been loaded is no longer taken for unreadable.
     room.run_admitted(Priority::Bulk, |_| Ok(())).await?;
     let (records, room_id) = (&matrix.rooms.context().records, room.room_id().clone());
-    for sender in records.run(move |it| unread_events::senders(it, &room_id)).await? {
-        let (room_id, name, version) = (room.room_id().clone(), sender.clone(), room.version());
-        let ids = records.run(move |it| unread_events::ids(it, &room_id, &name, version)).await?;
-        room.run_admitted(Priority::Bulk, move |room| refetch::add(room, &sender, ids)).await?;
+    let senders = records.run(move |it| unread_events::senders(it, &room_id)).await?;
+    for senders in senders.chunks(SENDERS_PER_COMMIT) {
+        let (room_id, senders, version) =
+            (room.room_id().clone(), senders.to_vec(), room.version());
+        let notes = records.run(move |records| {
+            let read = |name: ServerName| {
+                unread_events::ids(records, &room_id, &name, version).map(|ids| (name, ids))
+            };
+            senders.into_iter().map(read).collect::<Result<Vec<_>, _>>()
+        });
+        let mut notes = notes.await?.into_iter();
+        room.run_admitted(Priority::Bulk, move |room| {
+            notes.try_for_each(|(sender, ids)| refetch::add(room, &sender, ids))
+        })
+        .await?;
     }
     let room_id = room.room_id().clone();
     records.run(move |it| unread_events::forget(it, &room_id)).await
