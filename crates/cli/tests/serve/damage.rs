@@ -41,12 +41,26 @@ fn flip_a_bit_in_the_room_s_log(node: &Node) {
     flip_a_bit(&log, fs::metadata(&log).unwrap().len() as usize / 2);
 }
 
+/// Saves events so that the write-ahead log has just the last few. A slow server makes more commits,
+/// and a log that has grown large is moved into the file and begins again.
+fn save_into_the_log(node: &mut Node, events: &[Pdu], meanwhile: impl FnOnce()) {
+    let save =
+        |node: &Node, part: &[Pdu]| eventually(|| node.try_save(part).unwrap().status == 200);
+    let (first, last) = events.split_at(events.len() - 4);
+    save(node, first);
+    crate::salvaging::stop(node);
+    node.start();
+    node.wait_until_ready();
+    meanwhile();
+    last.chunks(1).for_each(|event| save(node, event));
+}
+
 #[test]
 fn a_write_ahead_log_that_is_cut_short_is_a_known_loss_until_it_is_accepted() {
     let room = hostile::room(6, RoomVersion::V12);
     let (room_id, last) = (room.pdus[0].room_id(), room.pdus.last().unwrap());
     let mut node = Node::new().with_keys(&room.keys).started();
-    room.pdus.chunks(5).for_each(|events| node.save(events));
+    save_into_the_log(&mut node, &room.pdus, || ());
     node.kill();
     let log = node.room_file().with_extension("db-wal");
     let bytes = fs::read(&log).unwrap();
@@ -205,11 +219,8 @@ fn after_such_a_loss_a_server_waits_for_the_replica_that_has_the_copies() {
     }
     nodes.iter().for_each(Node::wait_until_ready);
     let [damaged, holder, other] = &mut nodes;
-    // The third server hears of nothing, since it does not run while the events are saved.
-    other.kill();
-    for events in room.pdus.chunks(5) {
-        eventually(|| damaged.try_save(events).unwrap().status == 200);
-    }
+    // The third server hears of nothing that is lost, since it does not run while that is saved.
+    save_into_the_log(damaged, &room.pdus, || other.kill());
     damaged.kill();
     holder.kill();
     flip_a_bit_in_the_room_s_log(damaged);

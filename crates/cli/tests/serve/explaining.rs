@@ -37,7 +37,9 @@ fn url(node: &Node) -> String {
 
 fn holding(events: &[Pdu], keys: &Keys) -> Node {
     let node = Node::new().with_keys(keys).started();
-    assert_eq!(node.post("/_roomstate/v1/import", &lines(events)).status, 200);
+    for part in events.chunks(4096) {
+        assert_eq!(node.post("/_roomstate/v1/import", &lines(part)).status, 200);
+    }
     node
 }
 

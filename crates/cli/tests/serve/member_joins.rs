@@ -392,7 +392,8 @@ fn a_join_is_shown_as_refused_during_the_fetch_while_the_residents_say_that_its_
 fn a_request_that_waits_for_the_history_hears_of_a_ban_in_it() {
     let cast = Cast::new(room_of(20), 0, &[None]);
     let (contact, node) = (&cast.rogues[0], cast.newcomer(&[], 0));
-    ["log", "packed"].into_iter().for_each(|endpoint| contact.on(endpoint, async |_| not_now()));
+    // A pull that began with the heads from before the ban would end without it.
+    ["heads", "log", "packed"].into_iter().for_each(|it| contact.on(it, async |_| not_now()));
     std::thread::scope(|scope| {
         let joining = scope.spawn(|| cast.join(&node, &[&contact.name], "resident"));
         eventually(|| node.get(&cast.path("join")).json["stage"] == "whole_state");

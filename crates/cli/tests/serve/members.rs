@@ -572,6 +572,8 @@ fn a_full_resident_refers_members_on_and_witnesses_are_asked_for_all_of_them_at_
         harbor.reader().until(member, &hello);
         eventually(|| harbor.standing(member)["feeder"] == harbor.residents[0].name);
     }
+    // A slow join's second event would start a round too.
+    harbor.until_all_agree(&Vec::from_iter(&members));
     let (began, before) =
         (std::time::Instant::now(), metric(&harbor.residents[0], "feed_questions"));
     for body in numbered("more", 3) {

@@ -70,7 +70,9 @@ fn a_client_can_name_its_own_checkpoint() {
 fn pages_and_entries_are_proven_and_add_up_to_the_state() {
     let room = generate(&Recipe::new(Shape::Harbor, RoomVersion::V12, 0.015, 1)).unwrap();
     let node = Node::new().with_keys(&room.servers.keys()).started();
-    assert_eq!(node.post("/_roomstate/v1/import", &lines(&room.events)).json["refused"], json!([]));
+    for part in room.events.chunks(4096) {
+        assert_eq!(node.post("/_roomstate/v1/import", &lines(part)).json["refused"], json!([]));
+    }
     let mut offline = resolve(&room.events);
     let state = offline.state_after(&offline.heads()).unwrap();
     let (room_ref, hash): (RoomRef, Hash) = (offline.room_ref(), offline.state_hash(state));

@@ -170,9 +170,12 @@ fn a_join_that_its_sender_keeps_to_itself_is_offered_to_others_and_their_refusal
 #[test]
 fn a_join_whose_witnesses_sign_old_times_is_labelled_stale() {
     let cast = Cast::new(room_of(20), 1, &[None]);
+    let fresh = cast.newcomer(&[&cast.rogues[0].name], 1);
+    assert_eq!(cast.join(&fresh, &[&cast.honest[0].name], "verified")["stale"], false);
+
+    // That contact has kept a fresh signature, which counts if the witness is slow.
+    let cast = Cast::new(room_of(20), 1, &[None]);
     let (witness, via) = (&cast.rogues[0], [&cast.honest[0].name]);
-    let fresh = cast.newcomer(&[&witness.name], 1);
-    assert_eq!(cast.join(&fresh, &via, "verified")["stale"], false);
     let key = witness.server().signing_key().clone();
     witness.on("statement", move |exchange: Exchange| {
         let key = key.clone();

@@ -33,7 +33,7 @@ fn write(node: &Node, room_id: &str, body: &str) {
 }
 
 /// Stops a server, and moves all that its room's write-ahead log has into the room's file.
-fn stop(node: &mut Node) {
+pub fn stop(node: &mut Node) {
     node.kill();
     Database::open(&node.room_file()).unwrap().close().unwrap();
 }

@@ -374,15 +374,21 @@ fn a_welcome_needs_the_join_to_be_signed_by_its_origin() {
 fn joins_that_are_under_way_together_merge_all_the_heads_that_they_find() {
     let (node, stranger) = (Node::new().started(), Stranger::serving(Router::new()));
     let room_id = node.create_room(json!({"creator": node.user("ada")}));
-    let heads_after = |users: std::ops::Range<usize>| {
-        let user = |number| format!("@u{number}:{}", stranger.name);
-        let joins = users.map(|number| stranger.make_join(&node, &room_id, &user(number)).unwrap());
-        assert!(Vec::from_iter(joins).iter().all(|join| stranger.put_join(&node, join)));
+    let join = |number: usize| {
+        stranger.make_join(&node, &room_id, &format!("@u{number}:{}", stranger.name)).unwrap()
+    };
+    let heads_after = |joins: Vec<Pdu>| {
+        assert!(joins.iter().all(|join| stranger.put_join(&node, join)));
         node.get(&room_path(&room_id, "state")).ids("heads").len()
     };
-    assert_eq!(heads_after(0..200), 200);
+    assert_eq!(heads_after((0..200).map(join).collect()), 200);
+    // They ask at once, since a head is left to one template for only half a second.
+    let together = std::thread::scope(|scope| {
+        let asking = Vec::from_iter((200..212).map(|number| scope.spawn(move || join(number))));
+        asking.into_iter().map(|it| it.join().unwrap()).collect()
+    });
     // On one choice of twenty parents, they would leave 192.
-    let heads = heads_after(200..212);
+    let heads = heads_after(together);
     assert!(heads < 150, "{heads} heads");
 }
 
