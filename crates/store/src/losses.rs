@@ -230,6 +230,7 @@ impl Losses {
             if let Some(it) = list.last_mut() {
                 (it.recovered_alone, it.unknown_to) = (true, earlier.unknown_to.clone());
                 it.later_replicas = earlier.later_replicas.clone();
+                it.is_taken_over = earlier.is_taken_over;
             }
             write(records, LIST, &list)
         })
@@ -257,7 +258,8 @@ impl Losses {
         self.edit(|list| {
             for loss in list.iter_mut().filter(|it| it.is_outstanding()) {
                 for replica in replicas {
-                    if are_later || loss.is_older_than(replica) {
+                    // A loss that was taken over is older than all replicas but the one that had it.
+                    if are_later && !loss.is_taken_over || loss.is_older_than(replica) {
                         loss.later_replicas.insert(replica.clone());
                     }
                     loss.unknown_to.insert(replica.clone());

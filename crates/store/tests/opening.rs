@@ -117,6 +117,18 @@ fn an_older_file_of_a_room_does_not_make_a_copy_current() {
     }
 }
 
+#[test]
+fn a_new_replica_whose_loss_was_taken_over_has_not_come_after_that_loss() {
+    let data = tempfile::tempdir().unwrap();
+    let store = Store::open(data.path(), Some(NAME), |_| ()).unwrap();
+    let replicas = ["emptied.example", "other.example"].map(Into::into);
+    store.losses.take_over(&replicas[0]).unwrap();
+    store.losses.pass_on(&store.losses.all()[0], &create_event().room_id().into()).unwrap();
+    store.losses.mark_unknown_to(&replicas, true).unwrap();
+    let of_room = store.losses.outstanding().remove(0);
+    assert_eq!(replicas.map(|it| of_room.is_older_than(&it)), [false, true]);
+}
+
 fn create_event() -> Pdu {
     let template = Template {
         room_id: format!("!room:{NAME}"),
