@@ -55,12 +55,14 @@ pub fn send(from: &Stranger, node: &Node, events: &[Pdu]) -> Result<Value, Strin
     from.ask(from.client.put(&node.name, path).json(&body))
 }
 
+/// A busy room answers 200 too, with an error for each event that it has put off.
+fn has_all(answer: Value) -> bool {
+    answer["pdus"].as_object().unwrap().values().all(|it| *it == json!({}))
+}
+
 /// Sends transactions until the room holds their events, whether or not it has acknowledged them.
 pub fn leave_waiting(from: &Stranger, node: &Node, events: &[Pdu]) {
     let is_held = |event| node.state_at(event).status != 404;
-    // A busy room answers 200 too, with an error for each event that it has put off.
-    let has_all =
-        |answer: Value| answer["pdus"].as_object().unwrap().values().all(|it| *it == json!({}));
     for part in events.chunks(50) {
         eventually(|| send(from, node, part).is_ok_and(has_all) || part.iter().all(is_held));
     }
@@ -88,14 +90,16 @@ fn merges_with_ancient_parents_take_turns_and_get_the_right_answer() {
     let trigger = eve.message(vec![head]);
     let merges: Vec<_> = (0..6).map(|_| eve.message(vec![trigger.id(), eve.join.id()])).collect();
     let on_top = eve.message(vec![merges[5].id()]);
-    leave_waiting(&eve.stranger, &node, &[&merges[..], std::slice::from_ref(&on_top)].concat());
+    let stack = [merges, vec![on_top]].concat();
+    leave_waiting(&eve.stranger, &node, &stack);
     send(&eve.stranger, &node, std::slice::from_ref(&trigger)).unwrap();
     assert_eq!(metric(&node, "postponed_events_total"), 6);
 
-    // Some have to outlast a crash.
+    // Some have to outlast a crash, which only those do that are acknowledged.
+    eventually(|| send(&eve.stranger, &node, &stack).is_ok_and(has_all));
     node.kill();
     node.start();
-    eventually(|| merges.iter().chain([&on_top]).all(|it| node.state_at(it).status == 200));
+    eventually(|| stack.iter().all(|it| node.state_at(it).status == 200));
     node.assert_resolves(&export(&node, &room_id));
 
     let head = add_member(&node, 30).id();

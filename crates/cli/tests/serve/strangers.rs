@@ -377,18 +377,18 @@ fn joins_that_are_under_way_together_merge_all_the_heads_that_they_find() {
     let join = |number: usize| {
         stranger.make_join(&node, &room_id, &format!("@u{number}:{}", stranger.name)).unwrap()
     };
-    let heads_after = |joins: Vec<Pdu>| {
-        assert!(joins.iter().all(|join| stranger.put_join(&node, join)));
-        node.get(&room_path(&room_id, "state")).ids("heads").len()
-    };
-    assert_eq!(heads_after((0..200).map(join).collect()), 200);
+    let heads = || node.get(&room_path(&room_id, "state")).ids("heads").len();
+    // In one request, since chosen heads that have been here for 30 seconds keep their slots.
+    node.save(&Vec::from_iter((0..200).map(join)));
+    assert_eq!(heads(), 200);
     // They ask at once, since a head is left to one template for only half a second.
-    let together = std::thread::scope(|scope| {
+    let together: Vec<_> = std::thread::scope(|scope| {
         let asking = Vec::from_iter((200..212).map(|number| scope.spawn(move || join(number))));
         asking.into_iter().map(|it| it.join().unwrap()).collect()
     });
+    assert!(together.iter().all(|join| stranger.put_join(&node, join)));
     // On one choice of twenty parents, they would leave 192.
-    let heads = heads_after(together);
+    let heads = heads();
     assert!(heads < 150, "{heads} heads");
 }
 
