@@ -249,6 +249,36 @@ fn a_server_whose_ticket_a_late_request_has_ended_gets_another() {
 }
 
 #[test]
+fn a_copy_is_placed_although_its_ticket_changes_twice_meanwhile() {
+    let cast = Cast::new(room_of(20), 1, &[None]);
+    let (node, replica) = (&cast.honest[0], &cast.rogues[0]);
+    let key = fs::read_to_string(node.path("data/signing.key")).unwrap();
+    let key = roomstate_event::SigningKey::from_file_text(&node.name, &key).unwrap();
+    let stranger = Stranger::serving(Router::new());
+    let (client, name, script) =
+        (stranger.as_another(key), replica.name.clone(), replica.script.clone());
+    script.start_over();
+    replica.on("copies", move |exchange| {
+        let term = script.asked("copies").len();
+        let other_run =
+            client.get(&name, format!("/_roomstate/v1/rooms?after=&seen=0&term={term}"));
+        async move {
+            if term <= 2 {
+                other_run.send().await.unwrap();
+            }
+            exchange.answer().await
+        }
+    });
+    // The server's own requests would change the ticket a third time.
+    replica.on("rooms", async |exchange| match exchange.asked.query.contains("view=") {
+        true => not_now(),
+        false => exchange.answer().await,
+    });
+    node.save(&cast.room.events[1..2]);
+    assert_eq!(replica.script.asked("copies").len(), 3);
+}
+
+#[test]
 fn two_empty_disks_do_not_vouch_for_each_other() {
     let (network, nodes) = (network(), federation(3, &Keys::default(), |_, _| true));
     let mut nodes =

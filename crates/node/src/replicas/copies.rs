@@ -167,9 +167,10 @@ impl Replicas {
             self.0.client.post(name, path).bytes(body.clone()).send()
         };
         let mut response = post(fence.ticket_from(name)).await;
-        if let Err(ClientError::Refused(refusal)) = &response
-            && let Some(NewTicket { ticket }) = refusal.fields()
-        {
+        // It changes when the replica starts, and again when that first hears of our run.
+        for _ in 0..2 {
+            let Err(ClientError::Refused(refusal)) = &response else { break };
+            let Some(NewTicket { ticket }) = refusal.fields() else { break };
             fence.receive(name, ticket);
             response = post(ticket).await;
         }
