@@ -93,7 +93,8 @@ fn merges_with_ancient_parents_take_turns_and_get_the_right_answer() {
     let stack = [merges, vec![on_top]].concat();
     leave_waiting(&eve.stranger, &node, &stack);
     send(&eve.stranger, &node, std::slice::from_ref(&trigger)).unwrap();
-    assert_eq!(metric(&node, "postponed_events_total"), 6);
+    // The event on top counts too, if it has woken in a job whose time was up.
+    assert!((6..=7).contains(&metric(&node, "postponed_events_total")));
 
     // Some have to outlast a crash, which only those do that are acknowledged.
     eventually(|| send(&eve.stranger, &node, &stack).is_ok_and(has_all));

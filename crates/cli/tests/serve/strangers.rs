@@ -378,8 +378,10 @@ fn joins_that_are_under_way_together_merge_all_the_heads_that_they_find() {
         stranger.make_join(&node, &room_id, &format!("@u{number}:{}", stranger.name)).unwrap()
     };
     let heads = || node.get(&room_path(&room_id, "state")).ids("heads").len();
-    // In one request, since chosen heads that have been here for 30 seconds keep their slots.
-    node.save(&Vec::from_iter((0..200).map(join)));
+    let joins = Vec::from_iter((0..200).map(join));
+    assert!(stranger.put_join(&node, &joins[0]));
+    // That has brought the key. The others come at once, since chosen heads settle after 30 seconds.
+    node.save(&joins[1..]);
     assert_eq!(heads(), 200);
     // They ask at once, since a head is left to one template for only half a second.
     let together: Vec<_> = std::thread::scope(|scope| {
