@@ -150,8 +150,8 @@ impl Driver<'_> {
         }
     }
 
-    /// The one false answer that breaks no promise: both its sender and the notary who vouched lie.
-    fn is_misled(&self, join: &Join, answer: &Answer) -> bool {
+    /// Only such an answer may be false: both its sender and the notary who vouched lie.
+    fn rests_on_liars(&self, join: &Join, answer: &Answer) -> bool {
         let schedule = &self.cast.schedule;
         let sender = (0..schedule.residents).find(|&it| self.cast.name(it) == answer.sender);
         answer.basis == "witnesses"
@@ -159,12 +159,19 @@ impl Driver<'_> {
             && sender.is_some_and(|it| !schedule.is_honest(it))
     }
 
-    async fn await_refutation(&self, api: &Api, join: &mut Join) {
-        let wait = join.misled.insert(Wait::since(self.clock.now_ms()));
-        while !api.get::<Value>("join").await.is_ok_and(|it| it["withdrawn"].is_string()) {
+    /// Waits until the join is withdrawn, or has been recomputed. Liars can also have told the truth.
+    async fn is_withdrawn_later(&self, api: &Api, join: &mut Join) -> bool {
+        let wait = *join.misled.insert(Wait::since(self.clock.now_ms()));
+        loop {
+            let status = api.get::<Value>("join").await.unwrap_or_default();
+            let is_withdrawn = status["withdrawn"].is_string();
+            if is_withdrawn || status["stage"] == json!(Stage::Resident) {
+                let until_ms = Some(self.clock.now_ms());
+                join.misled = is_withdrawn.then_some(Wait { until_ms, ..wait });
+                return is_withdrawn;
+            }
             sleep(RETRY).await;
         }
-        wait.until_ms = Some(self.clock.now_ms());
     }
 
     /// One request for a join. Asking again takes up the join that is there.
@@ -183,8 +190,10 @@ impl Driver<'_> {
             ensure!(stage >= Stage::Verified, "the join is not verified");
             let answer: Answer = serde_json::from_slice(&line)?;
             // A second false answer is recorded, and so counts as wrong.
-            if join.misled.is_none() && self.is_misled(join, &answer) {
-                self.await_refutation(api, join).await;
+            if join.misled.is_none()
+                && self.rests_on_liars(join, &answer)
+                && self.is_withdrawn_later(api, join).await
+            {
                 bail!("the join was false, and has been withdrawn");
             }
             if !join.answers.contains(&answer) {
