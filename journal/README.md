@@ -79,6 +79,7 @@ Both sides of a trade-off were built and measured for [the store](store.md), [st
 - [members.md](members.md): taking part in a room by checking proofs.
 - [client-api.md](client-api.md): Matrix's client API, and one stream for all of a user's rooms.
 - [clients-on-members.md](clients-on-members.md): One view of a room, so that clients work on members too.
+- [policy-servers.md](policy-servers.md): asking a room's policy server off the room's thread, and only when somebody reads.
 - [sealed-and-step-frames.md](sealed-and-step-frames.md): following a room while the witnesses are down, and why that was removed.
 - [unmerged-events.md](unmerged-events.md): why timelines lost and delayed the messages of a burst.
 - [delivery-to-members.md](delivery-to-members.md): where a message waits on its way to members, and what still misses the target.
@@ -140,6 +141,8 @@ These are in the order in which they happened.
 - [synapse-module.md](synapse-module.md): making forks cheap and joins verified inside an unmodified Synapse.
 - [race.md](race.md): timing joins against Synapse fairly.
 - [across-gaps.md](across-gaps.md): assumptions in the one history, and following a named server across gaps.
+- [what-an-assumption-may-do.md](what-an-assumption-may-do.md): four rules that close six faults of rooms which have crossed a gap.
+- [attestations.md](attestations.md): what a witness signs beyond a gap, what that costs, and why members cannot use it yet.
 - [assumed.md](assumed.md): answers across a gap, and the one place where they leaked into real ones.
 - [real-rooms.md](real-rooms.md): reading dumps and Synapse's database, with thousands of gaps.
 - [audit.md](audit.md): finding every state reset and every wrong stored state.

@@ -3,14 +3,19 @@
 //! Each room version has a `Lab` of its own, and all go through the `SCENARIOS` side by side.
 
 mod assumed;
+mod attested;
 mod compare;
 mod diff;
 mod endpoints;
 mod flows;
+mod founder;
 mod joins;
 mod lab;
 mod members;
 mod partition;
+mod policy;
+mod queries;
+mod reaching;
 pub(crate) mod synapse;
 mod user;
 
@@ -29,14 +34,18 @@ const SCENARIOS: &[(&str, Scenario)] = &[
     ("join-synapse", joins::we_join_through_synapse),
     ("both-ways", flows::both_ways),
     ("endpoints", endpoints::answer_alike),
+    ("queries", queries::about_us),
+    ("reaching", reaching::delegated_and_slow),
     ("gateway", flows::without_the_gateway),
     ("members", members::beside_synapse),
     ("withheld", flows::what_is_withheld),
+    ("policy-server", policy::moderated_room),
     ("partition", partition::cut_and_heal),
     ("gap", assumed::gap),
     ("redacted-copy", assumed::redacted_copy),
     ("across-gaps", assumed::unattended),
     ("diff", diff::with_synapse),
+    ("attested", attested::every_gap),
 ];
 
 /// Arguments of `roomstate-lab interop`.

@@ -39,6 +39,8 @@ const BACKGROUND_GROUPS_IN_FLIGHT: usize = 3;
 /// The number of unlisted ancestors that one step asks for by ID, one after the other. Those are
 /// rejected events that the leader withheld, or that we dropped, before anything cited them.
 const MAX_ANCESTORS_BY_ID: usize = 8;
+/// So many events are announced to the room together. All that they touch should fit in the cache.
+const ANNOUNCED: usize = 256;
 /// The most pages of forward extremities that one comparison reads.
 const MAX_PAGES: usize = 32;
 /// Receiving and looking up so many IDs takes about as long as checking one signature.
@@ -330,6 +332,7 @@ impl<'a> Driver<'a> {
         if self.pull.has_transfer() && has_all {
             let end = |room: &mut LiveRoom| {
                 room.present().note_backlog(false);
+                room.prepare_for_heal();
                 Ok(())
             };
             let _ = self.sync.room.run(Priority::Live, end).await;
@@ -484,6 +487,8 @@ impl<'a> Driver<'a> {
         };
         if is_granted {
             self.sync.room.run(Priority::Live, warn).await?;
+            self.sources.dismiss_outsiders().await?;
+            self.sources.preconnect();
         }
         Ok(Answer::Granted(is_granted))
     }
@@ -577,9 +582,10 @@ impl<'a> Driver<'a> {
             (insertion, absent, waited) = self.pipeline.run(room, priority, job).await?;
             self.spent.queueing += waited;
             self.spent.inserting += now().since(asked).saturating_sub(waited);
-            // The lease must not run out because our own room is slow.
+            // The lease must not run out because our own room is slow. A backlog's first event waits
+            // for its turn, and already shows that the leader's claim is no empty one.
             if insertion.inserted > before || insertion.awaits_turn {
-                self.keeps_transfer(insertion.inserted - before);
+                self.keeps_transfer((insertion.inserted - before).max(1));
             }
             if insertion.awaits_turn {
                 let mut summary = room.watch();
@@ -711,6 +717,8 @@ struct Insertion {
     /// The events that nobody had a good copy of, and their descendants.
     unusable: HashSet<EventId>,
     inserted: usize,
+    /// How many of the next events the room has been told of.
+    announced: usize,
     /// The `origin_server_ts` of the last event that was new to the room.
     last_timestamp: Option<i64>,
     /// Whether the last slice ended at an event that needs a turn in the room's queue.
@@ -730,6 +738,7 @@ impl Insertion {
             events: VecDeque::new(),
             unusable: HashSet::new(),
             inserted: 0,
+            announced: 0,
             last_timestamp: None,
             awaits_turn: false,
             passes_far_events: false,
@@ -743,6 +752,16 @@ impl Insertion {
         self.unusable.extend(lacking);
     }
 
+    fn next_event(&mut self, room: &mut LiveRoom) -> Option<Verified> {
+        if self.announced == 0 && self.events.len() >= ANNOUNCED / 2 {
+            let next = Vec::from_iter(self.events.iter().take(ANNOUNCED).map(|event| &**event));
+            room.announce(&next);
+            self.announced = next.len();
+        }
+        self.announced = self.announced.saturating_sub(1);
+        self.events.pop_front()
+    }
+
     /// Inserts events from the front for a `slice` of time. It stops early at an event that cites
     /// one which is neither here nor known to be unusable, and returns that ancestor.
     fn insert_for(
@@ -752,7 +771,7 @@ impl Insertion {
     ) -> Result<Option<EventId>, JobError> {
         let began = now().time;
         self.awaits_turn = false;
-        while let Some(event) = self.events.pop_front() {
+        while let Some(event) = self.next_event(room) {
             let (id, timestamp, before) = (event.id(), event.origin_server_ts(), room.len());
             match self.delivery.first_unknown(room, &event) {
                 Some(absent) if self.unusable.contains(&absent) => drop(self.unusable.insert(id)),

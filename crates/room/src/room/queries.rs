@@ -149,7 +149,7 @@ impl<L: Log> Room<L> {
     pub fn event(&mut self, id: &EventId) -> Result<Option<Pdu>, RoomError> {
         match self.dag.history.find(id) {
             Some(event) => Ok(Some(self.read_again(event)?.1.clone())),
-            None => self.dag.waiting.place(id).map(|place| self.read_waiting(place)).transpose(),
+            None => Ok(self.stored_copy(id)?.map(|it| self.dag.shown_copy(it))),
         }
     }
 
@@ -190,6 +190,11 @@ impl<L: Log> Room<L> {
         let Some(key) = history.names().find(event_type, state_key) else { return Vec::new() };
         let has_key = |at: &Position| history.key_at(at.event()) == Some(key);
         among.filter(has_key).collect()
+    }
+
+    /// Whether any event, even a rejected one, may have this type and state key.
+    pub fn has_heard_of_key(&self, event_type: &str, state_key: &str) -> bool {
+        self.dag.history.names().find(event_type, state_key).is_some()
     }
 
     /// The seal of the event at a position below [`Self::end`].

@@ -16,6 +16,7 @@ mod losses;
 mod overruled;
 mod removal;
 mod revived_joins;
+mod withdrawn;
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
@@ -87,6 +88,7 @@ pub(super) struct PresentMemory {
     memberships: leaves::Memberships,
     readers: removal::Readers,
     revived_joins: revived_joins::RevivedJoins,
+    withdrawn: withdrawn::WithdrawnRemovals,
 }
 
 /// The two states that permissions rest on: that of the chosen parents, and the replayed one.
@@ -110,6 +112,10 @@ struct View {
 impl PresentMemory {
     pub(super) fn wants_dummy_event(&self) -> bool {
         self.parents.wants_dummy_event()
+    }
+
+    pub(super) fn changes(&self) -> u64 {
+        self.parents.changes()
     }
 
     pub(super) fn has_crowded_feed(&self) -> bool {
@@ -151,6 +157,7 @@ impl PresentMemory {
             late_removals: late_removals::LateRemovals::default(),
             readers: removal::Readers::default(),
             revived_joins: revived_joins::RevivedJoins::default(),
+            withdrawn: withdrawn::WithdrawnRemovals::load(room),
         }
     }
 }
@@ -313,6 +320,14 @@ impl Present<'_> {
         let (parents, mut graph) = self.parts();
         parents.choose(now().time, &mut graph);
         parents.has_other_side()
+    }
+
+    /// Parents whose state is close to that of any server's merge with that side, if there is one.
+    pub(crate) fn parents_with_other_side(&mut self) -> Result<Vec<EventId>, JobError> {
+        self.derive(|parents, graph| {
+            parents.choose(now().time, graph);
+            parents.with_other_side().unwrap_or_default()
+        })
     }
 
     /// Says that a remote server's join has just been let in here.
