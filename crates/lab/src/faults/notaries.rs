@@ -160,12 +160,12 @@ impl Story {
             self.check_false_join(server, link, began, "lost").await;
             return Ok(());
         }
-        let is_true = self.is_true(server, &status).await;
         if !self.has_liar() {
             let is_fast = status["basis"] == "witnesses" && status["chosen_by"] == "room";
             self.require(is_fast, Promise::JoinsInTime, server, &status);
             self.talk(server, FIRST_MESSAGE.saturating_sub(began.elapsed())).await;
         }
+        let is_true = self.is_true(server, &status).await;
         if random.random() {
             rest(0..[50, 100_000][random.random_range(0..2)], &mut random).await;
             self.restart(server).await?;
@@ -199,8 +199,7 @@ impl Story {
         let has_met = |liar| {
             link.contains(&liar) || self.notaries.contains(&liar) || names("contested_by", liar)
         };
-        let has_reason =
-            self.notaries.len() == 1 || !self.liars_vanish && CAST.liar_numbers().any(has_met);
+        let has_reason = self.notaries.len() == 1 || CAST.liar_numbers().any(has_met);
         let is_as_expected = if has_reason || status["basis"] == "history" {
             status["stage"] == "resident"
         } else {

@@ -9,19 +9,19 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use roomstate_event::{Pdu, ServerName};
-use roomstate_federation::now;
-use roomstate_protocol::join::ChosenBy;
-use roomstate_protocol::join::cross_check::{Believed, Opinion};
+use roomstate_federation::{now, now_ms};
+use roomstate_protocol::join::cross_check::{Believed, Opinion, Questioning};
+use roomstate_protocol::join::{ChosenBy, Failure, MAX_REFERRALS, TemplateQuery};
 use roomstate_protocol::{Backoff, Timers};
-use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{Join, Parts, SavedJoin, Stage, Withdrawal, client, membership, refusals};
 use crate::member::Member;
 use crate::witness::Inquiry;
 
 const TIMERS: &Timers = &Timers::DEFAULT;
-/// With fewer notaries than this, one failure would leave a member read-only.
-const ENOUGH_NOTARIES: usize = 2;
+/// A hostile contact can name new residents each time.
+const MAX_SERVERS: usize = 128;
 
 /// The checks of one membership.
 struct CrossCheck<'a> {
@@ -29,8 +29,8 @@ struct CrossCheck<'a> {
     join: &'a Join,
     member: &'a Member,
     event: Pdu,
-    /// The contacts, the residents that have taken the join in their place, and the notaries.
-    servers: BTreeSet<ServerName>,
+    at_join: Believed,
+    contacts: Vec<ServerName>,
 }
 
 /// If a join rests on the room's notaries, has it go on to stage 3 as soon as there is a reason.
@@ -41,20 +41,24 @@ pub(super) async fn run(parts: &Parts, join: &Join, member: Option<&Member>) {
         return recompute(join, "the room's notaries no longer count as its witnesses").await;
     };
     let Some(beginning) = membership::saved_beginning(&saved) else { return };
-    let first = match saved.status.checked_by.is_empty() {
-        true => Some(Believed { heads: beginning.parents, state_hash: beginning.state_hash }),
-        false => member.believed(),
-    };
     let contacts = saved.contacts.iter().chain(&saved.status.held_by).cloned();
     let servers = contacts.chain(member.witnesses()).collect();
-    let check = CrossCheck { parts, join, member, event: beginning.join, servers };
+    let at_join = Believed { heads: beginning.parents, state_hash: beginning.state_hash };
+    let (event, contacts) = (beginning.join, saved.contacts.clone());
+    let check = CrossCheck { parts, join, member, event, at_join, contacts };
     drop(saved);
     let read_only = async {
         member.until_read_only().await;
         recompute(join, "no notary has signed the room's state lately").await;
     };
-    check.require_spare_notary(&[]).await;
-    tokio::join!(read_only, check.until_contested(first));
+    let no_spare = async {
+        while member.has_spare_notary().await || member.ending().is_some() {
+            sleep(*TIMERS.join.cross_check.end()).await;
+            member.until_taking_part().await;
+        }
+        recompute(join, "the room has no notary to spare").await;
+    };
+    tokio::join!(no_spare, read_only, check.keep_asking(servers), check.watch_for_loss());
 }
 
 /// Waits until the recomputed room has taken over. It does once it has the member's heads, which a notary
@@ -76,95 +80,125 @@ async fn recompute(join: &Join, reason: &str) {
 }
 
 impl CrossCheck<'_> {
-    async fn until_contested(&self, mut next: Option<Believed>) {
-        while let Some(believed) = next
-            && self.join.saved().is_some_and(|saved| saved.contested.is_none())
-        {
-            let taken_at = Instant::now();
-            let next_round = taken_at + *TIMERS.join.cross_check.end();
-            sleep(*TIMERS.join.cross_check.start()).await;
-            let _ = timeout_at(next_round, Box::pin(self.round(&believed, taken_at))).await;
-            sleep_until(next_round).await;
-            self.join.until(|saved| saved.status.withdrawn != Some(Withdrawal::Left)).await;
-            next = self.member.believed();
+    /// Asks each server again and again, until it objects.
+    async fn keep_asking(&self, mut servers: BTreeSet<ServerName>) {
+        let ask = async |name: ServerName, pause| {
+            sleep(pause).await;
+            (self.opinion_of(&name).await, name)
+        };
+        let (mut opinions, soon) = (FuturesUnordered::new(), TIMERS.witness.dispute_delay);
+        servers.iter().for_each(|name| opinions.push(ask(name.clone(), soon)));
+        while let Some(((opinion, believed), name)) = opinions.next().await {
+            if opinion == Opinion::Objects {
+                self.note_objection(&name, &believed).await;
+                continue;
+            } else if opinion == Opinion::Agrees && !self.has_checked_join(&name) {
+                let _ = self.join.save(|it| it.status.checked_by.push(name.clone())).await;
+            } else if opinion == Opinion::Absent && self.contacts.contains(&name) {
+                let mut residents = self.residents_behind(&name).await;
+                residents.retain(|it| servers.len() < MAX_SERVERS && servers.insert(it.clone()));
+                residents.into_iter().for_each(|resident| opinions.push(ask(resident, soon)));
+            }
+            opinions.push(ask(name, *TIMERS.join.cross_check.end()));
         }
     }
 
-    /// Asks every server until it answers, or one objects.
-    async fn round(&self, believed: &Believed, taken_at: Instant) {
-        let mut opinions = FuturesUnordered::new();
-        for name in &self.servers {
-            opinions.push(async move { (name, self.opinion_of(name, believed, taken_at).await) });
-        }
-        let mut absent = Vec::new();
-        while let Some((name, opinion)) = opinions.next().await {
-            match opinion {
-                Opinion::Objects => return self.note_objection(name, believed).await,
-                Opinion::Agrees
-                    if self.join.status().is_some_and(|it| it.checked_by.contains(name)) => {}
-                Opinion::Agrees => {
-                    let _ = self.join.save(|it| it.status.checked_by.push(name.clone())).await;
-                }
-                Opinion::Absent | Opinion::Unknown => {
-                    absent.push(name.clone());
-                    self.require_spare_notary(&absent).await;
+    /// Withdraws a join whose history does not come, while a server that has objected will not take the join.
+    /// One that does take it can give the history itself, and a slow history alone may be honest overload.
+    async fn watch_for_loss(&self) {
+        self.join.until(|saved| saved.contested.is_some()).await;
+        let (began, mut last_progress) = (Instant::now(), (0, Instant::now()));
+        loop {
+            sleep(TIMERS.feed.member_stale).await;
+            let Some(status) = self.join.status().filter(|it| it.withdrawn.is_none()) else {
+                continue;
+            };
+            if status.events_fetched != last_progress.0
+                && began.elapsed() < TIMERS.join.history_check
+            {
+                last_progress = (status.events_fetched, Instant::now());
+            }
+            if last_progress.1.elapsed() < *TIMERS.join.cross_check.start() {
+                continue;
+            }
+            last_progress.1 = Instant::now();
+            for name in status.contested_by {
+                let answer = client::send_join(&self.parts.client, &name, &self.event).await;
+                if answer.is_err_and(|failure| failure.turns_down()) {
+                    let reason = format!("{name} contests the join, and its history does not come");
+                    return self.join.withdraw(Withdrawal::Lost, reason).await;
                 }
             }
         }
     }
 
-    async fn opinion_of(
-        &self,
-        name: &ServerName,
-        believed: &Believed,
-        taken_at: Instant,
-    ) -> Opinion {
+    fn has_checked_join(&self, name: &ServerName) -> bool {
+        self.join.status().is_some_and(|status| status.checked_by.contains(name))
+    }
+
+    /// The residents that a contact refers to, if it is only a member.
+    async fn residents_behind(&self, contact: &ServerName) -> Vec<ServerName> {
+        let (subject, query) =
+            (("join", &self.join.room_id, &*self.join.user), TemplateQuery::default());
+        let answer = client::ask_for_template(&self.parts.client, contact, subject, &query);
+        match timeout(TIMERS.join.join_request, answer).await.map(|it| it.map_err(client::failure))
+        {
+            Ok(Err(Failure::Referred(it))) => {
+                it.residents.into_iter().take(MAX_REFERRALS).collect()
+            }
+            _ => Vec::new(),
+        }
+    }
+
+    /// Asks a server until it answers: about the join until it has agreed to that, and then about our heads.
+    async fn opinion_of(&self, name: &ServerName) -> (Opinion, Believed) {
+        self.join.until(|it| it.status.withdrawn.is_none() || it.status.may_be_reinstated()).await;
+        let believed = self.member.believed().filter(|_| self.has_checked_join(name));
+        let believed = believed.unwrap_or_else(|| self.at_join.clone());
+        let age = match believed == self.at_join {
+            true => Duration::from_millis(now_ms().abs_diff(self.event.origin_server_ts())),
+            false => Duration::ZERO,
+        };
+        let mut questioning = Questioning::new(believed, age, now().time);
         let mut pauses = Backoff::new(&TIMERS.feed.member_return);
         while !self.parts.disputes.convictions().is_convicted(name) {
-            match self.ask(name, believed, taken_at.elapsed()).await {
+            match self.ask(name, &mut questioning).await {
                 Opinion::Unknown => {}
-                opinion => return opinion,
+                Opinion::Lacks => pauses.reset(),
+                opinion => return (opinion, questioning.believed),
             }
             let pause = pauses.fail(&mut rand::rng());
-            sleep(pause).await;
+            sleep(pause + TIMERS.feed.member_stale).await;
         }
-        Opinion::Absent
+        (Opinion::Unknown, questioning.believed)
     }
 
-    async fn ask(&self, name: &ServerName, believed: &Believed, age: Duration) -> Opinion {
+    async fn ask(&self, name: &ServerName, questioning: &mut Questioning) -> Opinion {
         // Our heads stand still then, and all that is left to check is a notary's word that we are out.
-        if let Some(status) = self.join.status().filter(|it| it.withdrawn.is_some()) {
-            let is_in = refusals::ask(&self.parts.client, name, &self.event);
-            return match status.may_be_reinstated() && is_in.await.unwrap_or(false) {
-                true => Opinion::Objects,
-                false => std::future::pending().await,
-            };
+        if self.join.status().is_some_and(|it| it.may_be_reinstated()) {
+            let is_in = refusals::ask(&self.parts.client, name, &self.event).await;
+            return if is_in.unwrap_or(false) { Opinion::Objects } else { Opinion::Unknown };
         }
-        let (witnesses, at, timeout) =
-            (&self.parts.witnesses, &believed.at(), TIMERS.join.join_request);
+        let (witnesses, at) = (&self.parts.witnesses, &questioning.believed.at());
+        let timeout = TIMERS.join.join_request;
         let inquiry = Inquiry { room_id: &self.join.room_id, at, via: "", timeout };
         let answer = witnesses.ask(name, inquiry).await.map_err(client::failure).map(|reply| {
             let lacked = witnesses.clocks().age_of(&reply.signed.signature, now()).restrictions;
             (reply.signed.statement, lacked)
         });
-        believed.opinion(answer, age, TIMERS)
+        questioning.hear(answer, now().time, TIMERS)
     }
 
     async fn note_objection(&self, by: &ServerName, believed: &Believed) {
         tracing::warn!(room = %self.join.room_id, %by, "a notary's word is contested, so the room is recomputed");
         let record = |saved: &mut SavedJoin| {
             saved.status.checked_by.retain(|name| name != by);
+            saved.status.contested_by.retain(|name| name != by);
             saved.status.contested_by.push(by.clone());
             saved.contested =
                 Some((believed.at().events().into(), believed.state_hash.to_string()));
             saved.until = Stage::Resident;
         };
         let _ = self.join.save(record).await;
-    }
-
-    async fn require_spare_notary(&self, absent: &[ServerName]) {
-        if self.member.witnesses().filter(|name| !absent.contains(name)).count() < ENOUGH_NOTARIES {
-            recompute(self.join, "the room has no notary to spare").await;
-        }
     }
 }

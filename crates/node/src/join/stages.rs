@@ -253,9 +253,6 @@ pub(super) async fn carry_on(joins: Arc<Joins>, plain: Arc<dyn PlainJoins>, join
                         loss,
                         unwitnessed::watch_for_denials(&parts.client, &join, &verified)
                     );
-                } else if verified.notary_appointments.is_some() {
-                    join.until(|saved| saved.until == Stage::Resident).await;
-                    unwitnessed::watch_for_loss(parts, &join, &verified).await;
                 }
             };
             let denial = refusals::watch_as_member(parts, &joins.members, &join, &verified.join);

@@ -8,7 +8,7 @@ use roomstate_event::ServerName;
 use roomstate_federation::{Client, now};
 use roomstate_protocol::Timers;
 use roomstate_protocol::join::Failure;
-use roomstate_protocol::join::residency::{time_for_history, time_for_history_of};
+use roomstate_protocol::join::residency::time_for_history;
 use tokio::time::sleep;
 
 use super::parts::Parts;
@@ -68,7 +68,7 @@ pub(super) async fn watch_for_denials(client: &Client, join: &Join, verified: &V
     }
 }
 
-/// Withdraws a join whose parents other residents lack or contest, if those that took it do not give them in
+/// Withdraws a join whose parents other residents lack, if those that took it do not give them in
 /// time. They may be lost or hostile, or have made an event that no resident takes.
 pub(super) async fn watch_for_loss(parts: &Parts, join: &Join, verified: &VerifiedJoin) {
     let is_open = |it: &JoinStatus| it.stage < Stage::Resident && it.withdrawn.is_none();
@@ -77,18 +77,13 @@ pub(super) async fn watch_for_loss(parts: &Parts, join: &Join, verified: &Verifi
     while let Some(before) = join.status().filter(|it| it.stage < Stage::Resident) {
         sleep(Timers::DEFAULT.join.join_stall).await;
         let Some(SavedJoin { status, contacts, .. }) = join.saved() else { return };
-        let patience = match verified.sealed {
-            Some(_) => time_for_history_of(status.entries, &Timers::DEFAULT),
-            None => time_for_history(status.certificate_bytes),
-        };
         // Progress alone shows nothing, since a hostile holder can keep a trickle up for ever.
         let is_late = fetched(&status) == fetched(&before)
             || !status.missing_keys.is_empty()
-            || now().time.since(began) > patience;
+            || now().time.since(began) > time_for_history(status.certificate_bytes);
         let is_late = is_late
             && is_open(&status)
-            && (!status.contested_by.is_empty()
-                || do_others_lack_its_parents(parts, verified, &status.held_by, &contacts).await);
+            && do_others_lack_its_parents(parts, verified, &status.held_by, &contacts).await;
         if is_late && was_late && join.status().is_some_and(|it| is_open(&it)) {
             let holders = status.held_by.join(", ");
             let reason = format!("only {holders} took the join, and its history does not come");

@@ -67,7 +67,7 @@ impl Member {
                 let is_unsaved = |it: &Outgoing| it.pdu.id() == *id && !self.is_saved(it);
                 let Some(index) = outbox.iter().position(is_unsaved) else { break };
                 let mut witnesses = Vec::from_iter(self.witnesses());
-                let recipients = self.contacts.lock().recipients.clone();
+                let recipients = self.first_recipients();
                 witnesses.sort_by_key(|name| !recipients.contains(name));
                 let known = witnesses.iter().filter(|name| recipients.contains(name)).count();
                 let at_once =

@@ -1,11 +1,12 @@
 //! What differs for a member whose witnesses are the room's notaries, which its operator has not chosen.
 
-use roomstate_certificate::Claim;
+use futures::StreamExt;
+use roomstate_certificate::{Claim, Freshness, Signed};
 use roomstate_event::ServerName;
-use roomstate_federation::{ClientError, now};
+use roomstate_federation::ClientError;
 use roomstate_protocol::join::ChosenBy;
 use roomstate_protocol::join::cross_check::Believed;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::{Inner, Member, TIMERS};
 use crate::JobError;
@@ -25,32 +26,78 @@ impl Inner {
         Some(Believed { heads, state_hash: progress.parsed_state_hash().ok()? })
     }
 
-    /// Refuses unless a witness may be shown our users' events. A notary may never have been in the room,
-    /// or have been removed, so it has to show that it follows the room.
+    /// Whom to hand an event first. A notary may never have been in the room, or have been removed, so it
+    /// is among them only if it has signed our present heads, and a time.
+    pub(super) fn first_recipients(&self) -> Vec<ServerName> {
+        let is_fed = self.view.borrow().progress.certificate.is_some();
+        if self.chosen_by() == ChosenBy::Operator || !is_fed {
+            return self.contacts.lock().recipients.clone();
+        }
+        let signatures = self.view.borrow().progress.signatures().into_iter();
+        signatures
+            .filter(|it| it.freshness != Freshness::UNKNOWN)
+            .map(|it| it.server.into())
+            .collect()
+    }
+
+    /// Refuses unless a witness may be shown our users' events. Any other notary is asked to sign first.
     pub(super) async fn require_reader(&self, witness: &ServerName) -> Result<(), ClientError> {
-        if self.chosen_by() == ChosenBy::Operator || self.has_just_signed(witness) {
+        if self.chosen_by() == ChosenBy::Operator || self.first_recipients().contains(witness) {
             return Ok(());
         }
         let refusal = || JobError::unavailable("that notary does not follow the room").into();
         let believed = self.believed().ok_or_else(refusal)?;
         let (at, timeout) = (&believed.at(), TIMERS.feed.member_stale);
         let inquiry = Inquiry { room_id: &self.room.room_id, at, via: "", timeout };
-        let signed = self.policy.client.ask(witness, inquiry).await?.signed;
-        // A server that is out of the room signs no time.
-        let follows = signed.signature.freshness.restrictions_until_ms > 0
-            && matches!(signed.statement.claim, Claim::Resolution { roots, .. } if roots.state == believed.state_hash);
-        follows.then_some(()).ok_or_else(refusal)
-    }
-
-    /// Whether a witness has lately signed our heads, or the parents of our join.
-    fn has_just_signed(&self, witness: &ServerName) -> bool {
-        let heard_at = self.view.borrow().heard.get(witness).copied();
-        let heard_at = heard_at.or_else(|| self.contacts.lock().join_signers.get(witness).copied());
-        heard_at.is_some_and(|at| now().since(at) < TIMERS.feed.member_stale)
+        let reply = self.policy.client.ask(witness, inquiry).await?;
+        shows_following(&reply.signed, &believed).then_some(()).ok_or_else(refusal)
     }
 }
 
+/// A server that is out of the room signs no time.
+fn shows_following(Signed { statement, signature }: &Signed, believed: &Believed) -> bool {
+    signature.freshness != Freshness::UNKNOWN
+        && matches!(&statement.claim, Claim::Resolution { roots, .. } if roots.state == believed.state_hash)
+}
+
 impl Member {
+    /// Whether any one server could fail, and leave this member a notary and another resident as its feeder.
+    /// Only notaries count that show, within a while, that they follow the room.
+    pub(crate) async fn has_spare_notary(&self) -> bool {
+        let asking = async {
+            loop {
+                match self.ask_for_spare_notary().await {
+                    Some(has_one) => return has_one,
+                    None => sleep(TIMERS.feed.feed_trial).await,
+                }
+            }
+        };
+        self.witnesses().count() > 1
+            && timeout(TIMERS.feed.member_read_only, asking).await.unwrap_or(false)
+    }
+
+    /// Asks each notary once. Returns `None` if that leaves it open.
+    async fn ask_for_spare_notary(&self) -> Option<bool> {
+        let believed = self.believed()?;
+        let (at, timeout) = (&believed.at(), TIMERS.feed.member_stale);
+        let inquiry = Inquiry { room_id: self.room_id(), at, via: "", timeout };
+        let mut replies = self.policy.client.ask_all(Vec::from_iter(self.witnesses()), inquiry);
+        let (mut signers, mut possible) = (Vec::new(), self.witnesses().count());
+        while let Some((name, reply)) = replies.next().await {
+            match reply {
+                Ok(reply) if shows_following(&reply.signed, &believed) => signers.push(name),
+                Err(ClientError::Refused(it)) if it.retry_after().is_none() => possible -= 1,
+                _ => {}
+            }
+            let has_other = self.residents().iter().any(|it| !self.policy.witnesses().contains(it));
+            let needed = if has_other { 2 } else { 3 };
+            if signers.len() >= needed || possible < needed {
+                return Some(signers.len() >= needed);
+            }
+        }
+        None
+    }
+
     /// Waits until this member has been read-only for a little while. It is so at first after any start.
     pub(crate) async fn until_read_only(&self) {
         sleep(TIMERS.feed.member_read_only).await;

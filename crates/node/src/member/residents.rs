@@ -1,6 +1,6 @@
 //! Asking residents, none of which is trusted or sure to answer.
 
-use std::collections::{BTreeMap, HashSet, VecDeque};
+use std::collections::{HashSet, VecDeque};
 use std::fmt::Display;
 use std::time::Duration;
 
@@ -35,8 +35,6 @@ pub(super) struct Contacts {
     pub proven_feeder: Option<ServerName>,
     /// The witnesses that last saved one of our events.
     pub recipients: Vec<ServerName>,
-    /// The servers that have signed the parents of our join, and when.
-    pub join_signers: BTreeMap<ServerName, Time>,
     /// The resident that answered last. Its connection is open.
     pub helper: Option<ServerName>,
     /// Up to when a feed has surely brought the unmerged events, in milliseconds since 1970.

@@ -9,7 +9,7 @@ use std::io;
 use roomstate_certificate::Policy;
 use roomstate_certificate::frame::SealedEvent;
 use roomstate_event::{EventId, Pdu, RoomId, ServerName};
-use roomstate_federation::{now, now_ms};
+use roomstate_federation::now_ms;
 use roomstate_protocol::feed::wire::{MAX_SENT, Sent, SentPlace};
 use roomstate_store::Database;
 use tokio::time::{Instant, sleep, timeout};
@@ -57,9 +57,7 @@ impl Member {
     /// Takes over from the join what lets the first message go in one round trip.
     pub(crate) fn prepare_to_send(&self, list: Option<EarlyList>, recipients: Vec<ServerName>) {
         self.listing.lock().early = list;
-        let mut contacts = self.contacts.lock();
-        contacts.join_signers = recipients.iter().map(|name| (name.clone(), now().time)).collect();
-        contacts.recipients = recipients;
+        self.contacts.lock().recipients = recipients;
     }
 
     /// Whether a transaction has made an event, even one that was refused.

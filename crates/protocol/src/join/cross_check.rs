@@ -8,7 +8,7 @@ use std::time::Duration;
 use roomstate_certificate::{At, Claim, Hash, Link, Statement};
 
 use super::Failure;
-use crate::Timers;
+use crate::{Time, Timers};
 
 /// Heads that a member has taken on a notary's word.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -24,8 +24,10 @@ pub struct Believed {
 pub enum Opinion {
     /// It has signed the same.
     Agrees,
-    /// It has signed something else, lacks the heads, or finds that they had long lacked a restriction.
+    /// It has signed something else, has long lacked the heads, or finds that they had long lacked a restriction.
     Objects,
+    /// It lacks them, and may be about to get them.
+    Lacks,
     /// It does not hold the room.
     Absent,
     /// It is silent, busy or catching up, and may be asked again.
@@ -37,25 +39,45 @@ impl Believed {
     pub fn at(&self) -> At {
         At::heads(self.heads.iter().map(|link| link.id))
     }
+}
 
-    /// Reads an answer about heads that were taken `age` ago, which was time enough for them to spread. A
-    /// statement comes with how long its signer finds that they have lacked a restriction.
-    pub fn opinion(
-        &self,
+/// The questions to one server about the same heads.
+pub struct Questioning {
+    /// Those heads.
+    pub believed: Believed,
+    /// How long ago they were taken, as of a time.
+    age: (Duration, Time),
+    lacks_since: Option<Time>,
+}
+
+impl Questioning {
+    /// Begins with heads that were taken `age` ago.
+    pub fn new(believed: Believed, age: Duration, now: Time) -> Self {
+        Self { believed, age: (age, now), lacks_since: None }
+    }
+
+    /// Reads an answer. A statement comes with how long its signer finds that the heads have lacked a restriction.
+    pub fn hear(
+        &mut self,
         answer: Result<(Statement, Duration), Failure>,
-        age: Duration,
+        now: Time,
         timers: &Timers,
     ) -> Opinion {
+        let age = self.age.0.saturating_add(now.since(self.age.1));
+        let time_to_spread = *timers.join.cross_check.start();
         let (claim, has_lacked) = match answer {
             Ok((statement, has_lacked)) => (statement.claim, has_lacked),
-            Err(Failure::LacksParents(_)) => return Opinion::Objects,
+            // After a partition, an honest server lacks even old heads for a while.
+            Err(Failure::LacksParents(_)) => {
+                let is_lasting = now.since(*self.lacks_since.get_or_insert(now)) >= time_to_spread;
+                return if is_lasting { Opinion::Objects } else { Opinion::Lacks };
+            }
             Err(failure) if failure.turns_down() => return Opinion::Absent,
             Err(_) => return Opinion::Unknown,
         };
         let is_same = matches!(claim, Claim::Resolution { parents, roots }
-            if parents == self.heads && roots.state == self.state_hash);
-        let was_stale =
-            (age + *timers.join.cross_check.start()..Duration::MAX).contains(&has_lacked);
+            if parents == self.believed.heads && roots.state == self.believed.state_hash);
+        let was_stale = (age + time_to_spread..Duration::MAX).contains(&has_lacked);
         if is_same && !was_stale { Opinion::Agrees } else { Opinion::Objects }
     }
 }
@@ -65,10 +87,14 @@ mod tests {
     use super::*;
     use crate::join::tests::{id, statement};
 
-    fn opinion(answer: Result<(Statement, Duration), Failure>) -> Opinion {
+    fn questioning() -> Questioning {
         let heads = statement(id(1), false).claim.links().into();
         let believed = Believed { heads, state_hash: Hash([0; 32]) };
-        believed.opinion(answer, Duration::from_secs(120), &Timers::DEFAULT)
+        Questioning::new(believed, Duration::from_secs(120), Time::ZERO)
+    }
+
+    fn opinion(answer: Result<(Statement, Duration), Failure>) -> Opinion {
+        questioning().hear(answer, Time::ZERO, &Timers::DEFAULT)
     }
 
     #[test]
@@ -86,8 +112,13 @@ mod tests {
     }
 
     #[test]
-    fn lacking_the_heads_is_an_objection_and_silence_or_overload_is_no_answer() {
-        assert_eq!(opinion(Err(Failure::LacksParents(String::new()))), Opinion::Objects);
+    fn lacking_the_heads_for_two_minutes_is_an_objection_and_silence_or_overload_is_no_answer() {
+        let mut questioning = questioning();
+        let opinions = [500, 619, 620].map(|seconds| {
+            let now = Time::ZERO + Duration::from_secs(seconds);
+            questioning.hear(Err(Failure::LacksParents(String::new())), now, &Timers::DEFAULT)
+        });
+        assert_eq!(opinions, [Opinion::Lacks, Opinion::Lacks, Opinion::Objects]);
         assert_eq!(opinion(Err(Failure::HasLeft)), Opinion::Absent);
         for failure in [Failure::TimedOut, Failure::Busy(String::new(), Duration::ZERO)] {
             assert_eq!(opinion(Err(failure)), Opinion::Unknown);

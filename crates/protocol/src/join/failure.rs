@@ -94,6 +94,11 @@ impl Failure {
         }
     }
 
+    /// Whether the server says that it does not hold the room. A proxy's 404 does not.
+    pub(super) fn denies_holding(&self) -> bool {
+        matches!(self, Self::Refused(it) if it.status == 404 && it.errcode == "M_NOT_FOUND")
+    }
+
     /// Whether a server that was sent a join says that it has not taken it.
     pub fn turns_down(&self) -> bool {
         matches!(self, Self::LacksParents(_) | Self::Referred(_) | Self::HasLeft | Self::Refused(_))

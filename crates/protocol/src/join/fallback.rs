@@ -134,7 +134,8 @@ impl Newcomer {
             return true;
         };
         let hopeful = attempt.senders.iter().filter(|(_, it)| !it.request.has_failed_for_good());
-        let mut senders = hopeful.map(|(name, _)| name).chain(&attempt.helpers);
+        let untried = attempt.helpers.iter().filter(|name| !attempt.senders.contains_key(*name));
+        let mut senders = hopeful.map(|(name, _)| name).chain(untried);
         // If a contact is a needed witness, one of the others may know another resident.
         let is_impossible = !quorum.is_possible_without("")
             || !senders.any(|name| quorum.is_possible_without(name))

@@ -6,6 +6,7 @@ use std::time::Duration;
 use roomstate_certificate::{At, Signed, Statement};
 use roomstate_event::ServerName;
 
+use super::Failure;
 use super::request::Request;
 use crate::Now;
 use crate::witness::Clocks;
@@ -79,10 +80,17 @@ impl Quorum {
 
     /// Whether enough witnesses other than `sender` have signed or may still do so.
     pub fn is_possible_without(&self, sender: &str) -> bool {
-        let may_sign = |(witness, question): &(&ServerName, &Request)| {
-            **witness != *sender && (!question.is_refused() || self.votes.contains_key(*witness))
-        };
-        self.questions.iter().filter(may_sign).count() >= self.threshold
+        self.is_possible(|witness, failure| {
+            witness == sender
+                || !self.votes.contains_key(witness)
+                    && failure.is_some_and(|it| it.retry_after().is_none())
+        })
+    }
+
+    /// Whether enough witnesses are left beside those that are out, by their names or their last failures.
+    pub fn is_possible(&self, is_out: impl Fn(&str, Option<&Failure>) -> bool) -> bool {
+        let left = self.questions.iter().filter(|(name, it)| !is_out(name, it.failure.as_ref()));
+        left.count() >= self.threshold
     }
 
     /// Whether some witness has yet to give any answer.

@@ -84,11 +84,6 @@ impl Request {
         self.failure = Some(failure);
     }
 
-    /// Whether the last answer was a refusal without a hint to try again.
-    pub fn is_refused(&self) -> bool {
-        self.failure.as_ref().is_some_and(|failure| failure.retry_after().is_none())
-    }
-
     /// Makes a request that has succeeded or was withdrawn due again.
     pub fn repeat(&mut self) {
         if self.state == State::Ended && self.failure.is_none() {

@@ -13,16 +13,10 @@ use crate::{Time, Timers};
 pub const LARGE_STATE: u64 = 20_000;
 /// Far less than an honest resident sends, and than a newcomer recomputes.
 const SLOWEST_HISTORY_BYTES_PER_SECOND: u64 = 100_000;
-const HISTORY_BYTES_PER_ENTRY: u64 = 200;
 
 /// How long a history may take to come again, whose certificate in stage 1 had so many bytes.
 pub fn time_for_history(certificate_bytes: u64) -> Duration {
     Duration::from_secs(certificate_bytes / SLOWEST_HISTORY_BYTES_PER_SECOND)
-}
-
-/// The same for a state of so many entries. That figure may be a liar's, so it buys only so much time.
-pub fn time_for_history_of(entries: u64, timers: &Timers) -> Duration {
-    time_for_history(entries.saturating_mul(HISTORY_BYTES_PER_ENTRY)).min(timers.join.history_check)
 }
 
 /// Whether a newcomer becomes a resident whatever its operator wishes, or else only by default.

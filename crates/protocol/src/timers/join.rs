@@ -46,8 +46,8 @@ timers! {
     /// A join without witnesses is given up as lost if twice in a row its history is late after this
     /// long, and other residents lack its parents. They are asked as often whether its user is in.
     join_stall: Duration = secs(20),
-    /// A member that believes the room's notaries has other servers check its heads when they are as old as
-    /// the first of these, and as often as the second.
+    /// A member that believes the room's notaries has other servers check its heads as often as the second
+    /// of these. One that lacks them for as long as the first objects.
     cross_check: RangeInclusive<Duration> = secs(120)..=secs(600),
     /// A room of `auto_join` may not exist yet, or not be open to this server for days.
     automatic_joins: RangeInclusive<Duration> = secs(1)..=secs(600),

@@ -67,11 +67,11 @@ fn a_member_keeps_its_notaries_across_a_crash_and_their_new_keys_until_they_are_
 
 #[test]
 fn a_notary_that_is_not_in_the_room_is_sent_none_of_a_member_s_events() {
-    let (mut nodes, outsider, member) = (nodes(2), Scripted::honest(), newcomer().started());
-    let room_id = room_of(&nodes, Some(&[&nodes[0].name, &outsider.name]));
-    assert_eq!(join(&member, &room_id, &nodes[1])["chosen_by"], "room");
-    assert_talks(&member, &room_id, &nodes[1]);
-    nodes[0].kill();
+    let (mut nodes, outsider, member) = (nodes(3), Scripted::honest(), newcomer().started());
+    let room_id = room_of(&nodes, Some(&[&nodes[0].name, &nodes[1].name, &outsider.name]));
+    assert_eq!(join(&member, &room_id, &nodes[2])["chosen_by"], "room");
+    assert_talks(&member, &room_id, &nodes[2]);
+    nodes[..2].iter_mut().for_each(Node::kill);
     say(&member, &room_id);
     let asked = outsider.script.lock().unwrap().unrecognized.clone();
     let was_asked = |endpoint| asked.iter().any(|path| path.ends_with(endpoint));

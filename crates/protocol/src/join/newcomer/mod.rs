@@ -145,6 +145,7 @@ impl Newcomer {
     }
 
     fn on_reply(&mut self, witness: ServerName, at: &At, result: Result<WitnessReply, Failure>) {
+        let result = result.and_then(|reply| self.screen_reply(reply));
         let Some(quorum) = self.quorums.iter_mut().find(|quorum| quorum.at == *at) else { return };
         let Some(question) = quorum.questions.get_mut(&witness) else { return };
         match result {

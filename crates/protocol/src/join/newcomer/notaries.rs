@@ -5,15 +5,17 @@
 //!
 //! - A welcome counts only if a contact has signed the same statement.
 //! - Only a contact's template is signed, and only the residents in such a one are sent the join.
+//! - A notary counts only while it is in the room.
 //! - A notary overrules nobody. If it contradicts the contacts, the history decides.
 
-use roomstate_certificate::Statement;
+use roomstate_certificate::{Freshness, Statement};
 use roomstate_event::ServerName;
 
 use super::Remote;
 use crate::join::attempt::Attempt;
 use crate::join::quorum::Quorum;
 use crate::join::{ChosenBy, Failure, Newcomer};
+use crate::witness::WitnessReply;
 
 impl Newcomer {
     /// Whose witnesses the next actions are about.
@@ -21,15 +23,16 @@ impl Newcomer {
         self.chosen_by
     }
 
-    /// Turns to the notaries, unless the operator's witnesses may yet vouch. A later template may
-    /// bring the appointments of more.
+    /// Turns to the notaries, unless enough of the operator's witnesses may hold the room. A later template
+    /// may bring the appointments of more.
     pub(super) fn consider_notaries(&mut self) {
-        let may_be_vouched = |attempt: &Attempt| {
-            self.quorum(&attempt.parents).is_some_and(|it| it.is_possible_without(""))
+        let may_hold_room = |attempt: &Attempt| {
+            let quorum = self.quorum(&attempt.parents);
+            quorum.is_some_and(|it| it.is_possible(|_, it| it.is_some_and(Failure::denies_holding)))
         };
         if self.chosen_by == ChosenBy::Operator && self.config.policy.is_some() {
             let is_in_use = self.is_verified() || self.senders().any(|it| it.is_being_checked);
-            if is_in_use || self.attempts.is_empty() || self.attempts.iter().any(may_be_vouched) {
+            if is_in_use || self.attempts.is_empty() || self.attempts.iter().any(may_hold_room) {
                 return;
             }
         }
@@ -43,6 +46,12 @@ impl Newcomer {
         (0..self.attempts.len()).for_each(|index| self.ask_about_attempt(index));
     }
 
+    /// Refuses a notary's reply that has no time. A server that is out of the room signs none.
+    pub(super) fn screen_reply(&self, reply: WitnessReply) -> Result<WitnessReply, Failure> {
+        let is_in = reply.signed.signature.freshness != Freshness::UNKNOWN;
+        (is_in || self.chosen_by == ChosenBy::Operator).then_some(reply).ok_or(Failure::HasLeft)
+    }
+
     /// Whether a server may choose the join's parents, or its sender.
     pub(in crate::join) fn may_propose(&self, remote: &Remote) -> bool {
         self.chosen_by == ChosenBy::Operator || remote.contact_of.is_some()
@@ -54,15 +63,19 @@ impl Newcomer {
             || self.contacts_statements(attempt).any(|it| it == statement)
     }
 
-    /// Whether it is no use to wait for the notaries: they have left the room, or contradict a contact.
+    /// Whether it is no use to wait for the notaries: each has left the room, refuses or is down, or
+    /// one contradicts a contact.
     pub(in crate::join) fn have_notaries_failed(&self, attempt: &Attempt, quorum: &Quorum) -> bool {
-        let has_left = |name| self.servers[name].request.failure == Some(Failure::HasLeft);
-        let is_contradicted = || {
-            self.contacts_statements(attempt).any(|it| quorum.overrules(it, ""))
-                && self.clock.has_reached(attempt.began + self.config.timers.join.template_patience)
+        let has_waited =
+            || self.clock.has_reached(attempt.began + self.config.timers.join.template_patience);
+        let is_out = |name: &str, failure: Option<&Failure>| match failure {
+            _ if self.servers[name].request.failure == Some(Failure::HasLeft) => true,
+            Some(Failure::Unreachable(_)) => has_waited(),
+            failure => failure.is_some_and(|it| it.retry_after().is_none()),
         };
-        self.chosen_by == ChosenBy::Room
-            && (quorum.questions.keys().all(has_left) || is_contradicted())
+        let is_contradicted =
+            || self.contacts_statements(attempt).any(|it| quorum.overrules(it, "")) && has_waited();
+        self.chosen_by == ChosenBy::Room && (!quorum.is_possible(is_out) || is_contradicted())
     }
 
     /// What contacts have signed about a join's parents, as senders or as notaries.

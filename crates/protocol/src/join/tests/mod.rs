@@ -31,6 +31,8 @@ struct Script {
     holds: Vec<u8>,
     /// Whether it takes a join with the wrong auth event, and signs a wrong state.
     lies: bool,
+    /// Whether it is no longer in the room, and so signs no time.
+    is_out: bool,
     /// How it fails for `make_join`, `join` and `statement`. `TimedOut` is silence.
     fails: [Option<Failure>; 3],
     names: Vec<&'static str>,
@@ -69,6 +71,7 @@ fn honest(round_trip_ms: u64) -> Script {
         offers: (NEW, AUTH),
         holds: vec![OLD, NEW, NEWER],
         lies: false,
+        is_out: false,
         fails: Default::default(),
         names: Vec::new(),
         keeps: (Vec::new(), 0),
@@ -199,6 +202,7 @@ impl World {
             Action::AskWitness { witness, at, .. } => {
                 let (script, parent) = (&self.servers[&witness], at.events()[0]);
                 let until_ms = if parent == id(OLD) { now_ms - 60_000 } else { now_ms };
+                let until_ms = if script.is_out { 0 } else { until_ms };
                 let (wait, reply) = script.answer(2, || {
                     script
                         .holds

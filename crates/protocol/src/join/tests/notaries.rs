@@ -32,6 +32,10 @@ fn a_contact_that_is_the_only_notary_gets_another_sender_or_else_its_history_che
     assert!((helped.sender(), helped.histories) == ("helper", 0) && helped.ms < 200);
     let alone = world().contact("n", resident(20)).run();
     assert!((alone.sender(), alone.histories) == ("n", 1) && alone.ms < 1000, "{}", alone.ms);
+    // Only its authoriser takes the join of a restricted room.
+    let world = world().server("helper", failing(refusal(403), resident(50)));
+    let run = world.contact("n", naming("helper", resident(20))).run();
+    assert!((run.sender(), run.histories) == ("n", 1) && run.ms < 1000, "{}", run.ms);
 }
 
 #[test]
@@ -41,6 +45,8 @@ fn a_notary_that_is_absent_leads_to_the_history_at_once_and_a_silent_one_after_1
     for (notary, span_ms) in [
         (failing(refusal(404), resident(20)), 0..500),
         (left, 0..1000),
+        (Script { is_out: true, ..resident(20) }, 0..500),
+        (failing(Failure::Unreachable("refused".into()), resident(20)), 1000..1500),
         (failing(Failure::TimedOut, resident(20)), 15_000..16_000),
     ] {
         let run = with_notary(notary).contact("c", resident(50)).run();
@@ -90,7 +96,10 @@ fn the_notaries_stand_in_only_for_witnesses_that_say_that_they_lack_the_room() {
         let run = world.witness("w", witness).contact("c", resident(50)).run();
         (run.histories, run.ms / 1000)
     };
-    assert_eq!(run(failing(refusal(404), resident(20))), (0, 0));
+    let absent = Refusal { status: 404, errcode: "M_NOT_FOUND".into(), message: "no".into() };
+    assert_eq!(run(failing(Failure::Refused(absent), resident(20))), (0, 0));
     assert_eq!(run(resident(3000)), (0, 3));
-    assert_eq!(run(failing(Failure::TimedOut, resident(20))), (1, 15));
+    for failure in [Failure::TimedOut, refusal(403), refusal(404), Failure::Invalid("bad".into())] {
+        assert_eq!(run(failing(failure, resident(20))), (1, 15));
+    }
 }
