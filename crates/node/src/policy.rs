@@ -1,4 +1,4 @@
-//! The [policy server](crate::policy_server) of a room that is held here.
+//! The policy server of a room that is held here.
 //!
 //! 1. An event needs the signature of the policy server that was in force when it arrived.
 //! 2. If it lacks that, the present policy server is asked when somebody first reads the event.
