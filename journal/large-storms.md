@@ -9,3 +9,5 @@ but only storms of 16 residents and 160 newcomers have run since, and small runs
 
 One machine cannot say: 96 residents of the full room need 70 GB of memory and 120 GB of disk, and its simulated network has no QUIC.
 96 machines of two cores are what the earlier runs had, so the figures can be compared.
+
+A fourth run asks whether newcomers on default settings still lose true joins in the heal, now that a lack must last to count as an objection.
