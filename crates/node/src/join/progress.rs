@@ -5,9 +5,10 @@ use std::sync::Arc;
 use futures::{Stream, StreamExt, stream};
 use parking_lot::Mutex;
 use roomstate_event::RoomId;
+use roomstate_protocol::Timers;
 use roomstate_store::Database;
 use tokio::sync::watch;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 use tokio_util::sync::CancellationToken;
 
 use super::JoinError;
@@ -117,7 +118,7 @@ impl Join {
             let adapt = adapt.clone();
             async move {
                 let mut progress = progress?;
-                progress.changed().await.ok()?;
+                until_status_is_due(&mut progress).await?;
                 let status = progress.borrow_and_update().clone()?.ok()?.status.without_evidence();
                 let status = adapt(status);
                 let progress = goes_on(&status).then_some(progress);
@@ -189,5 +190,25 @@ impl Join {
     pub(super) async fn reinstate(&self) {
         tracing::info!(room = %self.room_id, "the user is in the room again");
         let _ = self.save(|it| (it.status.withdrawn, it.status.error) = (None, None)).await;
+    }
+}
+
+/// Waits for a change, but not so long that the listener closes the silent connection. `None` once the
+/// join is gone.
+async fn until_status_is_due<T>(progress: &mut watch::Receiver<T>) -> Option<()> {
+    timeout(*Timers::DEFAULT.retry.end(), progress.changed()).await.unwrap_or(Ok(())).ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_join_without_news_is_reported_before_its_connection_counts_as_idle() {
+        let (join, mut progress) = watch::channel(());
+        let idle = roomstate_federation::Limits::default().idle_timeout;
+        assert_eq!(timeout(idle, until_status_is_due(&mut progress)).await, Ok(Some(())));
+        drop(join);
+        assert_eq!(until_status_is_due(&mut progress).await, None);
     }
 }
