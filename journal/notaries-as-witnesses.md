@@ -18,8 +18,11 @@ The host took processor time away in the first and third new runs, and in the th
 | … resident | 1.4, 1.6, 1.3 | 1.9, 1.2, 2.0 |
 | … no message gets through, if the only notary is killed as the join is verified | 1.0, 1.1, 0.9 | **4.6, 4.5, 4.5** |
 
-A room of 200,000 members was not filled within the runs' time limit. In the simulation, a member that has stayed one is silent for up to 38 seconds after all notaries die.
-In 240 seeds of its first version, no join through honest contacts was wrong, and all 135 false joins and 30 joins on withheld events were withdrawn within five minutes.
+A room of 200,000 members was not filled within the runs' time limit. With 100,000, in one run each on an overloaded machine, the first message took 23.8 s and 0.047 s,
+and the silence without the notary 25.8 s and 28.3 s.
+
+In the simulation, a member that has stayed one is silent for up to 38 seconds after all notaries die.
+In 120 seeds at caf27bb3, no join through honest contacts was wrong, and all 65 false joins and 15 joins on withheld events were withdrawn within five minutes.
 
 ## Options
 
