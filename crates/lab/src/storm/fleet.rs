@@ -187,13 +187,16 @@ impl Yard<'_> {
         // Dozens of servers share each machine, and so its address.
         settings.push("limits.proxies=0.0.0.0/0".into());
         settings.extend(list("replicas", &schedule.replicas(server)));
-        if self.newcomers_know_notaries || server < schedule.residents {
+        let is_configured = !schedule.servers[server].default_settings;
+        if is_configured && self.newcomers_know_notaries || server < schedule.residents {
             settings.extend(list("federation.notaries", &schedule.notaries));
         }
         if self.proxied {
             settings.push(format!("federation.proxy=http://{}", cast.proxy_address(server)));
         }
-        if let Some(arrival) = schedule.arrivals.iter().find(|it| it.server == server) {
+        if is_configured
+            && let Some(arrival) = schedule.arrivals.iter().find(|it| it.server == server)
+        {
             settings.extend(list("witnesses.servers", &arrival.witnesses));
             settings.push(format!("witnesses.threshold={}", arrival.threshold));
         }
@@ -237,8 +240,13 @@ impl Yard<'_> {
         };
         let mut command = Command::new(std::env::current_exe()?);
         command.args(["misbehave", "--conduct", &format!("{conduct:?}").to_lowercase()]);
-        // All that is made during the storm descends from this event, on both sides.
-        command.args(["--lie-at", &self.preamble.joins[0].id().to_string()]);
+        let lie_at = match servers.iter().any(|it| it.conduct == Some(Conduct::Forge)) {
+            // A forged state must have the power levels that joins cite.
+            true => &self.preamble.tips[self.cast.schedule.side(server)],
+            // All that is made during the storm descends from this event, on both sides.
+            false => &self.preamble.joins[0],
+        };
+        command.args(["--lie-at", &lie_at.id().to_string()]);
         command.args((conduct == Conduct::Lie).then_some("--cheat-members"));
         if conduct == Conduct::Vouch {
             let lies = |&it: &usize| servers[it].conduct == Some(Conduct::Lie);

@@ -163,8 +163,7 @@ pub struct Inner {
     /// Our users' joins from before the heads last moved to another branch, which may lack them.
     doubted_joins: Mutex<BTreeMap<String, Pdu>>,
     blank_entries: Mutex<residents::BlankEntries>,
-    /// The power levels that redactions have cited lately, newest first.
-    cited_levels: Mutex<VecDeque<Pdu>>,
+    cited: Mutex<reach::Cited>,
     policy_entries: Mutex<policy::PolicyEntries>,
     /// Held while a resident is asked which events the policy server has not approved.
     judging: tokio::sync::Mutex<()>,
@@ -473,7 +472,7 @@ impl Member {
             known_entries: Mutex::default(),
             blank_entries: Mutex::default(),
             doubted_joins: Mutex::default(),
-            cited_levels: Mutex::default(),
+            cited: Mutex::default(),
             policy_entries: Mutex::default(),
             judging: tokio::sync::Mutex::default(),
             refusals: Refusals::default(),
