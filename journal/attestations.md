@@ -29,3 +29,22 @@ is no chain that two witnesses share. So the witnesses would have to sign the ve
 and page, as they do for unmerged events today. The member's stored heads are a certificate too, and its questions about
 ancestry get different answers from witnesses that crossed at different events. None of that is built.
 
+## What it costs
+
+`roomstate-lab race --gaps 100`, with real Synapses on PostgreSQL. The room's first residents have vanished, and 100 invites are redacted. Each size was run
+once, with a development build, on 32 cores under a load of 120 to 150.
+
+| Members | A witness serves after | The module's join, whole room | Beyond the gaps | Its whole state, whole room | Beyond the gaps |
+|---|---|---|---|---|---|
+| 10,000 | 32 s, 34 s | 2.1 s | 2.0 s | 86 s | 91 s |
+| 100,000 | 153 s, 149 s | 6.0 s | 5.6 s | | |
+
+The second row is from the servers' logs, since that run was stopped before its end.
+
+**A witness misses the aim of a minute.** It asks Synapse for the whole state three or four times, and each takes Synapse 10 to 18 s of processor time
+for 91 MB. Only one of those is for the crossing. The others look for whole copies of the redacted invites, which a state has if only the history
+visibility hid them. They could share one answer.
+
+An earlier run at that size failed: the listener closed the join's stream after a minute without news. The stream now repeats its status.
+
+A tester got an assumption that was made by hand attested, through a replica that followed its maker. So nothing is attested on a replica's word.

@@ -178,6 +178,12 @@ fn replicas_that_name_each_other_cross_a_gap_and_refill_a_lost_disk() {
     source.make(Flaw::Purged);
     let last = source.say_to(&node);
     eventually(|| replica.state_at(&last).json["sources"] == json!([node.name]));
+    eventually(|| {
+        let path = room_path(&source.room_id, "join_proof?assumed=true");
+        let request = source.server.client.post(&replica.name, path);
+        let answer = source.server.ask(request.json(&json!({"heads": [last.id()]})));
+        answer.expect_err("a replica's word is attested").starts_with("409")
+    });
     let sent = say(&node, &source.room_id)["event_id"].take();
 
     crate::keeping::replace_disk(&mut node);

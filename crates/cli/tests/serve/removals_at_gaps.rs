@@ -38,6 +38,7 @@ fn a_withdrawal_keeps_a_removed_server_out_until_it_is_invited() {
     let path = scene.cross_and_assert_shut_out(events, &state);
     assert_eq!(scene.node.try_request("DELETE", &path, &[], "").unwrap().status, 200);
     scene.assert_shut_out_of(scene.say());
+    scene.assert_outsider_cannot_act();
     scene.node.kill();
     scene.node.start();
     let said = scene.say();
@@ -124,6 +125,22 @@ impl Scene {
         self.assert_shut_out_of(after_gap.id());
         self.assert_shut_out_of(self.say());
         path
+    }
+
+    fn assert_outsider_cannot_act(&self) {
+        let Self { node, room_id, outsider: (outsider, join), .. } = self;
+        let template =
+            outsider.server.make_join(node, room_id, &format!("@new:{}", outsider.server.name));
+        assert!(template.and_then(|it| outsider.server.send_join(node, &it, true)).is_err());
+        let message = outsider.message(&[self.say()], join, 0);
+        let redaction = outsider.sign(Template {
+            event_type: "m.room.redaction".into(),
+            content: json!({"redacts": message.id()}).to_string(),
+            ..outsider.draft(&[message.id()], message.auth_events(), 0)
+        });
+        node.save(&[message.clone(), redaction]);
+        assert_ne!(message.content(), message.redacted().content());
+        assert!(export(node, room_id).iter().any(|it| it.content() == message.content()));
     }
 
     fn say(&self) -> EventId {

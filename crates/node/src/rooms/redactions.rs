@@ -93,7 +93,10 @@ pub(super) fn judge_new(room: &mut LiveRoom) -> Result<(), JobError> {
             let (settings, origin) = (&room.context.settings, redaction.origin());
             let is_ours = settings.name == origin || settings.is_replica(origin);
             let in_force = if is_ours { &[][..] } else { &in_force };
-            let reach = reach_of(room, &redaction, position, in_force, &order)?;
+            let reach = match !is_ours && room.present().is_still_shut_out(origin)? {
+                true => Reach::Nobody,
+                false => reach_of(room, &redaction, position, in_force, &order)?,
+            };
             keep_old_transaction(room, &redaction)?;
             room.judge(position, reach)?;
             // Whether our users may take back their own words depends on no assumption.

@@ -109,6 +109,10 @@ impl Witness {
         let (_place, payer) = self.admit(asker)?;
         let attest = |room: &mut LiveRoom, at: &At, positions: &[Position]| {
             let Some(attestation) = room.attestation(at.events())? else { return Ok(None) };
+            // A replica's word may be our operator's.
+            if attestation.sources.iter().any(|it| room.context.settings.is_replica(it)) {
+                room.require_sealed(at.events())?;
+            }
             Ok(Some((attestation, freshness_of(room, positions)?)))
         };
         let found = when_ready(payer, room, (At::heads(heads), false), |_, _| None, attest).await?;

@@ -97,6 +97,9 @@ impl Present<'_> {
         supplied: &[Pdu],
     ) -> Result<(), JobError> {
         self.check_acl(server)?;
+        if self.is_still_shut_out(server)? {
+            return Err(JobError::forbidden("your server has been removed from this room"));
+        }
         let leave = self.unmerged_leave_of(event.state_key().unwrap_or_default())?;
         let rests_on = self.entries_needed(event, supplied, Vec::from_iter(leave))?;
         let is_invite = |it: &&Pdu| json::get(it.content(), "membership") == Some(r#""invite""#);

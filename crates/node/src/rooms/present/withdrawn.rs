@@ -1,4 +1,4 @@
-//! A withdrawal lets nobody read who could not read before it.
+//! A withdrawal lets no removed server read, join or redact again.
 //!
 //! While a gap is open again, the room has the state from before that gap. A server that had been removed
 //! beyond it stays shut out until that removal has been judged anew, a new assumption gives a present,
@@ -49,7 +49,7 @@ impl Present<'_> {
         write(self.room, TABLE, KEY, &self.memory.withdrawn)
     }
 
-    pub(super) fn is_still_shut_out(&mut self, server: &str) -> Result<bool, JobError> {
+    pub(in crate::rooms) fn is_still_shut_out(&mut self, server: &str) -> Result<bool, JobError> {
         let WithdrawnRemovals { withdrawn_at_ms, ref by_server } = self.memory.withdrawn;
         let Some(removals) = by_server.get(server).cloned() else { return Ok(false) };
         let own_name = self.context.settings.name.clone();
