@@ -69,6 +69,7 @@ Both sides of a trade-off were built and measured for [the store](store.md), [st
 - [join-under-attack.md](join-under-attack.md): the holes that three hostile readings found.
 - [stage-2.md](stage-2.md): fetching the whole state in half the time.
 - [backlog.md](backlog.md): a pull that does not wait for the disk, far states on four threads, and what still misses its target.
+- [where-a-heal-waits.md](where-a-heal-waits.md): a heal's timeline, six causes outside the hashing, and an overlay for the tries that lost.
 - [stage-3.md](stage-3.md): fetching the history in idle time, and strict batches of signatures.
 - [joins-a-second.md](joins-a-second.md): how many joins one core serves.
 - [one-core.md](one-core.md): making one core serve more, and what did not help.

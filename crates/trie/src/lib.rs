@@ -14,8 +14,7 @@ mod nodes;
 mod proof;
 
 pub use forest::{
-    Change, FalseTop, Forest, Leaves, Overlay, OverlayRoot, Prefix, Root, ThreadPool, TopEntry,
-    Update, View,
+    Change, FalseTop, Forest, Leaves, Prefix, Root, ThreadPool, TopEntry, Update, View,
 };
 pub use hash::{Hash, Path};
 pub use nodes::{Node, Nodes, descend, diff, get, leaves, update};

@@ -39,8 +39,6 @@ const BACKGROUND_GROUPS_IN_FLIGHT: usize = 3;
 /// The number of unlisted ancestors that one step asks for by ID, one after the other. Those are
 /// rejected events that the leader withheld, or that we dropped, before anything cited them.
 const MAX_ANCESTORS_BY_ID: usize = 8;
-/// So many events are announced to the room together. All that they touch should fit in the cache.
-const ANNOUNCED: usize = 256;
 /// The most pages of forward extremities that one comparison reads.
 const MAX_PAGES: usize = 32;
 /// Receiving and looking up so many IDs takes about as long as checking one signature.
@@ -719,8 +717,6 @@ struct Insertion {
     /// The events that nobody had a good copy of, and their descendants.
     unusable: HashSet<EventId>,
     inserted: usize,
-    /// How many of the next events the room has been told of.
-    announced: usize,
     /// The `origin_server_ts` of the last event that was new to the room.
     last_timestamp: Option<i64>,
     /// Whether the last slice ended at an event that needs a turn in the room's queue.
@@ -740,7 +736,6 @@ impl Insertion {
             events: VecDeque::new(),
             unusable: HashSet::new(),
             inserted: 0,
-            announced: 0,
             last_timestamp: None,
             awaits_turn: false,
             passes_far_events: false,
@@ -754,16 +749,6 @@ impl Insertion {
         self.unusable.extend(lacking);
     }
 
-    fn next_event(&mut self, room: &mut LiveRoom) -> Option<Verified> {
-        if self.announced == 0 && self.events.len() >= ANNOUNCED / 2 {
-            let next = Vec::from_iter(self.events.iter().take(ANNOUNCED).map(|event| &**event));
-            room.announce(&next);
-            self.announced = next.len();
-        }
-        self.announced = self.announced.saturating_sub(1);
-        self.events.pop_front()
-    }
-
     /// Inserts events from the front for a `slice` of time. It stops early at an event that cites
     /// one which is neither here nor known to be unusable, and returns that ancestor.
     fn insert_for(
@@ -773,7 +758,7 @@ impl Insertion {
     ) -> Result<Option<EventId>, JobError> {
         let began = now().time;
         self.awaits_turn = false;
-        while let Some(event) = self.next_event(room) {
+        while let Some(event) = self.events.pop_front() {
             let (id, timestamp, before) = (event.id(), event.origin_server_ts(), room.len());
             match self.delivery.first_unknown(room, &event) {
                 Some(absent) if self.unusable.contains(&absent) => drop(self.unusable.insert(id)),

@@ -5,7 +5,6 @@
 //! to it first unfolds a subtree. So it is a start only for states that are far from the present.
 
 mod by_prefix;
-mod run;
 mod sketch;
 
 use hashbrown::HashMap;
@@ -21,7 +20,6 @@ use roomstate_trie::{
 
 use self::by_prefix::ByPrefix;
 pub use self::by_prefix::top_depth;
-use self::run::Run;
 use self::sketch::Sketch;
 
 /// How many states are committed to between two looks at which are still wanted.
@@ -52,16 +50,14 @@ pub struct Commitments {
     committed: HashMap<StateId, Committed>,
     /// The oldest first.
     unfinished: Vec<Unfinished>,
-    run: Option<Box<Run>>,
     clock: u64,
     /// How many states may be committed to before some are let go.
     limit: usize,
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 struct Committed {
-    /// There are none while they are only in the run.
-    tries: Option<Tries>,
+    tries: Tries,
     roots: Roots,
     last_used: u64,
     /// Only present tries have one.
@@ -144,8 +140,8 @@ impl Commitments {
         state: StateId,
         trie: Trie,
     ) -> (View<'a, Meaning<'a>>, Root) {
-        self.commit(history, seals, state, Purpose::Question);
-        let (root, state) = (self.tries_of(state)[trie as usize], history.snapshot(state));
+        let root = self.commit(history, seals, state, Purpose::Question).tries[trie as usize];
+        let state = history.snapshot(state);
         (self.view(history, seals, state, trie), root)
     }
 
@@ -232,8 +228,7 @@ impl Commitments {
 
     /// The tries of `state`, which stay in memory until they are [released](Self::release_tries).
     pub fn keep_tries(&mut self, history: &mut History, seals: &[Hash], state: StateId) -> Tries {
-        self.commit(history, seals, state, Purpose::Question);
-        let tries = self.tries_of(state);
+        let tries = self.commit(history, seals, state, Purpose::Question).tries;
         tries.into_iter().for_each(|root| self.forest.keep(root));
         tries
     }
@@ -278,7 +273,7 @@ impl Commitments {
         });
         let tries = planted.map(|(root, _)| root);
         if planted.map(|(_, hash)| hash) == [roots.state, roots.closure] {
-            self.insert(history, snapshot, (Some(tries), roots), None);
+            self.insert(history, snapshot, (tries, roots), None);
         } else {
             self.forest.release(tries);
         }
@@ -335,8 +330,9 @@ impl Commitments {
         let (start, wanted) = (history.snapshot(start), history.snapshot(state));
         let donor = self.donor(history, start, wanted);
         let updates = Trie::BOTH.map(|trie| {
-            let mut way_from = |from: Snapshot| {
-                (self.tries_of(from.id())[trie as usize], trie.changes(history, [from, wanted]))
+            let way_from = |from: Snapshot| {
+                let root = self.committed.get(&from.id()).map(|from| from.tries[trie as usize]);
+                (root.unwrap_or(Root::EMPTY), trie.changes(history, [from, wanted]))
             };
             let (own, donor) = (way_from(start), donor.map(way_from));
             Update::new(&mut self.forest, own, donor)
@@ -370,7 +366,7 @@ impl Commitments {
         let [state, closure] = Trie::BOTH
             .map(|trie| self.view(history, seals, wanted, trie).hash(tries[trie as usize]));
         let roots = Roots { state, closure, entries: wanted.entries() };
-        self.insert(history, wanted, (Some(tries), roots), made.sketch)
+        self.insert(history, wanted, (tries, roots), made.sketch)
     }
 
     /// Tries that were not made from present ones become the present if the state is far larger than
@@ -379,7 +375,7 @@ impl Commitments {
         &mut self,
         history: &History,
         state: Snapshot,
-        (tries, roots): (Option<Tries>, Roots),
+        (tries, roots): (Tries, Roots),
         mut sketch: Option<Sketch>,
     ) -> Committed {
         let is_outgrown = |it: &Committed| it.roots.entries + (far(history) as u64) < roots.entries;
@@ -499,7 +495,7 @@ impl Commitments {
 
     fn release(&mut self, unwanted: impl Fn(StateId, &Committed) -> bool) {
         let gone = self.committed.extract_if(|state, committed| unwanted(*state, committed));
-        self.forest.release(gone.filter_map(|(_, committed)| committed.tries).flatten());
+        self.forest.release(gone.flat_map(|(_, committed)| committed.tries));
     }
 }
 
@@ -590,7 +586,6 @@ impl<'a> Leaves for Meaning<'a> {
 mod tests {
     use rayon::ThreadPoolBuilder;
     use roomstate_event::{Pdu, RoomVersion, Template};
-    use roomstate_trie::Hash;
 
     use crate::{MemoryLog, Room};
 
@@ -678,66 +673,6 @@ mod tests {
         });
         assert_eq!(plain.before.entries, 3);
         assert_eq!(plain, prepared);
-    }
-
-    #[test]
-    fn announced_events_get_the_same_seals_whatever_comes_between() {
-        let (mut plain, first) = public_room();
-        let trunk = (0..1500).fold(first, |last, at| join(&mut plain, &format!("u{at}"), &[&last]));
-        // Its tries are folded.
-        let mut room = Room::restore(plain.log().clone()).unwrap();
-        room.make_present_tries().unwrap();
-        room.hash_on(Box::leak(Box::new(ThreadPoolBuilder::new().num_threads(3).build().unwrap())));
-
-        let (mut tips, mut events) = (vec![trunk; 12], Vec::new());
-        for number in 0..3000_u32 {
-            let Hash([tip, other, kind, user, ..]) = Hash::of(&[&number.to_be_bytes()]);
-            let [tip, other] = [tip, other].map(|it| usize::from(it) % tips.len());
-            let mut parents = vec![&tips[tip], &tips[other]];
-            parents.truncate(if kind % 4 == 0 && tips[tip].id() != tips[other].id() {
-                2
-            } else {
-                1
-            });
-            let name = format!("u{}", 8 * usize::from(user));
-            let kick = event(
-                "@ada:a",
-                ("m.room.member", &format!("@{name}:a")),
-                r#"{"membership":"leave"}"#,
-            );
-            tips[tip] = match kind {
-                ..40 => {
-                    add(&mut plain, Template { origin_server_ts: number.into(), ..kick }, &parents)
-                }
-                _ => join(&mut plain, &name, &parents),
-            };
-            events.push(tips[tip].clone());
-        }
-        for (number, part) in events.chunks(200).enumerate() {
-            // Some that are announced come only after the next announcement, and some come unannounced.
-            let announced = events.iter().skip(200 * number).take([200, 260, 150][number % 3]);
-            room.announce(&Vec::from_iter(announced.filter(|it| it.id().as_bytes()[0] > 8)));
-            for (index, event) in part.iter().enumerate() {
-                room.insert(event).unwrap();
-                assert_eq!(room.link(&event.id()), plain.link(&event.id()));
-                if index % 70 == 69 {
-                    let proofs = [&mut room, &mut plain].map(|room| {
-                        let state = room.state_before(&part[index - 20].id()).unwrap();
-                        room.prove_entry(state, "m.room.member", "@u8:a").unwrap()
-                    });
-                    assert_eq!(proofs[0], proofs[1]);
-                    assert!(room.dag.commitments.committed.values().any(|it| it.tries.is_none()));
-                }
-            }
-        }
-        room.announce(&[]);
-        assert!(room.dag.commitments.committed.values().all(|it| it.tries.is_some()));
-        // Only the tries of the last saved tops are left then.
-        let [left, left_in_plain] = [room, plain].map(|mut room| {
-            room.dag.commitments.release(|_, _| true);
-            room.dag.commitments.branches()
-        });
-        assert!(left < 2 * left_in_plain, "{left} branches against {left_in_plain}");
     }
 
     #[test]

@@ -1,7 +1,6 @@
 //! Many versions of a large trie, in little memory.
 
 mod folding;
-mod overlay;
 mod parallel;
 mod prefix;
 mod update;
@@ -12,7 +11,6 @@ use std::hint::black_box;
 pub use rayon::ThreadPool;
 
 pub use self::folding::{FalseTop, TopEntry};
-pub use self::overlay::{Overlay, OverlayRoot};
 pub use self::prefix::Prefix;
 pub use self::update::Update;
 pub use self::view::{Change, Leaves, View};
@@ -76,11 +74,6 @@ impl Forest {
     /// From now on, a large [`Update`] is spread over these threads. No hash depends on it.
     pub fn hash_on(&mut self, threads: &'static ThreadPool) {
         self.threads = Some(threads);
-    }
-
-    /// Whether it has any.
-    pub fn has_threads(&self) -> bool {
-        self.threads.is_some()
     }
 
     /// Keeps a trie until it is [`released`](Self::release).

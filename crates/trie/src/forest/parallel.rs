@@ -187,9 +187,7 @@ mod tests {
 
     use rayon::ThreadPoolBuilder;
 
-    use crate::{
-        Forest, Hash, Leaves, Nodes, Overlay, Path, Prefix, Root, Update, leaves, subtree_hash,
-    };
+    use crate::{Forest, Hash, Leaves, Nodes, Path, Prefix, Root, Update, leaves, subtree_hash};
 
     const SLOTS: u32 = 12_000;
 
@@ -243,14 +241,6 @@ mod tests {
             differing.map(|slot| (slot, wanted.0(slot).is_some())).collect()
         }
 
-        fn slots_and_hash(self) -> (Vec<u32>, Hash) {
-            let mut slots = Vec::from_iter((0..SLOTS).filter(|&slot| self.0(slot).is_some()));
-            slots.sort_by_key(|&slot| self.path(slot));
-            let hashed =
-                Vec::from_iter(slots.iter().map(|slot| (self.path(*slot), self.hash(slot))));
-            (slots, subtree_hash(&hashed, 0))
-        }
-
         fn folded_in(self, forest: &mut Forest) -> Root {
             let mut view = forest.view(self);
             let whole = view.update(Root::EMPTY, VERSIONS[0].changes_to(self));
@@ -259,39 +249,6 @@ mod tests {
             let folded = view.plant_top(&top, 5);
             forest.release([whole]);
             folded
-        }
-    }
-
-    #[test]
-    fn an_overlay_makes_any_version_from_any_other_and_leaves_nothing_behind() {
-        let mut forest = Forest::default();
-        for first in VERSIONS {
-            let (base, mut overlay) = (first.folded_in(&mut forest), Overlay::default());
-            // This unfolds some of it.
-            let Ok(_) = leaves(&mut forest.view(first), base, 0, SLOTS as usize / 2);
-            let hash = forest.view(first).hash(base);
-            let (mut root, mut old) = (overlay.cover(&mut forest, base, hash), first);
-            forest.release([base]);
-            overlay.read_ahead(
-                forest.view(first),
-                root,
-                PATHS.iter().copied().step_by(3).collect(),
-            );
-            for (number, new) in VERSIONS.into_iter().rev().enumerate() {
-                let hash;
-                (root, hash) = overlay.update(&mut forest, root, [old, new], &old.changes_to(new));
-                let (slots, expected) = new.slots_and_hash();
-                assert_eq!(hash, expected);
-                if number % 2 == 0 {
-                    let adopted = overlay.adopt(&mut forest, root);
-                    assert_eq!(forest.view(new).hash(adopted), expected);
-                    assert_eq!(leaves(&mut forest.view(new), adopted, 0, usize::MAX), Ok(slots));
-                    forest.release([adopted]);
-                }
-                old = new;
-            }
-            overlay.end(&mut forest);
-            assert_eq!(forest.branches(), 0);
         }
     }
 
@@ -312,8 +269,10 @@ mod tests {
             }
             let root = update.end(&mut forest);
 
-            let (slots, expected) = new.slots_and_hash();
-            assert_eq!(forest.view(new).hash(root), expected);
+            let mut slots = Vec::from_iter((0..SLOTS).filter(|&slot| new.0(slot).is_some()));
+            slots.sort_by_key(|&slot| new.path(slot));
+            let hashed = Vec::from_iter(slots.iter().map(|slot| (new.path(*slot), new.hash(slot))));
+            assert_eq!(forest.view(new).hash(root), subtree_hash(&hashed, 0));
             assert_eq!(leaves(&mut forest.view(new), root, 0, usize::MAX), Ok(slots));
             forest.release(sources.into_iter().chain([root]));
             assert_eq!(forest.branches(), 0);

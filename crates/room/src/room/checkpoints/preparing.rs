@@ -3,12 +3,12 @@
 //! A merge takes milliseconds, but its result may differ from every state that has tries in a
 //! million leaves. Whoever must stay responsive asks first, and then works that off in between.
 
-use roomstate_event::{EventId, Pdu};
-use roomstate_resolve::{Event, Roots, StateId, World};
+use roomstate_event::EventId;
+use roomstate_resolve::{Event, Roots, StateId};
 use roomstate_trie::ThreadPool;
 
 use super::MOST_CHANGES;
-use crate::commitments::COST_OF_UNFOLDING;
+use crate::commitments::{COST_OF_UNFOLDING, Purpose};
 use crate::room::Dag;
 use crate::{Log, Room, RoomError};
 
@@ -16,13 +16,6 @@ impl<L: Log> Room<L> {
     /// From now on, a state that is far from all others is hashed on these threads. It changes no answer.
     pub fn hash_on(&mut self, threads: &'static ThreadPool) {
         self.dag.commitments.hash_on(threads);
-    }
-
-    /// Says that these events are about to be inserted in this order, which makes that quicker in a
-    /// large room [with threads](Self::hash_on). It changes no answer, whatever comes instead.
-    pub fn announce(&mut self, events: &[&Pdu]) {
-        let Dag { history, commitments, seals, .. } = &mut self.dag;
-        commitments.begin_run(history, seals, events);
     }
 
     /// Whether the next large merge would first have to read much of the history.
@@ -70,8 +63,8 @@ impl<L: Log> Room<L> {
         if let Some(start) = self.old_start(&parents, state) {
             self.roots(start);
         }
-        let (id, dag) = (self.dag.history.id(event), &mut self.dag);
-        dag.commitments.roots_before(&mut dag.history, &dag.seals, (id, state))
+        let dag = &mut self.dag;
+        dag.commitments.roots(&mut dag.history, &dag.seals, state, Purpose::NewEvent)
     }
 
     /// An old state whose tries should be made first, from a top in the log, because those in

@@ -1,0 +1,84 @@
+# Where a heal waits
+
+**The problem.** In the standard storm, the last resident had merged after 9 to 12 s (target 6), and the slowest messages took 8 to 15 s (target 4).
+
+**The decision.** Six causes outside the hashing were removed or shortened. Hashing a backlog with the help of other threads was built, lost, and was taken out.
+**The gain is small, and every one of these targets is still missed.**
+
+## One storm's timeline
+
+Seed 6211 at `6514b346`, on an idle machine, from its debug logs and its events.
+
+| From the heal to the last merge | Seconds |
+|---|---|
+| Until a pull begins | 0.7 |
+| Round trips to find the backlog, and waiting for chunks | 1.0 |
+| Hashing the state at the fork | 0.7 |
+| Inserting 28,000 events | 3.4 |
+| The room's other jobs. In a profile of another run, the largest was replaying the backlog's restrictions after each slice | 1.3 |
+| At the worst three residents, one late chunk or a change of leader | 2.3 |
+| The merge, first at its maker and then at everybody else | 1.5 to 2 |
+
+| Cause | Change |
+|---|---|
+| Chunks are inserted in order, so a paused helper held up all of them for 3 s | A late chunk is asked of a second source too |
+| A replica could take the transfer away while the backlog's first event waited for its turn | That event counts as a delivery |
+| One side seems to have lacked the other's newest events for 5 s more. In the leader's log, those lie among the 28,000 that it has just pulled, where the log's tail misses them | A pull reads on from a distant cursor, and asks its leader again at once |
+| One of the two first merges cited the other side's *oldest* forward extremity, and so lacked its last 35 s | It cites the newest too. Every resident begins that merge when its backlog ends |
+| The slowest messages' members needed a witness across the heal, and a feeder rests such a witness for up to 4 s after each timeout | The rest counts from the question, and a signature ends it |
+| Every message waited for a round, which joins had used up, and then for the most popular witnesses, up to 230 ms away | Joins get half of the rounds. The nearest witnesses are asked |
+
+A slice also lasts 40 ms now, where it lasted 20.
+
+## Figures
+
+    roomstate-lab storm --prepared room --residents 16 --newcomers 160 --duration 90 --patience 15 --one-resident-in 1000 --seed 7301   # and 7302, 7303
+
+The two commits took turns on an idle 32-core machine. At half the standard length, faults and bursts are twice as dense, so these do not compare with the standard storm.
+The newer commit still has the overlay, which is described below. Nothing was wrong, lost or undelivered, and all agreed.
+
+| | `3faad224` | `5ac59eeb` |
+|---|---|---|
+| A resident has merged, median | 8.0, 6.9, 8.1 s | 6.8, **7.5**, 6.9 s |
+| … the last | 12.7, 9.7, 11.8 s | 11.5, **10.4**, 9.4 s |
+| A message reaches 99%, p50 | 1.72, 1.12, 0.92 s | 1.01, 0.97, **0.95** s |
+| … p50 outside the heal | 1.08, 0.96, 0.80 s | 0.78, 0.90, 0.74 s |
+| … p99 | 13.4, 18.9, 11.5 s | 13.2, 14.1, **12.1** s |
+| … p99 outside the heal | 12.0, 18.9, 10.2 s | **13.2**, 14.1, 9.9 s |
+| The first message is acknowledged, p99 | 12.4, 15.7, 10.2 s | 12.4, 15.6, 10.2 s |
+| A verified join, p99 | 2.6, 0.89, 1.17 s | **3.2**, 0.85, **1.24** s |
+| A resident's peak memory, worst | 772, 776, 769 MiB | **843, 842, 840 MiB** |
+
+**No change was measured by itself, and no storm has run since the overlay was taken out.** The pulls' own logs show a little of each. The other jobs took about 0.5 s, where they took 0.5 to 0.8.
+Pulls that waited 1.5 s or more for chunks fell from 16 to 4. Those four still waited for up to 4.8 s, probably for a slow leader, with no helper on its side. They set the last merge.
+The memory may be the overlay's, or that of the merge which every resident now makes.
+
+## What lost
+
+**An overlay for a backlog's tries** (`1cbc605c`). A pull announced 256 events. Other threads read their likely paths into one small vector, the room's thread made each version there,
+and only the last few versions reached the forest. No event was ever without its seal, so the door did not change. The seals were equal.
+
+| Inserting both backlogs, side by side at a load of 110 | The room's thread | All threads |
+|---|---|---|
+| Without | 4.94 s | 5.03 s |
+| Runs of 64, 128, 256 and 512, with four threads | 3.82, 3.80, 3.61, 3.80 s | 5.87, 5.76, 5.37, 5.80 s |
+| Runs of 256, with no other thread | 5.72 s | 5.72 s |
+
+But in the storms above, a backlog's inserting took 2.4 to 4.0 s with it, and 2.0 to 2.8 s without. Our guess is that fifteen residents which pull at once leave no core idle,
+and that each run waits for its slowest thread. A small machine has no idle core either. It may still pay for a lone newcomer that becomes a resident, which we did not measure.
+
+**Huge pages** (`GLIBC_TUNABLES=glibc.malloc.hugetlb=1`) took 4.6 and 4.9 s of processor time in `bench backlog`, against 4.6 and 5.6. That is within the noise.
+
+## Rooflines
+
+These are estimates.
+
+**A backlog.** An event changes about 70 branches, which is 7 µs of SHA-256. With its signature (13), parsing (4) and resolving (10), 28,000 take 1 s. They took 66 µs each at a resident that pulled alone, and
+120 among fifteen. The difference is waiting for memory: each event reads about 60 cold cache lines in the tries alone.
+
+**A heal.** Seven round trips of up to 230 ms, 1 s of inserting, two far states of 0.3 s and one hop make about 3.5 s. A member whose third witness is across the heal gets nothing sooner.
+
+**A message.** Its 99% is nearly the slowest member: 0.2 s to the feeder, 0.13 to 0.23 s to the third witness and back, and up to 0.12 s to the member. So 0.5 s needs near feeders too, and members still choose theirs at random.
+
+**Joins a second** were profiled and not changed. Of one overrun core, the room's thread has 29% and the signature checks 8%. Most of the rest is handshakes, QUIC and HTTP, so 1,000 a second needs a cheaper transport.
+On eight cores that thread allows about 1,250. The welcome is 36% of it, and a third of that is signing and encoding, which could move to other threads.
