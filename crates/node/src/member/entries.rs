@@ -64,11 +64,6 @@ impl Row {
         self.bytes[FLAGS_AT] & UNMERGED != 0
     }
 
-    /// Whether the event came in the feed, and for the first time.
-    pub fn is_from_feed(&self) -> bool {
-        self.bytes[FLAGS_AT] & (BACKFILLED | REPEAT) == 0
-    }
-
     /// Whether the event came without its content, although no redaction that we know explains that.
     pub fn is_blank(&self) -> bool {
         self.bytes[FLAGS_AT] & BLANK != 0

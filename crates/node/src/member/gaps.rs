@@ -1,7 +1,7 @@
 //! The gaps that a feed leaves in the timeline, and how they are filled.
 //!
 //! A page proves its events, but not that they are the ones which the member lacks. That a gap ends, and
-//! that a page with old events does not go beyond its end, is believed only of the witnesses.
+//! that a page does not go beyond its end, is believed only of the witnesses.
 
 use std::collections::{BTreeSet, HashSet};
 use std::io;
@@ -18,7 +18,7 @@ use roomstate_store::Database;
 use tokio::time::{sleep, timeout};
 
 use super::ending::Ending;
-use super::entries::{Row, entry_at, entry_of};
+use super::entries::{entry_at, entry_of};
 use super::extent::LARGEST_GAP;
 use super::paging::Wanted;
 use super::progress::{Gap, Part, Progress, ids_of};
@@ -133,16 +133,12 @@ impl Member {
             let older = self.older_than_gap(&asked, wanted.held).await?;
             return Ok((older.len() >= asked.len()).then_some(GapPage { frame, older, bytes }));
         }
-        let look = |member: &Inner, database: &mut Database, view: &View| {
-            Ok((is_all_news(member, database, &view.progress, &frame)?, frame))
-        };
-        let (is_news, frame) = self.read(look).await?;
         // If any event of the page is older than the gap, then so is one that has no parent in the page.
         let ids = HashSet::<EventId>::from_iter(frame.events.iter().map(|event| event.pdu.id()));
         let events = frame.events.iter().map(|event| &event.pdu);
         let oldest = events.filter(|it| !it.prev_events().iter().any(|id| ids.contains(id)));
         let oldest = Vec::from_iter(oldest.map(|event| event.id()));
-        let fits = is_news || self.older_than_gap(&oldest, wanted.held).await?.is_empty();
+        let fits = self.older_than_gap(&oldest, wanted.held).await?.is_empty();
         Ok(fits.then_some(GapPage { frame, older: BTreeSet::new(), bytes }))
     }
 
@@ -155,32 +151,6 @@ impl Member {
         let is_blank = |event: &SealedEvent| event.is_shown && !event.pdu.is_whole();
         (!page.frame.events.iter().any(is_blank)).then_some(page)
     }
-}
-
-/// Whether every event that a page would add is dated after the join, or descends from one that the feed has
-/// brought. A feeder may send such events without the witnesses' word too.
-fn is_all_news(
-    member: &Inner,
-    database: &mut Database,
-    progress: &Progress,
-    page: &Frame,
-) -> io::Result<bool> {
-    let mut descendants = HashSet::new();
-    for SealedEvent { pdu, .. } in &page.events {
-        let mut descends = pdu.prev_events().iter().any(|parent| descendants.contains(parent));
-        for parent in pdu.prev_events() {
-            descends =
-                descends || Row::of(member, database, parent)?.is_some_and(|it| it.is_from_feed());
-        }
-        descendants.extend(descends.then(|| pdu.id()));
-        let is_forgotten =
-            progress.timeline.forgotten_until_ms > 0 && progress.timeline.may_have_forgotten(pdu);
-        let is_news = (descends || pdu.origin_server_ts() >= progress.joined_ms) && !is_forgotten;
-        if !is_news && Row::of(member, database, &pdu.id())?.is_none() {
-            return Ok(false);
-        }
-    }
-    Ok(true)
 }
 
 /// Fills this part of each gap that the feed leaves.
@@ -351,10 +321,7 @@ fn narrow_gap(
     let Some(mut gap) = view.progress.gaps[part as usize].take() else { return Ok(()) };
     settled.extend(events.iter().map(|event| event.pdu.id()));
     gap.from.seals.retain(|link| !settled.contains(&link.id));
-    // A resident can pad a page with events that the timeline has.
-    for event in &events {
-        gap.fetched += usize::from(Row::of(member, database, &event.pdu.id())?.is_none());
-    }
+    gap.fetched += events.len();
     let old = view.progress.cited_only_before_join(&events);
     let mut lacking =
         timeline::append(member, database, view, (events, reaches), timeline::Arrival::Gap)?;
