@@ -19,3 +19,43 @@ room was still being read, and that reading recorded it a second time. `accept-l
 
 The next run failed `a_member_erases_a_target_that_comes_after_its_redaction` in its set-up, which waited for a fixed number of events. Its join had taken 316 ms,
 and so had probably left a second event. The set-up now waits until the witnesses have as many events as the host.
+
+## Finding the rare failures before CI does
+
+Five whole runs in a row had each lost another test. Running the suite again finds such failures too slowly, and load finds few of them: the `serve` tests
+use 2,100 s of processor time in 11,800 s of waiting. So a preloaded library made the servers sleep at random in `fsync`, in sends, after wake-ups and when they read the clock.
+
+| Pauses | Tests run | New failures |
+|---|---|---|
+| The same in every process, up to 100 ms | 979 | 3 |
+| The same, up to 300 ms | 977 | 0 |
+| In some processes only, also after wake-ups, up to 200 ms | 977 | 2 |
+| The same, up to 500 ms, and one `fsync` in 400 up to 2.5 s | 981 | 9 |
+
+Uneven pauses found most. The library is not kept, since its harshest settings also exceed limits that are meant to hold.
+
+**In the server**
+
+| Symptom | Cause |
+|---|---|
+| A room stood still for 12 minutes | Its committer was started on a test's runtime, which was shutting down and dropped it. A test of that hung in 4 of 4 runs, with no thread of the room alive. Rooms now use their own runtime. Reading the committer showed no deadlock and no lost wake-up |
+| A replica stayed behind for good, in 7 of 60 runs. Now in none of 60 | It had taken over another's loss from that one's request. It then examined that one's answer, and noted it as having come after the loss |
+| A gossip link stayed mute, in 1 of 40 runs. Now in none of 160 | It had opened while an earlier one was still closing, so gossipsub named no topic on it |
+| An accepted loss came back | The earlier fix waited for a load, but a room counts as loaded during its repair |
+| An event for a room that had been unreadable took minutes | Each of 4,096 senders' notes had a commit of its own |
+| A write just after a replica's start got 429 | The ticket changes twice then, and the copy was repeated once |
+
+**In the tests**
+
+| Assumption | Change |
+|---|---|
+| A closed port is free at once | A child that another thread is starting shares the socket until it runs. The probe no longer listens, and played servers get ports that no other test has had |
+| 90 s are enough on any machine | The time in which a test's server waits for a core does not count, up to 8 minutes. A test that takes 20 minutes ends the run with its name |
+| A few events resolve in one job | A job ends after 10 ms. One test delivers them so that the last wakes the others |
+| The last commits are in the write-ahead log | A slow server makes more commits, and the log begins again. We had wrongly suspected a redaction |
+| 200 joins take under 30 s, after which chosen heads settle | They are saved at once. We had wrongly suspected the 500 ms for which a head is dealt to a template |
+| One sign proves another: no loaded room means a closed file, a refusal means a denial, a held event is an acknowledged one | Each test waits for the condition that it needs |
+| A join signs one event, and uses no kept signature | A slow one may do either |
+
+One failure is unexplained. In `a_restarted_resident_builds_on_the_same_merges…` one replica once did not build at once on the other's event. 24 further runs with pauses passed,
+and the test now names that event's parent.
