@@ -190,6 +190,7 @@ fn a_newcomer_whose_witnesses_are_silent_or_absent_calls_no_state_current() {
     for node in [&member, &other] {
         cast.join(node, &[&cast.honest[0].name], "verified");
     }
+    eventually(|| member.get(&cast.path("state")).status == 200);
     cast.honest[1].kill();
     eventually(|| member.get(&cast.path("state")).json["member"]["stale"] == true);
     // Without witnesses a server is never a member, and has no answer before it has the history.

@@ -49,10 +49,19 @@ fn a_user_who_leaves_and_at_once_joins_again_is_in_the_room() {
     for (node, user) in [(&member, "new"), (&harbor.residents[3], "bot")] {
         let first = last_status(&ask_to_join(&harbor, node, user))["event_id"].take();
         assert_eq!(last_status(&ask_to_join(&harbor, node, user))["event_id"], first);
-        harbor.change(node, user, &node.user(user), "leave");
+        let leave = json!(harbor.change(node, user, &node.user(user), "leave"));
         let second = last_status(&ask_to_join(&harbor, node, user))["event_id"].take();
         assert_ne!(second, first);
-        until_all_have(&harbor, &node.user(user), &second);
+        let path = format!("entry?type=m.room.member&state_key={}", node.user(user));
+        // A slow join makes a further event, which may win.
+        let has_it = |resident| {
+            let answer = harbor.get(resident, &path);
+            let mut cited = answer["event"]["auth_events"].as_array().into_iter().flatten();
+            answer["entry"] == second
+                || answer["event"]["content"]["membership"] == "join"
+                    && cited.any(|id| [&leave, &second].contains(&id))
+        };
+        eventually(|| harbor.residents[..3].iter().all(has_it));
     }
 }
 
@@ -259,6 +268,9 @@ fn a_user_who_asks_while_another_is_being_refused_gets_in() {
 fn a_member_goes_on_if_another_user_s_join_crosses_its_last_user_s_leave() {
     let scene = Scene::new(3);
     let member = join_as_member(&scene);
+    // The leave should come after a slow join's second event too.
+    scene.converge();
+    Reader::new(&scene.room_id).until(&member, &scene.say(0).to_string());
     let leave = json!({"user_id": member.user("new"), "membership": "leave"});
     assert_eq!(member.in_room(&scene.room_id, "membership", leave).status, 200);
     scene.converge();

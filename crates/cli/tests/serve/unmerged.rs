@@ -167,7 +167,8 @@ fn nobody_shows_an_unmerged_message_that_evades_a_ban_or_a_closed_door() {
     scene.deliver(0, &mut sketch);
     for (reader, node) in [(&mut reader, &member), (&mut at_resident, &scene.residents[0])] {
         fair.iter().chain([&last]).for_each(|id| reader.until(node, id));
-        assert!(!reader.bodies().contains(&"hello"));
+        let evasion = reader.events.iter().find(|it| it["event"]["content"]["body"] == "hello");
+        assert_eq!(evasion, None, "{} shows it", node.name);
     }
 }
 
