@@ -11,3 +11,52 @@ One machine cannot say: 96 residents of the full room need 70 GB of memory and 1
 96 machines of two cores are what the earlier runs had, so the figures can be compared.
 
 A fourth run asks whether newcomers on default settings still lose true joins in the heal, now that a lack must last to count as an objection.
+
+[The results](../docs/results/storm.md#96-machines) have the figures. Each run had another seed, the first three had other machines, and several changes lie between two runs, so
+**no change was measured by itself**. What follows says what each removed from the profiles and the counts.
+
+## A rehearsal on four machines found two bugs in name lookups
+
+- No replica reached another. Their names were in `/etc/hosts` with an IPv4 address, and the resolver still waited for a silent name server's word on IPv6.
+- Each resident grew by a gigabyte in a room of 43,000 events. Each of its 32 kept resolvers had parsed that file of 1,000 lines for itself.
+
+The file is now read once, and settles the names that it has. The first run avoided both bugs, by addresses and a short file. Later ones had the long file.
+
+## The first run: members crush their witnesses
+
+**Our first suspect was third at best, and the other two played no visible part.** Members did the damage, and the standard storm has too few of them to show it.
+
+| Cause | How we knew | Change |
+|---|---|---|
+| An event with an old parent opens a gap at every member. Each asked all nine witnesses whether its heads lead to that parent, and each answer walked two million events. | 27% of a popular witness's profile, whose jobs waited 290 ms on average before the heal. | A resident keeps eight sets of ancestors, and walks only from the nearest. In the next run such a witness's room was 10% busy before the heal, against 30 to 60%. |
+| A member fetched the `auth_events` of each redaction that cites no power levels, inside its feed. Attackers had sent 1,413, with ten different lists. | Some residents served 260 tiny pages a second. | It remembers which are no power levels. The residents that we looked at then served 14 at most. |
+| 87 feeders had up to five rounds a second each. | 100 to 200 answers a second at a popular witness, from one side alone. | Feeders share the rounds of sixteen: 80 to 90 a second. It adds up to 0.6 s to a message's way. |
+| Each of a connection's five attempts looked a dead name up anew. | 3,000 sockets at the median resident. | They share a lookup: 1,100. |
+
+We considered a watermark for each event in place of the sets. Dead ends, such as rejected events, break it. The sets need no stored data, and are exact in both directions.
+
+## The second run: handshakes
+
+A member now asked only the three witnesses that had answered first, and the others after 300 ms. That gained little after the heal: a QUIC connection closes after 3.5 idle seconds,
+and a new one with its question takes longer than 300 ms. A popular witness got 1,250 packets of QUIC handshakes and 190 TCP connections a second, and answered 50 questions.
+Questions about gaps now wait 2 s. In the third run the two most popular machines dropped 21,000 and 22,000 UDP packets, against up to 302,000.
+
+The most popular resident, killed at the heal, had not caught up by the end of either run. Each slice of its pull took 40 ms, and then waited among the requests that it could only refuse.
+A room that is not serving now pulls in slices of a second. In the third run it did catch up, but after 377 s.
+
+This run also had 96 newcomers on default settings, and **39 of them withdrew a true join as lost**. An honest notary still lacked the far side's heads, which counted as an objection, and the history then came too slowly.
+[That rule was changed](notaries-as-witnesses.md), and in the fourth run none did.
+
+## What failed: believing a page's dates
+
+From `1a019421` to `8952ba57`, a member asked no witness about a page whose events were all dated after its join, or, later, descended from one in its feed. A feeder may send such events anyway, so we took that for harmless.
+It was not. A user can send 46,000 messages dated an hour ahead before the member joins. Lying residents then had them shown as news, until the gap was so large that the member emptied its timeline.
+`680411fc` took the shortcut out. **The last three runs had it, so today's witnesses get more questions than they did there.**
+
+## What is left
+
+- **Every member still asks about every gap.** That load grows with the members, and anybody can cause it. The witnesses could sign where a frame ends once for each feeder, as they do its heads.
+- **After the heal, feeds lag for minutes**, with 512 unmerged events in every question. Members are stale on and off. Each then tries a second feed about every 6 s and asks a witness for residents every 10 s, since any proof resets both back-offs.
+- **A join waits for its contacts.** In the third run, 40 of the 60 joins over 4 s had no honest contact outside the four most popular residents.
+- **A connection attempt outlives its caller**, so an overloaded witness finishes handshakes that nobody waits for.
+- **The machines were full.** Members, the tunnel and the harness left a popular resident half a core or less, and the host took up to half of some machines' time. A resident with a machine of its own was not measured.
