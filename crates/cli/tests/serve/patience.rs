@@ -23,11 +23,11 @@ pub fn watch_this_test() {
     ALIVE.with(|_| ());
 }
 
-/// Among the servers that this thread has started.
+/// Among the threads of the servers that this thread has started.
 fn longest_wait_for_a_core() -> Duration {
     let of_server = |id| {
         let wait_ns = |times: String| times.split(' ').nth(1)?.parse::<u64>().ok();
-        read_for_each_thread(id, "schedstat").filter_map(wait_ns).sum()
+        read_for_each_thread(id, "schedstat").filter_map(wait_ns).max().unwrap_or(0)
     };
     let servers = fs::read_to_string("/proc/thread-self/children").unwrap_or_default();
     Duration::from_nanos(servers.split_whitespace().map(of_server).max().unwrap_or(0))

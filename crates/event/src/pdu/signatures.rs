@@ -188,8 +188,12 @@ impl Pdu {
         // Copies keep a policy server's signature unchecked, so it counts only where no other does.
         let is_ordinary = |it: &Signature| it.key_id != POLICY_KEY_ID;
         match keys.check_signatures(server, message, by_server().filter(is_ordinary), &mut *check) {
-            Err(SignatureError::Missing { .. } | SignatureError::UnknownKey { .. }) => {
+            Err(SignatureError::Missing { .. }) => {
                 keys.check_signatures(server, message, by_server(), check)
+            }
+            // Any relay can add a false one, which must not end the search for the other key.
+            unknown @ Err(SignatureError::UnknownKey { .. }) => {
+                keys.check_signatures(server, message, by_server(), check).or(unknown)
             }
             outcome => outcome,
         }
