@@ -299,4 +299,7 @@ fn a_policy_signature_of_the_senders_own_server_is_kept_and_spoils_no_copy() {
         assert!(unsigned.sign(&key("a", 5)).sign(&published).verify(&keys).is_err());
     }
     assert_eq!(unsigned.sign(&published).sign(&key("junk", 4)).verify(&keys), Ok(()));
+    let mut policy_key = Keys::default();
+    policy_key.insert("p.test", published.key_id(), published.verifying_key());
+    assert!(matches!(signed.verify(&policy_key), Err(SignatureError::UnknownKey { .. })));
 }
