@@ -166,7 +166,7 @@ These are in the order in which they happened.
 - [mutants.md](mutants.md): what each crate's own tests missed, among them seals that could all be zero.
 - [layout.md](layout.md): cutting the server into crates, and the size that was not reached.
 - [build-cost.md](build-cost.md): a program under 50 MB, and why the first build is no quicker without link-time optimisation.
-- [Tests on a slow machine](tests-on-a-slow-machine.md): seven tests assumed which of two things is faster.
+- [Tests on a slow machine](tests-on-a-slow-machine.md): tests that assumed which of two things is faster, and the faults that injected pauses found.
 
 ## Bugs
 
