@@ -10,8 +10,8 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use roomstate_event::{Pdu, ServerName};
 use roomstate_federation::{now, now_ms};
-use roomstate_protocol::join::cross_check::{Believed, Opinion, Questioning};
-use roomstate_protocol::join::{ChosenBy, Failure, MAX_REFERRALS, TemplateQuery};
+use roomstate_protocol::join::cross_check::{Believed, Opinion, Questioning, add_referred};
+use roomstate_protocol::join::{ChosenBy, Failure, Referral, TemplateQuery};
 use roomstate_protocol::{Backoff, Timers};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -20,8 +20,6 @@ use crate::member::Member;
 use crate::witness::Inquiry;
 
 const TIMERS: &Timers = &Timers::DEFAULT;
-/// A hostile contact can name new residents each time.
-const MAX_SERVERS: usize = 128;
 
 /// The checks of one membership.
 struct CrossCheck<'a> {
@@ -94,9 +92,11 @@ impl CrossCheck<'_> {
                 continue;
             } else if opinion == Opinion::Agrees && !self.has_checked_join(&name) {
                 let _ = self.join.save(|it| it.status.checked_by.push(name.clone())).await;
-            } else if opinion == Opinion::Absent && self.contacts.contains(&name) {
-                let mut residents = self.residents_behind(&name).await;
-                residents.retain(|it| servers.len() < MAX_SERVERS && servers.insert(it.clone()));
+            } else if opinion == Opinion::Absent
+                && self.contacts.contains(&name)
+                && let Some(referral) = self.referral_of(&name).await
+            {
+                let residents = add_referred(&mut servers, referral);
                 residents.into_iter().for_each(|resident| opinions.push(ask(resident, soon)));
             }
             opinions.push(ask(name, *TIMERS.join.cross_check.end()));
@@ -124,7 +124,8 @@ impl CrossCheck<'_> {
             last_progress.1 = Instant::now();
             for name in status.contested_by {
                 let answer = client::send_join(&self.parts.client, &name, &self.event).await;
-                if answer.is_err_and(|failure| failure.turns_down()) {
+                let Err(failure) = answer else { continue };
+                if failure.turns_down() || self.contradicts_join(&name).await {
                     let reason = format!("{name} contests the join, and its history does not come");
                     return self.join.withdraw(Withdrawal::Lost, reason).await;
                 }
@@ -132,21 +133,28 @@ impl CrossCheck<'_> {
         }
     }
 
+    /// Whether a server signs another state or other seals before the join. Unlike its other objections, that
+    /// cannot come from overload or a partition, so it does not matter why it has not taken the join.
+    async fn contradicts_join(&self, name: &ServerName) -> bool {
+        let (at, timeout) = (&self.at_join.at(), TIMERS.join.join_request);
+        let inquiry = Inquiry { room_id: &self.join.room_id, at, via: "", timeout };
+        let answer = self.parts.witnesses.ask(name, inquiry).await;
+        answer.is_ok_and(|reply| self.at_join.is_contradicted_by(&reply.signed.statement))
+    }
+
     fn has_checked_join(&self, name: &ServerName) -> bool {
         self.join.status().is_some_and(|status| status.checked_by.contains(name))
     }
 
     /// The residents that a contact refers to, if it is only a member.
-    async fn residents_behind(&self, contact: &ServerName) -> Vec<ServerName> {
+    async fn referral_of(&self, contact: &ServerName) -> Option<Referral> {
         let (subject, query) =
             (("join", &self.join.room_id, &*self.join.user), TemplateQuery::default());
         let answer = client::ask_for_template(&self.parts.client, contact, subject, &query);
         match timeout(TIMERS.join.join_request, answer).await.map(|it| it.map_err(client::failure))
         {
-            Ok(Err(Failure::Referred(it))) => {
-                it.residents.into_iter().take(MAX_REFERRALS).collect()
-            }
-            _ => Vec::new(),
+            Ok(Err(Failure::Referred(it))) => Some(it),
+            _ => None,
         }
     }
 

@@ -3,12 +3,17 @@
 //! An objection proves nothing, and silence shows nothing. All that follows from one is that the member
 //! recomputes the room, which decides.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use roomstate_certificate::{At, Claim, Hash, Link, Statement};
+use roomstate_event::ServerName;
 
-use super::Failure;
+use super::{Failure, MAX_REFERRALS, Referral};
 use crate::{Time, Timers};
+
+/// A hostile contact can name new residents each time.
+const MAX_SERVERS: usize = 128;
 
 /// Heads that a member has taken on a notary's word.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -28,9 +33,9 @@ pub enum Opinion {
     Objects,
     /// It lacks them, and may be about to get them.
     Lacks,
-    /// It does not hold the room.
+    /// It says that it does not hold the room.
     Absent,
-    /// It is silent, busy or catching up, and may be asked again.
+    /// It is silent, busy, catching up or behind a proxy that refuses, and may be asked again.
     Unknown,
 }
 
@@ -39,6 +44,19 @@ impl Believed {
     pub fn at(&self) -> At {
         At::heads(self.heads.iter().map(|link| link.id))
     }
+
+    /// Whether a statement on these heads has other seals or another state. No delay makes an honest server
+    /// contradict true ones.
+    pub fn is_contradicted_by(&self, statement: &Statement) -> bool {
+        !matches!(&statement.claim, Claim::Resolution { parents, roots }
+            if *parents == self.heads && roots.state == self.state_hash)
+    }
+}
+
+/// Adds the first few residents of a referral that are not yet among the servers to ask, and returns those.
+pub fn add_referred(servers: &mut BTreeSet<ServerName>, referral: Referral) -> Vec<ServerName> {
+    let limit = MAX_REFERRALS.min(MAX_SERVERS.saturating_sub(servers.len()));
+    referral.residents.into_iter().filter(|it| servers.insert(it.clone())).take(limit).collect()
 }
 
 /// The questions to one server about the same heads.
@@ -65,18 +83,18 @@ impl Questioning {
     ) -> Opinion {
         let age = self.age.0.saturating_add(now.since(self.age.1));
         let time_to_spread = *timers.join.cross_check.start();
-        let (claim, has_lacked) = match answer {
-            Ok((statement, has_lacked)) => (statement.claim, has_lacked),
+        let (statement, has_lacked) = match answer {
+            Ok(signed) => signed,
             // After a partition, an honest server lacks even old heads for a while.
             Err(Failure::LacksParents(_)) => {
                 let is_lasting = now.since(*self.lacks_since.get_or_insert(now)) >= time_to_spread;
                 return if is_lasting { Opinion::Objects } else { Opinion::Lacks };
             }
-            Err(failure) if failure.turns_down() => return Opinion::Absent,
+            Err(Failure::Referred(_) | Failure::HasLeft) => return Opinion::Absent,
+            Err(failure) if failure.denies_holding() => return Opinion::Absent,
             Err(_) => return Opinion::Unknown,
         };
-        let is_same = matches!(claim, Claim::Resolution { parents, roots }
-            if parents == self.believed.heads && roots.state == self.believed.state_hash);
+        let is_same = !self.believed.is_contradicted_by(&statement);
         let was_stale = (age + time_to_spread..Duration::MAX).contains(&has_lacked);
         if is_same && !was_stale { Opinion::Agrees } else { Opinion::Objects }
     }
@@ -85,6 +103,7 @@ impl Questioning {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::join::Refusal;
     use crate::join::tests::{id, statement};
 
     fn questioning() -> Questioning {
@@ -123,5 +142,29 @@ mod tests {
         for failure in [Failure::TimedOut, Failure::Busy(String::new(), Duration::ZERO)] {
             assert_eq!(opinion(Err(failure)), Opinion::Unknown);
         }
+    }
+
+    #[test]
+    fn a_proxy_s_refusal_does_not_show_that_a_server_lacks_the_room() {
+        let refused = |status, errcode: &str| {
+            let refusal = Refusal { status, errcode: errcode.into(), message: String::new() };
+            opinion(Err(Failure::Refused(refusal)))
+        };
+        assert_eq!(refused(404, "M_NOT_FOUND"), Opinion::Absent);
+        for (status, errcode) in [(404, "M_UNKNOWN"), (404, "M_UNRECOGNIZED"), (403, "M_UNKNOWN")] {
+            assert_eq!(refused(status, errcode), Opinion::Unknown);
+        }
+    }
+
+    #[test]
+    fn servers_that_are_already_asked_do_not_use_up_a_referral() {
+        let name = |number: usize| ServerName::from(format!("s{number}.example"));
+        let referral = || Referral { residents: (0..2 * MAX_SERVERS).map(name).collect() };
+        let mut servers = (0..3).map(name).collect();
+        assert_eq!(add_referred(&mut servers, referral()), [3, 4, 5].map(name));
+        assert_eq!(servers.len(), 6);
+        servers.extend((0..MAX_SERVERS - 1).map(name));
+        assert_eq!(add_referred(&mut servers, referral()), [name(MAX_SERVERS - 1)]);
+        assert!(add_referred(&mut servers, referral()).is_empty());
     }
 }
