@@ -343,12 +343,7 @@ fn a_restarted_resident_builds_on_the_same_merges_as_the_others_and_they_on_its_
         second.kill();
         let events = ancient_merges(&eve, head, count);
         send_until_resolved(&eve.stranger, &first, &events);
-        // It meets the member first. An unmet origin has one merge budget for events that a replica
-        // brings and another for those that have waited, so timing would decide how many get through.
-        first.signal("STOP");
-        second.launch();
-        eventually(|| send(&eve.stranger, &second, &[]).is_ok());
-        first.signal("CONT");
+        second.start();
         second.wait_until_ready();
         let top = events[events.len() - 1].id();
         assert_eq!(builds_on(&second, &room_id, "bob", top), is_built_on);

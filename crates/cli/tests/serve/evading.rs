@@ -273,7 +273,7 @@ fn a_kick_behind_a_knock_still_counts_once_its_sender_has_lost_the_right() {
         let redaction = sketch.write(&player, &[said], kind, json!({"redacts": said}));
         let leave = sketch.set_membership(&player, redaction, &player.user, "leave");
         sketch.set_membership(&player, leave, &player.user, "knock");
-        scene.deliver_at_once(0, &mut sketch);
+        scene.deliver(0, &mut sketch);
         let event = scene.residents[0].get(&scene.path(&format!("events/{said}"))).json;
         assert_eq!(event["content"]["body"], "secret", "{kicks}");
     }

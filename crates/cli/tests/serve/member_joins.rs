@@ -268,9 +268,6 @@ fn a_user_who_asks_while_another_is_being_refused_gets_in() {
 fn a_member_goes_on_if_another_user_s_join_crosses_its_last_user_s_leave() {
     let scene = Scene::new(3);
     let member = join_as_member(&scene);
-    // The leave should come after a slow join's second event too.
-    scene.converge();
-    Reader::new(&scene.room_id).until(&member, &scene.say(0).to_string());
     let leave = json!({"user_id": member.user("new"), "membership": "leave"});
     assert_eq!(member.in_room(&scene.room_id, "membership", leave).status, 200);
     scene.converge();

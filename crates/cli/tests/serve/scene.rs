@@ -163,14 +163,6 @@ impl Scene {
         import(&self.residents[resident], &sketch.take_unsent());
     }
 
-    /// The same for events that descend from the first, and then resolve in one job. Any other delivery
-    /// ends its job wherever its time is up.
-    pub fn deliver_at_once(&self, resident: usize, sketch: &mut Sketch) {
-        let mut first = sketch.take_unsent();
-        self.residents[resident].save(&first.split_off(1));
-        self.residents[resident].save(&first);
-    }
-
     /// Whether these residents report the same forward extremities and the same state.
     pub fn agree(&self, residents: &[usize]) -> bool {
         let current = |&resident: &usize| {

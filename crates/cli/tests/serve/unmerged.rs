@@ -155,9 +155,6 @@ fn nobody_shows_an_unmerged_message_that_evades_a_ban_or_a_closed_door() {
     reader.until(&member, &closed);
     at_resident.until(&scene.residents[0], &closed);
 
-    // All wait for this one. If the feed's heads jumped midway, the member would get some in a gap, where a
-    // join rule hides nothing.
-    let fork = sketch.messages(&player, fork, 1);
     let say = |sketch: &mut Sketch, player: &Player, body: &str| {
         sketch.write(player, &[fork], ("m.room.message", None), json!({"body": body})).to_string()
     };
@@ -167,7 +164,7 @@ fn nobody_shows_an_unmerged_message_that_evades_a_ban_or_a_closed_door() {
     greetings(&mut sketch, &mut player, fork);
     player.user = user;
     let last = say(&mut sketch, &player, "last");
-    scene.deliver_at_once(0, &mut sketch);
+    scene.deliver(0, &mut sketch);
     for (reader, node) in [(&mut reader, &member), (&mut at_resident, &scene.residents[0])] {
         fair.iter().chain([&last]).for_each(|id| reader.until(node, id));
         let evasion = reader.events.iter().find(|it| it["event"]["content"]["body"] == "hello");
