@@ -1,4 +1,4 @@
-# This image has never been built or run: see "What is untested" in docs/operators/operating.md.
+# This image has never been built or run: see "What is untested" in docs/promises.md.
 #
 #   docker build -t roomstate .
 #   docker run -e ROOMSTATE_NAME=example.org -e ROOMSTATE_API_TOKEN=… -v roomstate-data:/data -v roomstate-key:/key \

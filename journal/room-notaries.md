@@ -5,7 +5,7 @@ resident then built on a join that the others could not check, and the room was 
 
 **The decision.** A room's create event names notaries, and an event there needs a key that one of them has signed. A key
 ID may have several keys, so a notary that has been shown two signs both, and everybody admits both.
-[The guide](../docs/operators/keys.md) has the rules and their price.
+[The guide](../docs/protocol/keys.md) has the rules and their price.
 
 ## What a join pays
 

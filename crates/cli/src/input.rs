@@ -51,7 +51,7 @@ pub struct Reading {
     unverified: bool,
     #[command(flatten)]
     pub choice: RoomChoice,
-    /// Assume the states after gaps that this file has, one a line: see docs/operators/real-rooms.md.
+    /// Assume the states after gaps that this file has, one a line: see docs/reference/commands.md.
     #[arg(long, value_name = "FILE", help_heading = ASSUMPTIONS)]
     assumptions: Option<PathBuf>,
     /// Assume the state before an event that lies after a gap. FILE has a JSON list of event IDs,

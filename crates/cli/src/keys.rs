@@ -17,7 +17,7 @@ use crate::output::{Printable, tell};
 use crate::{fetch_keys, files};
 
 const EXAMPLES: &str = "\
-All but `fetch` print the server's answer as JSON. docs/operators/keys.md says when to use which.
+All but `fetch` print the server's answer as JSON. docs/protocol/keys.md says when to use which.
 
 Examples:
   roomstate keys fetch events.jsonl --notary matrix.org --out keys.json

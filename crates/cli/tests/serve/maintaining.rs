@@ -1,4 +1,4 @@
-//! The procedures of `docs/operators/operating.md`: a new key, a backup, an upgrade.
+//! The procedures of `docs/operators`: a new key, a backup, an upgrade.
 
 use std::fs;
 use std::io::Read;
@@ -290,7 +290,7 @@ fn the_guide_s_export_fails_while_an_event_waits_for_its_create_event() {
     if ["curl", "jq"].iter().any(|it| Command::new(it).arg("--version").output().is_err()) {
         return eprintln!("this test needs curl and jq");
     }
-    let guide = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/operators/operating.md");
+    let guide = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/operators/maintenance.md");
     let guide = fs::read_to_string(guide).unwrap();
     let script = guide.split("\n\n").find(|it| it.contains("> rooms.json")).unwrap();
     let node = Node::new().started();

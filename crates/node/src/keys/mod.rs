@@ -1,4 +1,4 @@
-//! Which keys count for which room's events. `docs/operators/keys.md` has the rules.
+//! Which keys count for which room's events. `docs/protocol/keys.md` has the rules.
 //!
 //! The [`Keyring`] holds the keys from this server's own sources. A room that names notaries has
 //! keys of its own instead, and [`RoomKeys`] hides that difference from whoever checks an event.

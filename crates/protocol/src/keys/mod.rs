@@ -3,7 +3,7 @@
 //! Whatever one honest server builds on, every other honest server must be able to admit. A server
 //! cannot tell "X showed my neighbour another key" from "my neighbour forged X's event", so the
 //! servers of a room need a third party in common: the notaries that its create event names.
-//! [`NotarisedKeys`] holds those rules. `docs/operators/keys.md` explains them, and their price.
+//! [`NotarisedKeys`] holds those rules. `docs/protocol/keys.md` explains them, and their price.
 
 mod appointment;
 mod document;

@@ -37,7 +37,7 @@ fn read(path: &str) -> String {
 
 /// The names in the first column of the tables under one of the guide's headings.
 fn listed_under(heading: &str) -> BTreeSet<String> {
-    let guide = read("docs/operators/server.md");
+    let guide = read("docs/reference/data-folder.md");
     let section = guide.split_once(heading).unwrap().1.split("\n#").next().unwrap();
     let cells = section.lines().filter_map(|line| line.strip_prefix("| ")?.split(" |").next());
     cells.flat_map(|cell| cell.split('`').skip(1).step_by(2)).map(Into::into).collect()
@@ -52,7 +52,7 @@ fn the_guide_says_of_every_table_whether_it_is_copied_or_derived() {
     let differences = Vec::from_iter(tables.symmetric_difference(&listed));
     assert!(
         differences.is_empty(),
-        "see \"What survives a disk\" in docs/operators/server.md: {differences:?}"
+        "see \"What survives a disk\" in docs/reference/data-folder.md: {differences:?}"
     );
 }
 
