@@ -7,7 +7,7 @@ on the room's thread, because each needed whole tries built again. The targets w
 A trie is *planted* by loading its top. Each subtree below that stays *folded*, as a single hash, until somebody looks inside.
 
 **The result.** A restart takes 2.6 s and an old state 82 ms at p99, so both are much better and **both still miss**. Memory did not improve, and the
-room's file grew from 707 to 1,227 MiB, which now misses its own target of 1,024. [The figures](../docs/results/performance.md#restarts-old-states-and-memory).
+room's file grew from 707 to 1,227 MiB, which now misses its own target of 1,024. The figures (`results/performance.md` at `2b2e0e85`).
 
 ## What to keep on disk
 

@@ -5,7 +5,7 @@
 
 **Decision.** A second algorithm resolves any conflict in a few passes over columns and bit sets. The generic merge goes first, and is given
 up once it has read as much as the dense one would cost. Kept merges stay, because nothing else makes a heal's hundreds of merges cheap.
-[The results](../docs/results/performance.md#large-merges) have the figures from an idle machine. Those below are one thread's processor time on a
+The results (`results/performance.md` at `2b2e0e85`) have the figures from an idle machine. Those below are one thread's processor time on a
 machine with a load of 40 to 130, where the same run varied by half.
 
 ## How it stays exact

@@ -118,7 +118,7 @@ In the checker itself, the servers' last exports were compared by their lengths.
 
 ## A second independent check
 
-At `6c3b1ca`, after the work on bursts, memory and stage 2. [The figures](../docs/results/faults.md) are much as before.
+At `6c3b1ca`, after the work on bursts, memory and stage 2. The figures (`results/faults.md` at `2b2e0e85`) are much as before.
 
 **Seed 804 failed promise 8**, with `signal: 1 (SIGHUP)`. Nothing in the server or the lab sends that. The server had been paused
 from 0.3 to 1.5 s into the run, and in that second the shell ended that had put the campaign in the background. Two `sleep`

@@ -7,7 +7,7 @@ In the same storm, chunks of state for newcomers took 100 to 245 ms of each seco
 **The decision.** A restart starts from the largest state at a head. A room that is catching up merges on the threads that other rooms use, and its pull waits.
 The room only reads the events of a chunk, in short jobs, and another thread packs them.
 **That frees the room, but an ancient merge takes about as long as it did**, and a resident still has to do it before it has caught up.
-[The results](../docs/results/performance.md#each-machines-targets) have the figures from a quiet machine. Those here are single runs in the full room, on a
+The results (`results/performance.md` at `2b2e0e85`) have the figures from a quiet machine. Those here are single runs in the full room, on a
 machine with four times as much work as cores, so they are processor times.
 
 ## A restart started from the wrong state

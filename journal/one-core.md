@@ -5,7 +5,7 @@ connection, as real ones do. One core also took in too few single events once ea
 
 **The decision.** We made handshakes cheaper, removed many small costs, batched writes in front of each room, and let two servers
 share a name behind a load balancer. **1,000 new servers a second is still missed.**
-[The results](../docs/results/performance.md#one-resident) have the figures from a quiet machine. Those here are from a shared
+The results (`results/performance.md` at `2b2e0e85`) have the figures from a quiet machine. Those here are from a shared
 one, at loads of 10 to 65, and only pairs that ran side by side mean much.
 
     roomstate-lab bench joining --scale 0.05 --visitors tls,strangers

@@ -4,7 +4,7 @@
 and another room.
 
 **The decision.** `roomstate-lab race` has both join the same room in one run, with Synapse's background work switched off.
-[The results](../docs/results/performance.md#the-race-against-synapse) meet two targets, and **miss the one for the resident's
+The results (`results/performance.md` at `2b2e0e85`) meet two targets, and **miss the one for the resident's
 processor time**. Every run here was on a shared machine of 32 cores, at a load average of 12 to 210.
 
 ## Getting a room of 100,000 into Synapse

@@ -5,7 +5,7 @@ partition, memory and the restart.
 
 **The decision.** The profile showed cache misses, and not hashing. So the tries now read in passes that overlap, a merged trie
 reuses its parents' subtrees, and two bits for each event prune the walk for the conflicted subgraph.
-[The results](../docs/results/performance.md#the-resolver) have the figures from a quiet machine, before and after.
+The results (`results/performance.md` at `2b2e0e85`) have the figures from a quiet machine, before and after.
 
 The figures for single steps below come from `perf` and a throwaway driver, which restored the first 2 million events of
 the full room and then inserted the rest. That machine was overloaded (load 30 to 50 on 32 cores), and the same

@@ -70,4 +70,4 @@ A full contact list made room by dropping a contact that was failing. In a parti
 the near side keeps naming more of its own. A 20 s partition between 96 servers healed well, and so did the unit test of
 a 30-minute one, because its contacts named no further servers. Once they did, that test had found no way back after
 another 30 minutes. Now up to 16 contacts that once answered are kept and retried. A real 30-minute partition
-[was run later](../docs/results/faults.md).
+was run later (`results/faults.md` at `2b2e0e85`).

@@ -3,7 +3,7 @@
 **How it showed.** In one run of the promise check, seed 5130308, a newcomer that had become a resident 13 ms before said that state resolution had undone its
 join. The room had always been public.
 
-**Found by.** [The promise check](../../docs/results/fixes.md#the-promise-check).
+**Found by.** [The promise check](../../tools/promise-check/README.md).
 
 **Cause.** While a backlog comes in, a room keeps its chosen parents. A newcomer had chosen the create event, and could be caught up while it still
 expected more of its backlog, as when its contact was amid one too. For up to 6 seconds its present was then the empty room, which no join passes.

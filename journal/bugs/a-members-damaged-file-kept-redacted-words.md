@@ -2,7 +2,7 @@
 
 **How it showed.** A bit flipped in a member's `server.db`, and the loss was accepted. A message from before was then redacted, and its words stayed in `damaged/`.
 
-**Found by.** [The promise check](../../docs/results/fixes.md#the-promise-check).
+**Found by.** [The promise check](../../tools/promise-check/README.md).
 
 **Cause.** The member cleaned its disk only after it had erased a target in its timeline, and after damage that timeline is empty. Nor did it look again if the loss was
 accepted after the redaction.

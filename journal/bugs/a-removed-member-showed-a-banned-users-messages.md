@@ -3,7 +3,7 @@
 **How it showed.** In a partition a member showed a user's ban. On the other side that user went on talking, and then the member was banned there. After the heal its last page
 had twelve of those messages, none of them hidden.
 
-**Found by.** [The promise check](../../docs/results/fixes.md#the-promise-check).
+**Found by.** [The promise check](../../tools/promise-check/README.md).
 
 **Cause.** A removed member's pages are judged in the state at its removal, which lacked the first ban. It may not read a state that has both.
 

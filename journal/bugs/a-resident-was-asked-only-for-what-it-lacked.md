@@ -2,7 +2,7 @@
 
 **How it showed.** Clients posted one room's events to three residents during a partition. Two minutes after the heal, 14,340 of 15,467 acknowledged events were unresolved.
 
-**Found by.** [The promise check](../../docs/results/fixes.md#the-promise-check).
+**Found by.** [The promise check](../../tools/promise-check/README.md).
 
 **Cause.** A request names 128 missing events, and those that the server's own deliveries wait for came first. With three residents, many of those are at the third. Once there were 128 of them,
 each request named nothing else. That had gone unseen, since each resident soon fetched them and passed them on. But a waiting join is [no longer passed on](a-waiting-join-outlasts-a-ban.md), and most of these events were joins.

@@ -3,7 +3,7 @@
 **How it showed.** A server with witnesses joined with `until: whole_state`. They were silent for 15 seconds, so it checked the history and went on to become a resident.
 It acknowledged a message within 12 ms and lost its disk, and no other server had the message.
 
-**Found by.** [The promise check](../../docs/results/fixes.md#the-promise-check).
+**Found by.** [The promise check](../../tools/promise-check/README.md).
 
 **Cause.** A member's acknowledgement waits for other servers, and a resident's only for its replicas. Its operator had asked for the one, and got the other.
 

@@ -17,6 +17,6 @@ unmerged, so each commit took longer than the last. In a profile, 82% of the ser
 A serving room still replays its unmerged restrictions about twice a second, which took a quarter of its time with a million events unmerged. Without replicas it does so after each commit that has a ban.
 
 **Test.** `with_replicas_no_commit_asks_who_has_gone` and `no_commit_searches_the_whole_backlog_for_a_server_s_joins` in `present/leaves.rs`, which count the events that are looked at.
-[A smaller run](../../docs/results/fixes.md#the-full-room) failed before, and passed afterwards.
+A smaller run (`results/fixes.md` at `2b2e0e85`) failed before, and passed afterwards.
 
 **Cost.** Four bytes of memory for each membership event since the room was loaded.

@@ -10,6 +10,6 @@ heads, and residents merge those after 3 to 9 quiet seconds. In a run whose reco
 **Fix.** The storm waits until the residents have one state and the members a fresh one, for 30 seconds at most as before. It then also waits until the members have the
 residents' heads, which it never required before, for the two minutes that are promised.
 
-**Test.** The storm itself. [The results](../../docs/results/fixes.md#the-storm) have its runs.
+**Test.** The storm itself. The results (`results/fixes.md` at `2b2e0e85`) have its runs.
 
 **Cost.** None.

@@ -3,7 +3,7 @@
 **How it showed.** In the promise check a resident without replicas showed a message whole, and then lost the end of its room's file. A relay
 brought the message back without its content, and the whole copy came later. The client's old token got it again, with `limited: false`.
 
-**Found by.** [The promise check](../../docs/results/fixes.md#the-promise-check).
+**Found by.** [The promise check](../../tools/promise-check/README.md).
 
 **Cause.** A token was checked against the order of the log's events, which was the same as before. That says nothing about which copies the client has had.
 

@@ -3,7 +3,7 @@
 **How it showed.** In the promise check, servers that had lost their disks were ready and stayed without their rooms. Their operator looks at `GET /rooms` to see what to join again,
 and got 503 for as long as the loss was not accepted.
 
-**Found by.** [The promise check](../../docs/results/fixes.md#the-promise-check).
+**Found by.** [The promise check](../../tools/promise-check/README.md).
 
 **Cause.** [The fix for denied rooms](an-old-folder-denied-its-later-rooms.md) refused the list too. A 503 promises that waiting helps, and here it never did.
 The same held already while such a server was not ready, as a member is after losing its rooms with `server.db`.

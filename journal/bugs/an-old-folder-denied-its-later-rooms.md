@@ -3,7 +3,7 @@
 **How it showed.** The promise check put the folder of a server without replicas back to before one of its joins. The server named the loss, became ready, and
 answered 404 for that room and for the events that it had acknowledged there.
 
-**Found by.** [The promise check](../../docs/results/fixes.md#the-promise-check).
+**Found by.** [The promise check](../../tools/promise-check/README.md).
 
 **Cause.** Nobody can give such a server its list of rooms back, so the loss counts as recovered once the rooms that it still holds have caught up. From then on an
 unknown room was denied.
