@@ -79,6 +79,11 @@ fn merges_of_the_whole_room_hide_no_join_from_members() {
 }
 
 #[test]
+fn rooms_that_are_unloaded_under_faults_lose_nothing() {
+    simulate(1, 4, &["--many-rooms", "--twice"]);
+}
+
+#[test]
 fn an_attack_replays_exactly() {
     simulate(101, 2, &["--hostile", "--twice"]);
 }

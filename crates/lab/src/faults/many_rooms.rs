@@ -10,6 +10,8 @@ use crate::testbed::Setup;
 
 /// With so many, a room is mostly left alone for long enough to be unloaded.
 pub const ROOMS_PER_VERSION: usize = 12;
+/// What a server logs at each unloading.
+pub const UNLOADED: &str = " unloaded room=";
 
 /// Has a server unload each room as soon as it can, and log that.
 pub fn adapt(setup: &mut Setup) {
@@ -23,7 +25,7 @@ pub fn adapt(setup: &mut Setup) {
 pub fn require_unloadings(folder: &Path, cast: Cast) -> Result<()> {
     for server in 0..cast.residents {
         let log = fs::read_to_string(folder.join(format!("server-{server}/log")))?;
-        let unloadings = log.matches(" unloaded room=").count();
+        let unloadings = log.matches(UNLOADED).count();
         eprintln!("server {server} has unloaded a room {unloadings} times");
         ensure!(unloadings > 0, "server {server} has unloaded no room");
     }

@@ -25,7 +25,7 @@ pub(crate) mod feeding;
 mod figures;
 mod load;
 pub(crate) mod lone;
-mod many_rooms;
+pub(crate) mod many_rooms;
 pub(crate) mod merging;
 pub(crate) mod nemesis;
 pub(crate) mod notaries;

@@ -45,6 +45,9 @@ pub struct Args {
     /// Newcomers on default settings take the room's notaries as witnesses, which die or lie.
     #[arg(long, conflicts_with_all = ["hostile", "members", "comebacks", "merges", "replica_gone"])]
     notaries: bool,
+    /// The usual faults, with many rooms that are unloaded while clients write to them.
+    #[arg(long, conflicts_with_all = ["hostile", "members", "comebacks", "merges", "replica_gone", "notaries"])]
+    many_rooms: bool,
     /// Run each seed a second time, and fail unless the two traces are the same.
     #[arg(long)]
     twice: bool,
@@ -131,6 +134,7 @@ fn launch(
     command.args(args.replica_gone.then_some("--replica-gone"));
     command.args(args.notaries.then_some("--notaries"));
     command.args(args.comebacks.then_some("--comebacks")).args(args.merges.then_some("--merges"));
+    command.args(args.many_rooms.then_some("--many-rooms"));
     platform::install(&mut command, library, seed);
     let output = command.output()?;
     Ok(serde_json::from_slice(&output.stdout).unwrap_or_else(|_| {

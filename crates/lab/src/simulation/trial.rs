@@ -4,9 +4,10 @@ use std::fs;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng as Random;
+use roomstate_event::RoomVersion;
 use roomstate_testkit::hostile;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -18,7 +19,7 @@ use crate::faults::profile::SIMULATION;
 use crate::faults::report::Report;
 use crate::faults::rooms::{MAIN, Rooms, jumbled_schedule};
 use crate::faults::scenario::{Plan, Run, judge};
-use crate::faults::{comebacks, feeding, lone, merging, notaries};
+use crate::faults::{comebacks, feeding, lone, many_rooms, merging, notaries};
 use crate::misbehave::Conduct;
 use crate::testbed::Testbed;
 use crate::testbed::simulated::{simulate, simulate_at_cost, trace};
@@ -76,12 +77,13 @@ pub fn run(seed: u64, args: &super::Args) -> Result<Outcome> {
     } else {
         let cast = draw_cast(&mut random);
         simulate(cast.all() + lone::NAMES, &mut clock, async |testbed| {
-            suffer(seed, cast, testbed, random).await
+            suffer(seed, cast, args.many_rooms, testbed, random).await
         })
     };
     let text = trace::take_text();
     fs::write(TRACE_FILE, &text)?;
     let (report, acts) = ended?;
+    ensure!(!args.many_rooms || text.contains(many_rooms::UNLOADED), "no room was unloaded");
     Ok(Outcome {
         passed: report.passed(),
         prolonged: acts > 1,
@@ -103,6 +105,7 @@ fn draw_cast(random: &mut Random) -> Cast {
 async fn suffer(
     seed: u64,
     cast: Cast,
+    has_many_rooms: bool,
     testbed: Arc<dyn Testbed>,
     mut random: Random,
 ) -> Result<(Report, usize)> {
@@ -112,6 +115,9 @@ async fn suffer(
     let setup = |server| {
         let mut setup = cast.setup(server, testbed.names(), random.random_bool(0.6), conduct);
         setup.settings.extend(random.random_ratio(1, 3).then(|| "limits.room_queue=8".into()));
+        if has_many_rooms {
+            many_rooms::adapt(&mut setup);
+        }
         setup
     };
     let (rooms, setups) = (Rooms::hostile(seed), (0..cast.all()).map(setup).collect());
@@ -121,7 +127,10 @@ async fn suffer(
         cast,
         schedule: jumbled_schedule(&rooms.rooms[MAIN].events, LENGTH, &mut random),
         rooms,
-        versions: vec![hostile::version_of(random.random::<u32>().into())],
+        versions: match has_many_rooms {
+            true => RoomVersion::ALL.repeat(many_rooms::ROOMS_PER_VERSION),
+            false => vec![hostile::version_of(random.random::<u32>().into())],
+        },
         length: LENGTH,
         patience: PATIENCE,
     };
