@@ -302,7 +302,7 @@ impl Server {
             summary => summary.standing == Standing::Joining,
         };
         // The rooms come first, because loading one can bring a loss to light.
-        self.rooms().iter().all(is_ready)
+        self.rooms.are_all(is_ready)
             && self.replicas.has_room_list()
             && self.losses().outstanding().is_empty()
             && !self.stop().is_requested()

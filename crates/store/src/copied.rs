@@ -4,6 +4,7 @@
 //! copies meet the higher version wins, and a deleted row is remembered for a while.
 
 use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::io;
 use std::time::SystemTime;
 
@@ -216,8 +217,13 @@ pub(crate) fn date_deletions(records: &mut Database, held: &[RoomId]) -> io::Res
 /// Gives the rows of an older version of this program their first version. A row that damage has
 /// taken loses its version, so that a replica's copy is taken again.
 pub(crate) fn reconcile(records: &mut Database) -> io::Result<()> {
+    // A look-up reads each large row that it passes, so one pass over the tables is much quicker.
+    let mut names = BTreeSet::new();
+    for table in TABLES {
+        records.each(table, |key, _| _ = names.insert(Row::own(table, key).name()))?;
+    }
     for row in stamped_rows(records, VERSIONS_TABLE)? {
-        match records.get(&row.table, &row.key)?.is_some() {
+        match names.contains(&row.name()) || records.get(&row.table, &row.key)?.is_some() {
             // A repair has brought back a deletion that was undone, and it must not be carried out.
             true if row.is_deleted && row.table == DELETED_ROOMS => {
                 records.delete(&row.table, &row.key)?
@@ -228,16 +234,10 @@ pub(crate) fn reconcile(records: &mut Database) -> io::Result<()> {
             _ => {}
         }
     }
-    for table in TABLES {
-        let mut names = Vec::new();
-        records.each(table, |key, _| names.push(Row::own(table, key).name()))?;
-        for name in names {
-            if records.get(VERSIONS_TABLE, &name)?.is_none() {
-                records.put(VERSIONS_TABLE, &name, &Stamp::default().to_bytes())?;
-            }
-        }
-    }
-    Ok(())
+    records.each(VERSIONS_TABLE, |name, _| _ = names.remove(name))?;
+    names
+        .iter()
+        .try_for_each(|name| records.put(VERSIONS_TABLE, name, &Stamp::default().to_bytes()))
 }
 
 impl Row {

@@ -6,11 +6,16 @@ use tokio::time::sleep;
 
 use super::{Join, SavedJoin};
 use crate::member::Member;
-use crate::rooms::{Rooms, idle};
+use crate::rooms::{Rooms, idle, member_erasures};
 use crate::{JobError, LiveRoom, Priority, Records, RoomHandle, errors};
 
 /// Follows the redactions in a member's timeline, for as long as the join quotes any words.
 pub(super) async fn follow_member(join: &Join, member: &Member, records: &Records) {
+    // Finding the quoted events would slow a start with many rooms, and few rooms have an erasure.
+    let (moved, room_id) = (member.until_timeline_moves(), join.room_id.clone());
+    if records.run(move |it| member_erasures::exist(it, &room_id)).await.is_ok_and(|it| !it) {
+        moved.await;
+    }
     while let Some(quoted) = erasable(join) {
         let (moved, member) = (member.until_timeline_moves(), member.clone());
         let find = move || {
@@ -30,11 +35,14 @@ pub(super) async fn follow_member(join: &Join, member: &Member, records: &Record
 
 /// The same for the join's room, whenever that is held.
 pub(super) async fn follow_room(join: &Join, rooms: &Rooms) {
-    while erasable(join).is_some() {
+    loop {
         let room = rooms.once_held(&join.room_id).await;
         tokio::select! {
             () = room.whenever_loaded(|| follow(join, &room, &rooms.context().records)) => {}
             () = room.closed() => {}
+        }
+        if erasable(join).is_none() {
+            return;
         }
     }
 }

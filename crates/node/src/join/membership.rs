@@ -52,7 +52,7 @@ pub(super) async fn look_after(member: &Member, join: &Join, rooms: &Rooms) {
                     member.ended().await;
                 }
                 Some(Ending::Removed(by)) => {
-                    report_removal(join, by).await;
+                    Box::pin(report_removal(join, by)).await;
                     member.until_taking_part().await;
                 }
                 Some(_) => return,
@@ -62,7 +62,7 @@ pub(super) async fn look_after(member: &Member, join: &Join, rooms: &Rooms) {
     let obey_refutation = async {
         join.until(|saved| saved.status.withdrawn.is_some_and(Withdrawal::discredits_stage_1))
             .await;
-        member.refute().await;
+        Box::pin(member.refute()).await;
     };
     let hand_over = async {
         loop {

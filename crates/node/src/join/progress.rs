@@ -57,9 +57,13 @@ impl Join {
         self.progress.borrow().clone()?.ok()
     }
 
-    /// Unlike [`saved`](Self::saved), this copies nothing.
+    /// Reads what is [saved](Self::saved) without copying it. Every change waits for `read`.
+    pub(super) fn read<T>(&self, read: impl FnOnce(&SavedJoin) -> T) -> Option<T> {
+        self.progress.borrow().as_ref()?.as_ref().ok().map(read)
+    }
+
     pub(super) fn has_passed_stage_1(&self) -> bool {
-        matches!(*self.progress.borrow(), Some(Ok(_)))
+        self.read(|_| ()).is_some()
     }
 
     /// Where the join stands, once stage 1 has passed.
@@ -145,9 +149,13 @@ impl Join {
     /// Changes the status durably. Nobody sees the change before it is on disk.
     pub async fn save(&self, change: impl Fn(&mut SavedJoin)) -> Result<(), JobError> {
         let _turn = self.saving.lock().await;
-        let Some(mut saved) = self.saved() else { return Ok(()) };
-        change(&mut saved);
-        self.store(saved).await.map(|()| self.update(change))
+        // Unboxed, its copies of the record would enlarge every task that may ever save.
+        let storing = self.saved().map(|mut saved| {
+            change(&mut saved);
+            Box::pin(self.store(saved))
+        });
+        let Some(storing) = storing else { return Ok(()) };
+        storing.await.map(|()| self.update(change))
     }
 
     /// Lets every [`save`](Self::save) wait until something has happened, or the join has ended.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, join_all};
-use roomstate_event::{Pdu, RoomId, ServerName};
+use roomstate_event::{RoomId, ServerName};
 use roomstate_federation::{MatrixError, now};
 use roomstate_protocol::join::residency::{HeadStart, Residence};
 use roomstate_protocol::{Backoff, Timers};
@@ -230,21 +230,23 @@ fn stage_for(residence: Residence, wish: Option<Stage>) -> Stage {
 ///
 /// That may be for good, so each part has an allocation of its own, which is freed when it ends.
 pub(super) async fn carry_on(joins: Arc<Joins>, plain: Arc<dyn PlainJoins>, join: Arc<Join>) {
-    let Some((stage, id)) = join.status().map(|it| (it.stage, it.event_id)) else { return };
+    let Some((stage, id)) = join.read(|it| (it.status.stage, it.status.event_id)) else { return };
     let (parts, unfinished) = (&joins.parts, || (stage < Stage::Resident).then(|| join.saved())?);
     let stages = async {
         Box::pin(later_stages(&joins, &*plain, &join)).await;
         let is_sound = |it: &SavedJoin| {
             it.status.stage == Stage::Resident && it.status.withdrawn != Some(Withdrawal::Refuted)
         };
-        let event = join.saved().filter(is_sound).and_then(|it| Some(it.events().ok()?.0));
-        if let Some(event) = event {
-            Box::pin(watch_as_resident(&joins, &join, &event)).await;
+        if join.read(is_sound) == Some(true) {
+            Box::pin(watch_as_resident(&joins, &join)).await;
         }
     };
     let upkeep = async {
         let verified = unfinished().and_then(|it| it.verified_join().ok());
-        if let Some(verified) = verified {
+        if let Some(mut verified) = verified {
+            // A member keeps this for good, and none of these tasks reads the evidence.
+            verified.entries = Vec::new();
+            verified.sealed.iter_mut().for_each(|it| it.certificate = Vec::new());
             let fraud = upkeep::watch_for_fraud(parts.disputes.convictions(), &join, &verified);
             let fate = async {
                 if verified.sealed.is_none() {
@@ -308,31 +310,35 @@ pub(super) async fn restore_contacts(joins: Arc<Joins>, join: Arc<Join>) {
 }
 
 /// Keeps a finished join's status true. After a loss, the join can be back before its room is.
-async fn watch_as_resident(joins: &Joins, join: &Join, event: &Pdu) {
+async fn watch_as_resident(joins: &Joins, join: &Join) {
     let room = joins.rooms.once_held(&join.room_id).await;
+    let watch = || async {
+        if let Some(Ok((event, _))) = join.read(SavedJoin::events) {
+            upkeep::watch_membership(&room, join, &event).await;
+        }
+    };
     tokio::select! {
         biased;
         () = room.closed() => {}
-        () = room.whenever_loaded(|| upkeep::watch_membership(&room, join, event)) => {}
+        () = room.whenever_loaded(watch) => {}
     }
 }
 
 /// A room that was held before the join takes over from the member, even if stage 3 never comes.
 async fn watch_after_early_handover(joins: &Joins, join: &Join, member: &Member) {
-    let Some(Ok((event, _))) = join.saved().map(|it| it.events()) else { return };
     let is_over = |SavedJoin { status, .. }: &SavedJoin| {
         status.stage == Stage::Resident || status.withdrawn == Some(Withdrawal::Refuted)
     };
     tokio::select! {
         biased;
         () = join.until(is_over) => {}
-        () = watch_as_resident(joins, join, &event), if !member.is_in_charge() => {}
+        () = watch_as_resident(joins, join), if !member.is_in_charge() => {}
     }
 }
 
 /// Has the join go on to stage 3 if this server cannot be a member, unless it was told to stay one.
 async fn reside_if_never_fed(member: &Member, join: &Join) {
-    if join.saved().is_some_and(|it| it.is_until_open && it.until < Stage::Resident) {
+    if join.read(|it| it.is_until_open && it.until < Stage::Resident) == Some(true) {
         member.until_witnesses_are_absent().await;
         tracing::warn!(room = %join.room_id, "too few witnesses are in the room, so this server fetches its history");
         let _ = join.save(|saved| saved.until = Stage::Resident).await;
@@ -357,7 +363,8 @@ async fn later_stages(joins: &Joins, plain: &dyn PlainJoins, join: &Join) {
             it.status.stage == Stage::Resident || !it.status.may_be_reinstated() || is_in_doubt(it)
         })
         .await;
-        let Some(saved) = join.saved().filter(goes_on) else { return };
+        let saved = join.read(|it| goes_on(it).then(|| Box::new(it.clone())));
+        let Some(saved) = saved.flatten() else { return };
         // A member may wait for good, so it keeps nothing meanwhile.
         if saved.until < Stage::WholeState && saved.status.stage == Stage::Verified {
             drop(saved);

@@ -10,13 +10,13 @@ mod status;
 mod stored;
 mod succession;
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
-use roomstate_event::{EventId, Keys, Pdu, RoomId, ServerName, json};
+use roomstate_event::{Keys, Pdu, RoomId, ServerName, json};
 use roomstate_federation::{Client, KeyDocument, Keyring};
 pub use roomstate_protocol::keys::MissingKey;
 use roomstate_protocol::keys::{MissingKeys, NotarisedKeys};
@@ -50,8 +50,8 @@ struct Store {
     rooms_on_own_sources: Vec<RoomId>,
     /// The notaries that a room which we create names, beside this server.
     default_notaries: Vec<ServerName>,
-    /// By create event, the rooms whose keys somebody holds.
-    rooms: Mutex<HashMap<EventId, Weak<room::Shared>>>,
+    /// The rooms whose keys somebody holds. Before version 12, several create events can claim one ID.
+    rooms: Mutex<HashMap<RoomId, Vec<Weak<room::Shared>>>>,
     /// The keys that events lacked while their room was unknown.
     missing: Mutex<MissingKeys>,
     /// Changes whenever some room's notaries are found to have signed another key.
@@ -129,16 +129,20 @@ impl KeyStore {
             return self.own_sources();
         }
         let mut rooms = self.0.rooms.lock();
-        if let Some(shared) = rooms.get(&create.id()).and_then(Weak::upgrade) {
+        if rooms.len() == rooms.capacity() && !rooms.contains_key(create.room_id()) {
+            rooms.retain(|_, namesakes| namesakes.iter().any(|it| it.strong_count() > 0));
+        }
+        let namesakes = rooms.entry(create.room_id().into()).or_default();
+        let held =
+            namesakes.iter().filter_map(Weak::upgrade).find(|it| it.create_id == create.id());
+        if let Some(shared) = held {
             return RoomKeys { store: self.clone(), shared: Some(shared) };
         }
         let is_believed = self.0.believes_room_notaries
             && !self.0.rooms_on_own_sources.iter().any(|room_id| room_id == create.room_id());
         let shared = Arc::new(room::Shared::new(create, NotarisedKeys::of(create), is_believed));
-        if rooms.len() == rooms.capacity() {
-            rooms.retain(|_, room| room.strong_count() > 0);
-        }
-        rooms.insert(create.id(), Arc::downgrade(&shared));
+        namesakes.retain(|it| it.strong_count() > 0);
+        namesakes.push(Arc::downgrade(&shared));
         RoomKeys { store: self.clone(), shared: Some(shared) }
     }
 
@@ -169,8 +173,7 @@ impl KeyStore {
 
     /// The keys for want of which events of one room, or of any room, cannot be taken in.
     pub fn missing(&self, room_id: Option<&RoomId>) -> Vec<(String, String)> {
-        let mut rooms = self.all_rooms();
-        rooms.retain(|room| room_id.is_none_or(|wanted| room.room_id() == Some(wanted)));
+        let mut rooms = self.rooms(room_id);
         if room_id.is_none() || rooms.is_empty() {
             rooms.push(self.own_sources());
         }
@@ -188,21 +191,22 @@ impl KeyStore {
         &self,
         events: &[impl AsRef<[u8]>],
     ) -> Vec<(RoomId, Vec<String>)> {
-        let mut rooms = self.all_rooms();
-        rooms.retain(RoomKeys::has_notaries);
-        let mut signers = HashMap::<String, Vec<String>>::new();
-        for event in events.iter().take_while(|_| !rooms.is_empty()) {
+        let mut signers = BTreeMap::<String, Vec<String>>::new();
+        let any_has_notaries = (self.0.rooms.lock().values().flatten())
+            .any(|room| room.upgrade().is_some_and(|it| it.names_notaries));
+        for event in events.iter().take_while(|_| any_has_notaries) {
             let event = json::canonical_with_any_numbers(event.as_ref()).unwrap_or_default();
             let room_id = json::get(&event, "room_id").and_then(json::string).unwrap_or_default();
             let names = json::get(&event, "signatures").into_iter().flat_map(json::members);
             signers.entry(room_id.into()).or_default().extend(names.map(|(name, _)| name.into()));
         }
-        let documents_of = |room: &RoomKeys| {
+        let documents_of = |room: RoomKeys| {
             let room_id = room.room_id()?;
             let documents = room.documents_for(signers.get(room_id)?);
             (!documents.is_empty()).then(|| (room_id.into(), documents))
         };
-        rooms.iter().filter_map(documents_of).collect()
+        let rooms = signers.keys().flat_map(|it| self.rooms(Some(&it.as_str().into())));
+        rooms.filter(RoomKeys::has_notaries).filter_map(documents_of).collect()
     }
 
     /// Drops all that our own sources have said about a server. It can be learnt again.
@@ -258,8 +262,14 @@ impl KeyStore {
         documents.for_each_concurrent(COMPARISONS_AT_ONCE, compare).await;
     }
 
-    fn all_rooms(&self) -> Vec<RoomKeys> {
-        let shared = Vec::from_iter(self.0.rooms.lock().values().filter_map(Weak::upgrade));
+    /// The rooms with an ID, or all.
+    fn rooms(&self, room_id: Option<&RoomId>) -> Vec<RoomKeys> {
+        let shared: Vec<_> = match (self.0.rooms.lock(), room_id) {
+            (all, None) => all.values().flatten().filter_map(Weak::upgrade).collect(),
+            (all, Some(id)) => {
+                all.get(id).into_iter().flatten().filter_map(Weak::upgrade).collect()
+            }
+        };
         shared.into_iter().map(|it| RoomKeys { store: self.clone(), shared: Some(it) }).collect()
     }
 }

@@ -31,6 +31,11 @@ pub(crate) fn note(
     records.put(TABLE, &key(redaction.room_id(), target, origin), redaction.id().as_bytes())
 }
 
+/// Whether a room has any.
+pub(crate) fn exist(records: &mut Database, room_id: &str) -> io::Result<bool> {
+    Ok(!rows(records, room_id)?.is_empty())
+}
+
 /// Whether one of them erases an event.
 pub(crate) fn cover(records: &mut Database, event: &Pdu) -> io::Result<bool> {
     Ok(redaction_of(records, event)?.is_some())

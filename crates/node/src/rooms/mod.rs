@@ -261,6 +261,11 @@ impl Rooms {
         self.registry.read().handles.values().map(RoomHandle::held).collect()
     }
 
+    /// Whether every room passes a quick test, which must not look up any room.
+    pub fn are_all(&self, test: impl Fn(&RoomHandle) -> bool) -> bool {
+        self.registry.read().handles.values().all(test)
+    }
+
     /// The room with this create event's room ID, added durably if it is new. It is whole unless it
     /// is `Joining`. It blocks.
     pub fn add(&self, create: Pdu, standing: Standing) -> Result<RoomHandle, JobError> {

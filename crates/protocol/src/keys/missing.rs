@@ -72,6 +72,11 @@ impl MissingKeys {
         false
     }
 
+    /// Whether nothing is noted, whatever keys are known.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     /// The keys that are not yet in `known` and were needed of late, each with its deliverer.
     pub fn list(&mut self, now: Now, known: &Keys) -> Vec<(MissingKey, Option<ServerName>)> {
         let mut listed = Vec::new();

@@ -32,7 +32,7 @@ pub struct RoomKeys {
 
 pub(super) struct Shared {
     room_id: RoomId,
-    create_id: EventId,
+    pub create_id: EventId,
     pub names_notaries: bool,
     /// `None` if the room names no notaries, or if the operator does not believe them.
     notarised: Option<RwLock<NotarisedKeys>>,
@@ -281,6 +281,10 @@ impl RoomKeys {
     /// The keys that the room's events lack, each with the server that delivered such an event.
     pub fn missing(&self) -> Vec<(MissingKey, Option<ServerName>)> {
         let mut missing = self.missing_list().lock();
+        // Every idle room is asked for the metrics, and its documents are better left unread.
+        if missing.is_empty() {
+            return Vec::new();
+        }
         self.with_keys(|keys| missing.list(now(), keys))
     }
 
@@ -396,7 +400,8 @@ impl RoomKeys {
 
     /// Anybody who knows the IDs of rooms can bring each of them the same documents.
     fn limit_spare_in_all_rooms(&self) {
-        let rooms = Vec::from_iter(self.store.0.rooms.lock().values().filter_map(Weak::upgrade));
+        let rooms =
+            Vec::from_iter(self.store.0.rooms.lock().values().flatten().filter_map(Weak::upgrade));
         let rooms = || rooms.iter().filter_map(|room| room.notarised.as_ref());
         if let Some(bytes) = spare_limit(rooms().map(|it| it.read().spare_bytes()).collect()) {
             let greedy = rooms().filter(|it| it.read().spare_bytes() > bytes);
