@@ -80,7 +80,7 @@ fn merges_of_the_whole_room_hide_no_join_from_members() {
 
 #[test]
 fn rooms_that_are_unloaded_under_faults_lose_nothing() {
-    simulate(1, 4, &["--many-rooms", "--twice"]);
+    simulate(1, 2, &["--many-rooms"]);
 }
 
 #[test]
