@@ -280,6 +280,68 @@ fn a_kick_behind_a_knock_still_counts_once_its_sender_has_lost_the_right() {
 }
 
 #[test]
+fn nobody_obeys_a_redaction_whose_own_merge_resets_its_sender_s_kick() {
+    let scene = Scene::new(3);
+    let (member, mut reader) = (join_as_member(&scene), Reader::new(&scene.room_id));
+    let [moderator, player] = [(); 2].map(|()| scene.add_player());
+    scene.set_power(0, json!({&moderator.user: 100, &player.user: 50}));
+    let ([erased, kept], mut sketch) = ([(); 2].map(|()| scene.say(0)), scene.sketch(0));
+    let mut spread = |sketch: &mut Sketch| {
+        scene.deliver(0, sketch);
+        scene.converge();
+        reader.until(&member, &scene.say(0).to_string());
+        eventually(|| member.get(&scene.path("state")).json["member"]["has_gap"] == false);
+    };
+    let kind = ("m.room.redaction", None);
+    let honest = sketch.write(&player, &[kept], kind, json!({"redacts": erased}));
+    spread(&mut sketch);
+    let kick = sketch.set_membership(&moderator, honest, &player.user, "leave");
+    spread(&mut sketch);
+    scene.set_power(0, json!({&player.user: 50}));
+    sketch.write(&player, &[honest], kind, json!({"redacts": kept}));
+    spread(&mut sketch);
+    assert_ne!(scene.membership(0, &player.user), json!(kick));
+    for node in scene.residents.iter().chain([&member]) {
+        let body = |id| node.get(&scene.path(&format!("events/{id}"))).json["content"].take();
+        eventually(|| body(erased) == json!({}));
+        assert_eq!(body(kept), json!({"body": "secret"}), "{}", node.name);
+    }
+}
+
+#[test]
+fn no_page_shows_a_message_whose_sender_s_join_has_lost_to_a_closed_room() {
+    let scene = Scene::new(3);
+    let (mut member, mut player) = (join_as_member(&scene), scene.add_player());
+    scene.converge();
+    let (fork, mut sketch) = (scene.say(0), scene.sketch(0));
+    Reader::new(&scene.room_id).until(&member, &fork.to_string());
+    let tokens = [&scene.residents[0], &member].map(|it| newest_token(&scene, it));
+    member.kill();
+    scene.set_join_rule("invite");
+    player.user = format!("@late:{}", player.server.name);
+    let join = sketch.set_membership(&player, fork, &player.user, "join");
+    // No frame holds all these, so the first come in a gap.
+    (0..12).fold(join, |last, _| {
+        sketch.write(
+            &player,
+            &[last],
+            ("m.room.message", None),
+            json!({"body": "x".repeat(50_000)}),
+        )
+    });
+    scene.deliver(0, &mut sketch);
+    let last = scene.say(0);
+    scene.converge();
+    member.start();
+    await_whole_history(&scene, &member, last);
+    for (node, token) in [(&member, &tokens[1]), (&scene.residents[0], &tokens[0])] {
+        for pages in [("timeline", token.as_str()), ("messages", "")] {
+            assert_eq!(shown(&scene, node, &player, pages), 0, "{pages:?}");
+        }
+    }
+}
+
+#[test]
 fn the_kick_of_an_earlier_join_on_a_fork_hides_nothing_of_a_later_one() {
     let scene = Scene::new(1);
     let (node, [moderator, player]) = (&scene.residents[0], [(); 2].map(|()| scene.add_player()));

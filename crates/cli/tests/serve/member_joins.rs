@@ -292,6 +292,49 @@ fn a_member_goes_on_if_another_user_s_join_crosses_its_last_user_s_leave() {
     eventually(|| member.get(&scene.path("state")).status == 200);
 }
 
+/// A slow join may have a second event, which a prompt leave does not build on.
+#[test]
+fn a_member_has_left_if_its_leave_wins_a_merge_with_a_second_join() {
+    let scene = Scene::new(3);
+    let (mut member, player) = (join_as_member(&scene), scene.add_player());
+    scene.converge();
+    let (fork, mut sketch) = (scene.say(0), scene.sketch(0));
+    Reader::new(&scene.room_id).until(&member, &fork.to_string());
+    member.kill();
+    let key = std::fs::read_to_string(member.path("data/signing.key")).unwrap();
+    let key = SigningKey::from_file_text(&member.name, &key).unwrap();
+    let (state, now_ms) =
+        (sketch.room.state_after(&[fork]).unwrap(), roomstate_federation::now_ms());
+    let [join, leave] = [("join", now_ms), ("leave", now_ms + 1)].map(|(membership, time)| {
+        let mut event = Template {
+            room_id: scene.room_id.clone(),
+            sender: member.user("new"),
+            event_type: "m.room.member".into(),
+            state_key: Some(member.user("new")),
+            content: json!({"membership": membership}).to_string(),
+            prev_events: vec![fork],
+            origin_server_ts: time,
+            ..Template::default()
+        };
+        event.auth_events =
+            sketch.room.auth_events_for(state, &event.build(RoomVersion::V12).unwrap());
+        event.build(RoomVersion::V12).unwrap().sign(&key)
+    });
+    scene.residents[0].save(&[join]);
+    scene.converge();
+    // This waits for the leave, so that it is the newest event of the merge.
+    sketch.room.insert(&leave).unwrap();
+    sketch.messages(&player, leave.id(), 1);
+    let message = sketch.take_unsent();
+    scene.residents.iter().for_each(|it| _ = it.save(&message));
+    scene.residents[0].save(&[leave]);
+    scene.converge();
+    member.start();
+    let withdrawal = || member.get(&scene.path("join")).json["withdrawn"].take();
+    eventually(|| withdrawal().is_string());
+    assert_eq!(withdrawal(), "left");
+}
+
 /// A newcomer without witnesses, whose only contact gives it no history, and the status of its join.
 fn amid_the_fetch(cast: &Cast) -> (Node, Value) {
     let (contact, node) = (&cast.rogues[0], cast.newcomer(&[], 0));

@@ -85,7 +85,7 @@ impl Resident {
         let weight = weight.map_or(0, |it| 1 + it.div_duration_f64(WORK_PER_WEIGHT) as u32);
         let room = Room(events, &self.log);
         if weight > 0 || self.parents.excludes(now.time, &room, position) {
-            self.parents.charge_merge_budget(now.time, &room, position, &made.origin(), weight);
+            self.parents.charge_merge_budget(now.time, &room, position, &[made.origin()], weight);
         }
         self.resolve(events, &made.parents)
     }

@@ -1,5 +1,5 @@
-//! Judging messages for a removed member, under a state that it may not read. The rules are those
-//! that a member applies to a page by itself, in `member/reach.rs`.
+//! Judging messages and redactions for a member: those that its frames leave open, and all that a
+//! removed member gets, since it may not read the state that decides.
 
 use std::collections::{BTreeMap, HashSet};
 
@@ -8,7 +8,7 @@ use roomstate_protocol::admission::Sender;
 use roomstate_protocol::feed::wire::{Shown, ShownRequest};
 use roomstate_room::{Membership, Position, Reach, StateId};
 
-use crate::rooms::{Levels, precede_first_loss, reach_under};
+use crate::rooms::{Levels, precede_first_loss, reaches_under};
 use crate::{JobError, LiveRoom};
 
 const POWER_LEVELS: &str = "m.room.power_levels";
@@ -29,25 +29,23 @@ pub(super) fn judge(
 
     let removed = sent_after_removal(room, state, &messages)?;
     let before_levels = before_first_loss(room, events, levels_id)?;
+    let redactions = messages.iter().filter(|it| is_redaction(it) && !removed.contains(&it.id()));
+    let redactions = redactions.filter_map(|it| room.position(&it.id())).collect();
+    let reaches = reaches_under(room, state, redactions)?;
     let judge = |message: &Pdu| {
         let (sender, event_type) = (message.sender(), message.event_type());
         let evades_levels = levels_id.is_some() && !before_levels.contains(&message.id());
         let now = Levels { levels: levels.as_ref(), create };
         if removed.contains(&message.id()) || evades_levels && !now.lets_send(sender, event_type) {
-            return Ok(Shown::No);
+            return Shown::No;
         }
-        if !is_redaction(message) {
-            return Ok(Shown::Yes);
-        }
-        let then = reach_under(cited_levels(room, message)?.as_ref(), create, sender);
-        let now = if evades_levels { reach_under(now.levels, create, sender) } else { then };
-        Ok(match then.min(now) {
+        match reaches.get(&message.id()).unwrap_or(&Reach::Nobody) {
             Reach::Nobody => Shown::Yes,
             Reach::OwnServer => Shown::RedactsOwn,
             Reach::Anybody => Shown::RedactsAny,
-        })
+        }
     };
-    messages.iter().map(judge).collect()
+    Ok(messages.iter().map(judge).collect())
 }
 
 /// A head that another descends from would put all that has happened since in conflict.
@@ -61,7 +59,9 @@ fn without_ancestors(room: &LiveRoom, heads: &[EventId]) -> Vec<EventId> {
     heads.into_iter().filter(|it| !ancestors.contains(it)).map(|it| room.id_at(it)).collect()
 }
 
-/// The messages whose senders are not joined in the state, and that do not precede their removal.
+/// The messages whose senders are not joined in the state, and that do not precede their removal, or
+/// whose joins have lost to a join rule.
+///
 /// What a user has said stays when a state reset removes that user, but it erases nothing.
 fn sent_after_removal(
     room: &mut LiveRoom,
@@ -73,13 +73,24 @@ fn sent_after_removal(
         let entry = room.get(state, "m.room.member", message.sender());
         let is_out = match entry.and_then(|id| room.position(&id)) {
             Some(entry) => room.membership_at(entry) != Some(Membership::Join),
-            None => is_redaction(message),
+            None => true,
         };
         if is_out {
             by_entry.entry(entry).or_default().push(message.id());
         }
     }
+    let without_entry = by_entry.remove(&None).unwrap_or_default();
+    let without_entry = Vec::from_iter(without_entry.iter().filter_map(|id| room.position(id)));
+    let rule = room.get(state, "m.room.join_rules", "").and_then(|id| room.position(&id));
+    let closings = rule.map(|it| room.shutting_out(it, &without_entry)).unwrap_or_default();
     let mut found = HashSet::new();
+    for (index, message) in without_entry.into_iter().enumerate() {
+        if closings.get(index).is_some_and(Option::is_some)
+            || is_redaction(&room.event_at(message)?)
+        {
+            found.insert(room.id_at(message));
+        }
+    }
     for (entry, ids) in by_entry {
         let earlier = before_first_loss(room, &ids, entry)?;
         found.extend(ids.into_iter().filter(|id| !earlier.contains(id)));
@@ -94,12 +105,6 @@ fn before_first_loss(
 ) -> Result<HashSet<EventId>, JobError> {
     let answers = entry.map(|entry| precede_first_loss(room, messages, entry)).transpose()?;
     Ok(messages.iter().zip(answers.unwrap_or_default()).filter(|it| it.1).map(|it| *it.0).collect())
-}
-
-fn cited_levels(room: &mut LiveRoom, message: &Pdu) -> Result<Option<Pdu>, JobError> {
-    let mut cited = message.auth_events().iter().filter_map(|id| room.position(id));
-    let levels = cited.find(|&it| room.key_at(it) == Some((POWER_LEVELS, "")));
-    Ok(levels.map(|it| room.event_at(it)).transpose()?)
 }
 
 /// It goes by the type, since witnesses must answer alike, also if only some have the whole copy.

@@ -163,7 +163,7 @@ pub struct Inner {
     /// Our users' joins from before the heads last moved to another branch, which may lack them.
     doubted_joins: Mutex<BTreeMap<String, Pdu>>,
     blank_entries: Mutex<residents::BlankEntries>,
-    cited: Mutex<reach::Cited>,
+    moderators: Mutex<reach::Moderators>,
     policy_entries: Mutex<policy::PolicyEntries>,
     /// Held while a resident is asked which events the policy server has not approved.
     judging: tokio::sync::Mutex<()>,
@@ -472,7 +472,7 @@ impl Member {
             known_entries: Mutex::default(),
             blank_entries: Mutex::default(),
             doubted_joins: Mutex::default(),
-            cited: Mutex::default(),
+            moderators: Mutex::default(),
             policy_entries: Mutex::default(),
             judging: tokio::sync::Mutex::default(),
             refusals: Refusals::default(),

@@ -12,8 +12,8 @@ use super::entries::{Entry, entry_at, entry_of};
 use super::progress::Part;
 use super::timeline::as_clients_see_it;
 use super::{Cursor, Ending, Member, MemberError, TIMERS, View};
+use crate::rooms::Levels;
 use crate::rooms::member_erasures::{self, ANY_ORIGIN};
-use crate::rooms::reach_under;
 
 /// How far a member has followed its room at one moment.
 #[derive(Clone, Debug, PartialEq)]
@@ -161,7 +161,7 @@ impl Member {
 
     /// Whether these power levels let a user redact other users' events.
     pub fn may_redact_others(&self, levels: Option<&Pdu>, user: &str) -> bool {
-        reach_under(levels, &self.create, user) == Reach::Anybody
+        Levels { levels, create: &self.create }.reach(user) == Reach::Anybody
     }
 }
 

@@ -6,14 +6,17 @@ use roomstate_certificate::frame::{self, Frame};
 use roomstate_certificate::{At, Claim, Hash, Link};
 use roomstate_event::{EventId, Pdu, server_of};
 use roomstate_protocol::witness::MAX_QUESTION_HEADS;
+use roomstate_room::SERVER_ACL;
 use roomstate_store::Database;
 use tokio::time::sleep;
 
 use super::ending::Ending;
+use super::entries::entry_of;
 use super::paging::Wanted;
 use super::progress::ids_of;
 use super::redactions::Reaches;
 use super::{Inner, Member, TIMERS, View, gaps, timeline};
+use crate::rooms::membership_of;
 
 /// How often the page with the removal is asked for, before the membership ends without it.
 const TRIES: usize = 3;
@@ -41,13 +44,10 @@ pub(super) async fn read_to_the_end(member: &Member, mut last_readable: Vec<Vec<
     if page.is_none() && !last_readable.is_empty() && member.has_place().await.is_err() {
         return;
     }
-    let own_name = member.services.client.signing_key().server();
-    let is_removal = |pdu: &&Pdu| {
-        pdu.event_type() == "m.room.server_acl"
-            || pdu.state_key().and_then(server_of) == Some(own_name)
+    let removed_by = match &page {
+        Some(page) => remover(member, page).await,
+        None => None,
     };
-    let last = page.as_ref().and_then(|page| page.frame.events.last()).map(|event| &event.pdu);
-    let removed_by = last.filter(is_removal).map(|pdu| pdu.sender().to_owned());
     let reaches = match &mut page {
         Some(page) => judge_or_leave_to_gap(member, page).await,
         None => Reaches::new(),
@@ -81,6 +81,22 @@ pub(super) async fn read_to_the_end(member: &Member, mut last_readable: Vec<Vec<
         Ok(())
     };
     let _ = member.write(end).await;
+}
+
+/// The sender of the newest event that may have removed this server. Where a merge has decided, that
+/// need not be the page's last event. Nor does the page have the heads that the member holds already.
+async fn remover(member: &Member, LastPage { heads, frame, .. }: &LastPage) -> Option<String> {
+    let (own_name, ids) = (member.services.client.signing_key().server(), ids_of(heads));
+    let read_held = move |member: &Inner, database: &mut Database, _: &_| {
+        ids.iter().map(|id| entry_of(member, database, id)).collect()
+    };
+    let held: Vec<_> = member.read(read_held).await.unwrap_or_default();
+    let is_removal = |pdu: &&Pdu| match membership_of(pdu).as_deref() {
+        Some("leave" | "ban") => pdu.state_key().and_then(server_of) == Some(own_name),
+        _ => pdu.event_type() == SERVER_ACL && heads.iter().any(|it| it.id == pdu.id()),
+    };
+    let events = held.iter().flatten().map(|(_, entry)| &entry.event).chain(&frame.events);
+    events.map(|event| &event.pdu).rfind(is_removal).map(|pdu| pdu.sender().into())
 }
 
 /// Waits until the witnesses find this server in the room again, and then takes part again. A removal

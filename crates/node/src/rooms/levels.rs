@@ -1,9 +1,11 @@
 //! What a room's power levels let a user do.
 
 use roomstate_event::{Pdu, json};
-use roomstate_room::Power;
+use roomstate_room::{Position, Power, Reach, Room, RoomError};
+use roomstate_store::Database;
 
 const DEFAULT_BAN_LEVEL: i64 = 50;
+const DEFAULT_REDACT_LEVEL: i64 = 50;
 const DEFAULT_STATE_LEVEL: i64 = 50;
 
 /// A room's power levels, if it has any.
@@ -17,6 +19,17 @@ impl Levels<'_> {
     pub fn lets_send(&self, user: &str, event_type: &str) -> bool {
         let needed = self.listed("events", event_type).or(self.named("events_default"));
         self.has(user, needed.unwrap_or(0.into()))
+    }
+
+    /// How far the redactions of a joined user reach.
+    pub fn reach(&self, user: &str) -> Reach {
+        if !self.lets_send(user, "m.room.redaction") {
+            Reach::Nobody
+        } else if !self.has(user, self.named("redact").unwrap_or(DEFAULT_REDACT_LEVEL.into())) {
+            Reach::OwnServer
+        } else {
+            Reach::Anybody
+        }
     }
 
     /// Whether a joined user may ban `target`.
@@ -72,6 +85,17 @@ impl Levels<'_> {
         let list = json::get(self.levels?.content(), list)?;
         Power::read(json::get(list, name)?, self.create.version())
     }
+}
+
+/// How far a user's redactions reach under the power levels that an event cites.
+pub(super) fn cited_reach(
+    room: &mut Room<Database>,
+    event: Position,
+    user: &str,
+) -> Result<Reach, RoomError> {
+    let levels = room.cited_at(event, ("m.room.power_levels", ""));
+    let levels = levels.map(|it| room.event_at(it)).transpose()?;
+    Ok(Levels { levels: levels.as_ref(), create: &room.event_at(Position::FIRST)? }.reach(user))
 }
 
 /// Who made the room, and in version 12 whoever shares that rank.

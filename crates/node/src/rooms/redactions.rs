@@ -6,17 +6,20 @@
 //! A room that is catching up judges none, since it may lack the ban of a redaction's sender. Nor
 //! does the order in which it got its events mean anything, for any server can influence that.
 
+use std::collections::{BTreeSet, HashMap};
+
 use roomstate_event::{EventId, Pdu, json};
 use roomstate_room::{MAX_EARLIER_LEVELS, Membership, Position, Reach, Room, StateId};
 use roomstate_store::{Database, transactions};
 
-use super::levels::Levels;
+use super::levels::{Levels, cited_reach};
 use super::{LiveRoom, member_erasures};
 use crate::JobError;
 
 const MEMBER: &str = "m.room.member";
 const POWER_LEVELS: &str = "m.room.power_levels";
-const DEFAULT_REDACT_LEVEL: i64 = 50;
+/// How many redactions one pass through the log orders.
+const ORDERED_AT_ONCE: usize = u64::BITS as usize;
 
 /// How many of the room's erasures a scrub has been requested for.
 #[derive(Default)]
@@ -40,9 +43,9 @@ enum Order {
 }
 
 impl Order {
-    /// Covers the next 64 redactions that are to be judged.
-    fn by_descent(room: &Room<Database>) -> Self {
-        let redactions = Vec::from_iter(room.unjudged_redactions().take(u64::BITS as usize));
+    /// Covers the first few of some redactions, which come oldest first.
+    fn by_descent(room: &Room<Database>, redactions: impl Iterator<Item = Position>) -> Self {
+        let redactions = Vec::from_iter(redactions.take(ORDERED_AT_ONCE));
         let (first, mut descent) = (redactions[0], Vec::<u64>::new());
         for position in first.until(room.end()) {
             let own = redactions.binary_search(&position).map_or(0, |bit| 1 << bit);
@@ -76,26 +79,22 @@ pub(super) fn judge_new(room: &mut LiveRoom) -> Result<(), JobError> {
     if !is_behind && room.unjudged_redaction().is_some() {
         let (state, restrictions) = (room.present().state()?, room.present().restrictions()?);
         let was_behind = room.slot::<WasBehind>().0.0;
-        let mut order = if was_behind { Order::by_descent(room) } else { Order::Arrival };
+        let by_descent = |room: &LiveRoom| Order::by_descent(room, room.unjudged_redactions());
+        let mut order = if was_behind { by_descent(room) } else { Order::Arrival };
         while let Some(position) = room.unjudged_redaction() {
             if !order.covers(position) {
-                order = Order::by_descent(room);
+                order = by_descent(room);
             }
             let redaction = room.event_at(position)?;
-            let keys = [(MEMBER, redaction.sender()), (POWER_LEVELS, "")];
-            let entries = keys.map(|(kind, state_key)| room.get(state, kind, state_key));
-            let in_force = entries.iter().flatten().chain(&restrictions);
-            let mut in_force = Vec::from_iter(in_force.filter_map(|id| room.position(id)));
-            if let Some(membership) = entries[0].and_then(|id| room.position(&id)) {
-                in_force.extend(room.present().kicks_passed_over(membership)?);
-            }
             // It passed where one of our operator's servers made it, and was acknowledged there.
             let (settings, origin) = (&room.context.settings, redaction.origin());
             let is_ours = settings.name == origin || settings.is_replica(origin);
-            let in_force = if is_ours { &[][..] } else { &in_force };
-            let reach = match !is_ours && room.present().is_still_shut_out(origin)? {
-                true => Reach::Nobody,
-                false => reach_of(room, &redaction, position, in_force, &order)?,
+            let reach = if is_ours {
+                cited_reach(room, position, redaction.sender())?
+            } else if room.present().is_still_shut_out(origin)? {
+                Reach::Nobody
+            } else {
+                reach_of(room, position, (state, &restrictions), &order)?
             };
             keep_old_transaction(room, &redaction)?;
             room.judge(position, reach)?;
@@ -142,7 +141,7 @@ pub(super) fn keep_imported_erasures(room: &mut Room<Database>) -> Result<(), Jo
         let redaction = room.event_at(position)?;
         let target = redaction.redacts().and_then(|target| room.position(&target));
         if target.is_some_and(|target| room.lacks_content_at(target)) {
-            let reach = reach_of(room, &redaction, position, &[], &Order::Arrival)?;
+            let reach = cited_reach(room, position, redaction.sender())?;
             room.judge(position, reach)?;
         }
     }
@@ -156,7 +155,7 @@ pub fn may_redact_others(
     user: &str,
 ) -> Result<bool, JobError> {
     let (levels, create) = (room.setting(state, POWER_LEVELS)?, room.event_at(Position::FIRST)?);
-    Ok(reach_under(levels.as_ref(), &create, user) == Reach::Anybody)
+    Ok(Levels { levels: levels.as_ref(), create: &create }.reach(user) == Reach::Anybody)
 }
 
 /// How far a redaction would reach if its sender wrote it again now, but no further than it could then.
@@ -167,31 +166,51 @@ pub(crate) fn reach_now(room: &mut LiveRoom, position: Position) -> Result<Reach
         return Ok(Reach::Nobody);
     }
     let levels = present.settings(POWER_LEVELS)?;
-    let now = levels.iter().map(|it| reach_under(Some(it), &create, redaction.sender()));
-    Ok(now.fold(reach_of(room, &redaction, position, &[], &Order::Arrival)?, Reach::min))
+    let now = levels
+        .iter()
+        .map(|it| Levels { levels: Some(it), create: &create }.reach(redaction.sender()));
+    Ok(now.fold(cited_reach(room, position, redaction.sender())?, Reach::min))
+}
+
+/// How far some redactions reach under a state, whatever the order in which their room's events came.
+pub(crate) fn reaches_under(
+    room: &mut LiveRoom,
+    state: StateId,
+    redactions: BTreeSet<Position>,
+) -> Result<HashMap<EventId, Reach>, JobError> {
+    let mut reaches = HashMap::new();
+    for redactions in Vec::from_iter(redactions).chunks(ORDERED_AT_ONCE) {
+        let order = Order::by_descent(room, redactions.iter().copied());
+        for &position in redactions {
+            reaches.insert(room.id_at(position), reach_of(room, position, (state, &[]), &order)?);
+        }
+    }
+    Ok(reaches)
 }
 
 /// A redaction reaches as far as its own `auth_events` allow, unless it soft-fails: its sender had
 /// left, been banned or been demoted when it arrived, on a branch that it does not build on.
 ///
-/// A server that catches up judges many events at once. So each event `in_force` now is traced back
+/// A server that catches up judges many events at once. So each event in force now is traced back
 /// to the last one that did not come after the redaction.
 fn reach_of(
-    room: &mut Room<Database>,
-    redaction: &Pdu,
+    room: &mut LiveRoom,
     position: Position,
-    in_force: &[Position],
+    (state, restrictions): (StateId, &[EventId]),
     order: &Order,
 ) -> Result<Reach, JobError> {
-    let (sender, create) = (redaction.sender(), room.event_at(Position::FIRST)?);
-    let cited_levels = cited(room, position, (POWER_LEVELS, ""));
-    let levels = cited_levels.map(|position| room.event_at(position)).transpose()?;
-    let mut reach = reach_under(levels.as_ref(), &create, sender);
-
-    for &newest in in_force {
-        let is_relevant = |key: &(&str, &str)| [(MEMBER, sender), (POWER_LEVELS, "")].contains(key);
-        let Some(key) = room.key_at(newest).filter(is_relevant) else { continue };
-        let replaced = |&event: &Position| cited(room, event, key);
+    let (sender, create) = (&*room.sender_at(position).to_owned(), room.event_at(Position::FIRST)?);
+    let keys = [(MEMBER, sender), (POWER_LEVELS, "")];
+    let entries = keys.map(|(kind, state_key)| room.get(state, kind, state_key));
+    let in_force = entries.iter().flatten().chain(restrictions);
+    let mut in_force = Vec::from_iter(in_force.filter_map(|id| room.position(id)));
+    if let Some(membership) = entries[0].and_then(|id| room.position(&id)) {
+        in_force.extend(room.present().kicks_passed_over(membership)?);
+    }
+    let mut reach = cited_reach(room, position, sender)?;
+    for newest in in_force {
+        let Some(key) = room.key_at(newest).filter(|it| keys.contains(it)) else { continue };
+        let replaced = |&event: &Position| room.cited_at(event, key);
         let mut earlier = std::iter::successors(Some(newest), replaced);
         let Some(then) = earlier.find(|&it| !order.is_after(it, position)) else { continue };
         let built_on = std::iter::successors(replaced(&position), replaced);
@@ -200,12 +219,16 @@ fn reach_of(
         }
         let then = room.event_at(then)?;
         reach = reach.min(match then.event_type() {
-            POWER_LEVELS => reach_under(Some(&then), &create, sender),
+            POWER_LEVELS => Levels { levels: Some(&then), create: &create }.reach(sender),
             _ if json::get(then.content(), "membership") == Some(r#""join""#) => Reach::Anybody,
             _ => Reach::Nobody,
         });
     }
-    Ok(reach)
+    if reach == Reach::Nobody {
+        return Ok(reach);
+    }
+    Ok(reach
+        .min(room.present().reach_after_removals(position, |it| !order.is_after(it, position))?))
 }
 
 /// For each of some messages, whether it precedes the loss of the right that `entry` takes from it.
@@ -255,10 +278,11 @@ fn first_demotions(
     let (create, mut losses) = (room.event_at(Position::FIRST)?, Vec::new());
     for (index, &position) in messages.iter().enumerate() {
         let (message, cited) =
-            (room.event_at(position)?, cited(room, position, (POWER_LEVELS, "")));
+            (room.event_at(position)?, room.cited_at(position, (POWER_LEVELS, "")));
         // It goes by the type, since only some witnesses may have the whole copy.
         let cited = cited.filter(|_| message.event_type() == "m.room.redaction");
-        let reach = |levels: &Pdu| reach_under(Some(levels), &create, message.sender());
+        let reach =
+            |levels: &Pdu| Levels { levels: Some(levels), create: &create }.reach(message.sender());
         let had = cited.map(|it| room.event_at(it)).transpose()?.map(|it| reach(&it));
         let takes_right = |(_, levels): &&(Position, Pdu)| {
             !Levels { levels: Some(levels), create: &create }
@@ -271,19 +295,91 @@ fn first_demotions(
     Ok(losses)
 }
 
-/// The position of the auth event with this type and state key that an event cites.
-fn cited(room: &Room<Database>, position: Position, key: (&str, &str)) -> Option<Position> {
-    room.auth_events_at(position).find(|&cited| room.key_at(cited) == Some(key))
-}
+#[cfg(test)]
+mod tests {
+    use roomstate_event::{SigningKey, Template};
 
-/// How far the redactions of a joined user reach under these power levels.
-pub(crate) fn reach_under(levels: Option<&Pdu>, create: &Pdu, user: &str) -> Reach {
-    let levels = Levels { levels, create };
-    if !levels.lets_send(user, "m.room.redaction") {
-        Reach::Nobody
-    } else if !levels.has(user, levels.named("redact").unwrap_or(DEFAULT_REDACT_LEVEL.into())) {
-        Reach::OwnServer
-    } else {
-        Reach::Anybody
+    use super::*;
+    use crate::Priority;
+    use crate::rooms::test_room::{ADMIN, append, draft, membership, open, opening};
+
+    const MODERATOR: &str = "@moderator:b.example";
+
+    /// A user with the power to redact, whom a moderator has removed before losing its own power.
+    struct Removed {
+        key: SigningKey,
+        user: &'static str,
+        before_removal: EventId,
+        demotion: EventId,
+    }
+
+    impl Removed {
+        fn new(room: &mut LiveRoom, key: SigningKey, user: &'static str, how: &str) -> Self {
+            let levels = |level| {
+                let users = format!(r#"{{"users":{{"{MODERATOR}":{level},"{user}":50}}}}"#);
+                draft(ADMIN, POWER_LEVELS, Some(""), &users)
+            };
+            let joins = [MODERATOR, user].map(|it| membership(it, "join"));
+            let events = opening().into_iter().chain(joins).chain([levels(100)]);
+            let before_removal = events.map(|it| append(room, &key, it)).last().unwrap();
+            append(room, &key, Template { sender: MODERATOR.into(), ..membership(user, how) });
+            Self { demotion: append(room, &key, levels(0)), key, user, before_removal }
+        }
+
+        fn write(&self, room: &mut LiveRoom, parents: &[EventId], event: Template) -> EventId {
+            append(room, &self.key, Template { prev_events: parents.into(), ..event })
+        }
+
+        fn redact(&self, room: &mut LiveRoom, parents: &[EventId]) -> Option<Reach> {
+            let content = format!(r#"{{"redacts":"{}"}}"#, self.before_removal);
+            self.write(room, parents, draft(self.user, "m.room.redaction", None, &content));
+            judge_new(room).unwrap();
+            assert!(room.present().is_joined(self.user).unwrap(), "the removal has been reset");
+            let redaction = room.end().back(1);
+            room.reach_at(redaction).unwrap()
+        }
+    }
+
+    /// Checks the reach of that user's redaction on some `parents`.
+    async fn check(expected: Reach, parents: fn(&mut LiveRoom, &Removed) -> Vec<EventId>) {
+        for user in ["@user:c.example", "@user:b.example"] {
+            for how in ["leave", "ban"] {
+                let (_folder, room, key) = open(&[]);
+                let job = move |room: &mut LiveRoom| {
+                    let removed = Removed::new(room, key, user, how);
+                    let parents = parents(room, &removed);
+                    Ok(removed.redact(room, &parents))
+                };
+                let reach = room.run(Priority::Live, job).await.unwrap();
+                assert_eq!(reach, Some(expected), "{user} {how}");
+            }
+        }
+    }
+
+    fn reset(room: &mut LiveRoom, it: &Removed) -> EventId {
+        let message = draft(it.user, "m.room.message", None, "{}");
+        it.write(room, &[it.before_removal, it.demotion], message)
+    }
+
+    fn join_again(room: &mut LiveRoom, it: &Removed, parent: EventId) -> EventId {
+        let leave = it.write(room, &[parent], membership(it.user, "leave"));
+        it.write(room, &[leave], Template { origin_server_ts: 1, ..membership(it.user, "join") })
+    }
+
+    #[tokio::test]
+    async fn a_redaction_erases_nothing_if_its_own_merge_resets_its_sender_s_removal() {
+        check(Reach::Nobody, |_, it| vec![it.before_removal]).await;
+        check(Reach::Nobody, |_, it| vec![it.before_removal, it.demotion]).await;
+        check(Reach::Nobody, |room, it| vec![join_again(room, it, it.before_removal)]).await;
+    }
+
+    #[tokio::test]
+    async fn a_moderator_whom_a_reset_has_brought_back_redacts_others_only_after_a_new_join() {
+        check(Reach::OwnServer, |room, it| vec![reset(room, it)]).await;
+        check(Reach::Anybody, |room, it| {
+            let reset = reset(room, it);
+            vec![join_again(room, it, reset)]
+        })
+        .await;
     }
 }

@@ -135,13 +135,13 @@ pub struct AncestryRequest {
 /// The most events in one [`ShownRequest`] or [`UnapprovedRequest`].
 pub const MAX_JUDGED: usize = 128;
 
-/// The body of `POST …/shown`, which a removed member asks its witnesses. The response is a list with
+/// The body of `POST …/shown`, which a member asks its witnesses. The response is a list with
 /// one [`Shown`] for each of `events`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ShownRequest {
     /// Accepted messages and redactions.
     pub events: Vec<EventId>,
-    /// The member's heads and the last events that it may read. The state after all of them decides.
+    /// The member's heads, and after a removal the last events that it may read. The state after all of them decides.
     pub heads: Vec<EventId>,
 }
 

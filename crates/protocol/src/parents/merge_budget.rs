@@ -74,21 +74,25 @@ impl MergeBudget {
     }
 
     /// Charges `origin` for an event that counts as `weight` far ones, and for the unpaid ones below it.
+    /// It has paid only if each of its accounts has.
     pub fn charge(
         &mut self,
         now: Time,
         (room, merged): (&impl Graph, &Ancestors),
         event: Position,
-        origin: &Sender,
+        origin: &[Sender],
         weight: u32,
     ) {
         let interval = self.timers.parents.far_event_interval;
+        let is_solvent =
+            |accounts: &Budget| origin.iter().all(|it| accounts.wait(now, it).is_none());
         let pay = |accounts: &mut Budget, count: u32| {
-            accounts.charge(now, origin, Cost { time: interval * count, bytes: 0 });
-            accounts.wait(now, origin).is_none()
+            let cost = Cost { time: interval * count, bytes: 0 };
+            origin.iter().for_each(|it| accounts.charge(now, it, cost));
+            is_solvent(accounts)
         };
         // Rule 14. An origin that cannot pay is charged all the same, or it could try each resident in turn.
-        let may_pay = [&self.made, &self.built_on].iter().all(|it| it.wait(now, origin).is_none());
+        let may_pay = is_solvent(&self.made) && is_solvent(&self.built_on);
         if self.excludes(event) && may_pay {
             let below = self.unpaid_below(room, event);
             if pay(&mut self.built_on, below.iter().map(|it| self.unpaid[it]).sum()) {

@@ -510,7 +510,7 @@ impl Parents {
         now: Time,
         room: &impl Graph,
         event: Position,
-        origin: &Sender,
+        origin: &[Sender],
         weight: u32,
     ) {
         self.observe(now, room);

@@ -1,4 +1,4 @@
-//! Events that evade a ban, a kick or a mute by not building on it.
+//! Events that evade a ban, a kick, a mute or a join rule by not building on it.
 //!
 //! An entry's *line* is that entry, the one that it replaced, and so on. Each descends from the next.
 //! Others can make a line as long as they like, so no answer here may cost its length for each event.
@@ -44,7 +44,51 @@ impl<L: Log> Room<L> {
                 found.extend(mute);
             }
         }
+        for rule in in_force(Key::JOIN_RULES) {
+            let lacks_entry = |it: &Position| {
+                !yields_only_to_ban(history, it.event())
+                    && in_force(history.sender_at(it.event())).is_empty()
+            };
+            let (found, messages): (Vec<_>, Vec<_>) =
+                found.iter_mut().zip(events).filter(|it| lacks_entry(it.1)).unzip();
+            for (found, closing) in found.into_iter().zip(self.shutting_out(rule, &messages)) {
+                found.extend(closing);
+            }
+        }
         found
+    }
+
+    /// For each message, the join rule in the line of `rule` to which its sender's join has lost: the
+    /// newest that does not descend from that join, if it forbids it.
+    pub fn shutting_out(&self, rule: Position, messages: &[Position]) -> Vec<Option<Position>> {
+        let joins = self.joins_behind(messages);
+        let unaware = joins.iter().zip(self.last_unaware(rule, &joins));
+        unaware.map(|(&join, rule)| rule.filter(|&it| !self.passes_with(join, it))).collect()
+    }
+
+    /// For each accepted message, the join that it cites, without the changes of profile since.
+    pub fn joins_behind(&self, messages: &[Position]) -> Vec<Position> {
+        let mut known = BTreeMap::new();
+        let join_behind = |&message: &Position| {
+            let cited = self.cited_at(message, ("m.room.member", self.sender_at(message)));
+            let line = cited.into_iter().flat_map(|it| self.line(it));
+            let (mut passed, mut first) = (Vec::new(), message);
+            for join in line.take_while(|&it| self.membership_at(it) == Some(Membership::Join)) {
+                first = known.get(&join).copied().unwrap_or(join);
+                if first != join {
+                    break;
+                }
+                passed.push(join);
+            }
+            known.extend(passed.into_iter().map(|it| (it, first)));
+            first
+        };
+        messages.iter().map(join_behind).collect()
+    }
+
+    /// The auth event with this type and state key that an event cites.
+    pub fn cited_at(&self, event: Position, key: (&str, &str)) -> Option<Position> {
+        self.auth_events_at(event).find(|&cited| self.key_at(cited) == Some(key))
     }
 
     /// The line of an entry, the newest first.

@@ -5,11 +5,12 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use roomstate_event::{EventId, Pdu, server_of};
 use roomstate_protocol::parents::Position;
-use roomstate_room::Membership;
+use roomstate_room::{Membership, Reach};
 
 use super::Present;
+use super::revived_joins::entry_after;
 use crate::JobError;
-use crate::rooms::levels::Levels;
+use crate::rooms::levels::{Levels, cited_reach};
 
 /// How many kicks count that one removal has passed over. Each is compared with every message.
 const MAX_PASSED_OVER: usize = 8;
@@ -99,12 +100,72 @@ impl Present<'_> {
         Ok(kicks)
     }
 
+    /// How far a redaction may reach for the kicks and bans of its sender that `came_first`, and that
+    /// its sender has not joined after. It does not matter whether the state still has those: any
+    /// event on an old parent resets one whose sender has lost its power since.
+    ///
+    /// A user whom an earlier merge has brought back may redact its own server's events. It may redact
+    /// others' only if it has got that power since, for it may have caused that merge too.
+    pub(crate) fn reach_after_removals(
+        &mut self,
+        redaction: Position,
+        came_first: impl Fn(Position) -> bool,
+    ) -> Result<Reach, JobError> {
+        let (room, user) = (&*self.room, self.room.sender_at(redaction).to_owned());
+        let removals = self.memory.revived_joins.restrictions_of(room, &user).iter().copied();
+        let removals = Vec::from_iter(removals.filter(|&it| came_first(it)));
+        if removals.is_empty() {
+            return Ok(Reach::Anybody);
+        }
+        let join = room.joins_behind(&[redaction])[0];
+        let removals = self.outside_line(join, removals);
+        // An unban stands for its ban.
+        let first = |it| self.room.first_membership(it, |it| it != Membership::Join).unwrap_or(it);
+        let pairs = Vec::from_iter(removals.iter().map(|&it| [first(it), join]));
+        // Nothing shows whether a join follows a removal behind a gap.
+        let open = (removals.into_iter().zip(self.room.precede(&pairs)))
+            .filter(|&(it, is_over)| !is_over && !self.room.is_outlier_at(it));
+        let (open, mut reach) = (open.map(|it| it.0).collect(), Reach::Anybody);
+        let mut removals = self.without_backdated(open)?;
+        removals.sort_unstable_by_key(|&it| self.room.id_at(it));
+        for removal in removals.into_iter().take(MAX_PASSED_OVER) {
+            if !self.was_back_before(redaction, removal, join)? {
+                return Ok(Reach::Nobody);
+            } else if cited_reach(self.room, removal, &user)? == Reach::Anybody {
+                reach = Reach::OwnServer;
+            }
+        }
+        Ok(reach)
+    }
+
+    /// Whether a parent of `event` descends from a user's `removal`, and yet has that user joined.
+    fn was_back_before(
+        &mut self,
+        event: Position,
+        removal: Position,
+        join: Position,
+    ) -> Result<bool, JobError> {
+        let pairs = Vec::from_iter(self.room.prev_events_at(event).map(|it| [removal, it]));
+        for ([_, parent], _) in pairs.iter().zip(self.room.precede(&pairs)).filter(|it| it.1) {
+            let entry = entry_after(self.room, *parent, join)?;
+            if entry.and_then(|it| self.room.membership_at(it)) == Some(Membership::Join) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     fn kicks_outside_line(&mut self, entry: Position) -> Vec<Position> {
         let (room, user) = (&*self.room, self.room.key_at(entry).unwrap_or_default().1);
         let kicks = self.memory.revived_joins.kicks_of(room, user);
-        let since_first = |it: &Position| kicks.first().is_some_and(|first| it >= first);
-        let line = BTreeSet::from_iter(room.line(entry).take_while(since_first));
-        kicks.iter().copied().filter(|it| !line.contains(it)).collect()
+        self.outside_line(entry, kicks)
+    }
+
+    /// The `events` come oldest first.
+    fn outside_line(&self, entry: Position, events: Vec<Position>) -> Vec<Position> {
+        let since_first = |it: &Position| events.first().is_some_and(|first| it >= first);
+        let line = BTreeSet::from_iter(self.room.line(entry).take_while(since_first));
+        events.into_iter().filter(|it| !line.contains(it)).collect()
     }
 
     /// A former moderator can backdate a kick. So one counts only if the newest membership of its

@@ -336,7 +336,7 @@ impl Present<'_> {
     }
 
     /// Charges `origin` for its event that has just resolved, and that counts as `weight` far ones.
-    pub(super) fn charge_merge_budget(&mut self, event: Position, origin: &Sender, weight: u32) {
+    pub(super) fn charge_merge_budget(&mut self, event: Position, origin: &[Sender], weight: u32) {
         let (parents, graph) = self.parts();
         parents.charge_merge_budget(now().time, &graph, event, origin, weight);
     }

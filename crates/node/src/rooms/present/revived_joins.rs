@@ -30,8 +30,8 @@ const MAX_REMEMBERED: usize = 1 << 16;
 pub(super) struct RevivedJoins {
     /// What was found of each join and removal that were asked about.
     known: HashMap<(Position, Position), Option<Revived>>,
-    /// By user, the kicks by other servers, as far as the log has been `searched`.
-    kicks: HashMap<String, Vec<Position>>,
+    /// By user, the kicks, bans and unbans, as far as the log has been `searched`.
+    restrictions: HashMap<String, Vec<Position>>,
     searched: Position,
     overruled: Overruled,
     /// The join rule of the view whose removals were last asked for.
@@ -55,7 +55,6 @@ impl RevivedJoins {
         view: &View,
         server: &str,
     ) -> Result<Vec<Position>, JobError> {
-        self.note_kicks(room);
         self.note_closing(room, view)?;
         let mut removals = Vec::new();
         for entry in room.memberships_of(view.state, server) {
@@ -64,9 +63,9 @@ impl RevivedJoins {
                 newest.flat_map(|it| line(room, it).take_while(|&it| !is_join(room, it)));
             removals.extend(since_join.filter(|&it| is_forced(room, it)));
             let Some(join) = line(room, entry).find(|&it| is_join(room, it)) else { continue };
-            let kicks = self.kicks.get(room.sender_at(join)).into_iter().flatten();
+            let kicks = self.kicks_of(room, room.sender_at(join)).into_iter();
             let (of_join, of_others): (Vec<Position>, Vec<_>) =
-                kicks.filter(|&&it| it > join).partition(|&&it| room.replaced_at(it) == Some(join));
+                kicks.filter(|&it| it > join).partition(|&it| room.replaced_at(it) == Some(join));
             for kick in of_others.into_iter().take(MAX_REMOVALS) {
                 let is_revived = self.find(room, join, &[kick])?.is_some();
                 if is_revived && !self.overruled.contains(room, view, kick) {
@@ -108,9 +107,22 @@ impl RevivedJoins {
     }
 
     /// All kicks and unbans of a user by other servers, the oldest first.
-    pub fn kicks_of(&mut self, room: &Room<Database>, user: &str) -> &[Position] {
-        self.note_kicks(room);
-        self.kicks.get(user).map_or(&[], Vec::as_slice)
+    pub fn kicks_of(&mut self, room: &Room<Database>, user: &str) -> Vec<Position> {
+        let is_kick =
+            |&it: &_| room.membership_at(it) == Some(Membership::Leave) && is_forced(room, it);
+        self.restrictions_of(room, user).iter().copied().filter(is_kick).collect()
+    }
+
+    /// All kicks, bans and unbans of a user, the oldest first.
+    pub fn restrictions_of(&mut self, room: &Room<Database>, user: &str) -> &[Position] {
+        for event in std::mem::replace(&mut self.searched, room.end()).until(room.end()) {
+            if room.effect_at(event) == Effect::Restricts
+                && let Some(("m.room.member", user)) = room.key_at(event)
+            {
+                self.restrictions.entry(user.into()).or_default().push(event);
+            }
+        }
+        self.restrictions.get(user).map_or(&[], Vec::as_slice)
     }
 
     fn note_closing(&mut self, room: &mut Room<Database>, view: &View) -> Result<(), JobError> {
@@ -133,17 +145,6 @@ impl RevivedJoins {
         }
         (self.rule, self.closing) = (newest, closing);
         Ok(())
-    }
-
-    fn note_kicks(&mut self, room: &Room<Database>) {
-        for event in std::mem::replace(&mut self.searched, room.end()).until(room.end()) {
-            if room.membership_at(event) == Some(Membership::Leave)
-                && is_forced(room, event)
-                && let Some((_, user)) = room.key_at(event)
-            {
-                self.kicks.entry(user.into()).or_default().push(event);
-            }
-        }
     }
 }
 
@@ -207,7 +208,7 @@ fn revived_after(
 }
 
 /// The membership of a join's user in the state after an event.
-fn entry_after(
+pub(super) fn entry_after(
     room: &mut Room<Database>,
     event: Position,
     join: Position,

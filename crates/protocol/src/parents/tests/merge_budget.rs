@@ -13,7 +13,7 @@ impl Server {
     fn deliver(&mut self, parents: &[Position], sender: &str, weight: u32) -> Position {
         let event = self.push(parents, sender, Effect::Message);
         let origin = Sender::from(server_of(sender).unwrap());
-        self.parents.charge_merge_budget(self.now.time, &self.room, event, &origin, weight);
+        self.parents.charge_merge_budget(self.now.time, &self.room, event, &[origin], weight);
         event
     }
 

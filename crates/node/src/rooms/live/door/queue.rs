@@ -196,7 +196,9 @@ pub(super) fn note_resolved(
         None => u32::from(has_worked && parents.len() > 1 && room.is_large_from_scratch(parents)?),
     };
     if weight > 0 || room.present().is_excluded(position) {
-        let origin = origin_of(room, event, deliverer);
+        // Its name always pays too, or it would have a new budget with each deliverer, and once we meet it.
+        let mut origin = vec![origin_of(room, event, deliverer), event.origin().into()];
+        origin.dedup_by(|one, other| one.name == other.name);
         room.present().charge_merge_budget(position, &origin, weight);
     }
     Ok(())
@@ -418,5 +420,33 @@ fn charged<T>(
 impl Queue {
     fn weight_of(&self, parents: &[EventId]) -> Option<u32> {
         self.worked_out.iter().find(|(it, _)| it == parents).map(|(_, weight)| *weight)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Priority;
+    use crate::rooms::test_room::{append, draft, membership, open, opening};
+
+    #[tokio::test]
+    async fn an_unmet_origin_that_has_overdrawn_cannot_pay_through_another_deliverer() {
+        const USER: &str = "@user:unmet.example";
+        let (_folder, room, key) = open(&[]);
+        let job = move |room: &mut LiveRoom| {
+            for event in opening().into_iter().chain([membership(USER, "join")]) {
+                append(room, &key, event);
+            }
+            let mut is_excluded = |weight: u32, deliverer: Option<&Sender>| {
+                let id = append(room, &key, draft(USER, "m.room.message", None, "{}"));
+                let (event, position) = (room.held(&id).unwrap(), room.end().back(1));
+                room.door.queue.worked_out.push_front((event.prev_events().into(), weight));
+                note_resolved(room, &event, deliverer).unwrap();
+                room.present().is_excluded(position)
+            };
+            let has_overdrawn = (0..100).any(|_| is_excluded(4, None));
+            Ok([has_overdrawn, is_excluded(4, None), is_excluded(0, Some(&"b.example".into()))])
+        };
+        assert_eq!(room.run(Priority::Live, job).await.unwrap(), [true; 3]);
     }
 }
