@@ -45,3 +45,23 @@ The first version (6d2c029a) passed its simulation. Tests on real servers then s
   Now a lack must last two minutes, the history must stall for two more, and the objector must refuse the join itself.
 - **That one check of the join is enough.** Liars could agree first, and tell the truth about all later heads. Now each server is asked about the join until it agrees.
 - **That the check has to wait two minutes.** Only "I lack those" needs that time. Another statement counts at once.
+
+## When a join is lost
+
+A member whose contact and notary are beyond a partition sees just what one sees whose contact and notary have invented the join's parents and vanished.
+In both, nobody feeds it, and an honest server lacks the parents. No rule can withdraw only the second join.
+
+| Whose lack of the parents withdraws the join | Result |
+|---|---|
+| Any objector's (until 2b2e0e85) | A true join was `lost` after four minutes with the wrong notary |
+| Nobody's (reasoned) | A false join outlasts an honest server in its link |
+| A contact's (reasoned) | Liars who go on feeding, and withhold the history, outlast an honest notary |
+| **A contact's, and anybody's once the member has been fed for two minutes without history** | Chosen |
+
+So without an honest contact, a join whose liars have vanished now stays `verified`, read-only and contested. Repeating it through the objector ends that.
+The lack is read from a question for a statement, since the join itself is refused earlier if no notary is left to sign its key.
+
+`simulate --notaries --notary-partitions` plays eight such stories. Of the seven that were run against 2b2e0e85, six failed. They also showed these wrong guesses:
+
+- **That a notary which signs for an event will pass it on.** One that was banned beyond a partition had acknowledged a message, which had reached nobody a minute later. Now the notaries get it in turn until the feed brings it.
+- **That a member's heads are as young as the question about them.** After a restart they were minutes old, so an honest server seemed to say that a ban had been withheld.

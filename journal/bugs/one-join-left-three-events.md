@@ -17,3 +17,8 @@ later. The newcomer sees the same in both. If it never signs again, two liars ke
 such liar.
 
 **Cost.** Without witnesses, two lying contacts that answer first can make a join fail. It must then be asked for without them.
+
+**Since.** The second event goes to the template that most of the remaining contacts offer, and then by the order of `via`, where it went by the alphabet.
+So an honest contact gets the user in past any number of failing ones with templates of their own, if it is named first or another offers the same template
+(`join::tests::the_second_join_goes_to_the_template_that_most_contacts_offer_or_else_to_the_first_named`). One honest contact behind two liars cannot.
+After the first liar has had its event, the other two answer alike: each lacks the other's parents, and shows its history only to a server that has joined.

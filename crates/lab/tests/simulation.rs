@@ -54,6 +54,12 @@ fn a_notary_that_dies_or_lies_costs_newcomers_on_default_settings_only_time() {
 }
 
 #[test]
+fn a_member_on_the_room_s_notaries_tells_partitions_and_bans_from_lies() {
+    let summary = simulate(1, 8, &["--notaries", "--notary-partitions"]);
+    assert_eq!(summary["faults"].as_object().unwrap().len(), 8, "{summary}");
+}
+
+#[test]
 fn two_replicas_restart_without_a_third_that_is_long_gone() {
     let summary = simulate(1, 4, &["--replica-gone"]);
     assert_eq!(summary["faults"]["old-disk"], 4, "{summary}");

@@ -45,6 +45,9 @@ pub struct Args {
     /// Newcomers on default settings take the room's notaries as witnesses, which die or lie.
     #[arg(long, conflicts_with_all = ["hostile", "members", "comebacks", "merges", "replica_gone"])]
     notaries: bool,
+    /// With --notaries: none lies, but they are cut off or banned, and the member restarts.
+    #[arg(long, requires = "notaries")]
+    notary_partitions: bool,
     /// Run each seed a second time, and fail unless the two traces are the same.
     #[arg(long)]
     twice: bool,
@@ -130,6 +133,7 @@ fn launch(
     command.args(args.hostile.then_some("--hostile")).args(args.members.then_some("--members"));
     command.args(args.replica_gone.then_some("--replica-gone"));
     command.args(args.notaries.then_some("--notaries"));
+    command.args(args.notary_partitions.then_some("--notary-partitions"));
     command.args(args.comebacks.then_some("--comebacks")).args(args.merges.then_some("--merges"));
     platform::install(&mut command, library, seed);
     let output = command.output()?;

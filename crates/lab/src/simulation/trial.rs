@@ -64,8 +64,12 @@ pub fn run(seed: u64, args: &super::Args) -> Result<Outcome> {
             Ok((Report::new(seed, &clients.record(), findings), 1))
         })
     } else if args.notaries {
+        let plot = match args.notary_partitions {
+            true => notaries::Plot::Partitions,
+            false => notaries::Plot::LiesAndDeaths,
+        };
         simulate(notaries::NAMES, &mut clock, async |testbed| {
-            let (clients, findings) = notaries::run(testbed, seed, random).await?;
+            let (clients, findings) = notaries::run(testbed, plot, seed, random).await?;
             Ok((Report::new(seed, &clients.record(), findings), 1))
         })
     } else if args.merges {

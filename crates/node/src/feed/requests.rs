@@ -433,6 +433,8 @@ fn admit_all(
     relay: &dyn MatrixRelay,
 ) -> Result<Receipt, JobError> {
     room.require_serving()?;
+    // Nobody would take the events from a server that is out of the room.
+    crate::rooms::require_not_left_behind(room)?;
     let (mut delivery, count) = (Delivery::in_order(Source::Pushed(sender)), events.len());
     for (saved, event) in events.into_iter().enumerate() {
         let allowed = check_now(room, &event, saved < committed);

@@ -8,14 +8,17 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
 use roomstate_event::{Pdu, ServerName};
 use roomstate_federation::{now, now_ms};
-use roomstate_protocol::join::cross_check::{Believed, Opinion, Questioning, add_referred};
+use roomstate_protocol::join::cross_check::{
+    Believed, HistoryWait, Opinion, Questioning, Stall, add_referred,
+};
 use roomstate_protocol::join::{ChosenBy, Failure, Referral, TemplateQuery};
 use roomstate_protocol::{Backoff, Timers};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 
-use super::{Join, Parts, SavedJoin, Stage, Withdrawal, client, membership, refusals};
+use super::{Join, JoinStatus, Parts, SavedJoin, Stage, Withdrawal, client, membership, refusals};
 use crate::member::Member;
 use crate::witness::Inquiry;
 
@@ -28,7 +31,8 @@ struct CrossCheck<'a> {
     member: &'a Member,
     event: Pdu,
     at_join: Believed,
-    contacts: Vec<ServerName>,
+    /// The contacts, and the residents that stand for those which are only members.
+    chosen: Mutex<BTreeSet<ServerName>>,
 }
 
 /// If a join rests on the room's notaries, has it go on to stage 3 as soon as there is a reason.
@@ -39,11 +43,9 @@ pub(super) async fn run(parts: &Parts, join: &Join, member: Option<&Member>) {
         return recompute(join, "the room's notaries no longer count as its witnesses").await;
     };
     let Some(beginning) = membership::saved_beginning(&saved) else { return };
-    let contacts = saved.contacts.iter().chain(&saved.status.held_by).cloned();
-    let servers = contacts.chain(member.witnesses()).collect();
     let at_join = Believed { heads: beginning.parents, state_hash: beginning.state_hash };
-    let (event, contacts) = (beginning.join, saved.contacts.clone());
-    let check = CrossCheck { parts, join, member, event, at_join, contacts };
+    let (event, chosen) = (beginning.join, Mutex::default());
+    let check = CrossCheck { parts, join, member, event, at_join, chosen };
     drop(saved);
     let read_only = async {
         member.until_read_only().await;
@@ -56,7 +58,8 @@ pub(super) async fn run(parts: &Parts, join: &Join, member: Option<&Member>) {
         }
         recompute(join, "the room has no notary to spare").await;
     };
-    tokio::join!(no_spare, read_only, check.keep_asking(servers), check.watch_for_loss());
+    let asking = join.with_contacts(|contacts| check.keep_asking(contacts));
+    tokio::join!(no_spare, read_only, asking, check.watch_for_loss());
 }
 
 /// Waits until the recomputed room has taken over. It does once it has the member's heads, which a notary
@@ -79,13 +82,18 @@ async fn recompute(join: &Join, reason: &str) {
 
 impl CrossCheck<'_> {
     /// Asks each server again and again, until it objects.
-    async fn keep_asking(&self, mut servers: BTreeSet<ServerName>) {
+    async fn keep_asking(&self, contacts: Vec<ServerName>) {
+        let Some(JoinStatus { held_by, contested_by, .. }) = self.join.status() else { return };
+        self.chosen.lock().extend(contacts.iter().cloned());
+        let others = held_by.into_iter().chain(self.member.witnesses());
+        let mut servers = BTreeSet::from_iter(contacts.iter().cloned().chain(others));
         let ask = async |name: ServerName, pause| {
             sleep(pause).await;
             (self.opinion_of(&name).await, name)
         };
         let (mut opinions, soon) = (FuturesUnordered::new(), TIMERS.witness.dispute_delay);
-        servers.iter().for_each(|name| opinions.push(ask(name.clone(), soon)));
+        let open = servers.iter().filter(|name| !contested_by.contains(name));
+        open.for_each(|name| opinions.push(ask(name.clone(), soon)));
         while let Some(((opinion, believed), name)) = opinions.next().await {
             if opinion == Opinion::Objects {
                 self.note_objection(&name, &believed).await;
@@ -93,10 +101,12 @@ impl CrossCheck<'_> {
             } else if opinion == Opinion::Agrees && !self.has_checked_join(&name) {
                 let _ = self.join.save(|it| it.status.checked_by.push(name.clone())).await;
             } else if opinion == Opinion::Absent
-                && self.contacts.contains(&name)
+                && contacts.contains(&name)
                 && let Some(referral) = self.referral_of(&name).await
             {
-                let residents = add_referred(&mut servers, referral);
+                let residents = add_referred(&mut servers, referral.clone());
+                let asked = referral.residents.into_iter().filter(|it| servers.contains(it));
+                self.chosen.lock().extend(asked);
                 residents.into_iter().for_each(|resident| opinions.push(ask(resident, soon)));
             }
             opinions.push(ask(name, *TIMERS.join.cross_check.end()));
@@ -107,25 +117,17 @@ impl CrossCheck<'_> {
     /// One that does take it can give the history itself, and a slow history alone may be honest overload.
     async fn watch_for_loss(&self) {
         self.join.until(|saved| saved.contested.is_some()).await;
-        let (began, mut last_progress) = (Instant::now(), (0, Instant::now()));
+        let mut wait = HistoryWait::new(now().time);
         loop {
             sleep(TIMERS.feed.member_stale).await;
             let Some(status) = self.join.status().filter(|it| it.withdrawn.is_none()) else {
                 continue;
             };
-            if status.events_fetched != last_progress.0
-                && began.elapsed() < TIMERS.join.history_check
-            {
-                last_progress = (status.events_fetched, Instant::now());
-            }
-            if last_progress.1.elapsed() < *TIMERS.join.cross_check.start() {
-                continue;
-            }
-            last_progress.1 = Instant::now();
+            let stall = wait.look(status.events_fetched, self.is_fed(), now().time, TIMERS);
+            let Some(stall) = stall else { continue };
             for name in status.contested_by {
-                let answer = client::send_join(&self.parts.client, &name, &self.event).await;
-                let Err(failure) = answer else { continue };
-                if failure.turns_down() || self.contradicts_join(&name).await {
+                let has_say = stall == Stall::Withheld || self.chosen.lock().contains(&name);
+                if self.rules_out_join(&name, has_say).await {
                     let reason = format!("{name} contests the join, and its history does not come");
                     return self.join.withdraw(Withdrawal::Lost, reason).await;
                 }
@@ -133,13 +135,24 @@ impl CrossCheck<'_> {
         }
     }
 
-    /// Whether a server signs another state or other seals before the join. Unlike its other objections, that
-    /// cannot come from overload or a partition, so it does not matter why it has not taken the join.
-    async fn contradicts_join(&self, name: &ServerName) -> bool {
+    /// Whether a server does not take the join, and signs another state or other seals before it, which no
+    /// partition can cause. If it `has_say`, it is enough that it refuses the join or lacks its parents.
+    async fn rules_out_join(&self, name: &ServerName, has_say: bool) -> bool {
+        let Err(failure) = client::send_join(&self.parts.client, name, &self.event).await else {
+            return false;
+        };
+        // Unlike the join, this question needs no key of ours, and so no notary.
         let (at, timeout) = (&self.at_join.at(), TIMERS.join.join_request);
         let inquiry = Inquiry { room_id: &self.join.room_id, at, via: "", timeout };
-        let answer = self.parts.witnesses.ask(name, inquiry).await;
-        answer.is_ok_and(|reply| self.at_join.is_contradicted_by(&reply.signed.statement))
+        match self.parts.witnesses.ask(name, inquiry).await.map_err(client::failure) {
+            Ok(reply) if self.at_join.is_contradicted_by(&reply.signed.statement) => true,
+            Err(Failure::LacksParents(_)) => has_say,
+            _ => has_say && failure.turns_down(),
+        }
+    }
+
+    fn is_fed(&self) -> bool {
+        !self.member.status().read_only
     }
 
     fn has_checked_join(&self, name: &ServerName) -> bool {
@@ -161,32 +174,39 @@ impl CrossCheck<'_> {
     /// Asks a server until it answers: about the join until it has agreed to that, and then about our heads.
     async fn opinion_of(&self, name: &ServerName) -> (Opinion, Believed) {
         self.join.until(|it| it.status.withdrawn.is_none() || it.status.may_be_reinstated()).await;
-        let believed = self.member.believed().filter(|_| self.has_checked_join(name));
-        let believed = believed.unwrap_or_else(|| self.at_join.clone());
-        let age = match believed == self.at_join {
-            true => Duration::from_millis(now_ms().abs_diff(self.event.origin_server_ts())),
-            false => Duration::ZERO,
-        };
-        let mut questioning = Questioning::new(believed, age, now().time);
-        let mut pauses = Backoff::new(&TIMERS.feed.member_return);
+        let (mut questioning, mut pauses) = (None, Backoff::new(&TIMERS.feed.member_return));
         while !self.parts.disputes.convictions().is_convicted(name) {
-            match self.ask(name, &mut questioning).await {
-                Opinion::Unknown => {}
-                Opinion::Lacks => pauses.reset(),
-                opinion => return (opinion, questioning.believed),
+            let believed = self.member.believed().filter(|_| self.has_checked_join(name));
+            let believed = believed.unwrap_or_else(|| self.at_join.clone());
+            if self.join.status().is_some_and(|it| it.may_be_reinstated()) {
+                // Our heads stand still, and all that is left to check is a notary's word that we are out.
+                if refusals::ask(&self.parts.client, name, &self.event).await.unwrap_or(false) {
+                    return (Opinion::Objects, believed);
+                }
+            } else if let Some(mut it) = questioning.take().or_else(|| self.questioning(believed)) {
+                match self.ask(name, &mut it).await {
+                    Opinion::Unknown => {}
+                    Opinion::Lacks => pauses.reset(),
+                    opinion => return (opinion, it.believed),
+                }
+                questioning = Some(it);
             }
             let pause = pauses.fail(&mut rand::rng());
             sleep(pause + TIMERS.feed.member_stale).await;
         }
-        (Opinion::Unknown, questioning.believed)
+        (Opinion::Unknown, self.at_join.clone())
+    }
+
+    /// There is nothing to ask about heads that no notary has called recent, as after a restart.
+    fn questioning(&self, believed: Believed) -> Option<Questioning> {
+        let age = match believed == self.at_join {
+            true => Duration::from_millis(now_ms().abs_diff(self.event.origin_server_ts())),
+            false => self.is_fed().then_some(Duration::ZERO)?,
+        };
+        Some(Questioning::new(believed, age, now().time))
     }
 
     async fn ask(&self, name: &ServerName, questioning: &mut Questioning) -> Opinion {
-        // Our heads stand still then, and all that is left to check is a notary's word that we are out.
-        if self.join.status().is_some_and(|it| it.may_be_reinstated()) {
-            let is_in = refusals::ask(&self.parts.client, name, &self.event).await;
-            return if is_in.unwrap_or(false) { Opinion::Objects } else { Opinion::Unknown };
-        }
         let (witnesses, at) = (&self.parts.witnesses, &questioning.believed.at());
         let timeout = TIMERS.join.join_request;
         let inquiry = Inquiry { room_id: &self.join.room_id, at, via: "", timeout };

@@ -144,6 +144,11 @@ impl Joins {
         {
             join.save(|saved| saved.until = Stage::Resident).await?;
         }
+        if let Ok(join) = self.get(room_id)
+            && join.saved().is_some_and(|mut it| it.status.user == user && it.add_contacts(&via))
+        {
+            join.save(|saved| _ = saved.add_contacts(&via)).await?;
+        }
         let lapsed = self.lapsed_join(room_id, &user, &via).await?;
         let (join, saved) = loop {
             let no_deletion = self.deleting.read().await;

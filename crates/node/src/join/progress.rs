@@ -1,10 +1,11 @@
 //! One join, as the tasks that work on it and the clients that watch it share it.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 
-use futures::{Stream, StreamExt, stream};
+use futures::{FutureExt, Stream, StreamExt, stream};
 use parking_lot::Mutex;
-use roomstate_event::RoomId;
+use roomstate_event::{RoomId, ServerName};
 use roomstate_protocol::Timers;
 use roomstate_store::Database;
 use tokio::sync::watch;
@@ -184,6 +185,22 @@ impl Join {
             (status.withdrawn, status.error) = (Some(withdrawal), error.clone());
         };
         let _ = self.save(record).await;
+    }
+
+    /// Does some work with the join's contacts, and begins it anew whenever a request has named further ones.
+    pub(super) async fn with_contacts<F: Future<Output = ()>>(
+        &self,
+        work: impl Fn(Vec<ServerName>) -> F,
+    ) -> Infallible {
+        loop {
+            let contacts = self.saved().map(|saved| saved.contacts).unwrap_or_default();
+            let working = work(contacts.clone()).then(|()| std::future::pending());
+            tokio::select! {
+                biased;
+                () = self.until(|saved| saved.contacts != contacts) => {}
+                never = working => return never,
+            }
+        }
     }
 
     /// Says that a withdrawn join holds again.

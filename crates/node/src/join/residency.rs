@@ -45,11 +45,14 @@ pub(super) async fn run(
     room.set_in_background(!room.is_whole() && verified.finding.entries >= LARGE_STATE);
     let sync = residency.sync.room(&room);
     let silent = add_contacts(&sync, parts, join, verified).await?;
-    let late = silent.iter().map(|name| add_once_it_takes_the_join(&sync, parts, name, verified));
-    let late = join_all(late).then(|_| std::future::pending());
+    let late = join.with_contacts(|mut contacts| {
+        contacts.retain(|name| silent.contains(name) || !verified.residents.contains(name));
+        let add = |name| add_once_it_takes_the_join(&sync, parts, name, verified);
+        join_all(contacts.into_iter().map(add)).map(drop)
+    });
     tokio::select! {
         is_right = recompute(residency, parts, join, verified, &room) => is_right,
-        never = late => never,
+        never = late => match never {},
     }
 }
 
@@ -81,14 +84,14 @@ async fn add_contacts(
 async fn add_once_it_takes_the_join(
     sync: &RoomSync,
     parts: &Parts,
-    name: &ServerName,
+    name: ServerName,
     verified: &VerifiedJoin,
 ) {
     let mut pauses = Backoff::new(&Timers::DEFAULT.retry);
     loop {
-        if let Ok(welcome) = client::send_join(&parts.client, name, &verified.join).await
-            && client::check_signer(parts.keys.keyring(), name, &welcome.statement).await.is_ok()
-            && sync.add_contact(name, None).await.is_ok()
+        if let Ok(welcome) = client::send_join(&parts.client, &name, &verified.join).await
+            && client::check_signer(parts.keys.keyring(), &name, &welcome.statement).await.is_ok()
+            && sync.add_contact(&name, None).await.is_ok()
         {
             return;
         }

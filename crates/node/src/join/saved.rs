@@ -1,6 +1,6 @@
 //! What survives a restart: the joins that have passed stage 1, and the events of those that have not.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 use std::io;
 
 use ::base64::prelude::{BASE64_STANDARD, Engine};
@@ -15,12 +15,14 @@ use roomstate_store::{Database, Losses};
 use serde::{Deserialize, Serialize};
 
 use super::verified::{Passed, SealedJoin, VerifiedJoin};
-use super::{JoinStatus, Stage};
+use super::{JoinStatus, MAX_CONTACTS, Stage};
 use crate::witness::RoomWitnesses;
 use crate::{JobError, Records};
 
 /// For each room ID, the join events that have been signed although none is verified.
 const SIGNED_TABLE: &str = "signed joins";
+/// How many contacts a join keeps, of all its requests.
+const MAX_KEPT_CONTACTS: usize = 3 * MAX_CONTACTS;
 
 /// A join that has passed stage 1.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -130,6 +132,23 @@ impl SavedJoin {
     /// Whether the witnesses are the room's notaries.
     pub(super) fn rests_on_notaries(&self) -> bool {
         self.notary_appointments.is_some()
+    }
+
+    /// Takes up the contacts of a repeated request, while the join rests on a notary's word. They check that word
+    /// like the first ones. Says whether any is new.
+    pub(super) fn add_contacts(&mut self, via: &[ServerName]) -> bool {
+        let new = BTreeSet::from_iter(via.iter().filter(|it| !self.contacts.contains(it)).cloned());
+        if new.is_empty() || !self.rests_on_notaries() || self.status.stage == Stage::Resident {
+            return false;
+        }
+        // The oldest give way, but none of the first request.
+        let excess = (self.contacts.len() + new.len()).saturating_sub(MAX_KEPT_CONTACTS);
+        let first = MAX_CONTACTS.min(self.contacts.len());
+        let dropped = Vec::from_iter(self.contacts.drain(first..first + excess));
+        self.residents.retain(|name| !new.contains(name) && !dropped.contains(name));
+        self.residents.extend(new.iter().cloned());
+        self.contacts.extend(new);
+        true
     }
 
     /// The join event and the create event.

@@ -12,6 +12,7 @@ use roomstate_event::json::Raw;
 use roomstate_event::{EventId, Pdu, ServerName};
 use roomstate_federation::ClientError;
 use roomstate_protocol::feed::wire::{Delivery, MAX_DELIVERED, Receipt};
+use roomstate_protocol::join::ChosenBy;
 use roomstate_protocol::{Backoff, Random};
 use roomstate_store::Database;
 use tokio::time::{sleep, timeout};
@@ -278,23 +279,25 @@ async fn offer_again(member: &Member) {
     let (Some(oldest), Some(newest)) = (outbox.first(), outbox.last().map(|it| it.pdu.id())) else {
         return;
     };
-    let Ok(anchor) = member.ask_witnesses(&At::Event(newest)).await else {
-        // Whoever has said that it has them may have lost them, and comes last.
-        let mut witnesses = Vec::from_iter(member.witnesses());
-        witnesses.sort_by_key(|name| oldest.saved_by.iter().position(|it| it == name));
-        let all = Vec::from_iter(outbox.iter().map(|event| Outgoing::new(event.pdu.clone())));
-        return drop(
-            member.offer((witnesses, member.policy.threshold()), &all, committed(&outbox)).await,
-        );
-    };
-    // The witnesses have it, but the feed has not brought it. It has either passed in a gap, or it is
-    // not merged yet, and later events must go on citing it.
-    if member.ending().is_some() || member.is_below_heads(anchor.claim.links()).await {
-        let confirm = move |member: &Inner, database: &mut Database, view: &mut View| {
-            view.confirm(member, database, |id| *id == newest)
-        };
-        let _ = member.write(confirm).await;
+    if let Ok(anchor) = member.ask_witnesses(&At::Event(newest)).await {
+        // The witnesses have it, but the feed has not brought it. It has either passed in a gap, or it is
+        // not merged yet, and later events must go on citing it.
+        if member.ending().is_some() || member.is_below_heads(anchor.claim.links()).await {
+            let confirm = move |member: &Inner, database: &mut Database, view: &mut View| {
+                view.confirm(member, database, |id| *id == newest)
+            };
+            return drop(member.write(confirm).await);
+        }
+        // A notary may have been banned, and then nobody takes the event from it.
+        if member.chosen_by() == ChosenBy::Operator {
+            return;
+        }
     }
+    // Whoever has said that it has them may have lost them, and comes last.
+    let mut witnesses = Vec::from_iter(member.witnesses());
+    witnesses.sort_by_key(|name| oldest.saved_by.iter().position(|it| it == name));
+    let all = Vec::from_iter(outbox.iter().map(|event| Outgoing::new(event.pdu.clone())));
+    let _ = member.offer((witnesses, member.policy.threshold()), &all, committed(&outbox)).await;
 }
 
 /// Keeps the acknowledged events of a membership that a new join replaces.

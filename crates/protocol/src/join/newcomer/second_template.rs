@@ -4,6 +4,9 @@
 //! unchecked, for speed. So the second must work: the witnesses have to vouch for its parents
 //! before it is signed, and its other fields have to be those of a witness's own template.
 
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
+
 use roomstate_event::ServerName;
 
 use super::Remote;
@@ -198,7 +201,7 @@ impl Newcomer {
         candidates.sort_by_cached_key(|(name, remote, template)| {
             let is_preferred =
                 if wants_contact { remote.contact_of.is_some() } else { remote.is_witness };
-            std::cmp::Reverse((support(template), !is_first(name), is_preferred))
+            Reverse((support(template), !is_first(name), is_preferred))
         });
         candidates.into_iter().map(|(name, ..)| name.clone()).collect()
     }
@@ -279,7 +282,8 @@ impl Newcomer {
     }
 
     /// Without witnesses, nothing tells a good template from a bad one beforehand. A contact that
-    /// has turned down every join so far then gets one on its own template.
+    /// has turned down every join so far then gets one on its own template: the one that most of them offer,
+    /// or else that of the first which the user has named.
     fn sign_for_a_contact_that_took_none(&mut self) -> bool {
         let (Some(first), Some(last)) = (self.attempts.first(), self.attempts.last()) else {
             return false;
@@ -306,8 +310,20 @@ impl Newcomer {
         let contacts = self
             .untried_templates()
             .filter(|(name, remote, _)| remote.contact_of.is_some() && took_none(name));
-        let proposer = contacts.min_by_key(|(_, remote, _)| has_had_a_turn(remote));
-        let proposer = proposer.map(|(name, ..)| name.clone());
+        let contacts = Vec::from_iter(contacts);
+        // Every contact that offers a template can take the join on it, and one honest one is enough.
+        let offered_by = |template: &JoinTemplate| {
+            let alike = contacts.iter().filter(|(.., theirs)| {
+                theirs.parents() == template.parents() && theirs.has_auth_of(template)
+            });
+            BTreeSet::from_iter(alike.map(|(_, remote, _)| &remote.contact_of)).len()
+        };
+        let proposer = contacts.iter().min_by_key(|(_, remote, template)| {
+            let is_its_name = |name| Some(name) == remote.contact_of.as_ref();
+            let place = self.config.contacts.iter().position(is_its_name);
+            (has_had_a_turn(remote), Reverse(offered_by(template)), place)
+        });
+        let proposer = proposer.map(|&(name, ..)| name.clone());
         proposer.inspect(|proposer| self.sign_template_of(proposer)).is_some()
     }
 }

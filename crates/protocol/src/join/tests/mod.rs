@@ -353,6 +353,25 @@ fn one_request_signs_two_joins_at_most() {
 }
 
 #[test]
+fn the_second_join_goes_to_the_template_that_most_contacts_offer_or_else_to_the_first_named() {
+    let lying = |parent| Script { lies: true, ..offering(parent, AUTH, honest(5)) };
+    let cut_off = |parent| Script {
+        fails: [None, Some(Failure::TimedOut), None],
+        ..offering(parent, AUTH, honest(5))
+    };
+    for bad in [lying, cut_off] {
+        let with_bad = |world: World| {
+            (0..5).fold(world, |world, it| world.contact(&format!("bad{it}"), bad(50 + it)))
+        };
+        let last = with_bad(World::default()).contact("y", honest(150)).contact("z", honest(160));
+        let first = with_bad(World::default().contact("y", honest(150)));
+        for run in [last.run(), first.run()] {
+            assert!((run.sender(), run.joins.len()) == ("y", 2) && run.ms < 3000, "{}", run.ms);
+        }
+    }
+}
+
+#[test]
 fn contacts_that_fall_silent_cost_no_third_join() {
     let mut world = World::default().contact("remote", honest(150));
     for number in 0..3 {

@@ -3,6 +3,8 @@
 //! A join must be right unless its link names a liar. A false one must be withdrawn in time if its link
 //! also names an honest server. Users of a true one must be able to talk, also once the notaries are dead.
 
+mod partitions;
+
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -59,13 +61,26 @@ struct Story {
     findings: Mutex<Findings>,
 }
 
+/// What befalls the notaries.
+#[derive(Clone, Copy)]
+pub enum Plot {
+    /// They lie, or die.
+    LiesAndDeaths,
+    /// They are cut off, or banned.
+    Partitions,
+}
+
 /// Plays the story, and judges it.
 pub async fn run(
     testbed: Arc<dyn Testbed>,
+    plot: Plot,
     seed: u64,
     random: Random,
 ) -> Result<(Arc<Clients>, Findings)> {
-    let notaries = NOTARIES[seed as usize % NOTARIES.len()];
+    let notaries = match plot {
+        Plot::LiesAndDeaths => NOTARIES[seed as usize % NOTARIES.len()],
+        Plot::Partitions => partitions::NOTARIES,
+    };
     testbed.note(&format!("the notaries are {notaries:?}"));
     let setup = |server| {
         let is_newcomer = CAST.newcomer_numbers().contains(&server);
@@ -97,7 +112,10 @@ pub async fn run(
     let liars_vanish = seed % 8 == 7;
     let story =
         Story { clients, testbed, supervisor, notaries, liars_vanish, findings: Mutex::default() };
-    story.supervisor.during(story.play(random)).await?;
+    match plot {
+        Plot::LiesAndDeaths => story.supervisor.during(story.play(random)).await?,
+        Plot::Partitions => story.supervisor.during(story.play_partition(seed)).await?,
+    }
     for crash in story.clients.record().crashes.clone() {
         story.findings.lock().add(Promise::StaysUp, crash);
     }
@@ -106,10 +124,7 @@ pub async fn run(
 
 impl Story {
     async fn play(&self, mut random: Random) -> Result<()> {
-        for server in [1, HONEST, LYING_NOTARY, LYING_CONTACT] {
-            let status = self.join(server, &[0], "resident").await;
-            ensure!(status["stage"] == "resident", "server {server} is no resident: {status}");
-        }
+        self.settle(&[1, HONEST, LYING_NOTARY, LYING_CONTACT]).await?;
         // The lie begins in the middle of the room, which one more event does not move.
         for number in 0..21 {
             let sender = self.clients.user("admin", 0);
@@ -146,10 +161,7 @@ impl Story {
             rest(10_000..30_000, &mut random).await;
         }
         if is_trapped && self.liars_vanish {
-            for _ in 0..2 {
-                self.clients.send(LYING_CONTACT, ROOM, &self.message_on(LYING_CONTACT)).await;
-                sleep(Duration::from_secs(2)).await;
-            }
+            self.make_new_parents(LYING_CONTACT, "new").await;
         }
         let began = Instant::now();
         let status = self.join(server, link, "verified").await;
@@ -190,11 +202,7 @@ impl Story {
     async fn check_true_join(&self, server: usize, link: &[usize]) {
         let status = self.get(server, "join").await;
         self.require(status["withdrawn"].is_null(), Promise::Converges, server, &status);
-        let names = |field: &str, server: usize| {
-            status[field]
-                .as_array()
-                .is_some_and(|it| it.contains(&json!(self.testbed.names()[server])))
-        };
+        let names = |field, server| self.lists(&status, field, server);
         // A liar may also have taken the join in a contact's place.
         let has_met = |liar| {
             link.contains(&liar) || self.notaries.contains(&liar) || names("contested_by", liar)
@@ -221,6 +229,29 @@ impl Story {
         self.talk(server, PATIENCE).await;
     }
 
+    /// Makes these servers residents.
+    async fn settle(&self, servers: &[usize]) -> Result<()> {
+        for &server in servers {
+            let status = self.join(server, &[0], "resident").await;
+            ensure!(status["stage"] == "resident", "server {server} is no resident: {status}");
+        }
+        Ok(())
+    }
+
+    /// Has one of a server's users talk until its templates cite that.
+    async fn make_new_parents(&self, server: usize, user: &str) {
+        for _ in 0..2 {
+            let mut message = self.message_on(server);
+            message["sender"] = self.clients.user(user, server).into();
+            self.clients.send(server, ROOM, &message).await;
+            sleep(Duration::from_secs(2)).await;
+        }
+    }
+
+    fn lists(&self, status: &Value, field: &str, server: usize) -> bool {
+        status[field].as_array().is_some_and(|it| it.contains(&json!(self.testbed.names()[server])))
+    }
+
     async fn restart(&self, server: usize) -> Result<()> {
         let _turn = self.supervisor.take_turn(server).await?;
         self.supervisor.machines[server].kill()?;
@@ -231,8 +262,14 @@ impl Story {
         servers.iter().try_for_each(|it| self.supervisor.machines[*it].kill())
     }
 
-    /// A join's last status.
+    /// The last status of a join that must succeed.
     async fn join(&self, server: usize, link: &[usize], until: &str) -> Value {
+        let status = self.try_join(server, link, until).await;
+        self.require(status["status"] == "accepted", Promise::JoinsInTime, server, &status);
+        status
+    }
+
+    async fn try_join(&self, server: usize, link: &[usize], until: &str) -> Value {
         let via = Vec::from_iter(link.iter().map(|it| &self.testbed.names()[*it]));
         let request = json!({"user": self.clients.user("new", server), "via": via, "until": until});
         let path = room_path(&self.clients.rooms[ROOM].id, "join?stream=false");
@@ -241,10 +278,7 @@ impl Story {
                 &self.clients.open(server, &path, Some(request.to_string())).await?.bytes().await?,
             )
         };
-        let status =
-            in_time(PATIENCE, joining).await.unwrap_or_else(|got| json!(format!("{got:?}")));
-        self.require(status["status"] == "accepted", Promise::JoinsInTime, server, &status);
-        status
+        in_time(PATIENCE, joining).await.unwrap_or_else(|got| json!(format!("{got:?}")))
     }
 
     async fn is_true(&self, server: usize, status: &Value) -> bool {
