@@ -349,6 +349,10 @@ fn one_request_signs_two_joins_at_most() {
         world = world.contact(&format!("near{number}"), script);
     }
     let run = world.run();
+    assert_eq!((run.joins.len(), run.sender()), (2, "remote"));
+
+    world.contacts.reverse();
+    let run = world.run();
     assert_eq!((run.joins.len(), run.outcome.unwrap_err().maybe_saved.len()), (2, 2));
 }
 
