@@ -57,7 +57,7 @@ Uneven pauses found most. The library is not kept, since its harshest settings a
 | One sign proves another: no loaded room means a closed file, a refusal means a denial, a held event is an acknowledged one | Each test waits for the condition that it needs |
 | A join signs one event, and uses no kept signature | A slow one may do either |
 
-**Faults that remain.** For a while (`f4067797`) the set-ups of their tests avoided them. That hid real faults, so the set-ups are restored, and those tests can still fail.
+**Faults that were hidden.** For a while (`f4067797`) the set-ups of their tests avoided them. The set-ups were restored, and the faults [fixed later](one-judge-of-redactions.md).
 
 - In 3 of 65 runs of `a_restarted_resident_builds_on_the_same_merges…` one replica did not build on the other's event. That one had built on 44 or 45 hostile merges, and not on 8. By reading, an origin that it has not met
   has one account for events that a replica brings, and another for those that have waited, so the children paid for the merges. With the origin met first, 80 of 80 runs passed.
