@@ -167,6 +167,7 @@ These are in the order in which they happened.
 - [mutants.md](mutants.md): what each crate's own tests missed, among them seals that could all be zero.
 - [layout.md](layout.md): cutting the server into crates, and the size that was not reached.
 - [build-cost.md](build-cost.md): a program under 50 MB, and why the first build is no quicker without link-time optimisation.
+- [One judge of redactions](one-judge-of-redactions.md): why a kick counts after a reset has undone it, and what a member asks its witnesses.
 - [Tests on a slow machine](tests-on-a-slow-machine.md): tests that assumed which of two things is faster, and the faults that injected pauses found.
 
 ## Bugs

@@ -326,7 +326,7 @@ fn a_member_has_left_if_its_leave_wins_a_merge_with_a_second_join() {
     sketch.room.insert(&leave).unwrap();
     sketch.messages(&player, leave.id(), 1);
     let message = sketch.take_unsent();
-    scene.residents.iter().for_each(|it| _ = it.save(&message));
+    scene.residents.iter().for_each(|it| it.save(&message));
     scene.residents[0].save(&[leave]);
     scene.converge();
     member.start();
